@@ -1,0 +1,89 @@
+//! An HTTP server whose memory has a bound, whoever connects.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use axum::Router;
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::server::conn::auto::Builder;
+use hyper_util::server::graceful::GracefulShutdown;
+use hyper_util::service::TowerToHyperService;
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::sync::Semaphore;
+
+use crate::Shutdown;
+
+/// Room for a thousand watchers and their reconnections. Further callers wait in the backlog.
+const CONNECTIONS_MAX: usize = 4096;
+const BACKLOG: u32 = 1024;
+const STREAMS_A_CONNECTION_MAX: u32 = 1024;
+const BUFFER_BYTES: usize = 64 << 10;
+/// A caller that sends no whole request, or answers no ping, for this long gives up its connection.
+const SILENCE_MAX: Duration = Duration::from_secs(30);
+/// Streams never end by themselves, so a stopping node waits only this long for its answers.
+const DRAIN_MAX: Duration = Duration::from_secs(1);
+const ACCEPT_RETRY: Duration = Duration::from_millis(50);
+
+/// Listens on `address`, even if connections of a node killed a moment ago still linger there.
+pub fn listen(address: SocketAddr) -> anyhow::Result<TcpListener> {
+    let bind = || {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        socket.listen(BACKLOG)
+    };
+    bind().with_context(|| format!("can't listen on {address}"))
+}
+
+/// Serves `router` over HTTP/1.1 and cleartext HTTP/2 until `shutdown`, then lets answers finish.
+pub async fn serve(listener: TcpListener, router: Router, shutdown: Shutdown) {
+    let protocols = protocols();
+    let service = TowerToHyperService::new(router.with_state(()));
+    let places = Arc::new(Semaphore::new(CONNECTIONS_MAX));
+    let connections = GracefulShutdown::new();
+    let accept = async || {
+        let place = places.clone().acquire_owned().await.expect("the semaphore is never closed");
+        listener.accept().await.map(|(stream, _)| (stream, place))
+    };
+    while let Some(accepted) = shutdown.run_until_cancelled(accept()).await {
+        match accepted
+            .and_then(|(stream, place)| stream.set_nodelay(true).map(|()| (stream, place)))
+        {
+            Ok((stream, place)) => {
+                let connection = protocols.serve_connection(TokioIo::new(stream), service.clone());
+                let connection = connections.watch(connection.into_owned());
+                tokio::spawn(async move {
+                    if let Err(error) = connection.await {
+                        tracing::debug!(%error, "a connection ended badly");
+                    }
+                    drop(place);
+                });
+            }
+            Err(error) => {
+                tracing::warn!(%error, "can't accept a connection");
+                tokio::time::sleep(ACCEPT_RETRY).await;
+            }
+        }
+    }
+    drop(listener);
+    let _streams_still_open = tokio::time::timeout(DRAIN_MAX, connections.shutdown()).await;
+}
+
+fn protocols() -> Builder<TokioExecutor> {
+    let mut builder = Builder::new(TokioExecutor::new());
+    builder
+        .http1()
+        .timer(TokioTimer::new())
+        .header_read_timeout(SILENCE_MAX)
+        .max_buf_size(BUFFER_BYTES);
+    builder
+        .http2()
+        .timer(TokioTimer::new())
+        .keep_alive_interval(SILENCE_MAX)
+        .keep_alive_timeout(SILENCE_MAX)
+        .max_concurrent_streams(STREAMS_A_CONNECTION_MAX)
+        .max_send_buf_size(BUFFER_BYTES);
+    builder
+}

@@ -1,0 +1,18 @@
+//! What every role's process shares, so that all of them are run and watched in the same way.
+//!
+//! A role [loads](config::load) its configuration, [starts](logs::init) its logs, reads its
+//! [`Secret`], and [`run`]s a future that [`serve`]s its routes beside its [`Monitor`]'s.
+
+pub mod config;
+mod http;
+pub mod logs;
+mod metrics;
+mod monitor;
+mod runtime;
+mod secret;
+
+pub use http::{listen, serve};
+pub use metrics::{Counter, Gauge, Histogram, Metrics};
+pub use monitor::{Condition, Health, Monitor};
+pub use runtime::{Shutdown, run, shutdown_on_signal};
+pub use secret::{Secret, SecretError};

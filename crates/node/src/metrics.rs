@@ -1,0 +1,79 @@
+//! Prometheus metrics, kept by each node and not by the process, so that nodes can share one.
+
+use std::any::Any;
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use prometheus_client::encoding::text;
+use prometheus_client::metrics::histogram::exponential_buckets;
+pub use prometheus_client::metrics::{counter::Counter, gauge::Gauge, histogram::Histogram};
+use prometheus_client::registry::{Metric, Registry};
+
+type Source = Box<dyn Fn() -> String + Send>;
+
+/// A node's metrics. Every name gets the prefix `ferry_`, and asking for a name again gives the
+/// same metric.
+#[derive(Clone)]
+pub struct Metrics(Arc<Mutex<Registered>>);
+
+struct Registered {
+    registry: Registry,
+    by_name: HashMap<String, Box<dyn Any + Send>>,
+    sources: Vec<Source>,
+}
+
+impl Metrics {
+    pub(crate) fn new() -> Self {
+        let registry = Registry::with_prefix("ferry");
+        Self(Arc::new(Mutex::new(Registered {
+            registry,
+            by_name: HashMap::new(),
+            sources: Vec::new(),
+        })))
+    }
+
+    /// A count that only rises. Prometheus adds `_total` to its name.
+    pub fn counter(&self, name: &str, help: &str) -> Counter {
+        self.register(name, help, Counter::default())
+    }
+
+    /// A number that rises and falls.
+    pub fn gauge(&self, name: &str, help: &str) -> Gauge {
+        self.register(name, help, Gauge::default())
+    }
+
+    /// Durations in seconds, in buckets from a millisecond to about a minute.
+    pub fn histogram(&self, name: &str, help: &str) -> Histogram {
+        self.register(name, help, Histogram::new(exponential_buckets(0.001, 2.0, 17)))
+    }
+
+    /// Adds the text of a library that keeps a registry of its own.
+    pub fn add_source(&self, source: impl Fn() -> String + Send + 'static) {
+        self.0.lock().sources.push(Box::new(source));
+    }
+
+    /// All metrics in the OpenMetrics text format.
+    pub fn encode(&self) -> String {
+        const END: &str = "# EOF\n";
+        let registered = self.0.lock();
+        let mut page = String::new();
+        text::encode_registry(&mut page, &registered.registry).expect("a string takes any write");
+        for source in &registered.sources {
+            page.push_str(source().trim_end_matches(END));
+        }
+        page + END
+    }
+
+    fn register<M: Metric + Clone>(&self, name: &str, help: &str, metric: M) -> M {
+        let mut registered = self.0.lock();
+        if let Some(known) =
+            registered.by_name.get(name).and_then(|known| known.downcast_ref::<M>())
+        {
+            return known.clone();
+        }
+        registered.registry.register(name, help, metric.clone());
+        registered.by_name.insert(name.to_owned(), Box::new(metric.clone()));
+        metric
+    }
+}

@@ -1,0 +1,144 @@
+//! What a node says about itself: `/health` and `/metrics`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Display;
+use std::sync::Arc;
+
+use axum::http::{StatusCode, header};
+use axum::routing::get;
+use axum::{Json, Router};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::{Gauge, Metrics};
+
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// The body of `/health`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Health {
+    /// Which kind of node this is.
+    pub role: String,
+    /// Whether every condition is met. The status is 200 if so, and 503 if not.
+    pub ready: bool,
+    /// The conditions that are not met.
+    pub waiting_for: BTreeSet<String>,
+    /// What needs a person's attention, by name, with the reason.
+    pub alarms: BTreeMap<String, String>,
+    /// Whatever else the role shows, such as `height` and `leader`.
+    #[serde(flatten)]
+    pub details: BTreeMap<String, serde_json::Value>,
+}
+
+/// A node's health and metrics. Clones share them.
+#[derive(Clone)]
+pub struct Monitor {
+    health: Arc<Mutex<Health>>,
+    metrics: Metrics,
+    ready: Gauge,
+    alarms: Gauge,
+}
+
+impl Monitor {
+    /// A monitor with no conditions, which is therefore ready.
+    pub fn new(role: &str) -> Self {
+        let metrics = Metrics::new();
+        let monitor = Self {
+            health: Arc::new(Mutex::new(Health { role: role.to_owned(), ..Health::default() })),
+            ready: metrics.gauge("ready", "1 when the node has caught up and answers"),
+            alarms: metrics.gauge("alarms", "Alarms now raised, which /health names"),
+            metrics,
+        };
+        monitor.change(|_| ());
+        monitor
+    }
+
+    /// The node's metrics.
+    pub fn metrics(&self) -> &Metrics {
+        &self.metrics
+    }
+
+    /// Adds a condition of readiness, not met at first. Add them all before serving.
+    pub fn condition(&self, name: &'static str) -> Condition {
+        let condition = Condition { monitor: self.clone(), name };
+        condition.set(false);
+        condition
+    }
+
+    /// Shows `value` under `name` in `/health`.
+    pub fn show(&self, name: &'static str, value: impl Into<serde_json::Value>) {
+        self.health.lock().details.insert(name.to_owned(), value.into());
+    }
+
+    /// Raises an alarm, which stays until it is cleared. Raising it again only updates the reason.
+    pub fn raise(&self, name: &'static str, reason: impl Display) {
+        if self.change(|health| health.alarms.insert(name.to_owned(), reason.to_string())).is_none()
+        {
+            tracing::error!(alarm = name, %reason, "alarm raised");
+        }
+    }
+
+    /// Clears an alarm, if it was raised.
+    pub fn clear(&self, name: &'static str) {
+        if self.change(|health| health.alarms.remove(name)).is_some() {
+            tracing::info!(alarm = name, "alarm cleared");
+        }
+    }
+
+    /// Whether every condition is met.
+    pub fn is_ready(&self) -> bool {
+        self.ready.get() == 1
+    }
+
+    /// What `/health` would say now.
+    pub fn health(&self) -> Health {
+        self.health.lock().clone()
+    }
+
+    /// The routes `/health` and `/metrics`, to merge with the role's own.
+    pub fn router(&self) -> Router {
+        let (monitor, metrics) = (self.clone(), self.metrics.clone());
+        let health = async move || {
+            let health = monitor.health();
+            let status =
+                if health.ready { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
+            (status, Json(health))
+        };
+        let metrics = async move || ([(header::CONTENT_TYPE, OPEN_METRICS)], metrics.encode());
+        Router::new().route("/health", get(health)).route("/metrics", get(metrics))
+    }
+
+    fn change<R>(&self, change: impl FnOnce(&mut Health) -> R) -> R {
+        let mut health = self.health.lock();
+        let result = change(&mut health);
+        health.ready = health.waiting_for.is_empty();
+        self.ready.set(health.ready.into());
+        self.alarms.set(health.alarms.len() as i64);
+        result
+    }
+}
+
+/// One thing that must hold for a node to be ready.
+#[derive(Clone)]
+pub struct Condition {
+    monitor: Monitor,
+    name: &'static str,
+}
+
+impl Condition {
+    /// Says whether the condition holds now.
+    pub fn set(&self, met: bool) {
+        self.monitor.change(|Health { waiting_for, .. }| {
+            if met {
+                waiting_for.remove(self.name)
+            } else {
+                waiting_for.insert(self.name.to_owned())
+            }
+        });
+    }
+
+    /// Whether the condition holds now.
+    pub fn is_met(&self) -> bool {
+        !self.monitor.health.lock().waiting_for.contains(self.name)
+    }
+}

@@ -1,0 +1,44 @@
+//! A small runtime that stops on a signal.
+
+use anyhow::Context;
+use tokio::signal::unix::{SignalKind, signal};
+/// Tells a node's tasks to stop. Clones share it.
+pub use tokio_util::sync::CancellationToken as Shutdown;
+
+/// Blocking work is disk access, which gains nothing from more threads than this.
+const BLOCKING_THREADS_MAX: usize = 8;
+
+/// Runs a role on a fixed number of threads: a thousand nodes may share a machine, so the number of
+/// cores is no guide. The role returns when it fails, or soon after its [`Shutdown`] fires.
+pub fn run<T>(
+    threads: usize,
+    role: impl AsyncFnOnce(Shutdown) -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
+    anyhow::ensure!(threads > 0, "a node needs at least one thread");
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(threads)
+        .max_blocking_threads(BLOCKING_THREADS_MAX)
+        .enable_all()
+        .build()
+        .context("can't start the runtime")?;
+    let result = runtime.block_on(async { role(shutdown_on_signal()?).await });
+    runtime.shutdown_background();
+    result
+}
+
+/// A [`Shutdown`] that fires on SIGINT or SIGTERM, for a role that brings its own tokio runtime.
+pub fn shutdown_on_signal() -> anyhow::Result<Shutdown> {
+    let mut interrupt = signal(SignalKind::interrupt()).context("can't listen for SIGINT")?;
+    let mut terminate = signal(SignalKind::terminate()).context("can't listen for SIGTERM")?;
+    let shutdown = Shutdown::new();
+    let trigger = shutdown.clone();
+    tokio::spawn(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+        tracing::info!("stopping on a signal");
+        trigger.cancel();
+    });
+    Ok(shutdown)
+}

@@ -1,0 +1,83 @@
+//! The shared parts of a node, used as a role uses them.
+#![allow(clippy::unwrap_used, clippy::result_large_err)]
+
+use std::net::SocketAddr;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use node::logs::LogConfig;
+use node::{Monitor, Secret, Shutdown};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+#[derive(Debug, serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Config {
+    threads: usize,
+    #[serde(default)]
+    log: LogConfig,
+}
+
+#[test]
+fn the_environment_overrides_the_file_and_unknown_keys_are_named() {
+    figment::Jail::expect_with(|jail| {
+        let load = || node::config::load::<Config>("relay", Path::new("relay.toml"));
+        jail.create_file("relay.toml", "threads = 1\n[log]\njson = true")?;
+        jail.set_env("FERRY_RELAY_THREADS", "3");
+        jail.set_env("FERRY_RELAY_LOG__LEVEL", "debug");
+        jail.set_env("FERRY_WATCHER_THREADS", "9");
+        let config = load().unwrap();
+        assert_eq!(config.threads, 3);
+        assert_eq!(config.log, LogConfig { level: "debug".into(), json: true });
+
+        jail.set_env("FERRY_RELAY_TREADS", "3");
+        assert!(load().unwrap_err().to_string().contains("treads"));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_key_file_is_private_restores_its_keys_and_is_never_replaced() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("key");
+    let secret = Secret::generate();
+    secret.save(&path).unwrap();
+
+    assert!(Secret::generate().save(&path).is_err());
+    assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    assert_eq!(Secret::load(&path).unwrap().derive("votes"), secret.derive("votes"));
+    assert_ne!(secret.derive("votes"), secret.derive("seals"));
+}
+
+async fn get(address: SocketAddr, path: &str) -> String {
+    let mut stream = tokio::net::TcpStream::connect(address).await.unwrap();
+    stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await.unwrap();
+    let mut answer = String::new();
+    stream.read_to_string(&mut answer).await.unwrap();
+    answer
+}
+
+#[tokio::test]
+async fn health_follows_conditions_and_names_alarms() {
+    let monitor = Monitor::new("relay");
+    let caught_up = monitor.condition("caught up");
+    let listener = node::listen(([127, 0, 0, 1], 0).into()).unwrap();
+    let address = listener.local_addr().unwrap();
+    let shutdown = Shutdown::new();
+    let server = tokio::spawn(node::serve(listener, monitor.router(), shutdown.clone()));
+
+    assert!(get(address, "/health").await.starts_with("HTTP/1.0 503"));
+    caught_up.set(true);
+    monitor.show("height", 7);
+    monitor.raise("fork", "two blocks at height 7");
+    monitor.metrics().counter("blocks", "Blocks").inc();
+    monitor.metrics().counter("blocks", "Blocks").inc();
+
+    let health = get(address, "/health").await;
+    assert!(health.starts_with("HTTP/1.0 200"));
+    assert!(health.contains(r#""alarms":{"fork":"two blocks at height 7"},"height":7"#));
+    let metrics = get(address, "/metrics").await;
+    assert!(metrics.contains("ferry_blocks_total 2\n") && metrics.contains("ferry_alarms 1\n"));
+
+    shutdown.cancel();
+    server.await.unwrap();
+}
