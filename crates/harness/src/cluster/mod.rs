@@ -1,0 +1,239 @@
+//! Nodes as child processes on one machine: their files, addresses, lives and links.
+//!
+//! Each node has a folder `<role>-<index>` with its `config.toml`, `key`, `log` and `data`.
+
+mod addresses;
+mod disk;
+mod links;
+mod member;
+mod process;
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use addresses::Addresses;
+use anyhow::{Context, bail};
+pub use disk::Disk;
+pub use links::{LinkFault, Links};
+use member::{CONFIG_FILE, Member};
+pub use member::{DATA_FOLDER, KEY_FILE, NodeId};
+use node::{Health, Secret};
+use parking_lot::{Mutex, RwLock};
+pub use process::Usage;
+use rustix::process::Signal;
+
+const HEALTH_TIMEOUT: Duration = Duration::from_secs(2);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// A set of nodes. Dropping it kills them all, and so does the death of this process.
+///
+/// Methods that take a [`NodeId`] panic if it was never [added](Self::add).
+pub struct Cluster {
+    program: PathBuf,
+    folder: PathBuf,
+    members: RwLock<BTreeMap<NodeId, Arc<Mutex<Member>>>>,
+    links: Option<Links>,
+    addresses: Addresses,
+    http: reqwest::Client,
+}
+
+impl Cluster {
+    /// An empty cluster in `folder`, whose nodes run `program` and dial each other directly.
+    pub fn new(program: impl Into<PathBuf>, folder: &Path) -> anyhow::Result<Self> {
+        std::fs::create_dir_all(folder)
+            .with_context(|| format!("can't make {}", folder.display()))?;
+        Ok(Self {
+            program: program.into(),
+            folder: folder.canonicalize()?,
+            members: RwLock::default(),
+            links: None,
+            addresses: Addresses::claim()?,
+            http: reqwest::Client::builder()
+                .no_proxy()
+                .timeout(HEALTH_TIMEOUT)
+                .pool_max_idle_per_host(0)
+                .build()?,
+        })
+    }
+
+    /// Puts a proxy on every [route](Self::route) made from now on, so that links can fail.
+    pub fn with_links(mut self) -> anyhow::Result<Self> {
+        self.links = Some(Links::new()?);
+        Ok(self)
+    }
+
+    /// The links, to cut or delay.
+    pub fn links(&self) -> anyhow::Result<&Links> {
+        self.links.as_ref().context("this cluster was made without proxies on its links")
+    }
+
+    /// The folder for files that all nodes share.
+    pub fn folder(&self) -> &Path {
+        &self.folder
+    }
+
+    /// The folder of one node.
+    pub fn folder_of(&self, id: NodeId) -> PathBuf {
+        self.folder.join(id.to_string())
+    }
+
+    /// A fresh address for a node to listen on.
+    pub fn new_address(&self) -> anyhow::Result<SocketAddr> {
+        self.addresses.next()
+    }
+
+    /// The address that `from` must dial to reach `to`, which listens at `target`.
+    pub fn route(
+        &self,
+        from: NodeId,
+        to: NodeId,
+        target: SocketAddr,
+    ) -> anyhow::Result<SocketAddr> {
+        let Some(links) = &self.links else { return Ok(target) };
+        let entry = self.new_address()?;
+        links.open(from, to, entry, target)?;
+        Ok(entry)
+    }
+
+    /// Writes the key and configuration of a node that will serve `/health` at `http`.
+    pub fn add(
+        &self,
+        id: NodeId,
+        http: SocketAddr,
+        secret: &Secret,
+        config: &impl serde::Serialize,
+    ) -> anyhow::Result<()> {
+        let folder = self.folder_of(id);
+        std::fs::create_dir_all(folder.join(DATA_FOLDER))?;
+        secret.save(&folder.join(KEY_FILE))?;
+        std::fs::write(folder.join(CONFIG_FILE), toml::to_string(config)?)?;
+        self.members.write().insert(id, Arc::new(Mutex::new(Member::new(id, folder, http))));
+        Ok(())
+    }
+
+    /// Every node, running or not.
+    pub fn nodes(&self) -> Vec<NodeId> {
+        self.members.read().keys().copied().collect()
+    }
+
+    /// The nodes of one role.
+    pub fn nodes_of(&self, role: &str) -> Vec<NodeId> {
+        self.nodes().into_iter().filter(|id| id.role == role).collect()
+    }
+
+    /// Where a node serves HTTP.
+    pub fn address(&self, id: NodeId) -> SocketAddr {
+        self.member(id).lock().http
+    }
+
+    /// The base URL of a node, with no proxy on the way.
+    pub fn url(&self, id: NodeId) -> String {
+        format!("http://{}", self.address(id))
+    }
+
+    /// From its next start, the node runs `ferry <command> --config FILE` in place of its role.
+    pub fn set_command(&self, id: NodeId, command: &[&str]) {
+        self.member(id).lock().command = command.iter().map(|&word| word.to_owned()).collect();
+    }
+
+    /// Starts nodes on the given kind of disk, killing first any that still run.
+    pub fn start(&self, ids: &[NodeId], disk: Disk) -> anyhow::Result<()> {
+        ids.iter().try_for_each(|&id| {
+            self.member(id)
+                .lock()
+                .start(&self.program, disk)
+                .with_context(|| format!("can't start {id}"))
+        })
+    }
+
+    /// Sends SIGKILL to all of them at once, then waits until they are gone.
+    pub fn kill(&self, ids: &[NodeId]) {
+        let dying: Vec<_> = ids.iter().map(|&id| self.member(id).lock().strike()).collect();
+        drop(dying);
+    }
+
+    /// Sends SIGSTOP.
+    pub fn pause(&self, ids: &[NodeId]) -> anyhow::Result<()> {
+        self.signal(ids, Signal::STOP)
+    }
+
+    /// Sends SIGCONT.
+    pub fn resume(&self, ids: &[NodeId]) -> anyhow::Result<()> {
+        self.signal(ids, Signal::CONT)
+    }
+
+    /// Copies a node's disk, for a later start with [`Disk::Old`]. The node pauses meanwhile.
+    pub fn copy_disk(&self, id: NodeId) -> anyhow::Result<()> {
+        self.member(id).lock().copy_disk().with_context(|| format!("can't copy the disk of {id}"))
+    }
+
+    /// Whether a node's process exists, paused or not.
+    pub fn is_running(&self, id: NodeId) -> bool {
+        self.member(id).lock().is_running()
+    }
+
+    /// Fails if a node has ended without being killed, and shows the end of its log.
+    pub fn check_none_crashed(&self) -> anyhow::Result<()> {
+        self.nodes().into_iter().try_for_each(|id| self.check_not_crashed(id))
+    }
+
+    /// What a node has used, over all of its lives.
+    pub fn usage(&self, id: NodeId) -> Usage {
+        self.member(id).lock().usage()
+    }
+
+    /// The size of a node's data folder.
+    pub fn disk_bytes(&self, id: NodeId) -> u64 {
+        disk::size_bytes(&self.folder_of(id).join(DATA_FOLDER))
+    }
+
+    /// What a node says at `/health`, ready or not.
+    pub async fn health(&self, id: NodeId) -> anyhow::Result<Health> {
+        let answer = self.http.get(format!("{}/health", self.url(id))).send().await?;
+        Ok(answer.json().await?)
+    }
+
+    /// Waits until each of the nodes has been ready. Fails at once if one of them crashes.
+    pub async fn wait_ready(&self, ids: &[NodeId], within: Duration) -> anyhow::Result<()> {
+        let deadline = Instant::now() + within;
+        for &id in ids {
+            loop {
+                let health = self.health(id).await;
+                if health.as_ref().is_ok_and(|health| health.ready) {
+                    break;
+                }
+                self.check_not_crashed(id)?;
+                if Instant::now() > deadline {
+                    let log = self.member(id).lock().log_tail();
+                    bail!("{id} is not ready after {within:?}: {health:?}\n{log}");
+                }
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        }
+        Ok(())
+    }
+
+    fn check_not_crashed(&self, id: NodeId) -> anyhow::Result<()> {
+        match self.member(id).lock().crash() {
+            Some(crash) => bail!("{id} ended by itself with {crash}"),
+            None => Ok(()),
+        }
+    }
+
+    fn signal(&self, ids: &[NodeId], signal: Signal) -> anyhow::Result<()> {
+        Ok(ids.iter().try_for_each(|&id| self.member(id).lock().signal(signal))?)
+    }
+
+    fn member(&self, id: NodeId) -> Arc<Mutex<Member>> {
+        self.members.read().get(&id).unwrap_or_else(|| panic!("{id} is not in the cluster")).clone()
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        self.kill(&self.nodes());
+    }
+}
