@@ -1,0 +1,70 @@
+//! Which requests may enter a block, and at what fee.
+
+use bitcoin::Amount;
+use serde::{Deserialize, Serialize};
+
+use crate::{Action, MAX_REQUEST_BYTES, Nonce, Refusal, Request, State};
+
+/// Why a request is kept out of blocks. It costs nothing and changes nothing.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "each variant's message describes it and its fields")]
+pub enum Rejection {
+    #[error("the signature is not the account's, or is for another network")]
+    BadSignature,
+    #[error("the request takes {size_bytes} bytes, over the limit of {MAX_REQUEST_BYTES}")]
+    TooLarge { size_bytes: usize },
+    #[error("nonce {} is spent", nonce.0)]
+    NonceSpent { nonce: Nonce },
+    #[error("the fee must be at least {} units", required.to_sat())]
+    FeeTooLow { required: Amount },
+    #[error("a balance of {} units can't pay the fee", balance.to_sat())]
+    FeeUnpayable { balance: Amount },
+    #[error("the action would be refused: it {0}")]
+    WouldBeRefused(Refusal),
+}
+
+impl State {
+    /// The least fee at which `request` may enter a block, or why it may not at any fee. This is
+    /// the whole policy against spam: a free action must be limited here in some other way.
+    pub fn required_fee(&self, request: &Request) -> Result<Amount, Rejection> {
+        match request.action {
+            Action::Transfer { .. } => Ok(self.rules().fee),
+        }
+    }
+
+    /// Whether `request` may be next in a block. A block that holds one that may not is invalid,
+    /// which is why a request has one outcome at most. Signatures are checked apart, in batches.
+    pub fn admit(&self, request: &Request) -> Result<(), Rejection> {
+        let size_bytes = request.size_bytes();
+        if size_bytes > MAX_REQUEST_BYTES {
+            return Err(Rejection::TooLarge { size_bytes });
+        }
+        let account = self.accounts.get(&request.account);
+        if account.is_some_and(|account| account.nonces.is_spent(request.nonce)) {
+            return Err(Rejection::NonceSpent { nonce: request.nonce });
+        }
+        let required = self.required_fee(request)?;
+        if request.fee < required {
+            return Err(Rejection::FeeTooLow { required });
+        }
+        let balance = account.map_or(Amount::ZERO, |account| account.balance);
+        if balance < request.fee {
+            return Err(Rejection::FeeUnpayable { balance });
+        }
+        Ok(())
+    }
+
+    /// The check at a node's door: [`State::admit`], and also that the action isn't plainly
+    /// hopeless, so that a mistake doesn't cost its sender a fee.
+    pub fn screen(&self, request: &Request) -> Result<(), Rejection> {
+        self.admit(request)?;
+        let balance = self.balance(&request.account) - request.fee;
+        match request.action {
+            Action::Transfer { amount, .. } if amount > balance => {
+                Err(Rejection::WouldBeRefused(Refusal::Overdraft { balance, amount }))
+            }
+            _ => Ok(()),
+        }
+    }
+}

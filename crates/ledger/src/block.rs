@@ -1,0 +1,92 @@
+//! Blocks. A header commits to the state after its block, so one certificate proves any read.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Blob, Digest, Height, Request, SequencerIndex};
+
+/// The largest encoded block.
+pub const MAX_BLOCK_BYTES: usize = 4 * 1024 * 1024;
+
+/// The most that a body's facts and requests take together. The rest is for the header and lengths.
+pub const MAX_BODY_BYTES: usize = MAX_BLOCK_BYTES - 1024;
+
+/// Where, when and by whom a block is made: all that execution sees besides the body.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Slot {
+    /// The block's height.
+    pub height: Height,
+    /// The proposer's clock, in milliseconds of Unix time.
+    pub time_ms: u64,
+    /// Who collects the fees.
+    pub proposer: SequencerIndex,
+}
+
+/// What sequencers vote on.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Header {
+    /// One more than the parent's.
+    pub height: Height,
+    /// The parent's digest. The genesis has the network's id here.
+    pub parent: Digest,
+    /// Milliseconds of Unix time, never less than the parent's.
+    pub time_ms: u64,
+    /// The sequencer that made the block.
+    pub proposer: SequencerIndex,
+    /// The digest of the block's [`Body`].
+    pub body: Digest,
+    /// The Merkle root of the state after this block.
+    pub state_root: Digest,
+    /// The size of that state's keys and values: all that an honest snapshot can hold.
+    pub state_bytes: u64,
+    /// The Merkle root of this block's outcomes, keyed by request id.
+    pub outcomes_root: Digest,
+}
+
+impl Header {
+    /// The block's name.
+    pub fn digest(&self) -> Digest {
+        Digest::of("quay/header", self)
+    }
+
+    /// The slot that the block was made in.
+    pub fn slot(&self) -> Slot {
+        Slot { height: self.height, time_ms: self.time_ms, proposer: self.proposer }
+    }
+}
+
+/// A block's input to the state machine.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Body {
+    /// What the proposer saw on Keelchain. Facts take effect before the requests.
+    pub facts: Option<Blob>,
+    /// Applied in order.
+    pub requests: Vec<Request>,
+}
+
+impl Body {
+    /// What [`Header::body`] holds.
+    pub fn digest(&self) -> Digest {
+        Digest::of("quay/body", self)
+    }
+}
+
+/// A header and its body.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Block {
+    /// Commits to the body.
+    pub header: Header,
+    /// The facts and requests.
+    pub body: Body,
+}
+
+impl Block {
+    /// The header's digest. It names the body too only if [`Block::is_intact`].
+    pub fn digest(&self) -> Digest {
+        self.header.digest()
+    }
+
+    /// Whether the body is the one that the header names.
+    pub fn is_intact(&self) -> bool {
+        self.body.digest() == self.header.body
+    }
+}

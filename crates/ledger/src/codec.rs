@@ -1,0 +1,93 @@
+//! The one binary encoding, used on the wire, on disk and under every hash.
+//!
+//! Postcard accepts padded integers, so two byte strings can decode to one value. Digests are
+//! therefore taken of a value's re-encoding, never of the bytes that arrived.
+
+use std::{fmt, ops::Deref};
+
+use bytes::Bytes;
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de::DeserializeOwned};
+
+const ALWAYS_ENCODES: &str = "the ledger's types have known lengths and encode into memory";
+
+/// Why bytes are not a value of the expected type.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum DecodeError {
+    /// The bytes ended early, or held something impossible.
+    #[error("malformed encoding: {0}")]
+    Malformed(#[from] postcard::Error),
+    /// The value ended before the bytes did.
+    #[error("{0} bytes follow the value")]
+    Trailing(usize),
+}
+
+/// Encodes a value.
+pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    postcard::to_extend(value, Vec::with_capacity(64)).expect(ALWAYS_ENCODES)
+}
+
+/// The length of [`encode`]'s result, without allocating it.
+pub fn encoded_bytes<T: Serialize + ?Sized>(value: &T) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
+        .expect(ALWAYS_ENCODES)
+}
+
+/// Decodes a value that fills `bytes` exactly.
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
+    match postcard::take_from_bytes(bytes)? {
+        (value, []) => Ok(value),
+        (_, rest) => Err(DecodeError::Trailing(rest.len())),
+    }
+}
+
+/// Opaque bytes that are cheap to clone: raw in the binary encoding, hex in JSON.
+#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Blob(pub Bytes);
+
+impl Deref for Blob {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl<T: Into<Bytes>> From<T> for Blob {
+    fn from(bytes: T) -> Self {
+        Self(bytes.into())
+    }
+}
+
+impl fmt::Debug for Blob {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&hex::encode(&self.0))
+    }
+}
+
+impl Serialize for Blob {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serialize_bytes(self, serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Blob {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if deserializer.is_human_readable() {
+            hex::deserialize::<_, Vec<u8>>(deserializer).map(Self::from)
+        } else {
+            Bytes::deserialize(deserializer).map(Self)
+        }
+    }
+}
+
+pub(crate) fn serialize_bytes<S: Serializer>(bytes: &[u8], to: S) -> Result<S::Ok, S::Error> {
+    if to.is_human_readable() { hex::serialize(bytes, to) } else { to.serialize_bytes(bytes) }
+}
+
+pub(crate) fn deserialize_array<'de, D, const N: usize>(from: D) -> Result<[u8; N], D::Error>
+where
+    D: Deserializer<'de>,
+    [u8; N]: hex::FromHex<Error = hex::FromHexError>,
+{
+    if from.is_human_readable() { hex::deserialize(from) } else { serde_bytes::deserialize(from) }
+}

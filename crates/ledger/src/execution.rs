@@ -1,0 +1,100 @@
+//! Applying a block's body to a state. Proposing and checking a block take the same steps.
+
+use crate::{
+    AccountId, Action, Blob, Body, Event, MAX_BODY_BYTES, Outcome, Refusal, Rejection, Request,
+    RequestId, SequencerIndex, Slot, State, Write, codec,
+};
+
+/// Why no honest sequencer would have proposed a body.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message describes it and its fields")]
+pub enum InvalidBody {
+    #[error("there is no sequencer {0}")]
+    UnknownProposer(SequencerIndex),
+    #[error("the body takes more than {MAX_BODY_BYTES} bytes")]
+    TooLarge,
+    #[error("request {id} may not be in the block: {reason}")]
+    Inadmissible { id: RequestId, reason: Rejection },
+}
+
+/// All that a block did.
+pub struct Effects {
+    /// The state after it.
+    pub state: State,
+    /// The rows that it changed.
+    pub writes: Vec<Write>,
+    /// One for each request, in order.
+    pub outcomes: Vec<(RequestId, Outcome)>,
+    /// In the order that they happened.
+    pub events: Vec<Event>,
+}
+
+/// A block being applied, request by request. It checks everything but signatures.
+pub struct Execution {
+    state: State,
+    fee_account: AccountId,
+    room_bytes: usize,
+    outcomes: Vec<(RequestId, Outcome)>,
+    events: Vec<Event>,
+}
+
+impl Execution {
+    /// Starts a block on top of `parent`.
+    pub fn begin(parent: &State, slot: Slot, facts: Option<&Blob>) -> Result<Self, InvalidBody> {
+        let proposer = parent.rules().sequencers.get(usize::from(slot.proposer.0));
+        let room_bytes = MAX_BODY_BYTES.checked_sub(codec::encoded_bytes(&facts));
+        Ok(Self {
+            state: parent.clone(),
+            fee_account: *proposer.ok_or(InvalidBody::UnknownProposer(slot.proposer))?,
+            room_bytes: room_bytes.ok_or(InvalidBody::TooLarge)?,
+            outcomes: Vec::new(),
+            events: Vec::new(),
+        })
+    }
+
+    /// Applies a whole body.
+    pub fn run(parent: &State, slot: Slot, body: &Body) -> Result<Effects, InvalidBody> {
+        let mut execution = Self::begin(parent, slot, body.facts.as_ref())?;
+        body.requests.iter().try_for_each(|request| execution.apply(request))?;
+        Ok(execution.finish())
+    }
+
+    /// Applies the next request. An error changes nothing, so a proposer can leave that request
+    /// out and go on.
+    pub fn apply(&mut self, request: &Request) -> Result<(), InvalidBody> {
+        let id = request.id();
+        self.state.admit(request).map_err(|reason| InvalidBody::Inadmissible { id, reason })?;
+        self.room_bytes =
+            self.room_bytes.checked_sub(request.size_bytes()).ok_or(InvalidBody::TooLarge)?;
+
+        self.state.accounts.upsert(request.account, |account| {
+            account.nonces.spend(request.nonce);
+            account.balance -= request.fee;
+        });
+        self.state.credit(self.fee_account, request.fee);
+        let outcome = match self.act(request.account, &request.action) {
+            Ok(number) => Outcome::Accepted { number },
+            Err(refusal) => Outcome::Refused(refusal),
+        };
+        self.outcomes.push((id, outcome));
+        Ok(())
+    }
+
+    /// Carries out an action whose fee is paid. An action that refuses must have changed nothing.
+    fn act(&mut self, from: AccountId, action: &Action) -> Result<Option<u64>, Refusal> {
+        match *action {
+            Action::Transfer { to, amount } => {
+                self.state.debit(from, amount)?;
+                self.state.credit(to, amount);
+                self.events.push(Event::Transferred { from, to, amount });
+                Ok(None)
+            }
+        }
+    }
+
+    /// Ends the block.
+    pub fn finish(mut self) -> Effects {
+        let writes = self.state.take_writes();
+        Effects { state: self.state, writes, outcomes: self.outcomes, events: self.events }
+    }
+}

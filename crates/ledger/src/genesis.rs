@@ -1,0 +1,106 @@
+//! How a network starts, and the little that a client must know of it.
+
+use std::collections::BTreeSet;
+
+use bitcoin::Amount;
+use serde::{Deserialize, Serialize};
+
+use crate::{AccountId, Digest, Entry, EntryError, NetworkId, SequencerIndex, State};
+
+/// Half of what an amount can hold, so that no mint can make a balance overflow.
+const MAX_GENESIS_UNITS: u128 = (u64::MAX / 2) as u128;
+
+/// The constants of one network.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rules {
+    /// Each sequencer's ed25519 key. It signs votes, and its account collects fees.
+    pub sequencers: Vec<AccountId>,
+    /// How long one sequencer leads.
+    pub turn_ms: u64,
+    /// The least fee for a transfer.
+    pub fee: Amount,
+}
+
+impl State {
+    /// The network's constants.
+    pub fn rules(&self) -> &Rules {
+        self.rules.get(&()).expect("a state comes from a genesis, which is checked to have rules")
+    }
+}
+
+/// All that a client needs to check what any node tells it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Network {
+    /// The digest of the genesis.
+    pub id: NetworkId,
+    /// As in [`Rules`].
+    pub sequencers: Vec<AccountId>,
+    /// As in [`Rules`].
+    pub turn_ms: u64,
+    /// As in [`Rules`].
+    pub fee: Amount,
+}
+
+impl Network {
+    /// The position of the sequencer with this key.
+    pub fn sequencer_index(&self, key: &AccountId) -> Option<SequencerIndex> {
+        let position = self.sequencers.iter().position(|sequencer| sequencer == key)?;
+        position.try_into().ok().map(SequencerIndex)
+    }
+}
+
+/// Why a network can't start from a genesis.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message describes it")]
+pub enum GenesisError {
+    #[error("the genesis has a bad entry: {0}")]
+    Entry(#[from] EntryError),
+    #[error("the genesis needs from 1 to 255 sequencers, all different")]
+    Sequencers,
+    #[error("the genesis' balances add up to more than {MAX_GENESIS_UNITS} units")]
+    Supply,
+}
+
+/// The state at height zero. Its file is its [`crate::codec`] encoding.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Genesis {
+    rules: Rules,
+    entries: Vec<Entry>,
+}
+
+impl Genesis {
+    /// A genesis with all of `state`'s rows.
+    pub fn new(rules: Rules, state: &State) -> Self {
+        Self { rules, entries: state.entries().collect() }
+    }
+
+    /// A genesis with nothing but funded accounts.
+    pub fn funded(rules: Rules, balances: impl IntoIterator<Item = (AccountId, Amount)>) -> Self {
+        let mut state = State::default();
+        balances.into_iter().for_each(|(account, amount)| state.credit(account, amount));
+        Self::new(rules, &state)
+    }
+
+    /// The network that starts here. This hashes the whole genesis, so keep the result.
+    pub fn network(&self) -> Network {
+        let Rules { sequencers, turn_ms, fee } = self.rules.clone();
+        Network { id: NetworkId(Digest::of("quay/genesis", self).0), sequencers, turn_ms, fee }
+    }
+
+    /// Checks the genesis and builds its state.
+    pub fn state(&self) -> Result<State, GenesisError> {
+        let count = self.rules.sequencers.len();
+        let distinct = self.rules.sequencers.iter().collect::<BTreeSet<_>>().len();
+        if distinct != count || !(1..=usize::from(u8::MAX)).contains(&count) {
+            return Err(GenesisError::Sequencers);
+        }
+        let mut state = State::restore(&self.entries)?;
+        let units = state.accounts.iter().map(|(_, account)| u128::from(account.balance.to_sat()));
+        if units.sum::<u128>() > MAX_GENESIS_UNITS {
+            return Err(GenesisError::Supply);
+        }
+        state.rules.insert((), self.rules.clone());
+        state.take_writes();
+        Ok(state)
+    }
+}

@@ -1,0 +1,117 @@
+//! Names for things, as distinct types so that one can't be passed for another.
+
+use std::{fmt, num::ParseIntError, str::FromStr};
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use sha2::{Digest as _, Sha256};
+
+use crate::codec;
+
+/// Declares a byte array that reads and prints as hex.
+macro_rules! hex_array {
+    ($(#[$doc:meta])* $name:ident, $length:literal) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        pub struct $name(pub [u8; $length]);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                formatter.pad(&hex::encode(self.0))
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                fmt::Display::fmt(self, formatter)
+            }
+        }
+
+        impl FromStr for $name {
+            type Err = hex::FromHexError;
+
+            fn from_str(text: &str) -> Result<Self, Self::Err> {
+                hex::FromHex::from_hex(text).map(Self)
+            }
+        }
+
+        impl Serialize for $name {
+            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                codec::serialize_bytes(&self.0, serializer)
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $name {
+            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                codec::deserialize_array(deserializer).map(Self)
+            }
+        }
+    };
+}
+
+hex_array! {
+    /// A SHA-256 hash.
+    Digest, 32
+}
+hex_array! {
+    /// An account's ed25519 public key.
+    AccountId, 32
+}
+hex_array! {
+    /// The digest of a network's genesis. Signatures cover it, so they are void on any other.
+    NetworkId, 32
+}
+hex_array! {
+    /// The digest of all of a request but its signature, so signing again makes no new request.
+    RequestId, 32
+}
+hex_array! {
+    /// An ed25519 signature.
+    Signature, 64
+}
+
+impl Digest {
+    /// Hashes a value's encoding. The namespace keeps digests of different kinds of value apart.
+    pub fn of<T: Serialize + ?Sized>(namespace: &str, value: &T) -> Self {
+        Self(Sha256::digest(codec::encode(&(namespace, value))).into())
+    }
+}
+
+/// A Quay block's position. The genesis is at zero.
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Height(pub u64);
+
+impl Height {
+    /// The height of the genesis.
+    pub const GENESIS: Self = Self(0);
+
+    /// The height of a child. It saturates, because a peer may name any height.
+    pub fn next(self) -> Self {
+        Self(self.0.saturating_add(1))
+    }
+}
+
+impl fmt::Display for Height {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+impl FromStr for Height {
+    type Err = ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        text.parse().map(Self)
+    }
+}
+
+/// A sequencer's position in the genesis' list.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SequencerIndex(pub u8);
+
+impl fmt::Display for SequencerIndex {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}

@@ -1,0 +1,34 @@
+//! Quay's state machine: pure, typed and in memory.
+//!
+//! A [`State`] is a set of [`Table`]s. A signed [`Request`] passes [`State::admit`] and is then
+//! applied by an [`Execution`], which yields the next state, each request's [`Outcome`] and the
+//! entries that changed. Hashing those into a root, and keeping them, is the `replica` crate's job.
+
+mod accounts;
+mod admission;
+mod block;
+pub mod codec;
+mod execution;
+mod genesis;
+mod ids;
+mod nonces;
+mod outcome;
+mod request;
+mod signing;
+mod state;
+mod table;
+
+pub use accounts::Account;
+pub use admission::Rejection;
+pub use bitcoin::Amount;
+pub use block::{Block, Body, Header, MAX_BLOCK_BYTES, MAX_BODY_BYTES, Slot};
+pub use codec::Blob;
+pub use execution::{Effects, Execution, InvalidBody};
+pub use genesis::{Genesis, GenesisError, Network, Rules};
+pub use ids::{AccountId, Digest, Height, NetworkId, RequestId, SequencerIndex, Signature};
+pub use nonces::{MAX_NONCE_RUNS, Nonce, Nonces};
+pub use outcome::{Event, Outcome, Refusal};
+pub use request::{Action, MAX_REQUEST_BYTES, Request};
+pub use signing::{AccountKey, Signer, all_signed, check_signatures};
+pub use state::{State, keys};
+pub use table::{Entry, EntryError, Key, Table, Write};

@@ -1,0 +1,101 @@
+//! Replay protection that lets an account's requests land in any order.
+//!
+//! An account remembers the nonces it has used as runs of consecutive numbers. A wallet that
+//! counts upwards has one run, however much it has sent; each request that is late or lost leaves
+//! a gap. See `journal/replay-protection.md`.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error as _};
+
+/// The most runs an account keeps. Past it the oldest gap closes, and a request in that gap can
+/// never land. Twice this many consecutive nonces can arrive in any order without that happening.
+pub const MAX_NONCE_RUNS: usize = 2048;
+
+/// A number that an account uses once.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Nonce(pub u64);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+struct Run {
+    first: u64,
+    last: u64,
+}
+
+/// The nonces that an account can no longer use. The set only ever grows.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Nonces {
+    /// Ascending, with a gap between neighbours. Shared, because tables clone their values.
+    runs: Arc<[Run]>,
+}
+
+impl Nonces {
+    /// Whether `nonce` was used, or given up on.
+    pub fn is_spent(&self, nonce: Nonce) -> bool {
+        self.runs.get(self.position(nonce)).is_some_and(|run| run.first <= nonce.0)
+    }
+
+    /// The highest nonce used so far. Every one above it is free.
+    pub fn highest(&self) -> Option<Nonce> {
+        self.runs.last().map(|run| Nonce(run.last))
+    }
+
+    /// Marks `nonce` as spent.
+    pub fn spend(&mut self, nonce: Nonce) {
+        if self.is_spent(nonce) {
+            return;
+        }
+        let (mut before, mut after) = self.runs.split_at(self.position(nonce));
+        let mut run = Run { first: nonce.0, last: nonce.0 };
+        if let [rest @ .., below] = before
+            && below.last + 1 == nonce.0
+        {
+            (run.first, before) = (below.first, rest);
+        }
+        if let [above, rest @ ..] = after
+            && above.first - 1 == nonce.0
+        {
+            (run.last, after) = (above.last, rest);
+        }
+        let mut runs = [before, &[run], after].concat();
+        if runs.len() > MAX_NONCE_RUNS {
+            runs[0].first = runs.remove(0).first;
+        }
+        self.runs = runs.into();
+    }
+
+    /// The index of the first run that doesn't end below `nonce`.
+    fn position(&self, nonce: Nonce) -> usize {
+        self.runs.partition_point(|run| run.last < nonce.0)
+    }
+}
+
+/// Each run is encoded as (distance from the last run, length less one). Nonces are large and
+/// distances small, so a gap takes two or three bytes where its bounds would take sixteen.
+impl Serialize for Nonces {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut last = 0;
+        serializer.collect_seq(
+            self.runs.iter().map(|run| {
+                (run.first - std::mem::replace(&mut last, run.last), run.last - run.first)
+            }),
+        )
+    }
+}
+
+impl<'de> Deserialize<'de> for Nonces {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let steps = Vec::<(u64, u64)>::deserialize(deserializer)?;
+        if steps.is_empty() {
+            return Ok(Self::default());
+        }
+        let mut last = 0u64;
+        let runs = steps.into_iter().map(|(distance, extent)| {
+            let first = last.checked_add(distance)?;
+            last = first.checked_add(extent)?;
+            Some(Run { first, last })
+        });
+        let runs = runs.collect::<Option<_>>();
+        runs.map(|runs| Self { runs }).ok_or_else(|| D::Error::custom("a nonce overflows"))
+    }
+}

@@ -1,0 +1,56 @@
+//! What came of a request that reached a block.
+
+use bitcoin::Amount;
+use serde::{Deserialize, Serialize};
+
+use crate::AccountId;
+
+/// A request's one and final result. Either way its fee is paid and its nonce spent.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    /// The action took effect.
+    Accepted {
+        /// The number of what it created, if it created something.
+        number: Option<u64>,
+    },
+    /// The action changed nothing.
+    Refused(Refusal),
+}
+
+impl Outcome {
+    /// Whether the action took effect.
+    pub fn is_accepted(&self) -> bool {
+        matches!(self, Self::Accepted { .. })
+    }
+}
+
+/// Why an action in a block changed nothing.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum Refusal {
+    /// The account holds too little.
+    #[error("needs {} units, but has {} after the fee", amount.to_sat(), balance.to_sat())]
+    Overdraft {
+        /// What the account held once the fee was paid.
+        balance: Amount,
+        /// What the action needed.
+        amount: Amount,
+    },
+}
+
+/// Something that a block did, for those who follow the chain. Events are not stored or hashed:
+/// executing the block again gives the same ones.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Event {
+    /// Coins moved between accounts.
+    Transferred {
+        /// The sender.
+        from: AccountId,
+        /// The receiver.
+        to: AccountId,
+        /// What the receiver got.
+        amount: Amount,
+    },
+}

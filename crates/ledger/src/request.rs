@@ -1,0 +1,51 @@
+//! What an account can ask of Quay.
+
+use bitcoin::Amount;
+use serde::{Deserialize, Serialize};
+
+use crate::{AccountId, Digest, Nonce, RequestId, Signature, codec};
+
+/// The largest encoded request: an action of 256 KiB, and room for the fields around it.
+pub const MAX_REQUEST_BYTES: usize = 257 * 1024;
+
+/// What a request does.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Action {
+    /// Moves coins to another account, which need not exist yet.
+    Transfer {
+        /// The receiver.
+        to: AccountId,
+        /// What it receives. The fee comes on top.
+        amount: Amount,
+    },
+}
+
+/// An action, signed by the account that pays for it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request {
+    /// The signer.
+    pub account: AccountId,
+    /// Any nonce that the account hasn't spent. Consecutive ones keep the account small.
+    pub nonce: Nonce,
+    /// Paid to the block's proposer, whether the action is accepted or refused.
+    pub fee: Amount,
+    /// What to do.
+    pub action: Action,
+    /// Over the network's id and the request's.
+    pub signature: Signature,
+}
+
+impl Request {
+    /// The request's name. It leaves the signature out, so having checked one request with this id
+    /// says nothing about another's signature.
+    pub fn id(&self) -> RequestId {
+        let Self { account, nonce, fee, action, signature: _ } = self;
+        RequestId(Digest::of("quay/request", &(account, nonce, fee, action)).0)
+    }
+
+    /// The space that the request takes in a block.
+    pub fn size_bytes(&self) -> usize {
+        codec::encoded_bytes(self)
+    }
+}

@@ -1,0 +1,99 @@
+//! Making and checking requests' signatures.
+//!
+//! Checks follow ZIP 215, under which a batch and a single check accept exactly the same
+//! signatures. Otherwise a crafted one could split the sequencers.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bitcoin::Amount;
+use ed25519_zebra::{SigningKey, VerificationKeyBytes, batch};
+
+use crate::{AccountId, Action, NetworkId, Nonce, Request, Signature};
+
+const NAMESPACE: &[u8] = b"ferrybridge/quay/request";
+
+fn signed_message(network: NetworkId, request: &Request) -> Vec<u8> {
+    [NAMESPACE, &network.0, &request.id().0].concat()
+}
+
+/// An account's secret key.
+#[derive(Clone)]
+pub struct AccountKey(SigningKey);
+
+impl AccountKey {
+    /// The key with this RFC 8032 seed.
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        Self(SigningKey::from(seed))
+    }
+
+    /// The account that the key controls.
+    pub fn id(&self) -> AccountId {
+        AccountId(VerificationKeyBytes::from(&self.0).into())
+    }
+
+    /// Makes a request with a nonce of the caller's choice.
+    pub fn sign(&self, network: NetworkId, nonce: Nonce, fee: Amount, action: Action) -> Request {
+        let signature = Signature([0; 64]);
+        let mut request = Request { account: self.id(), nonce, fee, action, signature };
+        request.signature = Signature(self.0.sign(&signed_message(network, &request)).to_bytes());
+        request
+    }
+}
+
+/// A key that numbers its own requests, and needs neither a disk nor a read to do so.
+pub struct Signer {
+    key: AccountKey,
+    network: NetworkId,
+    next_nonce: AtomicU64,
+}
+
+impl Signer {
+    /// Counts up from the clock. Signing takes longer than a microsecond, so an earlier run of the
+    /// program can't have got this far. Keep one signer for as long as possible: each new one
+    /// leaves a gap in the account's nonces.
+    pub fn new(key: AccountKey, network: NetworkId, unix_time_micros: u64) -> Self {
+        Self { key, network, next_nonce: AtomicU64::new(unix_time_micros) }
+    }
+
+    /// The account that signs.
+    pub fn id(&self) -> AccountId {
+        self.key.id()
+    }
+
+    /// Makes a request with the next nonce. To retry, send that request again: signing the action
+    /// again makes a second request, and both may land.
+    pub fn sign(&self, fee: Amount, action: Action) -> Request {
+        let nonce = Nonce(self.next_nonce.fetch_add(1, Ordering::Relaxed));
+        self.key.sign(self.network, nonce, fee, action)
+    }
+}
+
+fn batch_item(network: NetworkId, request: &Request) -> batch::Item {
+    let signature = ed25519_zebra::Signature::from_bytes(&request.signature.0);
+    (request.account.0.into(), signature, &signed_message(network, request)).into()
+}
+
+impl Request {
+    /// Whether the account signed this request for `network`.
+    pub fn is_signed(&self, network: NetworkId) -> bool {
+        batch_item(network, self).verify_single().is_ok()
+    }
+}
+
+/// Whether every request [is signed](Request::is_signed), checked as one batch.
+pub fn all_signed<'a>(network: NetworkId, requests: impl IntoIterator<Item = &'a Request>) -> bool {
+    let requests: Vec<_> = requests.into_iter().collect();
+    if requests.len() <= 1 {
+        return requests.iter().all(|request| request.is_signed(network));
+    }
+    let mut verifier = batch::Verifier::new();
+    requests.into_iter().for_each(|request| verifier.queue(batch_item(network, request)));
+    verifier.verify(rand::rng()).is_ok()
+}
+
+/// Whether each request [is signed](Request::is_signed). Forgeries can make this cost one batch
+/// and one single check for each request, and no more.
+pub fn check_signatures(network: NetworkId, requests: &[Request]) -> Vec<bool> {
+    let all = all_signed(network, requests);
+    requests.iter().map(|request| all || request.is_signed(network)).collect()
+}

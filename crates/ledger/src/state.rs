@@ -1,0 +1,105 @@
+//! All of Quay's state: the list of its tables, and what can be done to all of them at once.
+
+use crate::{Account, AccountId, Blob, Entry, EntryError, Key, Rules, Table, Write, table::Stored};
+
+/// Declares [`State`] and [`keys`] from lines of the form `prefix name: Key => Value,`.
+macro_rules! tables {
+    ($($(#[$doc:meta])* $prefix:literal $name:ident: $key:ty => $value:ty,)*) => {
+        /// Quay's state after some block. Cloning takes constant time, so a fork costs only what
+        /// it changes.
+        #[derive(Clone, Default)]
+        pub struct State {
+            $($(#[$doc])* pub $name: Table<$key, $value>,)*
+        }
+
+        /// For each table of [`State`], a function that names a row for a provable read.
+        pub mod keys {
+            use super::*;
+
+            $($(#[$doc])* pub fn $name(key: &$key) -> Key<$value> {
+                Key::new($prefix, key)
+            })*
+        }
+
+        const PREFIXES: &[u8] = &[$($prefix),*];
+
+        #[deny(unreachable_patterns, reason = "two tables must not share a prefix")]
+        impl State {
+            fn table(&self, prefix: u8) -> Option<&dyn Stored> {
+                match prefix {
+                    $($prefix => Some(&self.$name),)*
+                    _ => None,
+                }
+            }
+
+            fn table_mut(&mut self, prefix: u8) -> Option<&mut dyn Stored> {
+                match prefix {
+                    $($prefix => Some(&mut self.$name),)*
+                    _ => None,
+                }
+            }
+        }
+    };
+}
+
+tables! {
+    /// One row, fixed at genesis: the sequencers and the fee.
+    0 rules: () => Rules,
+    /// Balances and spent nonces.
+    1 accounts: AccountId => Account,
+}
+
+impl State {
+    /// Rebuilds a state from its entries, in any order.
+    pub fn restore<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Result<Self, EntryError> {
+        let mut state = Self::default();
+        entries.into_iter().try_for_each(|entry| state.restore_entry(&entry.key, &entry.value))?;
+        Ok(state)
+    }
+
+    /// One step of [`State::restore`], for entries that arrive as a stream.
+    pub fn restore_entry(&mut self, key: &[u8], value: &[u8]) -> Result<(), EntryError> {
+        let (&prefix, key) = key.split_first().ok_or(EntryError::UnknownTable)?;
+        Ok(self.table_mut(prefix).ok_or(EntryError::UnknownTable)?.restore(key, value)?)
+    }
+
+    /// The encoded value under a stored key.
+    pub fn read(&self, key: &[u8]) -> Option<Blob> {
+        let (&prefix, key) = key.split_first()?;
+        self.table(prefix)?.read(key)
+    }
+
+    /// Every entry, table by table, in an order that all replicas share.
+    pub fn entries(&self) -> impl Iterator<Item = Entry> {
+        self.entries_of(PREFIXES)
+    }
+
+    /// The rest of [`State::entries`] after the stored key `after`.
+    pub fn entries_after<'a>(
+        &'a self,
+        after: &[u8],
+    ) -> Result<impl Iterator<Item = Entry> + use<'a>, EntryError> {
+        let (&prefix, key) = after.split_first().ok_or(EntryError::UnknownTable)?;
+        let table = self.table(prefix).ok_or(EntryError::UnknownTable)?;
+        let later = PREFIXES.rsplit(|&other| other == prefix).next().unwrap_or_default();
+        Ok(table.entries_after(prefix, Some(key))?.chain(self.entries_of(later)))
+    }
+
+    fn entries_of(&self, prefixes: &'static [u8]) -> impl Iterator<Item = Entry> {
+        prefixes.iter().flat_map(|&prefix| {
+            let entries =
+                self.table(prefix).and_then(|table| table.entries_after(prefix, None).ok());
+            entries.expect("every listed prefix has a table, and there is no key to decode")
+        })
+    }
+
+    /// The rows changed since the last call, each once.
+    pub fn take_writes(&mut self) -> Vec<Write> {
+        let mut writes = Vec::new();
+        for &prefix in PREFIXES {
+            let table = self.table_mut(prefix).expect("every listed prefix has a table");
+            table.take_writes(prefix, &mut writes);
+        }
+        writes
+    }
+}

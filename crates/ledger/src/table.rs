@@ -1,0 +1,190 @@
+//! A typed map that clones in constant time and remembers what changed.
+
+use std::{
+    marker::PhantomData,
+    ops::{Bound, RangeBounds},
+};
+
+use imbl::{OrdMap, OrdSet};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use crate::codec::{self, Blob, DecodeError};
+
+/// One row of a table in its stored form.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// The table's prefix, then the encoded key.
+    pub key: Blob,
+    /// The encoded value.
+    pub value: Blob,
+}
+
+/// A change to one row.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Write {
+    /// As in [`Entry`].
+    pub key: Blob,
+    /// The new value, or `None` if the row is gone.
+    pub value: Option<Blob>,
+}
+
+/// Why stored bytes are not a row of any table.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum EntryError {
+    /// The key is empty, or starts with a byte that no table has.
+    #[error("the key names no table")]
+    UnknownTable,
+    /// The key or the value doesn't have the table's type.
+    #[error("the row doesn't fit its table: {0}")]
+    Malformed(#[from] DecodeError),
+}
+
+/// Where a value of type `V` is kept, in the form that proofs use. Made by [`crate::keys`].
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Key<V> {
+    bytes: Blob,
+    value: PhantomData<fn() -> V>,
+}
+
+impl<V> Key<V> {
+    pub(crate) fn new<K: Serialize>(prefix: u8, key: &K) -> Self {
+        Self { bytes: stored_key(prefix, key), value: PhantomData }
+    }
+
+    /// The stored key.
+    pub fn bytes(&self) -> &Blob {
+        &self.bytes
+    }
+}
+
+fn stored_key<K: Serialize>(prefix: u8, key: &K) -> Blob {
+    codec::encode(&(prefix, key)).into()
+}
+
+/// An ordered map, shared between a state and its forks.
+///
+/// The first write near a shared row clones the row's neighbours too, so put anything large in a
+/// value behind an `Arc` or a [`Blob`].
+#[derive(Clone)]
+pub struct Table<K, V> {
+    rows: OrdMap<K, V>,
+    changed: OrdSet<K>,
+}
+
+impl<K, V> Default for Table<K, V> {
+    fn default() -> Self {
+        Self { rows: OrdMap::new(), changed: OrdSet::new() }
+    }
+}
+
+impl<K: Ord + Clone, V: Clone> Table<K, V> {
+    /// The value under `key`.
+    pub fn get(&self, key: &K) -> Option<&V> {
+        self.rows.get(key)
+    }
+
+    /// Whether `key` has a value.
+    pub fn contains(&self, key: &K) -> bool {
+        self.rows.contains_key(key)
+    }
+
+    /// The number of rows.
+    pub fn len(&self) -> usize {
+        self.rows.len()
+    }
+
+    /// Whether there are no rows.
+    pub fn is_empty(&self) -> bool {
+        self.rows.is_empty()
+    }
+
+    /// All rows, in the order of their keys.
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = (&K, &V)> {
+        self.rows.iter()
+    }
+
+    /// The rows whose keys are in `range`, in order.
+    pub fn range(&self, range: impl RangeBounds<K>) -> impl DoubleEndedIterator<Item = (&K, &V)> {
+        self.rows.range(range)
+    }
+
+    /// Sets the value under `key`, and returns the one it replaces.
+    pub fn insert(&mut self, key: K, value: V) -> Option<V> {
+        self.changed.insert(key.clone());
+        self.rows.insert(key, value)
+    }
+
+    /// Removes and returns the value under `key`.
+    pub fn remove(&mut self, key: &K) -> Option<V> {
+        let value = self.rows.remove(key)?;
+        self.changed.insert(key.clone());
+        Some(value)
+    }
+
+    /// Changes the value under `key` in place, if there is one.
+    pub fn update<T>(&mut self, key: &K, change: impl FnOnce(&mut V) -> T) -> Option<T> {
+        let value = self.rows.get_mut(key)?;
+        self.changed.insert(key.clone());
+        Some(change(value))
+    }
+
+    /// Changes the value under `key` in place, starting from the default if there is none.
+    pub fn upsert<T>(&mut self, key: K, change: impl FnOnce(&mut V) -> T) -> T
+    where
+        V: Default,
+    {
+        self.changed.insert(key.clone());
+        match self.rows.get_mut(&key) {
+            Some(value) => change(value),
+            None => change(self.rows.entry(key).or_default()),
+        }
+    }
+}
+
+/// A table seen as bytes. Keys going in have lost their prefix; keys coming out carry `prefix`.
+pub(crate) trait Stored {
+    fn read(&self, key: &[u8]) -> Option<Blob>;
+
+    /// Adds a row without counting it as a change.
+    fn restore(&mut self, key: &[u8], value: &[u8]) -> Result<(), DecodeError>;
+
+    fn entries_after(&self, prefix: u8, key: Option<&[u8]>) -> Result<Entries<'_>, DecodeError>;
+
+    fn take_writes(&mut self, prefix: u8, writes: &mut Vec<Write>);
+}
+
+pub(crate) type Entries<'a> = Box<dyn Iterator<Item = Entry> + 'a>;
+
+impl<K, V> Stored for Table<K, V>
+where
+    K: Ord + Clone + Serialize + DeserializeOwned,
+    V: Clone + Serialize + DeserializeOwned,
+{
+    fn read(&self, key: &[u8]) -> Option<Blob> {
+        let typed: K = codec::decode(key).ok()?;
+        // A padded spelling of a key is another key as far as a proof is concerned.
+        let canonical = codec::encode(&typed) == key;
+        self.rows.get(&typed).filter(|_| canonical).map(|value| codec::encode(value).into())
+    }
+
+    fn restore(&mut self, key: &[u8], value: &[u8]) -> Result<(), DecodeError> {
+        self.rows.insert(codec::decode(key)?, codec::decode(value)?);
+        Ok(())
+    }
+
+    fn entries_after(&self, prefix: u8, key: Option<&[u8]>) -> Result<Entries<'_>, DecodeError> {
+        let start = key.map(codec::decode::<K>).transpose()?;
+        let rows = self.range((start.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
+        Ok(Box::new(rows.map(move |(key, value)| Entry {
+            key: stored_key(prefix, key),
+            value: codec::encode(value).into(),
+        })))
+    }
+
+    fn take_writes(&mut self, prefix: u8, writes: &mut Vec<Write>) {
+        writes.extend(std::mem::take(&mut self.changed).iter().map(|key| Write {
+            key: stored_key(prefix, key),
+            value: self.rows.get(key).map(|value| codec::encode(value).into()),
+        }));
+    }
+}
