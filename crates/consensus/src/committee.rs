@@ -1,0 +1,163 @@
+//! Who the sequencers are, and their signatures in a form that needs no engine to read.
+//!
+//! The engine numbers sequencers in the order of their keys, and everything else in the order of
+//! the network file. The two numberings meet only here.
+
+use std::fmt;
+use std::sync::Arc;
+
+use commonware_codec::types::lazy::Lazy;
+use commonware_codec::{DecodeExt, Encode};
+use commonware_consensus::simplex::types::Proposal;
+use commonware_consensus::types::{Epoch, Round, View};
+use commonware_cryptography::Signer;
+use commonware_cryptography::certificate::Signers;
+use commonware_cryptography::ed25519::certificate::Certificate;
+use commonware_cryptography::ed25519::{PrivateKey, PublicKey, Signature};
+use commonware_utils::ordered::{Quorum, Set};
+use commonware_utils::{N3f1, Participant};
+use serde::{Deserialize, Serialize};
+
+use crate::Finalization;
+
+/// A sequencer's place in the network file's list.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Seat(pub u16);
+
+impl fmt::Display for Seat {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+/// A quorum's votes to finalize a block.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Finality {
+    /// The view in which the block was proposed.
+    pub view: u64,
+    /// The view of its parent.
+    pub parent_view: u64,
+    /// The block's digest.
+    pub digest: [u8; 32],
+    /// In the order of seats.
+    pub signatures: Vec<(Seat, [u8; 64])>,
+}
+
+/// Why keys don't make a committee.
+#[derive(Debug, thiserror::Error)]
+pub enum CommitteeError {
+    /// The bytes are no point on the curve.
+    #[error("the key of sequencer {0} is not an ed25519 key")]
+    MalformedKey(usize),
+    /// One sequencer would have two votes.
+    #[error("two sequencers have the same key")]
+    RepeatedKey,
+    /// The node was given the wrong key or the wrong network.
+    #[error("this node's key is not a sequencer's key in this network")]
+    Stranger,
+}
+
+/// The sequencers of one network.
+#[derive(Clone, Debug)]
+pub struct Committee {
+    namespace: Arc<[u8]>,
+    by_seat: Arc<[PublicKey]>,
+    participants: Set<PublicKey>,
+}
+
+/// One sequencer of a committee, with its signing key.
+#[derive(Clone, Debug)]
+pub struct Member {
+    /// All the sequencers.
+    pub committee: Committee,
+    /// This one's seat.
+    pub seat: Seat,
+    pub(crate) key: PrivateKey,
+}
+
+impl Committee {
+    /// The committee with `keys` in the order of seats. Votes are valid only in `namespace`.
+    pub fn new(namespace: &[u8], keys: &[[u8; 32]]) -> Result<Self, CommitteeError> {
+        let decode = |(seat, key): (usize, &[u8; 32])| {
+            PublicKey::decode(key.encode()).map_err(|_| CommitteeError::MalformedKey(seat))
+        };
+        let by_seat = keys.iter().enumerate().map(decode).collect::<Result<Vec<_>, _>>()?;
+        let participants =
+            Set::try_from(by_seat.clone()).map_err(|_| CommitteeError::RepeatedKey)?;
+        Ok(Self { namespace: namespace.into(), by_seat: by_seat.into(), participants })
+    }
+
+    /// The sequencer whose ed25519 key has this seed.
+    pub fn member(&self, seed: [u8; 32]) -> Result<Member, CommitteeError> {
+        let key = PrivateKey::decode(seed.encode()).expect("any 32 bytes are a seed");
+        let seat = self.seat(&key.public_key()).ok_or(CommitteeError::Stranger)?;
+        Ok(Member { committee: self.clone(), seat, key })
+    }
+
+    /// Every seat, in order.
+    pub fn seats(&self) -> impl ExactSizeIterator<Item = Seat> + use<> {
+        (0..self.by_seat.len() as u16).map(Seat)
+    }
+
+    /// The key by which links know `seat`.
+    pub fn key(&self, seat: Seat) -> Option<&PublicKey> {
+        self.by_seat.get(usize::from(seat.0))
+    }
+
+    /// The seat of `key`.
+    pub fn seat(&self, key: &PublicKey) -> Option<Seat> {
+        self.seats().find(|&seat| self.key(seat) == Some(key))
+    }
+
+    /// How many votes make a certificate: 9 of 12, or 3 of 4.
+    pub fn quorum(&self) -> usize {
+        self.participants.quorum::<N3f1>() as usize
+    }
+
+    pub(crate) fn namespace(&self) -> &[u8] {
+        &self.namespace
+    }
+
+    pub(crate) fn participants(&self) -> &Set<PublicKey> {
+        &self.participants
+    }
+
+    pub(crate) fn seat_of(&self, participant: Participant) -> Option<Seat> {
+        self.seat(self.participants.key(participant)?)
+    }
+
+    pub(crate) fn export(&self, finalization: &Finalization) -> Option<Finality> {
+        let Finalization { proposal, certificate } = finalization;
+        let votes = certificate.signers.iter().zip(&certificate.signatures);
+        let mut signatures = votes
+            .map(|(signer, signature)| Some((self.seat_of(signer)?, signature_bytes(signature)?)))
+            .collect::<Option<Vec<_>>>()?;
+        signatures.sort_unstable();
+        Some(Finality {
+            view: proposal.round.view().get(),
+            parent_view: proposal.parent.get(),
+            digest: proposal.payload.0,
+            signatures,
+        })
+    }
+
+    pub(crate) fn import(&self, finality: &Finality) -> Option<Finalization> {
+        let import = |(seat, signature): &(Seat, [u8; 64])| {
+            let signer = self.participants.index(self.key(*seat)?)?;
+            Some((signer, Lazy::from(Signature::decode(signature.encode()).ok()?)))
+        };
+        let mut votes = finality.signatures.iter().map(import).collect::<Option<Vec<_>>>()?;
+        votes.sort_by_key(|(signer, _)| *signer);
+        let (signers, signatures): (Vec<_>, Vec<_>) = votes.into_iter().unzip();
+        let signers = Signers::try_from((&self.participants, signers)).ok()?;
+        let round = Round::new(Epoch::zero(), View::new(finality.view));
+        Some(Finalization {
+            proposal: Proposal::new(round, View::new(finality.parent_view), finality.digest.into()),
+            certificate: Certificate { signers, signatures },
+        })
+    }
+}
+
+pub(crate) fn signature_bytes(signature: &Lazy<Signature>) -> Option<[u8; 64]> {
+    signature.get()?.as_ref().try_into().ok()
+}

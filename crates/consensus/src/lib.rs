@@ -1,0 +1,38 @@
+//! Orders opaque blocks among Quay's sequencers, with commonware's simplex.
+//!
+//! The engine agrees on digests, and commonware's marshal turns them into a gapless [`Chain`] of
+//! blocks. This crate adds what Quay needs on top: turns measured in time, the [`rejoin`] rule for
+//! disks that may be old or empty, and [`Evidence`] of equivocation. It knows nothing of the ledger,
+//! so that its slow generic code is compiled once. The same code runs over [`tcp`] and in
+//! commonware's seeded simulator.
+
+mod block;
+mod chain;
+mod committee;
+mod engine;
+mod evidence;
+mod links;
+mod observer;
+pub mod rejoin;
+mod scheme;
+mod stores;
+pub mod tcp;
+mod timing;
+mod turns;
+
+pub use block::{Block, BlockFormat, BlockId};
+pub use chain::{Chain, Status};
+pub use committee::{Committee, CommitteeError, Finality, Member, Seat};
+pub use engine::{Config, Runtime, StartError, Started, start};
+pub use evidence::{Ballot, Evidence, SignedVote};
+pub use links::{Channel, Inbox, Links, Outbox};
+pub use scheme::Scheme;
+pub use timing::Timing;
+pub use turns::{Ancestry, Application, Opening};
+
+use commonware_consensus::simplex::types;
+use commonware_cryptography::sha256::Digest;
+
+type Activity = types::Activity<Scheme, Digest>;
+type Certificate = types::Certificate<Scheme, Digest>;
+type Finalization = types::Finalization<Scheme, Digest>;

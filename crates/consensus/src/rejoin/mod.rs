@@ -1,0 +1,22 @@
+//! The rule that keeps a restarted sequencer from contradicting votes that it has forgotten.
+//!
+//! A sequencer can't tell an old disk from a current one, so it does this on every start:
+//!
+//! 1. It asks its peers for their newest certificates, and waits for a quorum less one to answer.
+//! 2. Those prove that the network has reached some view, the *frontier*, and bound the views in
+//!    which this key can have voted before.
+//! 3. It endorses no block in those views. It may vote to skip them, so that a network which needs
+//!    its vote, as after a restart of every sequencer, moves past them.
+//!
+//! `journal/rejoin.md` has the argument, and the one case that it leaves open.
+
+mod exchange;
+mod guard;
+mod standing;
+#[cfg(test)]
+mod tests;
+
+pub use exchange::Message;
+pub(crate) use exchange::{Exchange, Primed};
+pub(crate) use guard::{Doubt, Guard};
+pub(crate) use standing::Standing;

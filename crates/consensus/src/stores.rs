@@ -1,0 +1,120 @@
+//! The engine's files, all of which are pruned.
+
+use std::num::{NonZeroU64, NonZeroUsize};
+use std::sync::Arc;
+
+use commonware_codec::CodecShared;
+use commonware_consensus::marshal::core::{Actor, Mailbox};
+use commonware_consensus::marshal::standard::Standard;
+use commonware_consensus::marshal::{self, Start};
+use commonware_consensus::types::{Epoch, FixedEpocher, ViewDelta};
+use commonware_cryptography::Digested;
+use commonware_cryptography::certificate::ConstantProvider;
+use commonware_cryptography::sha256::Digest;
+use commonware_parallel::Sequential;
+use commonware_runtime::buffer::paged::{self, CacheRef};
+use commonware_storage::archive::{Error, prunable};
+use commonware_storage::translator::EightCap;
+use commonware_utils::{NZU64, NZUsize};
+
+use crate::{Block, BlockFormat, Finalization, Runtime, Scheme};
+
+pub(crate) const BUFFER_BYTES: NonZeroUsize = NZUsize!(16 << 10);
+pub(crate) const MAILBOX_MESSAGES: NonZeroUsize = NZUsize!(256);
+/// The committee never changes, so there is one epoch.
+pub(crate) const EPOCHS: FixedEpocher = FixedEpocher::new(NonZeroU64::MAX);
+/// Votes and unconfirmed blocks are kept this far behind the last confirmed view: enough for a slow
+/// peer to fetch them, and for a late conflicting vote to be noticed.
+pub(crate) const VIEWS_KEPT: ViewDelta = ViewDelta::new(16);
+
+const PAGE_BYTES: u32 = 4096;
+const PAGES_CACHED: NonZeroUsize = NZUsize!(256);
+/// Files are pruned whole, and each new one costs several flushes.
+const ITEMS_A_FILE: NonZeroU64 = NZU64!(128);
+const FETCHES_AT_ONCE: NonZeroUsize = NZUsize!(16);
+
+type Archive<E, V> = prunable::Archive<EightCap, E, Digest, V>;
+pub(crate) type Marshal = Mailbox<Scheme, Standard<Block>>;
+type MarshalActor<E> = Actor<
+    E,
+    Standard<Block>,
+    ConstantProvider<Scheme, Epoch>,
+    Archive<E, Finalization>,
+    Archive<E, Arc<Block>>,
+    FixedEpocher,
+    Sequential,
+>;
+
+/// What the stores share.
+pub(crate) struct Stores {
+    prefix: String,
+    pub sequencers: usize,
+    pub page_cache: CacheRef,
+}
+
+impl Stores {
+    pub fn new(prefix: &str, sequencers: usize) -> Self {
+        let page_cache = CacheRef::new(paged::page_size(PAGE_BYTES), PAGES_CACHED);
+        Self { prefix: prefix.to_owned(), sequencers, page_cache }
+    }
+
+    /// Where the engine saves each vote before sending it.
+    pub fn vote_log(&self) -> String {
+        format!("{}-votes", self.prefix)
+    }
+
+    /// Opens the store of blocks and their certificates.
+    pub async fn marshal<E: Runtime>(
+        &self,
+        context: E,
+        scheme: Scheme,
+        format: BlockFormat,
+        genesis: Block,
+    ) -> Result<(MarshalActor<E>, Marshal), Error> {
+        let certificates = self.archive(&context, "certificates", self.sequencers).await?;
+        let blocks = self.archive(&context, "blocks", format).await?;
+        let digest = genesis.id.digest.into();
+        let config = marshal::Config {
+            provider: ConstantProvider::new(scheme),
+            epocher: EPOCHS,
+            start: Start::Genesis(Digested::precomputed(genesis, digest)),
+            partition_prefix: self.prefix.clone(),
+            mailbox_size: MAILBOX_MESSAGES,
+            view_retention: VIEWS_KEPT,
+            prunable_items_per_section: ITEMS_A_FILE,
+            page_cache: self.page_cache.clone(),
+            replay_buffer: BUFFER_BYTES,
+            key_write_buffer: BUFFER_BYTES,
+            value_write_buffer: BUFFER_BYTES,
+            block_codec_config: format,
+            max_repair: FETCHES_AT_ONCE,
+            max_pending_acks: FETCHES_AT_ONCE,
+            strategy: Sequential,
+        };
+        let (actor, mailbox, _) = Actor::init(context, certificates, blocks, config).await;
+        Ok((actor, mailbox))
+    }
+
+    async fn archive<E: Runtime, V: CodecShared>(
+        &self,
+        context: &E,
+        name: &'static str,
+        codec_config: V::Cfg,
+    ) -> Result<Archive<E, V>, Error> {
+        let partition = |part: &str| format!("{}-{name}-{part}", self.prefix);
+        let config = prunable::Config {
+            translator: EightCap,
+            metadata_partition: partition("marks"),
+            key_partition: partition("keys"),
+            key_page_cache: self.page_cache.clone(),
+            value_partition: partition("values"),
+            compression: None,
+            codec_config,
+            items_per_section: ITEMS_A_FILE,
+            key_write_buffer: BUFFER_BYTES,
+            value_write_buffer: BUFFER_BYTES,
+            replay_buffer: BUFFER_BYTES,
+        };
+        Archive::init(context.child(name), config).await
+    }
+}

@@ -1,0 +1,115 @@
+//! The engine over encrypted TCP links between processes.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::path::Path;
+use std::time::Duration;
+
+use commonware_consensus::marshal::{self, standard::Standard};
+use commonware_cryptography::ChaCha20Poly1305;
+use commonware_p2p::authenticated::lookup::{self, Network};
+use commonware_p2p::{Address, AddressableManager};
+use commonware_runtime::tokio::{self, Context, Runner};
+use commonware_runtime::{Quota, Supervisor};
+use commonware_stream::cups::{self, Cups};
+use commonware_stream::sake::{self, Sake};
+use commonware_utils::ordered::Map;
+use commonware_utils::{NZU32, NZUsize};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+
+use crate::engine::StartError;
+use crate::stores::MAILBOX_MESSAGES;
+use crate::{Block, Config, Links, Member, Scheme, Seat, Started};
+
+/// Disk flushes and block execution, of which only a few run at once.
+const BLOCKING_THREADS_MAX: usize = 16;
+const PING: Duration = Duration::from_secs(1);
+/// A link that carries not even a ping for this long is dropped and dialled again.
+const SILENCE_MAX: Duration = Duration::from_secs(5);
+/// One peer is dialled at a time, so this sets how soon a restarted sequencer has all its links.
+const DIAL_GAP: Duration = Duration::from_millis(25);
+const REDIAL_GAP: Duration = Duration::from_millis(250);
+/// A peer that breaks the protocol is cut off only briefly: once repaired, its vote may be needed.
+const BLOCKED_FOR: Duration = Duration::from_secs(10);
+
+/// Where sequencers reach each other.
+#[derive(Clone, Debug)]
+pub struct Addresses {
+    /// Where this one listens.
+    pub listen: SocketAddr,
+    /// Where it dials the others.
+    pub peers: BTreeMap<Seat, SocketAddr>,
+}
+
+/// A tokio runtime of `threads` workers, whose stores are in `folder`.
+pub fn runner(folder: &Path, threads: NonZeroUsize) -> Runner {
+    let config = tokio::Config::new()
+        .with_storage_directory(folder)
+        .with_worker_threads(threads.get())
+        .with_max_blocking_threads(BLOCKING_THREADS_MAX)
+        .with_read_write_timeout(SILENCE_MAX)
+        .with_tcp_nodelay(Some(true))
+        .with_catch_panics(false);
+    Runner::new(config)
+}
+
+/// [Starts](crate::start) the engine with links to `addresses`. The future is boxed so that the
+/// engine is compiled in this crate, and not again in each caller.
+pub fn start(
+    context: Context,
+    config: Config,
+    addresses: Addresses,
+) -> BoxFuture<'static, Result<Started, StartError>> {
+    async move {
+        let Member { committee, key, .. } = &config.member;
+        let sequencers = committee.seats().len();
+        let handshake = Sake {
+            signer: key.clone(),
+            synchrony_bound: Duration::from_secs(30),
+            max_handshake_age: Duration::from_secs(30),
+            version: sake::Version::V1,
+        };
+        let message_bytes_max =
+            marshal::max_payload_size::<Standard<Block>, Scheme>(sequencers as u32, &config.format);
+        let links = lookup::Config {
+            // Keys identify peers. Addresses can't, behind a proxy or a NAT.
+            bypass_ip_check: true,
+            allowed_handshake_rate_per_ip: Quota::per_second(NZU32!(128)),
+            ping_frequency: PING,
+            dial_frequency: DIAL_GAP,
+            dial_timeout: SILENCE_MAX,
+            peer_connection_cooldown: REDIAL_GAP,
+            block_duration: BLOCKED_FOR,
+            tracked_peer_sets: NZUsize!(1),
+            send_batch_size: NZUsize!(32),
+            ..lookup::Config::local(
+                Cups::<_, ChaCha20Poly1305>::new(handshake, cups::Version::V1),
+                committee.namespace(),
+                addresses.listen,
+                NonZeroUsize::new(sequencers).expect("a member's committee is not empty"),
+                commonware_p2p::max_message_size(&[message_bytes_max]),
+                MAILBOX_MESSAGES,
+            )
+        };
+        let (mut network, mut peers) = Network::new(context.child("links"), links);
+        let dialled = addresses.peers.iter().filter_map(|(seat, address)| {
+            Some((committee.key(*seat)?.clone(), Address::from(*address)))
+        });
+        let me = committee.key(config.member.seat).map(|me| (me.clone(), addresses.listen.into()));
+        peers.track(0, Map::from_iter_dedup(me.into_iter().chain(dialled)));
+        let links = Links::open(peers.clone(), peers, |channel| {
+            std::future::ready(network.register(channel as u64, channel.quota()))
+        })
+        .await;
+        let linking = network.start().map(drop).boxed();
+        let mut started = crate::start(context, config, links).await?;
+        let run = started.run;
+        started.run = Box::new(|application| {
+            futures::future::select(linking, run(application)).map(drop).boxed()
+        });
+        Ok(started)
+    }
+    .boxed()
+}

@@ -1,0 +1,74 @@
+//! Every interval that the engine keeps, derived from the length of a turn.
+
+use std::num::NonZeroU32;
+use std::time::Duration;
+
+use commonware_consensus::simplex::elector::RoundRobin;
+use commonware_consensus::types::{TermLength, ViewDelta};
+
+/// Below this, a leader that is merely busy would be passed over.
+const LEADER_TIMEOUT_MIN: Duration = Duration::from_millis(400);
+/// Two dead leaders in a row still cost under 3 s, and by then a third is known to be silent.
+const LEADER_TIMEOUT_MAX: Duration = Duration::from_millis(1200);
+/// What a block may take to be spread and executed, beyond the wait for its proposal.
+const EXECUTION_ALLOWANCE: Duration = Duration::from_millis(1200);
+
+/// How long things may take.
+#[derive(Clone, Copy, Debug)]
+pub struct Timing {
+    /// How long one sequencer leads. It must be the same on every sequencer.
+    pub turn: Duration,
+    /// How long to wait for a proposal before passing over the leader. Sequencers may differ.
+    pub leader_timeout: Duration,
+}
+
+impl Timing {
+    /// The least time between blocks. Every block costs each sequencer the same votes and disk
+    /// flushes however little it holds, so this bounds what a trickle of requests can cost. It
+    /// fixes the views in a turn, so it must be the same on every sequencer.
+    pub const SLOT: Duration = Duration::from_millis(25);
+    /// How often a vote to skip a view, or a question to a peer, is repeated.
+    pub(crate) const RETRY: Duration = Duration::from_millis(250);
+
+    /// The default timing for turns of this length.
+    pub fn new(turn: Duration) -> Self {
+        let leader_timeout = turn.saturating_mul(4).clamp(LEADER_TIMEOUT_MIN, LEADER_TIMEOUT_MAX);
+        Self { turn, leader_timeout }
+    }
+
+    /// How long a leader waits for work before it makes an empty block, to show that it is alive.
+    pub fn heartbeat(&self) -> Duration {
+        self.leader_timeout / 2
+    }
+
+    /// How long a view may take once its proposal has come.
+    pub(crate) fn view_timeout(&self) -> Duration {
+        self.leader_timeout + EXECUTION_ALLOWANCE
+    }
+
+    /// A leader not heard from for this long is skipped at once, and one whose blocks are not
+    /// confirmed for this long is evicted. The engine wants it above the view's timeout.
+    pub(crate) fn silence(&self) -> Duration {
+        self.view_timeout() + Self::SLOT
+    }
+
+    /// How long a node whose log is behind leaves a stuck view to those whose logs are level: enough
+    /// for all of them to time out and say so twice.
+    pub(crate) fn patience(&self) -> Duration {
+        self.view_timeout() + 2 * Self::RETRY
+    }
+
+    /// A turn has a view for each slot, so that a busy leader's turn ends with no extra messages.
+    pub(crate) fn views_a_turn(&self) -> TermLength {
+        let slots = u32::try_from(self.turn.as_millis() / Self::SLOT.as_millis());
+        TermLength::new(NonZeroU32::new(slots.unwrap_or(u32::MAX)).unwrap_or(NonZeroU32::MIN))
+    }
+
+    /// No view is voted on ahead of its parent: the rejoin rule's bound rests on that.
+    pub(crate) fn rotation(&self) -> RoundRobin {
+        match self.views_a_turn() {
+            TermLength::ONE => RoundRobin::default(),
+            views => RoundRobin::default().with_term(views, self.silence(), ViewDelta::zero()),
+        }
+    }
+}

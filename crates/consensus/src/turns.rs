@@ -1,0 +1,143 @@
+//! Turns measured in time, on an engine that counts views.
+//!
+//! A turn has a view for each slot. If blocks come more slowly, the leader ends its turn on time by
+//! declining to propose, and the others skip the views that are left. If it doesn't, they refuse its
+//! blocks. The first block of a turn is always allowed, so a turn shorter than a view still makes one.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use commonware_consensus::marshal::ancestry;
+use commonware_consensus::simplex::types::Context;
+use commonware_consensus::types::View;
+use commonware_cryptography::Digested;
+use commonware_cryptography::ed25519::PublicKey;
+use commonware_cryptography::sha256::Digest;
+use commonware_runtime::Clock;
+use futures::StreamExt;
+use futures::future::BoxFuture;
+use futures::stream::BoxStream;
+use parking_lot::Mutex;
+
+use crate::rejoin::Guard;
+use crate::{Block, Committee, Scheme, Seat, Timing};
+
+/// A block, then its parent, and so on back. Some of them may not be confirmed yet.
+pub type Ancestry = BoxStream<'static, Block>;
+
+/// A leader's chance to make a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Opening {
+    /// How long to wait for work.
+    pub until: SystemTime,
+    /// Whether to make a block even if none comes. If not, the turn is over.
+    pub heartbeat: bool,
+}
+
+/// What is being ordered. The engine drops these futures when their view ends.
+pub trait Application: Send + Sync + 'static {
+    /// Makes a block on top of `parent` as soon as there is work. `None` gives up the turn.
+    fn propose(&self, parent: Ancestry, opening: Opening) -> BoxFuture<'_, Option<Block>>;
+
+    /// Whether the first block of `ancestry` deserves a vote. It stays pending while that may change.
+    fn verify(&self, leader: Seat, ancestry: Ancestry) -> BoxFuture<'_, bool>;
+}
+
+/// When the current turn began and the last block was made, by this node's clock alone.
+struct TurnClock {
+    timing: Timing,
+    turn: View,
+    began: SystemTime,
+    last_block: SystemTime,
+}
+
+impl TurnClock {
+    /// How long the turn of `view` has lasted, or `None` if `view` opens it.
+    fn age(&mut self, view: View, now: SystemTime) -> Option<Duration> {
+        let turn = view.term_start(self.timing.views_a_turn());
+        if turn > self.turn {
+            (self.turn, self.began) = (turn, now);
+        }
+        (view != turn).then(|| now.duration_since(self.began).unwrap_or_default())
+    }
+
+    fn opening(&mut self, view: View, now: SystemTime) -> Option<Opening> {
+        let heartbeat = self.timing.heartbeat();
+        let left = match self.age(view, now) {
+            Some(age) => self.timing.turn.checked_sub(age)?,
+            None => heartbeat,
+        };
+        Some(Opening { until: now + left.min(heartbeat), heartbeat: left >= heartbeat })
+    }
+
+    /// An honest leader's last block may be late by as long as any proposal may take.
+    fn is_overdue(&mut self, view: View, now: SystemTime) -> bool {
+        self.age(view, now).is_some_and(|age| age > self.timing.turn + self.timing.leader_timeout)
+    }
+}
+
+/// Holds an [`Application`] to its turns.
+#[derive(Clone)]
+pub(crate) struct Turns {
+    application: Arc<dyn Application>,
+    committee: Committee,
+    guard: Guard,
+    clock: Arc<Mutex<TurnClock>>,
+}
+
+impl Turns {
+    pub fn new(
+        application: Arc<dyn Application>,
+        committee: Committee,
+        guard: Guard,
+        timing: Timing,
+    ) -> Self {
+        let never = SystemTime::UNIX_EPOCH;
+        let clock = TurnClock { timing, turn: View::zero(), began: never, last_block: never };
+        Self { application, committee, guard, clock: Arc::new(Mutex::new(clock)) }
+    }
+}
+
+impl<E: Clock> commonware_consensus::Application<E> for Turns {
+    type SigningScheme = Scheme;
+    type Context = Context<Digest, PublicKey>;
+    type Block = Block;
+    type Input = ();
+
+    async fn propose(
+        &mut self,
+        (runtime, context): (E, Self::Context),
+        ancestry: impl ancestry::Ancestry<Block>,
+        (): (),
+    ) -> Option<Digested<Block>> {
+        let (view, now) = (context.round.view(), runtime.current());
+        if !self.guard.may_endorse(view) {
+            return None;
+        }
+        let opening = self.clock.lock().opening(view, now)?;
+        let slot = self.clock.lock().last_block.min(now) + Timing::SLOT;
+        runtime.sleep_until(slot).await;
+        let block = self.application.propose(erase(ancestry), opening).await?;
+        self.clock.lock().last_block = runtime.current();
+        let digest = block.id.digest.into();
+        Some(Digested::precomputed(block, digest))
+    }
+
+    async fn verify(
+        &mut self,
+        (runtime, context): (E, Self::Context),
+        ancestry: impl ancestry::Ancestry<Block>,
+    ) -> bool {
+        let now = runtime.current();
+        self.clock.lock().last_block = now;
+        if self.clock.lock().is_overdue(context.round.view(), now) {
+            return false;
+        }
+        let leader = self.committee.seat(&context.leader).expect("leaders are in the committee");
+        self.application.verify(leader, erase(ancestry)).await
+    }
+}
+
+fn erase(ancestry: impl ancestry::Ancestry<Block>) -> Ancestry {
+    ancestry.map(|block| block.inner().clone()).boxed()
+}
