@@ -1,0 +1,89 @@
+//! A quorum of sequencers' votes to confirm a block.
+//!
+//! These are the consensus engine's own finalize votes. Their message is short enough to spell out
+//! here, so that a client needn't link the engine; the sequencer's tests check that the two agree.
+
+use ed25519_zebra::{SigningKey, VerificationKeyBytes, batch};
+use ledger::{AccountId, Digest, Network, SequencerIndex, Signature, codec};
+use serde::{Deserialize, Serialize};
+
+/// The committee never changes.
+const EPOCH: u64 = 0;
+
+/// Proof that a block, and so every block before it, is confirmed.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Certificate {
+    /// The engine's view in which the block was proposed.
+    pub view: u64,
+    /// The view of its parent.
+    pub parent_view: u64,
+    /// In ascending order of sequencer.
+    pub signatures: Vec<(SequencerIndex, Signature)>,
+}
+
+/// Why a certificate proves nothing.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message describes it and its fields")]
+pub enum CertificateError {
+    #[error("the certificate has {votes} votes, and needs {quorum}")]
+    TooFewVotes { votes: usize, quorum: usize },
+    #[error("the certificate's votes are repeated or out of order")]
+    Unordered,
+    #[error("there is no sequencer {0}")]
+    UnknownSequencer(SequencerIndex),
+    #[error("a vote is forged, or is for another block or network")]
+    BadSignature,
+}
+
+/// How many sequencers confirm a block: 9 of 12, or 3 of 4.
+pub fn quorum(network: &Network) -> usize {
+    let sequencers = network.sequencers.len();
+    sequencers - sequencers.saturating_sub(1) / 3
+}
+
+/// What the engine puts in front of every vote, so that a vote is void on any other network.
+pub fn vote_namespace(network: &Network) -> Vec<u8> {
+    [b"ferrybridge/quay/vote".as_slice(), &network.id.0].concat()
+}
+
+impl Certificate {
+    /// Checks that a quorum of `network` confirmed the header whose digest is `block`.
+    pub fn verify(&self, network: &Network, block: &Digest) -> Result<(), CertificateError> {
+        let (votes, quorum) = (self.signatures.len(), quorum(network));
+        if votes < quorum.max(1) {
+            return Err(CertificateError::TooFewVotes { votes, quorum });
+        }
+        if !self.signatures.is_sorted_by(|(before, _), (after, _)| before < after) {
+            return Err(CertificateError::Unordered);
+        }
+        let message = self.message(network, block);
+        let mut verifier = batch::Verifier::new();
+        for &(index, signature) in &self.signatures {
+            let key = network.sequencers.get(usize::from(index.0));
+            let key = key.ok_or(CertificateError::UnknownSequencer(index))?;
+            let signature = ed25519_zebra::Signature::from_bytes(&signature.0);
+            verifier.queue((key.0.into(), signature, &message));
+        }
+        verifier.verify(rand::rng()).map_err(|_| CertificateError::BadSignature)
+    }
+
+    /// The votes of the sequencers whose keys have these seeds, for tests and cheats that need a
+    /// chain without an engine. A seed that is no sequencer's is left out.
+    pub fn sign(network: &Network, block: &Digest, view: u64, seeds: &[[u8; 32]]) -> Self {
+        let mut signed = Self { view, parent_view: view.saturating_sub(1), signatures: Vec::new() };
+        let message = signed.message(network, block);
+        signed.signatures.extend(seeds.iter().filter_map(|&seed| {
+            let key = SigningKey::from(seed);
+            let account = AccountId(VerificationKeyBytes::from(&key).into());
+            Some((network.sequencer_index(&account)?, Signature(key.sign(&message).to_bytes())))
+        }));
+        signed.signatures.sort_unstable();
+        signed
+    }
+
+    /// The engine writes lengths and integers as varints, as the ledger's codec does.
+    fn message(&self, network: &Network, block: &Digest) -> Vec<u8> {
+        let namespace = [vote_namespace(network).as_slice(), b"_FINALIZE"].concat();
+        codec::encode(&(namespace, EPOCH, self.view, self.parent_view, block.0))
+    }
+}
