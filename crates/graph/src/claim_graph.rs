@@ -1,0 +1,156 @@
+//! One operator's part of a lot's graph: all that its owner, or a watcher of its claim, needs.
+
+use bitcoin::{FeeRate, OutPoint, Script, Transaction, XOnlyPublicKey};
+use serde::{Deserialize, Serialize};
+use signing::{Message, Signature};
+
+use crate::{
+    Coin, Context, Covenant, Draft, Error, Input, Lot, OperatorId,
+    output::GateOutput,
+    transaction::{challenge, claim, take, veto},
+};
+
+/// The covenant's signatures for one operator's claim on one lot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClaimSignatures {
+    /// On the Take's lot input.
+    pub take: Signature,
+    /// On the Challenge's gate and ticket.
+    pub challenge: [Signature; 2],
+    /// On the Veto, if the veto is on.
+    pub veto: Option<Signature>,
+}
+
+impl ClaimSignatures {
+    /// In the order of [`ClaimGraph::messages`].
+    pub(crate) fn in_order(&self) -> impl Iterator<Item = Signature> + use<> {
+        [self.take].into_iter().chain(self.challenge).chain(self.veto)
+    }
+}
+
+/// An operator's Claim on a lot, and the transactions that can follow it.
+#[derive(Clone, Debug)]
+pub struct ClaimGraph {
+    operator: OperatorId,
+    covenant_key: XOnlyPublicKey,
+    claim: Draft,
+    gate: Coin,
+    ticket: Coin,
+    challenge: Draft,
+    veto: Option<Draft>,
+    take_inputs: [Input; 2],
+    /// The Take with stand-in outputs, which the covenant's signature does not cover.
+    any_take: Draft,
+    release_input: Input,
+}
+
+impl ClaimGraph {
+    /// `context` and `covenant` are those that the lot was made under. Costs one tweak.
+    pub fn new(
+        context: &Context,
+        covenant: &Covenant,
+        lot: &Lot,
+        operator: OperatorId,
+        seed: OutPoint,
+    ) -> Result<Self, Error> {
+        let (params, ticket_output) = (context.params(), covenant.ticket());
+        let gate_output = GateOutput::new(context, covenant, lot, operator)?;
+        let claim = claim::draft(context, covenant, lot, (operator, seed), &gate_output)?;
+        let [gate, ticket] = [claim::GATE_VOUT, claim::TICKET_VOUT]
+            .map(|vout| claim.coin(vout).expect("a Claim has two outputs"));
+        let take_inputs = take::inputs(params, covenant, lot, gate_output.spend_by_operator(gate));
+        Ok(Self {
+            operator,
+            covenant_key: covenant.key(),
+            challenge: challenge::draft(
+                params,
+                gate_output.spend_by_covenant(gate),
+                ticket_output.spend_by_covenant(ticket),
+            )?,
+            veto: gate_output.spend_by_veto(gate).map(veto::draft).transpose()?,
+            any_take: take::draft(
+                &take_inputs,
+                context.wallet(operator)?.script_pubkey(),
+                FeeRate::ZERO,
+            )?,
+            release_input: ticket_output.spend_by_seal(ticket),
+            take_inputs,
+            claim,
+            gate,
+            ticket,
+        })
+    }
+
+    /// Who claims.
+    pub fn operator(&self) -> OperatorId {
+        self.operator
+    }
+
+    /// The Claim. The operator alone signs it.
+    pub fn claim(&self) -> &Draft {
+        &self.claim
+    }
+
+    /// The Claim's gate.
+    pub fn gate(&self) -> Coin {
+        self.gate
+    }
+
+    /// The Claim's ticket.
+    pub fn ticket(&self) -> Coin {
+        self.ticket
+    }
+
+    /// The Challenge before it is signed, for its id and its fee.
+    pub fn challenge_draft(&self) -> &Draft {
+        &self.challenge
+    }
+
+    /// The Challenge, ready to send once the Claim is `release_blocks` deep.
+    pub fn challenge(&self, signatures: &ClaimSignatures) -> Result<Transaction, Error> {
+        self.challenge.clone().attach(&self.covenant_key, &signatures.challenge)?.finish()
+    }
+
+    /// The Take, paying the lot and the stake to `destination`. The operator still has to sign it.
+    pub fn take(
+        &self,
+        signatures: &ClaimSignatures,
+        destination: &Script,
+        fee_rate: FeeRate,
+    ) -> Result<Draft, Error> {
+        take::draft(&self.take_inputs, destination, fee_rate)?
+            .attach(&self.covenant_key, &[signatures.take])
+    }
+
+    /// The Veto. The veto key still has to sign it, or `veto_operators` operators if that is over 1.
+    pub fn veto(&self, signatures: &ClaimSignatures) -> Result<Draft, Error> {
+        let draft = self.veto.clone().ok_or(Error::VetoOff)?;
+        draft.attach(&self.covenant_key, signatures.veto.as_slice())
+    }
+
+    /// What the covenant signs: the Take, the Challenge's two inputs, and the Veto if it is on.
+    pub fn messages(&self) -> Vec<Message> {
+        let drafts = [&self.any_take, &self.challenge].into_iter().chain(&self.veto);
+        drafts.flat_map(|draft| draft.messages(&self.covenant_key)).collect()
+    }
+
+    /// Checks this part's signatures.
+    pub fn verify(&self, signatures: &ClaimSignatures) -> Result<(), Error> {
+        let signatures: Vec<_> = signatures.in_order().collect();
+        Ok(signing::verify(&self.covenant_key, &self.messages(), &signatures)?)
+    }
+
+    /// Takes this part's signatures off the front of a list.
+    pub(crate) fn read_signatures(
+        &self,
+        list: &mut impl Iterator<Item = Signature>,
+    ) -> Option<ClaimSignatures> {
+        let (take, challenge) = (list.next()?, [list.next()?, list.next()?]);
+        let veto = if self.veto.is_some() { Some(list.next()?) } else { None };
+        Some(ClaimSignatures { take, challenge, veto })
+    }
+
+    pub(crate) fn release_input(&self) -> &Input {
+        &self.release_input
+    }
+}

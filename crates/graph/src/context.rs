@@ -1,0 +1,127 @@
+//! All that follows from a roster, worked out once.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bitcoin::{Script, XOnlyPublicKey};
+use params::Params;
+
+use crate::{
+    Claimant, Coin, Condition, Covenant, Error, Input, Leaf, OperatorId, Roster, Sealer,
+    output::{KeyOutput, RescueTree, SealedOutput},
+};
+
+/// The scripts that one operator alone can spend.
+#[derive(Debug)]
+pub(crate) struct Operator {
+    pub(crate) wallet: KeyOutput,
+    pub(crate) seed: KeyOutput,
+    pub(crate) receipt: KeyOutput,
+    pub(crate) take_leaf: Arc<Leaf>,
+}
+
+/// A roster's keys and scripts. Building one takes milliseconds, so keep it, in an `Arc`.
+#[derive(Debug)]
+pub struct Context {
+    params: Params,
+    roster: Roster,
+    sealer: Sealer,
+    covenant: Covenant,
+    operators: BTreeMap<OperatorId, Operator>,
+    rescue: RescueTree,
+    baton: SealedOutput,
+    harbour: SealedOutput,
+    quay_seed: SealedOutput,
+}
+
+impl Context {
+    /// Checks the roster and the settings, and derives their scripts.
+    pub fn new(roster: Roster, params: Params) -> Result<Self, Error> {
+        params.validate()?;
+        roster.validate(&params)?;
+        let sealer = Sealer::new(&roster.sequencers);
+        let operator = |key: XOnlyPublicKey| Operator {
+            wallet: KeyOutput::wallet(key),
+            seed: KeyOutput::seed(key),
+            receipt: KeyOutput::receipt(key),
+            take_leaf: Leaf::new(
+                vec![Condition::Key(key), Condition::Older(params.take_blocks)],
+                None,
+            ),
+        };
+        Ok(Self {
+            covenant: Covenant::derive(&roster, &params, &sealer, roster.operator_keys())?,
+            operators: roster.operators.iter().map(|(id, key)| (*id, operator(*key))).collect(),
+            rescue: RescueTree::new(&roster, &params, &sealer)?,
+            baton: SealedOutput::baton(&sealer),
+            harbour: SealedOutput::harbour(&sealer),
+            quay_seed: SealedOutput::quay_seed(&sealer),
+            params,
+            roster,
+            sealer,
+        })
+    }
+
+    /// The settings.
+    pub fn params(&self) -> &Params {
+        &self.params
+    }
+
+    /// The keys.
+    pub fn roster(&self) -> &Roster {
+        &self.roster
+    }
+
+    /// Makes and checks seals.
+    pub fn sealer(&self) -> &Sealer {
+        &self.sealer
+    }
+
+    /// The covenant of all the operators: that of every deposit, and normally of every lot.
+    pub fn covenant(&self) -> &Covenant {
+        &self.covenant
+    }
+
+    /// The output that orders a lane's payouts.
+    pub fn baton(&self) -> &SealedOutput {
+        &self.baton
+    }
+
+    /// The output that holds an escaped lot.
+    pub fn harbour(&self) -> &SealedOutput {
+        &self.harbour
+    }
+
+    /// An operator's own money: funding, change and Takes.
+    pub fn wallet(&self, operator: OperatorId) -> Result<&KeyOutput, Error> {
+        Ok(&self.operator(operator)?.wallet)
+    }
+
+    /// An operator's receipts.
+    pub fn receipt(&self, operator: OperatorId) -> Result<&KeyOutput, Error> {
+        Ok(&self.operator(operator)?.receipt)
+    }
+
+    /// The one script of a claimant's roots, branches and seeds. Every Claim spends one of these.
+    pub fn seed_script(&self, claimant: Claimant) -> Result<&Script, Error> {
+        Ok(match claimant {
+            Claimant::Operator(operator) => self.operator(operator)?.seed.script_pubkey(),
+            Claimant::Quay => self.quay_seed.script_pubkey(),
+        })
+    }
+
+    /// Spends a claimant's root, branch or seed.
+    pub fn spend_seed(&self, claimant: Claimant, coin: Coin) -> Result<Input, Error> {
+        Ok(match claimant {
+            Claimant::Operator(operator) => self.operator(operator)?.seed.spend(coin),
+            Claimant::Quay => self.quay_seed.spend(coin),
+        })
+    }
+
+    pub(crate) fn operator(&self, operator: OperatorId) -> Result<&Operator, Error> {
+        self.operators.get(&operator).ok_or(Error::UnknownOperator(operator))
+    }
+
+    pub(crate) fn rescue(&self) -> &RescueTree {
+        &self.rescue
+    }
+}

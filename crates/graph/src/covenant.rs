@@ -1,0 +1,81 @@
+//! The signers of a lot, and the scripts that follow from their joint key.
+
+use std::sync::Arc;
+
+use bitcoin::XOnlyPublicKey;
+use params::Params;
+use signing::KeySet;
+
+use crate::{
+    Condition, Context, Error, Leaf, Roster, Sealer,
+    output::{LotOutput, TicketOutput},
+};
+
+/// Signers who pre-sign the only ways out of a lot. While one of them signs nothing else, there
+/// are no others. Building one costs about a millisecond at 40 signers, so keep it.
+#[derive(Clone, Debug)]
+pub struct Covenant {
+    signers: KeySet,
+    lot: LotOutput,
+    ticket: TicketOutput,
+    /// A gate's veto path if the veto is on, and else the veto path of an Escape's gate.
+    veto_leaf: Arc<Leaf>,
+}
+
+impl Covenant {
+    /// A covenant of any keys, such as the live operators and the sequencers who stand in for the
+    /// rest. Whether those keys are enough is for Quay and each signer to judge.
+    pub fn new(
+        context: &Context,
+        signers: impl IntoIterator<Item = XOnlyPublicKey>,
+    ) -> Result<Self, Error> {
+        Self::derive(context.roster(), context.params(), context.sealer(), signers)
+    }
+
+    pub(crate) fn derive(
+        roster: &Roster,
+        params: &Params,
+        sealer: &Sealer,
+        signers: impl IntoIterator<Item = XOnlyPublicKey>,
+    ) -> Result<Self, Error> {
+        let signers = KeySet::new(signers)?;
+        let key = signers.joint_key();
+        let objectors = match params.veto_operators {
+            0 => Condition::Threshold(1, roster.operator_keys()),
+            1 => Condition::Key(
+                roster.veto_key.ok_or(Error::Roster("a veto by one operator needs veto_key"))?,
+            ),
+            count => Condition::Threshold(count.into(), roster.operator_keys()),
+        };
+        Ok(Self {
+            signers,
+            lot: LotOutput::new(key),
+            ticket: TicketOutput::new(key, sealer),
+            veto_leaf: Leaf::new(vec![Condition::Key(key), objectors], None),
+        })
+    }
+
+    /// Who signs, for a [`signing::Batch`].
+    pub fn signers(&self) -> &KeySet {
+        &self.signers
+    }
+
+    /// Their joint key.
+    pub fn key(&self) -> XOnlyPublicKey {
+        self.signers.joint_key()
+    }
+
+    /// The output of each of their lots.
+    pub fn lot(&self) -> &LotOutput {
+        &self.lot
+    }
+
+    /// The ticket of each claim on their lots.
+    pub fn ticket(&self) -> &TicketOutput {
+        &self.ticket
+    }
+
+    pub(crate) fn veto_leaf(&self) -> &Arc<Leaf> {
+        &self.veto_leaf
+    }
+}

@@ -1,0 +1,55 @@
+//! Every Keelchain output and transaction of the bridge, derived from small descriptions. No I/O.
+//!
+//! ```text
+//!  deposit ──Sweep──▶ lot ──────────────────────────────┬─Take──▶ operator
+//!     │                                                 │
+//!   Refund                                              │ after take_blocks
+//!                                                       │
+//!  seed ──Claim──┬──▶ gate ─────────────────┬───────────┘
+//!                │                          ├─Challenge──▶ miners' fee     after release_blocks
+//!                └──▶ ticket ───┬───────────┘
+//!                               ├─Release──▶ change receipt
+//!  baton ──Payout──┬─▶ receipt ─┘
+//!                  ├─▶ users
+//!                  └─▶ next baton
+//! ```
+//!
+//! Build a [`Context`] once for each [`Roster`]. Every transaction is then a [`Draft`], which knows
+//! its id, size and fee, what each key and the seal must sign, and where their signatures go.
+//! [`LotGraph`] gathers the drafts that a lot's [`Covenant`] signs ahead.
+
+mod claim_graph;
+mod context;
+mod covenant;
+mod draft;
+mod error;
+mod escape_graph;
+mod fee;
+mod input;
+mod leaf;
+mod lot_graph;
+pub mod output;
+mod roster;
+mod seal;
+mod seed_tree;
+mod taproot;
+mod transaction;
+
+pub use claim_graph::{ClaimGraph, ClaimSignatures};
+pub use context::Context;
+pub use covenant::Covenant;
+pub use draft::Draft;
+pub use error::Error;
+pub use escape_graph::{EscapeGraph, EscapeSignatures};
+pub use input::{Coin, Input};
+pub use leaf::{Condition, Leaf};
+pub use lot_graph::{GraphSignatures, Lot, LotGraph, LotPlan};
+pub use output::DepositTerms;
+pub use roster::{Claimant, OperatorId, Roster, RosterId};
+pub use seal::{Seal, SealShare, Sealer};
+pub use seed_tree::SeedTree;
+pub use taproot::{Taproot, commitment};
+pub use transaction::{
+    Bump, ClaimTag, HarbourPayout, Merge, Payment, Payout, Refund, Release, Sweep, SweepPath,
+    SweptDeposit, Void,
+};

@@ -1,0 +1,152 @@
+//! A lot's whole graph: every way out of it, signed before any coins go in.
+
+use std::collections::BTreeMap;
+
+use bitcoin::{Amount, BlockHash, OutPoint, TapNodeHash, XOnlyPublicKey, consensus};
+use params::DUST_VALUE;
+use serde::{Deserialize, Serialize};
+use signing::{Keypair, Message, Signature};
+
+use crate::{
+    ClaimGraph, ClaimSignatures, Coin, Context, Covenant, Error, EscapeGraph, EscapeSignatures,
+    OperatorId, commitment,
+};
+
+/// One output of the vault.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lot {
+    /// Its number on Quay, which its Claims carry.
+    pub number: u64,
+    /// The Sweep's output.
+    pub outpoint: OutPoint,
+    /// What it holds.
+    pub value: Amount,
+    /// The newest Keelchain block that Quay knew when it planned the lot.
+    ///
+    /// No Claim can be made before this hash exists. A Claim mined long before its Challenge was
+    /// signed would have a gate that its operator can already spend, and so pin.
+    pub planned_at: BlockHash,
+}
+
+impl Lot {
+    /// The lot as something to spend.
+    pub fn coin(&self) -> Coin {
+        Coin { outpoint: self.outpoint, value: self.value }
+    }
+
+    /// The leaf that ties a gate, and so a Claim, to this lot alone.
+    pub(crate) fn commitment(&self) -> TapNodeHash {
+        commitment("lot", &consensus::serialize(&(self.outpoint, self.planned_at)))
+    }
+}
+
+/// A lot and its claimants. With its roster and its covenant, this fixes the whole graph.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LotPlan {
+    /// The lot.
+    pub lot: Lot,
+    /// Each operator's seed, of the size that [`params::Params::seed_size_for`] gives the lot. An
+    /// operator without one is left out.
+    pub seeds: BTreeMap<OperatorId, OutPoint>,
+    /// Quay's seed, of [`params::Params::quay_seed_size`]. Without one the lot has no Escape.
+    pub quay_seed: Option<OutPoint>,
+}
+
+/// The covenant's signatures for one lot: about 8 kB at 40 operators.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GraphSignatures {
+    /// Each operator's part.
+    pub claims: BTreeMap<OperatorId, ClaimSignatures>,
+    /// Quay's part.
+    pub escape: Option<EscapeSignatures>,
+}
+
+impl GraphSignatures {
+    /// The signatures in the order of [`LotGraph::messages`].
+    pub fn in_order(&self) -> Vec<Signature> {
+        let escape = self.escape.iter().flat_map(|part| [part.escape, part.veto]);
+        self.claims.values().flat_map(ClaimSignatures::in_order).chain(escape).collect()
+    }
+}
+
+/// Every claimant's part. Only signers need all of it; see [`ClaimGraph`] for one part.
+#[derive(Clone, Debug)]
+pub struct LotGraph {
+    covenant_key: XOnlyPublicKey,
+    claims: BTreeMap<OperatorId, ClaimGraph>,
+    escape: Option<EscapeGraph>,
+}
+
+impl LotGraph {
+    /// Derives the graph. Costs one tweak a claimant.
+    pub fn new(context: &Context, covenant: &Covenant, plan: &LotPlan) -> Result<Self, Error> {
+        let lot = &plan.lot;
+        if !(DUST_VALUE..=context.params().lot_max).contains(&lot.value) {
+            return Err(Error::LotValue(lot.value));
+        }
+        if plan.seeds.is_empty() && plan.quay_seed.is_none() {
+            return Err(Error::Empty("claimant"));
+        }
+        let claim = |(operator, seed): (&OperatorId, &OutPoint)| {
+            Ok((*operator, ClaimGraph::new(context, covenant, lot, *operator, *seed)?))
+        };
+        Ok(Self {
+            covenant_key: covenant.key(),
+            claims: plan.seeds.iter().map(claim).collect::<Result<_, Error>>()?,
+            escape: plan
+                .quay_seed
+                .map(|seed| EscapeGraph::new(context, covenant, lot, seed))
+                .transpose()?,
+        })
+    }
+
+    /// An operator's part, if it has one.
+    pub fn claim(&self, operator: OperatorId) -> Option<&ClaimGraph> {
+        self.claims.get(&operator)
+    }
+
+    /// Quay's part, if it has one.
+    pub fn escape(&self) -> Option<&EscapeGraph> {
+        self.escape.as_ref()
+    }
+
+    /// What the covenant signs: each operator's part by rising id, then Quay's.
+    pub fn messages(&self) -> Vec<Message> {
+        let escape = self.escape.iter().flat_map(EscapeGraph::messages);
+        self.claims.values().flat_map(ClaimGraph::messages).chain(escape).collect()
+    }
+
+    /// Sorts signatures on [`LotGraph::messages`] into their parts, without checking them.
+    pub fn assemble(&self, signatures: &[Signature]) -> Result<GraphSignatures, Error> {
+        let mut list = signatures.iter().copied();
+        let claims = self
+            .claims
+            .iter()
+            .map(|(operator, part)| Some((*operator, part.read_signatures(&mut list)?)));
+        let claims = claims.collect::<Option<_>>().ok_or(Error::OtherGraph)?;
+        let escape = match (&self.escape, &list.collect::<Vec<_>>()[..]) {
+            (None, []) => None,
+            (Some(_), &[escape, veto]) => Some(EscapeSignatures { escape, veto }),
+            _ => return Err(Error::OtherGraph),
+        };
+        Ok(GraphSignatures { claims, escape })
+    }
+
+    /// Checks that the signatures are this graph's, complete and valid.
+    pub fn verify(&self, signatures: &GraphSignatures) -> Result<(), Error> {
+        let list = signatures.in_order();
+        if self.assemble(&list)? != *signatures {
+            return Err(Error::OtherGraph);
+        }
+        Ok(signing::verify(&self.covenant_key, &self.messages(), &list)?)
+    }
+
+    /// Signs the graph in one process, with the covenant's [`signing::KeySet::joint_keypair`].
+    pub fn sign_alone(&self, joint: &Keypair) -> Result<GraphSignatures, Error> {
+        let key = joint.x_only_public_key().0;
+        if key != self.covenant_key {
+            return Err(signing::Error::NotASigner(key).into());
+        }
+        self.assemble(&signing::sign(joint, &self.messages())?)
+    }
+}

@@ -1,0 +1,24 @@
+//! Pay-to-anchor: an output that anyone can spend, to add a fee to a transaction that is fixed.
+
+use bitcoin::{OutPoint, ScriptBuf, Sequence, Transaction, TxOut};
+use params::ANCHOR_VALUE;
+
+use crate::{Input, input::Path};
+
+/// An anchor. It holds just enough not to be dust, so its transaction may pay a fee of its own.
+pub fn output() -> TxOut {
+    TxOut { value: ANCHOR_VALUE, script_pubkey: ScriptBuf::new_p2a() }
+}
+
+/// Spends the anchor of `parent`, if it has one.
+pub fn spend(parent: &Transaction) -> Option<Input> {
+    let script = ScriptBuf::new_p2a();
+    let (vout, prevout) =
+        (0..).zip(&parent.output).find(|(_, output)| output.script_pubkey == script)?;
+    Some(Input {
+        outpoint: OutPoint::new(parent.compute_txid(), vout),
+        prevout: prevout.clone(),
+        sequence: Sequence::ENABLE_RBF_NO_LOCKTIME,
+        path: Path::Anchor,
+    })
+}

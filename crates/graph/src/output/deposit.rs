@@ -1,0 +1,98 @@
+use std::{collections::BTreeMap, sync::Arc};
+
+use bitcoin::{TapNodeHash, XOnlyPublicKey};
+use params::Params;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Coin, Condition, Context, Error, Input, Leaf, OperatorId, Roster, Sealer, Taproot, commitment,
+    taproot::{balanced_tree, join},
+};
+
+/// What a depositor chooses. With a roster, it gives a deposit address.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct DepositTerms {
+    /// The Quay account that is credited.
+    pub account: [u8; 32],
+    /// The key that takes the deposit back if it is not swept in time.
+    pub refund_key: XOnlyPublicKey,
+}
+
+/// Coins on their way in. A Sweep and a Refund both spend this output, so only one can happen.
+#[derive(Clone, Debug)]
+pub struct DepositOutput<'a> {
+    pub(super) taproot: Taproot,
+    context: &'a Context,
+    refund_leaf: Arc<Leaf>,
+    account_node: TapNodeHash,
+}
+
+impl<'a> DepositOutput<'a> {
+    /// Costs one tweak and a few hashes.
+    pub fn new(context: &'a Context, terms: &DepositTerms) -> Self {
+        let timeout = Condition::Older(context.params().refund_blocks);
+        let refund_leaf = Leaf::new(vec![Condition::Key(terms.refund_key), timeout], None);
+        let account_node = commitment("account", &terms.account);
+        let tree = join(context.rescue().root, join(refund_leaf.node(), account_node));
+        let taproot = Taproot::new(context.covenant().key(), Some(tree));
+        Self { taproot, context, refund_leaf, account_node }
+    }
+
+    /// Spends it with the joint key of all the roster's operators.
+    pub fn spend_by_covenant(&self, coin: Coin) -> Input {
+        self.taproot.spend_by_key(coin)
+    }
+
+    /// Spends it with the seal and `operator`, or with the veto on, the seal and enough operators.
+    pub fn spend_by_rescue(&self, coin: Coin, operator: OperatorId) -> Result<Input, Error> {
+        let (leaf, siblings) = self.context.rescue().path(operator)?;
+        let siblings = [siblings, &[join(self.refund_leaf.node(), self.account_node)][..]].concat();
+        Ok(self.taproot.spend_by_leaf(coin, leaf, &siblings))
+    }
+
+    /// Spends it with the depositor's key, after `refund_blocks`.
+    pub fn spend_by_refund(&self, coin: Coin) -> Input {
+        let siblings = [self.account_node, self.context.rescue().root];
+        let input = self.taproot.spend_by_leaf(coin, &self.refund_leaf, &siblings);
+        input.after(self.context.params().refund_blocks)
+    }
+}
+
+/// The rescue paths, which all of a roster's deposits share.
+///
+/// A leaf for each operator costs 32 bytes a level, where one leaf that listed them all would cost
+/// 35 bytes an operator. With the veto on most operators must sign, so one leaf lists them all.
+#[derive(Debug)]
+pub(crate) struct RescueTree {
+    root: TapNodeHash,
+    paths: BTreeMap<OperatorId, (Arc<Leaf>, Vec<TapNodeHash>)>,
+}
+
+impl RescueTree {
+    pub(crate) fn new(roster: &Roster, params: &Params, sealer: &Sealer) -> Result<Self, Error> {
+        let leaf = |operators| Leaf::new(vec![operators], Some(sealer));
+        let ids = roster.operators.keys().copied();
+        if params.veto_is_on() {
+            let needed = params.assisting_operators(roster.operators.len());
+            let leaf = leaf(Condition::Threshold(needed, roster.operator_keys()));
+            let paths = ids.map(|id| (id, (leaf.clone(), Vec::new()))).collect();
+            return Ok(Self { root: leaf.node(), paths });
+        }
+        let leaves: Vec<_> =
+            roster.operators.values().map(|key| leaf(Condition::Key(*key))).collect();
+        let nodes: Vec<_> = leaves.iter().map(|leaf| leaf.node()).collect();
+        let (root, siblings) = balanced_tree(&nodes).ok_or(Error::Roster("it has no operators"))?;
+        Ok(Self { root, paths: ids.zip(leaves.into_iter().zip(siblings)).collect() })
+    }
+
+    /// The size of the witness with which `operator` rescues a deposit.
+    pub(crate) fn witness_bytes(&self, operator: OperatorId) -> Result<usize, Error> {
+        let (leaf, siblings) = self.path(operator)?;
+        Ok(leaf.witness_bytes(siblings.len() + 1))
+    }
+
+    fn path(&self, operator: OperatorId) -> Result<(&Arc<Leaf>, &[TapNodeHash]), Error> {
+        let (leaf, siblings) = self.paths.get(&operator).ok_or(Error::UnknownOperator(operator))?;
+        Ok((leaf, siblings))
+    }
+}

@@ -1,0 +1,40 @@
+use bitcoin::XOnlyPublicKey;
+
+use crate::{Coin, Input, Taproot, commitment};
+
+/// An output that one key spends, by the key path alone.
+///
+/// One key gives three scripts, so that a wallet never spends a seed or a receipt by mistake, and
+/// a watcher can follow seeds without following wallets.
+#[derive(Clone, Debug)]
+pub struct KeyOutput {
+    pub(super) taproot: Taproot,
+}
+
+impl KeyOutput {
+    /// Plain money, an operator's or a user's: the address that BIP 86 gives the key.
+    pub fn wallet(key: XOnlyPublicKey) -> Self {
+        Self { taproot: Taproot::new(key, None) }
+    }
+
+    /// A root, branch or seed of an operator's seed trees.
+    pub fn seed(key: XOnlyPublicKey) -> Self {
+        Self { taproot: Taproot::new(key, Some(commitment("seed", &[]))) }
+    }
+
+    /// A receipt: proof that a payout is on this branch of Keelchain. What it is worth is recorded
+    /// on Quay; the few coins in it only pay fees.
+    pub fn receipt(key: XOnlyPublicKey) -> Self {
+        Self { taproot: Taproot::new(key, Some(commitment("receipt", &[]))) }
+    }
+
+    /// Spends it.
+    pub fn spend(&self, coin: Coin) -> Input {
+        self.taproot.spend_by_key(coin)
+    }
+
+    /// Spends each of `coins`.
+    pub fn spend_all<'a>(&'a self, coins: &'a [Coin]) -> impl Iterator<Item = Input> + 'a {
+        coins.iter().map(|coin| self.spend(*coin))
+    }
+}

@@ -1,0 +1,63 @@
+use bitcoin::{Sequence, Transaction, TxOut, absolute::LockTime};
+use serde::{Deserialize, Serialize};
+
+use crate::{Claimant, Draft, Error, Input, OperatorId, draft::V3};
+
+/// Each of the two fields carries this many bits, under a four-bit marker.
+const FIELD_BITS: u32 = 28;
+const FIELD_MASK: u32 = (1 << FIELD_BITS) - 1;
+/// Makes nLockTime a time between 1987 and 1995, which is always past.
+const LOCK_TIME_MARKER: u32 = 0x2000_0000;
+/// Its top bit turns the relative timelock off.
+const SEQUENCE_MARKER: u32 = 0xB000_0000;
+const QUAY_ID: u16 = u16::MAX;
+
+/// What a Claim says about itself, in its nLockTime and nSequence, at no cost in bytes.
+///
+/// Anyone can write any tag, so it only says where to look: derive that one Claim and compare ids.
+/// A Claim that has a Take can't hide its tag, since the Take is signed for its id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ClaimTag {
+    /// The number of the lot that is claimed.
+    pub lot: u64,
+    /// Who claims it.
+    pub claimant: Claimant,
+}
+
+impl ClaimTag {
+    /// The highest lot number that fits.
+    pub const LOT_MAX: u64 = (1 << (2 * FIELD_BITS - u16::BITS)) - 1;
+
+    /// The tag of a transaction that is shaped like a Claim, an operator's or Quay's.
+    pub fn read(transaction: &Transaction) -> Option<Self> {
+        let ([input], [_, _]) = (&transaction.input[..], &transaction.output[..]) else {
+            return None;
+        };
+        let (high, low) = (transaction.lock_time.to_consensus_u32(), input.sequence.0);
+        let markers = (high & !FIELD_MASK, low & !FIELD_MASK);
+        if transaction.version != V3 || markers != (LOCK_TIME_MARKER, SEQUENCE_MARKER) {
+            return None;
+        }
+        let bits = u64::from(high & FIELD_MASK) << FIELD_BITS | u64::from(low & FIELD_MASK);
+        let claimant = match bits as u16 {
+            QUAY_ID => Claimant::Quay,
+            id => Claimant::Operator(OperatorId(id)),
+        };
+        Some(Self { lot: bits >> u16::BITS, claimant })
+    }
+
+    /// A transaction that carries this tag.
+    pub(crate) fn draft(self, seed: Input, outputs: [TxOut; 2]) -> Result<Draft, Error> {
+        if self.lot > Self::LOT_MAX {
+            return Err(Error::LotNumber(self.lot));
+        }
+        let id = match self.claimant {
+            Claimant::Operator(OperatorId(id)) => id,
+            Claimant::Quay => QUAY_ID,
+        };
+        let bits = self.lot << u16::BITS | u64::from(id);
+        let lock_time = LockTime::from_consensus(LOCK_TIME_MARKER | (bits >> FIELD_BITS) as u32);
+        let sequence = Sequence(SEQUENCE_MARKER | bits as u32 & FIELD_MASK);
+        Draft::new(V3, lock_time, vec![seed.with_sequence(sequence)], outputs.into())
+    }
+}

@@ -1,0 +1,47 @@
+use bitcoin::{Amount, FeeRate, TxOut};
+use params::DUST_VALUE;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Coin, Context, Draft, Error,
+    fee::{self, Fee},
+};
+
+/// Harbour payout: baton, harbour outputs → next baton, users, harbour change.
+///
+/// It pays a batch out of escaped lots, with no operator. The baton pays the fee, and rounds up
+/// change that would be dust, so the vault loses no more than the users get.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HarbourPayout {
+    /// The lane's baton.
+    pub baton: Coin,
+    /// Harbour outputs that hold at least what the users get.
+    pub harbours: Vec<Coin>,
+    /// The batch.
+    pub users: Vec<TxOut>,
+    /// The fee rate.
+    pub fee_rate: FeeRate,
+}
+
+impl HarbourPayout {
+    /// Where the users' outputs begin. The harbour change, if any, follows them.
+    pub const FIRST_USER_VOUT: u32 = 1;
+
+    /// The seal alone signs it.
+    pub fn draft(&self, context: &Context) -> Result<Draft, Error> {
+        if self.users.is_empty() {
+            return Err(Error::Empty("user"));
+        }
+        let (baton, harbour) = (context.baton(), context.harbour());
+        let held = fee::sum(self.harbours.iter().map(|coin| coin.value))?;
+        let change = fee::less(held, fee::sum(self.users.iter().map(|user| user.value))?)?;
+        let mut inputs = vec![baton.spend(self.baton)];
+        inputs.extend(self.harbours.iter().map(|coin| harbour.spend(*coin)));
+        let mut outputs = self.users.clone();
+        if change > Amount::ZERO {
+            outputs.push(harbour.holding(change.max(DUST_VALUE)));
+        }
+        let outputs = Fee::at(self.fee_rate).rest_to(baton.script_pubkey(), 0, &inputs, outputs)?;
+        Draft::v3(inputs, outputs)
+    }
+}

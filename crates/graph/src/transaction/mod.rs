@@ -1,0 +1,33 @@
+//! A file for each transaction.
+//!
+//! Those that someone chooses are plain descriptions with a `draft` method. Those that follow from
+//! a lot are reached through [`ClaimGraph`](crate::ClaimGraph) and [`EscapeGraph`](crate::EscapeGraph).
+
+pub(crate) mod branch;
+mod bump;
+pub(crate) mod challenge;
+pub(crate) mod claim;
+mod claim_tag;
+pub(crate) mod escape;
+mod harbour_payout;
+mod merge;
+mod payment;
+mod payout;
+pub(crate) mod quay_claim;
+mod refund;
+mod release;
+mod sweep;
+pub(crate) mod take;
+pub(crate) mod veto;
+mod void;
+
+pub use bump::Bump;
+pub use claim_tag::ClaimTag;
+pub use harbour_payout::HarbourPayout;
+pub use merge::Merge;
+pub use payment::Payment;
+pub use payout::Payout;
+pub use refund::Refund;
+pub use release::Release;
+pub use sweep::{Sweep, SweepPath, SweptDeposit};
+pub use void::Void;

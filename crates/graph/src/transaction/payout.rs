@@ -1,0 +1,53 @@
+use bitcoin::{Amount, FeeRate, TxOut};
+use serde::{Deserialize, Serialize};
+
+use crate::{Coin, Context, Draft, Error, OperatorId, fee::Fee};
+
+/// Payout: baton, funding → next baton, receipt, users, change. An operator fronts one batch.
+///
+/// Rival payouts of a batch spend the same baton, so at most one is mined. It is v3, which bounds
+/// what a rival can attach to its own to keep an honest one out of the mempool.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Payout {
+    /// Who pays.
+    pub operator: OperatorId,
+    /// The lane's baton.
+    pub baton: Coin,
+    /// What the next baton holds. The operator makes up any more than this one holds.
+    pub next_baton_value: Amount,
+    /// The coins that the receipt holds on Keelchain: dust, or enough to pay for a Release.
+    pub receipt_value: Amount,
+    /// Confirmed coins of the operator's wallet.
+    pub funding: Vec<Coin>,
+    /// The batch.
+    pub users: Vec<TxOut>,
+    /// The fee rate.
+    pub fee_rate: FeeRate,
+}
+
+impl Payout {
+    /// Where the next baton is, here and in every other transaction that spends a baton.
+    pub const BATON_VOUT: u32 = 0;
+    /// Where the receipt is.
+    pub const RECEIPT_VOUT: u32 = 1;
+    /// Where the users' outputs begin. The change, if any, follows them.
+    pub const FIRST_USER_VOUT: u32 = 2;
+
+    /// The seal and the operator sign it.
+    pub fn draft(&self, context: &Context) -> Result<Draft, Error> {
+        if self.users.is_empty() {
+            return Err(Error::Empty("user"));
+        }
+        let (operator, baton) = (context.operator(self.operator)?, context.baton());
+        let mut inputs = vec![baton.spend(self.baton)];
+        inputs.extend(operator.wallet.spend_all(&self.funding));
+        let mut outputs = vec![
+            baton.holding(self.next_baton_value),
+            operator.receipt.holding(self.receipt_value),
+        ];
+        outputs.extend_from_slice(&self.users);
+        let outputs =
+            Fee::at(self.fee_rate).change_to(operator.wallet.script_pubkey(), &inputs, outputs)?;
+        Draft::v3(inputs, outputs)
+    }
+}

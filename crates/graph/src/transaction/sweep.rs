@@ -1,0 +1,126 @@
+use bitcoin::{
+    Amount, Sequence, Transaction, TxIn, TxOut, Txid, absolute::LockTime, transaction::Version,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Coin, Context, Covenant, DepositTerms, Draft, Error, Input, OperatorId, RosterId, fee,
+    input::KEY_WITNESS_BYTES,
+    output::{DepositOutput, anchor},
+};
+
+/// How a Sweep spends a deposit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SweepPath {
+    /// All operators of the deposit's roster sign together.
+    Covenant,
+    /// The seal and this operator sign. With the veto on it takes
+    /// [`assisting_operators`](params::Params::assisting_operators) of them, whichever they are.
+    Rescue(OperatorId),
+}
+
+/// One deposit in a Sweep.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SweptDeposit {
+    /// The roster that its address was made under.
+    pub roster: RosterId,
+    /// The terms of its address.
+    pub terms: DepositTerms,
+    /// The deposit.
+    pub coin: Coin,
+    /// How it is spent. The Sweep's id does not depend on this.
+    pub path: SweepPath,
+}
+
+/// Sweep: deposits, harbour outputs → lots, anchor. What is left over is the fee.
+///
+/// Sign it last, and only with every lot's whole graph in hand. It is version 2 because a v3
+/// transaction could hold only 170 deposits.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sweep {
+    /// The roster of the new lots.
+    pub roster: RosterId,
+    /// At least one deposit, since deposits pay the fee.
+    pub deposits: Vec<SweptDeposit>,
+    /// Harbour outputs that return to lots.
+    pub harbours: Vec<Coin>,
+    /// The value of each lot. Lot `n` is output `n`.
+    pub lots: Vec<Amount>,
+}
+
+impl Sweep {
+    /// Each deposit's covenant signs it, or the seal and the rescuers; harbour outputs need the
+    /// seal. `covenant` is that of the new lots. Costs one tweak a deposit.
+    pub fn draft<'a>(
+        &self,
+        covenant: &Covenant,
+        contexts: impl Fn(RosterId) -> Option<&'a Context>,
+    ) -> Result<Draft, Error> {
+        let context = |roster| contexts(roster).ok_or(Error::UnknownRoster(roster));
+        let current = context(self.roster)?;
+        self.check(current)?;
+        let spend = |deposit: &SweptDeposit| {
+            let output = DepositOutput::new(context(deposit.roster)?, &deposit.terms);
+            match deposit.path {
+                SweepPath::Covenant => Ok(output.spend_by_covenant(deposit.coin)),
+                SweepPath::Rescue(operator) => output.spend_by_rescue(deposit.coin, operator),
+            }
+        };
+        let mut inputs = self.deposits.iter().map(spend).collect::<Result<Vec<Input>, _>>()?;
+        inputs.extend(self.harbours.iter().map(|coin| current.harbour().spend(*coin)));
+        Draft::v2(inputs, self.outputs(covenant))
+    }
+
+    /// The draft's id, without its checks or its curve arithmetic.
+    pub fn txid(&self, covenant: &Covenant) -> Txid {
+        let coins = self.deposits.iter().map(|deposit| &deposit.coin).chain(&self.harbours);
+        let sequence = Sequence::ENABLE_RBF_NO_LOCKTIME;
+        let input =
+            coins.map(|coin| TxIn { previous_output: coin.outpoint, sequence, ..TxIn::default() });
+        let (input, output) = (input.collect(), self.outputs(covenant));
+        Transaction { version: Version::TWO, lock_time: LockTime::ZERO, input, output }
+            .compute_txid()
+    }
+
+    /// The draft's size, without its checks or its curve arithmetic. It depends on how many lots
+    /// there are but not on their values, so it can set the fee that sets them.
+    pub fn vbytes<'a>(
+        &self,
+        contexts: impl Fn(RosterId) -> Option<&'a Context>,
+    ) -> Result<u64, Error> {
+        let context = |roster| contexts(roster).ok_or(Error::UnknownRoster(roster));
+        let witness_bytes = |deposit: &SweptDeposit| match deposit.path {
+            SweepPath::Covenant => Ok(KEY_WITNESS_BYTES),
+            SweepPath::Rescue(operator) => {
+                context(deposit.roster)?.rescue().witness_bytes(operator)
+            }
+        };
+        let mut witnesses =
+            self.deposits.iter().map(witness_bytes).collect::<Result<Vec<_>, _>>()?;
+        let current = context(self.roster)?;
+        witnesses.extend(
+            self.harbours.iter().map(|coin| current.harbour().spend(*coin).witness_bytes()),
+        );
+        Ok(fee::vbytes_of(&witnesses, &self.outputs(current.covenant())))
+    }
+
+    fn outputs(&self, covenant: &Covenant) -> Vec<TxOut> {
+        let lots = self.lots.iter().map(|value| covenant.lot().holding(*value));
+        lots.chain([anchor::output()]).collect()
+    }
+
+    fn check(&self, context: &Context) -> Result<(), Error> {
+        if self.lots.is_empty() {
+            return Err(Error::Empty("lot"));
+        }
+        if let Some(value) = self.lots.iter().find(|value| **value > context.params().lot_max) {
+            return Err(Error::LotValue(*value));
+        }
+        if fee::sum(self.lots.iter().copied())?
+            < fee::sum(self.harbours.iter().map(|coin| coin.value))?
+        {
+            return Err(Error::FeeFromVault);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,24 @@
+use bitcoin::FeeRate;
+use serde::{Deserialize, Serialize};
+
+use crate::{Coin, Context, Draft, Error, fee::Fee};
+
+/// Void: baton → next baton. It pays nobody, and once it is buried no payout of the batch can be.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Void {
+    /// The lane's baton, which pays the fee.
+    pub baton: Coin,
+    /// The fee rate. To raise it, Quay seals another Void, which conflicts with this one.
+    pub fee_rate: FeeRate,
+}
+
+impl Void {
+    /// The seal alone signs it.
+    pub fn draft(&self, context: &Context) -> Result<Draft, Error> {
+        let baton = context.baton();
+        let inputs = vec![baton.spend(self.baton)];
+        let outputs =
+            Fee::at(self.fee_rate).rest_to(baton.script_pubkey(), 0, &inputs, Vec::new())?;
+        Draft::v3(inputs, outputs)
+    }
+}

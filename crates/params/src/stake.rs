@@ -1,0 +1,51 @@
+//! What a claimant puts at risk, which is also what pays for its Challenge.
+
+use bitcoin::Amount;
+
+use crate::{ANCHOR_VALUE, CHALLENGE_VBYTES, Params};
+
+/// A stake is a thousandth of its lot, so outbidding a Challenge costs more as the prize grows.
+const LOT_PER_STAKE: u64 = 1_000;
+/// A Challenge pays at least this multiple of the normal rate: ten times a tenfold fee spike.
+const CHALLENGE_FEE_MULTIPLE: u64 = 100;
+/// Each seed size is this many times the last. Fewer sizes mean fewer trees but more idle stake.
+const SEED_SIZE_STEP: u64 = 8;
+/// Room in a seed of Quay's for its claim and for a veto that lists 40 operators' keys.
+const QUAY_SEED_VBYTES: u64 = 600;
+
+impl Params {
+    /// The least fee that the Challenge of a claim on a lot of this value pays.
+    pub fn stake(&self, lot_value: Amount) -> Amount {
+        (lot_value / LOT_PER_STAKE).max(self.urgent_fee(CHALLENGE_VBYTES))
+    }
+
+    /// The values that operators' seeds come in, smallest first.
+    pub fn seed_sizes(&self) -> Vec<Amount> {
+        let largest = self.least_seed(self.lot_max);
+        let smallest = self.least_seed(Amount::ZERO);
+        std::iter::successors(Some(smallest), |size| size.checked_mul(SEED_SIZE_STEP))
+            .take_while(|size| *size < largest)
+            .chain([largest])
+            .collect()
+    }
+
+    /// The size of seed that a lot takes; `None` if the lot is over `lot_max`.
+    pub fn seed_size_for(&self, lot_value: Amount) -> Option<Amount> {
+        let least = self.least_seed(lot_value);
+        self.seed_sizes().into_iter().find(|size| lot_value <= self.lot_max && *size >= least)
+    }
+
+    /// The value of each of Quay's seeds, whatever its lot: an Escape burns all of it as fees.
+    pub fn quay_seed_size(&self) -> Amount {
+        self.urgent_fee(QUAY_SEED_VBYTES)
+    }
+
+    fn least_seed(&self, lot_value: Amount) -> Amount {
+        self.stake(lot_value) + ANCHOR_VALUE
+    }
+
+    fn urgent_fee(&self, vbytes: u64) -> Amount {
+        let fee = self.normal_fee_rate.fee_vb(vbytes * CHALLENGE_FEE_MULTIPLE);
+        fee.unwrap_or(Amount::MAX_MONEY).min(Amount::MAX_MONEY)
+    }
+}

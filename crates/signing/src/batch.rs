@@ -1,0 +1,75 @@
+use std::sync::Arc;
+
+use bitcoin::hashes::Hash;
+use secp256k1::{Scalar, musig::KeyAggCache, schnorr};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Error, KeySet, Message, Signature,
+    key_set::tagged_hash,
+    single::{tweak_each, verify_each},
+};
+
+/// Names a batch by its signers and its messages, so that two nodes that derived different
+/// transactions find out before either is blamed for a bad share.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct BatchId([u8; 32]);
+
+/// Messages that one set of keys signs in one session. Cheap to clone.
+#[derive(Clone, Debug)]
+pub struct Batch {
+    id: BatchId,
+    signers: KeySet,
+    messages: Arc<[Message]>,
+    tweaked: Arc<[KeyAggCache]>,
+}
+
+impl Batch {
+    /// Each signer builds the batch from messages that it derived itself, never from a peer's.
+    pub fn new(signers: &KeySet, messages: Vec<Message>) -> Result<Self, Error> {
+        let tweaked = tweak_each(signers.cache, &messages, |mut cache, tweak| {
+            cache.pubkey_xonly_tweak_add(&Scalar::from_be_bytes(tweak).ok()?).ok()?;
+            Some(cache)
+        })?;
+        let mut contents = signers.joint_key().serialize().to_vec();
+        for (message, cache) in messages.iter().zip(&tweaked) {
+            contents.extend(message.sighash.to_byte_array());
+            contents.extend(cache.agg_pk().to_byte_array());
+        }
+        Ok(Self {
+            id: BatchId(tagged_hash("ferrybridge/batch", &[&contents])),
+            signers: signers.clone(),
+            messages: messages.into(),
+            tweaked: tweaked.into(),
+        })
+    }
+
+    /// The name that every message of a session carries.
+    pub fn id(&self) -> BatchId {
+        self.id
+    }
+
+    /// Who signs.
+    pub fn signers(&self) -> &KeySet {
+        &self.signers
+    }
+
+    /// What they sign.
+    pub fn messages(&self) -> &[Message] {
+        &self.messages
+    }
+
+    /// Checks the finished signatures: one check a message, however many signers there are.
+    pub fn verify(&self, signatures: &[Signature]) -> Result<(), Error> {
+        verify_each(&self.messages, signatures, |index, signature| {
+            let signature = schnorr::Signature::from_byte_array(signature.serialize());
+            let sighash = self.messages[index].sighash.as_byte_array();
+            schnorr::verify(&signature, sighash, &self.tweaked[index].agg_pk()).is_ok()
+        })
+    }
+
+    /// Each sighash with the joint key as tweaked for it.
+    pub(crate) fn entries(&self) -> impl Iterator<Item = (&[u8; 32], &KeyAggCache)> {
+        self.messages.iter().map(|message| message.sighash.as_byte_array()).zip(self.tweaked.iter())
+    }
+}

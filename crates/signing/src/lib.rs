@@ -1,0 +1,37 @@
+//! Schnorr signatures over batches of messages: by one key, or by many together with MuSig2.
+//!
+//! A MuSig2 session has two rounds and one aggregator, whom nobody has to trust:
+//!
+//! ```text
+//! each signer                       aggregator
+//! Batch::begin        ── Nonces ──▶ Aggregator::add_nonces
+//!                     ◀─ AggregatedNonces ── aggregate_nonces
+//! SecretNonces::sign  ── Shares ──▶ add_shares
+//! Batch::verify       ◀─ signatures ──────── finish
+//! ```
+//!
+//! Nothing here does I/O. The caller must know who really sent each message.
+
+mod aggregator;
+mod batch;
+mod error;
+mod key_set;
+mod signer;
+mod single;
+mod wire;
+
+use std::sync::LazyLock;
+
+use bitcoin::secp256k1::{All, Secp256k1};
+pub use bitcoin::secp256k1::{Keypair, XOnlyPublicKey, schnorr::Signature};
+
+pub use aggregator::Aggregator;
+pub use batch::{Batch, BatchId};
+pub use error::Error;
+pub use key_set::KeySet;
+pub use signer::SecretNonces;
+pub use single::{Message, sign, verify};
+pub use wire::{AggregatedNonces, Nonces, Shares};
+
+/// The process's one context for the `bitcoin` crate's curve operations.
+pub static SECP: LazyLock<Secp256k1<All>> = LazyLock::new(Secp256k1::new);

@@ -1,0 +1,80 @@
+//! A signer's side of a session.
+
+use secp256k1::{
+    musig::{AggregatedNonce, SecretNonce, Session, SessionSecretRand, new_nonce_pair},
+    rand,
+};
+
+use crate::{AggregatedNonces, Batch, Error, Keypair, Nonces, Shares, key_set::even_secret, wire};
+
+/// A signer's secret nonces for one batch.
+///
+/// Signing twice with a nonce gives the key away. So these can't be cloned, printed or saved, they
+/// carry the messages that they were drawn for, and signing consumes them. A signer that restarts
+/// has lost them, and the session starts again.
+pub struct SecretNonces {
+    batch: Batch,
+    keypair: secp256k1::Keypair,
+    secrets: Vec<SecretNonce>,
+    public: Nonces,
+}
+
+impl Batch {
+    /// Round one: draws a fresh random nonce for each message.
+    pub fn begin(&self, keypair: &Keypair) -> Result<(SecretNonces, Nonces), Error> {
+        self.signers().position(&keypair.x_only_public_key().0)?;
+        let keypair = secp256k1::Keypair::from_secret_bytes(even_secret(keypair).secret_bytes())
+            .expect("both versions of the library encode secrets alike");
+        let (secret_key, public_key) = (keypair.secret_key(), keypair.public_key());
+        let mut bytes = Vec::new();
+        let mut secrets = Vec::with_capacity(self.messages().len());
+        for (sighash, cache) in self.entries() {
+            let random = SessionSecretRand::from_rng(&mut rand::rng());
+            let (secret, public) = new_nonce_pair(
+                random,
+                Some(cache),
+                Some(secret_key),
+                public_key,
+                Some(sighash),
+                None,
+            );
+            secrets.push(secret);
+            bytes.extend(public.serialize());
+        }
+        let public = Nonces { batch: self.id(), bytes: bytes.into() };
+        Ok((SecretNonces { batch: self.clone(), keypair, secrets, public: public.clone() }, public))
+    }
+}
+
+impl SecretNonces {
+    /// The batch that they were drawn for.
+    pub fn batch(&self) -> &Batch {
+        &self.batch
+    }
+
+    /// The public half, to send again if it was lost.
+    pub fn public(&self) -> &Nonces {
+        &self.public
+    }
+
+    /// Round two. A lying aggregator can spoil the session but learns nothing from the shares.
+    pub fn sign(self, aggregated: &AggregatedNonces) -> Result<Shares, Error> {
+        if aggregated.batch != self.batch.id() {
+            return Err(Error::OtherBatch);
+        }
+        let sums = wire::parse_all(
+            &aggregated.bytes,
+            self.secrets.len(),
+            AggregatedNonce::from_byte_array,
+        )
+        .ok_or(Error::BadAggregatedNonces)?;
+        let mut bytes = Vec::new();
+        for (((sighash, cache), sum), secret) in self.batch.entries().zip(sums).zip(self.secrets) {
+            let share =
+                Session::new(cache, sum, sighash).partial_sign(secret, &self.keypair, cache);
+            bytes.extend(share.serialize());
+        }
+        let answers = wire::answers(&self.public, aggregated);
+        Ok(Shares { batch: self.batch.id(), answers, bytes: bytes.into() })
+    }
+}
