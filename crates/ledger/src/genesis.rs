@@ -5,7 +5,10 @@ use std::collections::BTreeSet;
 use bitcoin::Amount;
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, Digest, Entry, EntryError, NetworkId, SequencerIndex, State};
+use crate::{
+    AccountId, Block, Body, Digest, Entry, EntryError, Header, Height, NetworkId, SequencerIndex,
+    State,
+};
 
 /// Half of what an amount can hold, so that no mint can make a balance overflow.
 const MAX_GENESIS_UNITS: u128 = (u64::MAX / 2) as u128;
@@ -42,6 +45,23 @@ pub struct Network {
 }
 
 impl Network {
+    /// The block at height zero. The network's id already commits to the first state, so this has
+    /// no roots, and anyone can make it without the genesis file.
+    pub fn genesis_block(&self) -> Block {
+        let body = Body::default();
+        let header = Header {
+            height: Height::GENESIS,
+            parent: Digest(self.id.0),
+            time_ms: 0,
+            proposer: SequencerIndex(0),
+            body: body.digest(),
+            state_root: Digest([0; 32]),
+            state_bytes: 0,
+            outcomes_root: Digest([0; 32]),
+        };
+        Block { header, body }
+    }
+
     /// The position of the sequencer with this key.
     pub fn sequencer_index(&self, key: &AccountId) -> Option<SequencerIndex> {
         let position = self.sequencers.iter().position(|sequencer| sequencer == key)?;

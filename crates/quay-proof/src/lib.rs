@@ -1,5 +1,16 @@
 //! Checks what a Quay node says, with no I/O and no copy of the state.
+//!
+//! A [`Certificate`] proves a header, and a header's roots prove values and outcomes. A proof says
+//! nothing of how recent it is: the caller compares its height with the last that it saw.
 
+mod answers;
 mod certificate;
+mod chain;
+mod error;
+mod trie;
 
+pub use answers::{ProvenOutcome, ProvenOutcomes, ProvenRead, ProvenValue};
 pub use certificate::{Certificate, CertificateError, quorum, vote_namespace};
+pub use chain::{CertifiedHeader, MAX_CHUNK_BYTES, Run, SnapshotChunk};
+pub use error::ProofError;
+pub use trie::{Hasher, Leaf, Proof};

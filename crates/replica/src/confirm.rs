@@ -1,0 +1,204 @@
+//! Moving the head: the only code that writes.
+//!
+//! The order is log, then memory, then the head, then the checkpoint, and only after that pruning.
+//! So whenever power fails, the disk holds a checkpoint and every block from there to the log's end.
+
+use std::sync::{Arc, atomic::Ordering};
+
+use ledger::{Block, Digest, Header, Height};
+use quay_proof::Run;
+
+use crate::{
+    ConfirmError, Executed, Flush, Head, Replica, Snapshot, StoreError, checkpoints::Checkpoints,
+    handle::Shared, history::History, log::Record,
+};
+
+/// A lazy replica flushes when this much waits: some 80 blocks at rest, a few under full load.
+const MAX_UNFLUSHED_BYTES: u64 = 64 << 10;
+
+pub(crate) struct Writer {
+    checkpoints: Checkpoints,
+    unflushed: Vec<Record>,
+    unflushed_bytes: u64,
+}
+
+impl Writer {
+    pub(crate) fn new(checkpoints: Checkpoints) -> Self {
+        Self { checkpoints, unflushed: Vec::new(), unflushed_bytes: 0 }
+    }
+}
+
+/// Blocks that are checked and executed, but that nobody has been told of.
+struct Advance {
+    head: Head,
+    records: Vec<Record>,
+}
+
+impl Replica {
+    /// Takes consecutive runs of certified blocks, from anyone. Blocks that it already has are
+    /// compared and skipped. On an error, the runs before the bad one still count.
+    pub fn confirm(&self, runs: Vec<Run>) -> Result<(), ConfirmError> {
+        self.write(|writer| {
+            let mut advance = Advance { head: self.head(), records: Vec::new() };
+            let checked = runs.into_iter().try_for_each(|run| self.extend(&mut advance, run));
+            if !advance.records.is_empty() {
+                self.0.commit(writer, advance)?;
+            }
+            checked
+        })
+    }
+
+    /// Jumps to a snapshot, forgetting all older blocks. One that isn't ahead changes nothing.
+    pub fn install(&self, Snapshot(head): Snapshot) -> Result<(), ConfirmError> {
+        self.write(|writer| {
+            let ours = Advance { head: self.head(), records: Vec::new() };
+            self.check_agrees(&ours, head.header())?;
+            if head.height() <= ours.head.height() {
+                return Ok(());
+            }
+            writer.checkpoints.save(&head, false)?;
+            *self.0.history.lock() = History::starting_at(head.height().next());
+            (writer.unflushed, writer.unflushed_bytes) = (Vec::new(), 0);
+            self.0.flush(writer, head.height())?;
+            self.0.publish(head);
+            Ok(())
+        })
+    }
+
+    /// Runs one change at a time, and none after a fatal error.
+    fn write(
+        &self,
+        change: impl FnOnce(&mut Writer) -> Result<(), ConfirmError>,
+    ) -> Result<(), ConfirmError> {
+        let mut writer = self.0.writer.lock();
+        if let Some(error) = self.stopped() {
+            return Err(error.clone());
+        }
+        change(&mut writer).inspect_err(|error| {
+            if error.is_fatal() {
+                self.0.stopped.get_or_init(|| error.clone());
+            }
+        })
+    }
+
+    /// Adds a whole run to `advance`, or none of it.
+    fn extend(&self, advance: &mut Advance, run: Run) -> Result<(), ConfirmError> {
+        run.verify(self.network())?;
+        run.blocks.iter().try_for_each(|block| self.check_agrees(advance, &block.header))?;
+        let head = advance.head.height();
+        let mut executed = advance.head.executed.clone();
+        let mut records = Vec::new();
+        for block in run.blocks.into_iter().filter(|block| block.header.height > head) {
+            executed = self.certified_child(&executed, block)?;
+            let applied = executed.applied.clone().expect("a child comes of executing its block");
+            records.push(Record { applied, certificate: None });
+        }
+        if let Some(last) = records.last_mut() {
+            last.certificate = Some(run.certificate);
+            advance.head = Head { executed, certificate: last.certificate.clone() };
+            advance.records.append(&mut records);
+        }
+        Ok(())
+    }
+
+    fn certified_child(
+        &self,
+        parent: &Executed,
+        block: Block,
+    ) -> Result<Arc<Executed>, ConfirmError> {
+        let height = block.header.height;
+        if height != parent.height().next() {
+            return Err(ConfirmError::Gap { head: parent.height(), first: height });
+        }
+        if let Some(fork) = self.0.forks.lock().get(&block.digest()) {
+            return Ok(fork);
+        }
+        let executed = parent.execute(self.network().id, block, |_| false);
+        executed.map(Arc::new).map_err(|reason| ConfirmError::Invalid { height, reason })
+    }
+
+    /// Compares a certified header, and the parent that it names, with what is confirmed here.
+    fn check_agrees(&self, advance: &Advance, header: &Header) -> Result<(), ConfirmError> {
+        let parent = header.height.0.checked_sub(1).map(|below| (Height(below), header.parent));
+        for (height, theirs) in parent.into_iter().chain([(header.height, header.digest())]) {
+            if let Some(ours) = self.digest_at(advance, height).filter(|ours| *ours != theirs) {
+                return Err(ConfirmError::Conflict { height, ours, theirs });
+            }
+        }
+        Ok(())
+    }
+
+    fn digest_at(&self, advance: &Advance, height: Height) -> Option<Digest> {
+        if height == advance.head.height() {
+            return Some(advance.head.executed.digest());
+        }
+        match advance.records.binary_search_by_key(&height, |record| record.header().height) {
+            Ok(position) => Some(advance.records[position].header().digest()),
+            Err(_) => self.0.history.lock().digest(height),
+        }
+    }
+}
+
+impl Shared {
+    fn commit(&self, writer: &mut Writer, advance: Advance) -> Result<(), StoreError> {
+        let Advance { head, records } = advance;
+        let sizes: Vec<u64> = records.iter().map(Record::size_bytes).collect();
+        let added_bytes: u64 = sizes.iter().sum();
+        writer.unflushed.extend_from_slice(&records);
+        writer.unflushed_bytes += added_bytes;
+        writer.checkpoints.logged_bytes += added_bytes;
+
+        let checkpoint = writer.checkpoints.saved()?;
+        let is_checkpoint_due = writer.checkpoints.is_due(&head, &self.options);
+        if self.options.flush == Flush::EveryBlock
+            || writer.unflushed_bytes >= MAX_UNFLUSHED_BYTES
+            || is_checkpoint_due
+        {
+            self.history.lock().prune(self.options.history_bytes, checkpoint);
+            self.flush(writer, head.height())?;
+        }
+
+        let durable = Height(self.durable_height.load(Ordering::Acquire));
+        let mut history = self.history.lock();
+        records.iter().zip(sizes).for_each(|(record, size)| history.push(record.clone(), size));
+        history.shed(durable);
+        drop(history);
+
+        self.publish(head.clone());
+        for record in records {
+            // An error says only that nobody is listening.
+            let _ = self.applied.send(record.applied);
+        }
+        if is_checkpoint_due {
+            writer.checkpoints.save(&head, self.options.background_checkpoints)?;
+        }
+        Ok(())
+    }
+
+    /// Makes the disk hold all up to `head`, and nothing that the history has forgotten.
+    fn flush(&self, writer: &mut Writer, head: Height) -> Result<(), StoreError> {
+        let oldest = self.history.lock().oldest();
+        self.log.write(&writer.unflushed, oldest)?;
+        (writer.unflushed, writer.unflushed_bytes) = (Vec::new(), 0);
+        self.durable_height.store(head.0, Ordering::Release);
+        Ok(())
+    }
+
+    fn publish(&self, head: Head) {
+        let (height, oldest) = (head.height(), self.history.lock().oldest());
+        self.head.send_replace(head);
+        self.forks.lock().settle(height);
+        self.pins.lock().expire(height, oldest);
+    }
+}
+
+impl Drop for Shared {
+    fn drop(&mut self) {
+        let mut writer = self.writer.lock();
+        if !writer.unflushed.is_empty()
+            && let Err(error) = self.flush(&mut writer, self.head.borrow().height())
+        {
+            tracing::warn!(%error, "the last blocks were not flushed, and will be fetched again");
+        }
+    }
+}

@@ -1,0 +1,114 @@
+//! What can go wrong, grouped by who has to act on it.
+
+#![allow(missing_docs, reason = "each variant's message describes it and its fields")]
+
+use ledger::{Digest, EntryError, GenesisError, Height, InvalidBody, codec::DecodeError};
+use quay_proof::ProofError;
+
+/// Why a block is not a valid child of its parent.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum InvalidBlock {
+    #[error("its height or parent digest doesn't follow its parent")]
+    NotAChild,
+    #[error("it is dated before its parent")]
+    TimeReversed,
+    #[error("its body is not the one that its header names")]
+    WrongBody,
+    #[error("a request's signature is bad")]
+    BadSignature,
+    #[error(transparent)]
+    Body(#[from] InvalidBody),
+    #[error("its header misstates the resulting state or outcomes")]
+    WrongResult,
+}
+
+/// Why the disk can't be used.
+#[derive(Debug, Clone, thiserror::Error)]
+pub enum StoreError {
+    #[error("the disk failed: {0}")]
+    Disk(String),
+    #[error("the data is damaged or from another network (remove it to sync afresh): {0}")]
+    Damaged(String),
+    #[error(transparent)]
+    Genesis(#[from] GenesisError),
+}
+
+impl StoreError {
+    pub(crate) fn damaged(reason: impl ToString) -> Self {
+        Self::Damaged(reason.to_string())
+    }
+}
+
+macro_rules! disk_errors {
+    ($($error:ty),*) => {
+        $(impl From<$error> for StoreError {
+            fn from(error: $error) -> Self {
+                Self::Disk(error.to_string())
+            }
+        })*
+    };
+}
+
+disk_errors!(
+    std::io::Error,
+    redb::CommitError,
+    redb::DatabaseError,
+    redb::StorageError,
+    redb::TableError,
+    redb::TransactionError
+);
+
+impl From<DecodeError> for StoreError {
+    fn from(error: DecodeError) -> Self {
+        Self::damaged(error)
+    }
+}
+
+/// Why blocks or a snapshot were not taken.
+#[derive(Debug, Clone, thiserror::Error)]
+pub enum ConfirmError {
+    #[error("the blocks are not certified: {0}")]
+    Unproven(#[from] ProofError),
+    #[error("the blocks start at {first}, but the head is at {head}")]
+    Gap { head: Height, first: Height },
+    #[error("Quay has forked: {ours} and {theirs} are both certified at height {height}")]
+    Conflict { height: Height, ours: Digest, theirs: Digest },
+    #[error("the sequencers certified an invalid block at height {height}: {reason}")]
+    Invalid { height: Height, reason: InvalidBlock },
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+impl ConfirmError {
+    /// Whether the replica has stopped, and an alarm is due. Otherwise the fault is the sender's,
+    /// and another peer may do better.
+    pub fn is_fatal(&self) -> bool {
+        !matches!(self, Self::Unproven(_) | Self::Gap { .. })
+    }
+}
+
+/// Why old blocks can't be served.
+#[derive(Debug, Clone, thiserror::Error)]
+pub enum HistoryError {
+    #[error("blocks below height {oldest} are no longer kept")]
+    Pruned { oldest: Height },
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+/// Why a snapshot can't be served, or can't be believed.
+#[derive(Debug, Clone, thiserror::Error)]
+pub enum SnapshotError {
+    #[error("no snapshot is held at height {0}")]
+    NotHeld(Height),
+    #[error("the snapshot's header is not certified: {0}")]
+    Unproven(#[from] ProofError),
+    #[error(transparent)]
+    Entry(#[from] EntryError),
+    #[error("a chunk is empty, or follows the last")]
+    NoProgress,
+    #[error("the snapshot is larger than its header says")]
+    TooLarge,
+    #[error("the snapshot's entries don't have the root in its header")]
+    WrongRoot,
+}

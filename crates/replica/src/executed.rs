@@ -1,0 +1,190 @@
+//! Making and checking a block on top of any parent, confirmed or not. No I/O.
+
+use std::sync::{Arc, OnceLock};
+
+use ledger::{
+    Blob, Block, Body, Digest, Effects, Event, Execution, Header, Height, InvalidBody, NetworkId,
+    Outcome, Rejection, Request, RequestId, SequencerIndex, Slot, State, codec,
+};
+use quay_proof::{Certificate, CertifiedHeader};
+
+use crate::{
+    InvalidBlock,
+    tree::{Row, Tree},
+};
+
+/// A block and what it did. It holds no state, so it is cheap to keep.
+pub struct Applied {
+    /// The block.
+    pub block: Block,
+    /// One for each of its requests, in order.
+    pub outcomes: Vec<(RequestId, Outcome)>,
+    /// In the order that they happened.
+    pub events: Vec<Event>,
+    outcome_tree: OnceLock<Tree>,
+}
+
+impl Applied {
+    /// A block read back from the log, which keeps no events.
+    pub(crate) fn from_log(block: Block, outcomes: Vec<Outcome>) -> Self {
+        let outcomes = block.body.requests.iter().map(Request::id).zip(outcomes).collect();
+        Self { block, outcomes, events: Vec::new(), outcome_tree: OnceLock::new() }
+    }
+
+    pub(crate) fn outcome_tree(&self) -> &Tree {
+        self.outcome_tree.get_or_init(|| outcome_tree(&self.outcomes))
+    }
+}
+
+fn outcome_tree(outcomes: &[(RequestId, Outcome)]) -> Tree {
+    let row = |(id, outcome): &(RequestId, Outcome)| Row::new(&id.0, Some(&codec::encode(outcome)));
+    Tree::default().with(outcomes.iter().map(row).collect())
+}
+
+/// A valid block's header with the state after it: something to build on.
+pub struct Executed {
+    header: Header,
+    digest: Digest,
+    state: State,
+    pub(crate) tree: Tree,
+    /// Missing where the state was loaded rather than reached by executing the block.
+    pub(crate) applied: Option<Arc<Applied>>,
+}
+
+/// A proposal.
+pub struct Built {
+    /// The block to propose.
+    pub block: Block,
+    /// Its result.
+    pub executed: Arc<Executed>,
+    /// Candidates that may not be in a block here. Any others left out didn't fit.
+    pub rejected: Vec<(RequestId, Rejection)>,
+}
+
+impl Executed {
+    pub(crate) fn loaded(header: Header, state: State, tree: Tree) -> Self {
+        Self { digest: header.digest(), header, state, tree, applied: None }
+    }
+
+    /// The block's header.
+    pub fn header(&self) -> &Header {
+        &self.header
+    }
+
+    /// The block's digest.
+    pub fn digest(&self) -> Digest {
+        self.digest
+    }
+
+    /// The block's height.
+    pub fn height(&self) -> Height {
+        self.header.height
+    }
+
+    /// The state after the block.
+    pub fn state(&self) -> &State {
+        &self.state
+    }
+
+    pub(crate) fn build(
+        &self,
+        time_ms: u64,
+        proposer: SequencerIndex,
+        facts: Option<Blob>,
+        candidates: impl IntoIterator<Item = Request>,
+    ) -> Result<Built, InvalidBody> {
+        let time_ms = time_ms.max(self.header.time_ms);
+        let slot = Slot { height: self.height().next(), time_ms, proposer };
+        let mut execution = Execution::begin(&self.state, slot, facts.as_ref())?;
+        let (mut requests, mut rejected) = (Vec::new(), Vec::new());
+        for request in candidates {
+            match execution.apply(&request) {
+                Ok(()) => requests.push(request),
+                Err(InvalidBody::Inadmissible { id, reason }) => rejected.push((id, reason)),
+                Err(InvalidBody::TooLarge) => break,
+                Err(invalid) => return Err(invalid),
+            }
+        }
+        let body = Body { facts, requests };
+        let executed = self.child(slot, body.digest(), body.clone(), execution.finish());
+        let block = Block { header: executed.header.clone(), body };
+        Ok(Built { block, executed: Arc::new(executed), rejected })
+    }
+
+    pub(crate) fn execute(
+        &self,
+        network: NetworkId,
+        block: Block,
+        already_checked: impl Fn(&Request) -> bool,
+    ) -> Result<Self, InvalidBlock> {
+        if (block.header.parent, block.header.height) != (self.digest, self.height().next()) {
+            return Err(InvalidBlock::NotAChild);
+        }
+        if block.header.time_ms < self.header.time_ms {
+            return Err(InvalidBlock::TimeReversed);
+        }
+        if !block.is_intact() {
+            return Err(InvalidBlock::WrongBody);
+        }
+        let Block { header, body } = block;
+        let unchecked = body.requests.iter().filter(|request| !already_checked(request));
+        if !ledger::all_signed(network, unchecked) {
+            return Err(InvalidBlock::BadSignature);
+        }
+        let effects = Execution::run(&self.state, header.slot(), &body)?;
+        let executed = self.child(header.slot(), header.body, body, effects);
+        if executed.header == header { Ok(executed) } else { Err(InvalidBlock::WrongResult) }
+    }
+
+    fn child(&self, slot: Slot, body_digest: Digest, body: Body, effects: Effects) -> Self {
+        let Effects { state, writes, outcomes, events } = effects;
+        let rows = writes.iter().map(|write| Row::new(&write.key, write.value.as_deref()));
+        let tree = self.tree.with(rows.collect());
+        let outcome_tree = outcome_tree(&outcomes);
+        let header = Header {
+            height: slot.height,
+            parent: self.digest,
+            time_ms: slot.time_ms,
+            proposer: slot.proposer,
+            body: body_digest,
+            state_root: tree.root(),
+            state_bytes: tree.size_bytes(),
+            outcomes_root: outcome_tree.root(),
+        };
+        let block = Block { header: header.clone(), body };
+        let applied = Applied { block, outcomes, events, outcome_tree: outcome_tree.into() };
+        Self { applied: Some(Arc::new(applied)), ..Self::loaded(header, state, tree) }
+    }
+}
+
+/// The newest confirmed block.
+#[derive(Clone)]
+pub struct Head {
+    /// Its header and state.
+    pub executed: Arc<Executed>,
+    /// Its certificate. Only the genesis has none.
+    pub certificate: Option<Certificate>,
+}
+
+impl Head {
+    /// The block's header.
+    pub fn header(&self) -> &Header {
+        self.executed.header()
+    }
+
+    /// The block's height.
+    pub fn height(&self) -> Height {
+        self.executed.height()
+    }
+
+    /// The state after the block.
+    pub fn state(&self) -> &State {
+        self.executed.state()
+    }
+
+    /// The header with its certificate, unless this is the genesis.
+    pub fn certified(&self) -> Option<CertifiedHeader> {
+        let certificate = self.certificate.clone()?;
+        Some(CertifiedHeader { header: self.header().clone(), certificate })
+    }
+}

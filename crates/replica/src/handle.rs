@@ -1,0 +1,107 @@
+//! The handle that a node's parts share, and what it answers from memory alone.
+
+use std::sync::{
+    Arc, OnceLock,
+    atomic::{AtomicU64, Ordering},
+};
+
+use ledger::{Blob, Block, Digest, Height, InvalidBody, Network, Request, SequencerIndex};
+use parking_lot::Mutex;
+use tokio::sync::{broadcast, watch};
+
+use crate::{
+    Applied, Built, ConfirmError, Executed, Head, InvalidBlock, Options, confirm::Writer,
+    forks::Forks, history::History, log::Log, pins::Pins,
+};
+
+/// A copy of Quay. Clones share it; it closes its files when the last is dropped.
+#[derive(Clone)]
+pub struct Replica(pub(crate) Arc<Shared>);
+
+/// Only `writer` is held while taking another lock or waiting for the disk.
+pub(crate) struct Shared {
+    pub(crate) network: Network,
+    pub(crate) options: Options,
+    pub(crate) log: Log,
+    pub(crate) writer: Mutex<Writer>,
+    pub(crate) history: Mutex<History>,
+    pub(crate) forks: Mutex<Forks>,
+    pub(crate) pins: Mutex<Pins>,
+    pub(crate) head: watch::Sender<Head>,
+    pub(crate) applied: broadcast::Sender<Arc<Applied>>,
+    pub(crate) durable_height: AtomicU64,
+    pub(crate) stopped: OnceLock<ConfirmError>,
+}
+
+impl Replica {
+    /// The network that this is a copy of.
+    pub fn network(&self) -> &Network {
+        &self.0.network
+    }
+
+    /// The newest confirmed block.
+    pub fn head(&self) -> Head {
+        self.0.head.borrow().clone()
+    }
+
+    /// Follows the head. Don't hold a borrow for long: it holds up confirmation.
+    pub fn watch(&self) -> watch::Receiver<Head> {
+        self.0.head.subscribe()
+    }
+
+    /// Each block confirmed from now on, in order. A reader that falls behind is told that it
+    /// lagged, and installing a snapshot skips heights.
+    pub fn subscribe(&self) -> broadcast::Receiver<Arc<Applied>> {
+        self.0.applied.subscribe()
+    }
+
+    /// The height that a crash now would come back to, at the least.
+    pub fn durable_height(&self) -> Height {
+        Height(self.0.durable_height.load(Ordering::Acquire))
+    }
+
+    /// The lowest height whose block can be served. It is above the head if none can.
+    pub fn oldest(&self) -> Height {
+        self.0.history.lock().oldest()
+    }
+
+    /// Why the replica takes no more blocks, if it has stopped.
+    pub fn stopped(&self) -> Option<&ConfirmError> {
+        self.0.stopped.get()
+    }
+
+    /// The head, or a block above it that was built or executed lately.
+    pub fn executed(&self, digest: &Digest) -> Option<Arc<Executed>> {
+        // A fork leaves only after the head has moved, so looking in this order misses neither.
+        let fork = self.0.forks.lock().get(digest);
+        fork.or_else(|| Some(self.head().executed).filter(|head| head.digest() == *digest))
+    }
+
+    /// Makes a child of `parent` from those `candidates` that may be in it, in order, until it is
+    /// full. Their signatures must have been checked. It is dated no earlier than its parent.
+    pub fn build(
+        &self,
+        parent: &Executed,
+        time_ms: u64,
+        proposer: SequencerIndex,
+        facts: Option<Blob>,
+        candidates: impl IntoIterator<Item = Request>,
+    ) -> Result<Built, InvalidBody> {
+        let built = parent.build(time_ms, proposer, facts, candidates)?;
+        self.0.forks.lock().insert(&built.executed);
+        Ok(built)
+    }
+
+    /// Checks that `block` is a valid child of `parent`. It skips the signature of a request for
+    /// which `already_checked` is true, which must mean that very signature.
+    pub fn execute(
+        &self,
+        parent: &Executed,
+        block: Block,
+        already_checked: impl Fn(&Request) -> bool,
+    ) -> Result<Arc<Executed>, InvalidBlock> {
+        let executed = Arc::new(parent.execute(self.0.network.id, block, already_checked)?);
+        self.0.forks.lock().insert(&executed);
+        Ok(executed)
+    }
+}

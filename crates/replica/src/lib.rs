@@ -1,0 +1,30 @@
+//! A copy of Quay, as kept by every sequencer, relay and operator.
+//!
+//! The state and its Merkle trie live in memory, shared between the confirmed head and the forks
+//! above it. The disk holds a log of recent blocks and an occasional checkpoint of the whole state;
+//! starting up loads the checkpoint and replays the log.
+//!
+//! Every call is synchronous and needs no runtime, so the same code runs in a seeded simulator.
+//! [`Replica::open`], [`Replica::confirm`] and [`Replica::install`] wait for the disk, and reads of
+//! old blocks may.
+
+mod checkpoints;
+mod confirm;
+mod error;
+mod executed;
+mod forks;
+mod handle;
+mod history;
+mod log;
+mod open;
+mod options;
+mod pins;
+mod reads;
+mod snapshot;
+mod tree;
+
+pub use error::{ConfirmError, HistoryError, InvalidBlock, SnapshotError, StoreError};
+pub use executed::{Applied, Built, Executed, Head};
+pub use handle::Replica;
+pub use options::{Flush, Options};
+pub use snapshot::{Restore, Snapshot};

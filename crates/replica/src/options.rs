@@ -1,0 +1,41 @@
+//! What a node's configuration can set.
+
+use serde::{Deserialize, Serialize};
+
+/// When confirmed blocks reach the disk.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Flush {
+    /// Before anyone is told of them.
+    EveryBlock,
+    /// In groups. A crash loses those above [`crate::Replica::durable_height`], so this is for a
+    /// node that can get them again: from its consensus engine's store, or from the sequencers.
+    Lazily,
+}
+
+/// A replica's trade between disk space, disk traffic and time to start.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Options {
+    /// When confirmed blocks reach the disk.
+    pub flush: Flush,
+    /// How much of the block log to keep. A request's outcome can be looked up for as long as its
+    /// block is kept. Blocks after the last checkpoint are kept whatever this says.
+    pub history_bytes: u64,
+    /// The least that the log grows between checkpoints. It must also grow by the state's own
+    /// size, so that checkpoints never write more than blocks do.
+    pub checkpoint_bytes: u64,
+    /// Whether checkpoints are written on a thread of their own. A simulator has no threads.
+    pub background_checkpoints: bool,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            flush: Flush::EveryBlock,
+            history_bytes: 256 << 20,
+            checkpoint_bytes: 32 << 20,
+            background_checkpoints: true,
+        }
+    }
+}

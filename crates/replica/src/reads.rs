@@ -1,0 +1,112 @@
+//! What a replica serves to those who don't trust it. Every answer carries its own proof.
+
+use std::collections::{BTreeMap, HashSet};
+
+use ledger::{Blob, Height, RequestId};
+use quay_proof::{
+    CertifiedHeader, ProvenOutcome, ProvenOutcomes, ProvenRead, ProvenValue, Run, SnapshotChunk,
+};
+
+use crate::{HistoryError, Replica, SnapshotError, log::Record, snapshot::next_chunk};
+
+impl Replica {
+    /// The values under stored keys at the head. Nothing can be proved at the genesis.
+    pub fn read(&self, keys: &[Blob]) -> Option<ProvenRead> {
+        let head = self.head();
+        let prove = |key: &Blob| ProvenValue {
+            value: head.state().read(key),
+            proof: head.executed.tree.prove(key),
+        };
+        Some(ProvenRead { head: head.certified()?, values: keys.iter().map(prove).collect() })
+    }
+
+    /// The height of the kept block that holds a request, from memory alone.
+    pub fn height_of(&self, id: &RequestId) -> Option<Height> {
+        self.0.history.lock().height_of(id)
+    }
+
+    /// The outcomes of those requests that are in a kept block, grouped by block.
+    pub fn outcomes(&self, ids: &[RequestId]) -> Result<Vec<ProvenOutcomes>, HistoryError> {
+        let mut wanted = BTreeMap::<Height, HashSet<RequestId>>::new();
+        for id in ids {
+            if let Some(height) = self.height_of(id) {
+                wanted.entry(height).or_default().insert(*id);
+            }
+        }
+        let answers = wanted.iter().map(|(&height, ids)| self.outcomes_at(height, ids));
+        answers.filter(|answer| !matches!(answer, Err(HistoryError::Pruned { .. }))).collect()
+    }
+
+    fn outcomes_at(
+        &self,
+        height: Height,
+        ids: &HashSet<RequestId>,
+    ) -> Result<ProvenOutcomes, HistoryError> {
+        let mut record = self.record(height)?;
+        let tree = record.applied.outcome_tree();
+        let found = record.applied.outcomes.iter().filter(|(id, _)| ids.contains(id)).cloned();
+        let outcomes =
+            found.map(|(id, outcome)| ProvenOutcome { id, outcome, proof: tree.prove(&id.0) });
+        let outcomes = outcomes.collect();
+        let mut ancestors = Vec::new();
+        loop {
+            let header = record.header().clone();
+            if let Some(certificate) = record.certificate {
+                let head = CertifiedHeader { header, certificate };
+                return Ok(ProvenOutcomes { ancestors, head, outcomes });
+            }
+            record = self.record(header.height.next())?;
+            ancestors.push(header);
+        }
+    }
+
+    /// The confirmed blocks above `height`, in whole runs: as many as it takes to pass `max_bytes`,
+    /// and none if the head isn't above it.
+    pub fn runs_after(&self, height: Height, max_bytes: usize) -> Result<Vec<Run>, HistoryError> {
+        let (mut runs, mut blocks, mut size_bytes) = (Vec::new(), Vec::new(), 0);
+        for below in height.0..self.head().height().0 {
+            let record = self.record(Height(below).next())?;
+            size_bytes += record.size_bytes();
+            blocks.push(record.applied.block.clone());
+            if let Some(certificate) = record.certificate {
+                runs.push(Run { blocks: std::mem::take(&mut blocks), certificate });
+                if size_bytes >= max_bytes as u64 {
+                    break;
+                }
+            }
+        }
+        Ok(runs)
+    }
+
+    fn record(&self, height: Height) -> Result<Record, HistoryError> {
+        let history = self.0.history.lock();
+        let (oldest, recent) = (history.oldest(), history.recent(height));
+        drop(history);
+        let record = match recent {
+            _ if height < oldest => None,
+            Some(record) => Some(record),
+            None => self.0.log.get(height)?,
+        };
+        record.ok_or_else(|| HistoryError::Pruned { oldest: self.oldest() })
+    }
+
+    /// Holds a state at or just below the head for a peer to download, and names it.
+    pub fn snapshot(&self) -> Option<CertifiedHeader> {
+        let head = self.head();
+        self.0.pins.lock().pin(&head)
+    }
+
+    /// The chunk of the snapshot at `height` that starts after the key `after`, or its first.
+    pub fn snapshot_chunk(
+        &self,
+        height: Height,
+        after: Option<&[u8]>,
+    ) -> Result<SnapshotChunk, SnapshotError> {
+        let now = self.head().height();
+        let state = self.0.pins.lock().state(height, now).ok_or(SnapshotError::NotHeld(height))?;
+        Ok(match after {
+            Some(key) => next_chunk(&mut state.entries_after(key)?.peekable()),
+            None => next_chunk(&mut state.entries().peekable()),
+        })
+    }
+}

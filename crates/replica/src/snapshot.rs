@@ -1,0 +1,102 @@
+//! A state as a sequence of chunks, and back. Checkpoints on disk and syncs from a peer use the
+//! same chunks and the same check against a certified root.
+
+use std::{iter::Peekable, sync::Arc};
+
+use ledger::{Blob, Entry, Network, State, codec};
+use quay_proof::{CertifiedHeader, MAX_CHUNK_BYTES, SnapshotChunk};
+
+use crate::{
+    Executed, Head, SnapshotError,
+    tree::{Row, Tree},
+};
+
+/// Takes the next chunk's worth of entries.
+pub(crate) fn next_chunk(entries: &mut Peekable<impl Iterator<Item = Entry>>) -> SnapshotChunk {
+    let (mut taken, mut size_bytes) = (Vec::new(), 0);
+    while let Some(entry) = entries.next_if(|entry| {
+        size_bytes += codec::encoded_bytes(entry);
+        size_bytes <= MAX_CHUNK_BYTES || taken.is_empty()
+    }) {
+        taken.push(entry);
+    }
+    SnapshotChunk { entries: taken, last: entries.peek().is_none() }
+}
+
+/// A whole state that matches a certified header.
+pub struct Snapshot(pub(crate) Head);
+
+/// A snapshot on its way from a peer that may be lying.
+///
+/// The header bounds how much a peer can make this hold. A false entry shows only at the end, so
+/// take all chunks from one peer, and start again with another on any error.
+pub struct Restore {
+    head: CertifiedHeader,
+    state: State,
+    tree: Tree,
+    rows: Vec<Row>,
+    received_bytes: u64,
+    cursor: Option<Blob>,
+    complete: bool,
+}
+
+/// Rows are hashed into the trie in lots: large enough that each branch is hashed only a few times,
+/// small enough that the waiting rows add little to the peak of memory.
+const MAX_WAITING_ROWS: usize = 500_000;
+
+impl Restore {
+    /// Checks the header's certificate, and starts with no entries.
+    pub fn new(network: &Network, head: CertifiedHeader) -> Result<Self, SnapshotError> {
+        head.verify(network)?;
+        Ok(Self {
+            head,
+            state: State::default(),
+            tree: Tree::default(),
+            rows: Vec::new(),
+            received_bytes: 0,
+            cursor: None,
+            complete: false,
+        })
+    }
+
+    /// The key after which the next chunk starts: none for the first.
+    pub fn cursor(&self) -> Option<&[u8]> {
+        self.cursor.as_deref()
+    }
+
+    /// Whether the last chunk is in.
+    pub fn is_complete(&self) -> bool {
+        self.complete
+    }
+
+    /// Takes the next chunk.
+    pub fn add(&mut self, chunk: SnapshotChunk) -> Result<(), SnapshotError> {
+        let last = chunk.entries.last().filter(|_| !self.complete);
+        self.cursor = Some(last.ok_or(SnapshotError::NoProgress)?.key.clone());
+        self.complete = chunk.last;
+        for Entry { key, value } in &chunk.entries {
+            self.received_bytes += (key.len() + value.len()) as u64;
+            if self.received_bytes > self.head.header.state_bytes {
+                return Err(SnapshotError::TooLarge);
+            }
+            self.state.restore_entry(key, value)?;
+            self.rows.push(Row::new(key, Some(value)));
+        }
+        if self.rows.len() >= MAX_WAITING_ROWS {
+            self.tree.absorb(std::mem::take(&mut self.rows));
+        }
+        Ok(())
+    }
+
+    /// Checks the entries against the header. A matching root accounts for all the bytes that were
+    /// allowed in, so no key can have come twice with a false value.
+    pub fn finish(mut self) -> Result<Snapshot, SnapshotError> {
+        self.tree.absorb(self.rows);
+        let CertifiedHeader { header, certificate } = self.head;
+        if self.tree.root() != header.state_root {
+            return Err(SnapshotError::WrongRoot);
+        }
+        let executed = Arc::new(Executed::loaded(header, self.state, self.tree));
+        Ok(Snapshot(Head { executed, certificate: Some(certificate) }))
+    }
+}

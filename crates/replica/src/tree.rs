@@ -1,0 +1,182 @@
+//! The inner hashes of a Merkle trie, cached in memory and shared between forks.
+//!
+//! `nomt_core` defines the trie: its shape, its hashes and how a proof is checked. The root depends
+//! only on the entries, never on their history, so this cache is not saved. It is rebuilt at each
+//! start, and an old version is freed when its last holder lets go. See `journal/state-store.md`.
+
+use std::sync::Arc;
+
+use ledger::Digest;
+use nomt_core::{
+    hasher::NodeHasher,
+    trie::{InternalData, KeyPath},
+    update::build_trie,
+};
+use quay_proof::{Hasher, Leaf, Proof};
+
+/// Subtries this small are hashed afresh when they change. Caching them would double the memory.
+const MAX_BUCKET_LEAVES: usize = 8;
+
+/// One key's place in the trie and its new content.
+#[derive(Clone, Copy)]
+pub(crate) struct Row {
+    path: KeyPath,
+    value_hash: [u8; 32],
+    /// The size of the key and value. Zero marks a removal, and a key is never empty.
+    size_bytes: u32,
+}
+
+impl Row {
+    pub(crate) fn new(key: &[u8], value: Option<&[u8]>) -> Self {
+        let Leaf { path, value_hash } = Leaf::new(key, value.unwrap_or_default());
+        let size_bytes = value.map_or(0, |value| key.len() + value.len());
+        let size_bytes = size_bytes.try_into().expect("a row is far smaller than 4 GiB");
+        Self { path: path.0, value_hash: value_hash.0, size_bytes }
+    }
+}
+
+#[derive(Clone, Default)]
+struct Subtrie {
+    hash: [u8; 32],
+    node: Node,
+}
+
+#[derive(Clone)]
+enum Node {
+    /// Sorted by path.
+    Bucket(Arc<[Row]>),
+    /// Holds more leaves than a bucket can.
+    Branch(Arc<[Subtrie; 2]>),
+}
+
+impl Default for Node {
+    fn default() -> Self {
+        Self::Bucket(Arc::default())
+    }
+}
+
+/// A trie that clones in constant time. The default is the empty one.
+#[derive(Clone, Default)]
+pub(crate) struct Tree {
+    top: Subtrie,
+    size_bytes: u64,
+}
+
+impl Tree {
+    pub(crate) fn root(&self) -> Digest {
+        Digest(self.top.hash)
+    }
+
+    /// The total size of the keys and values.
+    pub(crate) fn size_bytes(&self) -> u64 {
+        self.size_bytes
+    }
+
+    /// Makes `changes`, copying only the parts that a clone shares. Of two changes to one key,
+    /// either may win.
+    pub(crate) fn absorb(&mut self, mut changes: Vec<Row>) {
+        changes.sort_unstable_by_key(|row| row.path);
+        changes.dedup_by_key(|row| row.path);
+        self.size_bytes += total_bytes(&changes);
+        self.top.absorb(0, &changes, &mut self.size_bytes);
+    }
+
+    /// This trie with `changes` made.
+    pub(crate) fn with(&self, changes: Vec<Row>) -> Self {
+        let mut tree = self.clone();
+        tree.absorb(changes);
+        tree
+    }
+
+    /// Proves `key`'s value, or that it has none.
+    pub(crate) fn prove(&self, key: &[u8]) -> Proof {
+        let path = Leaf::path_of(key).0;
+        let mut siblings = Vec::new();
+        let mut subtrie = &self.top;
+        let mut rows: &[Row] = loop {
+            match &subtrie.node {
+                Node::Bucket(rows) => break rows,
+                Node::Branch(children) => {
+                    let side = side(&path, siblings.len());
+                    siblings.push(Digest(children[1 - side].hash));
+                    subtrie = &children[side];
+                }
+            }
+        };
+        while rows.len() > 1 {
+            let depth = siblings.len();
+            let (halves, side) = (split(rows, depth), side(&path, depth));
+            siblings.push(Digest(hash_rows(halves[1 - side], depth + 1)));
+            rows = halves[side];
+        }
+        let leaf = |row: &Row| Leaf { path: Digest(row.path), value_hash: Digest(row.value_hash) };
+        Proof { siblings, other: rows.first().filter(|row| row.path != path).map(leaf) }
+    }
+}
+
+impl Subtrie {
+    fn build(depth: usize, rows: &[Row]) -> Self {
+        if rows.len() <= MAX_BUCKET_LEAVES {
+            return Self { hash: hash_rows(rows, depth), node: Node::Bucket(rows.into()) };
+        }
+        let children = split(rows, depth).map(|half| Self::build(depth + 1, half));
+        Self { hash: hash_branch(&children), node: Node::Branch(Arc::new(children)) }
+    }
+
+    /// Applies sorted changes, and takes the rows that they replace off `size_bytes`.
+    fn absorb(&mut self, depth: usize, changes: &[Row], size_bytes: &mut u64) {
+        match &mut self.node {
+            _ if changes.is_empty() => {}
+            Node::Branch(children) => {
+                let children = Arc::make_mut(children);
+                for (child, half) in children.iter_mut().zip(split(changes, depth)) {
+                    child.absorb(depth + 1, half, size_bytes);
+                }
+                match (&children[0].node, &children[1].node) {
+                    (Node::Bucket(left), Node::Bucket(right))
+                        if left.len() + right.len() <= MAX_BUCKET_LEAVES =>
+                    {
+                        *self = Self::build(depth, &[&left[..], &right[..]].concat());
+                    }
+                    _ => self.hash = hash_branch(children),
+                }
+            }
+            Node::Bucket(old) if old.is_empty() && changes.iter().all(|row| row.size_bytes > 0) => {
+                *self = Self::build(depth, changes);
+            }
+            Node::Bucket(old) => {
+                let mut rows = Vec::with_capacity(old.len() + changes.len());
+                let kept = |row: &&Row| changes.iter().all(|change| change.path != row.path);
+                rows.extend(old.iter().filter(kept));
+                *size_bytes -= total_bytes(old) - total_bytes(&rows);
+                rows.extend(changes.iter().filter(|change| change.size_bytes > 0));
+                rows.sort_unstable_by_key(|row| row.path);
+                *self = Self::build(depth, &rows);
+            }
+        }
+    }
+}
+
+fn hash_branch([left, right]: &[Subtrie; 2]) -> [u8; 32] {
+    Hasher::hash_internal(&InternalData { left: left.hash, right: right.hash })
+}
+
+fn total_bytes(rows: &[Row]) -> u64 {
+    rows.iter().map(|row| u64::from(row.size_bytes)).sum()
+}
+
+fn hash_rows(rows: &[Row], depth: usize) -> [u8; 32] {
+    build_trie::<Hasher>(depth, rows.iter().map(|row| (row.path, row.value_hash)), |_| ())
+}
+
+/// Which child `path` goes to at `depth`: 0 is left.
+fn side(path: &KeyPath, depth: usize) -> usize {
+    usize::from(path[depth / 8] >> (7 - depth % 8) & 1)
+}
+
+fn split(rows: &[Row], depth: usize) -> [&[Row]; 2] {
+    rows.split_at(rows.partition_point(|row| side(&row.path, depth) == 0)).into()
+}
+
+#[cfg(test)]
+mod tests;

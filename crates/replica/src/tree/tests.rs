@@ -1,0 +1,49 @@
+use std::collections::BTreeMap;
+
+use proptest::prelude::*;
+
+use super::*;
+
+/// The root as the library computes it from nothing, with no cache.
+fn plain_root(model: &BTreeMap<u8, Vec<u8>>) -> Digest {
+    let mut rows: Vec<_> =
+        model.iter().map(|(key, value)| Row::new(&[*key], Some(value))).collect();
+    rows.sort_by_key(|row| row.path);
+    Digest(hash_rows(&rows, 0))
+}
+
+fn batch() -> impl Strategy<Value = BTreeMap<u8, Option<Vec<u8>>>> {
+    let value = |kept| prop::option::weighted(kept, prop::collection::vec(any::<u8>(), 0..4));
+    prop_oneof![
+        prop::collection::btree_map(0..64u8, value(0.9), 0..50),
+        prop::collection::btree_map(0..64u8, value(0.02), 0..64),
+    ]
+}
+
+proptest! {
+    #[test]
+    fn every_version_has_the_root_size_and_proofs_of_its_entries(
+        batches in prop::collection::vec(batch(), 1..8),
+    ) {
+        let mut versions = vec![(Tree::default(), BTreeMap::new())];
+        for batch in batches {
+            let (tree, mut model) = versions[versions.len() - 1].clone();
+            let rows = batch.iter().map(|(key, value)| Row::new(&[*key], value.as_deref()));
+            let tree = tree.with(rows.collect());
+            model.retain(|key, _| !batch.contains_key(key));
+            model.extend(batch.into_iter().filter_map(|(key, value)| Some((key, value?))));
+            versions.push((tree, model));
+        }
+        for (tree, model) in versions {
+            prop_assert_eq!(tree.root(), plain_root(&model));
+            let size_bytes: usize = model.values().map(|value| 1 + value.len()).sum();
+            prop_assert_eq!(tree.size_bytes(), size_bytes as u64);
+            for key in 0..64 {
+                let (proof, value) = (tree.prove(&[key]), model.get(&key).map(Vec::as_slice));
+                prop_assert!(proof.shows(tree.root(), &[key], value));
+                prop_assert!(!proof.shows(tree.root(), &[key], Some(b"forged")));
+                prop_assert_eq!(proof.shows(tree.root(), &[key], None), value.is_none());
+            }
+        }
+    }
+}

@@ -1,0 +1,10 @@
+//! A replica's promises, checked through its public calls.
+
+#![allow(clippy::unwrap_used, reason = "a panic in a test's helper fails the test")]
+
+mod blocks;
+mod chain;
+mod crashes;
+mod proofs;
+mod pruning;
+mod snapshots;
