@@ -30,10 +30,15 @@ impl ProvenRead {
         network: &Network,
         keys: &[Blob],
     ) -> Result<Vec<Option<Blob>>, ProofError> {
+        self.head.verify(network)?;
+        self.verify_proofs(keys)
+    }
+
+    /// Like [`ProvenRead::verify`], for a caller that has already verified `head`.
+    pub fn verify_proofs(&self, keys: &[Blob]) -> Result<Vec<Option<Blob>>, ProofError> {
         if keys.len() != self.values.len() {
             return Err(ProofError::WrongCount { asked: keys.len(), answered: self.values.len() });
         }
-        self.head.verify(network)?;
         let check = |(key, ProvenValue { value, proof }): (&Blob, &ProvenValue)| {
             let is_shown = proof.shows(self.head.header.state_root, key, value.as_deref());
             is_shown.then(|| value.clone()).ok_or_else(|| ProofError::WrongValue(key.clone()))
@@ -86,6 +91,11 @@ impl ProvenOutcomes {
         network: &Network,
     ) -> Result<(Height, Vec<(RequestId, Outcome)>), ProofError> {
         self.head.verify(network)?;
+        self.verify_proofs()
+    }
+
+    /// Like [`ProvenOutcomes::verify`], for a caller that has already verified `head`.
+    pub fn verify_proofs(&self) -> Result<(Height, Vec<(RequestId, Outcome)>), ProofError> {
         check_links(self.ancestors.iter().chain([&self.head.header]))?;
         let header = self.header();
         let check = |ProvenOutcome { id, outcome, proof }: &ProvenOutcome| {
