@@ -37,12 +37,16 @@ pub struct Run {
 impl Run {
     /// Checks that every header and body is confirmed. It doesn't execute them.
     pub fn verify(&self, network: &Network) -> Result<(), ProofError> {
-        let last = self.blocks.last().ok_or(ProofError::Empty)?;
-        self.certificate.verify(network, &last.digest())?;
+        self.verify_links()?.verify(network)
+    }
+
+    /// Checks that the last header vouches for all the rest, and returns it to be verified.
+    pub fn verify_links(&self) -> Result<CertifiedHeader, ProofError> {
+        let header = self.blocks.last().ok_or(ProofError::Empty)?.header.clone();
         check_links(self.blocks.iter().map(|block| &block.header))?;
         match self.blocks.iter().find(|block| !block.is_intact()) {
             Some(block) => Err(ProofError::WrongBody(block.header.height)),
-            None => Ok(()),
+            None => Ok(CertifiedHeader { header, certificate: self.certificate.clone() }),
         }
     }
 }

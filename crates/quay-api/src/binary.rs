@@ -1,0 +1,118 @@
+//! The calls of [`quay_client::wire`].
+
+use std::sync::Arc;
+
+use async_stream::try_stream;
+use axum::Router;
+use axum::body::Body;
+use axum::extract::State;
+use axum::routing::post;
+use bytes::Bytes;
+use futures::{Stream, TryStreamExt, stream};
+use ledger::codec;
+use quay_client::wire::{
+    self, Call, Code, Follow, Lookup, Read, Snapshot, SnapshotPart, Submit, SubmitNews,
+};
+
+use crate::TurnedAway;
+use crate::error::ApiError;
+use crate::service::Service;
+use crate::submission::Submission;
+
+/// The answer to a call `C`. An error in it ends the stream, as the status has left by then.
+trait Frames<C: Call>: Stream<Item = Result<C::Frame, ApiError>> + Send + 'static {}
+
+impl<C: Call, S: Stream<Item = Result<C::Frame, ApiError>> + Send + 'static> Frames<C> for S {}
+
+pub(crate) fn routes() -> Router<Arc<Service>> {
+    route(submit)
+        .merge(route(read))
+        .merge(route(lookup))
+        .merge(route(follow))
+        .merge(route(snapshot))
+}
+
+fn route<C, F, S>(answer: fn(Arc<Service>, C) -> F) -> Router<Arc<Service>>
+where
+    C: Call,
+    F: Future<Output = Result<S, ApiError>> + Send + 'static,
+    S: Frames<C>,
+{
+    let handler = move |State(service), body: Bytes| async move {
+        let call = codec::decode(&body)?;
+        drop(body);
+        let frames = answer(service, call).await?.map_ok(|frame| wire::frame(&frame));
+        Ok::<_, ApiError>(Body::from_stream(frames.map_err(|error| error.0)))
+    };
+    Router::new().route(C::PATH, post(handler))
+}
+
+async fn submit(service: Arc<Service>, call: Submit) -> Result<impl Frames<Submit>, ApiError> {
+    let count = call.requests.len();
+    let mut submission = Submission::start(service, call.min_height, call.requests).await?;
+    let (mut rejected, mut busy) = (Vec::new(), 0);
+    for (position, reason) in submission.turned_away.drain(..) {
+        match reason {
+            TurnedAway::Rejected(rejection) => rejected.push((position, rejection)),
+            TurnedAway::Busy => busy += 1,
+        }
+    }
+    if busy == count.max(1) {
+        return Err(TurnedAway::Busy.into());
+    }
+    Ok(try_stream! {
+        yield SubmitNews::Rejected(rejected);
+        while let Some(proofs) = submission.next().await? {
+            for proof in proofs {
+                yield SubmitNews::Confirmed(Box::new(proof));
+            }
+        }
+    })
+}
+
+async fn read(service: Arc<Service>, call: Read) -> Result<impl Frames<Read>, ApiError> {
+    Ok(stream::iter([Ok(service.read(call.min_height, call.keys).await?)]))
+}
+
+async fn lookup(service: Arc<Service>, call: Lookup) -> Result<impl Frames<Lookup>, ApiError> {
+    Ok(stream::iter([Ok(service.outcome(call.min_height, call.id).await?)]))
+}
+
+async fn follow(
+    service: Arc<Service>,
+    Follow { mut after }: Follow,
+) -> Result<impl Frames<Follow>, ApiError> {
+    let mut runs = service.runs(after).await?;
+    let mut head = service.replica.watch();
+    Ok(try_stream! {
+        loop {
+            for run in runs {
+                after = run.blocks.last().map_or(after, |block| block.header.height);
+                yield run;
+            }
+            if head.wait_for(|head| head.height() > after).await.is_err() {
+                break;
+            }
+            runs = service.runs(after).await?;
+        }
+    })
+}
+
+async fn snapshot(
+    service: Arc<Service>,
+    Snapshot { min_height }: Snapshot,
+) -> Result<impl Frames<Snapshot>, ApiError> {
+    let head = service.replica.snapshot().filter(|head| head.header.height >= min_height);
+    let head = head.ok_or_else(|| service.behind(min_height))?;
+    let height = head.header.height;
+    Ok(try_stream! {
+        yield SnapshotPart::Head(Box::new(head));
+        let (mut cursor, mut last) = (None::<ledger::Blob>, false);
+        while !last {
+            let chunk = service.slowly(move |replica| replica.snapshot_chunk(height, cursor.as_deref()));
+            let chunk = chunk.await?.map_err(|error| ApiError::new(Code::Pruned, error))?;
+            (cursor, last) = (chunk.entries.last().map(|entry| entry.key.clone()), chunk.last);
+            yield SnapshotPart::Chunk(chunk);
+        }
+    })
+}

@@ -1,0 +1,111 @@
+//! What every call passes first: the node must be ready, and the call must fit in memory.
+//!
+//! All calls share one budget of bytes. A call pays for its body as that arrives, and for each
+//! piece of its answer until the piece has left, so neither a flood nor a slow reader adds to it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::{Request, State};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use bytes::{Bytes, BytesMut};
+use futures::StreamExt;
+use http_body_util::{BodyStream, StreamBody};
+use node::{Counter, Gauge, Monitor};
+use quay_client::wire::{Code, MAX_CALL_BYTES};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::error::ApiError;
+
+const BUDGET_BYTES: usize = 128 << 20;
+/// What a call costs before its first byte: its task, its stream and their buffers.
+const CALL_BYTES: usize = 8 << 10;
+const BODY_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub(crate) struct Gate {
+    monitor: Monitor,
+    budget: Arc<Semaphore>,
+    calls: Counter,
+    errors: Counter,
+    budget_used: Gauge,
+}
+
+/// Bytes that hold their share of the budget for as long as anything holds them.
+struct Paid {
+    bytes: Bytes,
+    _share: OwnedSemaphorePermit,
+}
+
+impl AsRef<[u8]> for Paid {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+pub(crate) async fn guard(State(gate): State<Arc<Gate>>, request: Request, next: Next) -> Response {
+    gate.calls.inc();
+    gate.budget_used.set((BUDGET_BYTES - gate.budget.available_permits()) as i64);
+    let response = gate.clone().pass(request, next).await.into_response();
+    if !response.status().is_success() {
+        gate.errors.inc();
+    }
+    response
+}
+
+impl Gate {
+    pub(crate) fn new(monitor: &Monitor) -> Self {
+        let metrics = monitor.metrics();
+        Self {
+            monitor: monitor.clone(),
+            budget: Arc::new(Semaphore::new(BUDGET_BYTES)),
+            calls: metrics.counter("api_calls", "Calls to the API"),
+            errors: metrics.counter("api_errors", "Calls that were answered with an error"),
+            budget_used: metrics.gauge("api_memory_bytes", "Memory held by calls, at the last one"),
+        }
+    }
+
+    async fn pass(self: Arc<Self>, request: Request, next: Next) -> Result<Response, ApiError> {
+        if !self.monitor.is_ready() {
+            return Err(ApiError::new(Code::Behind, "the node is not caught up: see /health"));
+        }
+        let mut share = self.charge(CALL_BYTES)?;
+        let (parts, body) = request.into_parts();
+        let body = tokio::time::timeout(BODY_TIMEOUT, self.read(body, &mut share)).await;
+        let body = body.map_err(|_| ApiError::new(Code::Busy, "the body came too slowly"))??;
+        let response = next.run(Request::from_parts(parts, body.into())).await;
+        Ok(response.map(|body| self.metered(body, share)))
+    }
+
+    async fn read(&self, body: Body, share: &mut OwnedSemaphorePermit) -> Result<Bytes, ApiError> {
+        let (mut chunks, mut whole) = (body.into_data_stream(), BytesMut::new());
+        while let Some(chunk) = chunks.next().await {
+            let chunk = chunk.map_err(|error| ApiError::new(Code::Malformed, error))?;
+            if whole.len() + chunk.len() > MAX_CALL_BYTES {
+                let message = format!("the body is over the limit of {MAX_CALL_BYTES} bytes");
+                return Err(ApiError::new(Code::TooLarge, message));
+            }
+            share.merge(self.charge(chunk.len())?);
+            whole.extend_from_slice(&chunk);
+        }
+        Ok(whole.freeze())
+    }
+
+    /// An answer that the budget can't cover is cut off, and its caller tries another node.
+    fn metered(self: Arc<Self>, body: Body, share: OwnedSemaphorePermit) -> Body {
+        Body::new(StreamBody::new(BodyStream::new(body).map(move |frame| {
+            let _held_to_the_end = &share;
+            let frame = frame?;
+            let size_bytes = frame.data_ref().map_or(0, Bytes::len);
+            let _share = self.charge(size_bytes).map_err(|error| axum::Error::new(error.0))?;
+            Ok::<_, axum::Error>(frame.map_data(|bytes| Bytes::from_owner(Paid { bytes, _share })))
+        })))
+    }
+
+    fn charge(&self, size_bytes: usize) -> Result<OwnedSemaphorePermit, ApiError> {
+        let size_bytes = u32::try_from(size_bytes).unwrap_or(u32::MAX);
+        let share = self.budget.clone().try_acquire_many_owned(size_bytes);
+        share.map_err(|_| ApiError::new(Code::Busy, "the node has too many calls in progress"))
+    }
+}

@@ -1,0 +1,103 @@
+//! Confirmed blocks, by page and as they come.
+
+use async_stream::try_stream;
+use axum::Json;
+use axum::response::sse::{self, KeepAlive, Sse};
+use futures::Stream;
+use ledger::{Digest, Event, Height, Outcome, RequestId};
+use quay_proof::{CertifiedHeader, Run};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::{Answer, Floor, Problem, Query, Shared};
+
+/// The newest confirmed header.
+#[utoipa::path(
+    get,
+    path = "/v1/head",
+    params(Floor),
+    responses(
+        (status = 200, body = Object, description = "The `header` and its `certificate`"),
+        (status = "default", body = Problem),
+    ),
+)]
+pub(super) async fn head(service: Shared, Query(floor): Query<Floor>) -> Answer<CertifiedHeader> {
+    Ok(Json(service.read(floor.min_height, Vec::new()).await?.head))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Cursor {
+    /// The last height that you have.
+    #[param(value_type = u64)]
+    after: Height,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct Page {
+    /// Each has `blocks` in order, and a `certificate` for the last, which confirms them all.
+    #[schema(value_type = Vec<Object>)]
+    runs: Vec<Run>,
+    /// The `after` for the next page.
+    #[schema(value_type = u64)]
+    next_after: Height,
+}
+
+/// A page of confirmed blocks. It is empty if there are no more yet.
+#[utoipa::path(
+    get,
+    path = "/v1/blocks",
+    params(Cursor),
+    responses(
+        (status = 200, body = Page),
+        (status = 410, body = Problem, description = "The node no longer keeps them"),
+        (status = "default", body = Problem),
+    ),
+)]
+pub(super) async fn blocks(
+    service: Shared,
+    Query(Cursor { after }): Query<Cursor>,
+) -> Answer<Page> {
+    let runs = service.runs(after).await?;
+    let last = runs.last().and_then(|run| run.blocks.last());
+    Ok(Json(Page { next_after: last.map_or(after, |block| block.header.height), runs }))
+}
+
+#[derive(Serialize, ToSchema)]
+struct BlockUpdate<'a> {
+    #[schema(value_type = u64)]
+    height: Height,
+    #[schema(value_type = String)]
+    digest: Digest,
+    /// A pair of id and outcome for each request.
+    #[schema(value_type = Vec<Vec<Value>>)]
+    outcomes: &'a [(RequestId, Outcome)],
+    /// What the block did.
+    #[schema(value_type = Vec<Object>)]
+    events: &'a [Event],
+}
+
+/// What each block did, pushed as it is confirmed.
+///
+/// These are server-sent events named `block`, with no proofs. The stream ends if its reader falls
+/// far behind; `/v1/blocks` fills the gap.
+#[utoipa::path(
+    get,
+    path = "/v1/blocks/updates",
+    operation_id = "block_updates",
+    responses((status = 200, content_type = "text/event-stream", body = BlockUpdate)),
+)]
+pub(super) async fn updates(
+    service: Shared,
+) -> Sse<impl Stream<Item = Result<sse::Event, axum::Error>>> {
+    let mut confirmed = service.replica.subscribe();
+    let events = try_stream! {
+        while let Ok(applied) = confirmed.recv().await {
+            let (height, digest) = (applied.block.header.height, applied.block.digest());
+            let update = BlockUpdate { height, digest, outcomes: &applied.outcomes, events: &applied.events };
+            yield sse::Event::default().event("block").id(height.to_string()).json_data(update)?;
+        }
+    };
+    Sse::new(events).keep_alive(KeepAlive::default())
+}

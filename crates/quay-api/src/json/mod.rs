@@ -1,0 +1,78 @@
+//! The JSON routes. Their OpenAPI document is made from the handlers themselves.
+
+mod blocks;
+mod requests;
+mod state;
+
+use std::sync::Arc;
+
+use axum::extract::{FromRequest, FromRequestParts};
+use ledger::Height;
+use serde::Deserialize;
+use utoipa::openapi::{InfoBuilder, OpenApi, OpenApiBuilder};
+use utoipa::{IntoParams, ToSchema};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use crate::error::ApiError;
+use crate::service::Service;
+
+const DESCRIPTION: &str = "Every sequencer and relay serves this API. Amounts are integers, in \
+    units of a hundred-millionth of a coin, and bytes are hexadecimal. Answers carry proofs: a \
+    caller that doesn't check them trusts the node. Any call may fail with 429 or 503, which mean \
+    that another node should be tried.";
+
+type Shared = axum::extract::State<Arc<Service>>;
+type Answer<T> = Result<axum::Json<T>, ApiError>;
+
+pub(crate) fn routes() -> OpenApiRouter<Arc<Service>> {
+    let info = InfoBuilder::new().title("Quay").version("1").description(Some(DESCRIPTION));
+    OpenApiRouter::with_openapi(OpenApiBuilder::new().info(info).build())
+        .routes(routes!(state::network))
+        .routes(routes!(state::account))
+        .routes(routes!(state::account_updates))
+        .routes(routes!(state::rows))
+        .routes(routes!(requests::submit))
+        .routes(routes!(requests::status))
+        .routes(routes!(blocks::head))
+        .routes(routes!(blocks::blocks))
+        .routes(routes!(blocks::updates))
+}
+
+/// The document served at `/openapi.json`.
+pub fn openapi() -> OpenApi {
+    routes().into_openapi()
+}
+
+#[derive(FromRequest)]
+#[from_request(via(axum::Json), rejection(ApiError))]
+struct Body<T>(T);
+
+#[derive(FromRequestParts)]
+#[from_request(via(axum::extract::Path), rejection(ApiError))]
+struct Path<T>(T);
+
+#[derive(FromRequestParts)]
+#[from_request(via(axum::extract::Query), rejection(ApiError))]
+struct Query<T>(T);
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct Floor {
+    /// The answer comes from this height or a later one, or not at all. Pass the highest that you
+    /// have seen, and you will always see your own accepted requests.
+    #[serde(default)]
+    #[param(value_type = Option<u64>)]
+    min_height: Height,
+}
+
+/// Why the node gave no answer.
+#[derive(ToSchema)]
+#[expect(dead_code, reason = "it describes the wire's `Problem`, whose crate knows no OpenAPI")]
+struct Problem {
+    /// `malformed`, `too_large`, `rejected`, `not_found`, `pruned`, `behind`, `busy` or `internal`.
+    code: String,
+    /// The reason, for people.
+    message: String,
+}

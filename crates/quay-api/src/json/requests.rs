@@ -1,0 +1,122 @@
+//! Sending requests, and asking what came of them.
+
+use axum::Json;
+use axum::http::StatusCode;
+use ledger::{AccountId, Action, Amount, Height, Nonce, Outcome, Request, RequestId, Signature};
+use quay_proof::ProvenOutcomes;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::{Answer, Body, Floor, Path, Problem, Query, Shared};
+use crate::error::ApiError;
+use crate::submission::Submission;
+
+/// An action, signed by the account that pays for it.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct SignedRequest {
+    /// The signer's ed25519 public key.
+    #[schema(value_type = String)]
+    account: AccountId,
+    /// Any number that the account hasn't used.
+    #[schema(value_type = u64)]
+    nonce: Nonce,
+    /// At least the network's fee.
+    #[schema(value_type = u64)]
+    fee: Amount,
+    /// What to do.
+    #[schema(value_type = Object, example = json!({"transfer": {"to": "9f…", "amount": 5000}}))]
+    action: Action,
+    /// Over `ferrybridge/quay/request`, the network's id and the request's id.
+    #[schema(value_type = String)]
+    signature: Signature,
+}
+
+#[derive(Serialize, ToSchema)]
+#[serde(tag = "status", rename_all = "snake_case")]
+pub(super) enum Status {
+    /// The node took the request, but it has not landed yet. Sending it again is safe.
+    Pending {
+        #[schema(value_type = String)]
+        id: RequestId,
+    },
+    /// A confirmed block holds the request.
+    Confirmed {
+        #[schema(value_type = String)]
+        id: RequestId,
+        /// `accepted`, or `refused` with the reason. Either way the fee was paid.
+        #[schema(value_type = Object)]
+        outcome: Outcome,
+        /// The block that holds it.
+        #[schema(value_type = u64)]
+        height: Height,
+        /// The certified header and the outcome's Merkle path.
+        #[schema(value_type = Object)]
+        proof: Box<ProvenOutcomes>,
+    },
+}
+
+impl Status {
+    fn new(id: RequestId, proof: Option<ProvenOutcomes>) -> Self {
+        let confirmed = proof.and_then(|proof| {
+            let outcome = proof.outcomes.first()?.outcome.clone();
+            let height = proof.ancestors.first().unwrap_or(&proof.head.header).height;
+            Some(Self::Confirmed { id, outcome, height, proof: Box::new(proof) })
+        });
+        confirmed.unwrap_or(Self::Pending { id })
+    }
+}
+
+/// Sends a request, and waits up to ten seconds for its outcome.
+///
+/// Sending a request that has landed already returns its first outcome.
+#[utoipa::path(
+    post,
+    path = "/v1/requests",
+    params(Floor),
+    request_body = SignedRequest,
+    responses(
+        (status = 200, body = Status, description = "Confirmed"),
+        (status = 202, body = Status, description = "Still pending"),
+        (status = 422, body = Problem, description = "It may not enter a block, and cost nothing"),
+        (status = "default", body = Problem),
+    ),
+)]
+pub(super) async fn submit(
+    service: Shared,
+    Query(floor): Query<Floor>,
+    Body(signed): Body<SignedRequest>,
+) -> Result<(StatusCode, Json<Status>), ApiError> {
+    let SignedRequest { account, nonce, fee, action, signature } = signed;
+    let request = Request { account, nonce, fee, action, signature };
+    let id = request.id();
+    let mut submission = Submission::start(service.0, floor.min_height, vec![request]).await?;
+    if let Some((_, reason)) = submission.turned_away.pop() {
+        return Err(reason.into());
+    }
+    let status = Status::new(id, submission.next().await?.and_then(|mut proofs| proofs.pop()));
+    let code = match status {
+        Status::Pending { .. } => StatusCode::ACCEPTED,
+        Status::Confirmed { .. } => StatusCode::OK,
+    };
+    Ok((code, Json(status)))
+}
+
+/// The outcome of an earlier request.
+#[utoipa::path(
+    get,
+    path = "/v1/requests/{id}",
+    params(("id" = String, Path, description = "The request's id"), Floor),
+    responses(
+        (status = 200, body = Status),
+        (status = 404, body = Problem, description = "It hasn't landed, or its block is pruned"),
+        (status = "default", body = Problem),
+    ),
+)]
+pub(super) async fn status(
+    service: Shared,
+    Path(id): Path<RequestId>,
+    Query(floor): Query<Floor>,
+) -> Answer<Status> {
+    Ok(Json(Status::new(id, Some(service.outcome(floor.min_height, id).await?))))
+}

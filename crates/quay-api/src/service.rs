@@ -1,0 +1,141 @@
+//! What the API can do, whatever the encoding.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledger::{Blob, Height, RequestId};
+use node::{Counter, Metrics};
+use quay_client::wire::{Code, MAX_BATCH, MAX_READ_BYTES};
+use quay_proof::{ProvenOutcomes, ProvenRead, Run};
+use replica::Replica;
+use tokio::sync::Semaphore;
+
+use crate::Sink;
+use crate::error::ApiError;
+
+/// A healthy node is a block or two behind the fastest. One that needs longer says so.
+const CATCH_UP_WAIT: Duration = Duration::from_secs(1);
+/// Work that may wait for the disk or take milliseconds runs beside the runtime, this much at once.
+const MAX_SLOW_JOBS: usize = 4;
+/// A read of more keys than this is such work.
+const MAX_QUICK_KEYS: usize = 16;
+/// Blocks are read and sent in portions of about this size.
+const PORTION_BYTES: usize = 256 << 10;
+
+pub(crate) struct Service {
+    pub(crate) replica: Replica,
+    pub(crate) sink: Arc<dyn Sink>,
+    pub(crate) submitted: Counter,
+    pub(crate) rejected: Counter,
+    rows_read: Counter,
+    slow_jobs: Arc<Semaphore>,
+}
+
+impl Service {
+    pub(crate) fn new(replica: Replica, sink: Arc<dyn Sink>, metrics: &Metrics) -> Self {
+        Self {
+            replica,
+            sink,
+            submitted: metrics.counter("api_requests", "Signed requests sent to this node"),
+            rejected: metrics.counter("api_requests_rejected", "Signed requests that it rejected"),
+            rows_read: metrics.counter("api_rows_read", "Rows read with a proof"),
+            slow_jobs: Arc::new(Semaphore::new(MAX_SLOW_JOBS)),
+        }
+    }
+
+    /// Waits a little for the replica to reach `height`, and for block 1 in any case: nothing
+    /// certifies the genesis.
+    pub(crate) async fn reach(&self, height: Height) -> Result<(), ApiError> {
+        let height = height.max(Height::GENESIS.next());
+        let mut head = self.replica.watch();
+        let reached = async { head.wait_for(|head| head.height() >= height).await.is_ok() };
+        match tokio::time::timeout(CATCH_UP_WAIT, reached).await {
+            Ok(true) => Ok(()),
+            _ => Err(self.behind(height)),
+        }
+    }
+
+    pub(crate) fn behind(&self, wanted: Height) -> ApiError {
+        let height = self.replica.head().height();
+        ApiError::new(Code::Behind, format!("the node is at height {height}, short of {wanted}"))
+    }
+
+    pub(crate) async fn read(
+        &self,
+        min_height: Height,
+        keys: Vec<Blob>,
+    ) -> Result<ProvenRead, ApiError> {
+        check_batch(keys.len())?;
+        self.reach(min_height).await?;
+        self.rows_read.inc_by(keys.len() as u64);
+        let read = match keys.len() {
+            ..=MAX_QUICK_KEYS => self.replica.read(&keys),
+            _ => {
+                self.slowly(move |replica| check_size(replica, &keys).map(|()| replica.read(&keys)))
+                    .await??
+            }
+        };
+        read.ok_or_else(|| self.behind(min_height))
+    }
+
+    /// The outcomes of those of `ids` that are in a kept block.
+    pub(crate) async fn outcomes(
+        &self,
+        ids: Vec<RequestId>,
+    ) -> Result<Vec<ProvenOutcomes>, ApiError> {
+        if ids.is_empty() {
+            return Ok(Vec::new());
+        }
+        Ok(self.slowly(move |replica| replica.outcomes(&ids)).await??)
+    }
+
+    pub(crate) async fn outcome(
+        &self,
+        min_height: Height,
+        id: RequestId,
+    ) -> Result<ProvenOutcomes, ApiError> {
+        self.reach(min_height).await?;
+        let unknown = || ApiError::new(Code::NotFound, format!("no kept block holds request {id}"));
+        self.outcomes(vec![id]).await?.pop().ok_or_else(unknown)
+    }
+
+    /// The next portion of blocks above `after`: none, if there are none yet.
+    pub(crate) async fn runs(&self, after: Height) -> Result<Vec<Run>, ApiError> {
+        Ok(self.slowly(move |replica| replica.runs_after(after, PORTION_BYTES)).await??)
+    }
+
+    pub(crate) async fn slowly<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(&Replica) -> T + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let place = self.slow_jobs.clone().acquire_owned().await.expect("it is never closed");
+        let replica = self.replica.clone();
+        let done = tokio::task::spawn_blocking(move || {
+            let _place = place;
+            job(&replica)
+        });
+        done.await.map_err(|error| ApiError::new(Code::Internal, error))
+    }
+}
+
+pub(crate) fn check_batch(count: usize) -> Result<(), ApiError> {
+    if count > MAX_BATCH {
+        return Err(ApiError::new(
+            Code::TooLarge,
+            format!("{count} items are over the limit of {MAX_BATCH}"),
+        ));
+    }
+    Ok(())
+}
+
+fn check_size(replica: &Replica, keys: &[Blob]) -> Result<(), ApiError> {
+    let (head, mut size_bytes) = (replica.head(), 0);
+    for value in keys.iter().filter_map(|key| head.state().read(key)) {
+        size_bytes += value.len();
+        if size_bytes > MAX_READ_BYTES {
+            let message = format!("the rows take over {MAX_READ_BYTES} bytes: ask for fewer");
+            return Err(ApiError::new(Code::TooLarge, message));
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,97 @@
+//! Taking requests, and waiting for their outcomes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledger::{Height, Rejection, Request, RequestId};
+use quay_proof::ProvenOutcomes;
+use tokio::time::{Instant, timeout_at};
+
+use crate::TurnedAway;
+use crate::error::ApiError;
+use crate::service::{Service, check_batch};
+
+/// How long a caller is kept waiting for an outcome. It can then send the request again.
+const OUTCOME_WAIT: Duration = Duration::from_secs(10);
+
+/// Requests that have been handed over.
+pub(crate) struct Submission {
+    /// Those that the node didn't take, by their position.
+    pub(crate) turned_away: Vec<(usize, TurnedAway)>,
+    awaited: Vec<RequestId>,
+    deadline: Instant,
+    service: Arc<Service>,
+}
+
+impl Submission {
+    /// Passes on the requests that are new. One that has landed needs only its first outcome.
+    pub(crate) async fn start(
+        service: Arc<Service>,
+        min_height: Height,
+        requests: Vec<Request>,
+    ) -> Result<Self, ApiError> {
+        check_batch(requests.len())?;
+        service.reach(min_height).await?;
+        service.submitted.inc_by(requests.len() as u64);
+        let deadline = Instant::now() + OUTCOME_WAIT;
+        let mut submission = Self {
+            turned_away: Vec::new(),
+            awaited: Vec::new(),
+            deadline,
+            service: service.clone(),
+        };
+        let has_landed = |id: &RequestId| service.replica.height_of(id).is_some();
+
+        let requests = requests
+            .into_iter()
+            .enumerate()
+            .map(|(position, request)| ((position, request.id()), request));
+        let (old, new): (Vec<_>, Vec<_>) = requests.partition(|((_, id), _)| has_landed(id));
+        let (places, new): (Vec<_>, Vec<_>) = new.into_iter().unzip();
+        for (place, verdict) in places.into_iter().zip(service.sink.submit(new).await) {
+            // It may have landed since the look above.
+            let spent = matches!(verdict, Err(TurnedAway::Rejected(Rejection::NonceSpent { .. })));
+            submission.note(place, if spent && has_landed(&place.1) { Ok(()) } else { verdict });
+        }
+        if !old.is_empty() {
+            // An id leaves the signature out, so a forgery can share one with a real request.
+            let (places, old): (Vec<_>, Vec<_>) = old.into_iter().unzip();
+            let signed =
+                service.slowly(move |replica| ledger::check_signatures(replica.network().id, &old));
+            for (place, signed) in places.into_iter().zip(signed.await?) {
+                submission.note(
+                    place,
+                    signed.then_some(()).ok_or(TurnedAway::Rejected(Rejection::BadSignature)),
+                );
+            }
+        }
+        Ok(submission)
+    }
+
+    fn note(&mut self, (position, id): (usize, RequestId), verdict: Result<(), TurnedAway>) {
+        match verdict {
+            Ok(()) => self.awaited.push(id),
+            Err(reason) => {
+                self.service.rejected.inc_by((reason != TurnedAway::Busy).into());
+                self.turned_away.push((position, reason));
+            }
+        }
+    }
+
+    /// The next outcomes, or `None` when all are in or the time is up.
+    pub(crate) async fn next(&mut self) -> Result<Option<Vec<ProvenOutcomes>>, ApiError> {
+        let replica = &self.service.replica;
+        let mut head = replica.watch();
+        while !self.awaited.is_empty() {
+            let landed: Vec<_> =
+                self.awaited.extract_if(.., |id| replica.height_of(id).is_some()).collect();
+            if !landed.is_empty() {
+                return self.service.outcomes(landed).await.map(Some);
+            }
+            if !matches!(timeout_at(self.deadline, head.changed()).await, Ok(Ok(()))) {
+                break;
+            }
+        }
+        Ok(None)
+    }
+}

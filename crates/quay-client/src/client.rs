@@ -1,0 +1,132 @@
+//! The client, and what all of its calls share.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use ledger::{AccountKey, Height, Network, Signer};
+use quay_proof::CertifiedHeader;
+use tokio::sync::mpsc;
+
+use crate::error::Failure;
+use crate::heads::Heads;
+use crate::nodes::Nodes;
+use crate::submit::{self, Pending};
+use crate::tally::Jury;
+use crate::transport::Transport;
+use crate::{Error, Evidence};
+
+/// How long a client waits. The defaults suit nodes up to about 100 ms away.
+#[derive(Debug, Clone, Copy)]
+pub struct Options {
+    /// How long one node has to answer a read before another is asked as well.
+    pub read_patience: Duration,
+    /// How long one node has to confirm a request before it is sent to another as well.
+    pub submit_patience: Duration,
+    /// When a call gives up with [`Error::Unavailable`].
+    pub timeout: Duration,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            read_patience: Duration::from_millis(250),
+            submit_patience: Duration::from_millis(750),
+            timeout: Duration::from_secs(30),
+        }
+    }
+}
+
+/// A client for any number of wallets. Clones share connections, checked headers and the floor.
+#[derive(Clone)]
+pub struct Client {
+    pub(crate) core: Arc<Core>,
+    pub(crate) outbox: mpsc::Sender<Pending>,
+}
+
+pub(crate) struct Core {
+    pub(crate) network: Network,
+    pub(crate) options: Options,
+    pub(crate) transport: Transport,
+    pub(crate) nodes: Nodes,
+    pub(crate) jury: Jury,
+    pub(crate) heads: Heads,
+}
+
+impl Client {
+    /// A client of the sequencers and relays at `urls`, with the default [`Options`].
+    ///
+    /// # Panics
+    /// Outside a tokio runtime.
+    pub fn new(
+        network: Network,
+        urls: impl IntoIterator<Item = impl AsRef<str>>,
+    ) -> Result<Self, Error> {
+        Self::with_options(network, urls, Options::default())
+    }
+
+    /// As [`Client::new`].
+    pub fn with_options(
+        network: Network,
+        urls: impl IntoIterator<Item = impl AsRef<str>>,
+        options: Options,
+    ) -> Result<Self, Error> {
+        let transport = Transport::new(urls)?;
+        let jury = Jury {
+            nodes: transport.urls().len(),
+            cheats: network.sequencers.len().saturating_sub(1) / 3,
+        };
+        let (nodes, heads) = (Nodes::new(jury.nodes), Heads::default());
+        let core = Arc::new(Core { network, options, transport, nodes, jury, heads });
+        Ok(Self { outbox: submit::spawn_courier(core.clone()), core })
+    }
+
+    /// The network that the client believes in.
+    pub fn network(&self) -> &Network {
+        &self.core.network
+    }
+
+    /// The address of the node that an [`Evidence`] names.
+    pub fn url_of(&self, evidence: &Evidence) -> &str {
+        self.core.transport.urls()[evidence.node].as_str()
+    }
+
+    /// The highest block that the client knows of. No read is answered from below it.
+    pub fn floor(&self) -> Height {
+        self.core.heads.floor()
+    }
+
+    /// Carries a floor over from an earlier run, or from another client. It must be a height that
+    /// Quay has reached: reads wait for it.
+    pub fn raise_floor(&self, height: Height) {
+        self.core.heads.raise_floor(height);
+    }
+
+    /// A signer that picks fresh nonces for `key`, with any number of requests in flight. Keep it:
+    /// each new one leaves a gap in the account's nonces.
+    pub fn signer(&self, key: AccountKey) -> Signer {
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        Signer::new(key, self.core.network.id, now.as_micros() as u64)
+    }
+}
+
+impl Core {
+    pub(crate) fn check_no_fork(&self) -> Result<(), Error> {
+        self.heads.fork().map_or(Ok(()), |fork| Err(Error::Fork(fork)))
+    }
+
+    /// Checks that `head` is certified and no older than `min_height`.
+    pub(crate) fn evidence(
+        &self,
+        node: usize,
+        head: &CertifiedHeader,
+        min_height: Height,
+    ) -> Result<Evidence, Failure> {
+        let height = head.header.height;
+        if height < min_height {
+            return Err(Failure::lied(format!(
+                "from height {height}, when asked for {min_height}"
+            )));
+        }
+        Ok(Evidence { height, head: self.heads.check(&self.network, head)?, node })
+    }
+}

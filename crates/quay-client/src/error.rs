@@ -1,0 +1,67 @@
+//! Why a call has no proven answer.
+
+use std::sync::Arc;
+
+use ledger::Rejection;
+
+use crate::Fork;
+use crate::wire::Problem;
+
+/// Why a call has no proven answer.
+#[derive(Debug, Clone, thiserror::Error)]
+pub enum Error {
+    /// No node gave a proven answer in time. A request may still land: send the same one again.
+    #[error("no node gave a proven answer in time; the last trouble was: {0}")]
+    Unavailable(String),
+    /// More nodes turned the request away than can be lying, so it cost nothing. A reason that
+    /// depends on the state may pass, and whoever holds the signed request could then send it.
+    #[error("the request was rejected: {0}")]
+    Rejected(Rejection),
+    /// More nodes refused the call than can be lying.
+    #[error("the nodes refused the call: {0}")]
+    Refused(Problem),
+    /// Quay's assumptions are broken. The client answers nothing more.
+    #[error(transparent)]
+    Fork(Arc<Fork>),
+    /// The client was given no nodes, or an address that is not one.
+    #[error("can't make a client: {0}")]
+    Setup(String),
+}
+
+impl Error {
+    pub(crate) fn stopped() -> Self {
+        Self::Unavailable("the client's runtime has stopped".into())
+    }
+}
+
+/// Why one attempt at one node failed.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Failure {
+    #[error("it can't be reached: {0}")]
+    Unreachable(String),
+    #[error("it gave a false answer: {0}")]
+    Lied(String),
+    #[error("it said: {0}")]
+    Refused(Problem),
+    /// The node did nothing wrong, but its word is not enough.
+    #[error("it left requests unconfirmed")]
+    Unsettled,
+    #[error(transparent)]
+    Fork(Arc<Fork>),
+}
+
+impl Failure {
+    pub(crate) fn lied(how: impl ToString) -> Self {
+        Self::Lied(how.to_string())
+    }
+}
+
+impl From<reqwest::Error> for Failure {
+    fn from(error: reqwest::Error) -> Self {
+        let mut cause: &dyn std::error::Error = &error;
+        while let Some(deeper) = cause.source() {
+            cause = deeper;
+        }
+        Self::Unreachable(cause.to_string())
+    }
+}

@@ -1,0 +1,102 @@
+//! The certified headers that a client has checked: its floor, its cache and its watch for forks.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
+
+use ledger::{Height, Network};
+use parking_lot::RwLock;
+use quay_proof::CertifiedHeader;
+
+use crate::error::Failure;
+
+/// About a megabyte, and at full speed half a minute of blocks.
+const MAX_HEADS: usize = 1024;
+
+/// Two certified headers that can't be on one chain: proof that too many sequencers cheat.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "Quay has forked: block {} at height {} and block {} at height {} are both certified",
+    first.header.digest(), first.header.height, second.header.digest(), second.header.height
+)]
+pub struct Fork {
+    /// The one that the client saw first.
+    pub first: Arc<CertifiedHeader>,
+    /// The one that contradicts it.
+    pub second: Arc<CertifiedHeader>,
+}
+
+#[derive(Default)]
+pub(crate) struct Heads {
+    checked: RwLock<Checked>,
+    fork: OnceLock<Arc<Fork>>,
+}
+
+#[derive(Default)]
+struct Checked {
+    floor: Height,
+    by_height: BTreeMap<Height, Arc<CertifiedHeader>>,
+}
+
+impl Heads {
+    pub(crate) fn floor(&self) -> Height {
+        self.checked.read().floor
+    }
+
+    pub(crate) fn raise_floor(&self, height: Height) {
+        let mut checked = self.checked.write();
+        checked.floor = checked.floor.max(height);
+    }
+
+    pub(crate) fn fork(&self) -> Option<Arc<Fork>> {
+        self.fork.get().cloned()
+    }
+
+    /// Records a fork, and returns the first that was recorded.
+    pub(crate) fn report(
+        &self,
+        first: Arc<CertifiedHeader>,
+        second: Arc<CertifiedHeader>,
+    ) -> Failure {
+        Failure::Fork(self.fork.get_or_init(|| Arc::new(Fork { first, second })).clone())
+    }
+
+    /// Checks a header's certificate, unless the header is known, and raises the floor to it.
+    /// The certificate returned is one that was checked, which may not be the one given.
+    pub(crate) fn check(
+        &self,
+        network: &Network,
+        head: &CertifiedHeader,
+    ) -> Result<Arc<CertifiedHeader>, Failure> {
+        let height = head.header.height;
+        if let Some(known) = self.checked.read().by_height.get(&height)
+            && known.header == head.header
+        {
+            return Ok(known.clone());
+        }
+        head.verify(network).map_err(Failure::lied)?;
+
+        let head = Arc::new(head.clone());
+        let mut checked = self.checked.write();
+        let mut neighbours =
+            checked.by_height.range(Height(height.0.saturating_sub(1))..=height.next());
+        if let Some((_, rival)) = neighbours.find(|(_, known)| contradict(known, &head)) {
+            return Err(self.report(rival.clone(), head));
+        }
+        checked.floor = checked.floor.max(height);
+        checked.by_height.insert(height, head.clone());
+        if checked.by_height.len() > MAX_HEADS {
+            checked.by_height.pop_first();
+        }
+        Ok(head)
+    }
+}
+
+/// Whether two headers at most one height apart are on different chains.
+fn contradict(one: &CertifiedHeader, other: &CertifiedHeader) -> bool {
+    let (one, other) = (&one.header, &other.header);
+    match one.height.cmp(&other.height) {
+        std::cmp::Ordering::Less => other.parent != one.digest(),
+        std::cmp::Ordering::Equal => one != other,
+        std::cmp::Ordering::Greater => one.parent != other.digest(),
+    }
+}

@@ -1,0 +1,50 @@
+//! Which node to ask next. Nodes that let the client down are shunned for a while.
+
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+const FIRST_SHUNNING: Duration = Duration::from_secs(1);
+/// Shunning doubles with each lapse in a row, up to 16 s.
+const MAX_DOUBLINGS: u32 = 4;
+const LIAR_SHUNNING: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy)]
+struct Standing {
+    lapses: u32,
+    shunned_until: Instant,
+}
+
+pub(crate) struct Nodes(Mutex<Vec<Standing>>);
+
+impl Nodes {
+    pub(crate) fn new(count: usize) -> Self {
+        Self(Mutex::new(vec![Standing { lapses: 0, shunned_until: Instant::now() }; count]))
+    }
+
+    /// Draws a node that is `eligible` and in good standing, which spreads the load. Failing that
+    /// it takes the one to be forgiven soonest: a shunned node is better than none.
+    pub(crate) fn pick(&self, eligible: impl Fn(usize) -> bool) -> Option<usize> {
+        let (standings, now) = (self.0.lock(), Instant::now());
+        (0..standings.len())
+            .filter(|&node| eligible(node))
+            .min_by_key(|&node| (standings[node].shunned_until.max(now), fastrand::u32(..)))
+    }
+
+    pub(crate) fn answered(&self, node: usize) {
+        self.0.lock()[node].lapses = 0;
+    }
+
+    /// Many calls fail together when a node does, and count as one lapse.
+    pub(crate) fn lapsed(&self, node: usize) {
+        let (standing, now) = (&mut self.0.lock()[node], Instant::now());
+        if standing.shunned_until <= now {
+            standing.shunned_until = now + FIRST_SHUNNING * (1 << standing.lapses);
+            standing.lapses = (standing.lapses + 1).min(MAX_DOUBLINGS);
+        }
+    }
+
+    pub(crate) fn lied(&self, node: usize) {
+        self.0.lock()[node].shunned_until = Instant::now() + LIAR_SHUNNING;
+    }
+}

@@ -1,0 +1,108 @@
+//! Proven reads of any table.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use ledger::{Account, AccountId, Blob, Header, Height, Key, codec, keys};
+use serde::de::DeserializeOwned;
+
+use crate::client::Core;
+use crate::error::Failure;
+use crate::wire::{Code, Problem, Read};
+use crate::{Client, Error, Proven};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Encoded values in the order of their keys; `None` where a row is proven absent.
+type Rows = Vec<Option<Blob>>;
+
+impl Client {
+    /// An account. One that doesn't exist reads as empty.
+    pub async fn account(&self, id: &AccountId) -> Result<Proven<Account>, Error> {
+        Ok(self.read(&keys::accounts(id)).await?.map(Option::unwrap_or_default))
+    }
+
+    /// One row of any table, named with [`ledger::keys`]. `None` is proof that there is none.
+    pub async fn read<V: DeserializeOwned>(
+        &self,
+        key: &Key<V>,
+    ) -> Result<Proven<Option<V>>, Error> {
+        let rows = self.read_many(std::slice::from_ref(key)).await?;
+        Ok(rows.map(|mut rows| rows.pop().flatten()))
+    }
+
+    /// Rows of one table, all at one height: up to [`MAX_BATCH`](crate::wire::MAX_BATCH) of them,
+    /// taking up to [`MAX_READ_BYTES`](crate::wire::MAX_READ_BYTES).
+    pub async fn read_many<V: DeserializeOwned>(
+        &self,
+        keys: &[Key<V>],
+    ) -> Result<Proven<Vec<Option<V>>>, Error> {
+        let keys = keys.iter().map(|key| key.bytes().clone()).collect();
+        let Proven { value: rows, evidence } = self.read_encoded(keys).await?;
+        let rows = rows.iter().map(|row| row.as_deref().map(codec::decode).transpose());
+        let value = rows.collect::<Result<_, _>>().map_err(|error| {
+            Error::Refused(Problem::new(
+                Code::Malformed,
+                format!("a row is of another version: {error}"),
+            ))
+        })?;
+        Ok(Proven { value, evidence })
+    }
+
+    /// As [`Client::read_many`], for rows of different tables. [`codec::decode`] gives their values.
+    pub async fn read_encoded(&self, keys: Vec<Blob>) -> Result<Proven<Rows>, Error> {
+        let (core, call) = (&self.core, Read { min_height: self.floor(), keys });
+        core.race(core.options.read_patience, |node| core.read_at(node, &call)).await
+    }
+
+    /// Reads a row again and again until it is as `wanted`. Only a failed read ends the wait.
+    pub async fn read_until<V: DeserializeOwned>(
+        &self,
+        key: &Key<V>,
+        wanted: impl Fn(Option<&V>) -> bool,
+    ) -> Result<Proven<Option<V>>, Error> {
+        loop {
+            let row = self.read(key).await?;
+            if wanted(row.value.as_ref()) {
+                return Ok(row);
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// One node's newest header, which is at the floor or above.
+    pub async fn head(&self) -> Result<Proven<Header>, Error> {
+        let Proven { evidence, .. } = self.read_encoded(Vec::new()).await?;
+        Ok(Proven { value: evidence.head.header.clone(), evidence })
+    }
+
+    /// Asks every node for its newest header and returns the new floor. A client that has just
+    /// started should call this, or a node could show it a true but ancient state.
+    pub async fn refresh(&self) -> Result<Height, Error> {
+        let (core, call) = (&self.core, &Read { min_height: Height::GENESIS, keys: Vec::new() });
+        let ask = |node| async move { (node, core.read_at(node, call).await) };
+        let mut asked: FuturesUnordered<_> = (0..core.jury.nodes).map(ask).collect();
+        let (mut answers, mut patience) = (0, core.options.timeout);
+        while answers < core.jury.most()
+            && let Ok(Some((node, answer))) = tokio::time::timeout(patience, asked.next()).await
+        {
+            match answer {
+                Ok(_) => (answers, patience) = (answers + 1, core.options.submit_patience),
+                Err(failure) => drop(core.blame(node, &failure)?),
+            }
+        }
+        if answers == 0 {
+            self.head().await?;
+        }
+        Ok(self.floor())
+    }
+}
+
+impl Core {
+    async fn read_at(&self, node: usize, call: &Read) -> Result<Proven<Rows>, Failure> {
+        let answer = self.transport.call(node, call).await?.only().await?;
+        let evidence = self.evidence(node, &answer.head, call.min_height)?;
+        Ok(Proven { value: answer.verify_proofs(&call.keys).map_err(Failure::lied)?, evidence })
+    }
+}

@@ -1,0 +1,116 @@
+//! One call to one node, believing nothing that it says about sizes.
+
+use std::marker::PhantomData;
+use std::time::Duration;
+
+use bytes::{Buf, BytesMut};
+use ledger::codec;
+use reqwest::{Response, Url};
+
+use crate::Error;
+use crate::error::Failure;
+use crate::wire::Call;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A connection that is in use and answers no ping for this long is given up.
+const PING_INTERVAL: Duration = Duration::from_secs(10);
+const MAX_PROBLEM_BYTES: usize = 4096;
+const LENGTH_BYTES: usize = size_of::<u32>();
+
+/// One HTTP/2 connection for each node, shared by all calls.
+pub(crate) struct Transport {
+    http: reqwest::Client,
+    urls: Vec<Url>,
+}
+
+impl Transport {
+    pub(crate) fn new(urls: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Self, Error> {
+        let parse = |url: &str| match Url::parse(url) {
+            Ok(parsed) if parsed.scheme() == "http" => Ok(parsed),
+            _ => Err(Error::Setup(format!("`{url}` is not an http:// address"))),
+        };
+        let urls: Vec<_> =
+            urls.into_iter().map(|url| parse(url.as_ref())).collect::<Result<_, _>>()?;
+        if urls.is_empty() {
+            return Err(Error::Setup("it needs the address of at least one node".into()));
+        }
+        let http = reqwest::Client::builder()
+            .http2_prior_knowledge()
+            .http2_keep_alive_interval(PING_INTERVAL)
+            .http2_keep_alive_timeout(PING_INTERVAL)
+            .connect_timeout(CONNECT_TIMEOUT)
+            .redirect(reqwest::redirect::Policy::none())
+            .no_proxy()
+            .build()
+            .map_err(|error| Error::Setup(error.to_string()))?;
+        Ok(Self { http, urls })
+    }
+
+    pub(crate) fn urls(&self) -> &[Url] {
+        &self.urls
+    }
+
+    pub(crate) async fn call<C: Call>(&self, node: usize, call: &C) -> Result<Frames<C>, Failure> {
+        let mut url = self.urls[node].clone();
+        url.set_path(C::PATH);
+        let mut response = self.http.post(url).body(codec::encode(call)).send().await?;
+        if response.status().is_success() {
+            return Ok(Frames { response, buffer: BytesMut::new(), call: PhantomData });
+        }
+        let mut body = Vec::new();
+        while body.len() < MAX_PROBLEM_BYTES
+            && let Some(chunk) = response.chunk().await?
+        {
+            body.extend_from_slice(&chunk);
+        }
+        Err(match serde_json::from_slice(&body) {
+            Ok(problem) => Failure::Refused(problem),
+            Err(_) => Failure::Unreachable(format!("status {}", response.status())),
+        })
+    }
+}
+
+/// The answer to a call.
+pub(crate) struct Frames<C> {
+    response: Response,
+    buffer: BytesMut,
+    call: PhantomData<fn(C)>,
+}
+
+impl<C: Call> Frames<C> {
+    /// The next frame, or `None` at the end. Dropping the future loses nothing.
+    pub(crate) async fn next(&mut self) -> Result<Option<C::Frame>, Failure> {
+        loop {
+            if let Some(&length) = self.buffer.first_chunk() {
+                let length = u32::from_be_bytes(length) as usize;
+                if length > C::MAX_FRAME_BYTES {
+                    return Err(Failure::lied(format!("a frame of {length} bytes")));
+                }
+                if self.buffer.len() >= LENGTH_BYTES + length {
+                    self.buffer.advance(LENGTH_BYTES);
+                    return codec::decode(&self.buffer.split_to(length))
+                        .map(Some)
+                        .map_err(Failure::lied);
+                }
+            }
+            match self.response.chunk().await? {
+                Some(chunk) => self.buffer.extend_from_slice(&chunk),
+                None => return Ok(None),
+            }
+        }
+    }
+
+    /// The next frame, which must exist.
+    pub(crate) async fn expect(&mut self) -> Result<C::Frame, Failure> {
+        self.next().await?.ok_or_else(|| Failure::Unreachable("the answer ended early".into()))
+    }
+
+    /// The only frame. Reading to the end spares the connection a reset.
+    pub(crate) async fn only(mut self) -> Result<C::Frame, Failure> {
+        let frame = self.expect().await?;
+        match self.next().await? {
+            None => Ok(frame),
+            Some(_) => Err(Failure::lied("a second frame")),
+        }
+    }
+}

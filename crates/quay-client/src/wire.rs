@@ -1,0 +1,161 @@
+//! The binary calls that clients and nodes share.
+//!
+//! A call is an HTTP POST of one encoded value. The answer is a stream of frames, each a four-byte
+//! big-endian length and an encoded value, or else an error status with a [`Problem`] in JSON.
+
+use std::fmt::Display;
+
+use bytes::Bytes;
+use ledger::{Blob, Height, Rejection, Request, RequestId, codec};
+use quay_proof::{CertifiedHeader, ProvenOutcomes, ProvenRead, Run, SnapshotChunk};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+/// The largest body that a node reads.
+pub const MAX_CALL_BYTES: usize = 1 << 20;
+/// The most requests in one [`Submit`], or keys in one [`Read`].
+pub const MAX_BATCH: usize = 1024;
+/// The most that the values of one [`Read`] take together.
+pub const MAX_READ_BYTES: usize = 2 << 20;
+
+/// A binary call.
+pub trait Call: Serialize + DeserializeOwned + Send + 'static {
+    /// Where it is posted.
+    const PATH: &'static str;
+    /// The largest frame that a client will hold in memory for it.
+    const MAX_FRAME_BYTES: usize = 2 * MAX_READ_BYTES;
+    /// What each frame of the answer holds.
+    type Frame: Serialize + DeserializeOwned + Send + 'static;
+}
+
+/// Hands over requests and waits for their outcomes.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Submit {
+    /// The node judges the requests by this height or a later one.
+    pub min_height: Height,
+    /// Any of them may have been sent before.
+    pub requests: Vec<Request>,
+}
+
+/// What a node has to say about a [`Submit`].
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum SubmitNews {
+    /// Comes first: the requests that the node turned away, by their position in the call.
+    Rejected(Vec<(usize, Rejection)>),
+    /// Outcomes of others, from one block.
+    Confirmed(Box<ProvenOutcomes>),
+}
+
+impl Call for Submit {
+    const PATH: &'static str = "/v1/binary/submit";
+    type Frame = SubmitNews;
+}
+
+/// Reads rows of any tables, all at one height. With no keys it asks only for the newest header.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Read {
+    /// The answer comes from this height or a later one, or not at all.
+    pub min_height: Height,
+    /// Stored keys, as [`ledger::keys`] makes them.
+    pub keys: Vec<Blob>,
+}
+
+impl Call for Read {
+    const PATH: &'static str = "/v1/binary/read";
+    type Frame = ProvenRead;
+}
+
+/// Asks for the outcome of an earlier request.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Lookup {
+    /// The node looks only once it has this height.
+    pub min_height: Height,
+    /// The request.
+    pub id: RequestId,
+}
+
+impl Call for Lookup {
+    const PATH: &'static str = "/v1/binary/lookup";
+    type Frame = ProvenOutcomes;
+}
+
+/// Streams confirmed blocks, old and then new, without end.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Follow {
+    /// The last height that the caller has.
+    pub after: Height,
+}
+
+impl Call for Follow {
+    const PATH: &'static str = "/v1/binary/follow";
+    /// A run may hold several full blocks.
+    const MAX_FRAME_BYTES: usize = 16 * ledger::MAX_BLOCK_BYTES;
+    type Frame = Run;
+}
+
+/// Streams the whole state at the node's newest height.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Snapshot {
+    /// The state comes from this height or a later one.
+    pub min_height: Height,
+}
+
+/// A part of the answer to [`Snapshot`].
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum SnapshotPart {
+    /// Comes first: the header whose state follows.
+    Head(Box<CertifiedHeader>),
+    /// The next entries.
+    Chunk(SnapshotChunk),
+}
+
+impl Call for Snapshot {
+    const PATH: &'static str = "/v1/binary/snapshot";
+    type Frame = SnapshotPart;
+}
+
+/// Encodes one frame of an answer.
+pub fn frame(value: &impl Serialize) -> Bytes {
+    let encoded = codec::encode(value);
+    let length = u32::try_from(encoded.len()).unwrap_or(u32::MAX);
+    [&length.to_be_bytes(), encoded.as_slice()].concat().into()
+}
+
+/// Why a node gave no answer. Nothing proves it, so a client takes no single node's word for it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct Problem {
+    /// For programs.
+    pub code: Code,
+    /// For people.
+    pub message: String,
+}
+
+impl Problem {
+    /// A problem of the given kind.
+    pub fn new(code: Code, message: impl Display) -> Self {
+        Self { code, message: message.to_string() }
+    }
+}
+
+/// The kinds of [`Problem`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Code {
+    /// The call can't be decoded.
+    Malformed,
+    /// The call, or its answer, is over a limit.
+    TooLarge,
+    /// The request may not enter a block.
+    Rejected,
+    /// The node knows of no such thing.
+    NotFound,
+    /// The node no longer keeps those blocks.
+    Pruned,
+    /// The node hasn't caught up, or hasn't reached the height asked for. Try another.
+    Behind,
+    /// The node is at a limit of its own. Try another, or later.
+    Busy,
+    /// The node's own disk failed it. Try another.
+    Internal,
+}

@@ -1,0 +1,45 @@
+//! A relay's configuration. `config/relay.toml` is a commented example.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use node::config::ConfigError;
+use node::logs::LogConfig;
+use serde::{Deserialize, Serialize};
+
+/// A relay's configuration. A relay has no key: nothing that it says is taken on trust.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// The network's genesis.
+    pub genesis_file: PathBuf,
+    /// Where the replica is kept. It may be lost: the relay then syncs again.
+    pub data_dir: PathBuf,
+    /// Where the API is served.
+    pub api_listen: SocketAddr,
+    /// The URLs of the sequencers, or of other relays.
+    pub upstream: Vec<String>,
+    /// Threads that serve calls.
+    #[serde(default = "Config::default_threads")]
+    pub threads: usize,
+    /// How much history is kept, and how it is written.
+    #[serde(default)]
+    pub replica: replica::Options,
+    /// The logs' level and form.
+    #[serde(default)]
+    pub log: LogConfig,
+}
+
+impl Config {
+    /// Reads the file, then `FERRY_RELAY_*` from the environment.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let mut config: Self = node::config::load("relay", path)?;
+        node::config::resolve(path, [&mut config.genesis_file, &mut config.data_dir]);
+        Ok(config)
+    }
+
+    /// The default of [`Config::threads`].
+    pub fn default_threads() -> usize {
+        2
+    }
+}

@@ -1,0 +1,177 @@
+//! Keeping a replica up to date from nodes that may be down, behind or lying.
+
+use std::sync::Arc;
+
+use ledger::Height;
+use node::{Condition, Gauge, Monitor};
+use quay_client::wire::Code;
+use quay_client::{Blocks, Client, Error, Fork};
+use replica::{ConfirmError, Replica, Restore, SnapshotError};
+
+/// The most runs that are confirmed with one write to the disk.
+const MAX_RUNS_AT_ONCE: usize = 64;
+/// The pause after trouble that no single node caused.
+const RETRY_PAUSE: std::time::Duration = std::time::Duration::from_millis(200);
+
+/// Why a follower has stopped. Each is also raised as an alarm, and none mends itself.
+#[derive(Debug, thiserror::Error)]
+pub enum Stopped {
+    /// Two nodes showed certificates for rival blocks.
+    #[error(transparent)]
+    Fork(Arc<Fork>),
+    /// A certified block is invalid or contradicts an earlier one, or the disk failed.
+    #[error(transparent)]
+    Replica(ConfirmError),
+}
+
+impl Stopped {
+    /// The name of its alarm.
+    pub fn alarm(&self) -> &'static str {
+        match self {
+            Self::Fork(_) | Self::Replica(ConfirmError::Conflict { .. }) => "quay_forked",
+            Self::Replica(ConfirmError::Store(_)) => "disk_failed",
+            Self::Replica(_) => "quay_invalid_block",
+        }
+    }
+}
+
+/// What ends one spell of following.
+enum Trouble {
+    Fatal(Stopped),
+    Pruned,
+    Passing(String),
+}
+
+impl From<Error> for Trouble {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::Fork(fork) => Self::Fatal(Stopped::Fork(fork)),
+            Error::Refused(problem) if problem.code == Code::Pruned => Self::Pruned,
+            other => Self::Passing(other.to_string()),
+        }
+    }
+}
+
+impl From<ConfirmError> for Trouble {
+    fn from(error: ConfirmError) -> Self {
+        if error.is_fatal() {
+            Self::Fatal(Stopped::Replica(error))
+        } else {
+            Self::Passing(error.to_string())
+        }
+    }
+}
+
+/// Keeps `replica` up to date from the nodes of `client`, by blocks where they still have them and
+/// by a snapshot where they don't. The future ends only if Quay or the disk can't be trusted.
+///
+/// The call itself adds the condition `quay_caught_up` to `monitor`. It is met once the replica
+/// has what the nodes had when it asked them, and no longer once the follower has stopped.
+pub fn follow(
+    replica: Replica,
+    client: Client,
+    monitor: &Monitor,
+) -> impl Future<Output = Stopped> + Send + use<> {
+    let metrics = monitor.metrics();
+    let follower = Follower {
+        caught_up: monitor.condition("quay_caught_up"),
+        height: metrics.gauge("quay_height", "The newest block that this node has executed"),
+        lag: metrics.gauge("quay_lag_blocks", "Blocks known to be confirmed, but not yet executed"),
+        monitor: monitor.clone(),
+        replica,
+        client,
+    };
+    follower.run()
+}
+
+struct Follower {
+    replica: Replica,
+    client: Client,
+    monitor: Monitor,
+    caught_up: Condition,
+    height: Gauge,
+    lag: Gauge,
+}
+
+impl Follower {
+    async fn run(self) -> Stopped {
+        let mut needs_snapshot = false;
+        loop {
+            let spell = if needs_snapshot { self.jump().await } else { self.follow_blocks().await };
+            needs_snapshot = matches!(spell, Err(Trouble::Pruned));
+            match spell {
+                Ok(()) => {}
+                Err(Trouble::Pruned) => self.caught_up.set(false),
+                Err(Trouble::Passing(trouble)) => {
+                    tracing::warn!(trouble, "can't follow Quay for now");
+                    tokio::time::sleep(RETRY_PAUSE).await;
+                }
+                Err(Trouble::Fatal(stopped)) => {
+                    self.caught_up.set(false);
+                    self.monitor.raise(stopped.alarm(), &stopped);
+                    return stopped;
+                }
+            }
+        }
+    }
+
+    async fn follow_blocks(&self) -> Result<(), Trouble> {
+        let target = self.client.refresh().await?;
+        let mut blocks = self.client.blocks(self.replica.head().height());
+        loop {
+            self.report(target);
+            self.confirm_next(&mut blocks).await?;
+        }
+    }
+
+    async fn confirm_next(&self, blocks: &mut Blocks) -> Result<(), Trouble> {
+        let first = blocks.next().await;
+        let arrived = std::iter::once(first).chain(std::iter::from_fn(|| blocks.next_ready()));
+        let runs = arrived.take(MAX_RUNS_AT_ONCE).map(|run| Ok(run?.value));
+        let runs = runs.collect::<Result<_, Error>>()?;
+        let replica = self.replica.clone();
+        Ok(blocking(move || replica.confirm(runs)).await??)
+    }
+
+    /// Replaces the replica's state with a newer one from a single node.
+    async fn jump(&self) -> Result<(), Trouble> {
+        let mut download = self.client.snapshot(self.replica.head().height().next()).await?;
+        let head = (*download.evidence().head).clone();
+        tracing::info!(height = %head.header.height, "too far behind for blocks: syncing the state");
+        let mut restore = Restore::new(self.replica.network(), head);
+        while restore.as_ref().is_ok_and(|restore| !restore.is_complete()) {
+            let chunk = download.next().await?;
+            restore = blocking(move || {
+                restore.and_then(|mut restore| restore.add(chunk).map(|()| restore))
+            })
+            .await?;
+        }
+        let snapshot =
+            blocking(move || restore?.finish()).await?.map_err(|error: SnapshotError| {
+                download.reject();
+                Trouble::Passing(error.to_string())
+            })?;
+        let replica = self.replica.clone();
+        Ok(blocking(move || replica.install(snapshot)).await??)
+    }
+
+    fn report(&self, target: Height) {
+        let head = self.replica.head();
+        self.monitor.show("height", head.height().0);
+        self.monitor.show("leader", head.header().proposer.0);
+        self.height.set(head.height().0 as i64);
+        self.lag.set(self.client.floor().0.saturating_sub(head.height().0) as i64);
+        if head.height() >= target {
+            self.caught_up.set(true);
+        }
+    }
+}
+
+async fn blocking<T: Send + 'static>(
+    job: impl FnOnce() -> T + Send + 'static,
+) -> Result<T, Trouble> {
+    tokio::task::spawn_blocking(job).await.map_err(|error| match error.try_into_panic() {
+        Ok(panic) => std::panic::resume_unwind(panic),
+        Err(cancelled) => Trouble::Passing(cancelled.to_string()),
+    })
+}

@@ -1,0 +1,67 @@
+//! Passing requests on to the sequencers.
+//!
+//! The verdict is the relay's own. Passing on a sequencer's would let one liar speak through every
+//! honest relay, and checking here keeps floods of bad requests away from consensus.
+
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use ledger::{Rejection, Request};
+use quay_api::{Sink, TurnedAway};
+use quay_client::Client;
+use replica::Replica;
+use tokio::sync::Semaphore;
+
+/// The memory that requests on their way upstream may take.
+const BUDGET_BYTES: usize = 64 << 20;
+/// What each costs besides its own size: a task, and its copies in the client.
+const OVERHEAD_BYTES: usize = 1024;
+const MAX_SIGNATURE_JOBS: usize = 2;
+
+pub(crate) struct Forwarder {
+    replica: Replica,
+    upstream: Client,
+    budget: Arc<Semaphore>,
+    signature_jobs: Semaphore,
+}
+
+impl Forwarder {
+    pub(crate) fn new(replica: Replica, upstream: Client) -> Self {
+        let budget = Arc::new(Semaphore::new(BUDGET_BYTES));
+        Self { replica, upstream, budget, signature_jobs: Semaphore::new(MAX_SIGNATURE_JOBS) }
+    }
+
+    fn forward(&self, request: Request) -> Result<(), TurnedAway> {
+        self.replica.head().state().screen(&request).map_err(TurnedAway::Rejected)?;
+        let cost_bytes = (request.size_bytes() + OVERHEAD_BYTES) as u32;
+        let share =
+            self.budget.clone().try_acquire_many_owned(cost_bytes).map_err(|_| TurnedAway::Busy)?;
+        let upstream = self.upstream.clone();
+        tokio::spawn(async move {
+            // The caller hears of the outcome from this relay's replica.
+            if let Err(error) = upstream.submit(request).await {
+                tracing::debug!(%error, "a forwarded request was not confirmed");
+            }
+            drop(share);
+        });
+        Ok(())
+    }
+}
+
+impl Sink for Forwarder {
+    fn submit(&self, requests: Vec<Request>) -> BoxFuture<'_, Vec<Result<(), TurnedAway>>> {
+        Box::pin(async move {
+            let (network, count) = (self.replica.network().id, requests.len());
+            let _place = self.signature_jobs.acquire().await;
+            let check = move || (ledger::check_signatures(network, &requests), requests);
+            let Ok((signed, requests)) = tokio::task::spawn_blocking(check).await else {
+                return vec![Err(TurnedAway::Busy); count];
+            };
+            let verdict = |(request, signed)| match signed {
+                true => self.forward(request),
+                false => Err(TurnedAway::Rejected(Rejection::BadSignature)),
+            };
+            requests.into_iter().zip(signed).map(verdict).collect()
+        })
+    }
+}

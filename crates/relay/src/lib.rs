@@ -1,0 +1,45 @@
+//! A follower of Quay. It checks every certificate and executes every block, but has no vote.
+//!
+//! [`follow`] keeps any replica up to date; operators embed it. [`run`] adds the API, and is the
+//! relay: it answers readers and watchers, so that they add no load to the sequencers.
+
+mod config;
+mod follow;
+mod forward;
+
+use std::sync::Arc;
+
+use anyhow::Context;
+pub use config::Config;
+pub use follow::{Stopped, follow};
+use ledger::{Genesis, codec};
+use node::{Monitor, Shutdown};
+use quay_client::Client;
+use replica::Replica;
+
+use crate::forward::Forwarder;
+
+/// Runs a relay until `shutdown`. If following stops, the relay stays up to show why in `/health`.
+pub async fn run(config: Config, shutdown: Shutdown) -> anyhow::Result<()> {
+    let replica = open_replica(&config)?;
+    let upstream = Client::new(replica.network().clone(), &config.upstream)?;
+    let monitor = Monitor::new("relay");
+    let _follower = tokio::spawn(shutdown.clone().run_until_cancelled_owned(follow(
+        replica.clone(),
+        upstream.clone(),
+        &monitor,
+    )));
+    let sink = Arc::new(Forwarder::new(replica.clone(), upstream));
+    let listener = node::listen(config.api_listen)?;
+    tracing::info!(listen = %config.api_listen, height = %replica.head().height(), "relay started");
+    node::serve(listener, quay_api::router(replica, sink, &monitor), shutdown).await;
+    Ok(())
+}
+
+fn open_replica(config: &Config) -> anyhow::Result<Replica> {
+    let unusable = || format!("can't use the genesis {}", config.genesis_file.display());
+    let genesis = std::fs::read(&config.genesis_file).with_context(unusable)?;
+    let genesis: Genesis = codec::decode(&genesis).with_context(unusable)?;
+    Replica::open(&config.data_dir, &genesis, config.replica.clone())
+        .with_context(|| format!("can't open {}", config.data_dir.display()))
+}
