@@ -1,13 +1,27 @@
 //! The one command of Ferrybridge.
 
-use clap::Parser;
+use std::path::PathBuf;
+
+use clap::{Args, Parser};
 
 /// A bridge between Keelchain, a slow base ledger, and Quay, a fast one.
 #[derive(Parser)]
 #[command(version)]
-struct Cli {}
+enum Cli {
+    /// Follow Quay and serve its API, so that readers add no load to the sequencers.
+    Relay(Role),
+}
+
+/// What every node is started with.
+#[derive(Args)]
+struct Role {
+    /// The node's TOML file. `config/` has a commented example for each role.
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+}
 
 fn main() -> anyhow::Result<()> {
-    Cli::parse();
-    Ok(())
+    match Cli::parse() {
+        Cli::Relay(role) => relay::main(&role.config),
+    }
 }

@@ -7,6 +7,7 @@ mod config;
 mod follow;
 mod forward;
 
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Context;
@@ -18,6 +19,13 @@ use quay_client::Client;
 use replica::Replica;
 
 use crate::forward::Forwarder;
+
+/// The relay as a process, until SIGINT or SIGTERM.
+pub fn main(config_file: &Path) -> anyhow::Result<()> {
+    let config = Config::load(config_file)?;
+    node::logs::init(&config.log)?;
+    node::run(config.threads, async |shutdown| run(config, shutdown).await)
+}
 
 /// Runs a relay until `shutdown`. If following stops, the relay stays up to show why in `/health`.
 pub async fn run(config: Config, shutdown: Shutdown) -> anyhow::Result<()> {
