@@ -1,5 +1,7 @@
 //! The one command of Ferrybridge.
 
+mod keelchain;
+
 use std::path::PathBuf;
 
 use clap::{Args, Parser};
@@ -8,6 +10,8 @@ use clap::{Args, Parser};
 #[derive(Parser)]
 #[command(version)]
 enum Cli {
+    /// Run the simulated base ledger.
+    Keelchain(keelchain::Arguments),
     /// Follow Quay and serve its API, so that readers add no load to the sequencers.
     Relay(Role),
 }
@@ -22,6 +26,7 @@ struct Role {
 
 fn main() -> anyhow::Result<()> {
     match Cli::parse() {
+        Cli::Keelchain(arguments) => keelchain::run(arguments),
         Cli::Relay(role) => relay::main(&role.config),
     }
 }

@@ -1,0 +1,186 @@
+//! Reading Keelchain through Bitcoin Core's calls.
+
+use crate::error::found;
+use crate::transport::Transport;
+use crate::types::{Coins, Hex};
+use crate::{
+    Activity, BlockId, Coin, Error, HeaderInfo, Located, MempoolEntry, Scan, Spender, Unspent,
+};
+use bitcoin::block::Header;
+use bitcoin::{Block, BlockHash, FeeRate, OutPoint, ScriptBuf, Transaction, Txid};
+use serde::Deserialize;
+use serde_json::json;
+use std::time::Duration;
+
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// A client of one Keelchain node. Clones share their connections. No call is ever repeated here:
+/// that is the caller's choice.
+#[derive(Debug, Clone)]
+pub struct Client {
+    pub(crate) transport: Transport,
+}
+
+impl Client {
+    /// Connects on first use. `url` may be just a host and a port.
+    pub fn new(url: impl ToString) -> Self {
+        Self { transport: Transport::new(url.to_string(), DEFAULT_TIMEOUT) }
+    }
+
+    /// How long a call may take before it counts as unanswered; 30 s unless set.
+    pub fn with_timeout(mut self, timeout: Duration) -> Self {
+        self.transport.timeout = timeout;
+        self
+    }
+
+    /// The best chain's newest block.
+    pub async fn tip(&self) -> Result<BlockId, Error> {
+        #[derive(Deserialize)]
+        struct Info {
+            blocks: u32,
+            bestblockhash: BlockHash,
+        }
+        let info: Info = self.transport.call("getblockchaininfo", json!([])).await?;
+        Ok(BlockId { height: info.blocks, hash: info.bestblockhash })
+    }
+
+    /// The tip, as soon as it isn't `known`, or when `wait` has passed.
+    pub async fn wait_for_tip(&self, known: BlockHash, wait: Duration) -> Result<BlockId, Error> {
+        // To Core a timeout of 0 means for ever.
+        let wait_ms = u32::try_from(wait.as_millis()).unwrap_or(u32::MAX).max(1);
+        self.transport.call_waiting("waitfornewblock", json!([wait_ms, known]), wait).await
+    }
+
+    /// The best chain's block at this height, if it is that long.
+    pub async fn block_at(&self, height: u32) -> Result<Option<BlockId>, Error> {
+        const OUT_OF_RANGE: i32 = -8;
+        match self.transport.call("getblockhash", json!([height])).await {
+            Err(Error::Rpc { code: OUT_OF_RANGE, .. }) => Ok(None),
+            outcome => Ok(Some(BlockId { height, hash: outcome? })),
+        }
+    }
+
+    /// Block 0: the cursor of a follower that wants everything.
+    pub async fn genesis(&self) -> Result<BlockId, Error> {
+        self.block_at(0).await?.ok_or_else(|| Error::malformed("it has no genesis"))
+    }
+
+    /// Where a block of any branch stands, if Keelchain knows it.
+    pub async fn header_info(&self, hash: BlockHash) -> Result<Option<HeaderInfo>, Error> {
+        found(self.transport.call("getblockheader", json!([hash, true])).await)
+    }
+
+    /// The header of a block of any branch.
+    pub async fn header(&self, hash: BlockHash) -> Result<Header, Error> {
+        Ok(self.transport.call::<Hex<_>>("getblockheader", json!([hash, false])).await?.0)
+    }
+
+    /// A block of any branch.
+    pub async fn block(&self, hash: BlockHash) -> Result<Block, Error> {
+        Ok(self.transport.call::<Hex<_>>("getblock", json!([hash, 0])).await?.0)
+    }
+
+    /// A transaction of the best chain or the mempool.
+    pub async fn transaction(&self, txid: Txid) -> Result<Option<Located>, Error> {
+        found(self.transport.call("getrawtransaction", json!([txid, 1])).await)
+    }
+
+    /// Some transactions of one block, which may be an orphan.
+    pub async fn transactions_in(
+        &self,
+        block: BlockHash,
+        txids: &[Txid],
+    ) -> Result<Vec<Transaction>, Error> {
+        let calls = Vec::from_iter(txids.iter().map(|txid| json!([txid, 0, block])));
+        let answers = self.transport.batch::<Hex<_>>("getrawtransaction", calls).await?;
+        answers.into_iter().map(|answer| Ok(answer?.0)).collect()
+    }
+
+    /// An unspent output. `with_mempool` counts what the mempool makes and spends.
+    pub async fn coin(
+        &self,
+        outpoint: OutPoint,
+        with_mempool: bool,
+    ) -> Result<Option<Coin>, Error> {
+        self.transport.call("gettxout", json!([outpoint.txid, outpoint.vout, with_mempool])).await
+    }
+
+    /// `coin` for many outpoints in one round trip. The tip may move between them.
+    pub async fn coins(
+        &self,
+        outpoints: &[OutPoint],
+        with_mempool: bool,
+    ) -> Result<Vec<Option<Coin>>, Error> {
+        let calls =
+            Vec::from_iter(outpoints.iter().map(|it| json!([it.txid, it.vout, with_mempool])));
+        self.transport.batch("gettxout", calls).await?.into_iter().collect()
+    }
+
+    /// What spends each outpoint, in the mempool or the best chain, all at one moment.
+    pub async fn spenders(&self, outpoints: &[OutPoint]) -> Result<Vec<Option<Spender>>, Error> {
+        #[derive(Deserialize)]
+        struct Spending {
+            spendingtxid: Option<Txid>,
+            blockhash: Option<BlockHash>,
+        }
+        let asked =
+            Vec::from_iter(outpoints.iter().map(|it| json!({ "txid": it.txid, "vout": it.vout })));
+        let found: Vec<Spending> =
+            self.transport.call("gettxspendingprevout", json!([asked])).await?;
+        let spender = |it: Spending| Some(Spender { txid: it.spendingtxid?, block: it.blockhash });
+        Ok(found.into_iter().map(spender).collect())
+    }
+
+    /// The confirmed coins of these scripts.
+    pub async fn scan(&self, scripts: &[ScriptBuf]) -> Result<Scan, Error> {
+        #[derive(Deserialize)]
+        struct Found {
+            height: u32,
+            bestblock: BlockHash,
+            unspents: Vec<Unspent>,
+        }
+        let params = json!(["start", descriptors(scripts)]);
+        let Found { height, bestblock, unspents } =
+            self.transport.call("scantxoutset", params).await?;
+        Ok(Scan { tip: BlockId { height, hash: bestblock }, unspents })
+    }
+
+    /// What these blocks of the best chain did to these scripts, in order; then the mempool, if
+    /// `with_mempool`.
+    pub async fn activity(
+        &self,
+        blocks: &[BlockHash],
+        scripts: &[ScriptBuf],
+        with_mempool: bool,
+    ) -> Result<Vec<Activity>, Error> {
+        #[derive(Deserialize)]
+        struct Found {
+            activity: Vec<Activity>,
+        }
+        let params = json!([blocks, descriptors(scripts), with_mempool]);
+        Ok(self.transport.call::<Found>("getdescriptoractivity", params).await?.activity)
+    }
+
+    /// The ids of all waiting transactions.
+    pub async fn mempool(&self) -> Result<Vec<Txid>, Error> {
+        self.transport.call("getrawmempool", json!([])).await
+    }
+
+    /// A waiting transaction's fees and relatives.
+    pub async fn mempool_entry(&self, txid: Txid) -> Result<Option<MempoolEntry>, Error> {
+        found(self.transport.call("getmempoolentry", json!([txid])).await)
+    }
+
+    /// The going rate: what should get a transaction into the next block.
+    pub async fn fee_rate(&self) -> Result<FeeRate, Error> {
+        #[derive(Deserialize)]
+        struct Estimate {
+            feerate: Coins,
+        }
+        Ok(self.transport.call::<Estimate>("estimatesmartfee", json!([1])).await?.feerate.as_rate())
+    }
+}
+
+fn descriptors(scripts: &[ScriptBuf]) -> Vec<String> {
+    scripts.iter().map(|script| format!("raw({})", const_hex::encode(script))).collect()
+}

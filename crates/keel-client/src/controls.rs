@@ -1,0 +1,129 @@
+//! The simulation's controls, for tests and local networks.
+
+use crate::transport::Transport;
+use crate::types::to_hex;
+use crate::{BlockId, Error};
+use bitcoin::{BlockHash, OutPoint, Transaction, TxOut, Txid};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use std::time::Duration;
+
+/// Mining thousands of blocks to a busy disk is slow.
+const TIMEOUT: Duration = Duration::from_secs(300);
+
+/// When blocks come.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Pace {
+    /// Exactly this far apart.
+    Fixed(Duration),
+    /// At random, this far apart on average.
+    Poisson(Duration),
+    /// Only when asked for.
+    OnDemand,
+}
+
+/// A reorg to inject: `depth` blocks are lost to a branch of `depth` + 1. Lost transactions that
+/// it doesn't rule out return to the mempool.
+#[derive(Debug, Clone, Default)]
+pub struct Reorg {
+    /// How many blocks are lost.
+    pub depth: u32,
+    /// Mined in the new branch's first block, with any lost transactions that they spend from.
+    /// They must be valid there, but need not be standard or pay a fee.
+    pub conflicts: Vec<Transaction>,
+    /// Never accepted again, as if they were double-spent.
+    pub drop: Vec<Txid>,
+    /// Whether the new branch mines the other lost transactions again, at their old heights.
+    pub remine: bool,
+}
+
+/// What a reorg did. Both lists start with the oldest block.
+#[derive(Debug, Clone, PartialEq, Eq, Deserialize)]
+pub struct Reorged {
+    /// The lost blocks.
+    pub disconnected: Vec<BlockHash>,
+    /// The new branch.
+    pub connected: Vec<BlockHash>,
+}
+
+/// When a block was part of the best chain, in milliseconds since 1970. Each time is taken just
+/// before the change is saved, so nobody saw the change earlier. An orphan never returns.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tenure {
+    /// The block.
+    #[serde(flatten)]
+    pub id: BlockId,
+    /// The block before it.
+    pub parent: BlockHash,
+    /// When it joined; 0 for genesis.
+    pub connected_ms: u64,
+    /// When a reorg removed it.
+    pub disconnected_ms: Option<u64>,
+}
+
+/// A client of Keelchain's control port. The pace and the strangers last until Keelchain restarts.
+#[derive(Debug, Clone)]
+pub struct Controls {
+    transport: Transport,
+}
+
+impl Controls {
+    /// Connects on first use. `url` may be just a host and a port.
+    pub fn new(url: impl ToString) -> Self {
+        Self { transport: Transport::new(url.to_string(), TIMEOUT) }
+    }
+
+    /// Pays all of these outputs or none, and returns where each is. They wait in the mempool, in
+    /// version 2 transactions of up to 1,000 outputs.
+    pub async fn faucet(&self, outputs: &[TxOut]) -> Result<Vec<OutPoint>, Error> {
+        self.pay(outputs, false).await
+    }
+
+    /// `faucet`, then as many blocks as it takes to confirm the outputs: one for up to 20,000.
+    pub async fn fund(&self, outputs: &[TxOut]) -> Result<Vec<OutPoint>, Error> {
+        self.pay(outputs, true).await
+    }
+
+    /// Mines blocks now, whatever the pace.
+    pub async fn mine(&self, blocks: u32) -> Result<Vec<BlockHash>, Error> {
+        self.transport.call("mine", json!([blocks])).await
+    }
+
+    /// Changes the pace. The next block is one gap from now.
+    pub async fn set_pace(&self, pace: Pace) -> Result<(), Error> {
+        let (spacing, gap) = match pace {
+            Pace::Fixed(gap) => ("fixed", gap),
+            Pace::Poisson(gap) => ("poisson", gap),
+            Pace::OnDemand => ("on_demand", Duration::ZERO),
+        };
+        let block_ms = u64::try_from(gap.as_millis()).unwrap_or(u64::MAX);
+        self.transport.call("setpace", json!([spacing, block_ms])).await
+    }
+
+    /// Has strangers ask for `fill` of every block (0 to 5), at around `fee_times` the normal rate.
+    /// The first of them arrive, and the estimate shows them, before this returns.
+    pub async fn set_strangers(&self, fill: f64, fee_times: f64) -> Result<(), Error> {
+        self.transport.call("setstrangers", json!([fill, fee_times])).await
+    }
+
+    /// Injects a reorg, whole or not at all.
+    pub async fn reorg(&self, reorg: &Reorg) -> Result<Reorged, Error> {
+        let Reorg { depth, conflicts, drop, remine } = reorg;
+        let conflicts = Vec::from_iter(conflicts.iter().map(to_hex));
+        let reorg =
+            json!({ "depth": depth, "conflicts": conflicts, "drop": drop, "remine": remine });
+        self.transport.call("reorg", json!([reorg])).await
+    }
+
+    /// Every block, orphans too, in the order in which they were mined.
+    pub async fn history(&self) -> Result<Vec<Tenure>, Error> {
+        self.transport.call("history", json!([])).await
+    }
+
+    async fn pay(&self, outputs: &[TxOut], confirm: bool) -> Result<Vec<OutPoint>, Error> {
+        let payment =
+            |it: &TxOut| json!({ "script": it.script_pubkey, "units": it.value.to_sat() });
+        let params = json!([Vec::from_iter(outputs.iter().map(payment)), confirm]);
+        self.transport.call("faucet", params).await
+    }
+}

@@ -1,0 +1,23 @@
+//! Calling and following Keelchain.
+//!
+//! [`Client`] and [`Follower`] use only calls that Bitcoin Core has too. [`Controls`] drives the
+//! simulation, and is for tests alone.
+
+mod client;
+mod controls;
+mod error;
+mod follower;
+mod submit;
+mod transport;
+mod types;
+
+pub use client::Client;
+pub use controls::{Controls, Pace, Reorg, Reorged, Tenure};
+pub use error::{Error, Refusal};
+pub use follower::{Connected, Event, Follower, Mode};
+pub use types::{
+    Activity, BlockId, Coin, HeaderInfo, Located, MempoolEntry, Scan, Spender, Unspent,
+};
+
+/// The network of Keelchain's addresses.
+pub const NETWORK: bitcoin::Network = bitcoin::Network::Regtest;

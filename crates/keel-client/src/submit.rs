@@ -1,0 +1,92 @@
+//! Sending transactions.
+
+use crate::types::to_hex;
+use crate::{Client, Error, Refusal};
+use bitcoin::{SignedAmount, Transaction, Txid, Wtxid};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use std::collections::HashMap;
+
+/// Bitcoin Core refuses high fee rates as mistakes unless told so. A challenge's is no mistake.
+const NO_FEE_RATE_LIMIT: u32 = 0;
+
+impl Client {
+    /// Puts a transaction in the mempool. One that is there already is no error.
+    ///
+    /// The mempool is no promise: a restart empties it and a rival may replace what is in it, so
+    /// send again until the transaction is mined.
+    pub async fn send(&self, transaction: &Transaction) -> Result<Txid, Error> {
+        self.transport.call("sendrawtransaction", send_params(transaction)).await
+    }
+
+    /// `send` for each in turn, in one round trip, with their signatures checked in parallel.
+    pub async fn send_all(
+        &self,
+        transactions: &[Transaction],
+    ) -> Result<Vec<Result<Txid, Error>>, Error> {
+        let calls = Vec::from_iter(transactions.iter().map(send_params));
+        self.transport.batch("sendrawtransaction", calls).await
+    }
+
+    /// Sends a child, last, with parents that may pay nothing. `Ok` means that the child is in the
+    /// mempool; its parents may have been mined. After an error, a parent that pays its own way
+    /// may still have got in.
+    pub async fn send_package(&self, package: &[Transaction]) -> Result<(), Error> {
+        #[derive(Deserialize)]
+        struct Outcome {
+            package_msg: String,
+            #[serde(rename = "tx-results")]
+            members: HashMap<Wtxid, Member>,
+        }
+        #[derive(Deserialize)]
+        struct Member {
+            error: Option<String>,
+        }
+        let params = json!([Vec::from_iter(package.iter().map(to_hex)), NO_FEE_RATE_LIMIT]);
+        let mut outcome: Outcome = self.transport.call("submitpackage", params).await?;
+        let mut reasons = Vec::new();
+        for transaction in package {
+            let member = outcome.members.remove(&transaction.compute_wtxid());
+            reasons.push(member.map_or_else(|| Some(outcome.package_msg.clone()), |it| it.error));
+        }
+        if reasons.last().is_some_and(Option::is_none) {
+            return Ok(());
+        }
+        // A parent that pays nothing is always refused for its fee when its child fails, and a
+        // child always lacks inputs when its parent fails. The cause is the first of the rest.
+        let cause = reasons.into_iter().flatten().min_by_key(|reason| match Refusal::of(reason) {
+            Refusal::AlreadyMined => 2,
+            Refusal::FeeTooLow | Refusal::ReplacementFeeTooLow => 1,
+            _ => 0,
+        });
+        Err(Error::refused(cause.unwrap_or(outcome.package_msg)))
+    }
+
+    /// Whether `send` would take it now. Nothing is sent.
+    pub async fn dry_run(&self, transaction: &Transaction) -> Result<(), Error> {
+        #[derive(Deserialize)]
+        #[serde(rename_all = "kebab-case")]
+        struct Verdict {
+            allowed: bool,
+            reject_reason: Option<String>,
+            reject_details: Option<String>,
+        }
+        let params = json!([[to_hex(transaction)], NO_FEE_RATE_LIMIT]);
+        let [verdict]: [Verdict; 1] = self.transport.call("testmempoolaccept", params).await?;
+        if verdict.allowed {
+            return Ok(());
+        }
+        Err(Error::refused(verdict.reject_details.or(verdict.reject_reason).unwrap_or_default()))
+    }
+
+    /// Pays the miner on the side to treat a transaction, sent yet or not, as if its fee were this
+    /// much higher. Payments add up, so this call is not safe to repeat.
+    pub async fn prioritise(&self, txid: Txid, by: SignedAmount) -> Result<(), Error> {
+        let params = json!([txid, 0, by.to_sat()]);
+        self.transport.call::<bool>("prioritisetransaction", params).await.map(drop)
+    }
+}
+
+fn send_params(transaction: &Transaction) -> Value {
+    json!([to_hex(transaction), NO_FEE_RATE_LIMIT])
+}

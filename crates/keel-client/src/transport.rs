@@ -1,0 +1,113 @@
+//! JSON-RPC 2.0 over HTTP.
+
+use crate::Error;
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+use std::time::Duration;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// Half of what Keelchain takes in one request.
+const MAX_BATCH_CALLS: usize = 10_000;
+
+#[derive(Debug, Clone)]
+pub(crate) struct Transport {
+    http: reqwest::Client,
+    url: String,
+    pub timeout: Duration,
+}
+
+#[derive(Deserialize)]
+struct Reply<T> {
+    id: Option<usize>,
+    result: Option<T>,
+    error: Option<Fault>,
+}
+
+#[derive(Deserialize)]
+struct Fault {
+    code: i32,
+    message: String,
+}
+
+impl Transport {
+    pub fn new(url: String, timeout: Duration) -> Self {
+        let builder = reqwest::Client::builder().no_proxy().connect_timeout(CONNECT_TIMEOUT);
+        let http = builder.build().expect("a client without TLS has nothing to set up");
+        let url = if url.contains("://") { url } else { format!("http://{url}") };
+        Self { http, url, timeout }
+    }
+
+    pub async fn call<T: DeserializeOwned>(&self, method: &str, params: Value) -> Result<T, Error> {
+        self.call_waiting(method, params, Duration::ZERO).await
+    }
+
+    /// A call that Keelchain may rightly hold for `wait` before it answers.
+    pub async fn call_waiting<T: DeserializeOwned>(
+        &self,
+        method: &str,
+        params: Value,
+        wait: Duration,
+    ) -> Result<T, Error> {
+        self.post::<Reply<T>>(&request(0, method, params), wait).await?.into_result()
+    }
+
+    /// One method called many times, in few round trips. The answers keep the calls' order.
+    pub async fn batch<T: DeserializeOwned>(
+        &self,
+        method: &str,
+        params: impl IntoIterator<Item = Value>,
+    ) -> Result<Vec<Result<T, Error>>, Error> {
+        let calls = params.into_iter().enumerate().map(|(id, params)| request(id, method, params));
+        let calls = Vec::from_iter(calls);
+        let mut replies: Vec<Reply<T>> = Vec::with_capacity(calls.len());
+        for chunk in calls.chunks(MAX_BATCH_CALLS) {
+            replies.extend(self.post::<Vec<_>>(&chunk, Duration::ZERO).await?);
+        }
+        replies.sort_by_key(|reply| reply.id);
+        if !replies.iter().map(|reply| reply.id).eq((0..calls.len()).map(Some)) {
+            return Err(Error::malformed("a batch's replies don't match its calls"));
+        }
+        Ok(replies.into_iter().map(Reply::into_result).collect())
+    }
+
+    async fn post<T: DeserializeOwned>(
+        &self,
+        body: &(impl serde::Serialize + Sync),
+        wait: Duration,
+    ) -> Result<T, Error> {
+        let request =
+            self.http.post(&self.url).json(body).timeout(self.timeout.saturating_add(wait));
+        let response = request.send().await.map_err(unreachable)?;
+        if response.status().is_server_error() {
+            return Err(Error::Unreachable(response.status().to_string()));
+        }
+        let status = response.status();
+        let bytes = response.bytes().await.map_err(unreachable)?;
+        serde_json::from_slice(&bytes)
+            .map_err(|error| Error::Malformed(format!("{status}: {error}")))
+    }
+}
+
+impl<T: DeserializeOwned> Reply<T> {
+    fn into_result(self) -> Result<T, Error> {
+        match (self.error, self.result) {
+            (Some(Fault { code, message }), _) => Err(Error::from_rpc(code, message)),
+            (None, Some(result)) => Ok(result),
+            (None, None) => serde_json::from_value(Value::Null).map_err(Error::malformed),
+        }
+    }
+}
+
+fn request(id: usize, method: &str, params: Value) -> Value {
+    let mut request = json!({ "jsonrpc": "2.0", "id": id, "method": method });
+    request["params"] = params;
+    request
+}
+
+/// The outer error only says that a request failed; the innermost says how.
+fn unreachable(error: reqwest::Error) -> Error {
+    let outer: &dyn std::error::Error = &error;
+    let innermost = std::iter::successors(Some(outer), |error| error.source()).last();
+    Error::Unreachable(innermost.unwrap_or(outer).to_string())
+}

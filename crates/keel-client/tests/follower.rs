@@ -1,0 +1,141 @@
+//! The follower's order of events, through reorgs and restarts of either side.
+
+mod world;
+
+use bitcoin::Amount;
+use bitcoin::secp256k1::rand::rngs::StdRng;
+use bitcoin::secp256k1::rand::{Rng, SeedableRng};
+use futures::StreamExt;
+use keel_client::{BlockId, Client, Connected, Error, Event, Follower, Mode, Reorg};
+use keelchain::{Config, Purse};
+use std::time::Duration;
+use tokio::sync::watch;
+use world::World;
+
+async fn connected(follower: &mut Follower) -> Connected {
+    match follower.next().await {
+        Ok(Event::Connected(connected)) => connected,
+        other => panic!("expected a new block, got {other:?}"),
+    }
+}
+
+#[tokio::test]
+async fn each_mode_takes_its_share_of_a_block() {
+    let world = World::start(Config::for_tests());
+    let coin = world.coins(1).await[0];
+    let cursor = world.client.tip().await.unwrap();
+    let payment = world.payment(coin, 10);
+    let txid = world.client.send(&payment).await.unwrap();
+    world.controls.fund(&[Purse::new("other").output(Amount::ONE_BTC)]).await.unwrap();
+    let take = async |mode| connected(&mut Follower::new(world.client.clone(), cursor, mode)).await;
+    let scripts = vec![world.purse.script().to_owned()];
+
+    let bare = take(Mode::Headers).await;
+    assert!(bare.is_tip && bare.transactions.is_empty() && bare.activity.is_empty());
+    assert_eq!(take(Mode::Full).await.transactions.len(), 3);
+    let filtered = take(Mode::Activity(scripts.clone())).await;
+    let [spend, receipt] = &filtered.activity[..] else { panic!("{filtered:?}") };
+    assert_eq!((spend.outpoint, spend.spent_by), (coin, Some(txid)));
+    assert_eq!(spend.output, world.purse.output(Amount::ONE_BTC));
+    assert_eq!(
+        (receipt.txid(), receipt.spent_by, &receipt.output),
+        (txid, None, &payment.output[0])
+    );
+    let transactions = vec![payment];
+    assert_eq!(take(Mode::Transactions(scripts)).await, Connected { transactions, ..filtered });
+}
+
+#[tokio::test]
+async fn a_saved_cursor_resumes_across_a_reorg_and_a_restart() {
+    let folder = tempfile::tempdir().unwrap();
+    let config = Config { data: Some(folder.path().into()), ..Config::for_tests() };
+    let world = World::start(config.clone());
+    world.controls.mine(5).await.unwrap();
+    let saved = world.client.tip().await.unwrap();
+    let reorged = world.controls.reorg(&Reorg { depth: 3, ..Reorg::default() }).await.unwrap();
+    drop(world);
+
+    let world = World::start(config);
+    let mut follower = Follower::new(world.client, saved, Mode::Full);
+    for lost in reorged.disconnected.iter().rev() {
+        let event = follower.next().await.unwrap();
+        assert!(matches!(event, Event::Disconnected { block, .. } if block.hash == *lost));
+    }
+    for new in reorged.connected {
+        assert_eq!(connected(&mut follower).await.id.hash, new);
+    }
+    assert_eq!(follower.poll(Duration::ZERO).await, Ok(None));
+}
+
+#[tokio::test]
+async fn a_cursor_of_another_chain_is_an_error() {
+    let [world, other] = [(); 2].map(|()| World::start(Config::for_tests()));
+    other.coins(1).await;
+    let foreign = other.client.tip().await.unwrap();
+    let mut follower = Follower::new(world.client.clone(), foreign, Mode::Headers);
+    assert_eq!(follower.next().await, Err(Error::UnknownCursor(foreign)));
+}
+
+/// Keeps a chain from a follower's events, checking that each fits, until it ends at `goal`.
+async fn mirror(
+    client: Client,
+    genesis: BlockId,
+    mode: Mode,
+    mut goal: watch::Receiver<Option<BlockId>>,
+) -> usize {
+    let mut chain = vec![genesis];
+    let mut events = Follower::new(client, genesis, mode).into_stream();
+    while chain.last() != goal.borrow().as_ref() {
+        let event = tokio::select! {
+            Some(event) = events.next() => event.expect("the cursor is known"),
+            _ = goal.changed() => continue,
+        };
+        match &event {
+            Event::Connected(Connected { id, header, .. }) => {
+                assert_eq!(Some(header.prev_blockhash), chain.last().map(|tip| tip.hash));
+                assert_eq!((id.hash, id.height as usize), (header.block_hash(), chain.len()));
+                chain.push(*id);
+            }
+            Event::Disconnected { block, .. } => assert_eq!(chain.pop(), Some(*block)),
+        }
+        assert_eq!(chain.last(), Some(&event.cursor()));
+    }
+    chain.len()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn live_followers_keep_order_through_racing_reorgs_and_restarts() {
+    let folder = tempfile::tempdir().unwrap();
+    // An address of its own, so that no other test's socket takes the port during a restart.
+    let home = ([127, 75, 1, 1], 0).into();
+    let data = Some(folder.path().into());
+    let config = Config { data, rpc: home, control: home, ..Config::for_tests() };
+    let mut world = World::start(config.clone());
+    let config = world.node.pin_ports(config);
+    let scripts = vec![world.purse.script().to_owned()];
+    let (goal, watched) = watch::channel(None);
+    let modes =
+        [Mode::Headers, Mode::Full, Mode::Activity(scripts.clone()), Mode::Transactions(scripts)];
+    let genesis = world.client.genesis().await.unwrap();
+    let mirrors = modes
+        .map(|mode| tokio::spawn(mirror(world.client.clone(), genesis, mode, watched.clone())));
+
+    let mut random = StdRng::seed_from_u64(1);
+    world.controls.mine(5).await.unwrap();
+    for round in 1..=60 {
+        world.coins(1).await;
+        let reorg =
+            Reorg { depth: random.gen_range(1..=5), remine: random.r#gen(), ..Reorg::default() };
+        world.controls.reorg(&reorg).await.unwrap();
+        if round % 20 == 10 {
+            drop(world);
+            world = World::start(config.clone());
+        }
+    }
+    let tip = world.client.tip().await.unwrap();
+    goal.send_replace(Some(tip));
+    for mirror in mirrors {
+        let length = tokio::time::timeout(Duration::from_secs(80), mirror).await.unwrap().unwrap();
+        assert_eq!(length, tip.height as usize + 1);
+    }
+}

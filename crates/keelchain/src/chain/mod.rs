@@ -1,0 +1,201 @@
+//! Every block ever mined, which of them are the best chain, and that chain's indexes.
+
+mod block;
+mod change;
+mod draft;
+mod timelock;
+
+pub(crate) use block::Position;
+pub use block::{Block, Side, Touch};
+pub use change::{Change, DecodeError};
+pub(crate) use draft::Draft;
+pub(crate) use timelock::{Origin, check_maturity};
+
+use crate::transaction::Verified;
+use bitcoin::{BlockHash, OutPoint, Script, ScriptBuf, TxOut, Txid};
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::sync::Arc;
+
+/// A transaction in the best chain.
+#[derive(Debug, Clone)]
+pub struct Mined {
+    /// The transaction.
+    pub transaction: Arc<Verified>,
+    /// The height of its block.
+    pub height: u32,
+}
+
+/// When a block was part of the best chain. An orphan never returns to it.
+#[derive(Debug, Clone)]
+pub struct Tenure {
+    /// The block.
+    pub block: Arc<Block>,
+    /// When it joined.
+    pub connected_ms: u64,
+    /// When a reorg removed it.
+    pub disconnected_ms: Option<u64>,
+}
+
+/// The block tree.
+#[derive(Debug)]
+pub struct Chain {
+    history: Vec<Tenure>,
+    places: HashMap<BlockHash, usize>,
+    best: Vec<Arc<Block>>,
+    mined: HashMap<Txid, Mined>,
+    spenders: HashMap<OutPoint, Mined>,
+    unspent: HashMap<ScriptBuf, BTreeSet<OutPoint>>,
+    unspent_count: usize,
+    dropped: HashSet<Txid>,
+}
+
+impl Chain {
+    pub(crate) fn new(genesis: Block) -> Self {
+        let mut chain = Self {
+            history: Vec::new(),
+            places: HashMap::new(),
+            best: Vec::new(),
+            mined: HashMap::new(),
+            spenders: HashMap::new(),
+            unspent: HashMap::new(),
+            unspent_count: 0,
+            dropped: HashSet::new(),
+        };
+        chain.connect(Arc::new(genesis), 0);
+        chain
+    }
+
+    /// The newest block of the best chain.
+    pub fn tip(&self) -> &Arc<Block> {
+        self.best.last().expect("genesis is never disconnected")
+    }
+
+    /// The best chain's block at this height.
+    pub fn at(&self, height: u32) -> Option<&Arc<Block>> {
+        self.best.get(height as usize)
+    }
+
+    /// A block of any branch.
+    pub fn block(&self, hash: &BlockHash) -> Option<&Arc<Block>> {
+        self.places.get(hash).map(|place| &self.history[*place].block)
+    }
+
+    /// How deep a block is, the tip being 1; `None` for an orphan.
+    pub fn confirmations(&self, block: &Block) -> Option<u32> {
+        let best = self.at(block.height).filter(|best| best.hash == block.hash);
+        best.map(|_| self.tip().height - block.height + 1)
+    }
+
+    /// Every block, orphans too, in the order in which they were mined.
+    pub fn history(&self) -> &[Tenure] {
+        &self.history
+    }
+
+    /// A block and those before it, back to genesis.
+    pub fn lineage<'a>(&'a self, block: &'a Block) -> impl Iterator<Item = &'a Block> {
+        let parent = |block: &&Block| self.block(&block.header.prev_blockhash).map(Arc::as_ref);
+        std::iter::successors(Some(block), parent)
+    }
+
+    /// BIP 113's clock at this block.
+    pub fn median_time_s(&self, block: &Block) -> u32 {
+        timelock::median_time_s(self.lineage(block))
+    }
+
+    /// A transaction of the best chain.
+    pub fn transaction(&self, txid: &Txid) -> Option<&Mined> {
+        self.mined.get(txid)
+    }
+
+    /// What spends this output in the best chain.
+    pub fn spender(&self, outpoint: &OutPoint) -> Option<&Mined> {
+        self.spenders.get(outpoint)
+    }
+
+    /// An unspent output, and the transaction that made it.
+    pub fn coin(&self, outpoint: &OutPoint) -> Option<(&TxOut, &Mined)> {
+        self.coin_at(outpoint, self.tip().height)
+    }
+
+    /// The unspent outputs with this script.
+    pub fn coins_of(&self, script: &Script) -> impl Iterator<Item = (OutPoint, &TxOut, &Mined)> {
+        self.unspent.get(script).into_iter().flatten().filter_map(|outpoint| {
+            self.coin(outpoint).map(|(output, mined)| (*outpoint, output, mined))
+        })
+    }
+
+    /// How many outputs are unspent.
+    pub fn coin_count(&self) -> usize {
+        self.unspent_count
+    }
+
+    pub(crate) fn is_dropped(&self, txid: &Txid) -> bool {
+        self.dropped.contains(txid)
+    }
+
+    /// An output that was unspent when the best chain was this high.
+    fn coin_at(&self, outpoint: &OutPoint, height: u32) -> Option<(&TxOut, &Mined)> {
+        let mined = self.mined.get(&outpoint.txid).filter(|mined| mined.height <= height)?;
+        let output = mined.transaction.output(outpoint.vout)?;
+        let spent = self.spenders.get(outpoint).is_some_and(|spender| spender.height <= height);
+        (!spent && !output.script_pubkey.is_op_return()).then_some((output, mined))
+    }
+
+    /// Applies a change planned on the present tip. Returns the lost blocks, oldest first.
+    pub(crate) fn apply(&mut self, change: &Change) -> Vec<Arc<Block>> {
+        let lost = self.best.split_off(change.fork_height() as usize + 1);
+        for block in lost.iter().rev() {
+            self.disconnect(block, change.at_ms);
+        }
+        for block in &change.blocks {
+            assert_eq!(block.header.prev_blockhash, self.tip().hash, "the change is stale");
+            self.connect(block.clone(), change.at_ms);
+        }
+        self.dropped.extend(&change.dropped);
+        lost
+    }
+
+    fn connect(&mut self, block: Arc<Block>, at_ms: u64) {
+        for transaction in &block.transactions {
+            let mined = Mined { transaction: transaction.clone(), height: block.height };
+            for (outpoint, prevout) in transaction.spent().zip(&transaction.prevouts) {
+                let earlier = self.spenders.insert(outpoint, mined.clone());
+                assert!(earlier.is_none(), "a block spends {outpoint} a second time");
+                self.remove_coin(outpoint, prevout);
+            }
+            transaction.created().for_each(|(outpoint, output)| self.add_coin(outpoint, output));
+            self.mined.insert(transaction.txid, mined);
+        }
+        self.places.insert(block.hash, self.history.len());
+        self.best.push(block.clone());
+        self.history.push(Tenure { block, connected_ms: at_ms, disconnected_ms: None });
+    }
+
+    fn disconnect(&mut self, block: &Block, at_ms: u64) {
+        for transaction in block.transactions.iter().rev() {
+            self.mined.remove(&transaction.txid);
+            transaction.created().for_each(|(outpoint, output)| self.remove_coin(outpoint, output));
+            for (outpoint, prevout) in transaction.spent().zip(&transaction.prevouts) {
+                self.spenders.remove(&outpoint);
+                self.add_coin(outpoint, prevout);
+            }
+        }
+        self.history[self.places[&block.hash]].disconnected_ms = Some(at_ms);
+    }
+
+    fn add_coin(&mut self, outpoint: OutPoint, output: &TxOut) {
+        if !output.script_pubkey.is_op_return() {
+            self.unspent.entry(output.script_pubkey.clone()).or_default().insert(outpoint);
+            self.unspent_count += 1;
+        }
+    }
+
+    fn remove_coin(&mut self, outpoint: OutPoint, output: &TxOut) {
+        if let Some(coins) = self.unspent.get_mut(&output.script_pubkey) {
+            self.unspent_count -= usize::from(coins.remove(&outpoint));
+            if coins.is_empty() {
+                self.unspent.remove(&output.script_pubkey);
+            }
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! The whole ledger with no I/O and no clock: the same calls always give the same blocks.
+
+mod faucet;
+mod purse;
+mod reorg;
+mod strangers;
+mod submit;
+
+pub use faucet::FaucetError;
+pub use purse::Purse;
+pub use reorg::{Reorg, ReorgError};
+pub use strangers::Strangers;
+pub use submit::{PackageOutcome, Submission};
+
+use crate::Rejection;
+use crate::chain::{Block, Chain, Change, Draft, Position};
+use crate::mempool::Mempool;
+use crate::mempool::policy::RELAY_UNITS_PER_VBYTE;
+use bitcoin::hashes::Hash;
+use bitcoin::{Amount, BlockHash, SignedAmount, Txid, Weight};
+use std::sync::Arc;
+
+/// Two weeks of 10-minute blocks, as in Bitcoin Core.
+const EXPIRY_BLOCKS: u32 = 2016;
+
+/// The settings of a ledger.
+#[derive(Debug, Clone, Copy)]
+pub struct Rules {
+    /// The most that a block holds. Bitcoin's 1,000,000 is the largest that makes sense.
+    pub block_vbytes: u32,
+    /// The most that the mempool holds.
+    pub mempool_vbytes: u64,
+    /// The going fee rate while blocks have room, and the one that strangers pay a multiple of.
+    pub normal_units_per_vbyte: u32,
+    /// Fixes the strangers' fees, and a node's Poisson pace.
+    pub seed: u64,
+}
+
+impl Default for Rules {
+    fn default() -> Self {
+        Self {
+            block_vbytes: 1_000_000,
+            mempool_vbytes: 50_000_000,
+            normal_units_per_vbyte: 10,
+            seed: 1,
+        }
+    }
+}
+
+/// A chain, its mempool, and the strangers and the faucet that use them.
+#[derive(Debug)]
+pub struct Ledger {
+    rules: Rules,
+    chain: Chain,
+    mempool: Mempool,
+    miner: Purse,
+    faucet: Purse,
+    crowd: Purse,
+    strangers: Strangers,
+    estimate_units_per_vbyte: u64,
+}
+
+impl Ledger {
+    /// A ledger with only genesis, which is the same for every Keelchain.
+    pub fn new(rules: Rules) -> Self {
+        let [miner, faucet, crowd] = ["miner", "faucet", "strangers"].map(Purse::new);
+        // Many coins, so that neither needs unconfirmed change. Together they are 21 million.
+        let mut supply = vec![faucet.output(Amount::from_int_btc(5_000)); 4_000];
+        supply.extend(vec![crowd.output(Amount::from_int_btc(500)); 2_000]);
+        let position = Position { parent: BlockHash::all_zeros(), height: 0, time_s: 0, serial: 0 };
+        Self {
+            rules,
+            chain: Chain::new(Block::mine(position, supply, Vec::new())),
+            mempool: Mempool::new(rules.mempool_vbytes),
+            miner,
+            faucet,
+            crowd,
+            strangers: Strangers::NONE,
+            estimate_units_per_vbyte: rules.normal_units_per_vbyte.into(),
+        }
+    }
+
+    /// Its settings.
+    pub fn rules(&self) -> Rules {
+        self.rules
+    }
+
+    /// Its blocks and coins.
+    pub fn chain(&self) -> &Chain {
+        &self.chain
+    }
+
+    /// What waits for a block.
+    pub fn mempool(&self) -> &Mempool {
+        &self.mempool
+    }
+
+    /// The rate that should get a transaction into the next block.
+    pub fn estimate_units_per_vbyte(&self) -> u64 {
+        self.estimate_units_per_vbyte.max(self.mempool.floor_units_per_vbyte())
+    }
+
+    /// Makes the miner treat a transaction, sent yet or not, as if it paid this much more.
+    pub fn prioritise(&mut self, txid: Txid, by: SignedAmount) -> Result<(), Rejection> {
+        self.mempool.prioritise(txid, by)
+    }
+
+    /// Mines the best-paying block that the mempool allows.
+    pub fn mine(&mut self, now_ms: u64) -> Arc<Block> {
+        self.apply(&self.plan_block(now_ms));
+        self.chain.tip().clone()
+    }
+
+    /// The first half of `mine`, for a caller that saves the block before it is seen.
+    pub fn plan_block(&self, now_ms: u64) -> Change {
+        let mut draft = self.draft(self.chain.tip(), now_ms);
+        for package in self.mempool.ranking() {
+            if package.bid.fee_units >= package.bid.due_at(RELAY_UNITS_PER_VBYTE) {
+                // One that doesn't fit, or whose parent didn't, waits; a smaller one may still fit.
+                draft.push(&package.members).ok();
+            }
+        }
+        draft.close(self.miner.script());
+        draft.finish(Vec::new())
+    }
+
+    /// Applies a change, and returns the blocks that it orphaned, oldest first. The mempool may
+    /// have moved on since the change was planned; the chain must not have.
+    pub fn apply(&mut self, change: &Change) -> Vec<Arc<Block>> {
+        let lost = self.chain.apply(change);
+        change.blocks().iter().for_each(|block| self.mempool.confirm(block));
+        if !lost.is_empty() {
+            self.mempool.reorganise(&lost, &self.chain);
+        }
+        self.expire();
+        self.admit_strangers();
+        self.estimate();
+        lost
+    }
+
+    fn draft<'a>(&'a self, fork: &'a Block, now_ms: u64) -> Draft<'a> {
+        let capacity = Weight::from_vb_unchecked(self.rules.block_vbytes.into());
+        Draft::new(&self.chain, fork, capacity.min(Weight::MAX_BLOCK), now_ms)
+    }
+
+    fn expire(&mut self) {
+        let expired = self.mempool.entries().filter(|entry| {
+            let stranger = self.crowd.funded(&entry.transaction);
+            let patience_blocks = if stranger { strangers::PATIENCE_BLOCKS } else { EXPIRY_BLOCKS };
+            entry.height + patience_blocks <= self.chain.tip().height
+        });
+        self.mempool.evict(expired.map(|entry| entry.transaction.txid).collect());
+    }
+
+    /// Reads the queue, not past blocks, so that a jump in fees shows before it is mined. When the
+    /// next block is nearly full already, the estimate outbids its middle: later arrivals will
+    /// push its last places out.
+    fn estimate(&mut self) {
+        let block_vbytes = u64::from(self.rules.block_vbytes);
+        let mut middle = None;
+        if self.mempool.vbytes() >= block_vbytes * 3 / 4 {
+            let mut ahead_vbytes = 0;
+            middle = self.mempool.ranking().into_iter().find(|package| {
+                ahead_vbytes += package.bid.vbytes;
+                ahead_vbytes >= block_vbytes / 2
+            });
+        }
+        let contested = middle.map_or(0, |package| package.bid.outbid_units_per_vbyte());
+        self.estimate_units_per_vbyte = contested.max(self.rules.normal_units_per_vbyte.into());
+    }
+}

@@ -1,0 +1,105 @@
+//! The order in which a miner wants the mempool. Blocks take from its front, an overflow evicts
+//! from its back, and the fee estimate reads its middle.
+
+use super::{Bid, Mempool, reach};
+use crate::transaction::Verified;
+use std::cmp::Ordering;
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
+
+/// A transaction and those of its ancestors that no better package holds, parents first.
+pub(crate) struct Package {
+    pub bid: Bid,
+    pub members: Vec<Arc<Verified>>,
+}
+
+/// A transaction's place in the queue: by rate, then by arrival.
+#[derive(Clone, Copy)]
+struct Rank {
+    bid: Bid,
+    node: usize,
+}
+
+struct Node {
+    own: Bid,
+    /// With its ancestors that are not yet in a package.
+    pending: Bid,
+    parents: Vec<usize>,
+    children: Vec<usize>,
+    taken: bool,
+}
+
+impl Mempool {
+    /// Everything that waits, by the fee rate of each transaction with its ancestors.
+    pub(crate) fn ranking(&self) -> Vec<Package> {
+        let waiting: Vec<_> = self.by_arrival().iter().map(|entry| &entry.transaction).collect();
+        let mut nodes = self.link(&waiting);
+        let mut queue: BTreeSet<_> = (0..nodes.len()).map(|node| rank(&nodes, node)).collect();
+        let mut packages = Vec::new();
+        while let Some(best) = queue.last().map(|rank| rank.node) {
+            let bid = nodes[best].pending;
+            let members = pending_ancestors(&nodes, best);
+            for &member in &members {
+                queue.remove(&rank(&nodes, member));
+                nodes[member].taken = true;
+            }
+            for &member in &members {
+                for heir in reach([member], |node| nodes[node].children.iter().copied()) {
+                    if !nodes[heir].taken {
+                        queue.remove(&rank(&nodes, heir));
+                        nodes[heir].pending = nodes[heir].pending - nodes[member].own;
+                        queue.insert(rank(&nodes, heir));
+                    }
+                }
+            }
+            let members = members.iter().map(|&member| waiting[member].clone()).collect();
+            packages.push(Package { bid, members });
+        }
+        packages
+    }
+
+    fn link(&self, waiting: &[&Arc<Verified>]) -> Vec<Node> {
+        let mut places = HashMap::with_capacity(waiting.len());
+        let mut nodes: Vec<Node> = Vec::with_capacity(waiting.len());
+        for (place, transaction) in waiting.iter().enumerate() {
+            let parents = transaction.spent().filter_map(|coin| places.get(&coin.txid).copied());
+            let parents = Vec::from_iter(parents.collect::<BTreeSet<usize>>());
+            parents.iter().for_each(|&parent| nodes[parent].children.push(place));
+            let own = self.bid(transaction);
+            nodes.push(Node { own, pending: own, parents, children: Vec::new(), taken: false });
+            let ancestors = pending_ancestors(&nodes, place);
+            nodes[place].pending = ancestors.iter().map(|&node| nodes[node].own).sum();
+            places.insert(transaction.txid, place);
+        }
+        nodes
+    }
+}
+
+fn pending_ancestors(nodes: &[Node], start: usize) -> BTreeSet<usize> {
+    reach([start], |node| nodes[node].parents.iter().copied().filter(|&node| !nodes[node].taken))
+}
+
+/// A child may pay for its parents, but a cheap child gains nothing from a rich parent.
+fn rank(nodes: &[Node], node: usize) -> Rank {
+    Rank { bid: nodes[node].own.lower_rate(nodes[node].pending), node }
+}
+
+impl Ord for Rank {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.bid.compare_rate(&other.bid).then(other.node.cmp(&self.node))
+    }
+}
+
+impl PartialOrd for Rank {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Rank {
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Eq for Rank {}

@@ -1,0 +1,95 @@
+//! A node's settings.
+
+use super::NodeError;
+use crate::{Rules, Strangers};
+use serde::{Deserialize, Serialize};
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+
+/// How the times of blocks are spread.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Spacing {
+    /// Exactly one pace apart.
+    Fixed,
+    /// At random, one pace apart on average, as with proof of work.
+    Poisson,
+    /// Only when the controls ask.
+    OnDemand,
+}
+
+impl std::str::FromStr for Spacing {
+    type Err = serde::de::value::Error;
+
+    fn from_str(name: &str) -> Result<Self, Self::Err> {
+        Self::deserialize(serde::de::value::StrDeserializer::new(name))
+    }
+}
+
+/// A node's settings. The controls can change the pace and the strangers until the next start.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Config {
+    /// Where Bitcoin Core's calls are served. Port 0 takes a free one.
+    pub rpc: SocketAddr,
+    /// Where the test controls are served.
+    pub control: SocketAddr,
+    /// The chain's folder. With none, the chain ends with the process.
+    pub data: Option<PathBuf>,
+    /// The pace.
+    pub block_ms: u64,
+    /// How blocks keep it.
+    pub spacing: Spacing,
+    /// The most that a block holds.
+    pub block_vbytes: u32,
+    /// The most that the mempool holds.
+    pub mempool_vbytes: u64,
+    /// The going fee rate while blocks have room, in units per vbyte.
+    pub normal_feerate: u32,
+    /// The share of each block that strangers ask for.
+    pub background_fill: f64,
+    /// Fixes the strangers' fees and the Poisson draws.
+    pub seed: u64,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        let rules = Rules::default();
+        Self {
+            rpc: (Ipv4Addr::LOCALHOST, 18443).into(),
+            control: (Ipv4Addr::LOCALHOST, 18453).into(),
+            data: None,
+            block_ms: 2_000,
+            spacing: Spacing::Fixed,
+            block_vbytes: rules.block_vbytes,
+            mempool_vbytes: rules.mempool_vbytes,
+            normal_feerate: rules.normal_units_per_vbyte,
+            background_fill: 0.0,
+            seed: rules.seed,
+        }
+    }
+}
+
+impl Config {
+    /// Free ports, no disk, no strangers, and blocks only on demand.
+    pub fn for_tests() -> Self {
+        let free = (Ipv4Addr::LOCALHOST, 0).into();
+        Self { rpc: free, control: free, spacing: Spacing::OnDemand, ..Self::default() }
+    }
+
+    pub(super) fn rules(&self) -> Result<Rules, NodeError> {
+        if !(1_000..=1_000_000).contains(&self.block_vbytes) {
+            return Err(NodeError::Config("block_vbytes must be from 1,000 to 1,000,000"));
+        }
+        Ok(Rules {
+            block_vbytes: self.block_vbytes,
+            mempool_vbytes: self.mempool_vbytes,
+            normal_units_per_vbyte: self.normal_feerate,
+            seed: self.seed,
+        })
+    }
+
+    pub(super) fn strangers(&self) -> Result<Strangers, NodeError> {
+        Strangers::new(self.background_fill, 1.0).map_err(NodeError::Config)
+    }
+}

@@ -1,0 +1,158 @@
+//! A running Keelchain: the ledger with a disk, a miner and two ports.
+
+mod config;
+mod pace;
+mod service;
+mod store;
+
+pub use config::{Config, Spacing};
+pub(crate) use pace::Pace;
+pub(crate) use service::Service;
+
+use crate::Ledger;
+use crate::rpc::{self, Port};
+use axum::Router;
+use axum::serve::ListenerExt;
+use pace::Schedule;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use store::Store;
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::runtime::Runtime;
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+/// These move bytes and mine; calls run on the threads below.
+const NETWORK_THREADS: usize = 4;
+const CALL_THREADS: usize = 32;
+/// A thousand followers reconnect at once after a restart.
+const LISTEN_BACKLOG: u32 = 4096;
+
+/// Why a node can't start or go on.
+#[derive(Debug, thiserror::Error)]
+pub enum NodeError {
+    /// A setting is out of range.
+    #[error("{0}")]
+    Config(&'static str),
+    /// A port is taken, or not this machine's.
+    #[error("can't listen on {0}: {1}")]
+    Listen(SocketAddr, std::io::Error),
+    /// The system gave no threads.
+    #[error("can't start the runtime: {0}")]
+    Runtime(std::io::Error),
+    /// The disk failed, or another node has the folder.
+    #[error("can't use the chain's file: {0}")]
+    Store(#[from] redb::Error),
+    /// The file holds something other than this chain.
+    #[error(transparent)]
+    Damaged(#[from] crate::chain::DecodeError),
+}
+
+/// A Keelchain on threads of its own, so it can be started from async and plain code alike.
+/// Dropping it closes its ports and its file.
+pub struct Node {
+    rpc: SocketAddr,
+    control: SocketAddr,
+    failure: watch::Receiver<String>,
+    runtime: Option<Runtime>,
+}
+
+impl Node {
+    /// Loads the chain and returns once both ports answer.
+    pub fn start(config: Config) -> Result<Self, NodeError> {
+        Self::start_with(config, Router::new())
+    }
+
+    /// Also serves `routes`, such as a health check, on the RPC port.
+    pub fn start_with(config: Config, routes: Router) -> Result<Self, NodeError> {
+        let pace = Pace::new(config.spacing, config.block_ms).map_err(NodeError::Config)?;
+        let mut ledger = Ledger::new(config.rules()?);
+        let store = config.data.as_ref().map(|data| Store::open(data, &mut ledger)).transpose()?;
+        ledger.set_strangers(config.strangers()?);
+        let service = Arc::new(Service::new(ledger, store, pace));
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(NETWORK_THREADS)
+            .max_blocking_threads(CALL_THREADS)
+            .thread_name("keelchain")
+            .enable_all()
+            .build()
+            .map_err(NodeError::Runtime)?;
+
+        let handle = runtime.handle().clone();
+        let _context = handle.enter();
+        let (report, failure) = watch::channel(String::new());
+        let Config { rpc, control, .. } = config;
+        let mut node = Self { rpc, control, failure, runtime: Some(runtime) };
+        node.rpc = serve(rpc, rpc::router(service.clone(), Port::Core).merge(routes))?;
+        node.control = serve(control, rpc::router(service.clone(), Port::Controls))?;
+        handle.spawn(async move { report.send(keep_pace(service, config.seed).await) });
+        Ok(node)
+    }
+
+    /// Where Bitcoin Core's calls go.
+    pub fn rpc_url(&self) -> String {
+        format!("http://{}", self.rpc)
+    }
+
+    /// Where the test controls go.
+    pub fn control_url(&self) -> String {
+        format!("http://{}", self.control)
+    }
+
+    /// `config` with the ports that this node took, for starting another in its place.
+    pub fn pin_ports(&self, config: Config) -> Config {
+        Config { rpc: self.rpc, control: self.control, ..config }
+    }
+
+    /// Waits until the miner can't go on, and says why.
+    pub async fn failure(&self) -> String {
+        let mut failure = self.failure.clone();
+        let reason = failure.wait_for(|reason| !reason.is_empty()).await;
+        reason.map_or_else(|_| "the miner ended".into(), |reason| reason.clone())
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        // Tokio forbids waiting for one runtime's end from inside another.
+        let runtime = self.runtime.take();
+        std::thread::spawn(move || drop(runtime)).join().ok();
+    }
+}
+
+fn serve(address: SocketAddr, router: Router) -> Result<SocketAddr, NodeError> {
+    let (listener, bound) = listen(address).map_err(|error| NodeError::Listen(address, error))?;
+    let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
+    tokio::spawn(axum::serve(listener, router).into_future());
+    Ok(bound)
+}
+
+fn listen(address: SocketAddr) -> std::io::Result<(TcpListener, SocketAddr)> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    let bound = socket.local_addr()?;
+    Ok((socket.listen(LISTEN_BACKLOG)?, bound))
+}
+
+/// Mines until a block can't be made, and returns why. It mines on a network thread, not among the
+/// calls, so that a queue of calls never delays a block.
+async fn keep_pace(service: Arc<Service>, seed: u64) -> String {
+    let mut pace = service.pace.subscribe();
+    let mut schedule = Schedule::new(*pace.borrow_and_update(), seed, Instant::now());
+    loop {
+        let due = schedule.next(Instant::now());
+        tokio::select! {
+            biased;
+            _ = pace.changed() => {
+                schedule = Schedule::new(*pace.borrow_and_update(), seed, Instant::now());
+            }
+            () = tokio::time::sleep_until(due.unwrap_or_else(Instant::now)), if due.is_some() => {
+                if let Err(error) = service.mine() {
+                    return error.to_string();
+                }
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+}

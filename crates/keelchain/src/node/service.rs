@@ -1,0 +1,107 @@
+//! The ledger as threads share it: which step holds which lock.
+//!
+//! Rayon's threads check signatures and never touch a lock, so a holder may wait for them.
+
+use super::store::Store;
+use super::{NodeError, Pace};
+use crate::chain::{Block, Change};
+use crate::{Candidate, Ledger, Rejection, Submission};
+use bitcoin::{BlockHash, Transaction};
+use parking_lot::{Mutex, RwLock};
+use rayon::prelude::*;
+use serde_json::value::RawValue;
+use std::collections::VecDeque;
+use std::sync::{Arc, OnceLock};
+use std::time::{SystemTime, UNIX_EPOCH};
+use tokio::sync::watch;
+
+/// Followers ask for the same few newest blocks; this many stay encoded.
+const ENCODED_BLOCKS: usize = 16;
+
+type Encoded = Arc<OnceLock<Arc<RawValue>>>;
+
+pub(crate) struct Service {
+    pub ledger: RwLock<Ledger>,
+    pub tip: watch::Sender<Arc<Block>>,
+    pub pace: watch::Sender<Pace>,
+    /// Held from planning a change to applying it, so that no plan goes stale.
+    store: Mutex<Option<Store>>,
+    encoded: Mutex<VecDeque<(BlockHash, Encoded)>>,
+}
+
+impl Service {
+    pub(super) fn new(ledger: Ledger, store: Option<Store>, pace: Pace) -> Self {
+        Self {
+            tip: watch::Sender::new(ledger.chain().tip().clone()),
+            pace: watch::Sender::new(pace),
+            ledger: RwLock::new(ledger),
+            store: Mutex::new(store),
+            encoded: Mutex::default(),
+        }
+    }
+
+    pub fn mine(&self) -> Result<BlockHash, NodeError> {
+        let (change, _) =
+            self.advance(|ledger, now_ms| Ok::<_, NodeError>(ledger.plan_block(now_ms)))?;
+        Ok(change.blocks()[0].hash)
+    }
+
+    /// Plans a change, saves it, and only then lets it be seen. Returns it with the blocks that it
+    /// orphaned. Nobody waits on the ledger while the disk is written.
+    pub fn advance<E: From<NodeError>>(
+        &self,
+        plan: impl FnOnce(&Ledger, u64) -> Result<Change, E>,
+    ) -> Result<(Change, Vec<Arc<Block>>), E> {
+        let mut store = self.store.lock();
+        let change = {
+            let ledger = self.ledger.read();
+            plan(&ledger, now_ms())?
+        };
+        if let Some(store) = store.as_mut() {
+            store.append(&change).map_err(NodeError::from)?;
+        }
+        let mut ledger = self.ledger.write();
+        let lost = ledger.apply(&change);
+        self.tip.send_replace(ledger.chain().tip().clone());
+        Ok((change, lost))
+    }
+
+    /// Checks signatures on every core, with no lock held. Later ones may spend from earlier ones.
+    pub fn verify(&self, transactions: Vec<Transaction>) -> Vec<Submission> {
+        let candidates = transactions.into_par_iter().map(Candidate::new).collect();
+        let prepared = self.ledger.read().prepare(candidates);
+        prepared.into_par_iter().map(|prepared| prepared?.verify()).collect()
+    }
+
+    /// Submits each transaction on its own, in order.
+    pub fn submit(&self, transactions: Vec<Transaction>) -> Vec<Result<bitcoin::Txid, Rejection>> {
+        let admit = |submission: Submission| {
+            let verified = submission?;
+            self.ledger.write().admit(&verified).map(|_| verified.txid)
+        };
+        self.verify(transactions).into_iter().map(admit).collect()
+    }
+
+    /// A block as a JSON string of hexadecimal, encoded once however many ask at once.
+    pub fn encoded(&self, block: &Block) -> Arc<RawValue> {
+        let slot = {
+            let mut encoded = self.encoded.lock();
+            encoded
+                .iter()
+                .find(|(hash, _)| *hash == block.hash)
+                .map(|it| it.1.clone())
+                .unwrap_or_else(|| {
+                    encoded.truncate(ENCODED_BLOCKS - 1);
+                    encoded.push_front((block.hash, Encoded::default()));
+                    encoded[0].1.clone()
+                })
+        };
+        let encode = || serde_json::value::to_raw_value(&const_hex::encode(block.encode()));
+        slot.get_or_init(|| encode().expect("a string is JSON").into()).clone()
+    }
+}
+
+fn now_ms() -> u64 {
+    let elapsed = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+    u64::try_from(elapsed.as_millis()).unwrap_or(u64::MAX)
+}

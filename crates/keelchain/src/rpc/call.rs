@@ -1,0 +1,104 @@
+//! One JSON-RPC call: its arguments, and its answer or the reason for none.
+
+use crate::{NodeError, Rejection};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use serde_json::value::RawValue;
+use std::sync::Arc;
+
+/// Bitcoin Core's error codes.
+#[derive(Debug, Clone, Copy)]
+pub(super) enum Code {
+    Miscellaneous = -1,
+    Type = -3,
+    NotFound = -5,
+    InvalidParameter = -8,
+    Decode = -22,
+    Verify = -25,
+    Rejected = -26,
+    AlreadyMined = -27,
+    InvalidRequest = -32600,
+    UnknownMethod = -32601,
+    Parse = -32700,
+}
+
+#[derive(Debug, Serialize)]
+pub(super) struct Fault {
+    code: i32,
+    message: String,
+}
+
+impl Code {
+    pub fn because(self, message: impl ToString) -> Fault {
+        Fault { code: self as i32, message: message.to_string() }
+    }
+}
+
+impl From<Rejection> for Fault {
+    fn from(rejection: Rejection) -> Self {
+        let code = match rejection {
+            Rejection::MissingInput(_) => Code::Verify,
+            Rejection::AlreadyMined => Code::AlreadyMined,
+            _ => Code::Rejected,
+        };
+        code.because(rejection)
+    }
+}
+
+impl From<NodeError> for Fault {
+    fn from(error: NodeError) -> Self {
+        Code::Miscellaneous.because(error)
+    }
+}
+
+/// A result already in JSON, so that a cached one is only copied.
+pub(super) type Answer = Result<Arc<RawValue>, Fault>;
+
+pub(super) fn answer(result: impl Serialize) -> Answer {
+    let encoded = serde_json::value::to_raw_value(&result);
+    encoded.map(Arc::from).map_err(|error| Code::Miscellaneous.because(error))
+}
+
+#[derive(Debug, Default, Deserialize)]
+pub(super) struct Call {
+    #[serde(default)]
+    pub id: Value,
+    pub jsonrpc: Option<String>,
+    pub method: String,
+    #[serde(default)]
+    params: Value,
+}
+
+impl Call {
+    /// An argument, given by place or by name.
+    pub fn optional<T: DeserializeOwned>(
+        &self,
+        place: usize,
+        name: &str,
+    ) -> Result<Option<T>, Fault> {
+        let value = match &self.params {
+            Value::Array(values) => values.get(place),
+            Value::Object(values) => values.get(name),
+            Value::Null => None,
+            _ => return Err(Code::InvalidRequest.because("params must be an array or an object")),
+        };
+        let parsed = value.filter(|value| !value.is_null()).map(T::deserialize).transpose();
+        parsed.map_err(|error| Code::Type.because(format!("`{name}`: {error}")))
+    }
+
+    pub fn required<T: DeserializeOwned>(&self, place: usize, name: &str) -> Result<T, Fault> {
+        self.optional(place, name)?
+            .ok_or_else(|| Code::InvalidParameter.because(format!("`{name}` is missing")))
+    }
+
+    /// Core takes a number or a boolean for these. Levels above 1 are not served.
+    pub fn verbose(&self, place: usize, name: &str, default: bool) -> Result<bool, Fault> {
+        match self.optional(place, name)? {
+            None => Ok(default),
+            Some(Value::Bool(verbose)) => Ok(verbose),
+            Some(level) if level == 0 || level == 1 => Ok(level == 1),
+            Some(_) => Err(Code::InvalidParameter.because(format!("`{name}` must be 0 or 1"))),
+        }
+    }
+}

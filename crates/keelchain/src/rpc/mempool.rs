@@ -1,0 +1,95 @@
+//! Calls about the mempool and its fees.
+
+use super::call::{Answer, Call, Code, answer};
+use super::render::{coins, rate};
+use crate::Ledger;
+use crate::mempool::Entry;
+use crate::mempool::policy::{MAX_TRANSACTION_VBYTES, RELAY_UNITS_PER_VBYTE};
+use crate::node::Service;
+use bitcoin::SignedAmount;
+use serde_json::{Value, json};
+use std::collections::BTreeMap;
+
+const MAX_TARGET_BLOCKS: u32 = 1008;
+
+pub(super) fn entry(ledger: &Ledger, call: &Call) -> Answer {
+    let entry = ledger.mempool().get(&call.required(0, "txid")?);
+    answer(describe(
+        ledger,
+        entry.ok_or_else(|| Code::NotFound.because("Transaction not in mempool"))?,
+    ))
+}
+
+pub(super) fn list(ledger: &Ledger, call: &Call) -> Answer {
+    let entries = ledger.mempool().entries();
+    if call.verbose(0, "verbose", false)? {
+        answer(BTreeMap::from_iter(entries.map(|it| (it.transaction.txid, describe(ledger, it)))))
+    } else {
+        answer(Vec::from_iter(entries.map(|entry| entry.transaction.txid)))
+    }
+}
+
+/// The mempool is bounded by vbytes, so they stand in for Core's bytes of memory.
+pub(super) fn info(ledger: &Ledger) -> Answer {
+    let mempool = ledger.mempool();
+    let fee_units: u64 = mempool.entries().map(|entry| entry.transaction.fee.to_sat()).sum();
+    answer(json!({
+        "loaded": true,
+        "size": mempool.entries().len(),
+        "bytes": mempool.vbytes(),
+        "usage": mempool.vbytes(),
+        "total_fee": coins(fee_units),
+        "maxmempool": ledger.rules().mempool_vbytes,
+        "mempoolminfee": rate(mempool.floor_units_per_vbyte()),
+        "minrelaytxfee": rate(RELAY_UNITS_PER_VBYTE),
+        "incrementalrelayfee": rate(RELAY_UNITS_PER_VBYTE),
+        "unbroadcastcount": 0,
+        "fullrbf": true,
+        "permitbaremultisig": false,
+        "maxdatacarriersize": MAX_TRANSACTION_VBYTES,
+    }))
+}
+
+/// Every target gets the next block's rate: strangers who outbid one block outbid the next too.
+pub(super) fn estimate(ledger: &Ledger, call: &Call) -> Answer {
+    let target_blocks: u32 = call.required(0, "conf_target")?;
+    if !(1..=MAX_TARGET_BLOCKS).contains(&target_blocks) {
+        return Err(Code::InvalidParameter.because("`conf_target` must be from 1 to 1008"));
+    }
+    answer(json!({ "feerate": rate(ledger.estimate_units_per_vbyte()), "blocks": target_blocks }))
+}
+
+pub(super) fn prioritise(service: &Service, call: &Call) -> Answer {
+    let (txid, by) = (call.required(0, "txid")?, call.required(2, "fee_delta")?);
+    let outcome = service.ledger.write().prioritise(txid, SignedAmount::from_sat(by));
+    outcome.map_err(|rejection| Code::InvalidParameter.because(rejection))?;
+    answer(true)
+}
+
+fn describe(ledger: &Ledger, entry: &Entry) -> Value {
+    let (mempool, transaction) = (ledger.mempool(), &entry.transaction);
+    let ancestors = mempool.with_ancestors([transaction.txid]);
+    let descendants = mempool.with_descendants([transaction.txid]);
+    let (above, below) = (mempool.bid_of(&ancestors), mempool.bid_of(&descendants));
+    json!({
+        "vsize": transaction.vbytes(),
+        "weight": transaction.weight.to_wu(),
+        "time": ledger.chain().at(entry.height).map(|block| block.header.time),
+        "height": entry.height,
+        "descendantcount": descendants.len(),
+        "descendantsize": below.vbytes,
+        "ancestorcount": ancestors.len(),
+        "ancestorsize": above.vbytes,
+        "wtxid": transaction.wtxid,
+        "fees": {
+            "base": coins(transaction.fee.to_sat()),
+            "modified": coins(mempool.bid(transaction).fee_units),
+            "ancestor": coins(above.fee_units),
+            "descendant": coins(below.fee_units),
+        },
+        "depends": mempool.parents(transaction),
+        "spentby": mempool.children(transaction.txid),
+        "bip125-replaceable": transaction.body.is_explicitly_rbf(),
+        "unbroadcast": false,
+    })
+}
