@@ -4,10 +4,11 @@ use std::collections::BTreeSet;
 
 use bitcoin::Amount;
 use serde::{Deserialize, Serialize};
+use sha2::{Digest as _, Sha256};
 
 use crate::{
-    AccountId, Block, Body, Digest, Entry, EntryError, Header, Height, NetworkId, SequencerIndex,
-    State,
+    AccountId, Blob, Block, Body, Digest, EntryError, Header, Height, NetworkId, SequencerIndex,
+    State, codec,
 };
 
 /// Half of what an amount can hold, so that no mint can make a balance overflow.
@@ -85,13 +86,16 @@ pub enum GenesisError {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Genesis {
     rules: Rules,
-    entries: Vec<Entry>,
+    /// Each [`crate::Entry`]'s encoding, end to end: a quarter of the memory of a list of them.
+    entries: Blob,
 }
 
 impl Genesis {
     /// A genesis with all of `state`'s rows.
     pub fn new(rules: Rules, state: &State) -> Self {
-        Self { rules, entries: state.entries().collect() }
+        let mut entries = Vec::new();
+        state.entries().for_each(|entry| entries.append(&mut codec::encode(&entry)));
+        Self { rules, entries: entries.into() }
     }
 
     /// A genesis with nothing but funded accounts.
@@ -104,7 +108,9 @@ impl Genesis {
     /// The network that starts here. This hashes the whole genesis, so keep the result.
     pub fn network(&self) -> Network {
         let Rules { sequencers, turn_ms, fee } = self.rules.clone();
-        Network { id: NetworkId(Digest::of("quay/genesis", self).0), sequencers, turn_ms, fee }
+        let entries = Digest(Sha256::digest(&*self.entries).into());
+        let id = NetworkId(Digest::of("quay/genesis", &(&self.rules, entries)).0);
+        Network { id, sequencers, turn_ms, fee }
     }
 
     /// Checks the genesis and builds its state.
@@ -114,7 +120,13 @@ impl Genesis {
         if distinct != count || !(1..=usize::from(u8::MAX)).contains(&count) {
             return Err(GenesisError::Sequencers);
         }
-        let mut state = State::restore(&self.entries)?;
+        let (mut state, mut rest) = (State::default(), &*self.entries);
+        while !rest.is_empty() {
+            let (key, value);
+            ((key, value), rest) = postcard::take_from_bytes(rest)
+                .map_err(|error| EntryError::Malformed(error.into()))?;
+            state.restore_entry(key, value)?;
+        }
         let units = state.accounts.iter().map(|(_, account)| u128::from(account.balance.to_sat()));
         if units.sum::<u128>() > MAX_GENESIS_UNITS {
             return Err(GenesisError::Supply);

@@ -15,7 +15,7 @@ use crate::{
     handle::Shared,
     history::History,
     log::{Log, Record},
-    tree::{Row, Tree},
+    tree::{Row, Tree, TreeBuilder},
 };
 
 /// Both files are written once and rarely read, so the kernel's cache serves better than redb's.
@@ -96,9 +96,9 @@ fn open_file(folder: &Path, name: &str) -> Result<Database, StoreError> {
 
 fn first_head(genesis: &Genesis, network: &Network) -> Result<Head, StoreError> {
     let state = genesis.state()?;
-    let rows = state.entries().map(|entry| Row::new(&entry.key, Some(&entry.value)));
-    let tree = Tree::default().with(rows.collect());
-    let executed = Executed::loaded(network.genesis_block().header, state, tree);
+    let mut tree = TreeBuilder::default();
+    state.entries().for_each(|entry| tree.add(&entry));
+    let executed = Executed::loaded(network.genesis_block().header, state, tree.finish());
     Ok(Head { executed: Arc::new(executed), certificate: None })
 }
 

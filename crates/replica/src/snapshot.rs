@@ -6,10 +6,7 @@ use std::{iter::Peekable, sync::Arc};
 use ledger::{Blob, Entry, Network, State, codec};
 use quay_proof::{CertifiedHeader, MAX_CHUNK_BYTES, SnapshotChunk};
 
-use crate::{
-    Executed, Head, SnapshotError,
-    tree::{Row, Tree},
-};
+use crate::{Executed, Head, SnapshotError, tree::TreeBuilder};
 
 /// Takes the next chunk's worth of entries.
 pub(crate) fn next_chunk(entries: &mut Peekable<impl Iterator<Item = Entry>>) -> SnapshotChunk {
@@ -33,16 +30,11 @@ pub struct Snapshot(pub(crate) Head);
 pub struct Restore {
     head: CertifiedHeader,
     state: State,
-    tree: Tree,
-    rows: Vec<Row>,
+    tree: TreeBuilder,
     received_bytes: u64,
     cursor: Option<Blob>,
     complete: bool,
 }
-
-/// Rows are hashed into the trie in lots: large enough that each branch is hashed only a few times,
-/// small enough that the waiting rows add little to the peak of memory.
-const MAX_WAITING_ROWS: usize = 500_000;
 
 impl Restore {
     /// Checks the header's certificate, and starts with no entries.
@@ -51,8 +43,7 @@ impl Restore {
         Ok(Self {
             head,
             state: State::default(),
-            tree: Tree::default(),
-            rows: Vec::new(),
+            tree: TreeBuilder::default(),
             received_bytes: 0,
             cursor: None,
             complete: false,
@@ -74,29 +65,26 @@ impl Restore {
         let last = chunk.entries.last().filter(|_| !self.complete);
         self.cursor = Some(last.ok_or(SnapshotError::NoProgress)?.key.clone());
         self.complete = chunk.last;
-        for Entry { key, value } in &chunk.entries {
+        for entry @ Entry { key, value } in &chunk.entries {
             self.received_bytes += (key.len() + value.len()) as u64;
             if self.received_bytes > self.head.header.state_bytes {
                 return Err(SnapshotError::TooLarge);
             }
             self.state.restore_entry(key, value)?;
-            self.rows.push(Row::new(key, Some(value)));
-        }
-        if self.rows.len() >= MAX_WAITING_ROWS {
-            self.tree.absorb(std::mem::take(&mut self.rows));
+            self.tree.add(entry);
         }
         Ok(())
     }
 
     /// Checks the entries against the header. A matching root accounts for all the bytes that were
     /// allowed in, so no key can have come twice with a false value.
-    pub fn finish(mut self) -> Result<Snapshot, SnapshotError> {
-        self.tree.absorb(self.rows);
+    pub fn finish(self) -> Result<Snapshot, SnapshotError> {
+        let tree = self.tree.finish();
         let CertifiedHeader { header, certificate } = self.head;
-        if self.tree.root() != header.state_root {
+        if tree.root() != header.state_root {
             return Err(SnapshotError::WrongRoot);
         }
-        let executed = Arc::new(Executed::loaded(header, self.state, self.tree));
+        let executed = Arc::new(Executed::loaded(header, self.state, tree));
         Ok(Snapshot(Head { executed, certificate: Some(certificate) }))
     }
 }

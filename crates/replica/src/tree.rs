@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use ledger::Digest;
+use ledger::{Digest, Entry};
 use nomt_core::{
     hasher::NodeHasher,
     trie::{InternalData, KeyPath},
@@ -111,6 +111,30 @@ impl Tree {
         }
         let leaf = |row: &Row| Leaf { path: Digest(row.path), value_hash: Digest(row.value_hash) };
         Proof { siblings, other: rows.first().filter(|row| row.path != path).map(leaf) }
+    }
+}
+
+/// Makes a trie from a stream of entries.
+#[derive(Default)]
+pub(crate) struct TreeBuilder {
+    tree: Tree,
+    waiting: Vec<Row>,
+}
+
+impl TreeBuilder {
+    /// Large enough that a branch is hashed only a few times, and small beside the trie itself.
+    const MAX_WAITING_ROWS: usize = 500_000;
+
+    pub(crate) fn add(&mut self, entry: &Entry) {
+        self.waiting.push(Row::new(&entry.key, Some(&entry.value)));
+        if self.waiting.len() == Self::MAX_WAITING_ROWS {
+            self.tree.absorb(std::mem::take(&mut self.waiting));
+        }
+    }
+
+    pub(crate) fn finish(mut self) -> Tree {
+        self.tree.absorb(self.waiting);
+        self.tree
     }
 }
 
