@@ -121,11 +121,13 @@ impl Genesis {
             return Err(GenesisError::Sequencers);
         }
         let (mut state, mut rest) = (State::default(), &*self.entries);
-        while !rest.is_empty() {
-            let (key, value);
-            ((key, value), rest) = postcard::take_from_bytes(rest)
-                .map_err(|error| EntryError::Malformed(error.into()))?;
-            state.restore_entry(key, value)?;
+        state.restore_more(std::iter::from_fn(|| {
+            let entry;
+            (entry, rest) = postcard::take_from_bytes(rest).ok()?;
+            Some(entry)
+        }))?;
+        if !rest.is_empty() {
+            return Err(EntryError::Malformed(codec::DecodeError::Trailing(rest.len())).into());
         }
         let units = state.accounts.iter().map(|(_, account)| u128::from(account.balance.to_sat()));
         if units.sum::<u128>() > MAX_GENESIS_UNITS {

@@ -53,12 +53,30 @@ impl State {
     /// Rebuilds a state from its entries, in any order.
     pub fn restore<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Result<Self, EntryError> {
         let mut state = Self::default();
-        entries.into_iter().try_for_each(|entry| state.restore_entry(&entry.key, &entry.value))?;
+        state.restore_more(entries.into_iter().map(|entry| (&*entry.key, &*entry.value)))?;
         Ok(state)
     }
 
-    /// One step of [`State::restore`], for entries that arrive as a stream.
-    pub fn restore_entry(&mut self, key: &[u8], value: &[u8]) -> Result<(), EntryError> {
+    /// Adds stored keys and values, without counting them as changes.
+    ///
+    /// Rows that arrive sorted would leave each of a table's nodes half empty. Holding every third
+    /// back until its neighbours are in fills the nodes to three quarters.
+    pub fn restore_more<'a>(
+        &mut self,
+        entries: impl IntoIterator<Item = (&'a [u8], &'a [u8])>,
+    ) -> Result<(), EntryError> {
+        let mut held_back = Vec::new();
+        for (position, (key, value)) in entries.into_iter().enumerate() {
+            if position % 3 == 2 {
+                held_back.push((key, value));
+            } else {
+                self.restore_entry(key, value)?;
+            }
+        }
+        held_back.into_iter().try_for_each(|(key, value)| self.restore_entry(key, value))
+    }
+
+    fn restore_entry(&mut self, key: &[u8], value: &[u8]) -> Result<(), EntryError> {
         let (&prefix, key) = key.split_first().ok_or(EntryError::UnknownTable)?;
         Ok(self.table_mut(prefix).ok_or(EntryError::UnknownTable)?.restore(key, value)?)
     }

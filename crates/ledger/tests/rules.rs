@@ -206,6 +206,6 @@ proptest! {
     fn arbitrary_bytes_never_panic(key in any::<Vec<u8>>(), value in any::<Vec<u8>>()) {
         let _ = codec::decode::<Block>(&value);
         let _ = codec::decode::<Account>(&value);
-        let _ = State::default().restore_entry(&key, &value);
+        let _ = State::default().restore_more([(&*key, &*value)]);
     }
 }

@@ -65,14 +65,14 @@ impl Restore {
         let last = chunk.entries.last().filter(|_| !self.complete);
         self.cursor = Some(last.ok_or(SnapshotError::NoProgress)?.key.clone());
         self.complete = chunk.last;
-        for entry @ Entry { key, value } in &chunk.entries {
-            self.received_bytes += (key.len() + value.len()) as u64;
-            if self.received_bytes > self.head.header.state_bytes {
-                return Err(SnapshotError::TooLarge);
-            }
-            self.state.restore_entry(key, value)?;
-            self.tree.add(entry);
+        let entries = chunk.entries.iter().map(|entry| (&*entry.key, &*entry.value));
+        let sizes = entries.clone().map(|(key, value)| (key.len() + value.len()) as u64);
+        self.received_bytes += sizes.sum::<u64>();
+        if self.received_bytes > self.head.header.state_bytes {
+            return Err(SnapshotError::TooLarge);
         }
+        self.state.restore_more(entries)?;
+        chunk.entries.iter().for_each(|entry| self.tree.add(entry));
         Ok(())
     }
 
