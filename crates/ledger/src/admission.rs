@@ -3,7 +3,10 @@
 use bitcoin::Amount;
 use serde::{Deserialize, Serialize};
 
-use crate::{Action, MAX_REQUEST_BYTES, Nonce, Refusal, Request, State};
+use crate::{
+    Action, MAX_REQUEST_BYTES, Nonce, Refusal, Request, State,
+    bridge::{BridgeAction, BridgeRefusal},
+};
 
 /// Why a request is kept out of blocks. It costs nothing and changes nothing.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -24,12 +27,19 @@ pub enum Rejection {
     WouldBeRefused(Refusal),
 }
 
+impl From<BridgeRefusal> for Rejection {
+    fn from(refusal: BridgeRefusal) -> Self {
+        Self::WouldBeRefused(refusal.into())
+    }
+}
+
 impl State {
     /// The least fee at which `request` may enter a block, or why it may not at any fee. This is
     /// the whole policy against spam: a free action must be limited here in some other way.
     pub fn required_fee(&self, request: &Request) -> Result<Amount, Rejection> {
-        match request.action {
+        match &request.action {
             Action::Transfer { .. } => Ok(self.rules().fee),
+            Action::Bridge(action) => Ok(self.bridge_fee(request.account, action)?),
         }
     }
 
@@ -60,11 +70,16 @@ impl State {
     pub fn screen(&self, request: &Request) -> Result<(), Rejection> {
         self.admit(request)?;
         let balance = self.balance(&request.account) - request.fee;
-        match request.action {
-            Action::Transfer { amount, .. } if amount > balance => {
-                Err(Rejection::WouldBeRefused(Refusal::Overdraft { balance, amount }))
+        let amount = match &request.action {
+            Action::Transfer { amount, .. } => *amount,
+            Action::Bridge(BridgeAction::Withdraw { script, amount, fee_max }) => {
+                self.escrow_for(script, *amount, *fee_max)?
             }
-            _ => Ok(()),
+            Action::Bridge(_) => Amount::ZERO,
+        };
+        if amount > balance {
+            return Err(Rejection::WouldBeRefused(Refusal::Overdraft { balance, amount }));
         }
+        Ok(())
     }
 }

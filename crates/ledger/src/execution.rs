@@ -2,7 +2,9 @@
 
 use crate::{
     AccountId, Action, Blob, Body, Event, MAX_BODY_BYTES, Outcome, Refusal, Rejection, Request,
-    RequestId, SequencerIndex, Slot, State, Write, codec,
+    RequestId, SequencerIndex, Slot, State, Write,
+    bridge::{Facts, Step},
+    codec,
 };
 
 /// Why no honest sequencer would have proposed a body.
@@ -13,6 +15,8 @@ pub enum InvalidBody {
     UnknownProposer(SequencerIndex),
     #[error("the body takes more than {MAX_BODY_BYTES} bytes")]
     TooLarge,
+    #[error("the facts are malformed, or this Quay has no bridge")]
+    BadFacts,
     #[error("request {id} may not be in the block: {reason}")]
     Inadmissible { id: RequestId, reason: Rejection },
 }
@@ -32,6 +36,9 @@ pub struct Effects {
 /// A block being applied, request by request. It checks everything but signatures.
 pub struct Execution {
     state: State,
+    slot: Slot,
+    /// Whether the facts brought a Keelchain block.
+    new_tip: bool,
     fee_account: AccountId,
     room_bytes: usize,
     outcomes: Vec<(RequestId, Outcome)>,
@@ -43,13 +50,20 @@ impl Execution {
     pub fn begin(parent: &State, slot: Slot, facts: Option<&Blob>) -> Result<Self, InvalidBody> {
         let proposer = parent.rules().sequencers.get(usize::from(slot.proposer.0));
         let room_bytes = MAX_BODY_BYTES.checked_sub(codec::encoded_bytes(&facts));
-        Ok(Self {
+        let mut execution = Self {
             state: parent.clone(),
+            slot,
+            new_tip: false,
             fee_account: *proposer.ok_or(InvalidBody::UnknownProposer(slot.proposer))?,
             room_bytes: room_bytes.ok_or(InvalidBody::TooLarge)?,
             outcomes: Vec::new(),
             events: Vec::new(),
-        })
+        };
+        if let Some(facts) = facts {
+            let facts = codec::decode::<Facts>(facts).ok().filter(|_| parent.has_bridge());
+            execution.new_tip = execution.bridge().learn(&facts.ok_or(InvalidBody::BadFacts)?);
+        }
+        Ok(execution)
     }
 
     /// Applies a whole body.
@@ -67,10 +81,14 @@ impl Execution {
         self.room_bytes =
             self.room_bytes.checked_sub(request.size_bytes()).ok_or(InvalidBody::TooLarge)?;
 
-        self.state.accounts.upsert(request.account, |account| {
-            account.nonces.spend(request.nonce);
-            account.balance -= request.fee;
-        });
+        let is_stranger = !self.state.accounts.contains(&request.account)
+            && matches!(&request.action, Action::Bridge(action) if action.is_open_to_strangers());
+        if !is_stranger {
+            self.state.accounts.upsert(request.account, |account| {
+                account.nonces.spend(request.nonce);
+                account.balance -= request.fee;
+            });
+        }
         self.state.credit(self.fee_account, request.fee);
         let outcome = match self.act(request.account, &request.action) {
             Ok(number) => Outcome::Accepted { number },
@@ -89,11 +107,20 @@ impl Execution {
                 self.events.push(Event::Transferred { from, to, amount });
                 Ok(None)
             }
+            Action::Bridge(ref action) => self.bridge().act(from, action),
         }
+    }
+
+    fn bridge(&mut self) -> Step<'_> {
+        Step { state: &mut self.state, events: &mut self.events, slot: self.slot }
     }
 
     /// Ends the block.
     pub fn finish(mut self) -> Effects {
+        if self.state.has_bridge() {
+            let new_tip = self.new_tip;
+            self.bridge().close(new_tip);
+        }
         let writes = self.state.take_writes();
         Effects { state: self.state, writes, outcomes: self.outcomes, events: self.events }
     }

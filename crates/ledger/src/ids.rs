@@ -69,6 +69,18 @@ hex_array! {
     Signature, 64
 }
 
+hex_array! {
+    /// The key in a taproot output's script. It is only compared, so it need not be on the curve.
+    OutputKey, 32
+}
+
+impl OutputKey {
+    /// The key that a taproot script pays.
+    pub fn of(script: &bitcoin::Script) -> Option<Self> {
+        script.is_p2tr().then(|| script.as_bytes()[2..].try_into().ok().map(Self))?
+    }
+}
+
 impl Digest {
     /// Hashes a value's encoding. The namespace keeps digests of different kinds of value apart.
     pub fn of<T: Serialize + ?Sized>(namespace: &str, value: &T) -> Self {

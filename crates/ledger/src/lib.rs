@@ -7,6 +7,7 @@
 mod accounts;
 mod admission;
 mod block;
+pub mod bridge;
 pub mod codec;
 mod execution;
 mod genesis;
@@ -25,7 +26,9 @@ pub use block::{Block, Body, Header, MAX_BLOCK_BYTES, MAX_BODY_BYTES, Slot};
 pub use codec::Blob;
 pub use execution::{Effects, Execution, InvalidBody};
 pub use genesis::{Genesis, GenesisError, Network, Rules};
-pub use ids::{AccountId, Digest, Height, NetworkId, RequestId, SequencerIndex, Signature};
+pub use ids::{
+    AccountId, Digest, Height, NetworkId, OutputKey, RequestId, SequencerIndex, Signature,
+};
 pub use nonces::{MAX_NONCE_RUNS, Nonce, Nonces};
 pub use outcome::{Event, Outcome, Refusal};
 pub use request::{Action, MAX_REQUEST_BYTES, Request};

@@ -3,7 +3,10 @@
 use bitcoin::Amount;
 use serde::{Deserialize, Serialize};
 
-use crate::AccountId;
+use crate::{
+    AccountId,
+    bridge::{BridgeEvent, BridgeRefusal},
+};
 
 /// A request's one and final result. Either way its fee is paid and its nonce spent.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +40,9 @@ pub enum Refusal {
         /// What the action needed.
         amount: Amount,
     },
+    /// The bridge's rules forbid it.
+    #[error(transparent)]
+    Bridge(#[from] BridgeRefusal),
 }
 
 /// Something that a block did, for those who follow the chain. Events are not stored or hashed:
@@ -53,4 +59,6 @@ pub enum Event {
         /// What the receiver got.
         amount: Amount,
     },
+    /// The bridge moved.
+    Bridge(BridgeEvent),
 }

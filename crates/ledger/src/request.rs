@@ -3,7 +3,7 @@
 use bitcoin::Amount;
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, Digest, Nonce, RequestId, Signature, codec};
+use crate::{AccountId, Digest, Nonce, RequestId, Signature, bridge::BridgeAction, codec};
 
 /// The largest encoded request: an action of 256 KiB, and room for the fields around it.
 pub const MAX_REQUEST_BYTES: usize = 257 * 1024;
@@ -19,6 +19,14 @@ pub enum Action {
         /// What it receives. The fee comes on top.
         amount: Amount,
     },
+    /// Anything to do with Keelchain.
+    Bridge(BridgeAction),
+}
+
+impl From<BridgeAction> for Action {
+    fn from(action: BridgeAction) -> Self {
+        Self::Bridge(action)
+    }
 }
 
 /// An action, signed by the account that pays for it.

@@ -1,6 +1,13 @@
 //! All of Quay's state: the list of its tables, and what can be done to all of them at once.
 
+use std::sync::Arc;
+
+use bitcoin::{Amount, OutPoint, Txid};
+use graph::{Claimant, GraphSignatures, OperatorId, RosterId, SeedTree};
+use params::Height;
+
 use crate::{Account, AccountId, Blob, Entry, EntryError, Key, Rules, Table, Write, table::Stored};
+use crate::{OutputKey, SequencerIndex, bridge::*};
 
 /// Declares [`State`] and [`keys`] from lines of the form `prefix name: Key => Value,`.
 macro_rules! tables {
@@ -47,6 +54,79 @@ tables! {
     0 rules: () => Rules,
     /// Balances and spent nonces.
     1 accounts: AccountId => Account,
+
+    /// One row, fixed at genesis: the bridge's constants.
+    10 settings: () => Settings,
+    /// One row: Keelchain as Quay last saw it.
+    11 keelchain: () => Keelchain,
+    /// One row: the next serial numbers.
+    12 counters: () => Counters,
+    /// The Keelchain outputs that Quay cares about.
+    13 watches: OutPoint => Watch,
+    /// Rows to look at again, by Keelchain height.
+    14 history: (Height, Record) => (),
+    /// Breaches of the trust assumptions, by the output that showed each.
+    15 alarms: OutPoint => Alarm,
+
+    /// One row: the roster that new addresses and lots are made under.
+    20 roster_id: () => RosterId,
+    /// Every roster so far.
+    21 rosters: RosterId => Arc<Sitting>,
+    /// Every operator so far.
+    22 operators: OperatorId => Operator,
+    /// Signers that have been accused of silence.
+    23 absences: Member => Absence,
+    /// Until when each coordinator that let a plan lapse is passed over.
+    24 rests: SequencerIndex => Height,
+    /// Every registered seed tree.
+    25 seed_trees: TreeId => SeedTree,
+    /// Each claimant's unused seeds, by size.
+    26 seed_stocks: (Claimant, Amount) => Vec<Stock>,
+
+    /// Open deposit addresses.
+    30 addresses: AddressId => Address,
+    /// The same, by the key in their script.
+    31 address_keys: OutputKey => AddressId,
+    /// The same, from the one unused for longest.
+    32 address_order: u64 => AddressId,
+    /// Addresses opened since the last facts, which may have been paid already.
+    33 unscanned: OutputKey => (),
+    /// Deposits under way, and recent ones.
+    34 deposits: OutPoint => Deposit,
+    /// Deposits that may need a plan, oldest first.
+    35 unplanned: (Height, OutPoint) => (),
+    /// Every plan whose Sweep could still be buried.
+    36 plans: PlanId => Arc<Plan>,
+    /// The plans that Quay is counting on.
+    37 open_plans: PlanId => Stage,
+
+    /// Lots in the vault, and those of live plans.
+    40 lots: LotId => Arc<Lot>,
+    /// Their covenants' signatures.
+    41 graphs: LotId => Arc<GraphSignatures>,
+    /// Operators' credit.
+    42 receipts: (OperatorId, OutPoint) => Receipt,
+    /// Lots that Quay has claimed.
+    43 escapes: LotId => (),
+    /// The part of the vault that has escaped from lots.
+    44 harbours: OutPoint => Harbour,
+
+    /// Withdrawals under way, and recent ones.
+    50 withdrawals: WithdrawalId => Withdrawal,
+    /// Those that wait for a batch.
+    51 queued: WithdrawalId => (),
+    /// Those whose owners want them paid out of the vault.
+    52 escaping: WithdrawalId => (),
+    /// The lanes.
+    53 lanes: LaneId => Lane,
+    /// Batches that aren't settled.
+    54 batches: BatchId => Batch,
+    /// The approved transactions that could settle them.
+    55 attempts: (BatchId, Txid) => Attempt,
+    /// The operators' coins that fund those.
+    56 pledges: (OperatorId, OutPoint) => Pledge,
+    /// One row: the operator that new batches go to.
+    57 turn: () => Turn,
 }
 
 impl State {

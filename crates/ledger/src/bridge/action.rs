@@ -1,0 +1,98 @@
+//! What can be asked of the bridge, and by whom.
+
+use std::sync::Arc;
+
+use bitcoin::{Amount, FeeRate, OutPoint, ScriptBuf, XOnlyPublicKey};
+use graph::{GraphSignatures, Merge, OperatorId, Release, RosterId, SeedTree};
+use serde::{Deserialize, Serialize};
+
+use super::{BatchId, BridgeRefusal, LotId, Member, Offer, PlanId, ReclaimForm, WithdrawalId};
+use crate::{AccountId, State, codec};
+
+/// Room for a graph of 160 operators with vetoes, in a request that pays no fee.
+const GRAPH_BYTES_MAX: usize = 48 * 1024;
+/// Room for a Merge of 100 receipts, in a request that pays no fee.
+const DUTY_BYTES_MAX: usize = 5 * 1024;
+
+/// A request to the bridge. Operators and sequencers pay no fee for their duties, so an empty
+/// account never stops one.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "each variant's comment describes its fields")]
+pub enum BridgeAction {
+    /// Anyone, free: watch the deposit address that these terms and the sender's account give.
+    OpenAddress { roster: RosterId, refund_key: XOnlyPublicKey },
+    /// Anyone: pay `amount` to `script` on Keelchain, for at most `fee_max` on top. The outcome's
+    /// number is that of the first part; the others follow it.
+    Withdraw { script: ScriptBuf, amount: Amount, fee_max: Amount },
+    /// The withdrawal's owner, free: take the timeout path.
+    Reclaim { withdrawal: WithdrawalId, form: ReclaimForm },
+    /// Anyone, free: be first to report this operator's false claim, for the bounty.
+    ReportClaim { operator: OperatorId },
+
+    /// An operator: have a Payout of this batch approved.
+    Pay { batch: BatchId, offer: Offer },
+    /// The batch's assigned operator: give it to the next.
+    Pass { batch: BatchId },
+    /// An operator: reserve this lot against its receipts, and have this Release approved. Asking
+    /// again with the same receipts approves another Release, such as one with a higher fee.
+    Release { lot: LotId, release: Release },
+    /// An operator: carry its receipts' credit over to the output of this Merge.
+    Merge(Merge),
+    /// An operator: turn a free receipt into coins on Quay.
+    CashIn { receipt: OutPoint },
+    /// An operator: give new lots its seeds from this tree, once its earlier trees are used up.
+    AddSeeds(SeedTree),
+    /// An operator or a sequencer: come back from the bench.
+    Return,
+
+    /// A plan's coordinator: keep a lot's signatures. Its signers check them before the Sweep.
+    StoreGraph { lot: LotId, signatures: Arc<GraphSignatures> },
+    /// A plan's coordinator: its Sweep is in Keelchain's mempool.
+    SweepSent { plan: PlanId },
+    /// A sequencer: these signers are silent or send bad shares.
+    Accuse { members: Vec<Member> },
+    /// A sequencer: the fee rate that gets into the next block. Quay goes by the median.
+    ReportFeeRate(FeeRate),
+}
+
+impl BridgeAction {
+    /// Whether someone with no coins may send it. Such a request makes no account and so may
+    /// spend no nonce: what stops a replay is that it is admitted only while it has an effect.
+    pub(crate) fn is_open_to_strangers(&self) -> bool {
+        matches!(self, Self::OpenAddress { .. } | Self::ReportClaim { .. })
+    }
+}
+
+impl State {
+    /// The least fee for `action`, or why `from` may not send it.
+    pub(crate) fn bridge_fee(
+        &self,
+        from: AccountId,
+        action: &BridgeAction,
+    ) -> Result<Amount, BridgeRefusal> {
+        use BridgeAction::*;
+        if !self.has_bridge() {
+            return Err(BridgeRefusal::NoBridge);
+        }
+        let bytes_max =
+            if let StoreGraph { .. } = action { GRAPH_BYTES_MAX } else { DUTY_BYTES_MAX };
+        if codec::encoded_bytes(action) > bytes_max {
+            return Err(BridgeRefusal::TooLarge);
+        }
+        match action {
+            Withdraw { .. } => return Ok(self.rules().fee),
+            OpenAddress { roster, refund_key } => self.may_open(*roster, from, *refund_key),
+            Reclaim { withdrawal, form } => self.may_reclaim(from, *withdrawal, *form),
+            ReportClaim { operator } => self.may_report(*operator),
+            Return => self.member(from).map(drop),
+            Pay { .. } | Pass { .. } | Release { .. } | Merge(_) | CashIn { .. } | AddSeeds(_) => {
+                self.operator_of(from).map(drop)
+            }
+            StoreGraph { .. } | SweepSent { .. } | Accuse { .. } | ReportFeeRate(_) => {
+                self.sequencer_of(from).map(drop)
+            }
+        }?;
+        Ok(Amount::ZERO)
+    }
+}

@@ -1,0 +1,75 @@
+//! The only transactions that a sequencer may seal. Ask a *confirmed* state.
+
+use bitcoin::Txid;
+use graph::{Claimant, Draft};
+use serde::{Deserialize, Serialize};
+
+use super::{BatchId, BridgeRefusal, LotId, LotStatus, Payer, PlanId};
+use crate::State;
+
+/// Names something that Quay approved. Each sequencer derives the transactions itself.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "each variant's comment describes its fields")]
+pub enum Approval {
+    /// A Payout, Void or harbour payout. Seal a Payout only if its funding is confirmed.
+    Attempt { batch: BatchId, txid: Txid },
+    /// One of a reserved lot's Releases.
+    Release { lot: LotId, txid: Txid },
+    /// The branches down to Quay's seed, its claim and the Escape, in that order.
+    Escape { lot: LotId },
+    /// A Sweep that rescues deposits or spends harbour outputs. Seal it only after checking the
+    /// stored graphs, which Quay keeps without checking.
+    Sweep { plan: PlanId },
+}
+
+impl State {
+    /// The transactions that `approval` names, if it still stands.
+    pub fn approved(&self, approval: Approval) -> Result<Vec<Draft>, BridgeRefusal> {
+        let unknown = || BridgeRefusal::Unknown;
+        match approval {
+            Approval::Attempt { batch, txid } => {
+                let attempt = self.attempts.get(&(batch, txid)).ok_or_else(unknown)?;
+                let batch = self.batches.get(&batch).ok_or_else(unknown)?;
+                Ok(vec![self.attempt_draft(batch, &attempt.payer)?])
+            }
+            Approval::Release { lot, txid } => {
+                let lot = self.lots.get(&lot).ok_or_else(unknown)?;
+                let LotStatus::Reserved(held) = &lot.status else { return Err(unknown()) };
+                let (_, release) = held.release(txid).ok_or_else(unknown)?;
+                let claim = self.claim_graph(lot, held.operator)?;
+                Ok(vec![release.draft(self.context(lot.signers.roster)?, &claim)?])
+            }
+            Approval::Escape { lot: id } => {
+                let lot = self.lots.get(&id).filter(|_| self.escapes.contains(&id));
+                let lot = lot.ok_or_else(unknown)?;
+                let signatures = self.graphs.get(&id).and_then(|graph| graph.escape);
+                let (graph, (tree, index)) =
+                    (self.escape_graph(lot)?, self.seed_of(lot, Claimant::Quay)?);
+                let mut drafts = tree.branches(self.founding_context(), index)?;
+                drafts.push(graph.claim().clone());
+                drafts.push(graph.escape(&signatures.ok_or_else(unknown)?)?);
+                Ok(drafts)
+            }
+            Approval::Sweep { plan } => {
+                let plan = self.plans.get(&plan).filter(|plan| self.is_stored(plan));
+                Ok(vec![self.sweep_draft(plan.ok_or_else(unknown)?)?])
+            }
+        }
+    }
+
+    /// What Quay must get mined itself, with no operator: every Escape, and each unmined batch's
+    /// best-paying Void or harbour payout. Anyone can gather the seals and send these.
+    pub fn own_approvals(&self) -> Vec<Approval> {
+        let unmined = self.batches.iter().filter(|(_, batch)| batch.mined.is_none());
+        let attempts = unmined.filter_map(|(batch, _)| {
+            let baton = self.baton_for(*batch)?;
+            let own = self.attempts_at(*batch).filter(|(_, attempt)| {
+                !matches!(attempt.payer, Payer::Operator(..)) && attempt.payer.baton() == baton
+            });
+            let (txid, _) = own.min_by_key(|(_, attempt)| attempt.next_baton.value)?;
+            Some(Approval::Attempt { batch: *batch, txid })
+        });
+        attempts.chain(self.escapes.iter().map(|(lot, _)| Approval::Escape { lot: *lot })).collect()
+    }
+}

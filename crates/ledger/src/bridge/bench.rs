@@ -1,0 +1,149 @@
+//! Signers that are left out for a while, so that one silent machine can't stop deposits.
+//!
+//! Silence can't be proved. So an accusation benches a signer only for the plans that its accuser
+//! coordinates, until more sequencers agree than can cheat. See `journal/benching.md`.
+
+use std::collections::BTreeSet;
+
+use graph::OperatorId;
+use params::Height;
+use serde::{Deserialize, Serialize};
+
+use super::{BridgeRefusal, Signers, Step};
+use crate::{AccountId, SequencerIndex, State};
+
+/// A first stay on the bench: longer than a restart, shorter than a deposit's wait.
+const FIRST_STAY_BLOCKS: u32 = 2;
+/// Each stay is twice the last, up to this many times.
+const DOUBLINGS_MAX: u8 = 7;
+
+/// Someone who signs graphs.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Member {
+    /// An operator.
+    Operator(OperatorId),
+    /// A sequencer, which may stand in.
+    Sequencer(SequencerIndex),
+}
+
+/// What sequencers have said of one member.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Absence {
+    /// Who has accused it since it last returned. While there are any, it should ask to return.
+    pub accusers: BTreeSet<SequencerIndex>,
+    /// Who has accused it since it was last forgiven.
+    pub past_accusers: BTreeSet<SequencerIndex>,
+    /// How often it came back after an honest sequencer had accused it.
+    pub strikes: u8,
+    /// When it may return.
+    pub until: Height,
+}
+
+impl State {
+    /// Whether an honest sequencer has found `member` silent since it last returned.
+    pub fn is_benched(&self, member: Member) -> bool {
+        self.absences.get(&member).is_some_and(|absence| absence.accusers.len() > self.cheats_max())
+    }
+
+    /// Whether `member` is left out of the plans that `coordinator` runs.
+    pub fn is_benched_by(&self, member: Member, coordinator: SequencerIndex) -> bool {
+        let absence = self.absences.get(&member);
+        self.is_benched(member) || absence.is_some_and(|it| it.accusers.contains(&coordinator))
+    }
+
+    /// Every sequencer's index.
+    pub fn sequencers(&self) -> impl Iterator<Item = SequencerIndex> + Clone + use<> {
+        (0..=u8::MAX).take(self.rules().sequencers.len()).map(SequencerIndex)
+    }
+
+    /// Who would sign a plan of `coordinator`'s, if enough are present for it to be safe.
+    pub(super) fn signers_for(&self, coordinator: SequencerIndex) -> Option<Signers> {
+        let present = |member| !self.is_benched_by(member, coordinator);
+        let sitting = self.sitting_operators().count();
+        let operators: Vec<_> =
+            self.sitting_operators().filter(|id| present(Member::Operator(*id))).collect();
+        let wanted = if operators.len() == sitting { 0 } else { self.quorum() };
+        let stand_ins = self.sequencers().filter(|index| present(Member::Sequencer(*index)));
+        let stand_ins: Vec<_> = stand_ins.take(wanted).collect();
+        // Counted against the founders: ejections are Quay's word, which the veto doesn't trust.
+        let needed = self.params().assisting_operators(self.operators.len());
+        (operators.len() >= needed && stand_ins.len() == wanted).then(|| Signers {
+            roster: self.roster_id(),
+            operators,
+            stand_ins,
+        })
+    }
+
+    pub(super) fn sequencer_of(&self, account: AccountId) -> Result<SequencerIndex, BridgeRefusal> {
+        let mut sequencers = self.sequencers().zip(&self.rules().sequencers);
+        let found = sequencers.find(|(_, key)| **key == account);
+        found.map(|(index, _)| index).ok_or(BridgeRefusal::NotASequencer)
+    }
+
+    pub(super) fn member(&self, account: AccountId) -> Result<Member, BridgeRefusal> {
+        let sequencer = self.sequencer_of(account).map(Member::Sequencer);
+        sequencer.or_else(|_| self.operator_of(account).map(Member::Operator))
+    }
+
+    fn quorum(&self) -> usize {
+        params::quorum(self.rules().sequencers.len())
+    }
+
+    fn cheats_max(&self) -> usize {
+        self.rules().sequencers.len() - self.quorum()
+    }
+}
+
+impl Signers {
+    /// Everyone who signs.
+    pub fn members(&self) -> impl Iterator<Item = Member> {
+        let operators = self.operators.iter().copied().map(Member::Operator);
+        operators.chain(self.stand_ins.iter().copied().map(Member::Sequencer))
+    }
+}
+
+impl Step<'_> {
+    pub(super) fn accuse(
+        &mut self,
+        accuser: SequencerIndex,
+        members: &[Member],
+    ) -> Result<(), BridgeRefusal> {
+        let exists = |member: &Member| match member {
+            Member::Operator(id) => self.operators.contains(id),
+            Member::Sequencer(index) => self.sequencers().any(|other| other == *index),
+        };
+        if !members.iter().all(exists) {
+            return Err(BridgeRefusal::Unknown);
+        }
+        let (tip, forgiven_after_blocks) = (self.tip(), self.params().take_blocks);
+        for member in members {
+            self.absences.upsert(*member, |absence| {
+                if absence.accusers.is_empty() && tip >= absence.until + forgiven_after_blocks {
+                    *absence = Absence::default();
+                }
+                if absence.accusers.is_empty() {
+                    // Stays end on round heights, so that cheats who take turns come back together
+                    // and spoil one plan instead of one each.
+                    let stay_blocks = FIRST_STAY_BLOCKS << absence.strikes;
+                    absence.until = Height((tip + stay_blocks).0.next_multiple_of(stay_blocks));
+                }
+                absence.accusers.insert(accuser);
+                absence.past_accusers.insert(accuser);
+            });
+        }
+        Ok(())
+    }
+
+    pub(super) fn leave_bench(&mut self, member: Member) -> Result<(), BridgeRefusal> {
+        let absence = self.absences.get(&member).filter(|absence| !absence.accusers.is_empty());
+        let absence = absence.ok_or(BridgeRefusal::AlreadyDone)?;
+        self.wait_for(absence.until)?;
+        let strike = u8::from(absence.past_accusers.len() > self.cheats_max());
+        self.absences.update(&member, |absence| {
+            absence.accusers.clear();
+            absence.strikes = (absence.strikes + strike).min(DOUBLINGS_MAX);
+        });
+        Ok(())
+    }
+}

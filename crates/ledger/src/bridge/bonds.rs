@@ -1,0 +1,106 @@
+//! Operators, and what a false claim costs them.
+
+use bitcoin::Amount;
+use graph::OperatorId;
+use params::Height;
+use serde::{Deserialize, Serialize};
+
+use super::{BridgeEvent, BridgeRefusal, FalseClaim, LotId, Step};
+use crate::{AccountId, State};
+
+/// The reporter gets a tenth. A cheat that reports itself still loses the rest.
+const BOND_PER_BOUNTY: u64 = 10;
+
+/// An operator's standing.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Operator {
+    /// The account that signs its requests.
+    pub account: AccountId,
+    /// What it loses for a false claim. Nothing else costs it.
+    pub bond: Amount,
+    /// Whether it has lost its seat. It keeps its credit, and may cash that in.
+    pub ejected: bool,
+    /// No Payout of its is approved before this height: it double-spent one.
+    pub barred_until: Height,
+    /// A Claim of its that is mined with no Release approved, and not yet buried.
+    pub suspicion: Option<Suspicion>,
+}
+
+/// A false claim that will cost a bond if it is buried.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Suspicion {
+    /// The lot claimed.
+    pub lot: LotId,
+    /// Who reported it first.
+    pub reporter: Option<AccountId>,
+}
+
+impl State {
+    /// The operator that signs with this account.
+    pub fn operator_of(&self, account: AccountId) -> Result<OperatorId, BridgeRefusal> {
+        let found = self.operators.iter().find(|(_, operator)| operator.account == account);
+        found.map(|(id, _)| *id).ok_or(BridgeRefusal::NotAnOperator)
+    }
+
+    pub(super) fn check_sitting(&self, id: OperatorId) -> Result<&Operator, BridgeRefusal> {
+        let operator = self.operators.get(&id).ok_or(BridgeRefusal::NotAnOperator)?;
+        if operator.ejected { Err(BridgeRefusal::Ejected) } else { Ok(operator) }
+    }
+
+    /// A report counts only once Quay has seen the Claim, so guessing ahead wins nothing.
+    pub(super) fn may_report(&self, id: OperatorId) -> Result<(), BridgeRefusal> {
+        match self.operators.get(&id).and_then(|operator| operator.suspicion.as_ref()) {
+            None => Err(BridgeRefusal::Unknown),
+            Some(Suspicion { reporter: Some(_), .. }) => Err(BridgeRefusal::AlreadyDone),
+            Some(_) => Ok(()),
+        }
+    }
+}
+
+impl Step<'_> {
+    pub(super) fn report_claim(
+        &mut self,
+        id: OperatorId,
+        reporter: AccountId,
+    ) -> Result<(), BridgeRefusal> {
+        let suspicion = self.operators.update(&id, |operator| {
+            operator.suspicion.as_mut().map(|suspicion| suspicion.reporter = Some(reporter))
+        });
+        suspicion.flatten().ok_or(BridgeRefusal::Unknown)
+    }
+
+    /// `claims` has each sitting operator's oldest false claim, if it has one.
+    pub(super) fn judge(&mut self, claims: &[FalseClaim]) {
+        let mut ejected_any = false;
+        for id in self.sitting_operators().collect::<Vec<_>>() {
+            let claim = claims.iter().find(|claim| claim.operator == id);
+            let old = self.operators.get(&id).and_then(|operator| operator.suspicion.clone());
+            let reporter = old.as_ref().and_then(|suspicion| suspicion.reporter);
+            let new = claim.map(|claim| Suspicion { lot: claim.lot, reporter });
+            if claim.is_some_and(|claim| self.is_buried(claim.height)) {
+                self.slash(id, reporter);
+                ejected_any = true;
+            } else if new != old {
+                self.operators.update(&id, |operator| operator.suspicion = new);
+            }
+        }
+        if ejected_any {
+            self.reseat();
+        }
+    }
+
+    /// What the reporter doesn't get is owed to nobody: it stays in the vault as a margin, and no
+    /// sequencer gains from an ejection.
+    fn slash(&mut self, id: OperatorId, reporter: Option<AccountId>) {
+        let bond = self.operators.update(&id, |operator| {
+            (operator.ejected, operator.suspicion) = (true, None);
+            std::mem::take(&mut operator.bond)
+        });
+        let bond = bond.unwrap_or_default();
+        let bounty = reporter.map_or(Amount::ZERO, |_| bond / BOND_PER_BOUNTY);
+        if let Some(reporter) = reporter {
+            self.credit(reporter, bounty);
+        }
+        self.emit(BridgeEvent::Slashed { operator: id, bond, reporter, bounty });
+    }
+}

@@ -1,0 +1,132 @@
+//! A deposit, from the block that holds it to its one ending.
+//!
+//! It ends when the transaction that spends it is buried. Keelchain allows one such transaction,
+//! so the deposit is minted once or refunded, never both.
+
+use bitcoin::{Amount, OutPoint, Txid};
+use graph::{DepositTerms, RosterId};
+use params::Height;
+use serde::{Deserialize, Serialize};
+
+use super::{Arrival, BridgeEvent, Mined, PlanId, Record, Step, Subject, plans::LOTS_MAX};
+use crate::{AccountId, State};
+
+/// A payment to an open address.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deposit {
+    /// The roster of its address.
+    pub roster: RosterId,
+    /// The terms of its address.
+    pub terms: DepositTerms,
+    /// What was paid.
+    pub value: Amount,
+    /// The block that holds it; none if a reorg took it.
+    pub mined: Option<Height>,
+    /// Every plan whose Sweep could still spend it, oldest first.
+    pub plans: Vec<PlanId>,
+    /// How far it has come.
+    pub status: DepositStatus,
+}
+
+/// The state of a deposit.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "each variant's comment describes its fields")]
+pub enum DepositStatus {
+    /// No Sweep of it is buried yet. Its [`super::Watch`] shows one that is mined.
+    Waiting,
+    /// It is too small or too large to sweep. Its depositor can take it back after the timeout.
+    Unsweepable,
+    /// The account was credited `amount` when Quay reached Keelchain block `at`.
+    Minted { amount: Amount, sweep: Txid, at: Height },
+    /// Its depositor took it back.
+    Refunded { refund: Txid },
+}
+
+impl Deposit {
+    /// The account that it is for.
+    pub fn account(&self) -> AccountId {
+        AccountId(self.terms.account)
+    }
+}
+
+impl State {
+    /// The last height at which a deposit mined at `mined` is planned. That leaves time for a slow
+    /// Sweep to be buried before the Refund could race it.
+    pub fn last_planning_height(&self, mined: Height) -> Height {
+        let params = self.params();
+        mined + params.refund_blocks.saturating_sub(2 * params.burial_blocks)
+    }
+
+    /// Whether a deposit should be given a plan now.
+    pub(super) fn needs_plan(&self, outpoint: &OutPoint, deposit: &Deposit) -> bool {
+        deposit.status == DepositStatus::Waiting
+            && deposit.mined.is_some_and(|mined| self.tip() <= self.last_planning_height(mined))
+            && self.spender(outpoint).is_none()
+            && !deposit.plans.iter().any(|plan| self.open_plans.contains(plan))
+    }
+}
+
+impl Step<'_> {
+    pub(super) fn see_deposit(&mut self, arrival: &Arrival) {
+        let Arrival { outpoint, value, key, height } = *arrival;
+        if self.deposits.update(&outpoint, |deposit| deposit.mined = Some(height)).is_none() {
+            let Some(id) = self.address_keys.get(&key).copied() else { return };
+            let Some(address) = self.addresses.get(&id) else { return };
+            let sweepable = self.settings().deposit_min..=self.params().lot_max * LOTS_MAX;
+            let deposit = Deposit {
+                roster: address.roster,
+                terms: address.terms,
+                value,
+                mined: Some(height),
+                plans: Vec::new(),
+                status: match sweepable.contains(&value) {
+                    true => DepositStatus::Waiting,
+                    false => DepositStatus::Unsweepable,
+                },
+            };
+            let account = deposit.account();
+            self.deposits.insert(outpoint, deposit);
+            self.renew_address(id, Some(outpoint));
+            self.watch(outpoint, Subject::Deposit);
+            let review = height + self.settings().history_blocks;
+            self.history.insert((review, Record::Unfinished(outpoint)), ());
+            self.emit(BridgeEvent::DepositSeen { deposit: outpoint, account, value });
+        }
+        self.queue_deposit(outpoint);
+    }
+
+    /// Its plans stay alive: the deposit, and then their Sweeps, may yet be mined again.
+    pub(super) fn lose_deposit(&mut self, outpoint: OutPoint) {
+        self.deposits.update(&outpoint, |deposit| deposit.mined = None);
+    }
+
+    pub(super) fn queue_deposit(&mut self, outpoint: OutPoint) {
+        let deposit = self.deposits.get(&outpoint).filter(|it| self.needs_plan(&outpoint, it));
+        if let Some(mined) = deposit.and_then(|deposit| deposit.mined) {
+            self.unplanned.insert((mined, outpoint), ());
+        }
+    }
+
+    pub(super) fn bury_deposit_spend(&mut self, outpoint: OutPoint, by: Mined) {
+        let Some(deposit) = self.deposits.get(&outpoint) else { return };
+        let is_sweep = |id: &&PlanId| self.plans.get(id).is_some_and(|plan| plan.txid == by.txid);
+        if let Some(plan) = deposit.plans.iter().find(is_sweep) {
+            return self.bury_sweep(*plan);
+        }
+        let account = deposit.account();
+        self.end_deposit(outpoint, DepositStatus::Refunded { refund: by.txid });
+        self.emit(BridgeEvent::Refunded { deposit: outpoint, account });
+    }
+
+    /// Records the ending, and discards the plans that can now never be mined.
+    pub(super) fn end_deposit(&mut self, outpoint: OutPoint, status: DepositStatus) {
+        let plans = self.deposits.update(&outpoint, |deposit| {
+            deposit.status = status;
+            std::mem::take(&mut deposit.plans)
+        });
+        plans.into_iter().flatten().for_each(|plan| self.discard_plan(plan));
+        self.watches.remove(&outpoint);
+        self.keep_for_a_while(Record::Deposit(outpoint));
+    }
+}

@@ -1,0 +1,156 @@
+//! Paying users out of the vault when the operators are gone.
+//!
+//! Quay claims whole lots into the harbour and pays batches from there. Any operator can veto such
+//! a claim, and the users then get their coins back on Quay.
+
+use std::cmp::Reverse;
+
+use bitcoin::{Amount, OutPoint, Txid};
+use graph::{Claimant, Coin, HarbourPayout};
+use params::DUST_VALUE;
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Alarm, Batch, BatchId, Lot, LotId, LotStatus, Mined, PlanId, ReclaimForm, Step, Subject,
+    WithdrawalId, WithdrawalStatus,
+    lanes::{HARBOUR_LANE, USER_BYTES_MAX},
+};
+use crate::State;
+
+/// The most harbour outputs in one transaction.
+const HARBOURS_MAX: usize = 8;
+/// Room for one of them, with a seal of 32 sequencers.
+const HARBOUR_INPUT_VBYTES: usize = 700;
+
+/// Coins of the vault that the seal alone can spend.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Harbour {
+    /// What it holds.
+    pub value: Amount,
+    /// The batch that it pays.
+    pub batch: Option<BatchId>,
+    /// The plans that would sweep it back into a lot.
+    pub plans: Vec<PlanId>,
+}
+
+impl State {
+    /// Harbour outputs that no user is waiting for. A lot's covenant guards them better.
+    pub(super) fn harbours_to_sweep(&self) -> Vec<Coin> {
+        let is_idle = |harbour: &Harbour| {
+            self.escaping.is_empty()
+                && harbour.batch.is_none()
+                && !harbour.plans.iter().any(|plan| self.open_plans.contains(plan))
+        };
+        self.largest_harbours(is_idle)
+    }
+
+    fn largest_harbours(&self, wanted: impl Fn(&Harbour) -> bool) -> Vec<Coin> {
+        let harbours = self.harbours.iter().filter(|(_, harbour)| wanted(harbour));
+        let mut coins: Vec<_> =
+            harbours.map(|(outpoint, it)| Coin { outpoint: *outpoint, value: it.value }).collect();
+        coins.sort_by_key(|coin| Reverse(coin.value));
+        coins.truncate(HARBOURS_MAX);
+        coins
+    }
+
+    /// What users want out of the vault, beyond what is in the harbour or on its way there.
+    fn shortfall(&self) -> Amount {
+        let wanted = self.escaping.iter().filter_map(|(id, _)| self.withdrawals.get(id));
+        let wanted: Amount = wanted.map(|withdrawal| withdrawal.amount).sum();
+        let coming = self.escapes.iter().filter_map(|(id, _)| self.lots.get(id));
+        let held = self.harbours.iter().filter(|(_, harbour)| harbour.plans.is_empty());
+        let supply = coming.map(|lot| lot.output.value).chain(held.map(|(_, it)| it.value)).sum();
+        wanted.checked_sub(supply).unwrap_or_default()
+    }
+
+    fn waiting_for_harbour(&self) -> impl Iterator<Item = WithdrawalId> {
+        let ids = self.escaping.iter().map(|(id, _)| *id);
+        ids.filter(|id| {
+            self.withdrawals.get(id).is_some_and(|it| it.status == WithdrawalStatus::Escaping)
+        })
+    }
+}
+
+impl Step<'_> {
+    /// Claims the largest lots, so that few Escapes and few harbour inputs serve everyone.
+    pub(super) fn start_escapes(&mut self) {
+        while self.shortfall() > Amount::ZERO {
+            let free = self.lots.iter().filter(|(_, lot)| lot.is_free_for(Claimant::Quay));
+            let largest = free.max_by_key(|(id, lot)| (lot.output.value, Reverse(**id)));
+            let graph = largest.and_then(|(id, lot)| Some((*id, self.escape_graph(lot).ok()?)));
+            let Some((id, graph)) = graph else { return self.give_up_escaping() };
+            let (gate, escape) = (graph.gate().outpoint, graph.escape_draft().txid());
+            self.promise_lot(id, Claimant::Quay, LotStatus::Escaping { gate, escape });
+            self.escapes.insert(id, ());
+        }
+    }
+
+    /// Sends everyone who isn't being paid from the harbour already back to Quay.
+    pub(super) fn give_up_escaping(&mut self) {
+        for id in self.escaping.iter().map(|(id, _)| *id).collect::<Vec<_>>() {
+            let Some(account) = self.withdrawals.get(&id).map(|it| it.account) else { continue };
+            if self.may_reclaim(account, id, ReclaimForm::OnQuay).is_ok() {
+                let _ = self.reclaim(id, ReclaimForm::OnQuay);
+            }
+        }
+    }
+
+    pub(super) fn reach_harbour(&mut self, lot: &Lot) {
+        if let Ok(graph) = self.escape_graph(lot) {
+            self.escapes.remove(&LotId(lot.output.number));
+            self.add_harbour(graph.harbour());
+        }
+    }
+
+    pub(super) fn cut_harbour_batch(&mut self) {
+        if self.escaping.is_empty()
+            || !self.lanes.get(&HARBOUR_LANE).is_some_and(|it| self.is_free(it))
+        {
+            return;
+        }
+        let coins = self.largest_harbours(|it| it.batch.is_none() && it.plans.is_empty());
+        let room_bytes = USER_BYTES_MAX - coins.len() * HARBOUR_INPUT_VBYTES;
+        let held = coins.iter().map(|coin| coin.value).sum();
+        let withdrawals = self.fill(self.waiting_for_harbour(), held, room_bytes);
+        if !withdrawals.is_empty() {
+            let id = self.make_batch(HARBOUR_LANE, withdrawals, coins.clone());
+            for coin in coins {
+                self.harbours.update(&coin.outpoint, |harbour| harbour.batch = Some(id));
+            }
+        }
+    }
+
+    /// No operator earned the users' fees, so they get them back.
+    pub(super) fn settle_harbour_batch(&mut self, batch: &Batch, txid: Txid) {
+        batch.harbours.iter().for_each(|coin| self.remove_harbour(coin.outpoint));
+        let change = batch.harbours.iter().map(|coin| coin.value).sum::<Amount>() - batch.amount;
+        if change > Amount::ZERO {
+            let vout = HarbourPayout::FIRST_USER_VOUT + batch.withdrawals.len() as u32;
+            let outpoint = OutPoint::new(txid, vout);
+            self.add_harbour(Coin { outpoint, value: change.max(DUST_VALUE) });
+        }
+        for id in batch.withdrawals.iter() {
+            if let Some((account, fee)) = self.withdrawals.get(id).map(|it| (it.account, it.fee)) {
+                self.credit(account, fee);
+            }
+        }
+    }
+
+    /// An approved spend has a baton or a deposit as its first input, which settled it already.
+    pub(super) fn bury_harbour_spend(&mut self, outpoint: OutPoint, by: Mined) {
+        self.remove_harbour(outpoint);
+        self.raise(outpoint, Alarm::RogueSeal { by: by.txid });
+    }
+
+    fn add_harbour(&mut self, coin: Coin) {
+        let harbour = Harbour { value: coin.value, batch: None, plans: Vec::new() };
+        self.harbours.insert(coin.outpoint, harbour);
+        self.watch(coin.outpoint, Subject::Harbour);
+    }
+
+    pub(super) fn remove_harbour(&mut self, outpoint: OutPoint) {
+        self.watches.remove(&outpoint);
+        let plans = self.harbours.remove(&outpoint).into_iter().flat_map(|harbour| harbour.plans);
+        plans.for_each(|plan| self.discard_plan(plan));
+    }
+}

@@ -1,0 +1,224 @@
+//! What a block says of Keelchain, and what Quay does about it.
+//!
+//! Quay keeps a list of the outputs that it cares about and who it last saw spend each. Facts are
+//! the difference between that list and the chain, not a stream of events, so nothing depends on
+//! having been told at the right moment, and a reorg is just a larger difference.
+
+use bitcoin::{Amount, BlockHash, FeeRate, OutPoint, Txid};
+use graph::OperatorId;
+use params::Height;
+use serde::{Deserialize, Serialize};
+
+use super::{Alarm, BridgeEvent, BridgeRefusal, LaneId, LotId, Step, settings::scale};
+use crate::{OutputKey, SequencerIndex, State};
+
+/// Reports are capped at a thousand times the normal rate, which keeps fee arithmetic in range.
+const FEE_PERCENT_MAX: u64 = 100_000;
+
+/// A Keelchain block.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlockId {
+    /// Its height.
+    pub height: Height,
+    /// Its hash.
+    pub hash: BlockHash,
+}
+
+/// Keelchain as Quay last saw it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Keelchain {
+    /// The newest block.
+    pub tip: BlockId,
+    /// The newest block that Quay believes. If a reorg removes it, Quay stops rather than guess.
+    pub buried: BlockId,
+    /// The block that was buried at founding. Nothing up to it matters.
+    pub founded: Height,
+    /// The going fee rate: the median of `fee_reports`.
+    pub fee_rate: FeeRate,
+    /// Each sequencer's latest report.
+    pub fee_reports: Vec<FeeRate>,
+}
+
+/// A transaction in a block.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mined {
+    /// The transaction.
+    pub txid: Txid,
+    /// The block.
+    pub height: Height,
+}
+
+/// An output that Quay cares about.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Watch {
+    /// What it is.
+    pub subject: Subject,
+    /// What spends it, in a block that isn't buried yet.
+    pub spender: Option<Mined>,
+}
+
+/// The kinds of output that Quay watches.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "each variant is named for its output, and says whose it is")]
+pub enum Subject {
+    Deposit,
+    Lot(LotId),
+    Gate(LotId),
+    Ticket(LotId),
+    Baton(LaneId),
+    Receipt(OperatorId),
+    Harbour,
+}
+
+/// A payment to an open address, which is new or has moved to another block.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the fields describe one output")]
+pub struct Arrival {
+    pub outpoint: OutPoint,
+    pub value: Amount,
+    pub key: OutputKey,
+    pub height: Height,
+}
+
+/// A transaction that spends watched outputs, and is newly seen or newly buried.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Spend {
+    /// The transaction.
+    pub by: Mined,
+    /// The watched outputs, in the order of its inputs.
+    pub outpoints: Vec<OutPoint>,
+}
+
+/// A mined Claim for which Quay approved no Release.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the fields describe one Claim")]
+pub struct FalseClaim {
+    pub operator: OperatorId,
+    pub lot: LotId,
+    pub height: Height,
+}
+
+/// The step from Quay's picture of Keelchain to the chain that ends in `tip`. A sequencer votes for
+/// it only if its own [`super::View`] gives the very same.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Facts {
+    /// The newest block: at the height of the last one, or the next.
+    pub tip: BlockId,
+    /// The block that `tip` buries.
+    pub buried: BlockId,
+    /// Deposits that a reorg took.
+    pub vanished: Vec<OutPoint>,
+    /// Deposits that came.
+    pub arrivals: Vec<Arrival>,
+    /// Outputs whose spender a reorg took.
+    pub unspent: Vec<OutPoint>,
+    /// In the order of the chain.
+    pub spends: Vec<Spend>,
+    /// Each sitting operator's oldest false claim that wasn't buried before.
+    pub false_claims: Vec<FalseClaim>,
+    /// Operators that spent a pledged coin.
+    pub double_spenders: Vec<OperatorId>,
+}
+
+impl State {
+    /// Keelchain as Quay last saw it.
+    pub fn keelchain(&self) -> &Keelchain {
+        self.keelchain.get(&()).expect("a bridge is founded on a Keelchain block")
+    }
+
+    /// The height of the newest Keelchain block that Quay has seen.
+    pub fn tip(&self) -> Height {
+        self.keelchain().tip.height
+    }
+
+    /// What Quay last saw spend a watched output.
+    pub fn spender(&self, outpoint: &OutPoint) -> Option<Mined> {
+        self.watches.get(outpoint)?.spender
+    }
+
+    pub(super) fn is_buried(&self, height: Height) -> bool {
+        height <= self.keelchain().buried.height
+    }
+
+    pub(super) fn wait_for(&self, until: Height) -> Result<(), BridgeRefusal> {
+        if self.tip() < until { Err(BridgeRefusal::TooEarly { until }) } else { Ok(()) }
+    }
+
+    pub(super) fn watch(&mut self, outpoint: OutPoint, subject: Subject) {
+        self.watches.insert(outpoint, Watch { subject, spender: None });
+    }
+}
+
+impl Step<'_> {
+    /// Returns whether the tip moved.
+    pub(crate) fn learn(&mut self, facts: &Facts) -> bool {
+        let new_tip = facts.tip != self.keelchain().tip;
+        self.keelchain.update(&(), |it| (it.tip, it.buried) = (facts.tip, facts.buried));
+        for key in self.unscanned.iter().map(|(key, _)| *key).collect::<Vec<_>>() {
+            self.unscanned.remove(&key);
+        }
+        facts.vanished.iter().for_each(|outpoint| self.lose_deposit(*outpoint));
+        facts.arrivals.iter().for_each(|arrival| self.see_deposit(arrival));
+        facts.unspent.iter().for_each(|outpoint| self.see_spend(*outpoint, None));
+        for Spend { by, outpoints } in &facts.spends {
+            outpoints.iter().for_each(|outpoint| self.see_spend(*outpoint, Some(*by)));
+            if self.is_buried(by.height) {
+                outpoints.iter().for_each(|outpoint| self.bury_spend(*outpoint, *by, outpoints));
+            }
+        }
+        if new_tip {
+            self.judge(&facts.false_claims);
+            facts.double_spenders.iter().for_each(|operator| self.bar(*operator));
+        }
+        new_tip
+    }
+
+    fn see_spend(&mut self, outpoint: OutPoint, new: Option<Mined>) {
+        let Some(Watch { subject, spender: old }) = self.watches.get(&outpoint).copied() else {
+            return;
+        };
+        self.watches.insert(outpoint, Watch { subject, spender: new });
+        match subject {
+            Subject::Baton(lane) => self.see_baton_spend(lane, old, new),
+            Subject::Deposit if new.is_none() => self.queue_deposit(outpoint),
+            _ => {}
+        }
+    }
+
+    /// Whatever settles a transaction stops watching its other inputs, so each is settled once.
+    fn bury_spend(&mut self, outpoint: OutPoint, by: Mined, spent: &[OutPoint]) {
+        let Some(watch) = self.watches.remove(&outpoint) else { return };
+        match watch.subject {
+            Subject::Deposit => self.bury_deposit_spend(outpoint, by),
+            Subject::Lot(lot) => self.bury_lot_spend(lot, by, spent),
+            Subject::Gate(lot) => self.bury_gate_spend(lot, by, spent),
+            Subject::Ticket(lot) => self.settle_reservation(lot, by),
+            Subject::Baton(lane) => self.bury_baton_spend(lane, outpoint, by),
+            Subject::Receipt(operator) => self.bury_receipt_spend(operator, outpoint, by),
+            Subject::Harbour => self.bury_harbour_spend(outpoint, by),
+        }
+    }
+
+    pub(super) fn raise(&mut self, outpoint: OutPoint, alarm: Alarm) {
+        self.alarms.insert(outpoint, alarm.clone());
+        self.emit(BridgeEvent::Alarm(alarm));
+    }
+
+    pub(super) fn report_fee_rate(
+        &mut self,
+        by: SequencerIndex,
+        fee_rate: FeeRate,
+    ) -> Result<(), BridgeRefusal> {
+        let most = scale(self.params().normal_fee_rate, FEE_PERCENT_MAX);
+        let done = self.keelchain.update(&(), |keelchain| {
+            *keelchain.fee_reports.get_mut(usize::from(by.0))? =
+                fee_rate.min(most).max(FeeRate::BROADCAST_MIN);
+            let mut sorted = keelchain.fee_reports.clone();
+            sorted.sort_unstable();
+            keelchain.fee_rate = sorted[sorted.len() / 2];
+            Some(())
+        });
+        done.flatten().ok_or(BridgeRefusal::NotASequencer)
+    }
+}

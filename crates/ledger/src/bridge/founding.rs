@@ -1,0 +1,79 @@
+//! The bridge's rows in a genesis.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bitcoin::Amount;
+use graph::{Coin, OperatorId, Roster, RosterId, SeedTree};
+use params::Height;
+
+use super::{
+    BlockId, BridgeRefusal, Keelchain, Lane, LaneId, LotStatus, Operator, Settings, Signers,
+    Sitting, Subject,
+};
+use crate::{AccountId, State};
+
+/// A bridge's first state. Every output named here must be buried on Keelchain.
+#[derive(Debug, Clone)]
+pub struct Founding {
+    /// Its constants.
+    pub settings: Settings,
+    /// Its Keelchain keys. The sequencers are in the order of [`crate::Rules::sequencers`].
+    pub roster: Roster,
+    /// Each operator's account and bond.
+    pub operators: BTreeMap<OperatorId, (AccountId, Amount)>,
+    /// The newest Keelchain block.
+    pub tip: BlockId,
+    /// The block that it buries.
+    pub buried: BlockId,
+    /// One for each lane. The first lane is kept for harbour payouts, so there are at least two.
+    pub batons: Vec<Coin>,
+    /// The operators' seeds, and Quay's.
+    pub seed_trees: Vec<SeedTree>,
+    /// Outputs of the whole roster's covenant, which back the opening balances and the bonds.
+    pub lots: Vec<Coin>,
+}
+
+impl State {
+    /// Adds a bridge. What remains is to sign each [`State::lot_graph`] and put it in `graphs`.
+    pub fn found_bridge(&mut self, founding: Founding) -> Result<(), BridgeRefusal> {
+        let Founding { settings, roster, operators, tip, buried, .. } = founding;
+        let params = settings.params.clone();
+        let is_sound = founding.batons.len() >= 2
+            && operators.keys().eq(roster.operators.keys())
+            && (settings.withdrawal_min * 2..=params.lot_max).contains(&settings.batch_max)
+            && settings.history_blocks > params.refund_blocks.into()
+            && buried.height.depth_at(tip.height) == u32::from(params.burial_blocks);
+        if !is_sound {
+            return Err(BridgeRefusal::Unbuildable);
+        }
+        let fee_rate = params.normal_fee_rate;
+        let fee_reports = vec![fee_rate; roster.sequencers.len()];
+        let sitting = Sitting::new(roster, params);
+        sitting.context()?;
+
+        let roster = RosterId::default();
+        self.settings.insert((), settings);
+        self.rosters.insert(roster, Arc::new(sitting));
+        self.roster_id.insert((), roster);
+        let founded = buried.height;
+        self.keelchain.insert((), Keelchain { tip, buried, founded, fee_rate, fee_reports });
+        for (id, (account, bond)) in operators {
+            let barred_until = Height::default();
+            let operator =
+                Operator { account, bond, ejected: false, barred_until, suspicion: None };
+            self.operators.insert(id, operator);
+        }
+        for (id, baton) in (0..).map(LaneId).zip(founding.batons) {
+            self.lanes.insert(id, Lane { baton, batches: Vec::new() });
+            self.watch(baton.outpoint, Subject::Baton(id));
+        }
+        founding.seed_trees.into_iter().try_for_each(|tree| self.add_seeds(tree))?;
+        let operators = self.sitting_operators().collect();
+        let signers = Signers { roster, operators, stand_ins: Vec::new() };
+        for coin in founding.lots {
+            let lot = self.make_lot(coin, &signers, LotStatus::Free);
+            self.admit_lot(lot);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,223 @@
+//! Working out [`Facts`] from a [`View`]. Proposer and voters run the same function, and its result
+//! depends only on Quay's state and on the chain up to the tip that it is given.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bitcoin::OutPoint;
+use graph::{Claimant, OperatorId};
+use params::Height;
+
+use super::{
+    Arrival, BlockId, Facts, FalseClaim, LotId, Mined, Spend, Subject, View,
+    view::{Output, Place, Summary},
+};
+use crate::State;
+
+/// With the next two, keeps facts inside a Quay block. A full Keelchain block has fewer deposits
+/// that anyone paid a fair fee for; one past the limit stays refundable.
+const ARRIVALS_MAX: usize = 16_384;
+/// Spends past this are left for the next facts, which will still find them.
+const SPENDS_MAX: usize = 12_000;
+/// Likewise for the inputs of those spends.
+const SPENT_OUTPUTS_MAX: usize = 32_768;
+
+/// Why a view has no facts to give.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum Unknown {
+    /// It may have them once it has followed Keelchain further.
+    #[error("this node's view of Keelchain lacks blocks that Quay has seen")]
+    Behind,
+    /// Nothing may be minted or sealed on this branch.
+    #[error("a reorg removed a Keelchain block that Quay had taken as buried")]
+    DeepReorg,
+}
+
+impl State {
+    /// The oldest block that facts can depend on: an older deposit can already be refunded.
+    pub fn first_needed_block(&self) -> Height {
+        let oldest_deposit =
+            Height(self.tip().0.saturating_sub(self.params().refund_blocks.into()));
+        oldest_deposit.max(self.keelchain().founded)
+    }
+}
+
+impl View {
+    /// Whether this view holds the block that Quay takes as buried, and all else that it needs.
+    pub fn check(&self, state: &State) -> Result<(), Unknown> {
+        let buried = state.keelchain().buried;
+        match self.block_id(buried.height) {
+            Some(own) if own != buried => Err(Unknown::DeepReorg),
+            Some(_) if self.first() <= state.first_needed_block() => Ok(()),
+            _ => Err(Unknown::Behind),
+        }
+    }
+
+    /// What a proposer should put in a block on top of `state`, if anything. Quay moves one
+    /// Keelchain block at a time, so that facts stay small however far behind it is.
+    pub fn news(&self, state: &State) -> Result<Option<Facts>, Unknown> {
+        self.check(state)?;
+        let tip = self.block_id(state.tip() + 1u32).or_else(|| self.block_id(state.tip()));
+        let facts = self.gather(state, tip.ok_or(Unknown::Behind)?)?;
+        Ok((facts.tip != state.keelchain().tip || !facts.arrivals.is_empty()).then_some(facts))
+    }
+
+    /// Whether a voter should accept `facts` on top of `state`.
+    pub fn agrees(&self, state: &State, facts: &Facts) -> Result<bool, Unknown> {
+        if !(state.tip()..=state.tip() + 1u32).contains(&facts.tip.height) {
+            return Ok(false);
+        }
+        self.check(state)?;
+        if self.block_id(facts.tip.height) != Some(facts.tip) {
+            return Err(Unknown::Behind);
+        }
+        Ok(self.gather(state, facts.tip)? == *facts)
+    }
+
+    fn gather(&self, state: &State, tip: BlockId) -> Result<Facts, Unknown> {
+        let known = state.keelchain();
+        let buried_height =
+            Height((tip.height.0 + 1).saturating_sub(state.params().burial_blocks.into()));
+        let buried =
+            self.block_id(buried_height.max(known.buried.height)).ok_or(Unknown::Behind)?;
+        let survey = Survey { view: self, state, tip: tip.height, buried: buried.height };
+        let is_reorg = self.block_id(known.tip.height) != Some(known.tip);
+        let unseen = if is_reorg { known.buried.height } else { known.tip.height } + 1u32;
+        let found = survey.payments(unseen);
+        let mut facts = Facts {
+            tip,
+            buried,
+            vanished: if is_reorg { survey.vanished(&found) } else { Vec::new() },
+            arrivals: survey.changed(found),
+            unspent: Vec::new(),
+            spends: Vec::new(),
+            false_claims: Vec::new(),
+            double_spenders: Vec::new(),
+        };
+        if tip != known.tip {
+            (facts.unspent, facts.spends) = survey.spends();
+            facts.false_claims = survey.false_claims();
+            facts.double_spenders = survey.double_spenders();
+        }
+        Ok(facts)
+    }
+}
+
+/// A view cut to the blocks that every voter is sure to have.
+struct Survey<'a> {
+    view: &'a View,
+    state: &'a State,
+    tip: Height,
+    buried: Height,
+}
+
+impl Survey<'_> {
+    fn blocks(&self, from: Height) -> impl Iterator<Item = (Height, &Summary)> {
+        (from.0..=self.tip.0).map(Height).filter_map(|at| Some((at, self.view.block(at)?)))
+    }
+
+    fn spend_of(&self, outpoint: &OutPoint) -> Option<(Place, Mined)> {
+        let place = self.view.place_of_spend(outpoint)?;
+        let is_known = (self.state.first_needed_block()..=self.tip).contains(&place.height);
+        is_known.then(|| (place, self.view.mined_at(place)))
+    }
+
+    /// Deposits in the blocks from `unseen` on, and earlier ones to addresses just opened.
+    fn payments(&self, unseen: Height) -> BTreeMap<OutPoint, Arrival> {
+        let mut found = BTreeMap::new();
+        for (height, block) in self.blocks(self.state.first_needed_block()) {
+            let arrival = |output: &Output| {
+                let outpoint = OutPoint::new(block.txid(output.transaction), output.vout);
+                (outpoint, Arrival { outpoint, value: output.value, key: output.key, height })
+            };
+            if height >= unseen {
+                // A known deposit must be found again even if its address has closed since.
+                found.extend(block.outputs.iter().map(arrival).filter(|(outpoint, it)| {
+                    self.state.address_keys.contains(&it.key)
+                        || self.state.deposits.contains(outpoint)
+                }));
+            } else {
+                let keys = self.state.unscanned.iter().map(|(key, _)| *key);
+                found.extend(keys.flat_map(|key| block.paying(key)).map(arrival));
+            }
+        }
+        found
+    }
+
+    fn changed(&self, found: BTreeMap<OutPoint, Arrival>) -> Vec<Arrival> {
+        let known_at = |outpoint| self.state.deposits.get(&outpoint).and_then(|it| it.mined);
+        let mut arrivals: Vec<_> =
+            found.into_values().filter(|it| known_at(it.outpoint) != Some(it.height)).collect();
+        if arrivals.len() > ARRIVALS_MAX {
+            arrivals.sort_by_key(|arrival| std::cmp::Reverse(arrival.value));
+            arrivals.truncate(ARRIVALS_MAX);
+        }
+        arrivals
+    }
+
+    fn vanished(&self, found: &BTreeMap<OutPoint, Arrival>) -> Vec<OutPoint> {
+        let watched = self.state.watches.iter().filter(|(_, it)| it.subject == Subject::Deposit);
+        let is_gone = |outpoint: &OutPoint| {
+            let mined = self.state.deposits.get(outpoint).and_then(|deposit| deposit.mined);
+            mined.is_some_and(|at| !self.state.is_buried(at)) && !found.contains_key(outpoint)
+        };
+        watched.map(|(outpoint, _)| *outpoint).filter(is_gone).take(ARRIVALS_MAX).collect()
+    }
+
+    fn spends(&self) -> (Vec<OutPoint>, Vec<Spend>) {
+        let (mut unspent, mut found) = (Vec::new(), BTreeMap::new());
+        for (outpoint, watch) in self.state.watches.iter() {
+            match self.spend_of(outpoint) {
+                None if watch.spender.is_some() => unspent.push(*outpoint),
+                Some((place, by)) if watch.spender != Some(by) || by.height <= self.buried => {
+                    found.insert(place, (by, *outpoint));
+                }
+                _ => {}
+            }
+        }
+        unspent.truncate(ARRIVALS_MAX);
+        let mut spends: Vec<Spend> = Vec::new();
+        for (count, (by, outpoint)) in found.into_values().enumerate() {
+            if let Some(last) = spends.last_mut().filter(|last| last.by == by) {
+                last.outpoints.push(outpoint);
+            } else if spends.len() < SPENDS_MAX && count < SPENT_OUTPUTS_MAX {
+                spends.push(Spend { by, outpoints: vec![outpoint] });
+            } else {
+                break;
+            }
+        }
+        (unspent, spends)
+    }
+
+    /// A tag is anyone's to write, so only a transaction with the derived Claim's id counts.
+    fn false_claims(&self) -> Vec<FalseClaim> {
+        let mut unaccused: BTreeSet<_> = self.state.sitting_operators().collect();
+        let mut claims = Vec::new();
+        for (height, block) in self.blocks(self.state.keelchain().buried.height + 1u32) {
+            for (tag, txid) in &block.claims {
+                if let Claimant::Operator(operator) = tag.claimant
+                    && unaccused.contains(&operator)
+                    && let Some(lot) = self.state.lots.get(&LotId(tag.lot))
+                    && !lot.answered.contains(&tag.claimant)
+                    && self
+                        .state
+                        .claim_graph(lot, operator)
+                        .is_ok_and(|it| it.claim().txid() == *txid)
+                {
+                    unaccused.remove(&operator);
+                    claims.push(FalseClaim { operator, lot: LotId(tag.lot), height });
+                }
+            }
+        }
+        claims
+    }
+
+    fn double_spenders(&self) -> Vec<OperatorId> {
+        let broken = self.state.pledges.iter().filter(|((_, coin), pledge)| {
+            let is_attempt = |by: Mined| self.state.attempts.contains(&(pledge.batch, by.txid));
+            self.spend_of(coin).is_some_and(|(_, by)| !is_attempt(by))
+                && self.spend_of(&pledge.baton).is_none()
+        });
+        let operators: BTreeSet<_> = broken.map(|((operator, _), _)| *operator).collect();
+        operators.into_iter().collect()
+    }
+}

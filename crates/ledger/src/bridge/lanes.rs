@@ -1,0 +1,193 @@
+//! Batches, and the lanes that they queue in.
+//!
+//! Whatever settles a batch spends the baton that settled the one before it, so on any branch of
+//! Keelchain each batch is settled once at most, however many rivals Quay approves.
+
+use std::sync::Arc;
+
+use bitcoin::Amount;
+use graph::{Coin, OperatorId};
+use params::Height;
+use serde::{Deserialize, Serialize};
+
+use super::{
+    BatchId, BridgeEvent, BridgeRefusal, LaneId, Member, Mined, Step, WithdrawalId,
+    WithdrawalStatus,
+};
+use crate::State;
+
+/// What a v3 transaction has left for users, beside its baton, funding, receipt and change.
+pub(super) const USER_BYTES_MAX: usize = 9_000;
+/// The size of the largest output that a withdrawal can ask for.
+const USER_BYTES: usize = 43;
+/// Kept for harbour payouts, which must get through when every other lane is stuck.
+pub(super) const HARBOUR_LANE: LaneId = LaneId(0);
+
+/// A chain of batons.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lane {
+    /// The newest buried baton.
+    pub baton: Coin,
+    /// The batches that aren't settled, oldest first.
+    pub batches: Vec<BatchId>,
+}
+
+/// Withdrawals that are paid together.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Batch {
+    /// Its lane.
+    pub lane: LaneId,
+    /// In the order of their outputs.
+    pub withdrawals: Arc<[WithdrawalId]>,
+    /// What they get, together.
+    pub amount: Amount,
+    /// What they pay on top.
+    pub fees: Amount,
+    /// Keelchain's height when it was made. From the next block on, any operator may pay it.
+    pub made: Height,
+    /// Who alone may pay it until then; with nobody, all may.
+    pub assigned: Option<OperatorId>,
+    /// How many operators have passed it on.
+    pub passes: u16,
+    /// If there are any, it is paid from these and not by an operator.
+    pub harbours: Vec<Coin>,
+    /// Whether one of its users has taken the timeout path.
+    pub is_reclaimed: bool,
+    /// The attempt that is mined, though not yet buried.
+    pub mined: Option<Mined>,
+}
+
+/// The operator that batches go to. It gets about a lot's worth in a row, so that it can claim
+/// one soon, with few receipts.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Turn {
+    /// Whose turn it is.
+    pub operator: OperatorId,
+    /// What it has been given in this turn.
+    pub given: Amount,
+    /// The turn ends with this Keelchain block at the latest.
+    pub at: Height,
+}
+
+impl State {
+    /// The baton that a batch's payout spends, on the branch that Quay last saw. There is none
+    /// while an earlier batch of its lane is not mined.
+    pub fn baton_for(&self, id: BatchId) -> Option<Coin> {
+        let lane = self.lanes.get(&self.batches.get(&id)?.lane)?;
+        let mut earlier = lane.batches.iter().take_while(|batch| **batch != id);
+        earlier.try_fold(lane.baton, |_, batch| {
+            let mined = self.batches.get(batch)?.mined?;
+            Some(self.attempts.get(&(*batch, mined.txid))?.next_baton)
+        })
+    }
+
+    /// Whether a lane can take a batch: v3 allows it one unmined payout.
+    pub(super) fn is_free(&self, lane: &Lane) -> bool {
+        lane.batches.iter().all(|id| self.batches.get(id).is_some_and(|it| it.mined.is_some()))
+    }
+
+    /// The longest start of `candidates` that fits in one payout.
+    pub(super) fn fill(
+        &self,
+        candidates: impl Iterator<Item = WithdrawalId>,
+        mut room: Amount,
+        mut room_bytes: usize,
+    ) -> Vec<WithdrawalId> {
+        let mut fits = |id: &WithdrawalId| {
+            let output = self.withdrawals.get(id)?.output();
+            room = room.checked_sub(output.value)?;
+            room_bytes = room_bytes.checked_sub(output.size())?;
+            Some(())
+        };
+        candidates.take_while(|id| fits(id).is_some()).collect()
+    }
+
+    /// The next operator after `after` that is likely to pay.
+    fn next_payer(&self, after: Option<OperatorId>) -> Option<OperatorId> {
+        let able = self.sitting_operators().filter(|id| {
+            !self.is_benched(Member::Operator(*id))
+                && self.operators.get(id).is_some_and(|it| it.barred_until <= self.tip())
+        });
+        able.min_by_key(|id| (Some(*id) <= after, *id))
+    }
+}
+
+impl Step<'_> {
+    /// Full batches go at once. The rest waits for the next block, since a lane takes one a block.
+    pub(super) fn cut_batches(&mut self, new_tip: bool) {
+        let least = if new_tip { 1 } else { USER_BYTES_MAX / USER_BYTES };
+        if self.queued.len() < least {
+            return;
+        }
+        let free =
+            self.lanes.iter().filter(|(id, lane)| **id != HARBOUR_LANE && self.is_free(lane));
+        for lane in free.map(|(id, _)| *id).collect::<Vec<_>>() {
+            if self.queued.len() < least {
+                return;
+            }
+            let queued = self.queued.iter().map(|(id, _)| *id);
+            let withdrawals = self.fill(queued, self.settings().batch_max, USER_BYTES_MAX);
+            self.make_batch(lane, withdrawals, Vec::new());
+        }
+    }
+
+    pub(super) fn make_batch(
+        &mut self,
+        lane: LaneId,
+        withdrawals: Vec<WithdrawalId>,
+        harbours: Vec<Coin>,
+    ) -> BatchId {
+        let id = BatchId(self.next_number(|counters| &mut counters.batches));
+        let rows = || withdrawals.iter().filter_map(|id| self.withdrawals.get(id));
+        let (amount, fees) = (rows().map(|it| it.amount).sum(), rows().map(|it| it.fee).sum());
+        for withdrawal in &withdrawals {
+            self.set_withdrawal_status(*withdrawal, WithdrawalStatus::Batched(id));
+        }
+        let batch = Batch {
+            lane,
+            withdrawals: withdrawals.into(),
+            amount,
+            fees,
+            made: self.tip(),
+            assigned: if harbours.is_empty() { self.assign(amount) } else { None },
+            passes: 0,
+            harbours,
+            is_reclaimed: false,
+            mined: None,
+        };
+        self.batches.insert(id, batch);
+        self.lanes.update(&lane, |lane| lane.batches.push(id));
+        self.emit(BridgeEvent::Batched { batch: id });
+        id
+    }
+
+    fn assign(&mut self, amount: Amount) -> Option<OperatorId> {
+        let (last, at) = (self.turn.get(&()).copied(), self.tip());
+        let turn = match last {
+            Some(turn) if turn.at == at && turn.given < self.params().lot_max => turn,
+            _ => {
+                let operator = self.next_payer(last.map(|turn| turn.operator))?;
+                Turn { operator, given: Amount::ZERO, at }
+            }
+        };
+        self.turn.insert((), Turn { given: turn.given + amount, ..turn });
+        Some(turn.operator)
+    }
+
+    pub(super) fn pass(&mut self, operator: OperatorId, id: BatchId) -> Result<(), BridgeRefusal> {
+        let batch = self.batches.get(&id).ok_or(BridgeRefusal::Unknown)?;
+        if batch.assigned != Some(operator) {
+            return Err(BridgeRefusal::NotYours);
+        }
+        let (given, at) = (batch.amount, self.tip());
+        let all_have_passed = usize::from(batch.passes) + 1 >= self.sitting_operators().count();
+        let next = self.next_payer(Some(operator)).filter(|_| !all_have_passed);
+        self.batches.update(&id, |batch| (batch.assigned, batch.passes) = (next, batch.passes + 1));
+        if let Some(next) = next
+            && self.turn.get(&()).is_some_and(|turn| turn.operator == operator)
+        {
+            self.turn.insert((), Turn { operator: next, given, at });
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,212 @@
+//! The vault's lots, and the graph that each one's row describes.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bitcoin::{OutPoint, Txid};
+use graph::{ClaimGraph, Claimant, Coin, EscapeGraph, LotGraph, LotPlan, OperatorId, SeedTree};
+use serde::{Deserialize, Serialize};
+
+use super::{Alarm, BridgeEvent, LotId, Mined, PlanId, Reservation, Seed, Signers, Step, Subject};
+use crate::State;
+
+/// A lot that is in the vault, or will be if its plan's Sweep is buried.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lot {
+    /// Its number, output and value.
+    pub output: graph::Lot,
+    /// Whose covenant guards it.
+    pub signers: Signers,
+    /// Each claimant's seed.
+    pub seeds: BTreeMap<Claimant, Seed>,
+    /// Claimants whose claim Quay approved, now or earlier. Each gets one try, and is never
+    /// slashed for it.
+    pub answered: Vec<Claimant>,
+    /// Who it is promised to.
+    pub status: LotStatus,
+}
+
+/// The state of a lot.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "each variant's comment describes its fields")]
+pub enum LotStatus {
+    /// Its Sweep is not buried.
+    Planned(PlanId),
+    /// Anyone with the credit may reserve it.
+    Free,
+    /// A Release is approved but not buried.
+    Reserved(Reservation),
+    /// The operator's Release is buried: it takes the lot when `gate` matures.
+    Released { operator: OperatorId, gate: OutPoint },
+    /// Quay has claimed it for users, and `escape` will move it to the harbour unless vetoed.
+    Escaping { gate: OutPoint, escape: Txid },
+}
+
+impl Lot {
+    /// The plan that would make it, if it isn't in the vault yet.
+    pub fn plan(&self) -> Option<PlanId> {
+        if let LotStatus::Planned(plan) = self.status { Some(plan) } else { None }
+    }
+
+    /// Whether `claimant` could be given this lot now.
+    pub fn is_free_for(&self, claimant: Claimant) -> bool {
+        self.status == LotStatus::Free
+            && self.seeds.contains_key(&claimant)
+            && !self.answered.contains(&claimant)
+    }
+
+    pub(super) fn gate(&self) -> Option<OutPoint> {
+        match &self.status {
+            LotStatus::Planned(_) | LotStatus::Free => None,
+            LotStatus::Reserved(Reservation { gate, .. })
+            | LotStatus::Released { gate, .. }
+            | LotStatus::Escaping { gate, .. } => Some(*gate),
+        }
+    }
+}
+
+impl State {
+    /// A claimant's tree for this lot, and the index of its seed there.
+    pub fn seed_of(&self, lot: &Lot, claimant: Claimant) -> Result<(&SeedTree, u32), graph::Error> {
+        let seed = lot.seeds.get(&claimant);
+        let found = seed.and_then(|seed| Some((self.seed_trees.get(&seed.tree)?, seed.index)));
+        found.ok_or(graph::Error::Empty("seed"))
+    }
+
+    /// The lot's whole graph, as its signers derive it.
+    pub fn lot_graph(&self, lot: &Lot) -> Result<LotGraph, graph::Error> {
+        let mut plan = LotPlan { lot: lot.output, seeds: BTreeMap::new(), quay_seed: None };
+        for claimant in lot.seeds.keys() {
+            let seed = self.seed_outpoint(lot, *claimant)?;
+            match claimant {
+                Claimant::Operator(operator) => _ = plan.seeds.insert(*operator, seed),
+                Claimant::Quay => plan.quay_seed = Some(seed),
+            }
+        }
+        LotGraph::new(self.context(lot.signers.roster)?, &*self.covenant(&lot.signers)?, &plan)
+    }
+
+    /// One operator's part of it.
+    pub fn claim_graph(&self, lot: &Lot, operator: OperatorId) -> Result<ClaimGraph, graph::Error> {
+        let seed = self.seed_outpoint(lot, Claimant::Operator(operator))?;
+        let (context, covenant) = (self.context(lot.signers.roster)?, self.covenant(&lot.signers)?);
+        ClaimGraph::new(context, &covenant, &lot.output, operator, seed)
+    }
+
+    /// Quay's part of it.
+    pub fn escape_graph(&self, lot: &Lot) -> Result<EscapeGraph, graph::Error> {
+        let seed = self.seed_outpoint(lot, Claimant::Quay)?;
+        let (context, covenant) = (self.context(lot.signers.roster)?, self.covenant(&lot.signers)?);
+        EscapeGraph::new(context, &covenant, &lot.output, seed)
+    }
+
+    fn seed_outpoint(&self, lot: &Lot, claimant: Claimant) -> Result<OutPoint, graph::Error> {
+        let (tree, index) = self.seed_of(lot, claimant)?;
+        tree.seed(self.founding_context(), index)
+    }
+
+    /// Benched operators get seeds too: not signing a graph doesn't forfeit a Take.
+    pub(super) fn make_lot(&mut self, coin: Coin, signers: &Signers, status: LotStatus) -> LotId {
+        let params = self.params();
+        let size = params.seed_size_for(coin.value).unwrap_or_default();
+        let operators = self.sitting_operators().map(|id| (Claimant::Operator(id), size));
+        let quay = (!params.veto_is_on()).then(|| (Claimant::Quay, params.quay_seed_size()));
+        let wanted: Vec<_> = operators.chain(quay).collect();
+        let seeds = wanted
+            .into_iter()
+            .filter_map(|(claimant, size)| Some((claimant, self.take_seed(claimant, size)?)))
+            .collect();
+        let number = self.next_number(|counters| &mut counters.lots);
+        let Coin { outpoint, value } = coin;
+        let output = graph::Lot { number, outpoint, value, planned_at: self.keelchain().tip.hash };
+        let lot = Lot { output, signers: signers.clone(), seeds, answered: Vec::new(), status };
+        self.lots.insert(LotId(number), Arc::new(lot));
+        LotId(number)
+    }
+
+    pub(super) fn admit_lot(&mut self, id: LotId) {
+        self.set_lot_status(id, LotStatus::Free);
+        if let Some(lot) = self.lots.get(&id) {
+            self.watch(lot.output.outpoint, Subject::Lot(id));
+        }
+    }
+
+    pub(super) fn set_lot_status(&mut self, id: LotId, status: LotStatus) {
+        self.lots.update(&id, |lot| Arc::make_mut(lot).status = status);
+    }
+
+    /// Gives a free lot to a claimant, and watches the gate that its claim will have.
+    pub(super) fn promise_lot(&mut self, id: LotId, claimant: Claimant, status: LotStatus) {
+        let gate = self.lots.update(&id, |lot| {
+            let lot = Arc::make_mut(lot);
+            lot.answered.push(claimant);
+            lot.status = status;
+            lot.gate()
+        });
+        if let Some(gate) = gate.flatten() {
+            self.watch(gate, Subject::Gate(id));
+        }
+    }
+}
+
+impl Step<'_> {
+    /// `spent` is all that the transaction spends of what Quay watches.
+    pub(super) fn bury_lot_spend(&mut self, id: LotId, by: Mined, spent: &[OutPoint]) {
+        let Some(lot) = self.lots.get(&id).cloned() else { return };
+        let (value, by_own_gate) =
+            (lot.output.value, lot.gate().is_some_and(|gate| spent.contains(&gate)));
+        match &lot.status {
+            LotStatus::Escaping { escape, .. } if *escape == by.txid => self.reach_harbour(&lot),
+            LotStatus::Released { operator, .. } if by_own_gate => {
+                self.emit(BridgeEvent::Taken { operator: *operator, lot: id, value });
+            }
+            // No watcher minded that it skipped its Release, but its receipts still pay for the lot.
+            LotStatus::Reserved(reservation) if by_own_gate => {
+                let (operator, change) = (reservation.operator, self.consume(reservation) - value);
+                self.pay_on_quay(operator, change);
+                self.emit(BridgeEvent::Taken { operator, lot: id, value });
+            }
+            _ => {
+                self.cancel_claim(id);
+                self.raise(lot.output.outpoint, Alarm::LotStolen { lot: id, value, by: by.txid });
+            }
+        }
+        self.unwatch_gate(&lot);
+        self.escapes.remove(&id);
+        self.lots.remove(&id);
+        self.graphs.remove(&id);
+    }
+
+    /// A gate that is spent without its lot was challenged or vetoed.
+    pub(super) fn bury_gate_spend(&mut self, id: LotId, by: Mined, spent: &[OutPoint]) {
+        match self.lots.get(&id).map(|lot| lot.output.outpoint) {
+            Some(lot) if spent.contains(&lot) => {
+                self.watches.remove(&lot);
+                self.bury_lot_spend(id, by, spent);
+            }
+            _ => self.cancel_claim(id),
+        }
+    }
+
+    /// Frees a lot whose approved claim can never take it. The claimant keeps its credit.
+    pub(super) fn cancel_claim(&mut self, id: LotId) {
+        let Some(lot) = self.lots.get(&id).cloned() else { return };
+        match &lot.status {
+            LotStatus::Planned(_) | LotStatus::Free => return,
+            LotStatus::Reserved(reservation) => self.unreserve(reservation),
+            LotStatus::Released { operator, .. } => self.pay_on_quay(*operator, lot.output.value),
+            LotStatus::Escaping { .. } => {
+                self.escapes.remove(&id);
+                self.give_up_escaping();
+            }
+        }
+        self.unwatch_gate(&lot);
+        self.set_lot_status(id, LotStatus::Free);
+    }
+
+    fn unwatch_gate(&mut self, lot: &Lot) {
+        if let Some(gate) = lot.gate() {
+            self.watches.remove(&gate);
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! The bridge's part of Quay's state. All of it is replicated, so a handoff hands over nothing.
+//!
+//! Keelchain reaches it only as [`Facts`] in a block. What is buried moves money and is never
+//! undone. What is shallower is a hint: it starts work early, and a wrong one costs only time.
+//!
+//! | module | follows |
+//! | --- | --- |
+//! | `addresses`, `deposits`, `planning`, `plans` | a deposit, from its address to its mint |
+//! | `withdrawals`, `lanes`, `payouts` | a withdrawal, from escrow to its payout |
+//! | `receipts`, `lots`, `releases`, `bonds` | an operator's credit, from its payout to its Take |
+//! | `reclaims`, `escapes` | the timeout paths |
+//! | `view`, `gathering`, `facts` | Keelchain |
+//! | `rosters`, `bench`, `seeds` | who signs, and who can claim |
+//! | `approvals` | what a sequencer may seal |
+
+mod action;
+mod addresses;
+mod approvals;
+mod bench;
+mod bonds;
+mod deposits;
+mod escapes;
+mod event;
+mod facts;
+mod founding;
+mod gathering;
+mod history;
+mod lanes;
+mod lots;
+mod numbers;
+mod payouts;
+mod planning;
+mod plans;
+mod receipts;
+mod reclaims;
+mod refusal;
+mod releases;
+mod rosters;
+mod seeds;
+mod settings;
+mod step;
+mod view;
+mod withdrawals;
+
+pub use action::BridgeAction;
+pub use addresses::{Address, AddressId};
+pub use approvals::Approval;
+pub use bench::{Absence, Member};
+pub use bonds::{Operator, Suspicion};
+pub use deposits::{Deposit, DepositStatus};
+pub use escapes::Harbour;
+pub use event::{Alarm, BridgeEvent};
+pub use facts::{Arrival, BlockId, Facts, FalseClaim, Keelchain, Mined, Spend, Subject, Watch};
+pub use founding::Founding;
+pub use gathering::Unknown;
+pub use history::Record;
+pub use lanes::{Batch, Lane, Turn};
+pub use lots::{Lot, LotStatus};
+pub use numbers::{BatchId, Counters, LaneId, LotId, PlanId, TreeId, WithdrawalId};
+pub use payouts::{Attempt, FUNDING_COINS_MAX, Offer, Payer, Pledge};
+pub use plans::{Plan, Stage};
+pub use receipts::{Hold, Receipt};
+pub use reclaims::ReclaimForm;
+pub use refusal::BridgeRefusal;
+pub use releases::Reservation;
+pub use rosters::{Signers, Sitting};
+pub use seeds::{Seed, Stock};
+pub use settings::Settings;
+pub(crate) use step::Step;
+pub use view::View;
+pub use withdrawals::{Withdrawal, WithdrawalStatus};

@@ -1,0 +1,200 @@
+//! Turning waiting deposits into plans: who signs, what is swept together, and at what fee.
+
+use std::sync::Arc;
+
+use bitcoin::{Amount, FeeRate, OutPoint};
+use graph::{Claimant, Coin, Sweep, SweepPath, SweptDeposit};
+use params::{ANCHOR_VALUE, Height};
+
+use super::{
+    BridgeEvent, Deposit, LotStatus, Member, Plan, PlanId, Signers, Stage, Step,
+    settings::{fee_at, scale, split},
+};
+use crate::{SequencerIndex, State};
+
+/// Under the relay limit of 100 kvB, with room for lots and harbour outputs.
+const INPUT_VBYTES_MAX: u64 = 90_000;
+/// Deposits stop joining a plan at this many lots, so that each plan is signed quickly.
+const POOLED_LOTS_MAX: u64 = 8;
+/// A Sweep can't be replaced cheaply, so it starts a little above the going rate.
+const FIRST_FEE_PERCENT: u64 = 125;
+/// A plan must outbid an earlier one for the same deposit to replace it in the mempool.
+const RETRY_FEE_PERCENT: u64 = 150;
+/// But failing on purpose must not let a coordinator burn a deposit in fees.
+const FEE_PERCENT_MAX: u64 = 400;
+/// The share of a plan's time that each further lot adds.
+const LOTS_PER_DEADLINE: u64 = 8;
+
+/// Deposits chosen for one Sweep.
+#[derive(Default)]
+struct Pool {
+    deposits: Vec<SweptDeposit>,
+    fee_rate: Option<FeeRate>,
+    value: Amount,
+    vbytes: u64,
+}
+
+impl Step<'_> {
+    /// Plans the oldest deposits first, and never waits for a Sweep to fill.
+    pub(super) fn plan_sweeps(&mut self) {
+        let is_signing = |(_, stage): &(_, &Stage)| matches!(stage, Stage::Signing { .. });
+        let signing = self.open_plans.iter().filter(is_signing).count();
+        let room = (self.settings().signing_plans_max as usize).saturating_sub(signing);
+        if self.unplanned.is_empty() || room == 0 {
+            return;
+        }
+        let mut from = (Height(0), OutPoint { vout: 0, ..OutPoint::null() });
+        for (coordinator, signers) in self.coordinators().iter().cycle().take(room) {
+            let pool = self.next_pool(signers, &mut from);
+            if pool.deposits.is_empty() {
+                break;
+            }
+            // A pool that can't be planned yet stays queued, and may be once seeds are added.
+            self.order_sweep(*coordinator, signers, pool);
+        }
+    }
+
+    /// Sequencers that can run a plan, from the proposer on: it alone is known to be up.
+    fn coordinators(&self) -> Vec<(SequencerIndex, Signers)> {
+        let from_proposer = self.sequencers().cycle().skip(self.slot.proposer.0.into());
+        let able: Vec<_> = from_proposer
+            .take(self.rules().sequencers.len())
+            .filter(|index| !self.is_benched(Member::Sequencer(*index)))
+            .filter_map(|index| Some((index, self.signers_for(index)?)))
+            .collect();
+        let is_fresh = |index| self.rests.get(index).is_none_or(|until| *until <= self.tip());
+        let fresh: Vec<_> = able.iter().filter(|(index, _)| is_fresh(index)).cloned().collect();
+        if fresh.is_empty() { able } else { fresh }
+    }
+
+    /// Fills a pool from the queue, and leaves `from` at the first deposit that it didn't look at.
+    fn next_pool(&mut self, signers: &Signers, from: &mut (Height, OutPoint)) -> Pool {
+        let (mut pool, mut stale) = (Pool::default(), Vec::new());
+        let value_max = self.params().lot_max * POOLED_LOTS_MAX;
+        for (key @ (height, outpoint), _) in self.unplanned.range(*from..) {
+            let deposit = self.deposits.get(outpoint).filter(|deposit| {
+                deposit.mined == Some(*height) && self.needs_plan(outpoint, deposit)
+            });
+            match deposit.map(|deposit| self.sweepable(*outpoint, deposit, signers)) {
+                None => stale.push(*key),
+                Some(None) => {}
+                Some(Some((swept, fee_rate, vbytes))) => {
+                    let is_full = pool.deposits.len()
+                        >= self.settings().deposits_per_sweep as usize
+                        || pool.value + swept.coin.value > value_max
+                        || pool.vbytes + vbytes > INPUT_VBYTES_MAX;
+                    if is_full && !pool.deposits.is_empty() {
+                        break;
+                    }
+                    pool.deposits.push(swept);
+                    pool.fee_rate = pool.fee_rate.max(Some(fee_rate));
+                    (pool.value, pool.vbytes) =
+                        (pool.value + swept.coin.value, pool.vbytes + vbytes);
+                }
+            }
+            *from = (*height, OutPoint { vout: outpoint.vout.saturating_add(1), ..*outpoint });
+        }
+        stale.iter().for_each(|key| _ = self.unplanned.remove(key));
+        pool
+    }
+
+    fn order_sweep(
+        &mut self,
+        coordinator: SequencerIndex,
+        signers: &Signers,
+        pool: Pool,
+    ) -> Option<()> {
+        let (fee_rate, lot_max) = (pool.fee_rate?, self.params().lot_max);
+        let harbours = self.harbours_to_sweep();
+        let gross = pool.value + harbours.iter().map(|coin| coin.value).sum();
+        let lots = split(gross, lot_max).collect();
+        let mut sweep = Sweep { roster: signers.roster, deposits: pool.deposits, harbours, lots };
+        let count = sweep.deposits.len() as u64;
+        let cost = fee_at(fee_rate, self.sweep_vbytes(&sweep)?) + ANCHOR_VALUE;
+        let fee_each = Amount::from_sat(cost.to_sat().div_ceil(count));
+        if sweep.deposits.iter().any(|deposit| deposit.coin.value <= fee_each) {
+            return None;
+        }
+        sweep.lots = split(gross - fee_each * count, lot_max).collect();
+        self.has_claimant(signers, &sweep.lots).then_some(())?;
+        let txid = sweep.txid(&*self.covenant(signers).ok()?);
+
+        let id = PlanId(self.next_number(|counters| &mut counters.plans));
+        let coins = (0..)
+            .zip(&sweep.lots)
+            .map(|(vout, value)| Coin { outpoint: OutPoint::new(txid, vout), value: *value });
+        let lots: Vec<_> =
+            coins.map(|coin| self.make_lot(coin, signers, LotStatus::Planned(id))).collect();
+        for outpoint in sweep.deposits.iter().map(|deposit| deposit.coin.outpoint) {
+            let mined = self.deposits.update(&outpoint, |deposit| {
+                deposit.plans.push(id);
+                deposit.mined
+            });
+            self.unplanned.remove(&(mined.flatten().unwrap_or_default(), outpoint));
+        }
+        for coin in &sweep.harbours {
+            self.harbours.update(&coin.outpoint, |harbour| harbour.plans.push(id));
+        }
+        let signing_ms = self.settings().signing_ms;
+        let extra_ms = signing_ms * (lots.len() as u64 - 1) / LOTS_PER_DEADLINE;
+        let until_ms = self.slot.time_ms.saturating_add(signing_ms + extra_ms);
+        self.open_plans.insert(id, Stage::Signing { until_ms });
+        let signers = signers.clone();
+        let plan = Plan { coordinator, signers, sweep, txid, lots, fee_rate, fee_each };
+        self.plans.insert(id, Arc::new(plan));
+        self.emit(BridgeEvent::Planned { plan: id });
+        Some(())
+    }
+}
+
+impl State {
+    /// How these signers would sweep a deposit, the rate that it needs and the size of its input;
+    /// nothing if they can't, or if fees are too high for it just now.
+    fn sweepable(
+        &self,
+        outpoint: OutPoint,
+        deposit: &Deposit,
+        signers: &Signers,
+    ) -> Option<(SweptDeposit, FeeRate, u64)> {
+        let owners = &self.sitting(deposit.roster).ok()?.roster().operators;
+        let present: Vec<_> =
+            signers.operators.iter().filter(|id| owners.contains_key(id)).collect();
+        let path = if present.len() == owners.len() {
+            SweepPath::Covenant
+        } else if present.len() >= self.params().assisting_operators(owners.len()) {
+            SweepPath::Rescue(**present.first()?)
+        } else {
+            return None;
+        };
+        let coin = Coin { outpoint, value: deposit.value };
+        let swept = SweptDeposit { roster: deposit.roster, terms: deposit.terms, coin, path };
+
+        let going = self.keelchain().fee_rate;
+        let last = deposit.plans.last().and_then(|id| self.plans.get(id));
+        let retry = last.map_or(FeeRate::ZERO, |plan| scale(plan.fee_rate, RETRY_FEE_PERCENT));
+        let ceiling = scale(going, FEE_PERCENT_MAX);
+        let fee_rate = retry.clamp(scale(going, FIRST_FEE_PERCENT), ceiling);
+
+        let (roster, deposits) = (signers.roster, vec![swept]);
+        let alone = Sweep { roster, deposits, harbours: Vec::new(), lots: vec![deposit.value] };
+        let vbytes = self.sweep_vbytes(&alone)?;
+        let is_worth_it = fee_at(fee_rate, vbytes) + ANCHOR_VALUE <= deposit.value * 3 / 4;
+        let frame_vbytes = self.sweep_vbytes(&Sweep { deposits: Vec::new(), ..alone })?;
+        is_worth_it.then_some((swept, fee_rate, vbytes - frame_vbytes))
+    }
+
+    fn sweep_vbytes(&self, sweep: &Sweep) -> Option<u64> {
+        sweep.vbytes(|roster| self.context(roster).ok().map(Arc::as_ref)).ok()
+    }
+
+    /// Whether some signer has seeds for all of the lots. A lot that nobody can claim is frozen.
+    fn has_claimant(&self, signers: &Signers, lots: &[Amount]) -> bool {
+        let size = |value: &Amount| self.params().seed_size_for(*value);
+        signers.operators.iter().any(|id| {
+            let left = |size| self.seeds_left(Claimant::Operator(*id), size);
+            let ends = [lots.first(), lots.last()];
+            ends.iter()
+                .all(|end| end.and_then(size).is_some_and(|it| left(it) >= lots.len() as u64))
+        })
+    }
+}

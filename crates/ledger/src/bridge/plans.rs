@@ -1,0 +1,181 @@
+//! A plan's life: signed, sent, and then buried or beaten by a rival.
+//!
+//! Quay gives up *waiting* for a plan soon, and plans its deposits again. But once its graphs are
+//! stored its Sweep may be signed and withheld, so the plan itself lives until a conflicting spend
+//! is buried, and Quay mints for whichever Sweep gets there.
+
+use std::sync::Arc;
+
+use bitcoin::{Amount, FeeRate, Txid};
+use graph::{Draft, GraphSignatures, Sweep};
+use params::Height;
+use serde::{Deserialize, Serialize};
+
+use super::{BridgeEvent, BridgeRefusal, DepositStatus, LotId, Member, PlanId, Signers, Step};
+use crate::{SequencerIndex, State};
+
+/// The most lots in one Sweep, which bounds a single deposit: their outputs fill 44 kvB.
+pub(super) const LOTS_MAX: u64 = 1_024;
+/// A Sweep sent just as a block was being made misses that block, but not the next.
+const MINING_BLOCKS: u32 = 2;
+/// How long a coordinator that let a plan lapse is given no other, while any other can be.
+const REST_BLOCKS: u32 = 12;
+
+/// A Sweep and its lots, as Quay ordered them.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Plan {
+    /// The sequencer that runs the signing. It is trusted with nothing but speed.
+    pub coordinator: SequencerIndex,
+    /// Who signs the lots' graphs.
+    pub signers: Signers,
+    /// The Sweep.
+    pub sweep: Sweep,
+    /// Its id.
+    pub txid: Txid,
+    /// The lot in each of its outputs.
+    pub lots: Vec<LotId>,
+    /// The rate that it pays.
+    pub fee_rate: FeeRate,
+    /// What each deposit pays towards that.
+    pub fee_each: Amount,
+}
+
+/// What Quay is waiting for, of a plan that it still counts on.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "each field is the stage's deadline")]
+pub enum Stage {
+    /// Its graphs and then its Sweep are being signed.
+    Signing { until_ms: u64 },
+    /// Its Sweep is sent, or mined but not buried.
+    Sent { until: Height },
+}
+
+impl State {
+    /// Whether Quay holds every graph of the plan. Until then nobody may sign its Sweep.
+    pub fn is_stored(&self, plan: &Plan) -> bool {
+        plan.lots.iter().all(|lot| self.graphs.contains(lot))
+    }
+
+    /// The plan's Sweep, unsigned.
+    pub fn sweep_draft(&self, plan: &Plan) -> Result<Draft, graph::Error> {
+        let covenant = self.covenant(&plan.signers)?;
+        plan.sweep.draft(&covenant, |roster| self.context(roster).ok().map(Arc::as_ref))
+    }
+
+    fn is_mined(&self, plan: &Plan) -> bool {
+        let first = plan.sweep.deposits.first();
+        first.and_then(|it| self.spender(&it.coin.outpoint)).is_some_and(|by| by.txid == plan.txid)
+    }
+
+    fn plan_being_signed(&self, by: SequencerIndex, id: PlanId) -> Result<&Plan, BridgeRefusal> {
+        match (self.plans.get(&id), self.open_plans.get(&id)) {
+            (Some(plan), _) if plan.coordinator != by => Err(BridgeRefusal::NotYours),
+            (Some(plan), Some(Stage::Signing { .. })) => Ok(plan),
+            _ => Err(BridgeRefusal::Unknown),
+        }
+    }
+}
+
+impl Step<'_> {
+    pub(super) fn store_graph(
+        &mut self,
+        by: SequencerIndex,
+        lot: LotId,
+        signatures: &Arc<GraphSignatures>,
+    ) -> Result<(), BridgeRefusal> {
+        let plan = self.lots.get(&lot).and_then(|lot| lot.plan()).ok_or(BridgeRefusal::Unknown)?;
+        self.plan_being_signed(by, plan)?;
+        if self.graphs.contains(&lot) {
+            return Err(BridgeRefusal::AlreadyDone);
+        }
+        self.graphs.insert(lot, signatures.clone());
+        Ok(())
+    }
+
+    pub(super) fn sweep_sent(
+        &mut self,
+        by: SequencerIndex,
+        id: PlanId,
+    ) -> Result<(), BridgeRefusal> {
+        if !self.is_stored(self.plan_being_signed(by, id)?) {
+            return Err(BridgeRefusal::Unbuildable);
+        }
+        let until = self.tip() + MINING_BLOCKS;
+        self.open_plans.insert(id, Stage::Sent { until });
+        Ok(())
+    }
+
+    /// Stops waiting for the plans that are late, or that need a signer who is now benched.
+    pub(super) fn review_plans(&mut self, new_tip: bool) {
+        let open = self.open_plans.iter().map(|(id, stage)| (*id, *stage));
+        let due = open.filter(|(_, stage)| new_tip || matches!(stage, Stage::Signing { .. }));
+        for (id, stage) in due.collect::<Vec<_>>() {
+            let Some(plan) = self.plans.get(&id).cloned() else { continue };
+            let tip = self.tip();
+            let is_late = match stage {
+                Stage::Signing { until_ms } => self.slot.time_ms >= until_ms,
+                Stage::Sent { until } => tip >= until,
+            };
+            if self.is_mined(&plan) {
+                // A reorg that takes the Sweep out leaves it one more block to get back in.
+                self.open_plans.insert(id, Stage::Sent { until: tip + MINING_BLOCKS });
+            } else if is_late {
+                self.rests.insert(plan.coordinator, tip + REST_BLOCKS);
+                self.abandon_plan(id, &plan);
+            } else if matches!(stage, Stage::Signing { .. }) && self.lacks_signer(&plan) {
+                self.abandon_plan(id, &plan);
+            }
+        }
+    }
+
+    fn lacks_signer(&self, plan: &Plan) -> bool {
+        self.is_benched(Member::Sequencer(plan.coordinator))
+            || plan.signers.members().any(|member| self.is_benched_by(member, plan.coordinator))
+    }
+
+    fn abandon_plan(&mut self, id: PlanId, plan: &Plan) {
+        if !self.is_stored(plan) {
+            return self.discard_plan(id);
+        }
+        self.open_plans.remove(&id);
+        plan.sweep.deposits.iter().for_each(|deposit| self.queue_deposit(deposit.coin.outpoint));
+    }
+
+    /// Forgets a plan whose Sweep can never be mined, and frees what else was in it.
+    pub(super) fn discard_plan(&mut self, id: PlanId) {
+        let Some(plan) = self.remove_plan(id) else { return };
+        for lot in &plan.lots {
+            self.lots.remove(lot);
+            self.graphs.remove(lot);
+        }
+        for outpoint in plan.sweep.deposits.iter().map(|deposit| deposit.coin.outpoint) {
+            self.deposits.update(&outpoint, |deposit| deposit.plans.retain(|plan| *plan != id));
+            self.queue_deposit(outpoint);
+        }
+        for coin in &plan.sweep.harbours {
+            self.harbours.update(&coin.outpoint, |it| it.plans.retain(|plan| *plan != id));
+        }
+    }
+
+    /// The only place where coins are minted: exactly what the buried lots gained from deposits.
+    pub(super) fn bury_sweep(&mut self, id: PlanId) {
+        let Some(plan) = self.remove_plan(id) else { return };
+        plan.lots.iter().for_each(|lot| self.admit_lot(*lot));
+        plan.sweep.harbours.iter().for_each(|coin| self.remove_harbour(coin.outpoint));
+        let (sweep, at) = (plan.txid, self.tip());
+        for deposit in &plan.sweep.deposits {
+            let (account, amount) =
+                (crate::AccountId(deposit.terms.account), deposit.coin.value - plan.fee_each);
+            let deposit = deposit.coin.outpoint;
+            self.end_deposit(deposit, DepositStatus::Minted { amount, sweep, at });
+            self.credit(account, amount);
+            self.emit(BridgeEvent::Minted { deposit, account, amount, sweep });
+        }
+    }
+
+    fn remove_plan(&mut self, id: PlanId) -> Option<Arc<Plan>> {
+        self.open_plans.remove(&id);
+        self.plans.remove(&id)
+    }
+}

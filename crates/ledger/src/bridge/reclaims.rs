@@ -1,0 +1,137 @@
+//! The timeout path. It needs no operator, and none of the user's coins.
+//!
+//! A withdrawal in a batch leaves it only through a buried Void, which conflicts with every payout
+//! of that batch. So it is never both paid and reclaimed.
+
+use graph::Void;
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Batch, BatchId, BridgeEvent, BridgeRefusal, Lane, Payer, Step, WithdrawalId, WithdrawalStatus,
+    settings::scale,
+};
+use crate::{AccountId, State};
+
+/// A Void's fee doubles each block up to 64 times the going rate, at which it outbids a Payout of
+/// the largest size that is parked in the mempool with the largest child.
+const VOID_DOUBLINGS_MAX: usize = 6;
+/// Nothing can be parked in a harbour payout's way, so it only has to follow the market.
+const HARBOUR_DOUBLINGS_MAX: usize = 2;
+/// Quay's own attempts start a little above the going rate.
+const FIRST_FEE_PERCENT: u64 = 125;
+/// Bounds the attempts kept for a batch that stays unmined while the going rate moves.
+const OWN_ATTEMPTS_MAX: usize = 256;
+
+/// Where a user wants the coins of a withdrawal that nobody paid.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReclaimForm {
+    /// Back in the account.
+    OnQuay,
+    /// Paid on Keelchain out of the vault. If an operator vetoes that, back in the account.
+    FromVault,
+}
+
+impl State {
+    pub(super) fn may_reclaim(
+        &self,
+        from: AccountId,
+        id: WithdrawalId,
+        form: ReclaimForm,
+    ) -> Result<(), BridgeRefusal> {
+        let withdrawal = self.withdrawals.get(&id).ok_or(BridgeRefusal::Unknown)?;
+        if withdrawal.account != from {
+            return Err(BridgeRefusal::NotYours);
+        }
+        let is_open = match withdrawal.status {
+            WithdrawalStatus::Queued | WithdrawalStatus::Escaping => true,
+            WithdrawalStatus::Batched(batch) => {
+                self.batches.get(&batch).is_some_and(|batch| batch.harbours.is_empty())
+            }
+            WithdrawalStatus::Paid(_) | WithdrawalStatus::Reclaimed(_) => false,
+        };
+        // One change of mind is allowed, towards the quicker form: the request is free.
+        let is_new = withdrawal.reclaim.is_none()
+            || (withdrawal.reclaim, form) == (Some(ReclaimForm::FromVault), ReclaimForm::OnQuay);
+        if !is_open || !is_new {
+            return Err(BridgeRefusal::AlreadyDone);
+        }
+        self.wait_for(withdrawal.requested + self.params().reclaim_blocks)
+    }
+
+    /// The lane's oldest unmined batch, and the transaction with which Quay itself would settle it.
+    fn own_attempt(&self, lane: &Lane) -> Option<(BatchId, Payer)> {
+        let batches = lane.batches.iter().filter_map(|id| Some((*id, self.batches.get(id)?)));
+        let mut unmined = batches.skip_while(|(_, batch)| batch.mined.is_some()).peekable();
+        let (id, batch) = *unmined.peek()?;
+        let baton = self.baton_for(id)?;
+        let is_own = |payer: &Payer| !matches!(payer, Payer::Operator(..));
+        let earlier = self.attempts_at(id).filter(|(_, attempt)| is_own(&attempt.payer)).count();
+        let rate = |doublings_max: usize| {
+            scale(self.keelchain().fee_rate, FIRST_FEE_PERCENT << earlier.min(doublings_max))
+        };
+        if earlier >= OWN_ATTEMPTS_MAX {
+            None
+        } else if !batch.harbours.is_empty() {
+            Some((id, Payer::Harbour(baton, rate(HARBOUR_DOUBLINGS_MAX))))
+        } else {
+            // A later batch can be voided only after this one is settled.
+            let void = Void { baton, fee_rate: rate(VOID_DOUBLINGS_MAX) };
+            unmined.any(|(_, batch)| batch.is_reclaimed).then_some((id, Payer::Nobody(void)))
+        }
+    }
+}
+
+impl Step<'_> {
+    pub(super) fn reclaim(
+        &mut self,
+        id: WithdrawalId,
+        form: ReclaimForm,
+    ) -> Result<(), BridgeRefusal> {
+        let status = self.withdrawals.update(&id, |withdrawal| {
+            withdrawal.reclaim = Some(form);
+            withdrawal.status
+        });
+        let status = status.ok_or(BridgeRefusal::Unknown)?;
+        match form {
+            ReclaimForm::OnQuay => self.escaping.remove(&id),
+            ReclaimForm::FromVault => self.escaping.insert(id, ()),
+        };
+        match status {
+            WithdrawalStatus::Batched(batch) => {
+                self.batches.update(&batch, |batch| batch.is_reclaimed = true);
+            }
+            _ => self.leave_batch(id),
+        }
+        Ok(())
+    }
+
+    /// Approves Voids and harbour payouts, again each block at a higher fee until one is mined.
+    pub(super) fn approve_own_attempts(&mut self) {
+        let due = self.lanes.iter().filter_map(|(_, lane)| self.own_attempt(lane));
+        for (batch, payer) in due.collect::<Vec<_>>() {
+            // If the baton can't pay this much, the attempts at lower fees still stand.
+            let _ = self.approve_attempt(batch, payer);
+        }
+    }
+
+    pub(super) fn void_batch(&mut self, batch: &Batch) {
+        batch.withdrawals.iter().for_each(|id| self.leave_batch(*id));
+    }
+
+    /// Sends a withdrawal that no payout can pay any more where its owner asked.
+    pub(super) fn leave_batch(&mut self, id: WithdrawalId) {
+        let Some(withdrawal) = self.withdrawals.get(&id) else { return };
+        let (account, amount) = (withdrawal.account, withdrawal.amount + withdrawal.fee);
+        let status = match withdrawal.reclaim {
+            None => WithdrawalStatus::Queued,
+            Some(ReclaimForm::FromVault) => WithdrawalStatus::Escaping,
+            Some(ReclaimForm::OnQuay) => {
+                self.credit(account, amount);
+                self.emit(BridgeEvent::Reclaimed { withdrawal: id, account, amount });
+                WithdrawalStatus::Reclaimed(self.tip())
+            }
+        };
+        self.set_withdrawal_status(id, status);
+    }
+}

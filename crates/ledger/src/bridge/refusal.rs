@@ -1,0 +1,58 @@
+//! Why the bridge turns a request down.
+
+use bitcoin::Amount;
+use params::Height;
+use serde::{Deserialize, Serialize};
+
+/// Each message completes "the request ...".
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "each variant's message describes it and its fields")]
+pub enum BridgeRefusal {
+    #[error("needs a bridge, and this Quay has none")]
+    NoBridge,
+    #[error("is larger than any of its kind needs to be")]
+    TooLarge,
+    #[error("is for operators only")]
+    NotAnOperator,
+    #[error("is for sequencers only")]
+    NotASequencer,
+    #[error("comes from an operator that was ejected")]
+    Ejected,
+    #[error("names something that doesn't exist, or is finished")]
+    Unknown,
+    #[error("names something that belongs to someone else")]
+    NotYours,
+    #[error("asks for what is already so")]
+    AlreadyDone,
+    #[error("must wait for Keelchain block {until}")]
+    TooEarly { until: Height },
+    #[error("pays a script that is not a standard address")]
+    UnpayableScript,
+    #[error("must be for {} to {} units", least.to_sat(), most.to_sat())]
+    AmountOutOfRange { least: Amount, most: Amount },
+    #[error("costs {} units, which is over its cap", fee.to_sat())]
+    FeeOverCap { fee: Amount },
+    #[error("spends a baton that the lane's previous batch can't have made")]
+    WrongBaton,
+    #[error("is funded by a coin that another batch's Payout may still spend")]
+    FundingPledged,
+    #[error("is one too many of its kind")]
+    TooMany,
+    #[error("names a receipt that backs something else")]
+    ReceiptHeld,
+    #[error("has receipts for only {} units", credit.to_sat())]
+    TooLittleCredit { credit: Amount },
+    #[error("names a lot that is not free for this operator")]
+    LotUnavailable,
+    #[error("describes a transaction that can't be built")]
+    Unbuildable,
+}
+
+/// Outcomes are hashed, so they carry no library's wording. A sender that wants the reason can
+/// build the same draft itself.
+impl From<graph::Error> for BridgeRefusal {
+    fn from(_: graph::Error) -> Self {
+        Self::Unbuildable
+    }
+}

@@ -1,0 +1,88 @@
+//! Handing each new lot one unused seed from every claimant.
+
+use bitcoin::Amount;
+use graph::{Claimant, OperatorId, SeedTree};
+use serde::{Deserialize, Serialize};
+
+use super::{BridgeRefusal, Step, TreeId};
+use crate::State;
+
+/// One tree in use and a few in reserve, for each size.
+const STOCKS_MAX: usize = 4;
+/// Ten levels of branches, which every signer derives for every lot.
+const SEEDS_PER_TREE_MAX: u32 = 1 << 20;
+
+/// One seed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seed {
+    /// Its tree.
+    pub tree: TreeId,
+    /// Its place there.
+    pub index: u32,
+}
+
+/// The part of a tree that no lot has yet.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stock {
+    /// The next seed to hand out.
+    pub next: Seed,
+    /// How many are left, that one included.
+    pub left: u32,
+}
+
+impl State {
+    /// How many unused seeds of this size a claimant has.
+    pub fn seeds_left(&self, claimant: Claimant, size: Amount) -> u64 {
+        let stocks = self.seed_stocks.get(&(claimant, size)).into_iter().flatten();
+        stocks.map(|stock| u64::from(stock.left)).sum()
+    }
+
+    /// The root needs no proof: a tree that isn't on Keelchain only voids its owner's Takes.
+    pub(super) fn add_seeds(&mut self, tree: SeedTree) -> Result<(), BridgeRefusal> {
+        let sizes = match tree.owner {
+            Claimant::Operator(_) => self.params().seed_sizes(),
+            Claimant::Quay => vec![self.params().quay_seed_size()],
+        };
+        if !sizes.contains(&tree.seed_size) || tree.count > SEEDS_PER_TREE_MAX {
+            return Err(BridgeRefusal::Unbuildable);
+        }
+        tree.seed(self.founding_context(), 0)?;
+        if self.seed_trees.iter().any(|(_, old)| (old.owner, old.root) == (tree.owner, tree.root)) {
+            return Err(BridgeRefusal::AlreadyDone);
+        }
+        let key = (tree.owner, tree.seed_size);
+        if self.seed_stocks.get(&key).is_some_and(|stocks| stocks.len() >= STOCKS_MAX) {
+            return Err(BridgeRefusal::TooMany);
+        }
+        let id = TreeId(self.next_number(|counters| &mut counters.trees));
+        self.seed_trees.insert(id, tree);
+        let stock = Stock { next: Seed { tree: id, index: 0 }, left: tree.count };
+        self.seed_stocks.upsert(key, |stocks| stocks.push(stock));
+        Ok(())
+    }
+
+    /// A seed is never handed out twice, even if its lot is never made.
+    pub(super) fn take_seed(&mut self, claimant: Claimant, size: Amount) -> Option<Seed> {
+        self.seed_stocks.update(&(claimant, size), |stocks| {
+            let stock = stocks.first_mut()?;
+            let seed = stock.next;
+            (stock.next.index, stock.left) = (seed.index + 1, stock.left - 1);
+            stocks.retain(|stock| stock.left > 0);
+            Some(seed)
+        })?
+    }
+}
+
+impl Step<'_> {
+    pub(super) fn add_own_seeds(
+        &mut self,
+        operator: OperatorId,
+        tree: SeedTree,
+    ) -> Result<(), BridgeRefusal> {
+        self.check_sitting(operator)?;
+        if tree.owner != Claimant::Operator(operator) {
+            return Err(BridgeRefusal::NotYours);
+        }
+        self.add_seeds(tree)
+    }
+}

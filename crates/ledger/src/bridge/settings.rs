@@ -1,0 +1,132 @@
+//! The bridge's constants, and the fees that follow from them.
+
+use bitcoin::{Amount, FeeRate, Script, TxOut};
+use params::Params;
+use serde::{Deserialize, Serialize};
+
+use super::BridgeRefusal;
+use crate::State;
+
+/// A Payout without its users: the baton and its seal, one funding coin, the receipt, change.
+/// Each withdrawal pays for all of it, since it may be alone in its batch.
+const PAYOUT_OVERHEAD_VBYTES: u64 = 560;
+/// Keeps what one request adds to a block's work small.
+const PARTS_MAX: u64 = 4_096;
+
+/// Fixed at genesis. Unlike [`Params`], the fields beside `params` are in no script.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Settings {
+    /// Timeouts, stakes and the veto.
+    pub params: Params,
+    /// How many deposits may share a Sweep. At 1, each deposit has a graph of its own.
+    pub deposits_per_sweep: u32,
+    /// How many plans may be being signed at once. Past that, deposits queue, so that a burst
+    /// can't make every plan miss its deadline.
+    pub signing_plans_max: u32,
+    /// How long a coordinator has to get a plan of one lot signed.
+    pub signing_ms: u64,
+    /// A smaller deposit is never swept, and stays refundable.
+    pub deposit_min: Amount,
+    /// The smallest withdrawal.
+    pub withdrawal_min: Amount,
+    /// The most that one batch pays, and so the most that an operator must front at once.
+    pub batch_max: Amount,
+    /// What a withdrawal pays, in millionths, for its operator's claim and idle coins.
+    pub fee_millionths: u32,
+    /// What a baton should hold: the fees of the timeout paths come out of it.
+    pub baton_value: Amount,
+    /// How long the record of a finished crossing can still be read.
+    pub history_blocks: u32,
+    /// How many deposit addresses Quay watches. The one unused for longest makes room.
+    pub addresses_max: u64,
+}
+
+impl Settings {
+    /// The defaults for these timeouts.
+    pub fn new(params: Params) -> Self {
+        Self {
+            deposits_per_sweep: 1,
+            signing_plans_max: 48,
+            signing_ms: 6_000,
+            deposit_min: Amount::from_sat(100_000),
+            withdrawal_min: Amount::from_sat(10_000),
+            batch_max: params.lot_max / 2,
+            fee_millionths: 100,
+            baton_value: Amount::from_sat(5_000_000),
+            history_blocks: 6 * u32::from(params.refund_blocks),
+            addresses_max: 500_000,
+            params,
+        }
+    }
+
+    /// The whole fee for withdrawing `amount` to `script` while the going rate is `fee_rate`.
+    pub fn quote(
+        &self,
+        fee_rate: FeeRate,
+        script: &Script,
+        amount: Amount,
+    ) -> Result<Amount, BridgeRefusal> {
+        Ok(self.parts(fee_rate, script, amount)?.iter().map(|(_, fee)| *fee).sum())
+    }
+
+    /// The amount and fee of each part that a withdrawal is paid in.
+    pub fn parts(
+        &self,
+        fee_rate: FeeRate,
+        script: &Script,
+        amount: Amount,
+    ) -> Result<Vec<(Amount, Amount)>, BridgeRefusal> {
+        if !is_payable(script) {
+            return Err(BridgeRefusal::UnpayableScript);
+        }
+        let (least, most) = (self.withdrawal_min, self.batch_max * PARTS_MAX);
+        if !(least..=most).contains(&amount) {
+            return Err(BridgeRefusal::AmountOutOfRange { least, most });
+        }
+        let output = TxOut { value: amount, script_pubkey: script.into() };
+        let base = fee_at(fee_rate, PAYOUT_OVERHEAD_VBYTES + output.size() as u64);
+        let share = |part: Amount| (part * self.fee_millionths.into()) / 1_000_000;
+        Ok(split(amount, self.batch_max).map(|part| (part, base + share(part))).collect())
+    }
+}
+
+/// The kinds of script that addresses stand for. Any other might keep its batch from being relayed.
+fn is_payable(script: &Script) -> bool {
+    script.is_p2tr()
+        || script.is_p2wpkh()
+        || script.is_p2wsh()
+        || script.is_p2pkh()
+        || script.is_p2sh()
+}
+
+/// Cuts `total` into the fewest pieces of at most `most`, all of about one size.
+pub(super) fn split(total: Amount, most: Amount) -> impl Iterator<Item = Amount> {
+    let (total, count) = (total.to_sat(), total.to_sat().div_ceil(most.to_sat()));
+    (0..count).map(move |nth| Amount::from_sat(total / count + u64::from(nth < total % count)))
+}
+
+pub(super) fn fee_at(fee_rate: FeeRate, vbytes: u64) -> Amount {
+    fee_rate.fee_vb(vbytes).unwrap_or(Amount::MAX_MONEY)
+}
+
+pub(super) fn scale(fee_rate: FeeRate, percent: u64) -> FeeRate {
+    FeeRate::from_sat_per_kwu(fee_rate.to_sat_per_kwu().saturating_mul(percent) / 100)
+}
+
+impl State {
+    /// Whether this Quay was founded with a bridge. The methods that read the bridge need one.
+    pub fn has_bridge(&self) -> bool {
+        self.settings.contains(&())
+    }
+
+    /// The bridge's constants.
+    pub fn settings(&self) -> &Settings {
+        self.settings.get(&()).expect("callers check that there is a bridge")
+    }
+
+    /// The timeouts.
+    pub fn params(&self) -> &Params {
+        &self.settings().params
+    }
+}

@@ -1,0 +1,78 @@
+//! The order in which a block moves the bridge: facts, then requests, then what they made due.
+
+use std::ops::{Deref, DerefMut};
+
+use super::{BridgeAction, BridgeEvent};
+use crate::{AccountId, Event, Refusal, Slot, State};
+
+/// The state while a block is applied to it.
+pub(crate) struct Step<'a> {
+    pub(crate) state: &'a mut State,
+    pub(crate) events: &'a mut Vec<Event>,
+    pub(crate) slot: Slot,
+}
+
+impl Step<'_> {
+    /// Carries out an admitted action. One that is refused has changed nothing.
+    pub(crate) fn act(
+        &mut self,
+        from: AccountId,
+        action: &BridgeAction,
+    ) -> Result<Option<u64>, Refusal> {
+        use BridgeAction::*;
+        let (operator, sequencer) = (|| self.operator_of(from), || self.sequencer_of(from));
+        match action {
+            Withdraw { script, amount, fee_max } => {
+                return Ok(Some(self.withdraw(from, script, *amount, *fee_max)?.0));
+            }
+            OpenAddress { roster, refund_key } => self.open_address(*roster, from, *refund_key),
+            Reclaim { withdrawal, form } => self.reclaim(*withdrawal, *form),
+            ReportClaim { operator } => self.report_claim(*operator, from),
+            Pay { batch, offer } => self.approve_payout(operator()?, *batch, offer),
+            Pass { batch } => self.pass(operator()?, *batch),
+            Release { lot, release } => self.approve_release(operator()?, *lot, release),
+            Merge(merge) => self.merge(operator()?, merge),
+            CashIn { receipt } => self.cash_in(operator()?, *receipt),
+            AddSeeds(tree) => self.add_own_seeds(operator()?, *tree),
+            Return => self.leave_bench(self.member(from)?),
+            StoreGraph { lot, signatures } => self.store_graph(sequencer()?, *lot, signatures),
+            SweepSent { plan } => self.sweep_sent(sequencer()?, *plan),
+            Accuse { members } => self.accuse(sequencer()?, members),
+            ReportFeeRate(fee_rate) => self.report_fee_rate(sequencer()?, *fee_rate),
+        }?;
+        Ok(None)
+    }
+
+    /// Starts the work that is due. `new_tip` says whether this block brought a Keelchain block.
+    pub(crate) fn close(&mut self, new_tip: bool) {
+        if new_tip {
+            self.forget_history();
+            self.start_escapes();
+            self.cut_harbour_batch();
+        }
+        self.review_plans(new_tip);
+        self.plan_sweeps();
+        self.cut_batches(new_tip);
+        if new_tip {
+            self.approve_own_attempts();
+        }
+    }
+
+    pub(super) fn emit(&mut self, event: BridgeEvent) {
+        self.events.push(Event::Bridge(event));
+    }
+}
+
+impl Deref for Step<'_> {
+    type Target = State;
+
+    fn deref(&self) -> &State {
+        self.state
+    }
+}
+
+impl DerefMut for Step<'_> {
+    fn deref_mut(&mut self) -> &mut State {
+        self.state
+    }
+}

@@ -1,0 +1,146 @@
+//! One node's own copy of Keelchain's recent blocks, indexed to answer what Quay asks.
+
+use std::collections::{HashMap, VecDeque};
+
+use bitcoin::{Amount, Block, BlockHash, OutPoint, Txid};
+use graph::ClaimTag;
+use params::Height;
+
+use super::{BlockId, Mined};
+use crate::OutputKey;
+
+/// Where an input is: the order of these is the order of the chain.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Place {
+    pub(super) height: Height,
+    pub(super) transaction: u32,
+    pub(super) input: u32,
+}
+
+/// A taproot output.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Output {
+    pub(super) key: OutputKey,
+    pub(super) transaction: u32,
+    pub(super) vout: u32,
+    pub(super) value: Amount,
+}
+
+#[derive(Debug, Clone)]
+pub(super) struct Summary {
+    pub(super) hash: BlockHash,
+    txids: Vec<Txid>,
+    spent: Vec<OutPoint>,
+    /// Sorted by key.
+    pub(super) outputs: Vec<Output>,
+    /// Transactions that say they are Claims.
+    pub(super) claims: Vec<(ClaimTag, Txid)>,
+}
+
+/// A run of consecutive blocks. Start it at [`crate::State::first_needed_block`], feed it a
+/// follower's connects and disconnects, and prune it to that height as Quay moves on.
+#[derive(Debug, Clone)]
+pub struct View {
+    first: Height,
+    blocks: VecDeque<Summary>,
+    spends: HashMap<OutPoint, Place>,
+}
+
+impl View {
+    /// An empty view, whose first block will be at `first`.
+    pub fn starting_at(first: Height) -> Self {
+        Self { first, blocks: VecDeque::new(), spends: HashMap::new() }
+    }
+
+    /// The height of its first block.
+    pub fn first(&self) -> Height {
+        self.first
+    }
+
+    /// Its newest block.
+    pub fn tip(&self) -> Option<BlockId> {
+        let hash = self.blocks.back()?.hash;
+        Some(BlockId { height: self.first + (self.blocks.len() as u32 - 1), hash })
+    }
+
+    /// Its block at `height`.
+    pub fn block_id(&self, height: Height) -> Option<BlockId> {
+        Some(BlockId { height, hash: self.block(height)?.hash })
+    }
+
+    /// What spends `outpoint` in these blocks.
+    pub fn spender(&self, outpoint: &OutPoint) -> Option<Mined> {
+        self.place_of_spend(outpoint).map(|place| self.mined_at(place))
+    }
+
+    /// Adds the block after the tip.
+    pub fn connect(&mut self, block: &Block) {
+        let height = self.first + self.blocks.len() as u32;
+        let mut summary = Summary {
+            hash: block.block_hash(),
+            txids: block.txdata.iter().map(|transaction| transaction.compute_txid()).collect(),
+            spent: Vec::new(),
+            outputs: Vec::new(),
+            claims: Vec::new(),
+        };
+        // A coinbase spends nothing, and can't be swept before a deposit's timeout.
+        for (transaction, body) in (0..).zip(&block.txdata).filter(|(_, it)| !it.is_coinbase()) {
+            for (input, spend) in (0..).zip(&body.input) {
+                self.spends.insert(spend.previous_output, Place { height, transaction, input });
+                summary.spent.push(spend.previous_output);
+            }
+            summary.outputs.extend((0..).zip(&body.output).filter_map(|(vout, output)| {
+                let key = OutputKey::of(&output.script_pubkey)?;
+                Some(Output { key, transaction, vout, value: output.value })
+            }));
+            summary.claims.extend(ClaimTag::read(body).map(|tag| (tag, summary.txid(transaction))));
+        }
+        summary.outputs.sort_by_key(|output| output.key);
+        self.blocks.push_back(summary);
+    }
+
+    /// Removes the tip. An empty view then starts one block earlier.
+    pub fn disconnect(&mut self) {
+        match self.blocks.pop_back() {
+            Some(summary) => self.unindex(&summary),
+            None => self.first = Height(self.first.0.saturating_sub(1)),
+        }
+    }
+
+    /// Forgets the blocks before `first`, but never the tip.
+    pub fn prune(&mut self, first: Height) {
+        while self.first < first && self.blocks.len() > 1 {
+            let summary = self.blocks.pop_front().expect("there are at least two");
+            self.unindex(&summary);
+            self.first = self.first + 1u32;
+        }
+    }
+
+    pub(super) fn block(&self, height: Height) -> Option<&Summary> {
+        self.blocks.get(height.0.checked_sub(self.first.0)? as usize)
+    }
+
+    pub(super) fn place_of_spend(&self, outpoint: &OutPoint) -> Option<Place> {
+        self.spends.get(outpoint).copied()
+    }
+
+    pub(super) fn mined_at(&self, place: Place) -> Mined {
+        let block = self.block(place.height).expect("a spend is unindexed with its block");
+        Mined { txid: block.txid(place.transaction), height: place.height }
+    }
+
+    fn unindex(&mut self, summary: &Summary) {
+        summary.spent.iter().for_each(|outpoint| _ = self.spends.remove(outpoint));
+    }
+}
+
+impl Summary {
+    pub(super) fn txid(&self, transaction: u32) -> Txid {
+        self.txids[transaction as usize]
+    }
+
+    pub(super) fn paying(&self, key: OutputKey) -> impl Iterator<Item = &Output> {
+        let start = self.outputs.partition_point(|output| output.key < key);
+        self.outputs[start..].iter().take_while(move |output| output.key == key)
+    }
+}

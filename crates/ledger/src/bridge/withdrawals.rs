@@ -1,0 +1,113 @@
+//! A withdrawal, from escrow to its one ending: paid on Keelchain, or back on Quay.
+
+use bitcoin::{Amount, Script, ScriptBuf, TxOut};
+use params::Height;
+use serde::{Deserialize, Serialize};
+
+use super::{BatchId, BridgeEvent, BridgeRefusal, Mined, ReclaimForm, Record, Step, WithdrawalId};
+use crate::{AccountId, Refusal, State};
+
+/// A withdrawal, or one part of a large one.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Withdrawal {
+    /// Whose it is.
+    pub account: AccountId,
+    /// Where it is paid.
+    pub script: ScriptBuf,
+    /// What is paid there.
+    pub amount: Amount,
+    /// What its operator gets on top. Escrow holds both.
+    pub fee: Amount,
+    /// Keelchain's height, as Quay knew it, when it was asked for.
+    pub requested: Height,
+    /// How many parts of the same request follow it, under the next numbers.
+    pub parts_after: u32,
+    /// The timeout path that its owner chose, if it came to that.
+    pub reclaim: Option<ReclaimForm>,
+    /// How far it has come.
+    pub status: WithdrawalStatus,
+}
+
+/// The state of a withdrawal.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum WithdrawalStatus {
+    /// It waits for a batch.
+    Queued,
+    /// It is in this batch, whose row shows a payout once one is mined.
+    Batched(BatchId),
+    /// No operator can pay it any more, and it waits for a lot to reach the harbour.
+    Escaping,
+    /// Its payout is buried.
+    Paid(Mined),
+    /// Its amount and fee went back to its account when Quay reached this Keelchain block.
+    Reclaimed(Height),
+}
+
+impl Withdrawal {
+    /// Its output in a payout.
+    pub fn output(&self) -> TxOut {
+        TxOut { value: self.amount, script_pubkey: self.script.clone() }
+    }
+}
+
+impl State {
+    /// What a withdrawal would put in escrow.
+    pub(crate) fn escrow_for(
+        &self,
+        script: &Script,
+        amount: Amount,
+        fee_max: Amount,
+    ) -> Result<Amount, BridgeRefusal> {
+        let fee = self.settings().quote(self.keelchain().fee_rate, script, amount)?;
+        if fee > fee_max { Err(BridgeRefusal::FeeOverCap { fee }) } else { Ok(amount + fee) }
+    }
+}
+
+impl Step<'_> {
+    pub(super) fn withdraw(
+        &mut self,
+        account: AccountId,
+        script: &Script,
+        amount: Amount,
+        fee_max: Amount,
+    ) -> Result<WithdrawalId, Refusal> {
+        let escrow = self.escrow_for(script, amount, fee_max)?;
+        let parts = self.settings().parts(self.keelchain().fee_rate, script, amount)?;
+        self.debit(account, escrow)?;
+        let first = WithdrawalId(self.counters.get(&()).map_or(0, |next| next.withdrawals));
+        for (parts_after, (amount, fee)) in (0..parts.len() as u32).rev().zip(parts) {
+            let id = WithdrawalId(self.next_number(|counters| &mut counters.withdrawals));
+            let withdrawal = Withdrawal {
+                account,
+                script: script.into(),
+                amount,
+                fee,
+                requested: self.tip(),
+                parts_after,
+                reclaim: None,
+                status: WithdrawalStatus::Queued,
+            };
+            self.withdrawals.insert(id, withdrawal);
+            self.queued.insert(id, ());
+            let script = script.into();
+            self.emit(BridgeEvent::Escrowed { withdrawal: id, account, script, amount, fee });
+        }
+        Ok(first)
+    }
+
+    pub(super) fn set_withdrawal_status(&mut self, id: WithdrawalId, status: WithdrawalStatus) {
+        self.withdrawals.update(&id, |withdrawal| withdrawal.status = status);
+        match status {
+            WithdrawalStatus::Queued => _ = self.queued.insert(id, ()),
+            WithdrawalStatus::Batched(_) | WithdrawalStatus::Escaping => {
+                _ = self.queued.remove(&id)
+            }
+            WithdrawalStatus::Paid(_) | WithdrawalStatus::Reclaimed(_) => {
+                self.queued.remove(&id);
+                self.escaping.remove(&id);
+                self.keep_for_a_while(Record::Withdrawal(id));
+            }
+        }
+    }
+}
