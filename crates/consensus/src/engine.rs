@@ -30,7 +30,7 @@ use crate::stores::{BUFFER_BYTES, EPOCHS, MAILBOX_MESSAGES, Marshal, Stores, VIE
 use crate::turns::Turns;
 use crate::{
     Application, Block, BlockFormat, Chain, Channel, Evidence, Inbox, Links, Member, Outbox,
-    Scheme, Status, Timing,
+    Scheme, Status, Taps, Timing,
 };
 
 /// How long one peer gets to supply a missing block or certificate, before another is asked.
@@ -71,7 +71,8 @@ pub enum StartError {
     Blocks(#[from] archive::Error),
 }
 
-type Run = Box<dyn FnOnce(Arc<dyn Application>) -> BoxFuture<'static, ()> + Send>;
+/// Rejoins the network and votes. The future ends only if a part of the engine stops.
+pub type Run = Box<dyn FnOnce(Arc<dyn Application>) -> BoxFuture<'static, ()> + Send>;
 
 /// An engine that serves its blocks, and has not begun to vote.
 pub struct Started {
@@ -81,7 +82,9 @@ pub struct Started {
     pub requests: (Outbox, Inbox),
     /// See [`Channel::Snapshots`].
     pub snapshots: (Outbox, Inbox),
-    /// Rejoins the network and votes. The future ends only if a part of the engine stops.
+    /// See [`Taps`].
+    pub taps: Taps,
+    /// See [`Run`].
     pub run: Run,
 }
 
@@ -100,6 +103,7 @@ where
 {
     let committee = config.member.committee.clone();
     let me = config.member.key.public_key();
+    let taps = links.taps(&committee);
     let stores = Stores::new(&config.disk, committee.seats().len());
     let standing = Standing::genesis(config.timing.views_a_turn());
     let standing = standing.with_log(context.child("log"), &stores).await?;
@@ -142,7 +146,7 @@ where
     let standing = Arc::new(Mutex::new(standing));
     let voter = Voter { context, config, stores, marshal, standing, status, parts };
     let run = Box::new(|application| voter.run(application, links).map(drop).boxed());
-    Ok(Started { chain, requests, snapshots, run })
+    Ok(Started { chain, requests, snapshots, taps, run })
 }
 
 /// The half of the engine that signs.

@@ -85,6 +85,25 @@ impl<S, R, P, B> Links<S, R, P, B> {
     }
 }
 
+impl<S: Sender<PublicKey = PublicKey>, R, P, B> Links<S, R, P, B> {
+    pub(crate) fn taps(&self, committee: &Committee) -> Taps {
+        let senders = self.channels.iter().flatten();
+        Taps(senders.map(|(sender, _)| Outbox::new(committee, sender.clone())).collect())
+    }
+}
+
+/// The sending end of every channel. An honest sequencer has no use for them, but a test's cheat
+/// needs them to say what the engine never would.
+#[derive(Clone)]
+pub struct Taps(Vec<Outbox>);
+
+impl Taps {
+    /// Sends on `channel` as this node.
+    pub fn outbox(&self, channel: Channel) -> &Outbox {
+        &self.0[channel as usize]
+    }
+}
+
 /// Messages from other sequencers, with the seat that each came from.
 pub type Inbox = BoxStream<'static, (Seat, Bytes)>;
 
@@ -97,6 +116,13 @@ pub struct Outbox {
 }
 
 impl Outbox {
+    fn new(committee: &Committee, sender: impl Sender<PublicKey = PublicKey>) -> Self {
+        let send = Arc::new(move |recipients, message: Bytes| {
+            sender.clone().send(recipients, message, false);
+        });
+        Self { committee: committee.clone(), send }
+    }
+
     /// Sends to one sequencer.
     pub fn send(&self, seat: Seat, message: Bytes) {
         if let Some(key) = self.committee.key(seat) {
@@ -115,9 +141,6 @@ pub(crate) fn by_seat(
     committee: &Committee,
     (sender, receiver): (impl Sender<PublicKey = PublicKey>, impl Receiver<PublicKey = PublicKey>),
 ) -> (Outbox, Inbox) {
-    let send = Arc::new(move |recipients, message: Bytes| {
-        sender.clone().send(recipients, message, false);
-    });
     let inbox = futures::stream::unfold(
         (committee.clone(), receiver),
         async |(committee, mut receiver)| {
@@ -125,5 +148,5 @@ pub(crate) fn by_seat(
             Some(((committee.seat(&peer)?, message.into()), (committee, receiver)))
         },
     );
-    (Outbox { committee: committee.clone(), send }, inbox.boxed())
+    (Outbox::new(committee, sender), inbox.boxed())
 }
