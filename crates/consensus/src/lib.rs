@@ -28,7 +28,7 @@ pub use evidence::{Ballot, Evidence, SignedVote};
 pub use links::{Channel, Inbox, Links, Outbox, Taps};
 pub use scheme::Scheme;
 pub use timing::Timing;
-pub use turns::{Ancestry, Application, Opening};
+pub use turns::{Ancestry, Application, Opening, Stage};
 
 use commonware_consensus::simplex::types;
 use commonware_cryptography::sha256::Digest;

@@ -59,7 +59,7 @@ impl Timing {
     }
 
     /// A turn has a view for each slot, so that a busy leader's turn ends with no extra messages.
-    pub(crate) fn views_a_turn(&self) -> TermLength {
+    pub fn views_a_turn(&self) -> TermLength {
         let slots = u32::try_from(self.turn.as_millis() / Self::SLOT.as_millis());
         TermLength::new(NonZeroU32::new(slots.unwrap_or(u32::MAX)).unwrap_or(NonZeroU32::MIN))
     }

@@ -4,6 +4,9 @@
 //! declining to propose, and the others skip the views that are left. If it doesn't, they refuse its
 //! blocks. The first block of a turn is always allowed, so a turn shorter than a view still makes one.
 
+#[cfg(test)]
+mod tests;
+
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -25,6 +28,17 @@ use crate::{Block, Committee, Scheme, Seat, Timing};
 /// A block, then its parent, and so on back. Some of them may not be confirmed yet.
 pub type Ancestry = BoxStream<'static, Block>;
 
+/// Where in the engine's sequence of views a block is proposed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stage {
+    /// Whose turn it is.
+    pub leader: Seat,
+    /// The block's view.
+    pub view: u64,
+    /// Its parent's.
+    pub parent_view: u64,
+}
+
 /// A leader's chance to make a block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Opening {
@@ -37,10 +51,10 @@ pub struct Opening {
 /// What is being ordered. The engine drops these futures when their view ends.
 pub trait Application: Send + Sync + 'static {
     /// Makes a block on top of `parent` as soon as there is work. `None` gives up the turn.
-    fn propose(&self, parent: Ancestry, opening: Opening) -> BoxFuture<'_, Option<Block>>;
+    fn propose(&self, stage: Stage, parent: Ancestry, opening: Opening) -> BoxFuture<'_, Option<Block>>;
 
     /// Whether the first block of `ancestry` deserves a vote. It stays pending while that may change.
-    fn verify(&self, leader: Seat, ancestry: Ancestry) -> BoxFuture<'_, bool>;
+    fn verify(&self, stage: Stage, ancestry: Ancestry) -> BoxFuture<'_, bool>;
 }
 
 /// When the current turn began and the last block was made, by this node's clock alone.
@@ -96,6 +110,14 @@ impl Turns {
         let clock = TurnClock { timing, turn: View::zero(), began: never, last_block: never };
         Self { application, committee, guard, clock: Arc::new(Mutex::new(clock)) }
     }
+
+    fn stage(&self, context: &Context<Digest, PublicKey>) -> Stage {
+        Stage {
+            leader: self.committee.seat(&context.leader).expect("leaders are in the committee"),
+            view: context.round.view().get(),
+            parent_view: context.parent.0.get(),
+        }
+    }
 }
 
 impl<E: Clock> commonware_consensus::Application<E> for Turns {
@@ -117,7 +139,7 @@ impl<E: Clock> commonware_consensus::Application<E> for Turns {
         let opening = self.clock.lock().opening(view, now)?;
         let slot = self.clock.lock().last_block.min(now) + Timing::SLOT;
         runtime.sleep_until(slot).await;
-        let block = self.application.propose(erase(ancestry), opening).await?;
+        let block = self.application.propose(self.stage(&context), erase(ancestry), opening).await?;
         self.clock.lock().last_block = runtime.current();
         let digest = block.id.digest.into();
         Some(Digested::precomputed(block, digest))
@@ -133,8 +155,7 @@ impl<E: Clock> commonware_consensus::Application<E> for Turns {
         if self.clock.lock().is_overdue(context.round.view(), now) {
             return false;
         }
-        let leader = self.committee.seat(&context.leader).expect("leaders are in the committee");
-        self.application.verify(leader, erase(ancestry)).await
+        self.application.verify(self.stage(&context), erase(ancestry)).await
     }
 }
 

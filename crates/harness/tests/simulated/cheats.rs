@@ -1,0 +1,85 @@
+//! Three of twelve sequencers cheat with their real keys.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use harness::cheats::sequencer::{Censor, Equivocator};
+use rand::seq::SliceRandom;
+
+use crate::network::Machine;
+use crate::world::{Conduct, SHORT_TURN_MS, World, honest, simulate};
+
+const CHEATS: [Machine; 3] = [0, 1, 2];
+
+/// Whom `machine` holds evidence against.
+fn accused(world: &World, machine: Machine) -> BTreeSet<Machine> {
+    let status = world.running[&machine].chain.status();
+    status.borrow().evidence.iter().map(|evidence| evidence.sequencer.0.into()).collect()
+}
+
+#[test]
+fn three_equivocators_fork_nothing_and_the_evidence_outlives_a_restart() {
+    simulate(12, SHORT_TURN_MS, async |mut world| {
+        let conduct: Conduct =
+            Arc::new(|node, setup, taps| Arc::new(Equivocator::new(honest(node), setup, taps).unwrap()));
+        world.conduct.extend(CHEATS.map(|cheat| (cheat, conduct.clone())));
+        world.launch().await;
+        world.progress(60).await;
+        world.settle(&CHEATS).await;
+        assert_eq!(world.equivocators(), CHEATS.into());
+        assert!((3..12).all(|machine| accused(&world, machine).is_subset(&CHEATS.into())));
+
+        let disk = world.kill([4]).await;
+        world.partition(&[4], &CHEATS);
+        world.restart(disk).await;
+        world.pass_ms(10).await;
+        assert_eq!(accused(&world, 4), CHEATS.into());
+        assert!(world.running[&4].setup.monitor.health().alarms.contains_key("equivocation"));
+    });
+}
+
+/// Each cheat's key runs on two honest machines, which are kept on opposite sides of partitions
+/// that shift.
+#[test]
+fn three_pairs_of_twins_fork_nothing() {
+    simulate(12, SHORT_TURN_MS, async |mut world| {
+        let twins = CHEATS.map(|cheat| cheat + 12);
+        for twin in twins {
+            world.start(twin, None).await;
+        }
+        world.launch().await;
+        let mut others: Vec<_> = (3..12).collect();
+        for with_the_first in [6, 3, 5, 6, 4, 3, 7, 2] {
+            others.shuffle(&mut world.context);
+            let (first, second) = others.split_at(with_the_first);
+            world.partition(&[&CHEATS, first].concat(), &[&twins, second].concat());
+            world.pass_ms(900).await;
+            world.heal();
+            world.pass_ms(300).await;
+        }
+        world.progress(40).await;
+        world.settle(&[CHEATS, twins].concat()).await;
+        assert!(!world.equivocators().is_empty(), "the twins never differed");
+    });
+}
+
+#[test]
+fn a_censor_delays_a_transfer_only_until_an_honest_turn() {
+    simulate(12, SHORT_TURN_MS, async |mut world| {
+        let conduct: Conduct = Arc::new(|node, setup, _| Arc::new(Censor::new(honest(node), setup)));
+        world.conduct.extend(CHEATS.map(|cheat| (cheat, conduct.clone())));
+        world.launch().await;
+        world.traffic.lock().never_resends = true;
+        let since = world.now();
+        for _ in 0..30 {
+            world.pass_ms(100).await;
+            let oldest = world.traffic.lock().waiting.iter().map(|(_, sent)| *sent).min();
+            let waited = world.now().duration_since(oldest.unwrap_or(world.now())).unwrap();
+            assert!(waited.as_millis() < 6 * u128::from(SHORT_TURN_MS), "waited {waited:?}");
+        }
+        let mut censored = world.record.blocks_since(since);
+        censored.retain(|block| CHEATS.contains(&block.header.proposer.0.into()));
+        assert!(!censored.is_empty() && censored.iter().all(|block| block.requests == 0));
+        world.settle(&[]).await;
+    });
+}

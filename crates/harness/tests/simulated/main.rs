@@ -1,0 +1,15 @@
+//! Production sequencers under load and faults, in commonware's seeded simulator.
+//!
+//! Only the links, the clock and the engine's disk are simulated. Every test ends with the same
+//! audit of what was voted and confirmed: see [`record::Record`] and [`world::World::settle`].
+//! `SIMULATION_SEED=n` runs the tests on another seed.
+#![allow(clippy::unwrap_used, reason = "the helpers of tests fail as tests do")]
+
+mod cheats;
+mod crashes;
+mod disks;
+mod network;
+mod record;
+mod traffic;
+mod turns;
+mod world;

@@ -1,0 +1,181 @@
+//! Links between simulated machines, which delay, cut and overhear messages.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use commonware_actor::{Feedback, Unreliable};
+use commonware_codec::{Decode, Encode};
+use commonware_cryptography::ed25519::PublicKey;
+use commonware_p2p::utils::StaticProvider;
+use commonware_p2p::{BlockedSubscription, Blocker, CheckedSender, LimitedSender, Recipients};
+use commonware_runtime::deterministic::Context;
+use commonware_runtime::{Clock, IoBuf, IoBufs};
+use commonware_utils::channel::ring;
+use commonware_utils::ordered::Set;
+use consensus::{Channel, Committee, Links, Seat, rejoin};
+use parking_lot::Mutex;
+use rand::RngExt;
+use tokio::sync::mpsc;
+
+use crate::record::Record;
+
+/// A machine's number. The first ones are the sequencers in order, and any others are their twins.
+pub type Machine = usize;
+type Delivery = (SystemTime, PublicKey, Bytes);
+
+pub struct Wires {
+    context: Context,
+    inboxes: BTreeMap<(Machine, u8), (PublicKey, mpsc::Sender<Delivery>)>,
+    /// Each message takes from one to three times this long.
+    pub delay: Duration,
+    /// Pairs of sender and receiver between which nothing passes.
+    pub cut: BTreeSet<(Machine, Machine)>,
+    /// Blinds the rejoin rule, by taking the certificates out of every answer.
+    pub hides_history: bool,
+}
+
+#[derive(Clone)]
+pub struct Network {
+    pub wires: Arc<Mutex<Wires>>,
+    clock: Arc<Context>,
+    committee: Committee,
+    record: Record,
+}
+
+impl Network {
+    pub fn new(context: Context, clock: Context, committee: Committee, record: Record) -> Self {
+        let (inboxes, cut) = Default::default();
+        let delay = Duration::from_millis(1);
+        let wires = Wires { context, inboxes, delay, cut, hides_history: false };
+        Self { wires: Arc::new(Mutex::new(wires)), clock: Arc::new(clock), committee, record }
+    }
+
+    /// Plugs in `machine` with the identity of `seat`, in place of its earlier run.
+    pub async fn join(
+        &self,
+        machine: Machine,
+        seat: Seat,
+    ) -> Links<Sender, Receiver, StaticProvider<PublicKey>, Forgiving> {
+        let keys = self.committee.seats().map(|seat| self.key(seat));
+        let peers = StaticProvider::new(0, Set::from_iter_dedup(keys));
+        Links::open(peers, Forgiving::default(), |channel| {
+            let burst = channel.quota().burst_size().get() as usize;
+            let (inbox, queue) = mpsc::channel(burst * self.committee.seats().len());
+            self.wires.lock().inboxes.insert((machine, channel as u8), (self.key(seat), inbox));
+            let sender = Sender { network: self.clone(), machine, seat, channel };
+            std::future::ready((sender, Receiver { clock: self.clock.clone(), queue, next: None }))
+        })
+        .await
+    }
+
+    fn key(&self, seat: Seat) -> PublicKey {
+        self.committee.key(seat).unwrap().clone()
+    }
+}
+
+#[derive(Clone)]
+pub struct Sender {
+    network: Network,
+    machine: Machine,
+    seat: Seat,
+    channel: Channel,
+}
+
+pub struct Addressed<'a>(&'a Sender, Vec<PublicKey>);
+
+impl LimitedSender for Sender {
+    type PublicKey = PublicKey;
+    type Checked<'a> = Addressed<'a>;
+
+    fn check(&mut self, recipients: Recipients<PublicKey>) -> Result<Addressed<'_>, SystemTime> {
+        let network = &self.network;
+        let mut keys = match recipients {
+            Recipients::All => network.committee.seats().map(|seat| network.key(seat)).collect(),
+            Recipients::Some(keys) => keys,
+            Recipients::One(key) => vec![key],
+        };
+        keys.retain(|key| *key != network.key(self.seat));
+        Ok(Addressed(self, keys))
+    }
+}
+
+impl CheckedSender for Addressed<'_> {
+    type PublicKey = PublicKey;
+
+    fn recipients(&self) -> Vec<PublicKey> {
+        self.1.clone()
+    }
+
+    fn send(self, message: impl Into<IoBufs> + Send, _: bool) -> Unreliable<Feedback> {
+        let Self(Sender { network, machine, seat, channel }, recipients) = self;
+        let mut message = Bytes::from(message.into().coalesce());
+        network.record.overhear(*seat, *channel, &message);
+        let Wires { context, inboxes, delay, cut, hides_history } = &mut *network.wires.lock();
+        if *hides_history && *channel == Channel::Rejoin {
+            let sequencers = network.committee.seats().len();
+            let mut hidden = rejoin::Message::decode_cfg(message, &sequencers).unwrap();
+            hidden.certificates.iter_mut().for_each(Vec::clear);
+            message = hidden.encode();
+        }
+        for (&(to, on), (key, inbox)) in inboxes.iter() {
+            if on == *channel as u8 && recipients.contains(key) && !cut.contains(&(*machine, to)) {
+                let due = context.current() + delay.mul_f64(context.random_range(1.0..3.0));
+                let _lost_if_full = inbox.try_send((due, network.key(*seat), message.clone()));
+            }
+        }
+        Unreliable::new(Feedback::Ok)
+    }
+}
+
+pub struct Receiver {
+    clock: Arc<Context>,
+    queue: mpsc::Receiver<Delivery>,
+    next: Option<Delivery>,
+}
+
+impl fmt::Debug for Receiver {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.queue.fmt(formatter)
+    }
+}
+
+impl commonware_p2p::Receiver for Receiver {
+    type Error = commonware_runtime::Error;
+    type PublicKey = PublicKey;
+
+    async fn recv(&mut self) -> Result<(PublicKey, IoBuf), Self::Error> {
+        if self.next.is_none() {
+            self.next = self.queue.recv().await;
+        }
+        let (due, ..) = self.next.as_ref().ok_or(Self::Error::Closed)?;
+        self.clock.sleep_until(*due).await;
+        let (_, from, message) = self.next.take().unwrap();
+        Ok((from, message.into()))
+    }
+
+    fn capacity(&self) -> NonZeroUsize {
+        self.queue.max_capacity().try_into().unwrap()
+    }
+}
+
+/// Cuts nobody off, so that a cheat can go on cheating for the whole test.
+#[derive(Clone, Default)]
+pub struct Forgiving(Arc<Mutex<Vec<ring::Sender<Set<PublicKey>>>>>);
+
+impl Blocker for Forgiving {
+    type PublicKey = PublicKey;
+
+    fn block(&mut self, _: PublicKey) -> Feedback {
+        Feedback::Ok
+    }
+
+    fn blocked(&mut self) -> BlockedSubscription<PublicKey> {
+        let (kept_open, subscription) = ring::channel(NonZeroUsize::MIN);
+        self.0.lock().push(kept_open);
+        subscription
+    }
+}

@@ -1,0 +1,116 @@
+//! Who leads and for how long, when nothing fails.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use commonware_runtime::Clock;
+use ledger::{Blob, State};
+use sequencer::Witness;
+use tokio::sync::watch;
+
+use crate::record::Confirmed;
+use crate::world::{LONG_TURN_MS, SHORT_TURN_MS, simulate};
+
+/// The time from each turn's first block to the next turn's.
+fn turns_ms(blocks: &[Confirmed]) -> Vec<u64> {
+    let turns = blocks.chunk_by(|one, next| one.header.proposer == next.header.proposer);
+    let starts: Vec<_> = turns.skip(1).map(|turn| turn[0].header.time_ms).collect();
+    starts.windows(2).map(|pair| pair[1] - pair[0]).collect()
+}
+
+#[test]
+fn the_lead_passes_every_thirty_seconds_and_an_idle_leader_only_beats() {
+    simulate(4, LONG_TURN_MS, async |mut world| {
+        world.launch().await;
+        world.settle(&[]).await;
+        let since = world.now();
+        world.pass_ms(3 * LONG_TURN_MS + 5_000).await;
+        let blocks = world.record.blocks_since(since);
+        let turns = turns_ms(&blocks);
+        assert!(turns.len() == 2 && turns.iter().all(|ms| ms.abs_diff(30_000) < 700), "{turns:?}");
+        assert!(blocks.len() < 2 * 95, "{} idle blocks in 95 s", blocks.len());
+    });
+}
+
+#[test]
+fn short_turns_go_round_all_twelve_under_load() {
+    simulate(12, SHORT_TURN_MS, async |mut world| {
+        world.launch().await;
+        let since = world.now();
+        world.pass_ms(3_000).await;
+        let blocks = world.record.blocks_since(since);
+        let leaders: BTreeSet<_> = blocks.iter().map(|block| block.header.proposer).collect();
+        assert_eq!(leaders.len(), 12);
+        let turns = turns_ms(&blocks);
+        assert!(turns.iter().all(|ms| (50..=200).contains(ms)), "{turns:?}");
+        world.settle(&[]).await;
+    });
+}
+
+#[test]
+fn turns_shorter_than_a_view_still_make_blocks() {
+    for turn_ms in [25, 50] {
+        simulate(4, turn_ms, async |mut world| {
+            world.network.wires.lock().delay = Duration::from_millis(40);
+            world.launch().await;
+            world.progress(30).await;
+            world.settle(&[]).await;
+        });
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let play = || {
+        simulate(4, SHORT_TURN_MS, async |mut world| {
+            world.launch().await;
+            let disks = world.kill([world.leader()]).await;
+            world.progress(20).await;
+            world.restart(disks).await;
+            world.progress(20).await;
+            (world.context.auditor().state(), world.context.current())
+        })
+    };
+    assert_eq!(play(), play());
+}
+
+/// Has one fact to offer, once it has been shown it.
+struct Onlooker(watch::Sender<()>, parking_lot::Mutex<bool>);
+
+impl Witness for Onlooker {
+    fn changes(&self) -> watch::Receiver<()> {
+        self.0.subscribe()
+    }
+
+    fn facts(&self, _: &State) -> Option<Blob> {
+        self.1.lock().then(|| Blob::from(vec![1]))
+    }
+
+    fn agrees(&self, _: &State, _: &Blob) -> Option<bool> {
+        self.1.lock().then_some(true)
+    }
+}
+
+#[test]
+fn facts_are_confirmed_only_once_a_quorum_has_seen_them() {
+    simulate(4, SHORT_TURN_MS, async |mut world| {
+        let onlookers = [(); 4].map(|()| Arc::new(Onlooker(Default::default(), false.into())));
+        for (machine, onlooker) in onlookers.clone().into_iter().enumerate() {
+            world.conduct.insert(machine, Arc::new(move |node, _, _| node.proposer(onlooker.clone())));
+        }
+        let show = |machine: usize| {
+            *onlookers[machine].1.lock() = true;
+            onlookers[machine].0.send_replace(());
+        };
+        world.launch().await;
+        let since = world.now();
+        show(0);
+        show(1);
+        world.progress(30).await;
+        assert!(world.record.blocks_since(since).iter().all(|block| !block.has_facts));
+        show(2);
+        world.until("facts", |w| w.record.blocks_since(since).iter().any(|b| b.has_facts)).await;
+        world.settle(&[]).await;
+    });
+}
