@@ -12,6 +12,8 @@ use clap::{Args, Parser};
 enum Cli {
     /// Run the simulated base ledger.
     Keelchain(keelchain::Arguments),
+    /// Order Quay's requests into blocks, as one of its sequencers.
+    Sequencer(Role),
     /// Follow Quay and serve its API, so that readers add no load to the sequencers.
     Relay(Role),
 }
@@ -27,6 +29,7 @@ struct Role {
 fn main() -> anyhow::Result<()> {
     match Cli::parse() {
         Cli::Keelchain(arguments) => keelchain::run(arguments),
+        Cli::Sequencer(role) => sequencer::main(&role.config),
         Cli::Relay(role) => relay::main(&role.config),
     }
 }

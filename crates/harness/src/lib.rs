@@ -1,3 +1,4 @@
 //! Local clusters of real processes, and the faults that are done to them.
 
+pub mod cheats;
 pub mod cluster;

@@ -51,7 +51,12 @@ pub struct Opening {
 /// What is being ordered. The engine drops these futures when their view ends.
 pub trait Application: Send + Sync + 'static {
     /// Makes a block on top of `parent` as soon as there is work. `None` gives up the turn.
-    fn propose(&self, stage: Stage, parent: Ancestry, opening: Opening) -> BoxFuture<'_, Option<Block>>;
+    fn propose(
+        &self,
+        stage: Stage,
+        parent: Ancestry,
+        opening: Opening,
+    ) -> BoxFuture<'_, Option<Block>>;
 
     /// Whether the first block of `ancestry` deserves a vote. It stays pending while that may change.
     fn verify(&self, stage: Stage, ancestry: Ancestry) -> BoxFuture<'_, bool>;
@@ -139,7 +144,8 @@ impl<E: Clock> commonware_consensus::Application<E> for Turns {
         let opening = self.clock.lock().opening(view, now)?;
         let slot = self.clock.lock().last_block.min(now) + Timing::SLOT;
         runtime.sleep_until(slot).await;
-        let block = self.application.propose(self.stage(&context), erase(ancestry), opening).await?;
+        let block =
+            self.application.propose(self.stage(&context), erase(ancestry), opening).await?;
         self.clock.lock().last_block = runtime.current();
         let digest = block.id.digest.into();
         Some(Digested::precomputed(block, digest))

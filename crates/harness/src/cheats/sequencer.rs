@@ -37,7 +37,12 @@ impl Censor {
 }
 
 impl Application for Censor {
-    fn propose(&self, stage: Stage, parent: Ancestry, opening: Opening) -> BoxFuture<'_, Option<Block>> {
+    fn propose(
+        &self,
+        stage: Stage,
+        parent: Ancestry,
+        opening: Opening,
+    ) -> BoxFuture<'_, Option<Block>> {
         let honest = self.honest.propose(stage, parent, opening);
         async { emptied(&self.replica, &honest.await?, 0) }.boxed()
     }
@@ -62,7 +67,8 @@ impl Equivocator {
     /// Wraps the `honest` proposer of the sequencer with this `setup` and these `taps`.
     pub fn new(honest: Arc<dyn Application>, setup: &Setup, taps: Taps) -> anyhow::Result<Self> {
         let committee = setup.member()?.committee;
-        let keys = Set::from_iter_dedup(committee.seats().filter_map(|s| committee.key(s).cloned()));
+        let keys =
+            Set::from_iter_dedup(committee.seats().filter_map(|s| committee.key(s).cloned()));
         let namespace = quay_proof::vote_namespace(setup.replica.network());
         let private = PrivateKey::decode(setup.secret.derive(KEY_PURPOSE).encode())?;
         let key = Scheme::signer(&namespace, keys, private).expect("a member's key is listed");
@@ -86,7 +92,12 @@ impl Equivocator {
 }
 
 impl Application for Equivocator {
-    fn propose(&self, stage: Stage, parent: Ancestry, opening: Opening) -> BoxFuture<'_, Option<Block>> {
+    fn propose(
+        &self,
+        stage: Stage,
+        parent: Ancestry,
+        opening: Opening,
+    ) -> BoxFuture<'_, Option<Block>> {
         async move {
             let block = self.honest.propose(stage, parent, opening).await?;
             self.back_a_rival(stage, &block);

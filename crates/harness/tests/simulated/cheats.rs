@@ -20,8 +20,9 @@ fn accused(world: &World, machine: Machine) -> BTreeSet<Machine> {
 #[test]
 fn three_equivocators_fork_nothing_and_the_evidence_outlives_a_restart() {
     simulate(12, SHORT_TURN_MS, async |mut world| {
-        let conduct: Conduct =
-            Arc::new(|node, setup, taps| Arc::new(Equivocator::new(honest(node), setup, taps).unwrap()));
+        let conduct: Conduct = Arc::new(|node, setup, taps| {
+            Arc::new(Equivocator::new(honest(node), setup, taps).unwrap())
+        });
         world.conduct.extend(CHEATS.map(|cheat| (cheat, conduct.clone())));
         world.launch().await;
         world.progress(60).await;
@@ -66,7 +67,8 @@ fn three_pairs_of_twins_fork_nothing() {
 #[test]
 fn a_censor_delays_a_transfer_only_until_an_honest_turn() {
     simulate(12, SHORT_TURN_MS, async |mut world| {
-        let conduct: Conduct = Arc::new(|node, setup, _| Arc::new(Censor::new(honest(node), setup)));
+        let conduct: Conduct =
+            Arc::new(|node, setup, _| Arc::new(Censor::new(honest(node), setup)));
         world.conduct.extend(CHEATS.map(|cheat| (cheat, conduct.clone())));
         world.launch().await;
         world.traffic.lock().never_resends = true;

@@ -94,7 +94,7 @@ fn wipe_a_leader_mid_view(hides_history: bool) -> (Vec<Machine>, Machine) {
 
 #[test]
 fn a_wiped_leader_does_not_contradict_its_own_proposal() {
-    assert_eq!(wipe_a_leader_mid_view(false).0, []);
+    assert!(wipe_a_leader_mid_view(false).0.is_empty());
 }
 
 #[test]

@@ -70,7 +70,8 @@ impl Record {
     pub fn confirm(&self, applied: &Applied, at: SystemTime) {
         let ledger::Block { header, body } = &applied.block;
         let (height, requests) = (header.height.0, body.requests.len());
-        let block = Confirmed { header: header.clone(), at, requests, has_facts: body.facts.is_some() };
+        let block =
+            Confirmed { header: header.clone(), at, requests, has_facts: body.facts.is_some() };
         let mut facts = self.facts();
         assert_eq!(facts.blocks.entry(height).or_insert(block).header, *header, "a fork");
         for (id, _) in &applied.outcomes {

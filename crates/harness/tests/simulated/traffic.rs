@@ -35,7 +35,12 @@ pub struct Traffic {
     pub never_resends: bool,
 }
 
-pub async fn run(mut context: Context, network: NetworkId, shared: Arc<Mutex<Traffic>>, record: Record) {
+pub async fn run(
+    mut context: Context,
+    network: NetworkId,
+    shared: Arc<Mutex<Traffic>>,
+    record: Record,
+) {
     let wallets: Vec<_> = wallets().map(|key| Signer::new(key, network, 0)).collect();
     loop {
         context.sleep(GAP).await;
@@ -43,7 +48,8 @@ pub async fn run(mut context: Context, network: NetworkId, shared: Arc<Mutex<Tra
         let Traffic { doors, waiting, is_paused, never_resends } = &mut *shared.lock();
         let Some(door) = doors.values().choose(&mut context) else { continue };
         waiting.retain(|(request, _)| !record.facts().landed.contains_key(&request.id()));
-        let overdue = waiting.iter_mut().filter(|(_, sent)| !*never_resends && *sent + RESEND_AFTER < now);
+        let overdue =
+            waiting.iter_mut().filter(|(_, sent)| !*never_resends && *sent + RESEND_AFTER < now);
         let mut batch: Vec<_> = overdue
             .map(|(request, sent)| {
                 *sent = now;

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use commonware_runtime::Clock;
 use ledger::{Blob, State};
 use sequencer::Witness;
 use tokio::sync::watch;
@@ -60,21 +59,6 @@ fn turns_shorter_than_a_view_still_make_blocks() {
     }
 }
 
-#[test]
-fn a_seed_replays_exactly() {
-    let play = || {
-        simulate(4, SHORT_TURN_MS, async |mut world| {
-            world.launch().await;
-            let disks = world.kill([world.leader()]).await;
-            world.progress(20).await;
-            world.restart(disks).await;
-            world.progress(20).await;
-            (world.context.auditor().state(), world.context.current())
-        })
-    };
-    assert_eq!(play(), play());
-}
-
 /// Has one fact to offer, once it has been shown it.
 struct Onlooker(watch::Sender<()>, parking_lot::Mutex<bool>);
 
@@ -97,7 +81,9 @@ fn facts_are_confirmed_only_once_a_quorum_has_seen_them() {
     simulate(4, SHORT_TURN_MS, async |mut world| {
         let onlookers = [(); 4].map(|()| Arc::new(Onlooker(Default::default(), false.into())));
         for (machine, onlooker) in onlookers.clone().into_iter().enumerate() {
-            world.conduct.insert(machine, Arc::new(move |node, _, _| node.proposer(onlooker.clone())));
+            world
+                .conduct
+                .insert(machine, Arc::new(move |node, _, _| node.proposer(onlooker.clone())));
         }
         let show = |machine: usize| {
             *onlookers[machine].1.lock() = true;

@@ -27,7 +27,8 @@ pub const SHORT_TURN_MS: u64 = 100;
 pub const LONG_TURN_MS: u64 = 30_000;
 
 /// How a machine makes and judges blocks.
-pub type Conduct = Arc<dyn Fn(&Sequencer<Context>, &Setup, Taps) -> Arc<dyn Application> + Send + Sync>;
+pub type Conduct =
+    Arc<dyn Fn(&Sequencer<Context>, &Setup, Taps) -> Arc<dyn Application> + Send + Sync>;
 
 pub fn honest(sequencer: &Sequencer<Context>) -> Arc<dyn Application> {
     sequencer.proposer(Arc::new(Blind::default()))
@@ -64,8 +65,10 @@ pub struct World {
 /// Plays `script` in a world whose machines are not started yet.
 pub fn simulate<T>(sequencers: usize, turn_ms: u64, script: impl AsyncFnOnce(World) -> T) -> T {
     let seed = std::env::var("SIMULATION_SEED").map_or(1, |seed| seed.parse().unwrap());
-    let config = deterministic::Config::new().with_seed(seed).with_cycle(Duration::from_micros(100));
-    deterministic::Runner::new(config).start(|context| script(World::new(context, sequencers, turn_ms)))
+    let config =
+        deterministic::Config::new().with_seed(seed).with_cycle(Duration::from_micros(100));
+    deterministic::Runner::new(config)
+        .start(|context| script(World::new(context, sequencers, turn_ms)))
 }
 
 fn secret(seat: usize) -> Secret {
@@ -76,15 +79,23 @@ impl World {
     fn new(context: Context, sequencers: usize, turn_ms: u64) -> Self {
         let keys = (0..sequencers).map(|seat| sequencer::account_key(&secret(seat)).id());
         let rules = Rules { sequencers: keys.collect(), turn_ms, fee: traffic::FEE };
-        let genesis = Genesis::funded(rules, traffic::wallets().map(|key| (key.id(), Amount::ONE_BTC)));
+        let genesis =
+            Genesis::funded(rules, traffic::wallets().map(|key| (key.id(), Amount::ONE_BTC)));
         let public = genesis.network();
         let keys: Vec<_> = public.sequencers.iter().map(|key| key.0).collect();
         let committee = Committee::new(&quay_proof::vote_namespace(&public), &keys).unwrap();
         let (record, traffic) = (Record::default(), Arc::<Mutex<Traffic>>::default());
         let (shared, seen) = (traffic.clone(), record.clone());
-        context.child("traffic").spawn(move |context| traffic::run(context, public.id, shared, seen));
+        context
+            .child("traffic")
+            .spawn(move |context| traffic::run(context, public.id, shared, seen));
         Self {
-            network: Network::new(context.child("wires"), context.child("clock"), committee, record.clone()),
+            network: Network::new(
+                context.child("wires"),
+                context.child("clock"),
+                committee,
+                record.clone(),
+            ),
             context,
             record,
             traffic,
@@ -111,7 +122,8 @@ impl World {
         self.runs += 1;
         let empty = || Disk { name: format!("disk{}", self.runs), folder: TempDir::new().unwrap() };
         let disk = disk.unwrap_or_else(empty);
-        let options = Options { flush: Flush::Lazily, background_checkpoints: false, ..Options::default() };
+        let options =
+            Options { flush: Flush::Lazily, background_checkpoints: false, ..Options::default() };
         let seat = machine % self.sequencers;
         let setup = Setup {
             secret: secret(seat),
@@ -144,7 +156,10 @@ impl World {
     }
 
     /// Kills `machines` at one instant, and returns their disks as they were then.
-    pub async fn kill(&mut self, machines: impl IntoIterator<Item = Machine>) -> Vec<(Machine, Disk)> {
+    pub async fn kill(
+        &mut self,
+        machines: impl IntoIterator<Item = Machine>,
+    ) -> Vec<(Machine, Disk)> {
         let mut disks = Vec::new();
         for machine in machines {
             let Running { disk, task, .. } = self.running.remove(&machine).unwrap();
@@ -236,8 +251,12 @@ impl World {
             let coins: Amount = head.state().accounts.iter().map(|(_, held)| held.balance).sum();
             assert_eq!(coins, Amount::ONE_BTC * traffic::wallets().count() as u64);
         }
-        let headers: Vec<_> = self.record.facts().blocks.values().map(|b| b.header.clone()).collect();
-        assert!(headers.windows(2).all(|pair| pair[1].parent == pair[0].digest()), "a broken chain");
+        let headers: Vec<_> =
+            self.record.facts().blocks.values().map(|b| b.header.clone()).collect();
+        assert!(
+            headers.windows(2).all(|pair| pair[1].parent == pair[0].digest()),
+            "a broken chain"
+        );
         assert!(!self.record.facts().landed.is_empty(), "there was no load");
         let guilty = self.equivocators();
         assert!(guilty.iter().all(|machine| cheats.contains(machine)), "{guilty:?} equivocated");

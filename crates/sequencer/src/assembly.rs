@@ -1,0 +1,180 @@
+//! Puts a sequencer's parts together, on any runtime.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::anyhow;
+use consensus::{Application, Chain, Committee, Member, Runtime, Started, Timing};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use node::{Monitor, Secret};
+use replica::Replica;
+use tokio::sync::mpsc;
+
+use crate::catch_up::{self, CatchUp};
+use crate::confirming::Confirming;
+use crate::pool::Pool;
+use crate::proposer::Proposer;
+use crate::reporting::{self, EvidenceFile};
+use crate::{Intake, KEY_PURPOSE, Tuning, Witness, blocks, forwarding};
+
+/// What a sequencer has before it has any links.
+#[derive(Clone)]
+pub struct Setup {
+    /// The source of all its keys.
+    pub secret: Secret,
+    /// Its copy of Quay.
+    pub replica: Replica,
+    /// Its health and metrics.
+    pub monitor: Monitor,
+    /// Its limits.
+    pub tuning: Tuning,
+    /// Where it keeps evidence.
+    pub data_dir: PathBuf,
+}
+
+impl Setup {
+    /// The sequencer's place in its network, with its key.
+    pub fn member(&self) -> anyhow::Result<Member> {
+        let network = self.replica.network();
+        let keys: Vec<_> = network.sequencers.iter().map(|key| key.0).collect();
+        let committee = Committee::new(&quay_proof::vote_namespace(network), &keys)?;
+        Ok(committee.member(self.secret.derive(KEY_PURPOSE))?)
+    }
+
+    /// How to start the engine, with stores whose names begin with `disk`.
+    pub fn engine(&self, disk: &str) -> anyhow::Result<consensus::Config> {
+        let mut timing = Timing::new(Duration::from_millis(self.replica.network().turn_ms));
+        if let Some(timeout_ms) = self.tuning.leader_timeout_ms {
+            timing.leader_timeout = Duration::from_millis(timeout_ms.get());
+        }
+        Ok(consensus::Config {
+            member: self.member()?,
+            timing,
+            format: blocks::FORMAT,
+            genesis: blocks::encode(&self.replica.network().genesis_block()),
+            disk: disk.to_owned(),
+            evidence: EvidenceFile::in_folder(&self.data_dir).load()?,
+        })
+    }
+}
+
+type Duty = BoxFuture<'static, anyhow::Error>;
+
+/// A sequencer that keeps its pool and its replica up to date, and is ready to vote.
+pub struct Sequencer<E> {
+    /// Its door for requests.
+    pub intake: Intake,
+    /// The engine's blocks, and its view of the network.
+    pub chain: Chain,
+    context: E,
+    replica: Replica,
+    duties: Vec<Duty>,
+    vote: consensus::Run,
+}
+
+impl<E: Runtime> Sequencer<E> {
+    /// Starts every task but voting, around an `engine` that was started from `setup`.
+    pub fn start(context: E, setup: &Setup, engine: Started) -> anyhow::Result<Self> {
+        let Setup { replica, monitor, tuning, data_dir, .. } = setup.clone();
+        let Started { chain, requests, snapshots, run, .. } = engine;
+        let member = setup.member()?;
+        let clock = context.child("clock");
+        let intake = Intake::new(
+            (member.seat, replica.clone()),
+            Pool::new(tuning.pool_bytes_a_sequencer),
+            move || clock.current(),
+            monitor.metrics(),
+        );
+        let mut duties = Duties { context: &context, running: Vec::new() };
+
+        let (outbox, inbox) = requests;
+        let (door, peers) = (intake.clone(), outbox.clone());
+        duties.spawn("forwarding", |context| forwarding::send_new(context, door, peers));
+        let door = intake.clone();
+        duties.spawn("tending", |context| forwarding::tend(context, door, outbox));
+        let door = intake.clone();
+        duties.spawn("receiving", |context| forwarding::receive(context, door, inbox));
+
+        let Tuning { history_blocks, .. } = tuning;
+        let confirming = Confirming {
+            replica: replica.clone(),
+            chain: chain.clone(),
+            intake: intake.clone(),
+            history_blocks,
+        };
+        duties.spawn_fallible("confirming", |context| confirming.run(context));
+
+        let gap_blocks = history_blocks / 4;
+        let (answered, answers) = mpsc::channel(catch_up::ANSWERS_QUEUED_MAX);
+        let catch_up = CatchUp {
+            context: context.child("snapshots"),
+            member,
+            replica: replica.clone(),
+            chain: chain.clone(),
+            outbox: snapshots.0.clone(),
+            answers,
+            questions_asked: 0,
+            gap_blocks,
+            installed: monitor.metrics().counter("snapshots_installed", "Copies of a peer's state"),
+        };
+        duties.spawn("catching_up", |_| catch_up.run());
+        let served = replica.clone();
+        duties.spawn("serving", |context| catch_up::serve(context, served, snapshots, answered));
+
+        let caught_up = monitor.condition("caught_up");
+        let readiness =
+            reporting::readiness(caught_up, chain.status(), replica.clone(), gap_blocks);
+        duties.spawn("readiness", |_| readiness.map(drop));
+        let showing = reporting::show(monitor, chain.status(), EvidenceFile::in_folder(&data_dir));
+        duties.spawn("showing", |_| showing);
+
+        let duties = duties.running;
+        Ok(Self { intake, chain, context, replica, duties, vote: run })
+    }
+
+    /// The honest way to make blocks and judge them, with `witness` for what Keelchain holds.
+    pub fn proposer(&self, witness: Arc<dyn Witness>) -> Arc<dyn Application> {
+        Arc::new(Proposer {
+            context: self.context.child("proposer"),
+            replica: self.replica.clone(),
+            chain: self.chain.clone(),
+            intake: self.intake.clone(),
+            witness,
+        })
+    }
+
+    /// Rejoins the network and votes, until a part of the sequencer fails.
+    pub async fn run(mut self, proposer: Arc<dyn Application>) -> anyhow::Error {
+        let voting = (self.vote)(proposer).map(|()| anyhow!("the consensus engine has stopped"));
+        self.duties.push(voting.boxed());
+        futures::future::select_all(self.duties).await.0
+    }
+}
+
+/// Tasks of which none may end while the sequencer runs.
+struct Duties<'a, E> {
+    context: &'a E,
+    running: Vec<Duty>,
+}
+
+impl<E: Runtime> Duties<'_, E> {
+    fn spawn<F>(&mut self, name: &'static str, duty: impl FnOnce(E) -> F + Send + 'static)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        self.spawn_fallible(name, |context| duty(context).map(Ok));
+    }
+
+    fn spawn_fallible<F>(&mut self, name: &'static str, duty: impl FnOnce(E) -> F + Send + 'static)
+    where
+        F: Future<Output = anyhow::Result<()>> + Send + 'static,
+    {
+        let ended = self.context.child(name).spawn(duty).map(move |ended| match ended {
+            Ok(Err(error)) => error,
+            _ => anyhow!("the sequencer's {name} task has stopped"),
+        });
+        self.running.push(ended.boxed());
+    }
+}

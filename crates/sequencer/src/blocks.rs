@@ -1,0 +1,44 @@
+//! The ledger's blocks and certificates, to and from the engine's forms of them.
+
+use consensus::{BlockFormat, BlockId, Finality, Seat};
+use ledger::{Block, Digest, Header, MAX_BLOCK_BYTES, SequencerIndex, Signature, codec};
+use quay_proof::Certificate;
+
+pub(crate) const FORMAT: BlockFormat = BlockFormat { identify, bytes_max: MAX_BLOCK_BYTES };
+
+/// A block as the engine carries it.
+pub fn encode(block: &Block) -> consensus::Block {
+    consensus::Block { id: id_of(&block.header), bytes: codec::encode(block).into() }
+}
+
+/// The reverse of [`encode`].
+pub fn decode(block: &consensus::Block) -> Block {
+    codec::decode(&block.bytes).expect("the engine holds only blocks that it could identify")
+}
+
+fn identify(bytes: &[u8]) -> Option<BlockId> {
+    let block: Block = codec::decode(bytes).ok()?;
+    // Any encoding but the canonical one is longer.
+    let is_canonical = codec::encoded_bytes(&block) == bytes.len();
+    (is_canonical && block.is_intact()).then(|| id_of(&block.header))
+}
+
+fn id_of(header: &Header) -> BlockId {
+    BlockId { height: header.height.0, parent: header.parent.0, digest: header.digest().0 }
+}
+
+pub(crate) fn index(seat: Seat) -> SequencerIndex {
+    SequencerIndex(seat.0.try_into().expect("a genesis has at most 255 sequencers"))
+}
+
+pub(crate) fn certificate(finality: Finality) -> Certificate {
+    let Finality { view, parent_view, signatures, .. } = finality;
+    let signatures = signatures.into_iter().map(|(seat, bytes)| (index(seat), Signature(bytes)));
+    Certificate { view, parent_view, signatures: signatures.collect() }
+}
+
+pub(crate) fn finality(block: Digest, certificate: &Certificate) -> Finality {
+    let Certificate { view, parent_view, ref signatures } = *certificate;
+    let signatures = signatures.iter().map(|(index, signed)| (Seat(index.0.into()), signed.0));
+    Finality { view, parent_view, digest: block.0, signatures: signatures.collect() }
+}

@@ -1,0 +1,180 @@
+//! State sync: a sequencer too far behind for blocks copies a peer's state, checked against a
+//! certified header, and goes on from there.
+
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use consensus::{Chain, Inbox, Member, Outbox, Runtime, Seat};
+use futures::StreamExt;
+use ledger::{Blob, Height, codec};
+use node::Counter;
+use quay_proof::{CertifiedHeader, SnapshotChunk};
+use replica::{Replica, Restore};
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
+
+use crate::{blocks, offload};
+
+const CHECK_EVERY: Duration = Duration::from_millis(250);
+/// A node that knows of newer blocks and gains none for this long assumes that they are pruned.
+const STUCK_AFTER: Duration = Duration::from_secs(3);
+/// How long a peer may take to offer a snapshot, and then over each chunk.
+const OFFER_TIMEOUT: Duration = Duration::from_secs(1);
+const CHUNK_TIMEOUT: Duration = Duration::from_secs(5);
+/// A peer slower than this overall is dropped, so that a cheat can't drip chunks for ever.
+const BYTES_A_SECOND_MIN: u64 = 1 << 20;
+pub(crate) const ANSWERS_QUEUED_MAX: usize = 16;
+
+#[derive(Serialize, Deserialize)]
+enum Message {
+    Question(u64, Question),
+    Answer(u64, Answer),
+}
+
+#[derive(Serialize, Deserialize)]
+enum Question {
+    Offer,
+    Chunk { height: Height, after: Option<Blob> },
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Answer {
+    Offer(Box<CertifiedHeader>),
+    Chunk(SnapshotChunk),
+    Unavailable,
+}
+
+/// A peer's answer to the question with this number.
+type Received = (Seat, u64, Answer);
+
+/// Answers peers' questions, one at a time, and passes their answers on to [`CatchUp`].
+pub(crate) async fn serve(
+    context: impl Runtime,
+    replica: Replica,
+    (outbox, mut inbox): (Outbox, Inbox),
+    answers: mpsc::Sender<Received>,
+) {
+    while let Some((peer, message)) = inbox.next().await {
+        match codec::decode(&message) {
+            Ok(Message::Question(number, question)) => {
+                let replica = replica.clone();
+                let reply =
+                    move || codec::encode(&Message::Answer(number, answer(&replica, question)));
+                outbox.send(peer, offload(&context, reply).await.into());
+            }
+            Ok(Message::Answer(number, answer)) => drop(answers.try_send((peer, number, answer))),
+            Err(error) => tracing::debug!(%peer, %error, "a malformed snapshot message"),
+        }
+    }
+}
+
+fn answer(replica: &Replica, question: Question) -> Answer {
+    let answer = match question {
+        Question::Offer => replica.snapshot().map(Box::new).map(Answer::Offer),
+        Question::Chunk { height, after } => {
+            replica.snapshot_chunk(height, after.as_deref()).ok().map(Answer::Chunk)
+        }
+    };
+    answer.unwrap_or(Answer::Unavailable)
+}
+
+pub(crate) struct CatchUp<E> {
+    pub context: E,
+    pub member: Member,
+    pub replica: Replica,
+    pub chain: Chain,
+    pub outbox: Outbox,
+    pub answers: mpsc::Receiver<Received>,
+    pub questions_asked: u64,
+    /// Further behind than this, a snapshot is quicker than the blocks.
+    pub gap_blocks: u64,
+    pub installed: Counter,
+}
+
+impl<E: Runtime> CatchUp<E> {
+    pub async fn run(mut self) {
+        self.finish_interrupted_install().await;
+        let (me, status) = (self.member.seat, self.chain.status());
+        let seats: Vec<_> = self.member.committee.seats().collect();
+        let peers = seats.iter().copied().cycle().skip(me.0.into());
+        let (mut height, mut gained_at) = (0, self.context.current());
+        for peer in peers.filter(|&peer| peer != me || seats.len() == 1) {
+            loop {
+                self.context.sleep(CHECK_EVERY).await;
+                let (now, head) = (self.context.current(), self.replica.head().height().0);
+                let behind_blocks = status.borrow().tip_height.saturating_sub(head);
+                if head > height || behind_blocks == 0 {
+                    (height, gained_at) = (head, now);
+                }
+                if behind_blocks > self.gap_blocks || now > gained_at + STUCK_AFTER {
+                    break;
+                }
+            }
+            match self.copy_from(peer).await {
+                Ok(height) => tracing::info!(%peer, %height, "installed a snapshot"),
+                Err(error) => tracing::info!(%peer, "no snapshot: {error:#}"),
+            }
+        }
+    }
+
+    /// After a crash just as a snapshot went in, the engine would still look for the blocks before it.
+    async fn finish_interrupted_install(&self) {
+        let Some(head) = self.replica.head().certified() else { return };
+        let height = head.header.height.0;
+        if self.chain.stored_height().await < height && self.chain.finality(height).await.is_none()
+        {
+            self.chain.skip_to(&blocks::finality(head.header.digest(), &head.certificate));
+        }
+    }
+
+    async fn copy_from(&mut self, peer: Seat) -> anyhow::Result<Height> {
+        let Answer::Offer(offer) = self.ask(peer, Question::Offer, OFFER_TIMEOUT).await? else {
+            bail!("it has none");
+        };
+        let height = offer.header.height;
+        let tip_height = self.chain.status().borrow().tip_height;
+        let is_recent = height.0.saturating_add(self.gap_blocks) >= tip_height;
+        ensure!(is_recent && height > self.replica.head().height(), "its offer is stale");
+        let mut restore = Restore::new(self.replica.network(), (*offer).clone())?;
+
+        let transfer = Duration::from_secs(offer.header.state_bytes / BYTES_A_SECOND_MIN);
+        let deadline = self.context.current() + CHUNK_TIMEOUT + transfer;
+        while !restore.is_complete() {
+            ensure!(self.context.current() < deadline, "it is too slow");
+            let question =
+                Question::Chunk { height, after: restore.cursor().map(|key| key.to_vec().into()) };
+            let Answer::Chunk(chunk) = self.ask(peer, question, CHUNK_TIMEOUT).await? else {
+                bail!("it withdrew its offer");
+            };
+            restore = offload(&self.context, move || restore.add(chunk).map(|()| restore)).await?;
+        }
+        let replica = self.replica.clone();
+        offload(&self.context, move || anyhow::Ok(replica.install(restore.finish()?)?)).await?;
+        self.chain.skip_to(&blocks::finality(offer.header.digest(), &offer.certificate));
+        self.installed.inc();
+        Ok(height)
+    }
+
+    async fn ask(
+        &mut self,
+        peer: Seat,
+        question: Question,
+        timeout: Duration,
+    ) -> anyhow::Result<Answer> {
+        while self.answers.try_recv().is_ok() {}
+        self.questions_asked += 1;
+        let number = self.questions_asked;
+        self.outbox.send(peer, codec::encode(&Message::Question(number, question)).into());
+        let deadline = self.context.current() + timeout;
+        loop {
+            let received = tokio::select! {
+                biased;
+                () = self.context.sleep_until(deadline) => bail!("it doesn't answer"),
+                received = self.answers.recv() => received.context("the links are closed")?,
+            };
+            if (received.0, received.1) == (peer, number) {
+                return Ok(received.2);
+            }
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! A sequencer's configuration file. `config/sequencer.toml` is a commented example.
+
+use std::net::SocketAddr;
+use std::num::{NonZeroU64, NonZeroUsize};
+use std::path::{Path, PathBuf};
+
+use ledger::AccountKey;
+use node::Secret;
+use node::config::ConfigError;
+use node::logs::LogConfig;
+use serde::{Deserialize, Serialize};
+
+/// What the key that signs votes is [derived](Secret::derive) for.
+pub const KEY_PURPOSE: &str = "quay sequencer";
+
+/// The key that the genesis lists for the sequencer with this secret. Its account collects fees.
+pub fn account_key(secret: &Secret) -> AccountKey {
+    AccountKey::from_seed(secret.derive(KEY_PURPOSE))
+}
+
+/// All that a sequencer is told.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// The node's [`Secret`].
+    pub key_file: PathBuf,
+    /// The network's genesis.
+    pub genesis_file: PathBuf,
+    /// Where the node keeps everything else. It may be lost or rolled back.
+    pub data_dir: PathBuf,
+    /// Where clients and followers reach it.
+    pub api_listen: SocketAddr,
+    /// Where other sequencers reach it.
+    pub peer_listen: SocketAddr,
+    /// Where it reaches them. An entry for itself is ignored, so all can share one list.
+    pub peers: Vec<Peer>,
+    /// What sequencers may set differently.
+    #[serde(default)]
+    pub tuning: Tuning,
+    /// What it logs.
+    #[serde(default)]
+    pub log: LogConfig,
+}
+
+/// Another sequencer.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Peer {
+    /// Its position in the genesis' list.
+    pub index: u8,
+    /// Its `peer_listen`, or a proxy in front of that.
+    pub address: SocketAddr,
+}
+
+/// Limits and timeouts, none of which can affect safety.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Tuning {
+    /// Threads for links, votes and the API. Execution and disk flushes take a few more.
+    pub threads: NonZeroUsize,
+    /// How long to wait for a proposal. By default four turns, but from 400 to 1,200 ms.
+    pub leader_timeout_ms: Option<NonZeroU64>,
+    /// The memory for waiting requests that came in through any one sequencer.
+    pub pool_bytes_a_sequencer: usize,
+    /// How many blocks are kept for peers that fall behind. A node that is more than a quarter of
+    /// this behind fetches a snapshot.
+    pub history_blocks: u64,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            threads: NonZeroUsize::MIN.saturating_add(1),
+            leader_timeout_ms: None,
+            pool_bytes_a_sequencer: 16 << 20,
+            history_blocks: 2048,
+        }
+    }
+}
+
+impl Config {
+    /// Reads a configuration file, whose relative paths start from its own folder.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let mut config: Self = node::config::load("sequencer", path)?;
+        let Self { key_file, genesis_file, data_dir, .. } = &mut config;
+        node::config::resolve(path, [key_file, genesis_file, data_dir]);
+        Ok(config)
+    }
+}

@@ -1,0 +1,65 @@
+//! Moves confirmed blocks from the engine's store into the replica.
+//!
+//! The engine has flushed a block to disk before it is read here, and keeps it until the replica has
+//! too. So a crash at any point loses nothing: this starts again from the replica's own height.
+
+use anyhow::Context;
+use consensus::{Chain, Runtime};
+use ledger::Block;
+use quay_proof::Run;
+use replica::Replica;
+
+use crate::{Intake, blocks, offload};
+
+/// The engine's stores are pruned a file at a time, so asking more often gains nothing.
+const PRUNE_EVERY_BLOCKS: u64 = 64;
+
+pub(crate) struct Confirming {
+    pub replica: Replica,
+    pub chain: Chain,
+    pub intake: Intake,
+    pub history_blocks: u64,
+}
+
+impl Confirming {
+    /// Returns only if the replica refuses a confirmed block.
+    pub async fn run(self, context: impl Runtime) -> anyhow::Result<()> {
+        let mut heads = self.replica.watch();
+        let mut pruned_at = 0;
+        loop {
+            let height = heads.borrow_and_update().height().0;
+            if height >= pruned_at + PRUNE_EVERY_BLOCKS {
+                let old = height.saturating_sub(self.history_blocks);
+                self.chain.prune(old.min(self.replica.durable_height().0));
+                pruned_at = height;
+            }
+            let run = tokio::select! {
+                biased;
+                // A snapshot has moved the head, past blocks that may never come.
+                changed = heads.changed() => {
+                    changed.context("the replica has stopped")?;
+                    continue;
+                }
+                Some(run) = self.run_after(height) => run,
+            };
+            let (replica, intake) = (self.replica.clone(), self.intake.clone());
+            let confirm = move || {
+                let spent: Vec<_> = run.blocks.iter().map(|b| b.body.requests.clone()).collect();
+                replica.confirm(vec![run]).map(|_| intake.retire(spent.iter().flatten()))
+            };
+            offload(&context, confirm).await.context("can't apply a confirmed block")?;
+        }
+    }
+
+    /// The blocks after `height`, up to the first that has a certificate of its own.
+    async fn run_after(&self, height: u64) -> Option<Run> {
+        let mut run: Vec<Block> = Vec::new();
+        loop {
+            let next = height + 1 + run.len() as u64;
+            run.push(blocks::decode(&self.chain.block(next).await?));
+            if let Some(finality) = self.chain.finality(next).await {
+                return Some(Run { blocks: run, certificate: blocks::certificate(finality) });
+            }
+        }
+    }
+}

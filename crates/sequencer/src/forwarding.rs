@@ -1,0 +1,92 @@
+//! Passes requests from the sequencer that took them to all the others.
+//!
+//! Sending only to the leader would save bandwidth, but a turn can be shorter than the trip, and
+//! every sequencer has to check each signature anyway. This way it does so before the block comes.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use consensus::{Inbox, Outbox, Runtime};
+use futures::StreamExt;
+use ledger::{MAX_REQUEST_BYTES, Request, codec};
+
+use crate::pool::Budget;
+use crate::{Intake, offload};
+
+/// Requests wait at most this long to share a message, and a batch of signature checks.
+const GATHER: Duration = Duration::from_millis(20);
+const MESSAGE: Budget = Budget { requests: 4096, bytes: 2 * MAX_REQUEST_BYTES };
+/// Room for the count in front of a message's requests.
+const COUNT_BYTES: usize = 8;
+const MESSAGES_A_CHECK_MAX: usize = 16;
+/// A request that has waited this long may have missed the leader, and is sent again.
+const OVERDUE: Duration = Duration::from_millis(500);
+const TEND_EVERY: Duration = Duration::from_millis(250);
+/// Few enough that resending can't add much to an overload.
+const RESENT: Budget = Budget { requests: 512, ..MESSAGE };
+const SWEPT_AN_ORIGIN: usize = 1024;
+/// No honest sequencer forwards a forgery, and each one costs a batch its speed.
+const FORGER_IGNORED_FOR: Duration = Duration::from_secs(10);
+
+/// Sends on each request that this node takes.
+pub(crate) async fn send_new(context: impl Runtime, intake: Intake, outbox: Outbox) {
+    let mut cursor = 0;
+    loop {
+        let mut budget = MESSAGE;
+        let mut batch = Vec::new();
+        for (mark, request) in intake.pool().after(intake.seat(), cursor) {
+            if !budget.spend(request) {
+                break;
+            }
+            batch.push(request.clone());
+            cursor = mark;
+        }
+        if batch.is_empty() {
+            intake.submitted().await;
+        } else {
+            outbox.broadcast(codec::encode(&batch).into());
+            context.sleep(GATHER).await;
+        }
+    }
+}
+
+/// Drops requests that can no longer land, and resends this node's that are overdue.
+pub(crate) async fn tend(context: impl Runtime, intake: Intake, outbox: Outbox) {
+    loop {
+        context.sleep(TEND_EVERY).await;
+        let cutoff = context.current().checked_sub(OVERDUE).unwrap_or(std::time::UNIX_EPOCH);
+        intake.sweep(cutoff, SWEPT_AN_ORIGIN);
+        let mut budget = RESENT;
+        let pool = intake.pool();
+        let overdue = pool.overdue(intake.seat(), cutoff);
+        let overdue: Vec<_> = overdue.take_while(|request| budget.spend(request)).collect();
+        if !overdue.is_empty() {
+            outbox.broadcast(codec::encode(&overdue).into());
+        }
+    }
+}
+
+/// Pools what the other sequencers send.
+pub(crate) async fn receive(context: impl Runtime, intake: Intake, inbox: Inbox) {
+    let mut inbox = inbox.ready_chunks(MESSAGES_A_CHECK_MAX);
+    let mut ignored_until = BTreeMap::new();
+    while let Some(mut messages) = inbox.next().await {
+        let now = context.current();
+        messages.retain(|(origin, message)| {
+            message.len() <= MESSAGE.bytes + COUNT_BYTES
+                && ignored_until.get(origin).is_none_or(|&until| until < now)
+        });
+        let intake = intake.clone();
+        let forgers = offload(&context, move || {
+            let requests = messages.iter().flat_map(|(origin, message)| {
+                let requests = codec::decode::<Vec<Request>>(message).unwrap_or_default();
+                requests.into_iter().map(|request| (*origin, request))
+            });
+            intake.forwarded(requests.collect())
+        });
+        for forger in forgers.await {
+            tracing::warn!(%forger, "a sequencer forwarded a forged request");
+            ignored_until.insert(forger, now + FORGER_IGNORED_FOR);
+        }
+    }
+}

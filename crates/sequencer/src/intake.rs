@@ -1,0 +1,168 @@
+//! The door to a sequencer's pool, for clients' requests and for those that peers forward.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use consensus::Seat;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use ledger::{Rejection, Request, State};
+use node::{Gauge, Metrics};
+use parking_lot::{Mutex, MutexGuard};
+use quay_api::{Sink, TurnedAway};
+use replica::Replica;
+use tokio::sync::{Notify, watch};
+
+use crate::pool::{Pool, Unpooled};
+
+/// Checking this few signatures is quicker than moving to another thread.
+const CHECKED_IN_PLACE_MAX: usize = 8;
+
+/// Takes requests for the next blocks. Clones share one pool.
+#[derive(Clone)]
+pub struct Intake(Arc<Shared>);
+
+struct Shared {
+    seat: Seat,
+    replica: Replica,
+    clock: Box<dyn Fn() -> SystemTime + Send + Sync>,
+    pool: Mutex<Pool>,
+    arrivals: watch::Sender<()>,
+    submitted: Notify,
+    pooled: Gauge,
+}
+
+impl Intake {
+    pub(crate) fn new(
+        (seat, replica): (Seat, Replica),
+        pool: Pool,
+        clock: impl Fn() -> SystemTime + Send + Sync + 'static,
+        metrics: &Metrics,
+    ) -> Self {
+        Self(Arc::new(Shared {
+            seat,
+            replica,
+            clock: Box::new(clock),
+            pool: Mutex::new(pool),
+            arrivals: watch::Sender::default(),
+            submitted: Notify::new(),
+            pooled: metrics.gauge("pooled_requests", "Requests waiting for a block"),
+        }))
+    }
+
+    /// Checks `requests` on the calling thread, and takes those that pass. One that is already
+    /// waiting passes again. Being taken is no promise: only a confirmed block is.
+    pub fn take(&self, requests: Vec<Request>) -> Vec<Result<(), TurnedAway>> {
+        let requests = requests.into_iter().map(|request| (self.seat(), request)).collect();
+        let results = self.check_and_pool(requests, State::screen);
+        self.0.submitted.notify_one();
+        results
+    }
+
+    /// Pools what peers forwarded, and names those that forwarded a forgery. Whether an action is
+    /// hopeless was for the first sequencer to judge, as this one's state may be older.
+    pub(crate) fn forwarded(&self, requests: Vec<(Seat, Request)>) -> BTreeSet<Seat> {
+        let origins: Vec<_> = requests.iter().map(|(origin, _)| *origin).collect();
+        let results = self.check_and_pool(requests, State::admit);
+        let is_forged = |result: &_| *result == Err(TurnedAway::Rejected(Rejection::BadSignature));
+        origins.into_iter().zip(results).filter(|(_, r)| is_forged(r)).map(|(o, _)| o).collect()
+    }
+
+    /// The cheap checks come first, so that only a request that would be taken costs a signature.
+    fn check_and_pool(
+        &self,
+        requests: Vec<(Seat, Request)>,
+        check: impl Fn(&State, &Request) -> Result<(), Rejection>,
+    ) -> Vec<Result<(), TurnedAway>> {
+        let head = self.0.replica.head();
+        let mut results = vec![Ok(()); requests.len()];
+        let (mut places, mut unchecked) = (Vec::new(), Vec::new());
+        for (position, (origin, request)) in requests.into_iter().enumerate() {
+            if self.pool().holds(&request) {
+                continue;
+            }
+            if let Err(rejection) = check(head.state(), &request) {
+                results[position] = Err(TurnedAway::Rejected(rejection));
+            } else if !self.pool().has_room(origin, &request) {
+                results[position] = Err(TurnedAway::Busy);
+            } else {
+                places.push((position, origin));
+                unchecked.push(request);
+            }
+        }
+        if unchecked.is_empty() {
+            return results;
+        }
+        let signed = ledger::check_signatures(self.0.replica.network().id, &unchecked);
+        let now = (self.0.clock)();
+        self.change(|pool| {
+            for ((request, is_signed), (position, origin)) in
+                unchecked.into_iter().zip(signed).zip(places)
+            {
+                let balance = head.state().balance(&request.account);
+                results[position] = match is_signed {
+                    true => pool.insert((origin, now), request, balance).map(drop).map_err(busy),
+                    false => Err(TurnedAway::Rejected(Rejection::BadSignature)),
+                };
+            }
+        });
+        self.0.arrivals.send_replace(());
+        results
+    }
+
+    /// Forgets requests that a confirmed block has used up.
+    pub(crate) fn retire<'a>(&self, confirmed: impl Iterator<Item = &'a Request>) {
+        self.change(|pool| confirmed.for_each(|request| pool.retire(request)));
+    }
+
+    /// See [`Pool::sweep`].
+    pub(crate) fn sweep(&self, cutoff: SystemTime, checks: usize) {
+        let head = self.0.replica.head();
+        self.change(|pool| pool.sweep(head.state(), cutoff, checks));
+    }
+
+    pub(crate) fn seat(&self) -> Seat {
+        self.0.seat
+    }
+
+    pub(crate) fn pool(&self) -> MutexGuard<'_, Pool> {
+        self.0.pool.lock()
+    }
+
+    /// Changes when the pool gains a request.
+    pub(crate) fn arrivals(&self) -> watch::Receiver<()> {
+        self.0.arrivals.subscribe()
+    }
+
+    /// Waits for a call of [`Intake::take`] since the last wait.
+    pub(crate) async fn submitted(&self) {
+        self.0.submitted.notified().await;
+    }
+
+    fn change(&self, change: impl FnOnce(&mut Pool)) {
+        let mut pool = self.pool();
+        change(&mut pool);
+        self.0.pooled.set(pool.len().try_into().unwrap_or(i64::MAX));
+    }
+}
+
+impl Sink for Intake {
+    fn submit(&self, requests: Vec<Request>) -> BoxFuture<'_, Vec<Result<(), TurnedAway>>> {
+        async move {
+            if requests.len() <= CHECKED_IN_PLACE_MAX {
+                return self.take(requests);
+            }
+            let (intake, count) = (self.clone(), requests.len());
+            let taken = tokio::task::spawn_blocking(move || intake.take(requests)).await;
+            taken.unwrap_or_else(|_| vec![Err(TurnedAway::Busy); count])
+        }
+        .boxed()
+    }
+}
+
+/// Each reason passes with the next blocks, after which the ledger has the last word.
+fn busy(reason: Unpooled) -> TurnedAway {
+    tracing::debug!(?reason, "turned a request away");
+    TurnedAway::Busy
+}

@@ -1,0 +1,41 @@
+//! The role that orders Quay's requests into blocks.
+//!
+//! A request comes in at any sequencer's [`Intake`], which checks it and passes it to all the
+//! others, so that whoever leads next already has it. The leader builds a block from its pool, the
+//! others execute it before they vote, and each confirms it in its replica once a quorum has.
+//!
+//! [`run`] is the whole process. [`Sequencer`] is the part that needs no sockets, and also runs in
+//! the seeded simulator. The bridge joins in through a [`Witness`].
+
+mod assembly;
+pub mod blocks;
+mod catch_up;
+mod config;
+mod confirming;
+mod forwarding;
+mod intake;
+mod pool;
+mod process;
+mod proposer;
+mod reporting;
+mod witness;
+
+pub use assembly::{Sequencer, Setup};
+pub use config::{Config, KEY_PURPOSE, Peer, Tuning, account_key};
+pub use intake::Intake;
+pub use process::{Extension, Node, main, run};
+pub use witness::{Blind, Witness};
+
+use commonware_runtime::Spawner;
+
+/// Runs `work` off the threads that carry votes.
+async fn offload<T: Send + 'static>(
+    context: &impl Spawner,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    match context.child("work").shared(true).spawn(async |_| work()).await {
+        Ok(result) => result,
+        // Only a runtime that is stopping loses a task, and it drops this one next.
+        Err(_) => std::future::pending().await,
+    }
+}

@@ -1,0 +1,80 @@
+use std::time::{Duration, SystemTime};
+
+use consensus::Seat;
+use ledger::{AccountKey, Action, Amount, Genesis, NetworkId, Nonce, Request, Rules, State};
+
+use super::{Budget, Pool, Unpooled, cost_bytes};
+
+const FEE: Amount = Amount::from_sat(10);
+const RICH: Amount = Amount::ONE_BTC;
+const NOW: SystemTime = SystemTime::UNIX_EPOCH;
+
+fn transfer(wallet: u8, nonce: u64, units: u64) -> Request {
+    let key = AccountKey::from_seed([wallet; 32]);
+    let action = Action::Transfer { to: key.id(), amount: Amount::from_sat(units) };
+    key.sign(NetworkId([0; 32]), Nonce(nonce), FEE, action)
+}
+
+fn state_funding(wallets: &[u8]) -> State {
+    let id = |wallet| AccountKey::from_seed([wallet; 32]).id();
+    let rules = Rules { sequencers: vec![id(0)], turn_ms: 100, fee: FEE };
+    Genesis::funded(rules, wallets.iter().map(|&wallet| (id(wallet), RICH))).state().unwrap()
+}
+
+fn pool_of(requests_an_origin: usize) -> Pool {
+    Pool::new(requests_an_origin * cost_bytes(&transfer(1, 0, 1)))
+}
+
+#[test]
+fn a_flood_at_one_origin_takes_neither_the_memory_nor_the_blocks_of_another() {
+    let mut pool = pool_of(10);
+    let flood = (0..50).map(|nonce| pool.insert((Seat(0), NOW), transfer(1, nonce, 1), RICH));
+    assert_eq!(flood.filter(|taken| *taken == Err(Unpooled::Full)).count(), 40);
+    assert_eq!(pool.insert((Seat(1), NOW), transfer(2, 0, 1), RICH), Ok(true));
+
+    let block = pool.select(&state_funding(&[1, 2]), Budget { requests: 3, bytes: 1 << 20 });
+    assert_eq!(block, [transfer(1, 0, 1), transfer(2, 0, 1), transfer(1, 1, 1)]);
+}
+
+#[test]
+fn a_repeat_is_welcome_and_a_rival_is_not() {
+    let mut pool = pool_of(10);
+    assert_eq!(pool.insert((Seat(0), NOW), transfer(1, 7, 1), RICH), Ok(true));
+    assert_eq!(pool.insert((Seat(1), NOW), transfer(1, 7, 1), RICH), Ok(false));
+    assert_eq!(pool.insert((Seat(0), NOW), transfer(1, 7, 2), RICH), Err(Unpooled::Rival));
+    pool.retire(&transfer(1, 7, 2));
+    assert_eq!(pool.len(), 0);
+}
+
+#[test]
+fn a_copy_with_another_signature_is_not_taken_as_checked() {
+    let mut pool = pool_of(10);
+    let mut request = transfer(1, 0, 1);
+    pool.insert((Seat(0), NOW), request.clone(), RICH).unwrap();
+    assert!(pool.holds(&request));
+    request.signature.0[0] ^= 1;
+    assert!(!pool.holds(&request));
+}
+
+#[test]
+fn one_fee_buys_one_place() {
+    let mut pool = pool_of(10);
+    assert_eq!(pool.insert((Seat(0), NOW), transfer(1, 0, 0), FEE), Ok(true));
+    assert_eq!(pool.insert((Seat(0), NOW), transfer(1, 1, 0), FEE), Err(Unpooled::FeesPromised));
+    pool.retire(&transfer(1, 0, 0));
+    assert_eq!(pool.insert((Seat(0), NOW), transfer(1, 1, 0), FEE), Ok(true));
+}
+
+#[test]
+fn requests_that_can_no_longer_land_are_skipped_and_then_swept() {
+    let mut pool = pool_of(10);
+    let later = NOW + Duration::from_secs(1);
+    pool.insert((Seat(0), later), transfer(1, 0, 1), RICH).unwrap();
+    pool.insert((Seat(0), later), transfer(2, 0, 1), RICH).unwrap();
+    let state = state_funding(&[2]);
+    assert_eq!(pool.select(&state, Budget { requests: 9, bytes: 1 << 20 }), [transfer(2, 0, 1)]);
+    pool.sweep(&state, NOW, 10);
+    assert_eq!(pool.len(), 2);
+    pool.sweep(&state, later, 10);
+    assert_eq!(pool.overdue(Seat(0), later).collect::<Vec<_>>(), [&transfer(2, 0, 1)]);
+}

@@ -1,0 +1,105 @@
+//! A sequencer as a process: files, sockets and signals.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::Context as _;
+use axum::Router;
+use commonware_runtime::tokio::Context;
+use commonware_runtime::{Metrics, Runner, Supervisor};
+use consensus::tcp::{self, Addresses};
+use consensus::{Application, Seat, Taps};
+use ledger::{Genesis, codec};
+use node::{Monitor, Secret, Shutdown};
+use replica::{Flush, Options, Replica};
+
+use crate::{Blind, Config, Sequencer, Setup, reporting};
+
+/// A sequencer that has started, for others to build on before it votes.
+pub struct Node<'a> {
+    /// Its secret, replica and monitor.
+    pub setup: &'a Setup,
+    /// Its intake and its chain.
+    pub sequencer: &'a Sequencer<Context>,
+    /// Its links to the other sequencers.
+    pub taps: &'a Taps,
+    /// Fires when the process is told to stop.
+    pub shutdown: &'a Shutdown,
+}
+
+/// What is built on a [`Node`].
+pub struct Extension {
+    /// Makes blocks and judges them: [`Sequencer::proposer`], given a witness.
+    pub proposer: Arc<dyn Application>,
+    /// Everything that the process serves: [`Node::routes`], and any more.
+    pub routes: Router,
+}
+
+impl Node<'_> {
+    /// Quay's API, with `/health`, `/metrics` and the evidence.
+    pub fn routes(&self) -> Router {
+        let Setup { replica, monitor, .. } = self.setup.clone();
+        let sink = Arc::new(self.sequencer.intake.clone());
+        quay_api::router(replica, sink, &monitor).merge(reporting::router(&self.sequencer.chain))
+    }
+
+    /// Quay alone, with no bridge.
+    pub fn plain(&self) -> Extension {
+        let proposer = self.sequencer.proposer(Arc::new(Blind::default()));
+        Extension { proposer, routes: self.routes() }
+    }
+}
+
+/// Runs a sequencer of Quay alone, from its configuration file.
+pub fn main(config_file: &Path) -> anyhow::Result<()> {
+    run(&Config::load(config_file)?, async |node| Ok(node.plain()))
+}
+
+/// Runs a sequencer until it fails or gets a signal. `extend` is called inside its tokio runtime,
+/// and may spawn tasks there.
+pub fn run(
+    config: &Config,
+    extend: impl AsyncFnOnce(Node<'_>) -> anyhow::Result<Extension>,
+) -> anyhow::Result<()> {
+    node::logs::init(&config.log)?;
+    let setup = open(config)?;
+    let engine = setup.engine("quay")?;
+    let me = engine.member.seat;
+    setup.monitor.show("index", me.0);
+    let peers = config.peers.iter().map(|peer| (Seat(peer.index.into()), peer.address));
+    let addresses = Addresses { listen: config.peer_listen, peers: peers.collect() };
+    let unlisted = |seat: &Seat| *seat != me && !addresses.peers.contains_key(seat);
+    if let Some(seat) = engine.member.committee.seats().find(unlisted) {
+        anyhow::bail!("`peers` has no address for sequencer {seat}");
+    }
+
+    tcp::runner(&config.data_dir.join("engine"), config.tuning.threads).start(async |context| {
+        let shutdown = node::shutdown_on_signal()?;
+        let listener = node::listen(config.api_listen)?;
+        let registry = context.child("metrics");
+        setup.monitor.metrics().add_source(move || registry.encode());
+        let engine = tcp::start(context.child("engine"), engine, addresses).await?;
+        let taps = engine.taps.clone();
+        let sequencer = Sequencer::start(context.child("sequencer"), &setup, engine)?;
+        let node = Node { setup: &setup, sequencer: &sequencer, taps: &taps, shutdown: &shutdown };
+        let Extension { proposer, routes } = extend(node).await?;
+        let serving = tokio::spawn(node::serve(listener, routes, shutdown));
+        tokio::select! {
+            served = serving => served.context("the API failed"),
+            failure = sequencer.run(proposer) => Err(failure),
+        }
+    })
+}
+
+fn open(config: &Config) -> anyhow::Result<Setup> {
+    let secret = Secret::load(&config.key_file)?;
+    let read = || anyhow::Ok(codec::decode::<Genesis>(&std::fs::read(&config.genesis_file)?)?);
+    let genesis =
+        read().with_context(|| format!("can't read {}", config.genesis_file.display()))?;
+    // The engine has flushed each block already.
+    let options = Options { flush: Flush::Lazily, ..Options::default() };
+    let replica = Replica::open(&config.data_dir.join("replica"), &genesis, options)
+        .with_context(|| format!("can't open the replica in {}", config.data_dir.display()))?;
+    let (monitor, data_dir) = (Monitor::new("sequencer"), config.data_dir.clone());
+    Ok(Setup { secret, replica, monitor, tuning: config.tuning, data_dir })
+}

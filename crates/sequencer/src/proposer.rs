@@ -1,0 +1,156 @@
+//! Makes this node's blocks, and decides its vote on the others'.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use consensus::{Ancestry, Application, Chain, Opening, Runtime, Seat, Stage};
+use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt};
+use ledger::{Blob, Digest, MAX_BODY_BYTES, State};
+use replica::{Executed, Replica};
+
+use crate::pool::Budget;
+use crate::{Intake, Witness, blocks, offload};
+
+/// Small enough to be built well inside a leader's timeout on a busy machine. Half of the body is
+/// left for facts.
+const BLOCK: Budget = Budget { requests: 4096, bytes: MAX_BODY_BYTES / 2 };
+/// How far a block's time may be ahead of the voter's clock.
+const CLOCK_DRIFT_MAX: Duration = Duration::from_secs(2);
+/// A node with more confirmed blocks than this to execute leaves the work to the others.
+const LAG_BLOCKS_MAX: u64 = 16;
+
+pub(crate) struct Proposer<E> {
+    pub context: E,
+    pub replica: Replica,
+    pub chain: Chain,
+    pub intake: Intake,
+    pub witness: Arc<dyn Witness>,
+}
+
+impl<E: Runtime> Application for Proposer<E> {
+    fn propose(
+        &self,
+        _: Stage,
+        parent: Ancestry,
+        opening: Opening,
+    ) -> BoxFuture<'_, Option<consensus::Block>> {
+        self.build(parent, opening).boxed()
+    }
+
+    fn verify(&self, Stage { leader, view, .. }: Stage, ancestry: Ancestry) -> BoxFuture<'_, bool> {
+        async move {
+            match self.judge(leader, ancestry).await {
+                Some(Ok(())) => true,
+                Some(Err(reason)) => {
+                    tracing::warn!(%leader, view, reason, "refused a block");
+                    false
+                }
+                None => std::future::pending().await,
+            }
+        }
+        .boxed()
+    }
+}
+
+impl<E: Runtime> Proposer<E> {
+    async fn build(&self, parent: Ancestry, opening: Opening) -> Option<consensus::Block> {
+        let parent = self.execute(parent).await?;
+        let (mut arrivals, mut sightings) = (self.intake.arrivals(), self.witness.changes());
+        let (facts, requests) = loop {
+            arrivals.mark_unchanged();
+            sightings.mark_unchanged();
+            let facts = self.witness.facts(parent.state());
+            let requests = self.intake.pool().select(parent.state(), BLOCK);
+            let is_due = self.context.current() >= opening.until;
+            if facts.is_some() || !requests.is_empty() || (is_due && opening.heartbeat) {
+                break (facts, requests);
+            }
+            if is_due {
+                return None;
+            }
+            tokio::select! {
+                biased;
+                () = self.context.sleep_until(opening.until) => {}
+                Ok(()) = arrivals.changed() => {}
+                Ok(()) = sightings.changed() => {}
+            }
+        };
+        let time_ms = unix_ms(self.context.current());
+        let (replica, me) = (self.replica.clone(), blocks::index(self.intake.seat()));
+        let build = move || {
+            let built = replica.build(&parent, time_ms, me, facts, requests);
+            built.map(|built| blocks::encode(&built.block))
+        };
+        let built = offload(&self.context, build).await;
+        built.inspect_err(|error| tracing::error!(%error, "can't build a block")).ok()
+    }
+
+    /// `None` if this node is in no position to say.
+    async fn judge(&self, leader: Seat, mut ancestry: Ancestry) -> Option<Result<(), String>> {
+        let block = blocks::decode(&ancestry.next().await?);
+        if block.header.proposer != blocks::index(leader) {
+            return Some(Err("it names another proposer".to_owned()));
+        }
+        let ahead_ms = block.header.time_ms.saturating_sub(unix_ms(self.context.current()));
+        if Duration::from_millis(ahead_ms) > CLOCK_DRIFT_MAX {
+            return Some(Err(format!("its time is {ahead_ms} ms ahead of this node's clock")));
+        }
+        let parent = self.execute(ancestry).await?;
+        if let Some(facts) = &block.body.facts
+            && !self.agrees(parent.state(), facts).await?
+        {
+            return Some(Err("its facts are not what this node saw on Keelchain".to_owned()));
+        }
+        let (replica, intake) = (self.replica.clone(), self.intake.clone());
+        let execute = move || replica.execute(&parent, block, |r| intake.pool().holds(r));
+        Some(offload(&self.context, execute).await.map(drop).map_err(|error| error.to_string()))
+    }
+
+    async fn agrees(&self, parent: &State, facts: &Blob) -> Option<bool> {
+        let mut sightings = self.witness.changes();
+        loop {
+            sightings.mark_unchanged();
+            if let Some(verdict) = self.witness.agrees(parent, facts) {
+                return Some(verdict);
+            }
+            sightings.changed().await.ok()?;
+        }
+    }
+
+    /// The state after the first block of `ancestry`, executing whichever of its blocks this node
+    /// didn't vote on. A quorum has voted for each, so their signatures have been checked.
+    async fn execute(&self, mut ancestry: Ancestry) -> Option<Arc<Executed>> {
+        let tip_height = self.chain.status().borrow().tip_height;
+        if tip_height > self.replica.head().height().0 + LAG_BLOCKS_MAX {
+            return None;
+        }
+        let mut missed: Vec<consensus::Block> = Vec::new();
+        let mut executed = loop {
+            let block = ancestry.next().await?;
+            if let Some(executed) = self.replica.executed(&Digest(block.id.digest)) {
+                break executed;
+            }
+            let (height, head) = (block.id.height, self.replica.head());
+            missed.push(block);
+            if height <= head.height().0 {
+                // The head has moved during the walk. If it has moved past the whole ancestry, the
+                // view that asked is over.
+                let at_head = missed.iter().position(|block| block.id.height == head.height().0)?;
+                missed.truncate(at_head);
+                break head.executed;
+            }
+        };
+        for block in missed.into_iter().rev() {
+            let replica = self.replica.clone();
+            let execute = move || replica.execute(&executed, blocks::decode(&block), |_| true);
+            executed = offload(&self.context, execute).await.ok()?;
+        }
+        Some(executed)
+    }
+}
+
+fn unix_ms(time: SystemTime) -> u64 {
+    let since = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+    since.as_millis().try_into().unwrap_or(u64::MAX)
+}

@@ -1,0 +1,99 @@
+//! What a sequencer shows of itself: readiness, the leader, and evidence of equivocation.
+
+use std::collections::BTreeSet;
+use std::io::{ErrorKind, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use axum::routing::get;
+use axum::{Json, Router};
+use consensus::{Chain, Evidence, Status};
+use node::{Condition, Monitor};
+use replica::Replica;
+use tokio::sync::watch;
+
+/// Says that the node has caught up, once it has executed a block that was confirmed after it
+/// started, and takes that back whenever it falls `gap_blocks` behind.
+pub(crate) async fn readiness(
+    caught_up: Condition,
+    mut status: watch::Receiver<Status>,
+    replica: Replica,
+    gap_blocks: u64,
+) -> Option<()> {
+    let mut heads = replica.watch();
+    let is_far_behind =
+        |status: &Status| status.tip_height > replica.head().height().0 + gap_blocks;
+    loop {
+        let target = status.wait_for(Status::has_rejoined).await.ok()?.tip_height;
+        heads.wait_for(|head| head.height().0 >= target).await.ok()?;
+        if !is_far_behind(&status.borrow()) {
+            caught_up.set(true);
+            tracing::info!(height = target, "caught up");
+            status.wait_for(is_far_behind).await.ok()?;
+            caught_up.set(false);
+        }
+    }
+}
+
+/// Mirrors the engine's status in `/health` and `/metrics`, and saves new evidence.
+pub(crate) async fn show(
+    monitor: Monitor,
+    mut status: watch::Receiver<Status>,
+    file: EvidenceFile,
+) {
+    let view = monitor.metrics().gauge("view", "The consensus view that the sequencer is in");
+    let handoffs = monitor.metrics().counter("handoffs", "Times that the lead has passed");
+    let (mut leader, mut evidence_shown) = (None, 0);
+    loop {
+        let now = status.borrow_and_update().clone();
+        view.set(now.view.try_into().unwrap_or(i64::MAX));
+        if std::mem::replace(&mut leader, now.leader) != now.leader {
+            handoffs.inc();
+            monitor.show("leader", leader.map(|seat| seat.0));
+        }
+        if std::mem::replace(&mut evidence_shown, now.evidence.len()) != now.evidence.len() {
+            let cheats: BTreeSet<_> = now.evidence.iter().map(|kept| kept.sequencer.0).collect();
+            let reason = format!("sequencers {cheats:?} signed conflicting votes: see {ROUTE}");
+            monitor.raise("equivocation", reason);
+            if let Err(error) = file.save(&now.evidence) {
+                monitor.raise("evidence_not_saved", format!("{error:#}"));
+            }
+        }
+        if status.changed().await.is_err() {
+            return;
+        }
+    }
+}
+
+const ROUTE: &str = "/v1/evidence";
+
+/// The route that lists the evidence.
+pub(crate) fn router(chain: &Chain) -> Router {
+    let status = chain.status();
+    Router::new().route(ROUTE, get(async move || Json(status.borrow().evidence.clone())))
+}
+
+/// Keeps evidence across restarts, in the form that the route shows.
+pub(crate) struct EvidenceFile(PathBuf);
+
+impl EvidenceFile {
+    pub fn in_folder(folder: &Path) -> Self {
+        Self(folder.join("evidence.json"))
+    }
+
+    pub fn load(&self) -> anyhow::Result<Vec<Evidence>> {
+        let evidence = match std::fs::read(&self.0) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+            read => read.and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)),
+        };
+        evidence.with_context(|| format!("can't read {}", self.0.display()))
+    }
+
+    fn save(&self, evidence: &[Evidence]) -> anyhow::Result<()> {
+        let mut file = tempfile::NamedTempFile::new_in(self.0.with_file_name(""))?;
+        file.write_all(&serde_json::to_vec_pretty(evidence)?)?;
+        file.as_file().sync_all()?;
+        file.persist(&self.0)?;
+        Ok(())
+    }
+}
