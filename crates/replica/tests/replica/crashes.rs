@@ -106,8 +106,8 @@ fn record(chain: &Chain, options: &Options) -> (Vec<Step>, usize) {
     (tape.lock().clone(), created)
 }
 
-fn cut_the_power_at_every_step(flush: Flush) {
-    let (chain, options) = (Chain::new(10), Options { flush, ..forgetful() });
+fn cut_the_power_at_every_step(options: Options) {
+    let chain = Chain::new(10);
     let (tape, created) = record(&chain, &options);
     let survivals: [fn(usize) -> bool; _] =
         [|_| false, |_| true, |at| at % 2 == 0, |at| at % 2 == 1];
@@ -132,10 +132,20 @@ fn cut_the_power_at_every_step(flush: Flush) {
 
 #[test]
 fn no_confirmed_block_is_lost_wherever_the_power_fails() {
-    cut_the_power_at_every_step(Flush::EveryBlock);
+    cut_the_power_at_every_step(forgetful());
 }
 
 #[test]
 fn a_lazy_replica_keeps_all_that_it_called_durable() {
-    cut_the_power_at_every_step(Flush::Lazily);
+    cut_the_power_at_every_step(Options { flush: Flush::Lazily, ..forgetful() });
+}
+
+/// Here the log holds only what the checkpoint lacks, so dropping any of it too early loses blocks.
+#[test]
+fn blocks_after_the_checkpoint_outlive_pruning_and_a_half_installed_snapshot() {
+    cut_the_power_at_every_step(Options {
+        history_bytes: 0,
+        checkpoint_bytes: 8_000,
+        ..forgetful()
+    });
 }
