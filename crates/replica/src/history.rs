@@ -76,7 +76,10 @@ impl History {
         assert_eq!(height, self.end(), "the history has no gaps");
         let ids = record.applied.outcomes.iter().map(|(id, _)| id);
         let fingerprints: Box<[u64]> = ids.map(|id| self.hasher.hash_one(id)).collect();
-        self.heights.extend(fingerprints.iter().map(|&fingerprint| (fingerprint, height)));
+        // A request that spends no nonce can land again much later. Its first outcome stands.
+        for &fingerprint in &fingerprints {
+            self.heights.entry(fingerprint).or_insert(height);
+        }
         let digest = record.header().digest();
         self.summaries.push_back(Summary { digest, size_bytes, fingerprints });
         self.total_bytes += size_bytes;

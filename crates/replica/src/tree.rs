@@ -73,9 +73,9 @@ impl Tree {
     }
 
     /// Makes `changes`, copying only the parts that a clone shares. Of two changes to one key,
-    /// either may win.
+    /// the first counts.
     pub(crate) fn absorb(&mut self, mut changes: Vec<Row>) {
-        changes.sort_unstable_by_key(|row| row.path);
+        changes.sort_by_key(|row| row.path);
         changes.dedup_by_key(|row| row.path);
         self.size_bytes += total_bytes(&changes);
         self.top.absorb(0, &changes, &mut self.size_bytes);
