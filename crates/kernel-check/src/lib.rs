@@ -1,0 +1,1 @@
+//! Holds only tests. Bitcoin's consensus engine takes minutes to build, so no other crate links it.
