@@ -43,7 +43,9 @@ fn every_lot_takes_the_smallest_seed_that_covers_its_stake() {
     let params = Params::test();
     let sizes = [139_240, 1_113_920, 8_911_360, 50_000_240].map(Amount::from_sat);
     assert_eq!(params.seed_sizes(), sizes);
-    for (lot, size) in [(330, 0), (139_000_999, 0), (139_001_000, 1), (5_000_000_000, 2), (50_000_000_000, 3)] {
+    for (lot, size) in
+        [(330, 0), (139_000_999, 0), (139_001_000, 1), (5_000_000_000, 2), (50_000_000_000, 3)]
+    {
         let lot = Amount::from_sat(lot);
         assert_eq!(params.seed_size_for(lot), Some(sizes[size]));
         assert!(sizes[size] - ANCHOR_VALUE >= lot / 1_000);
@@ -53,7 +55,8 @@ fn every_lot_takes_the_smallest_seed_that_covers_its_stake() {
 
 #[test]
 fn those_left_out_of_an_assisted_path_are_too_few_to_veto() {
-    let assisting = |veto_operators| Params { veto_operators, ..Params::test() }.assisting_operators(40);
+    let assisting =
+        |veto_operators| Params { veto_operators, ..Params::test() }.assisting_operators(40);
     assert_eq!([0, 1, 14, 40].map(assisting), [1, 40, 27, 1]);
     assert_eq!([1, 4, 12].map(quorum), [1, 3, 9]);
 }

@@ -5,7 +5,10 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bitcoin::{Amount, BlockHash, TxOut, hashes::Hash};
 use cpu_time::ThreadTime;
-use graph::{ClaimGraph, DepositTerms, Error, Lot, LotGraph, LotPlan, OperatorId, RosterId, Sweep, SweepPath, SweptDeposit, output::DepositOutput};
+use graph::{
+    ClaimGraph, DepositTerms, Error, Lot, LotGraph, LotPlan, OperatorId, RosterId, Sweep,
+    SweepPath, SweptDeposit, output::DepositOutput,
+};
 use rehearsal::{Cast, imaginary_faucet};
 use signing::{Aggregator, Batch, Message, Signature};
 
@@ -17,7 +20,12 @@ const SIGNER: &str = "signer";
 struct Meter(BTreeMap<(&'static str, &'static str), Duration>);
 
 impl Meter {
-    fn time<Output>(&mut self, role: &'static str, task: &'static str, work: impl FnOnce() -> Output) -> Output {
+    fn time<Output>(
+        &mut self,
+        role: &'static str,
+        task: &'static str,
+        work: impl FnOnce() -> Output,
+    ) -> Output {
         let start = ThreadTime::now();
         let output = work();
         *self.0.entry((role, task)).or_default() += start.elapsed();
@@ -27,7 +35,8 @@ impl Meter {
 
 fn main() -> Result<(), Error> {
     let cast = Cast::new(40, 12, 0)?;
-    let meters = (0..DEPOSITS).map(|number| deposit(&cast, number)).collect::<Result<Vec<_>, _>>()?;
+    let meters =
+        (0..DEPOSITS).map(|number| deposit(&cast, number)).collect::<Result<Vec<_>, _>>()?;
     let median_ms = |of: &dyn Fn(&Meter) -> Duration| {
         let mut times: Vec<_> = meters.iter().map(of).collect();
         times.sort();
@@ -36,18 +45,26 @@ fn main() -> Result<(), Error> {
     for key @ (role, task) in meters[0].0.keys() {
         println!("{role:<11}{task:<34}{:8.3} ms", median_ms(&|meter| meter.0[key]));
     }
-    let whole = |meter: &Meter| meter.0.iter().filter(|(key, _)| key.0 == SIGNER).map(|(_, time)| *time).sum();
-    println!("one signer's whole part, median of {DEPOSITS} deposits: {:.1} ms of CPU", median_ms(&whole));
+    let whole = |meter: &Meter| {
+        meter.0.iter().filter(|(key, _)| key.0 == SIGNER).map(|(_, time)| *time).sum()
+    };
+    println!(
+        "one signer's whole part, median of {DEPOSITS} deposits: {:.1} ms of CPU",
+        median_ms(&whole)
+    );
     Ok(())
 }
 
 fn deposit(cast: &Cast, number: u64) -> Result<Meter, Error> {
     let (context, covenant, mut meter) = (&cast.context, cast.context.covenant(), Meter::default());
     let mut faucet = imaginary_faucet();
-    let terms = DepositTerms { account: [number as u8; 32], refund_key: cast.user.x_only_public_key().0 };
-    let address = meter.time("wallet", "derive a deposit address", || DepositOutput::new(context, &terms));
+    let terms =
+        DepositTerms { account: [number as u8; 32], refund_key: cast.user.x_only_public_key().0 };
+    let address =
+        meter.time("wallet", "derive a deposit address", || DepositOutput::new(context, &terms));
     let coin = faucet(address.holding(Amount::ONE_BTC));
-    let deposits = vec![SweptDeposit { roster: RosterId(0), terms, coin, path: SweepPath::Covenant }];
+    let deposits =
+        vec![SweptDeposit { roster: RosterId(0), terms, coin, path: SweepPath::Covenant }];
     let value = coin.value - Amount::from_sat(1_480);
     let sweep = Sweep { roster: RosterId(0), deposits, harbours: Vec::new(), lots: vec![value] };
     let outpoint = bitcoin::OutPoint::new(sweep.txid(covenant), 0);
@@ -57,41 +74,58 @@ fn deposit(cast: &Cast, number: u64) -> Result<Meter, Error> {
         quay_seed: Some(faucet(TxOut::NULL).outpoint),
     };
 
-    let (graph, graph_messages, sweep_messages) = meter.time(SIGNER, "derive the graph and the Sweep", || {
-        let graph = LotGraph::new(context, covenant, &plan)?;
-        let sweep_messages = sweep.draft(covenant, |_| Some(context))?.messages(&covenant.key());
-        let graph_messages = graph.messages();
-        Ok::<_, Error>((graph, graph_messages, sweep_messages))
-    })?;
+    let (graph, graph_messages, sweep_messages) =
+        meter.time(SIGNER, "derive the graph and the Sweep", || {
+            let graph = LotGraph::new(context, covenant, &plan)?;
+            let sweep_messages =
+                sweep.draft(covenant, |_| Some(context))?.messages(&covenant.key());
+            let graph_messages = graph.messages();
+            Ok::<_, Error>((graph, graph_messages, sweep_messages))
+        })?;
     assert_eq!(graph_messages.len() + sweep_messages.len(), 123);
     let signatures = graph.assemble(&session(cast, graph_messages, &mut meter)?)?;
     session(cast, sweep_messages, &mut meter)?;
 
     let operator = OperatorId(7);
     meter.time("watcher", "derive one claim's Challenge", || {
-        ClaimGraph::new(context, covenant, &plan.lot, operator, plan.seeds[&operator])?.challenge(&signatures.claims[&operator])
+        ClaimGraph::new(context, covenant, &plan.lot, operator, plan.seeds[&operator])?
+            .challenge(&signatures.claims[&operator])
     })?;
-    meter.time("watcher", "derive and verify a whole graph", || LotGraph::new(context, covenant, &plan)?.verify(&signatures))?;
+    meter.time("watcher", "derive and verify a whole graph", || {
+        LotGraph::new(context, covenant, &plan)?.verify(&signatures)
+    })?;
     let joint = covenant.signers().joint_keypair(&cast.operators)?;
-    meter.time("genesis", "derive and sign a whole graph", || LotGraph::new(context, covenant, &plan)?.sign_alone(&joint))?;
+    meter.time("genesis", "derive and sign a whole graph", || {
+        LotGraph::new(context, covenant, &plan)?.sign_alone(&joint)
+    })?;
     Ok(meter)
 }
 
 /// All 40 sign; the first is the one that is timed as the signer.
-fn session(cast: &Cast, messages: Vec<Message>, meter: &mut Meter) -> Result<Vec<Signature>, Error> {
-    let batch = meter.time(SIGNER, "tweak the joint key", || Batch::new(cast.context.covenant().signers(), messages))?;
+fn session(
+    cast: &Cast,
+    messages: Vec<Message>,
+    meter: &mut Meter,
+) -> Result<Vec<Signature>, Error> {
+    let batch = meter.time(SIGNER, "tweak the joint key", || {
+        Batch::new(cast.context.covenant().signers(), messages)
+    })?;
     let role = |index| if index == 0 { SIGNER } else { "other 39" };
     let mut aggregator = Aggregator::new(batch.clone());
     let mut secrets = Vec::new();
     for (index, keypair) in cast.operators.iter().enumerate() {
-        let (key, (secret, nonces)) = (keypair.x_only_public_key().0, meter.time(role(index), "draw nonces", || batch.begin(keypair))?);
+        let (key, (secret, nonces)) = (
+            keypair.x_only_public_key().0,
+            meter.time(role(index), "draw nonces", || batch.begin(keypair))?,
+        );
         meter.time("aggregator", "read and sum nonces", || aggregator.add_nonces(&key, &nonces))?;
         secrets.push((key, secret));
     }
     let sums = meter.time("aggregator", "read and sum nonces", || aggregator.aggregate_nonces())?;
     for (index, (key, secret)) in secrets.into_iter().enumerate() {
         let shares = meter.time(role(index), "make shares", || secret.sign(&sums))?;
-        meter.time("aggregator", "sum shares and verify", || aggregator.add_shares(&key, &shares))?;
+        meter
+            .time("aggregator", "sum shares and verify", || aggregator.add_shares(&key, &shares))?;
     }
     let signatures = meter.time("aggregator", "sum shares and verify", || aggregator.finish())?;
     meter.time(SIGNER, "verify the signatures", || batch.verify(&signatures))?;

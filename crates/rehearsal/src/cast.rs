@@ -28,8 +28,11 @@ pub struct Cast {
 impl Cast {
     /// A roster of this size, with the test timeouts.
     pub fn new(operators: u16, sequencers: u16, veto_operators: u16) -> Result<Self, Error> {
-        let keys = |role: &str, count| (0..count).map(|index| keypair(&format!("{role} {index}"))).collect::<Vec<_>>();
-        let (operators, sequencers, veto) = (keys("operator", operators), keys("sequencer", sequencers), keypair("veto"));
+        let keys = |role: &str, count| {
+            (0..count).map(|index| keypair(&format!("{role} {index}"))).collect::<Vec<_>>()
+        };
+        let (operators, sequencers, veto) =
+            (keys("operator", operators), keys("sequencer", sequencers), keypair("veto"));
         let public = |keypair: &Keypair| keypair.x_only_public_key().0;
         let roster = Roster {
             operators: (0..).map(OperatorId).zip(operators.iter().map(public)).collect(),
@@ -37,7 +40,14 @@ impl Cast {
             veto_key: (veto_operators == 1).then(|| public(&veto)),
         };
         let context = Context::new(roster, Params { veto_operators, ..Params::test() })?;
-        Ok(Self { context, operators, sequencers, veto, user: keypair("user"), holds_sessions: true })
+        Ok(Self {
+            context,
+            operators,
+            sequencers,
+            veto,
+            user: keypair("user"),
+            holds_sessions: true,
+        })
     }
 
     /// Signs for covenants with their joint secret, which is 40 times faster than a session.
@@ -72,7 +82,11 @@ impl Cast {
     }
 
     /// Runs a whole MuSig2 session among the covenant's signers.
-    pub fn session(&self, covenant: &Covenant, messages: Vec<Message>) -> Result<Vec<Signature>, Error> {
+    pub fn session(
+        &self,
+        covenant: &Covenant,
+        messages: Vec<Message>,
+    ) -> Result<Vec<Signature>, Error> {
         if !self.holds_sessions {
             return Ok(signing::sign(&self.joint_keypair(covenant)?, &messages)?);
         }
@@ -95,7 +109,11 @@ impl Cast {
     }
 
     /// Signs a lot's graph in a session, and verifies it.
-    pub fn sign_graph(&self, covenant: &Covenant, graph: &LotGraph) -> Result<GraphSignatures, Error> {
+    pub fn sign_graph(
+        &self,
+        covenant: &Covenant,
+        graph: &LotGraph,
+    ) -> Result<GraphSignatures, Error> {
         let signatures = graph.assemble(&self.session(covenant, graph.messages())?)?;
         graph.verify(&signatures)?;
         Ok(signatures)

@@ -30,17 +30,33 @@ impl SignatureSlot {
                 Some(leaf) => (leaf, spend.witness.len() - 2),
                 None => (prevout.script_pubkey.as_script(), spend.witness.len()),
             };
-            let keys = script.instructions().flatten().filter_map(|instruction| XOnlyPublicKey::from_slice(instruction.push_bytes()?.as_bytes()).ok());
-            let signed = (0..items).rev().zip(keys).filter(|(item, _)| !spend.witness[*item].is_empty());
+            let keys = script.instructions().flatten().filter_map(|instruction| {
+                XOnlyPublicKey::from_slice(instruction.push_bytes()?.as_bytes()).ok()
+            });
+            let signed =
+                (0..items).rev().zip(keys).filter(|(item, _)| !spend.witness[*item].is_empty());
             slots.extend(signed.map(|(item, key)| Self { input, item, key }));
         }
         slots
     }
 
     /// Puts `keypair`'s signature here, whether or not it is the right key.
-    pub fn sign(&self, transaction: &mut Transaction, prevouts: &[TxOut], keypair: &Keypair, sighash_type: TapSighashType) {
-        let leaf = leaf(&transaction.input[self.input].witness).map(|script| (TapLeafHash::from_script(script, LeafVersion::TapScript), u32::MAX));
-        let sighash = SighashCache::new(&*transaction).taproot_signature_hash(self.input, &Prevouts::All(prevouts), None, leaf, sighash_type);
+    pub fn sign(
+        &self,
+        transaction: &mut Transaction,
+        prevouts: &[TxOut],
+        keypair: &Keypair,
+        sighash_type: TapSighashType,
+    ) {
+        let leaf = leaf(&transaction.input[self.input].witness)
+            .map(|script| (TapLeafHash::from_script(script, LeafVersion::TapScript), u32::MAX));
+        let sighash = SighashCache::new(&*transaction).taproot_signature_hash(
+            self.input,
+            &Prevouts::All(prevouts),
+            None,
+            leaf,
+            sighash_type,
+        );
         if let Ok(sighash) = sighash {
             let signature = SECP.sign_schnorr_no_aux_rand(&sighash.into(), keypair);
             self.set(transaction, taproot::Signature { signature, sighash_type }.to_vec());
@@ -69,8 +85,13 @@ impl Keyring {
     pub fn new(keypairs: &[Keypair], draft: &Draft) -> Self {
         let mut all = keypairs.to_vec();
         for keypair in keypairs {
-            let tweaks = draft.messages(&keypair.x_only_public_key().0).into_iter().filter_map(|message| message.tweak);
-            all.extend(tweaks.filter_map(|tweak| keypair.add_xonly_tweak(&SECP, &tweak.to_scalar()).ok()));
+            let tweaks = draft
+                .messages(&keypair.x_only_public_key().0)
+                .into_iter()
+                .filter_map(|message| message.tweak);
+            all.extend(
+                tweaks.filter_map(|tweak| keypair.add_xonly_tweak(&SECP, &tweak.to_scalar()).ok()),
+            );
         }
         Self(all.into_iter().map(|keypair| (keypair.x_only_public_key().0, keypair)).collect())
     }
@@ -81,7 +102,12 @@ impl Keyring {
     }
 
     /// Signs again wherever it has the key, and says whether that was everywhere.
-    pub fn sign(&self, transaction: &mut Transaction, prevouts: &[TxOut], sighash_type: TapSighashType) -> bool {
+    pub fn sign(
+        &self,
+        transaction: &mut Transaction,
+        prevouts: &[TxOut],
+        sighash_type: TapSighashType,
+    ) -> bool {
         let mut everywhere = true;
         for slot in SignatureSlot::all(transaction, prevouts) {
             match self.get(&slot.key) {

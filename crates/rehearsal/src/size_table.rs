@@ -3,7 +3,8 @@ use graph::Error;
 use crate::{Cast, imaginary_faucet, stories};
 
 /// Operators, sequencers and `veto_operators` of each column.
-const COLUMNS: [(u16, u16, u16); 5] = [(40, 12, 0), (40, 12, 1), (40, 12, 14), (4, 4, 0), (160, 12, 0)];
+const COLUMNS: [(u16, u16, u16); 5] =
+    [(40, 12, 0), (40, 12, 1), (40, 12, 14), (4, 4, 0), (160, 12, 0)];
 
 const PREFACE: &str = "\
 # Transaction sizes
@@ -19,14 +20,17 @@ pub fn size_table() -> Result<String, Error> {
     let mut header = vec!["transaction".to_owned()];
     let mut rows: Vec<Vec<String>> = Vec::new();
     for (operators, sequencers, veto_operators) in COLUMNS {
-        let veto = if veto_operators > 0 { format!(", veto by {veto_operators}") } else { String::new() };
+        let veto =
+            if veto_operators > 0 { format!(", veto by {veto_operators}") } else { String::new() };
         let column = header.len();
         header.push(format!("{operators} operators, {sequencers} sequencers{veto}"));
         let cast = Cast::new(operators, sequencers, veto_operators)?.without_sessions();
         for story in stories(&cast) {
             for step in story(&cast, &mut imaginary_faucet())? {
                 let row = rows.iter().position(|row| row[0] == step.name).unwrap_or_else(|| {
-                    rows.push([vec![step.name.to_owned()], vec!["-".to_owned(); COLUMNS.len()]].concat());
+                    rows.push(
+                        [vec![step.name.to_owned()], vec!["-".to_owned(); COLUMNS.len()]].concat(),
+                    );
                     rows.len() - 1
                 });
                 rows[row][column] = step.transaction.vsize().to_string();
@@ -35,6 +39,7 @@ pub fn size_table() -> Result<String, Error> {
     }
     rows.sort();
     let rule = [vec!["---".to_owned()], vec!["---:".to_owned(); COLUMNS.len()]].concat();
-    let lines = [header, rule].into_iter().chain(rows).map(|cells| format!("| {} |\n", cells.join(" | ")));
+    let lines =
+        [header, rule].into_iter().chain(rows).map(|cells| format!("| {} |\n", cells.join(" | ")));
     Ok(format!("{PREFACE}\n{}", lines.collect::<String>()))
 }

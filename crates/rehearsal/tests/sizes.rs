@@ -10,10 +10,15 @@ fn the_size_table_is_current() {
 
 #[test]
 fn a_draft_knows_its_id_size_and_fee_before_it_is_signed() {
-    for (operators, sequencers, veto_operators) in [(2, 1, 0), (4, 4, 4), (40, 12, 0), (17, 32, 1)] {
+    for (operators, sequencers, veto_operators) in [(2, 1, 0), (4, 4, 4), (40, 12, 0), (17, 32, 1)]
+    {
         let cast = Cast::new(operators, sequencers, veto_operators).unwrap().without_sessions();
-        for step in stories(&cast).iter().flat_map(|story| story(&cast, &mut imaginary_faucet()).unwrap()) {
-            let total = |outputs: &[bitcoin::TxOut]| outputs.iter().map(|output| output.value).sum::<bitcoin::Amount>();
+        for step in
+            stories(&cast).iter().flat_map(|story| story(&cast, &mut imaginary_faucet()).unwrap())
+        {
+            let total = |outputs: &[bitcoin::TxOut]| {
+                outputs.iter().map(|output| output.value).sum::<bitcoin::Amount>()
+            };
             let vbytes = step.transaction.vsize() as u64;
             assert_eq!(step.draft.txid(), step.transaction.compute_txid(), "{}", step.name);
             assert_eq!(step.draft.vbytes(), vbytes, "{}", step.name);

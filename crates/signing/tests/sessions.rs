@@ -1,7 +1,10 @@
 //! Whole sessions, with honest and dishonest parties.
 
 use bitcoin::{TapSighash, TapTweakHash, hashes::Hash};
-use signing::{AggregatedNonces, Aggregator, Batch, Error, KeySet, Keypair, Message, Nonces, SECP, SecretNonces, Shares, XOnlyPublicKey};
+use signing::{
+    AggregatedNonces, Aggregator, Batch, Error, KeySet, Keypair, Message, Nonces, SECP,
+    SecretNonces, Shares, XOnlyPublicKey,
+};
 
 struct Session {
     keypairs: Vec<Keypair>,
@@ -12,7 +15,8 @@ struct Session {
 
 impl Session {
     fn new(signers: u8) -> Self {
-        let keypair = |seed| Keypair::from_seckey_slice(&SECP, &[seed; 32]).expect("it is in range");
+        let keypair =
+            |seed| Keypair::from_seckey_slice(&SECP, &[seed; 32]).expect("it is in range");
         let keypairs: Vec<_> = (1..=signers).map(keypair).collect();
         let keys: Vec<_> = keypairs.iter().map(|keypair| keypair.x_only_public_key().0).collect();
         let message = |seed: u8| Message {
@@ -34,13 +38,17 @@ impl Session {
         Ok((secrets, self.aggregator.aggregate_nonces()?))
     }
 
-    fn run(&mut self, tamper: impl Fn(usize, &mut Vec<u8>)) -> Result<Vec<signing::Signature>, Error> {
+    fn run(
+        &mut self,
+        tamper: impl Fn(usize, &mut Vec<u8>),
+    ) -> Result<Vec<signing::Signature>, Error> {
         let (secrets, sums) = self.round_one()?;
         for (signer, secret) in secrets.into_iter().enumerate() {
             let shares = secret.sign(&sums)?;
             let mut bytes = shares.bytes.to_vec();
             tamper(signer, &mut bytes);
-            self.aggregator.add_shares(&self.keys[signer], &Shares { bytes: bytes.into(), ..shares })?;
+            self.aggregator
+                .add_shares(&self.keys[signer], &Shares { bytes: bytes.into(), ..shares })?;
         }
         self.aggregator.finish()
     }
@@ -51,7 +59,8 @@ fn a_session_and_the_joint_secret_sign_for_the_same_key() {
     for signers in [1, 2, 3, 40] {
         let mut session = Session::new(signers);
         let (set, messages) = (session.batch.signers().clone(), session.batch.messages().to_vec());
-        let alone = signing::sign(&set.joint_keypair(&session.keypairs).unwrap(), &messages).unwrap();
+        let alone =
+            signing::sign(&set.joint_keypair(&session.keypairs).unwrap(), &messages).unwrap();
         for mut signatures in [session.run(|_, _| {}).unwrap(), alone] {
             assert_eq!(session.batch.verify(&signatures), Ok(()));
             assert_eq!(signing::verify(&set.joint_key(), &messages, &signatures), Ok(()));
@@ -67,7 +76,9 @@ fn exactly_the_senders_of_bad_shares_are_named() {
     let mut session = Session::new(40);
     // Each flips another bit: errors that cancelled out would leave a valid signature.
     let cheats = [3, 18, 33];
-    let outcome = session.run(|signer, bytes| bytes[5 * 32 + 31] ^= u8::from(cheats.contains(&signer)) << (signer % 7));
+    let outcome = session.run(|signer, bytes| {
+        bytes[5 * 32 + 31] ^= u8::from(cheats.contains(&signer)) << (signer % 7)
+    });
     let Err(Error::BadShares(mut named)) = outcome else { panic!("{outcome:?}") };
     let mut expected = cheats.map(|cheat| session.keys[cheat]);
     named.sort();
@@ -77,7 +88,8 @@ fn exactly_the_senders_of_bad_shares_are_named() {
 
 #[test]
 fn malformed_shares_and_nonces_name_their_sender() {
-    let tamperings: [fn(&mut Vec<u8>); 3] = [|bytes| bytes.fill(0xff), Vec::clear, |bytes| bytes.push(0)];
+    let tamperings: [fn(&mut Vec<u8>); 3] =
+        [|bytes| bytes.fill(0xff), Vec::clear, |bytes| bytes.push(0)];
     for tamper in tamperings {
         let mut session = Session::new(3);
         let (_, nonces) = session.batch.begin(&session.keypairs[1]).unwrap();
@@ -85,7 +97,11 @@ fn malformed_shares_and_nonces_name_their_sender() {
         tamper(&mut bytes);
         let (cheat, nonces) = (session.keys[1], Nonces { bytes: bytes.into(), ..nonces });
         assert_eq!(session.aggregator.add_nonces(&cheat, &nonces), Err(Error::BadNonces(cheat)));
-        let outcome = session.run(|signer, bytes| if signer == 1 { tamper(bytes) });
+        let outcome = session.run(|signer, bytes| {
+            if signer == 1 {
+                tamper(bytes)
+            }
+        });
         assert_eq!(outcome, Err(Error::BadShares(vec![cheat])));
     }
 }
@@ -97,7 +113,10 @@ fn a_silent_signer_is_named_in_either_round() {
     session.aggregator.add_nonces(&session.keys[0], &nonces).unwrap();
     assert_eq!(session.aggregator.aggregate_nonces(), Err(Error::Waiting(vec![session.keys[1]])));
     let (mut secrets, sums) = session.round_one().unwrap();
-    session.aggregator.add_shares(&session.keys[1], &secrets.remove(1).sign(&sums).unwrap()).unwrap();
+    session
+        .aggregator
+        .add_shares(&session.keys[1], &secrets.remove(1).sign(&sums).unwrap())
+        .unwrap();
     assert_eq!(session.aggregator.finish(), Err(Error::Waiting(vec![session.keys[0]])));
 }
 
@@ -105,7 +124,8 @@ fn a_silent_signer_is_named_in_either_round() {
 fn a_signer_that_restarted_has_new_nonces_and_is_not_taken_for_a_cheat() {
     let mut session = Session::new(3);
     let (secrets, sums) = session.round_one().unwrap();
-    let (key, (secret, nonces)) = (session.keys[0], session.batch.begin(&session.keypairs[0]).unwrap());
+    let (key, (secret, nonces)) =
+        (session.keys[0], session.batch.begin(&session.keypairs[0]).unwrap());
     assert_ne!(secrets[0].public(), &nonces);
     assert_eq!(session.aggregator.add_nonces(&key, &nonces), Err(Error::NoncesChanged(key)));
     let shares = secret.sign(&sums).unwrap();

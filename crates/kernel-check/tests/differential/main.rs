@@ -16,7 +16,12 @@ use mutations::{MUTATIONS, Spend};
 
 const MUTANTS: u64 = 120_000;
 /// Spends that `miniscript`'s interpreter accepts though Bitcoin does not.
-const TRAPS: [Reason; 4] = [Reason::RelativeLockInVersionOne, Reason::AbsoluteLockWithFinalSequence, Reason::ExplicitDefaultSighash, Reason::NonMinimalScript];
+const TRAPS: [Reason; 4] = [
+    Reason::RelativeLockInVersionOne,
+    Reason::AbsoluteLockWithFinalSequence,
+    Reason::ExplicitDefaultSighash,
+    Reason::NonMinimalScript,
+];
 
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Verdict {
@@ -35,10 +40,15 @@ fn corpus() -> Vec<(Step, Keyring)> {
         let covenants = [cast.context.covenant(), &cast.benched_covenant().unwrap()];
         let joint = covenants.map(|covenant| cast.joint_keypair(covenant).unwrap());
         let keys = [&cast.signers()[..], &joint, &[cast.user, cast.veto]].concat();
-        let steps = stories(&cast).into_iter().flat_map(|story| story(&cast, &mut imaginary_faucet()).unwrap());
+        let steps = stories(&cast)
+            .into_iter()
+            .flat_map(|story| story(&cast, &mut imaginary_faucet()).unwrap());
         steps.map(|step| (step.clone(), Keyring::new(&keys, &step.draft))).collect::<Vec<_>>()
     };
-    [(40, 12, 0), (40, 12, 1), (40, 12, 14), (4, 4, 0), (4, 4, 2), (160, 12, 0)].into_par_iter().flat_map(of_cast).collect()
+    [(40, 12, 0), (40, 12, 1), (40, 12, 14), (4, 4, 0), (4, 4, 2), (160, 12, 0)]
+        .into_par_iter()
+        .flat_map(of_cast)
+        .collect()
 }
 
 #[test]
@@ -72,7 +82,10 @@ fn keelchain_accepts_no_mutant_that_the_kernel_refuses() {
     // Mutants that all died on a broken signature would prove little.
     assert!(tally[&Verdict::BothAccept] >= MUTANTS / 20);
     for trap in TRAPS {
-        assert!(tally.get(&Verdict::Trap(kind(&trap))) >= Some(&20), "{trap:?} was hardly reached");
+        assert!(
+            tally.get(&Verdict::Trap(kind(&trap))) >= Some(&100),
+            "{trap:?} was hardly reached"
+        );
     }
 }
 
@@ -81,7 +94,11 @@ fn judge(spend: &Spend) -> Verdict {
         (Ok(()), true) => Verdict::BothAccept,
         (Ok(()), false) => panic!("Keelchain accepts what Bitcoin refuses: {spend:?}"),
         (Err(error), true) => Verdict::Stricter(kind(&error.reason)),
-        (Err(error), false) if TRAPS.contains(&error.reason) && judges::interpreter_accepts(spend) => Verdict::Trap(kind(&error.reason)),
+        (Err(error), false)
+            if TRAPS.contains(&error.reason) && judges::interpreter_accepts(spend) =>
+        {
+            Verdict::Trap(kind(&error.reason))
+        }
         (Err(_), false) => Verdict::BothRefuse,
     }
 }

@@ -41,7 +41,7 @@ impl Spend {
 
 type Mutation = fn(&mut Spend, &Keyring, &mut StdRng);
 
-pub const MUTATIONS: [Mutation; 13] = [
+pub const MUTATIONS: [Mutation; 14] = [
     flip_a_bit,
     disturb_a_witness,
     disturb_a_prevout,
@@ -52,6 +52,7 @@ pub const MUTATIONS: [Mutation; 13] = [
     change_a_sequence,
     change_the_lock_time,
     leaves::respell,
+    leaves::respell_a_threshold,
     leaves::change_a_byte,
     leaves::add_an_absolute_timelock,
     leaves::change_the_timelock,
@@ -113,7 +114,11 @@ fn append_a_sighash_byte(spend: &mut Spend, _: &Keyring, random: &mut StdRng) {
 /// And sometimes changes an output afterwards, which only some of the types allow.
 fn sign_with_another_sighash_type(spend: &mut Spend, keyring: &Keyring, random: &mut StdRng) {
     let byte = *[1, 2, 3, 0x81, 0x82, 0x83].choose(random).unwrap();
-    keyring.sign(&mut spend.transaction, &spend.prevouts, TapSighashType::from_consensus_u8(byte).unwrap());
+    keyring.sign(
+        &mut spend.transaction,
+        &spend.prevouts,
+        TapSighashType::from_consensus_u8(byte).unwrap(),
+    );
     if random.r#gen() {
         spend.transaction.output.choose_mut(random).unwrap().value = Amount::ONE_SAT;
     }

@@ -15,7 +15,11 @@ pub(super) fn repaid(cast: &Cast, faucet: Faucet<'_>) -> Result<Vec<Step>, Error
     let receipts = [&first, &second].map(|payout| coin(payout, Payout::RECEIPT_VOUT)).into();
     let merge = Merge { operator: HERO, receipts, funding: Vec::new(), fee_rate: FEE_RATE };
     let merge = merge.draft(context)?.sign(hero)?;
-    let release = Release { receipts: vec![coin(&merge, Merge::RECEIPT_VOUT)], funding: Vec::new(), fee_rate: FEE_RATE };
+    let release = Release {
+        receipts: vec![coin(&merge, Merge::RECEIPT_VOUT)],
+        funding: Vec::new(),
+        fee_rate: FEE_RATE,
+    };
 
     let mut steps = vault.steps.clone();
     steps.push(Step::new("Payout, 1 user", first)?);
@@ -30,7 +34,8 @@ pub(super) fn repaid(cast: &Cast, faucet: Faucet<'_>) -> Result<Vec<Step>, Error
 pub(super) fn repaid_while_benched(cast: &Cast, faucet: Faucet<'_>) -> Result<Vec<Step>, Error> {
     let context = &cast.context;
     let covenant = cast.benched_covenant()?;
-    let vault = Vault::new(cast, faucet, &covenant, SweepPath::Rescue(HERO), Claimant::Operator(HERO))?;
+    let vault =
+        Vault::new(cast, faucet, &covenant, SweepPath::Rescue(HERO), Claimant::Operator(HERO))?;
     let receipt = context.receipt(HERO)?.holding(DUST_VALUE);
     let release = Release {
         receipts: (1..Release::coins_max(context)).map(|_| faucet(receipt.clone())).collect(),
@@ -38,7 +43,12 @@ pub(super) fn repaid_while_benched(cast: &Cast, faucet: Faucet<'_>) -> Result<Ve
         fee_rate: FEE_RATE,
     };
     let mut steps = vault.steps.clone();
-    steps.extend(claim_and_release(cast, &vault, "Release, full, with funding and change", &release)?);
+    steps.extend(claim_and_release(
+        cast,
+        &vault,
+        "Release, full, with funding and change",
+        &release,
+    )?);
     steps.push(take(cast, &vault)?);
     Ok(steps)
 }
@@ -46,8 +56,12 @@ pub(super) fn repaid_while_benched(cast: &Cast, faucet: Faucet<'_>) -> Result<Ve
 /// A claim gets no answer, and a watcher kills it.
 pub(super) fn challenged(cast: &Cast, faucet: Faucet<'_>) -> Result<Vec<Step>, Error> {
     let vault = vault(cast, faucet)?;
-    let (part, signatures, wallet) = (part(&vault), &vault.signatures.claims[&HERO], props::user_wallet(cast));
-    let challenge = part.challenge_draft().clone().attach(&cast.context.covenant().key(), &signatures.challenge)?;
+    let (part, signatures, wallet) =
+        (part(&vault), &vault.signatures.claims[&HERO], props::user_wallet(cast));
+    let challenge = part
+        .challenge_draft()
+        .clone()
+        .attach(&cast.context.covenant().key(), &signatures.challenge)?;
     let challenge = Step::new("Challenge", challenge)?.after(cast.context.params().release_blocks);
     assert_eq!(challenge.transaction, part.challenge(signatures)?);
     let bump = Bump {
@@ -101,8 +115,14 @@ fn claim(cast: &Cast, vault: &Vault) -> Result<Step, Error> {
     Step::new("Claim", part(vault).claim().clone().sign(&cast.operators[0])?)
 }
 
-fn claim_and_release(cast: &Cast, vault: &Vault, name: &'static str, release: &Release) -> Result<[Step; 2], Error> {
-    let release = cast.seal(release.draft(&cast.context, part(vault))?)?.sign(&cast.operators[0])?;
+fn claim_and_release(
+    cast: &Cast,
+    vault: &Vault,
+    name: &'static str,
+    release: &Release,
+) -> Result<[Step; 2], Error> {
+    let release =
+        cast.seal(release.draft(&cast.context, part(vault))?)?.sign(&cast.operators[0])?;
     Ok([claim(cast, vault)?, Step::new(name, release)?])
 }
 

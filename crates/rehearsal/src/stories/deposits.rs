@@ -17,7 +17,10 @@ pub(super) fn refunded(cast: &Cast, faucet: Faucet<'_>) -> Result<Vec<Step>, Err
     let refund = Refund { deposit: coin(&payment, 0), terms, destination, fee_rate: FEE_RATE };
     let refund = refund.draft(&cast.context)?.sign(&cast.user)?;
     let wait_blocks = cast.context.params().refund_blocks;
-    Ok(vec![Step::new("Deposit, with change", payment)?, Step::new("Refund", refund)?.after(wait_blocks)])
+    Ok(vec![
+        Step::new("Deposit, with change", payment)?,
+        Step::new("Refund", refund)?.after(wait_blocks),
+    ])
 }
 
 /// Many deposits become two lots.

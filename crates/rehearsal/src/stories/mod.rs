@@ -24,7 +24,14 @@ pub fn imaginary_faucet() -> impl FnMut(TxOut) -> Coin {
 
 /// The stories that can happen under the cast's settings.
 pub fn stories(cast: &Cast) -> Vec<Story> {
-    let mut stories: Vec<Story> = vec![deposits::refunded, deposits::pooled, claims::repaid, claims::challenged, claims::repaid_while_benched, timeouts::voided];
+    let mut stories: Vec<Story> = vec![
+        deposits::refunded,
+        deposits::pooled,
+        claims::repaid,
+        claims::challenged,
+        claims::repaid_while_benched,
+        timeouts::voided,
+    ];
     if cast.context.params().veto_is_on() {
         stories.push(claims::vetoed);
     } else {

@@ -2,7 +2,8 @@
 
 use bitcoin::{Amount, BlockHash, FeeRate, OutPoint, TxOut, hashes::Hash};
 use graph::{
-    Claimant, Coin, Covenant, DepositTerms, Draft, Error, GraphSignatures, Lot, LotGraph, LotPlan, OperatorId, RosterId, SeedTree, Sweep, SweepPath, SweptDeposit,
+    Claimant, Coin, Covenant, DepositTerms, Draft, Error, GraphSignatures, Lot, LotGraph, LotPlan,
+    OperatorId, RosterId, SeedTree, Sweep, SweepPath, SweptDeposit,
     output::{DepositOutput, KeyOutput},
 };
 
@@ -34,15 +35,27 @@ pub(super) fn deposit(cast: &Cast, faucet: Faucet<'_>, path: SweepPath) -> Swept
 }
 
 /// Sweeps into `lots` equal lots, at the normal fee rate, and signs by whichever paths it takes.
-pub(super) fn sweep(cast: &Cast, covenant: &Covenant, deposits: Vec<SweptDeposit>, harbours: Vec<Coin>, lots: usize) -> Result<Draft, Error> {
+pub(super) fn sweep(
+    cast: &Cast,
+    covenant: &Covenant,
+    deposits: Vec<SweptDeposit>,
+    harbours: Vec<Coin>,
+    lots: usize,
+) -> Result<Draft, Error> {
     let contexts = |_| Some(&cast.context);
-    let held: Amount = deposits.iter().map(|deposit| &deposit.coin).chain(&harbours).map(|coin| coin.value).sum();
-    let mut sweep = Sweep { roster: RosterId(0), deposits, harbours, lots: vec![Amount::ZERO; lots] };
+    let held: Amount =
+        deposits.iter().map(|deposit| &deposit.coin).chain(&harbours).map(|coin| coin.value).sum();
+    let mut sweep =
+        Sweep { roster: RosterId(0), deposits, harbours, lots: vec![Amount::ZERO; lots] };
     let vbytes = sweep.vbytes(contexts)?;
     let fee = FEE_RATE.fee_vb(vbytes).ok_or(Error::Overflow)?;
     sweep.lots.fill((held - fee - params::ANCHOR_VALUE) / lots as u64);
     let draft = sweep.draft(covenant, contexts)?;
-    assert_eq!((draft.txid(), draft.vbytes()), (sweep.txid(covenant), vbytes), "the shortcuts agree");
+    assert_eq!(
+        (draft.txid(), draft.vbytes()),
+        (sweep.txid(covenant), vbytes),
+        "the shortcuts agree"
+    );
     let rescuers = cast.context.params().assisting_operators(cast.operators.len());
     let draft = cast.operators[..rescuers].iter().try_fold(draft, Draft::sign)?;
     cast.seal(cast.sign_by_covenant(draft)?)
@@ -57,7 +70,13 @@ pub(super) struct Vault {
 
 impl Vault {
     /// Every operator gets its part of the graph, but only `claimant`'s seed is real.
-    pub(super) fn new(cast: &Cast, faucet: Faucet<'_>, covenant: &Covenant, path: SweepPath, claimant: Claimant) -> Result<Self, Error> {
+    pub(super) fn new(
+        cast: &Cast,
+        faucet: Faucet<'_>,
+        covenant: &Covenant,
+        path: SweepPath,
+        claimant: Claimant,
+    ) -> Result<Self, Error> {
         let (context, params) = (&cast.context, cast.context.params());
         let sweep = sweep(cast, covenant, vec![deposit(cast, faucet, path)], Vec::new(), 1)?;
         let Coin { outpoint, value } = coin(&sweep, 0);
@@ -78,21 +97,33 @@ impl Vault {
                 let size = params.seed_size_for(value).ok_or(Error::LotValue(value))?;
                 plan.seeds.insert(id, grow_seed(cast, faucet, claimant, size, &mut steps)?);
             }
-            Claimant::Quay => plan.quay_seed = Some(grow_seed(cast, faucet, claimant, params.quay_seed_size(), &mut steps)?),
+            Claimant::Quay => {
+                plan.quay_seed =
+                    Some(grow_seed(cast, faucet, claimant, params.quay_seed_size(), &mut steps)?)
+            }
         }
         let graph = LotGraph::new(context, covenant, &plan)?;
         Ok(Self { steps, signatures: cast.sign_graph(covenant, &graph)?, graph })
     }
 }
 
-fn grow_seed(cast: &Cast, faucet: Faucet<'_>, owner: Claimant, seed_size: Amount, steps: &mut Vec<Step>) -> Result<OutPoint, Error> {
+fn grow_seed(
+    cast: &Cast,
+    faucet: Faucet<'_>,
+    owner: Claimant,
+    seed_size: Amount,
+    steps: &mut Vec<Step>,
+) -> Result<OutPoint, Error> {
     let (context, index) = (&cast.context, 6);
     let mut tree = SeedTree { owner, root: OutPoint::null(), seed_size, count: 16 };
     let script_pubkey = context.seed_script(owner)?.into();
     tree.root = faucet(TxOut { value: tree.root_value(context)?, script_pubkey }).outpoint;
     for branch in tree.branches(context, index)? {
         steps.push(match owner {
-            Claimant::Operator(id) => Step::new("Branch of an operator's seed tree", branch.sign(&cast.operators[usize::from(id.0)])?)?,
+            Claimant::Operator(id) => Step::new(
+                "Branch of an operator's seed tree",
+                branch.sign(&cast.operators[usize::from(id.0)])?,
+            )?,
             Claimant::Quay => Step::new("Branch of Quay's seed tree", cast.seal(branch)?)?,
         });
     }

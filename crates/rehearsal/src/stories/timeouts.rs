@@ -41,9 +41,14 @@ pub(super) fn escape_vetoed(cast: &Cast, faucet: Faucet<'_>) -> Result<Vec<Step>
     Ok(steps)
 }
 
-fn claimed_by_quay(cast: &Cast, faucet: Faucet<'_>) -> Result<(Vec<Step>, EscapeGraph, EscapeSignatures), Error> {
-    let Vault { mut steps, graph, signatures } = Vault::new(cast, faucet, cast.context.covenant(), SweepPath::Covenant, Claimant::Quay)?;
-    let (part, signatures) = graph.escape().cloned().zip(signatures.escape).ok_or(Error::EscapeOff)?;
+fn claimed_by_quay(
+    cast: &Cast,
+    faucet: Faucet<'_>,
+) -> Result<(Vec<Step>, EscapeGraph, EscapeSignatures), Error> {
+    let Vault { mut steps, graph, signatures } =
+        Vault::new(cast, faucet, cast.context.covenant(), SweepPath::Covenant, Claimant::Quay)?;
+    let (part, signatures) =
+        graph.escape().cloned().zip(signatures.escape).ok_or(Error::EscapeOff)?;
     part.verify(&signatures)?;
     steps.push(Step::new("Quay's claim", cast.seal(part.claim().clone())?)?);
     Ok((steps, part, signatures))

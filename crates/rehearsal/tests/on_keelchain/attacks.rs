@@ -68,7 +68,8 @@ fn pinned_gate(without: Option<Defence>) -> Outcome {
     heist.mine_claim(&part.claim);
     heist.stage.raise_fees();
     let unlocked = part.gate.clone().with_sequence(Sequence::ENABLE_RBF_NO_LOCKTIME);
-    let pins = [part.gate.clone(), unlocked].map(|gate| heist.stage.send(&pin(&heist, gate, pocket)));
+    let pins =
+        [part.gate.clone(), unlocked].map(|gate| heist.stage.send(&pin(&heist, gate, pocket)));
     if without.is_none() {
         assert_eq!(pins, [Err(Refusal::Timelock), Err(Refusal::Script)]);
     }
@@ -117,7 +118,8 @@ fn one_seed_two_lots(without: Option<Defence>) -> Outcome {
     });
     let wallet = heist.cast.context.wallet(CHEAT).unwrap();
     let inputs = vec![small.ticket.clone(), wallet.spend(heist.pocket())];
-    let release = Draft::v3(inputs, vec![wallet.holding(Amount::ONE_BTC - Amount::from_sat(10_000))]);
+    let release =
+        Draft::v3(inputs, vec![wallet.holding(Amount::ONE_BTC - Amount::from_sat(10_000))]);
     let release = heist.signed(heist.cast.seal(release.unwrap()).unwrap());
     heist.stage.send_package(&[small.claim.clone(), release]).unwrap();
 

@@ -18,7 +18,8 @@ fn a_claim_is_mined_with_its_fullest_release_or_not_at_all_and_then_cannot_be_ch
     let receipts = stage.fund_all(&vec![receipt; Release::coins_max(context) - 1]);
     let release = Release { receipts, funding: vec![heist.pocket()], fee_rate: ABOVE_STRANGERS };
     let release = release.draft(context, &heist.claim_graph(&lot, seed)).unwrap();
-    let (part, release) = (heist.part(&lot, seed, None), heist.signed(heist.cast.seal(release).unwrap()));
+    let (part, release) =
+        (heist.part(&lot, seed, None), heist.signed(heist.cast.seal(release).unwrap()));
 
     stage.raise_fees();
     assert_eq!(stage.send(&part.claim), Err(Refusal::FeeTooLow));
@@ -35,7 +36,8 @@ fn an_outbid_branch_is_mined_once_its_anchor_is_bumped() {
     let (context, stage, owner) = (&heist.cast.context, &heist.stage, Claimant::Operator(OPERATOR));
     let mut tree = SeedTree { owner, root: OutPoint::null(), seed_size: Amount::ONE_BTC, count: 3 };
     let script_pubkey = context.seed_script(owner).unwrap().into();
-    tree.root = stage.fund(TxOut { value: tree.root_value(context).unwrap(), script_pubkey }).outpoint;
+    tree.root =
+        stage.fund(TxOut { value: tree.root_value(context).unwrap(), script_pubkey }).outpoint;
     let (branch, funding) = (tree.branches(context, 2).unwrap().remove(0), vec![heist.pocket()]);
     let parent = heist.signed(branch.clone());
 
@@ -43,7 +45,8 @@ fn an_outbid_branch_is_mined_once_its_anchor_is_bumped() {
     stage.send(&parent).unwrap();
     stage.mine(2_u32);
     assert_eq!(stage.depth(branch.txid()), 0);
-    let bump = Bump { parent: &parent, parent_fee: branch.fee(), funding, fee_rate: ABOVE_STRANGERS };
+    let bump =
+        Bump { parent: &parent, parent_fee: branch.fee(), funding, fee_rate: ABOVE_STRANGERS };
     stage.confirm(&heist.signed(bump.draft(context.wallet(OPERATOR).unwrap()).unwrap()));
     assert_eq!(stage.depth(branch.txid()), 1);
 }
@@ -58,9 +61,14 @@ fn a_challenge_takes_a_bump_while_it_waits() {
     stage.mine(heist.params().release_blocks);
     stage.send(&part.challenge).unwrap();
 
-    let (parent_fee, fee_rate) = (heist.params().stake(lot.value), FeeRate::from_sat_per_vb_u32(5_000));
-    let bump = Bump { parent: &part.challenge, parent_fee, funding, fee_rate }.draft(wallet).unwrap();
-    assert_eq!(Some(parent_fee + bump.fee()), fee_rate.fee_vb(params::CHALLENGE_VBYTES + bump.vbytes()));
+    let (parent_fee, fee_rate) =
+        (heist.params().stake(lot.value), FeeRate::from_sat_per_vb_u32(5_000));
+    let bump =
+        Bump { parent: &part.challenge, parent_fee, funding, fee_rate }.draft(wallet).unwrap();
+    assert_eq!(
+        Some(parent_fee + bump.fee()),
+        fee_rate.fee_vb(params::CHALLENGE_VBYTES + bump.vbytes())
+    );
     stage.confirm(&heist.signed(bump));
     assert_eq!(stage.depth(part.challenge.compute_txid()), 1);
 }

@@ -2,7 +2,8 @@
 
 use bitcoin::{Amount, BlockHash, FeeRate, OutPoint, TapNodeHash, Transaction, TxOut};
 use graph::{
-    ClaimGraph, ClaimTag, Claimant, Coin, Condition, DepositTerms, Draft, Input, Leaf, Lot, LotGraph, LotPlan, OperatorId, RosterId, Sweep, SweepPath, SweptDeposit, Taproot, commitment,
+    ClaimGraph, ClaimTag, Claimant, Coin, Condition, DepositTerms, Draft, Input, Leaf, Lot,
+    LotGraph, LotPlan, OperatorId, RosterId, Sweep, SweepPath, SweptDeposit, Taproot, commitment,
     output::{DepositOutput, GateOutput, anchor},
 };
 use params::{DUST_VALUE, Params};
@@ -56,7 +57,8 @@ impl Heist {
 
     /// A confirmed seed of the smallest size, which serves any lot up to 1.39 coins.
     pub fn seed(&self) -> Coin {
-        let script_pubkey = self.cast.context.seed_script(Claimant::Operator(CHEAT)).unwrap().into();
+        let script_pubkey =
+            self.cast.context.seed_script(Claimant::Operator(CHEAT)).unwrap().into();
         self.stage.fund(TxOut { value: self.params().seed_sizes()[0], script_pubkey })
     }
 
@@ -68,10 +70,13 @@ impl Heist {
     /// A confirmed deposit, its Sweep, not yet sent, and the lot that the Sweep will make.
     pub fn plan(&self, value: Amount, planned_at: BlockHash) -> (Transaction, Lot) {
         let context = &self.cast.context;
-        let terms = DepositTerms { account: [1; 32], refund_key: self.cast.user.x_only_public_key().0 };
+        let terms =
+            DepositTerms { account: [1; 32], refund_key: self.cast.user.x_only_public_key().0 };
         let coin = self.stage.fund(DepositOutput::new(context, &terms).holding(value + SWEEP_FEE));
-        let deposits = vec![SweptDeposit { roster: RosterId(0), terms, coin, path: SweepPath::Covenant }];
-        let sweep = Sweep { roster: RosterId(0), deposits, harbours: Vec::new(), lots: vec![value] };
+        let deposits =
+            vec![SweptDeposit { roster: RosterId(0), terms, coin, path: SweepPath::Covenant }];
+        let sweep =
+            Sweep { roster: RosterId(0), deposits, harbours: Vec::new(), lots: vec![value] };
         let sweep = sweep.draft(context.covenant(), |_| Some(context)).unwrap();
         let lot = Lot { number: 1, outpoint: OutPoint::new(sweep.txid(), 0), value, planned_at };
         (self.cast.sign_by_covenant(sweep).unwrap().finish().unwrap(), lot)
@@ -105,7 +110,9 @@ impl Heist {
         assert_eq!(ClaimTag::read(part.claim().unsigned()), Some(tag));
         Part {
             claim: self.signed(part.claim().clone()),
-            gate: GateOutput::new(context, covenant, lot, CHEAT).unwrap().spend_by_operator(part.gate()),
+            gate: GateOutput::new(context, covenant, lot, CHEAT)
+                .unwrap()
+                .spend_by_operator(part.gate()),
             challenge: part.challenge(&signatures).unwrap(),
             take: part.take(&signatures, wallet.script_pubkey(), TAKE_FEE_RATE).unwrap(),
             ticket: covenant.ticket().spend_by_seal(part.ticket()),
@@ -121,19 +128,35 @@ impl Heist {
             conditions.push(Condition::Older(self.params().take_blocks));
         }
         let named = if without == Defence::LotCommitment { OutPoint::null() } else { lot.outpoint };
-        let (leaf, sibling) = (Leaf::new(conditions, None), commitment("lot", named.to_string().as_bytes()));
-        let gate_output = Taproot::new(covenant.key(), Some(TapNodeHash::from_node_hashes(leaf.node(), sibling)));
+        let (leaf, sibling) =
+            (Leaf::new(conditions, None), commitment("lot", named.to_string().as_bytes()));
+        let gate_output =
+            Taproot::new(covenant.key(), Some(TapNodeHash::from_node_hashes(leaf.node(), sibling)));
 
-        let outputs = vec![gate_output.holding(seed.value - DUST_VALUE), covenant.ticket().holding(DUST_VALUE)];
-        let claim = Draft::v3(vec![context.spend_seed(Claimant::Operator(CHEAT), seed).unwrap()], outputs).unwrap();
+        let outputs = vec![
+            gate_output.holding(seed.value - DUST_VALUE),
+            covenant.ticket().holding(DUST_VALUE),
+        ];
+        let claim =
+            Draft::v3(vec![context.spend_seed(Claimant::Operator(CHEAT), seed).unwrap()], outputs)
+                .unwrap();
         let (gate_coin, ticket) = (claim.coin(0).unwrap(), claim.coin(1).unwrap());
-        let ticket_input = covenant.ticket().spend_by_covenant(ticket).after(self.params().release_blocks);
-        let challenge = Draft::v3(vec![gate_output.spend_by_key(gate_coin), ticket_input], vec![anchor::output()]);
+        let ticket_input =
+            covenant.ticket().spend_by_covenant(ticket).after(self.params().release_blocks);
+        let challenge = Draft::v3(
+            vec![gate_output.spend_by_key(gate_coin), ticket_input],
+            vec![anchor::output()],
+        );
 
         let gate = gate_output.spend_by_leaf(gate_coin, &leaf, &[sibling]);
-        let lot_input = covenant.lot().spend_to_any_outputs(lot.coin()).after(wait_unless(Defence::LotTimelock));
-        let loot = context.wallet(CHEAT).unwrap().holding(lot.value - TAKE_FEE_RATE.fee_vb(195).unwrap());
-        let take = Draft::v2(vec![lot_input, gate.clone().after(self.params().take_blocks)], vec![loot]);
+        let lot_input = covenant
+            .lot()
+            .spend_to_any_outputs(lot.coin())
+            .after(wait_unless(Defence::LotTimelock));
+        let loot =
+            context.wallet(CHEAT).unwrap().holding(lot.value - TAKE_FEE_RATE.fee_vb(195).unwrap());
+        let take =
+            Draft::v2(vec![lot_input, gate.clone().after(self.params().take_blocks)], vec![loot]);
         Part {
             claim: self.signed(claim),
             gate: gate.after(wait_unless(Defence::GateTimelock)),

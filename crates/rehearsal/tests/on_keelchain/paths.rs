@@ -52,9 +52,17 @@ impl Trial<'_> {
         for (input, twin) in twins.iter().enumerate() {
             let mut forged = transaction.clone();
             forged.input[input].previous_output = twin.outpoint;
-            assert_eq!(self.verdict(&forged), Err(Refusal::Script), "another coin as input {input}");
+            assert_eq!(
+                self.verdict(&forged),
+                Err(Refusal::Script),
+                "another coin as input {input}"
+            );
             if !self.sign_as_cheats(&mut forged) {
-                assert_eq!(self.verdict(&forged), Err(Refusal::Script), "signed again, input {input}");
+                assert_eq!(
+                    self.verdict(&forged),
+                    Err(Refusal::Script),
+                    "signed again, input {input}"
+                );
             }
         }
         stage.confirm(transaction);
@@ -93,7 +101,11 @@ impl Trial<'_> {
     /// Signs with every key but the covenant's and the sequencers', and says if that was enough.
     fn sign_as_cheats(&self, transaction: &mut Transaction) -> bool {
         let keys = [&self.cast.operators[..], &[self.cast.user, self.cast.veto]].concat();
-        Keyring::new(&keys, &self.step.draft).sign(transaction, &self.step.prevouts, TapSighashType::Default)
+        Keyring::new(&keys, &self.step.draft).sign(
+            transaction,
+            &self.step.prevouts,
+            TapSighashType::Default,
+        )
     }
 
     fn verdict(&self, transaction: &Transaction) -> Result<(), Refusal> {

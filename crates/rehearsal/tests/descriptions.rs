@@ -1,0 +1,396 @@
+//! What the builders make of descriptions, sound and unsound.
+#![cfg(test)]
+
+use std::{collections::HashSet, fmt::Debug};
+
+use bitcoin::{
+    Amount, BlockHash, FeeRate, OutPoint, TxOut,
+    hashes::Hash,
+    secp256k1::rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom},
+};
+use graph::{
+    ClaimGraph, ClaimTag, Claimant, Coin, Context, DepositTerms, Error, EscapeGraph, HarbourPayout,
+    Lot, LotGraph, LotPlan, Merge, OperatorId, Payment, Payout, Refund, Release, RosterId,
+    SeedTree, Sweep, SweepPath, SweptDeposit, Void, output::DepositOutput,
+};
+use params::{ANCHOR_VALUE, DUST_VALUE, Params};
+use rehearsal::{Cast, imaginary_faucet};
+use serde::{Serialize, de::DeserializeOwned};
+
+const FEE_RATE: FeeRate = FeeRate::from_sat_per_vb_u32(10);
+const FIRST: OperatorId = OperatorId(0);
+
+fn cast() -> Cast {
+    Cast::new(4, 4, 0).unwrap()
+}
+
+fn coins<const COUNT: usize>(values: [u64; COUNT]) -> [Coin; COUNT] {
+    let mut faucet = imaginary_faucet();
+    values.map(|value| faucet(TxOut { value: Amount::from_sat(value), ..TxOut::NULL }))
+}
+
+fn plan() -> LotPlan {
+    let [lot, quay_seed, seeds @ ..] = coins([100_000_000; 4]).map(|coin| coin.outpoint);
+    LotPlan {
+        lot: Lot {
+            number: 9,
+            outpoint: lot,
+            value: Amount::ONE_BTC,
+            planned_at: BlockHash::all_zeros(),
+        },
+        seeds: [FIRST, OperatorId(3)].into_iter().zip(seeds).collect(),
+        quay_seed: Some(quay_seed),
+    }
+}
+
+fn terms(cast: &Cast) -> DepositTerms {
+    DepositTerms { account: [1; 32], refund_key: cast.user.x_only_public_key().0 }
+}
+
+fn survives_both_encodings<Value: Serialize + DeserializeOwned + PartialEq + Debug>(value: &Value) {
+    assert_eq!(
+        &postcard::from_bytes::<Value>(&postcard::to_stdvec(value).unwrap()).unwrap(),
+        value
+    );
+    assert_eq!(
+        &serde_json::from_str::<Value>(&serde_json::to_string(value).unwrap()).unwrap(),
+        value
+    );
+}
+
+#[test]
+fn a_seed_tree_of_any_size_pays_each_seed_in_full_and_wastes_nothing() {
+    let (cast, seed_size) = (cast(), Amount::from_sat(139_240));
+    for (owner, count) in [Claimant::Operator(FIRST), Claimant::Quay]
+        .into_iter()
+        .flat_map(|owner| [1, 2, 4, 5, 16, 17, 70].map(|count| (owner, count)))
+    {
+        let tree = SeedTree { owner, root: coins([0])[0].outpoint, seed_size, count };
+        let root = Coin { outpoint: tree.root, value: tree.root_value(&cast.context).unwrap() };
+        let (mut seeds, mut fees) = (HashSet::new(), HashSet::new());
+        for index in 0..count {
+            let (branches, seed) = (
+                tree.branches(&cast.context, index).unwrap(),
+                tree.seed(&cast.context, index).unwrap(),
+            );
+            let mut offered = vec![root];
+            for branch in &branches {
+                let outpoint = branch.unsigned().input[0].previous_output;
+                assert!(offered.contains(&Coin { outpoint, value: branch.prevouts()[0].value }));
+                offered = (0..).map_while(|vout| branch.coin(vout)).collect();
+                fees.insert((branch.txid(), branch.fee() + ANCHOR_VALUE));
+            }
+            assert!(
+                !branches.is_empty()
+                    && offered.contains(&Coin { outpoint: seed, value: seed_size })
+            );
+            assert!(seeds.insert(seed));
+        }
+        assert_eq!(root.value, seed_size * count.into() + fees.iter().map(|(_, fee)| *fee).sum());
+        assert_eq!(tree.seed(&cast.context, count), Err(Error::NoSuchSeed { index: count, count }));
+        survives_both_encodings(&tree);
+    }
+}
+
+#[test]
+fn a_claim_names_its_lot_and_claimant_and_nothing_else_reads_as_a_claim() {
+    let (cast, seed) = (cast(), plan().seeds[&FIRST]);
+    let (context, covenant) = (&cast.context, cast.context.covenant());
+    for number in [0, 1 << 12, 0x12_3456_789a, ClaimTag::LOT_MAX] {
+        let (lot, operator) = (Lot { number, ..plan().lot }, OperatorId(3));
+        let part = ClaimGraph::new(context, covenant, &lot, operator, seed).unwrap();
+        let quays = EscapeGraph::new(context, covenant, &lot, seed).unwrap();
+        let tag = |claimant| Some(ClaimTag { lot: number, claimant });
+        assert_eq!(ClaimTag::read(part.claim().unsigned()), tag(Claimant::Operator(operator)));
+        assert_eq!(ClaimTag::read(quays.claim().unsigned()), tag(Claimant::Quay));
+    }
+    let lot = Lot { number: ClaimTag::LOT_MAX + 1, ..plan().lot };
+    assert_eq!(
+        ClaimGraph::new(context, covenant, &lot, FIRST, seed).err(),
+        Some(Error::LotNumber(lot.number))
+    );
+    for step in rehearsal::stories(&cast)
+        .iter()
+        .flat_map(|story| story(&cast, &mut imaginary_faucet()).unwrap())
+    {
+        assert_eq!(
+            ClaimTag::read(&step.transaction).is_some(),
+            ["Claim", "Quay's claim"].contains(&step.name)
+        );
+    }
+}
+
+#[test]
+fn signatures_verify_only_if_whole_and_for_their_own_graph() {
+    let (cast, plan) = (cast(), plan());
+    let (context, covenant) = (&cast.context, cast.context.covenant());
+    let graph = LotGraph::new(context, covenant, &plan).unwrap();
+    let signatures = graph.sign_alone(&cast.joint_keypair(covenant).unwrap()).unwrap();
+    assert_eq!(graph.verify(&signatures), Ok(()));
+    assert_eq!(signatures.in_order().len(), 2 * 3 + 2);
+    survives_both_encodings(&(
+        plan.clone(),
+        signatures.clone(),
+        context.roster().clone(),
+        Params::test(),
+    ));
+
+    let alone = ClaimGraph::new(context, covenant, &plan.lot, FIRST, plan.seeds[&FIRST]).unwrap();
+    assert_eq!(alone.verify(&signatures.claims[&FIRST]), Ok(()));
+    assert!(alone.verify(&signatures.claims[&OperatorId(3)]).is_err());
+
+    let mut relabelled = signatures.clone();
+    let part = relabelled.claims.remove(&OperatorId(3)).unwrap();
+    assert_eq!(graph.verify(&relabelled), Err(Error::OtherGraph));
+    relabelled.claims.insert(OperatorId(2), part);
+    assert_eq!(graph.verify(&relabelled), Err(Error::OtherGraph));
+    for broken in 0..8 {
+        let mut list = signatures.in_order();
+        list[broken] = list[(broken + 1) % 8];
+        let outcome = graph.verify(&graph.assemble(&list).unwrap());
+        assert_eq!(outcome, Err(signing::Error::BadSignature(broken).into()));
+    }
+}
+
+#[test]
+fn a_sweep_takes_deposits_of_a_roster_that_has_since_lost_a_member() {
+    let cast = cast();
+    let (old, mut roster) = (&cast.context, cast.context.roster().clone());
+    roster.operators.remove(&FIRST);
+    let new = &Context::new(roster, Params::test()).unwrap();
+    let contexts = |roster: RosterId| [old, new].get(roster.0 as usize).copied();
+    let paths =
+        [(0, SweepPath::Rescue(OperatorId(2))), (1, SweepPath::Covenant), (0, SweepPath::Covenant)];
+    let deposit = |((roster, path), coin)| SweptDeposit {
+        roster: RosterId(roster),
+        terms: terms(&cast),
+        coin,
+        path,
+    };
+    let deposits = paths.into_iter().zip(coins([50_000; 3])).map(deposit).collect();
+    let sweep = Sweep {
+        roster: RosterId(1),
+        deposits,
+        harbours: Vec::new(),
+        lots: vec![Amount::from_sat(140_000)],
+    };
+    survives_both_encodings(&sweep);
+
+    let draft = sweep.draft(new.covenant(), contexts).unwrap();
+    let draft = draft.sign(&cast.joint_keypair(new.covenant()).unwrap()).unwrap();
+    let draft = cast.sign_by_covenant(draft).unwrap().sign(&cast.operators[2]).unwrap();
+    assert_eq!(draft.clone().finish(), Err(Error::Unsigned(0)));
+    let (prevouts, transaction) = (draft.prevouts(), cast.seal(draft).unwrap().finish().unwrap());
+    assert_eq!(keelchain::script::verify(&transaction, &prevouts), Ok(()));
+    assert_eq!(sweep.vbytes(contexts), Ok(transaction.vsize() as u64));
+    assert_ne!(prevouts[0].script_pubkey, prevouts[1].script_pubkey);
+}
+
+#[test]
+fn no_two_kinds_of_output_or_accounts_share_a_script() {
+    let cast = cast();
+    let (context, owner) = (&cast.context, Claimant::Operator(FIRST));
+    let deposits = [[1; 32], [2; 32]]
+        .map(|account| DepositOutput::new(context, &DepositTerms { account, ..terms(&cast) }));
+    let scripts = [
+        context.wallet(FIRST).unwrap().script_pubkey(),
+        context.receipt(FIRST).unwrap().script_pubkey(),
+        context.seed_script(owner).unwrap(),
+        context.seed_script(Claimant::Quay).unwrap(),
+        context.baton().script_pubkey(),
+        context.harbour().script_pubkey(),
+        context.covenant().lot().script_pubkey(),
+        context.covenant().ticket().script_pubkey(),
+        deposits[0].script_pubkey(),
+        deposits[1].script_pubkey(),
+    ];
+    assert_eq!(HashSet::from(scripts).len(), scripts.len());
+}
+
+#[test]
+fn fees_never_come_out_of_the_harbour() {
+    let cast = cast();
+    let (context, [baton, harbour, coin]) = (&cast.context, coins([50_000, 1_000_000, 5_000]));
+    let users = vec![context.wallet(FIRST).unwrap().holding(harbour.value - Amount::ONE_SAT)];
+    let payout = HarbourPayout { baton, harbours: vec![harbour], users, fee_rate: FEE_RATE };
+    let draft = payout.draft(context).unwrap();
+    assert_eq!(draft.coin(2).unwrap().value, DUST_VALUE);
+    assert_eq!(
+        draft.coin(0).unwrap().value,
+        baton.value - draft.fee() - DUST_VALUE + Amount::ONE_SAT
+    );
+    survives_both_encodings(&payout);
+
+    let deposits = vec![SweptDeposit {
+        roster: RosterId(0),
+        terms: terms(&cast),
+        coin,
+        path: SweepPath::Covenant,
+    }];
+    let sweep = Sweep {
+        roster: RosterId(0),
+        deposits,
+        harbours: vec![harbour],
+        lots: vec![harbour.value - Amount::ONE_SAT],
+    };
+    assert_eq!(sweep.draft(context.covenant(), |_| Some(context)).err(), Some(Error::FeeFromVault));
+}
+
+#[test]
+fn a_release_pays_for_its_claim_and_stays_within_the_limit_on_a_child() {
+    let (cast, plan) = (Cast::new(40, 12, 0).unwrap(), plan());
+    let context = &cast.context;
+    let claim =
+        ClaimGraph::new(context, context.covenant(), &plan.lot, FIRST, plan.seeds[&FIRST]).unwrap();
+    let ([funding, receipts @ ..], fitting) =
+        (coins([100_000; 11]), Release::coins_max(context) - 1);
+    let release = |count: usize| Release {
+        receipts: receipts[..count].into(),
+        funding: vec![funding],
+        fee_rate: FEE_RATE,
+    };
+    let full = release(fitting).draft(context, &claim).unwrap();
+    assert_eq!(
+        (fitting, Some(full.fee())),
+        (9, FEE_RATE.fee_vb(full.vbytes() + params::CLAIM_VBYTES))
+    );
+    assert!(matches!(
+        release(fitting + 1).draft(context, &claim),
+        Err(Error::TooLarge { limit: 1_000, .. })
+    ));
+    assert_eq!(release(0).draft(context, &claim).err(), Some(Error::Empty("receipt")));
+}
+
+#[test]
+fn a_seal_takes_a_quorum_of_distinct_valid_shares() {
+    let cast = cast();
+    let (sealer, [baton, other]) = (cast.context.sealer(), coins([50_000; 2]));
+    let sighashes =
+        |baton| Void { baton, fee_rate: FEE_RATE }.draft(&cast.context).unwrap().seal_sighashes();
+    let share = |sequencer: usize, baton| {
+        sealer.share(&cast.sequencers[sequencer], &sighashes(baton)).unwrap()
+    };
+    let repeated = sealer.combine([0, 1, 1].map(|sequencer| share(sequencer, baton)));
+    assert_eq!(repeated, Err(Error::NoQuorum { got: 2, quorum: 3 }));
+    assert_eq!(sealer.verify_share(&sighashes(baton), &share(2, baton)), Ok(()));
+    assert!(sealer.verify_share(&sighashes(baton), &share(2, other)).is_err());
+    let mixed = sealer.combine([share(0, baton), share(1, baton), share(2, other)]).unwrap();
+    assert!(sealer.verify(&sighashes(baton), &mixed).is_err());
+    assert!(sealer.share(&cast.user, &sighashes(baton)).is_err());
+    survives_both_encodings(&mixed);
+}
+
+/// Values at and beyond every limit, with outpoints that often repeat.
+struct Hostile(StdRng);
+
+impl Hostile {
+    fn number(&mut self) -> u64 {
+        let edges = [
+            0,
+            1,
+            3,
+            329,
+            2_500,
+            2_500,
+            1 << 20,
+            1 << 30,
+            1 << 40,
+            Amount::MAX_MONEY.to_sat(),
+            u64::MAX,
+        ];
+        *edges.choose(&mut self.0).unwrap()
+    }
+
+    fn amount(&mut self) -> Amount {
+        Amount::from_sat(self.number())
+    }
+
+    fn coin(&mut self) -> Coin {
+        Coin {
+            outpoint: OutPoint { vout: self.0.gen_range(0..20), ..OutPoint::null() },
+            value: self.amount(),
+        }
+    }
+
+    fn some<Item>(&mut self, item: impl Fn(&mut Self) -> Item) -> Vec<Item> {
+        (0..self.0.gen_range(0..3)).map(|_| item(self)).collect()
+    }
+
+    fn output(&mut self) -> TxOut {
+        TxOut { value: self.amount(), script_pubkey: self.some(|hostile| hostile.0.r#gen()).into() }
+    }
+}
+
+#[test]
+fn no_description_makes_a_builder_panic() {
+    let (cast, mut any) = (cast(), Hostile(StdRng::seed_from_u64(1)));
+    let (context, covenant, terms) = (&cast.context, cast.context.covenant(), terms(&cast));
+    let claim =
+        ClaimGraph::new(context, covenant, &plan().lot, FIRST, plan().seeds[&FIRST]).unwrap();
+    let mut built = [0; 10];
+    for _ in 0..10_000 {
+        let (operator, fee_rate) =
+            (OperatorId(any.number() as u16), FeeRate::from_sat_per_kwu(any.number()));
+        let (coin, users) = (any.coin(), any.some(Hostile::output));
+        let (receipts, funding) = (any.some(Hostile::coin), any.some(Hostile::coin));
+        let deposits = any.some(|any| SweptDeposit {
+            roster: RosterId(0),
+            terms,
+            coin: any.coin(),
+            path: SweepPath::Rescue(operator),
+        });
+        let sweep = Sweep {
+            roster: RosterId(0),
+            deposits,
+            harbours: funding.clone(),
+            lots: any.some(Hostile::amount),
+        };
+        let lot =
+            Lot { number: any.number(), outpoint: coin.outpoint, value: coin.value, ..plan().lot };
+        let tree = SeedTree {
+            owner: Claimant::Operator(operator),
+            root: coin.outpoint,
+            seed_size: coin.value,
+            count: any.number() as u32,
+        };
+        let (next_baton_value, receipt_value) = (any.amount(), any.amount());
+        let outcomes = [
+            sweep.vbytes(|_| Some(context)).is_ok()
+                & sweep.draft(covenant, |_| Some(context)).is_ok(),
+            tree.root_value(context).is_ok() & tree.seed(context, any.number() as u32).is_ok(),
+            LotGraph::new(context, covenant, &LotPlan { lot, ..plan() }).is_ok(),
+            Refund { deposit: coin, terms, destination: any.output().script_pubkey, fee_rate }
+                .draft(context)
+                .is_ok(),
+            Void { baton: coin, fee_rate }.draft(context).is_ok(),
+            Merge { operator, receipts: receipts.clone(), funding: funding.clone(), fee_rate }
+                .draft(context)
+                .is_ok(),
+            Release { receipts: receipts.clone(), funding: funding.clone(), fee_rate }
+                .draft(context, &claim)
+                .is_ok(),
+            HarbourPayout { baton: coin, harbours: receipts, users: users.clone(), fee_rate }
+                .draft(context)
+                .is_ok(),
+            Payment { funding: funding.clone(), outputs: users.clone(), fee_rate }
+                .draft(context.wallet(FIRST).unwrap())
+                .is_ok(),
+            Payout {
+                operator,
+                baton: coin,
+                next_baton_value,
+                receipt_value,
+                funding,
+                users,
+                fee_rate,
+            }
+            .draft(context)
+            .is_ok(),
+        ];
+        built.iter_mut().zip(outcomes).for_each(|(count, is_built)| *count += u32::from(is_built));
+    }
+    assert!(
+        built.iter().all(|count| (1..10_000).contains(count)),
+        "each both builds and refuses: {built:?}"
+    );
+}
