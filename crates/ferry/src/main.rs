@@ -16,6 +16,10 @@ enum Cli {
     Sequencer(Role),
     /// Follow Quay and serve its API, so that readers add no load to the sequencers.
     Relay(Role),
+    /// Challenge false claims. It needs no coins.
+    Watcher(Role),
+    /// Deposit, send and withdraw coins.
+    Wallet(wallet::cli::Arguments),
 }
 
 /// What every node is started with.
@@ -31,5 +35,9 @@ fn main() -> anyhow::Result<()> {
         Cli::Keelchain(arguments) => keelchain::run(arguments),
         Cli::Sequencer(role) => sequencer::main(&role.config),
         Cli::Relay(role) => relay::main(&role.config),
+        Cli::Watcher(role) => watcher::main(&role.config),
+        Cli::Wallet(arguments) => {
+            tokio::runtime::Runtime::new()?.block_on(wallet::cli::run(arguments))
+        }
     }
 }

@@ -127,6 +127,8 @@ tables! {
     56 pledges: (OperatorId, OutPoint) => Pledge,
     /// One row: the operator that new batches go to.
     57 turn: () => Turn,
+    /// Each account's newest withdrawal, from which a restored wallet finds the rest.
+    58 newest_withdrawals: AccountId => WithdrawalId,
 }
 
 impl State {
@@ -156,7 +158,8 @@ impl State {
         held_back.into_iter().try_for_each(|(key, value)| self.restore_entry(key, value))
     }
 
-    fn restore_entry(&mut self, key: &[u8], value: &[u8]) -> Result<(), EntryError> {
+    /// Adds one row in its stored form, without counting it as a change.
+    pub fn restore_entry(&mut self, key: &[u8], value: &[u8]) -> Result<(), EntryError> {
         let (&prefix, key) = key.split_first().ok_or(EntryError::UnknownTable)?;
         Ok(self.table_mut(prefix).ok_or(EntryError::UnknownTable)?.restore(key, value)?)
     }

@@ -29,7 +29,7 @@ impl Step<'_> {
             self.history.remove(&key);
             match key.1 {
                 Record::Deposit(outpoint) => drop(self.deposits.remove(&outpoint)),
-                Record::Withdrawal(id) => drop(self.withdrawals.remove(&id)),
+                Record::Withdrawal(id) => self.forget_withdrawal(id),
                 Record::Unfinished(outpoint) => self.forget_if_abandoned(outpoint),
             }
         }

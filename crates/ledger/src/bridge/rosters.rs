@@ -38,7 +38,8 @@ pub struct Sitting {
 }
 
 impl Sitting {
-    pub(super) fn new(roster: Roster, params: Params) -> Self {
+    /// A roster under these settings.
+    pub fn new(roster: Roster, params: Params) -> Self {
         Self { roster, params, context: OnceLock::new(), covenants: Mutex::default() }
     }
 

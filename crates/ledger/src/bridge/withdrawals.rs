@@ -22,6 +22,10 @@ pub struct Withdrawal {
     pub requested: Height,
     /// How many parts of the same request follow it, under the next numbers.
     pub parts_after: u32,
+    /// The account's withdrawal before it, of those that Quay still has.
+    pub earlier: Option<WithdrawalId>,
+    /// The one after it.
+    pub later: Option<WithdrawalId>,
     /// The timeout path that its owner chose, if it came to that.
     pub reclaim: Option<ReclaimForm>,
     /// How far it has come.
@@ -78,6 +82,8 @@ impl Step<'_> {
         let first = WithdrawalId(self.counters.get(&()).map_or(0, |next| next.withdrawals));
         for (parts_after, (amount, fee)) in (0..parts.len() as u32).rev().zip(parts) {
             let id = WithdrawalId(self.next_number(|counters| &mut counters.withdrawals));
+            let earlier = self.newest_withdrawals.insert(account, id);
+            earlier.and_then(|earlier| self.withdrawals.update(&earlier, |it| it.later = Some(id)));
             let withdrawal = Withdrawal {
                 account,
                 script: script.into(),
@@ -85,6 +91,8 @@ impl Step<'_> {
                 fee,
                 requested: self.tip(),
                 parts_after,
+                earlier,
+                later: None,
                 reclaim: None,
                 status: WithdrawalStatus::Queued,
             };
@@ -94,6 +102,18 @@ impl Step<'_> {
             self.emit(BridgeEvent::Escrowed { withdrawal: id, account, script, amount, fee });
         }
         Ok(first)
+    }
+
+    pub(super) fn forget_withdrawal(&mut self, id: WithdrawalId) {
+        let Some(Withdrawal { account, earlier, later, .. }) = self.withdrawals.remove(&id) else {
+            return;
+        };
+        earlier.and_then(|earlier| self.withdrawals.update(&earlier, |it| it.later = later));
+        match (later, earlier) {
+            (Some(later), _) => _ = self.withdrawals.update(&later, |it| it.earlier = earlier),
+            (None, Some(earlier)) => _ = self.newest_withdrawals.insert(account, earlier),
+            (None, None) => _ = self.newest_withdrawals.remove(&account),
+        }
     }
 
     pub(super) fn set_withdrawal_status(&mut self, id: WithdrawalId, status: WithdrawalStatus) {

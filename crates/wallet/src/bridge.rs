@@ -1,0 +1,134 @@
+//! A client of both ledgers.
+
+use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
+
+use bitcoin::{Amount, Transaction, TxOut};
+use graph::{Coin, Payment, Roster, RosterId};
+use ledger::{
+    Key, Outcome, Request,
+    bridge::{Keelchain, Settings, Sitting},
+    keys,
+};
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+
+use crate::{Error, Keys, Public};
+
+/// Clones share their connections and what they have learned.
+#[derive(Clone)]
+pub struct Bridge {
+    /// Quay.
+    pub quay: quay_client::Client,
+    /// Keelchain.
+    pub keelchain: keel_client::Client,
+    public: Arc<Public>,
+    rosters: Arc<Mutex<BTreeMap<RosterId, Arc<Sitting>>>>,
+}
+
+impl Bridge {
+    /// Connects on first use.
+    pub fn new(public: Public) -> Result<Self, Error> {
+        let quay = quay_client::Client::new(public.network.clone(), &public.quay_urls)?;
+        Ok(Self::with_client(public, quay))
+    }
+
+    /// As [`Bridge::new`], through a client of the caller's.
+    pub fn with_client(public: Public, quay: quay_client::Client) -> Self {
+        let founders = Sitting::new(public.roster.clone(), public.settings.params.clone());
+        Self {
+            quay,
+            keelchain: keel_client::Client::new(&public.keelchain_url),
+            rosters: Arc::new(Mutex::new([(RosterId::default(), Arc::new(founders))].into())),
+            public: Arc::new(public),
+        }
+    }
+
+    /// The bridge's constants.
+    pub fn settings(&self) -> &Settings {
+        &self.public.settings
+    }
+
+    /// Keelchain as Quay sees it, and the fee rate that Quay quotes by.
+    pub async fn seen_by_quay(&self) -> Result<Keelchain, Error> {
+        self.row(&keys::keelchain(&()), "bridge").await
+    }
+
+    /// The roster that new deposit addresses should be made under.
+    pub async fn current_roster(&self) -> Result<RosterId, Error> {
+        self.row(&keys::roster_id(&()), "bridge").await
+    }
+
+    /// A roster, fetched once.
+    pub async fn roster(&self, id: RosterId) -> Result<Arc<Sitting>, Error> {
+        if let Some(known) = self.rosters.lock().get(&id) {
+            return Ok(known.clone());
+        }
+        let sitting = self.row(&keys::rosters(&id), "such roster").await?;
+        self.remember(id, sitting.roster().clone())
+    }
+
+    /// Takes a roster from an earlier run. Quay can't admit operators, so one with a key that the
+    /// founders didn't have is refused.
+    pub fn remember(&self, id: RosterId, roster: Roster) -> Result<Arc<Sitting>, Error> {
+        let founders = &self.public.roster;
+        let is_known = (&roster.sequencers, roster.veto_key)
+            == (&founders.sequencers, founders.veto_key)
+            && roster.operators.iter().all(|(id, key)| founders.operators.get(id) == Some(key));
+        if !is_known {
+            return Err(Error::ForeignRoster);
+        }
+        let sitting = Arc::new(Sitting::new(roster, self.settings().params.clone()));
+        Ok(self.rosters.lock().entry(id).or_insert(sitting).clone())
+    }
+
+    /// Every roster fetched or remembered so far.
+    pub fn known_rosters(&self) -> BTreeMap<RosterId, Roster> {
+        self.rosters.lock().iter().map(|(id, sitting)| (*id, sitting.roster().clone())).collect()
+    }
+
+    /// Sends a request until it is confirmed, and returns the number of what it made, if anything.
+    pub async fn carry_out(&self, request: Request) -> Result<Option<u64>, Error> {
+        match self.quay.submit(request).await?.value {
+            Outcome::Accepted { number } => Ok(number),
+            Outcome::Refused(refusal) => Err(refusal.into()),
+        }
+    }
+
+    /// The user's confirmed Keelchain coins that no waiting transaction spends, largest first.
+    pub async fn coins(&self, keys: &Keys) -> Result<Vec<Coin>, Error> {
+        let found = self.keelchain.scan(&[keys.script()]).await?.unspents;
+        let outpoints: Vec<_> = found.iter().map(|unspent| unspent.outpoint).collect();
+        let spenders = self.keelchain.spenders(&outpoints).await?;
+        let free = found.iter().zip(spenders).filter(|(_, spender)| spender.is_none());
+        let mut coins: Vec<_> =
+            free.map(|(it, _)| Coin { outpoint: it.outpoint, value: it.output.value }).collect();
+        coins.sort_by_key(|coin| Reverse(coin.value));
+        Ok(coins)
+    }
+
+    /// Makes and sends an ordinary payment, as output 0, at the going fee rate.
+    pub async fn pay(&self, keys: &Keys, output: TxOut) -> Result<Transaction, Error> {
+        let (coins, fee_rate) = (self.coins(keys).await?, self.keelchain.fee_rate().await?);
+        for count in 1..=coins.len() {
+            let (funding, outputs) = (coins[..count].to_vec(), vec![output.clone()]);
+            match (Payment { funding, outputs, fee_rate }).draft(&keys.output()) {
+                Err(graph::Error::InsufficientFunds { .. }) => {}
+                draft => {
+                    let payment = draft?.sign(&keys.keelchain)?.finish()?;
+                    self.keelchain.send(&payment).await?;
+                    return Ok(payment);
+                }
+            }
+        }
+        let held: Amount = coins.iter().map(|coin| coin.value).sum();
+        Err(Error::TooFewCoins { held, needed: output.value })
+    }
+
+    pub(crate) async fn row<V: DeserializeOwned>(
+        &self,
+        key: &Key<V>,
+        what: &'static str,
+    ) -> Result<V, Error> {
+        self.quay.read(key).await?.value.ok_or(Error::Missing(what))
+    }
+}

@@ -1,0 +1,116 @@
+//! `deposit`, `withdraw` and `status`.
+
+use anyhow::{Context, ensure};
+use bitcoin::{Amount, OutPoint, TxOut};
+use ledger::bridge::{Withdrawal, WithdrawalId};
+use serde_json::json;
+
+use super::{Report, Session, Withdraw, coins};
+use crate::{Bridge, DepositProgress, WithdrawalProgress};
+
+/// How many withdrawals `status` lists.
+const WITHDRAWALS_SHOWN: usize = 20;
+
+impl Session {
+    pub(super) async fn deposit(&mut self, amount: Option<Amount>) -> anyhow::Result<Report> {
+        let address = self.bridge.open_address(&self.signer, self.keys.terms()).await?;
+        // The address may be under a roster newer than the last save, and a refund needs it.
+        self.learn_rosters().await?;
+        let (shown, least) = (address.address(), self.bridge.settings().deposit_min);
+        let Some(value) = amount else {
+            return Ok(Report {
+                text: format!(
+                    "Pay {} or more, from any Keelchain wallet, as often as you like, to\n\n  {shown}\n\n\
+                     Then follow it with `ferry wallet status`.",
+                    coins(least)
+                ),
+                json: json!({ "address": shown, "minimum": least }),
+            });
+        };
+        ensure!(value >= least, "the smallest deposit is {}", coins(least));
+        let output = TxOut { value, script_pubkey: address.script };
+        let outpoint = OutPoint::new(self.bridge.pay(&self.keys, output).await?.compute_txid(), 0);
+        eprintln!("Paid {} to the deposit address {shown}", coins(value));
+        let look = async |bridge: &Bridge| bridge.deposit_progress(outpoint).await;
+        let is_done = |progress: &_| {
+            use DepositProgress::*;
+            !matches!(progress, Unconfirmed | Signing { .. } | Swept { .. })
+        };
+        Ok(deposit_line(outpoint, self.follow("deposit", look, is_done).await?))
+    }
+
+    pub(super) async fn withdraw(&mut self, asked: Withdraw) -> anyhow::Result<Report> {
+        let to = asked.to.map(|to| to.require_network(keel_client::NETWORK)).transpose();
+        let to = to.context("that is not a Keelchain address")?.unwrap_or(self.keys.address());
+        let (script, amount) = (to.script_pubkey(), asked.amount);
+        let fee = self.bridge.quote(&script, amount).await?;
+        let quote = format!("Withdrawing {} to {to} costs {}", coins(amount), coins(fee));
+        if asked.quote {
+            return Ok(Report { text: quote, json: json!({ "amount": amount, "fee": fee }) });
+        }
+        let fee_max = asked.max_fee.unwrap_or(fee + fee / 4);
+        ensure!(fee <= fee_max, "{quote}; raise --max-fee, or wait for fees to fall");
+        eprintln!("{quote}, and at most {}", coins(fee_max));
+        let request = self.bridge.withdrawal(&self.signer, script, amount, fee_max);
+        let first = self.carry_out(request).await?.context("Quay gave the withdrawal no number")?;
+        let more = self.bridge.read_withdrawal(WithdrawalId(first)).await?.parts_after;
+        let is_done = |progress: &_| !matches!(progress, WithdrawalProgress::Waiting { .. });
+        self.follow_withdrawals((first..=first + u64::from(more)).map(WithdrawalId), is_done).await
+    }
+
+    pub(super) async fn follow_withdrawals(
+        &mut self,
+        ids: impl IntoIterator<Item = WithdrawalId>,
+        is_done: impl Fn(&WithdrawalProgress) -> bool,
+    ) -> anyhow::Result<Report> {
+        let mut lines = Vec::new();
+        for id in ids {
+            let look = async |bridge: &Bridge| {
+                bridge.withdrawal_progress(&bridge.read_withdrawal(id).await?).await
+            };
+            let progress = self.follow(&format!("withdrawal {id}"), look, &is_done).await?;
+            lines.push(withdrawal_line(id, &self.bridge.read_withdrawal(id).await?, progress));
+        }
+        Ok(Report::list("withdrawals", lines, "No withdrawal has timed out."))
+    }
+
+    pub(super) async fn status(&self) -> anyhow::Result<Report> {
+        let (mut deposits, mut withdrawals) = (Vec::new(), Vec::new());
+        for address in self.addresses().await? {
+            let outpoints = self.bridge.deposits_to(&address).await?;
+            if !outpoints.is_empty() {
+                // Quay may have stopped looking out for the address; this finds what it missed.
+                self.bridge.open(&self.signer, &address).await?;
+            }
+            for outpoint in outpoints {
+                deposits
+                    .push(deposit_line(outpoint, self.bridge.deposit_progress(outpoint).await?));
+            }
+        }
+        for (id, row) in self.bridge.withdrawals_of(&self.signer.id(), WITHDRAWALS_SHOWN).await? {
+            withdrawals.push(withdrawal_line(
+                id,
+                &row,
+                self.bridge.withdrawal_progress(&row).await?,
+            ));
+        }
+        let mut report = Report::list("deposits", deposits, "No recent deposits.");
+        let mut rest = Report::list("withdrawals", withdrawals, "No recent withdrawals.");
+        report.text += &format!("\n{}", rest.text);
+        report.json["withdrawals"] = rest.json["withdrawals"].take();
+        Ok(report)
+    }
+}
+
+pub(super) fn deposit_line(outpoint: OutPoint, progress: DepositProgress) -> Report {
+    let mut json = json!(progress);
+    json["deposit"] = json!(outpoint);
+    Report { text: format!("Deposit {outpoint}: {progress}"), json }
+}
+
+fn withdrawal_line(id: WithdrawalId, row: &Withdrawal, progress: WithdrawalProgress) -> Report {
+    let mut json = json!(progress);
+    (json["withdrawal"], json["amount"], json["fee"]) =
+        (json!(id), json!(row.amount), json!(row.fee));
+    Report { text: format!("Withdrawal {id}, of {}: {progress}", coins(row.amount)), json }
+}

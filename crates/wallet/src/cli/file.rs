@@ -1,0 +1,74 @@
+//! A wallet on disk. Only the mnemonic can't be replaced; the rest saves time.
+
+use std::{collections::BTreeMap, io::Write, path::Path};
+
+use anyhow::{Context, bail};
+use bip39::Mnemonic;
+use graph::{Roster, RosterId};
+use ledger::{Height, NetworkId, Request};
+use serde::{Deserialize, Serialize};
+use tempfile::NamedTempFile;
+
+use crate::Keys;
+
+/// The file's contents. Only its owner can read it.
+#[derive(Serialize, Deserialize)]
+pub struct WalletFile {
+    mnemonic: String,
+    #[serde(default)]
+    pub(super) networks: BTreeMap<NetworkId, Memory>,
+}
+
+/// What a wallet remembers of one network.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Memory {
+    /// The highest block seen, so that no later command is shown an older balance.
+    pub(super) floor: Height,
+    /// A request that was sent with no answer yet. It is sent again, never signed again.
+    pub(super) pending: Option<Request>,
+    /// Rosters that addresses may have been made under, for refunds while Quay is down.
+    pub(super) rosters: BTreeMap<RosterId, Roster>,
+}
+
+impl WalletFile {
+    /// Writes a new wallet. An existing file is never replaced: it may hold the only copy of a key.
+    pub fn create(path: &Path, mnemonic: &Mnemonic) -> anyhow::Result<Keys> {
+        if path.exists() {
+            bail!("{} exists already; name another file with --wallet", path.display());
+        }
+        let wallet = Self { mnemonic: mnemonic.to_string(), networks: BTreeMap::new() };
+        wallet.write_beside(path)?.persist_noclobber(path)?;
+        std::fs::File::open(folder_of(path))?.sync_all()?;
+        Ok(Keys::from_mnemonic(mnemonic))
+    }
+
+    pub(super) fn load(path: &Path) -> anyhow::Result<(Self, Keys)> {
+        let text = std::fs::read(path).with_context(|| {
+            format!("can't read the wallet {}; make one with `ferry wallet new`", path.display())
+        })?;
+        let damaged = || format!("{} is damaged; use `ferry wallet restore`", path.display());
+        let wallet: Self = serde_json::from_slice(&text).with_context(damaged)?;
+        let keys = Keys::from_mnemonic(&wallet.mnemonic.parse().with_context(damaged)?);
+        Ok((wallet, keys))
+    }
+
+    pub(super) fn save(&self, path: &Path) -> anyhow::Result<()> {
+        self.write_beside(path)?.persist(path)?;
+        Ok(std::fs::File::open(folder_of(path))?.sync_all()?)
+    }
+
+    fn write_beside(&self, path: &Path) -> anyhow::Result<NamedTempFile> {
+        let write = || {
+            std::fs::create_dir_all(folder_of(path))?;
+            let mut file = NamedTempFile::new_in(folder_of(path))?;
+            file.write_all(&serde_json::to_vec_pretty(self)?)?;
+            file.as_file().sync_all()?;
+            anyhow::Ok(file)
+        };
+        write().with_context(|| format!("can't write the wallet {}", path.display()))
+    }
+}
+
+fn folder_of(path: &Path) -> &Path {
+    path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}

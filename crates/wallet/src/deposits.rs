@@ -1,0 +1,191 @@
+//! Into Quay: an address, a plain payment to it, and then a mint or a refund.
+
+use std::{collections::BTreeSet, fmt};
+
+use bitcoin::{Address, Amount, FeeRate, OutPoint, ScriptBuf, Transaction, Txid, key::Keypair};
+use graph::{Coin, Context, DepositTerms, Refund, RosterId, output::DepositOutput};
+use ledger::{
+    Refusal, Rejection, Request, Signer,
+    bridge::{AddressId, BridgeAction, BridgeRefusal, Deposit, DepositStatus},
+    keys,
+};
+use params::Height;
+use serde::Serialize;
+
+use crate::{Bridge, Error};
+
+/// Where a user sends coins. It can be paid any number of times.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct DepositAddress {
+    /// The operators that can sweep it.
+    pub roster: RosterId,
+    /// The account that it credits, and the key that refunds it.
+    pub terms: DepositTerms,
+    /// Its script.
+    pub script: ScriptBuf,
+}
+
+impl DepositAddress {
+    /// Derives the address. `context` is that of `roster`.
+    pub fn new(roster: RosterId, context: &Context, terms: DepositTerms) -> Self {
+        Self { roster, terms, script: DepositOutput::new(context, &terms).script_pubkey().into() }
+    }
+
+    /// As a wallet shows it.
+    pub fn address(&self) -> Address {
+        Address::from_script(&self.script, keel_client::NETWORK).expect("it is a taproot script")
+    }
+
+    /// The free request that makes Quay look out for it. `signer` is its account.
+    pub fn opening(&self, signer: &Signer) -> Request {
+        let Self { roster, terms: DepositTerms { refund_key, .. }, .. } = *self;
+        signer.sign(Amount::ZERO, BridgeAction::OpenAddress { roster, refund_key }.into())
+    }
+
+    /// Takes a deposit back. Keelchain accepts this once the deposit is `refund_blocks` deep.
+    pub fn refund(
+        &self,
+        context: &Context,
+        deposit: Coin,
+        (refund_key, destination): (&Keypair, ScriptBuf),
+        fee_rate: FeeRate,
+    ) -> Result<Transaction, graph::Error> {
+        let refund = Refund { deposit, terms: self.terms, destination, fee_rate };
+        refund.draft(context)?.sign(refund_key)?.finish()
+    }
+}
+
+/// How far a deposit has come.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(tag = "state", rename_all = "snake_case")]
+#[allow(missing_docs, reason = "its `Display` describes each variant and its fields")]
+pub enum DepositProgress {
+    Unconfirmed,
+    Signing { refund_height: Height },
+    Swept { depth: u32, burial_blocks: u16 },
+    Minted { amount: Amount, sweep: Txid },
+    Unsweepable { refund_height: Height },
+    Refundable,
+    Refunding { refund: Txid },
+    Refunded { refund: Txid },
+}
+
+impl fmt::Display for DepositProgress {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Unconfirmed => write!(out, "waiting for a Keelchain block"),
+            Self::Signing { refund_height } => {
+                write!(
+                    out,
+                    "mined; operators are signing (else refundable at block {refund_height})"
+                )
+            }
+            Self::Swept { depth, burial_blocks } => {
+                write!(out, "swept into the vault, {depth} of {burial_blocks} blocks deep")
+            }
+            Self::Minted { amount, .. } => {
+                write!(out, "minted {} on Quay", crate::cli::coins(*amount))
+            }
+            Self::Unsweepable { refund_height } => {
+                write!(out, "too small or too large to sweep; refundable at block {refund_height}")
+            }
+            Self::Refundable => write!(out, "timed out; take it back with `ferry wallet refund`"),
+            Self::Refunding { refund } => write!(out, "being refunded by {refund}"),
+            Self::Refunded { refund } => write!(out, "refunded by {refund}"),
+        }
+    }
+}
+
+impl Bridge {
+    /// The address for these terms under the current roster, which Quay is looking out for by the
+    /// time this returns. `signer` is the terms' account.
+    pub async fn open_address(
+        &self,
+        signer: &Signer,
+        terms: DepositTerms,
+    ) -> Result<DepositAddress, Error> {
+        let address = self.address(self.current_roster().await?, terms).await?;
+        self.open(signer, &address).await?;
+        Ok(address)
+    }
+
+    /// The address for these terms under a roster.
+    pub async fn address(
+        &self,
+        roster: RosterId,
+        terms: DepositTerms,
+    ) -> Result<DepositAddress, Error> {
+        Ok(DepositAddress::new(roster, self.roster(roster).await?.context()?, terms))
+    }
+
+    /// Makes sure that Quay looks out for an address. It then finds earlier payments too.
+    pub async fn open(&self, signer: &Signer, address: &DepositAddress) -> Result<(), Error> {
+        const ALREADY_OPEN: Rejection =
+            Rejection::WouldBeRefused(Refusal::Bridge(BridgeRefusal::AlreadyDone));
+        match self.carry_out(address.opening(signer)).await {
+            Ok(_) => Ok(()),
+            Err(Error::Quay(quay_client::Error::Rejected(reason))) if reason == ALREADY_OPEN => {
+                Ok(())
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// An address's latest deposits on Quay's word, and all its unspent ones on Keelchain's.
+    pub async fn deposits_to(&self, address: &DepositAddress) -> Result<BTreeSet<OutPoint>, Error> {
+        let key = keys::addresses(&AddressId::of(address.roster, &address.terms));
+        let listed = self.quay.read(&key).await?.value.into_iter().flat_map(|row| row.deposits);
+        let unspent = self.keelchain.scan(std::slice::from_ref(&address.script)).await?.unspents;
+        Ok(listed.chain(unspent.iter().map(|it| it.outpoint)).collect())
+    }
+
+    /// How far a deposit has come.
+    pub async fn deposit_progress(&self, outpoint: OutPoint) -> Result<DepositProgress, Error> {
+        let row = self.quay.read(&keys::deposits(&outpoint)).await?.value;
+        match row.as_ref().map(|deposit| deposit.status) {
+            Some(DepositStatus::Minted { amount, sweep, .. }) => {
+                return Ok(DepositProgress::Minted { amount, sweep });
+            }
+            Some(DepositStatus::Refunded { refund }) => {
+                return Ok(DepositProgress::Refunded { refund });
+            }
+            _ => {}
+        }
+        let Some(coin) = self.keelchain.coin(outpoint, false).await? else {
+            return self.progress_of_spent(outpoint, row).await;
+        };
+        let settings = self.settings();
+        let left_blocks =
+            u32::from(settings.params.refund_blocks).saturating_sub(coin.confirmations);
+        let refund_height = Height(self.keelchain.tip().await?.height) + left_blocks;
+        Ok(match row.map(|deposit| deposit.status) {
+            _ if left_blocks == 0 => DepositProgress::Refundable,
+            Some(DepositStatus::Unsweepable) => DepositProgress::Unsweepable { refund_height },
+            _ => DepositProgress::Signing { refund_height },
+        })
+    }
+
+    async fn progress_of_spent(
+        &self,
+        outpoint: OutPoint,
+        row: Option<Deposit>,
+    ) -> Result<DepositProgress, Error> {
+        let spender = self.keelchain.spenders(&[outpoint]).await?.pop().flatten();
+        let spend = match spender.filter(|spender| spender.block.is_some()) {
+            Some(spender) => self.keelchain.transaction(spender.txid).await?,
+            None => None,
+        };
+        let Some((spend, _)) = spend.zip(row) else { return Ok(DepositProgress::Unconfirmed) };
+        // Of the ways to spend a deposit, only the Refund has a timelock.
+        let input = spend.transaction.input.iter().find(|input| input.previous_output == outpoint);
+        Ok(if input.is_some_and(|input| input.sequence.is_relative_lock_time()) {
+            DepositProgress::Refunding { refund: spend.transaction.compute_txid() }
+        } else {
+            let burial_blocks = self.settings().params.burial_blocks;
+            DepositProgress::Swept {
+                depth: spend.confirmations.min(burial_blocks.into()),
+                burial_blocks,
+            }
+        })
+    }
+}

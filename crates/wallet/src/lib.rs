@@ -1,0 +1,20 @@
+//! A user's side of the bridge.
+//!
+//! [`Bridge`] is a client of both ledgers for any number of users. It derives every address itself
+//! and believes only proven answers. [`Keys`] are one user's, all from one mnemonic, and [`cli`] is
+//! `ferry wallet`.
+
+mod bridge;
+pub mod cli;
+mod deposits;
+mod error;
+mod keys;
+mod public;
+mod withdrawals;
+
+pub use bridge::Bridge;
+pub use deposits::{DepositAddress, DepositProgress};
+pub use error::Error;
+pub use keys::Keys;
+pub use public::Public;
+pub use withdrawals::WithdrawalProgress;

@@ -1,0 +1,50 @@
+//! The one public file that a user or a watcher needs.
+
+use std::path::Path;
+
+use anyhow::Context;
+use graph::Roster;
+use ledger::{Network, State, bridge::Settings};
+use serde::{Deserialize, Serialize};
+
+/// What identifies a bridge, and where to reach it. It is the root of a client's trust, and with
+/// a mnemonic it is enough to refund a deposit while Quay is down.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Public {
+    /// Quay's id and sequencers.
+    pub network: Network,
+    /// The bridge's constants.
+    pub settings: Settings,
+    /// The founding operators' and sequencers' Keelchain keys.
+    pub roster: Roster,
+    /// Sequencers, operators or relays. None of them is trusted.
+    pub quay_urls: Vec<String>,
+    /// A Keelchain node, which is.
+    pub keelchain_url: String,
+}
+
+impl Public {
+    /// Describes the bridge that starts from `genesis`.
+    pub fn new(
+        network: Network,
+        genesis: &State,
+        quay_urls: Vec<String>,
+        keelchain_url: String,
+    ) -> Self {
+        let (settings, roster) =
+            (genesis.settings().clone(), genesis.founding_context().roster().clone());
+        Self { network, settings, roster, quay_urls, keelchain_url }
+    }
+
+    /// Reads the JSON file.
+    pub fn load(path: &Path) -> anyhow::Result<Self> {
+        let text = std::fs::read(path).with_context(|| {
+            format!(
+                "can't read the network file {}; start `ferry devnet`, or name one with --network",
+                path.display()
+            )
+        })?;
+        serde_json::from_slice(&text).with_context(|| format!("{} is malformed", path.display()))
+    }
+}

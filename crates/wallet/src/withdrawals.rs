@@ -1,0 +1,125 @@
+//! Out of Quay: a quote, a request with a cap on its fee, and then a payout or the timeout path.
+
+use std::fmt;
+
+use bitcoin::{Amount, Script, ScriptBuf, Txid};
+use ledger::{
+    AccountId, Request, Signer,
+    bridge::{BridgeAction, ReclaimForm, Withdrawal, WithdrawalId, WithdrawalStatus},
+    keys,
+};
+use params::Height;
+use serde::Serialize;
+
+use crate::{Bridge, Error};
+
+/// How far a withdrawal has come.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(tag = "state", rename_all = "snake_case")]
+#[allow(missing_docs, reason = "its `Display` describes each variant and its fields")]
+pub enum WithdrawalProgress {
+    Waiting { reclaim_height: Height },
+    Reclaimable,
+    Reclaiming { form: ReclaimForm },
+    Mined { payout: Txid, depth: u32 },
+    Paid { payout: Txid },
+    Reclaimed,
+}
+
+impl fmt::Display for WithdrawalProgress {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Waiting { reclaim_height } => {
+                write!(out, "waiting for an operator (else reclaimable at block {reclaim_height})")
+            }
+            Self::Reclaimable => {
+                write!(out, "nobody paid it; get it back with `ferry wallet reclaim`")
+            }
+            Self::Reclaiming { form: ReclaimForm::OnQuay } => {
+                write!(out, "on its way back to Quay")
+            }
+            Self::Reclaiming { form: ReclaimForm::FromVault } => {
+                write!(out, "being paid out of the vault, unless an operator returns")
+            }
+            Self::Mined { payout, depth } => write!(out, "paid by {payout}, {depth} deep"),
+            Self::Paid { payout } => write!(out, "paid by {payout}, for good"),
+            Self::Reclaimed => write!(out, "back on Quay, with its fee"),
+        }
+    }
+}
+
+impl Bridge {
+    /// What a withdrawal would cost now, on top of its amount and Quay's fee for any request.
+    pub async fn quote(&self, script: &Script, amount: Amount) -> Result<Amount, Error> {
+        Ok(self.settings().quote(self.seen_by_quay().await?.fee_rate, script, amount)?)
+    }
+
+    /// The request for a withdrawal. Its outcome's number is the [`WithdrawalId`].
+    pub fn withdrawal(
+        &self,
+        signer: &Signer,
+        script: ScriptBuf,
+        amount: Amount,
+        fee_max: Amount,
+    ) -> Request {
+        signer.sign(
+            self.quay.network().fee,
+            BridgeAction::Withdraw { script, amount, fee_max }.into(),
+        )
+    }
+
+    /// The free request that takes the timeout path.
+    pub fn reclaim(&self, signer: &Signer, withdrawal: WithdrawalId, form: ReclaimForm) -> Request {
+        signer.sign(Amount::ZERO, BridgeAction::Reclaim { withdrawal, form }.into())
+    }
+
+    /// The account's newest withdrawals that Quay still has, newest first.
+    pub async fn withdrawals_of(
+        &self,
+        account: &AccountId,
+        most: usize,
+    ) -> Result<Vec<(WithdrawalId, Withdrawal)>, Error> {
+        let mut next = self.quay.read(&keys::newest_withdrawals(account)).await?.value;
+        let mut found = Vec::new();
+        while let Some(id) = next.filter(|_| found.len() < most)
+            && let Some(withdrawal) = self.quay.read(&keys::withdrawals(&id)).await?.value
+        {
+            next = withdrawal.earlier;
+            found.push((id, withdrawal));
+        }
+        Ok(found)
+    }
+
+    /// A withdrawal's row.
+    pub async fn read_withdrawal(&self, id: WithdrawalId) -> Result<Withdrawal, Error> {
+        self.row(&keys::withdrawals(&id), "such withdrawal").await
+    }
+
+    /// How far a withdrawal has come. It goes by the batch, so it survives fee bumps and rivals.
+    pub async fn withdrawal_progress(
+        &self,
+        withdrawal: &Withdrawal,
+    ) -> Result<WithdrawalProgress, Error> {
+        let batch = match withdrawal.status {
+            WithdrawalStatus::Paid(by) => return Ok(WithdrawalProgress::Paid { payout: by.txid }),
+            WithdrawalStatus::Reclaimed(_) => return Ok(WithdrawalProgress::Reclaimed),
+            WithdrawalStatus::Batched(id) => self.quay.read(&keys::batches(&id)).await?.value,
+            WithdrawalStatus::Queued | WithdrawalStatus::Escaping => None,
+        };
+        if let Some(by) = batch.and_then(|batch| batch.mined)
+            && let Some(found) = self.keelchain.transaction(by.txid).await?
+            && found.confirmations > 0
+            && found.transaction.output.contains(&withdrawal.output())
+        {
+            return Ok(WithdrawalProgress::Mined { payout: by.txid, depth: found.confirmations });
+        }
+        let reclaim_height = withdrawal.requested + self.settings().params.reclaim_blocks;
+        Ok(match withdrawal.reclaim {
+            Some(form) => WithdrawalProgress::Reclaiming { form },
+            None if self.seen_by_quay().await?.tip.height >= reclaim_height => {
+                WithdrawalProgress::Reclaimable
+            }
+            None => WithdrawalProgress::Waiting { reclaim_height },
+        })
+    }
+}

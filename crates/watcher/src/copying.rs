@@ -1,0 +1,167 @@
+//! Keeping the mirror up to date. This waits for Quay; challenging never does.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use anyhow::Context;
+use graph::RosterId;
+use ledger::{
+    Blob, Entry, Key, State,
+    bridge::{LotId, TreeId},
+    codec, keys,
+};
+use serde::de::DeserializeOwned;
+
+use crate::{Mirror, mirror::Graph};
+
+/// Graphs of 160 operators with vetoes still fit in one read.
+const LOTS_PER_READ: usize = 32;
+const ROWS_PER_READ: usize = 128;
+/// How many held lots are checked for being spent, each time that is done.
+const LOTS_PER_PRUNING: usize = 512;
+
+/// Where rows of Quay come from.
+#[derive(Clone)]
+pub enum Source {
+    /// Any nodes, with proofs.
+    Proven(quay_client::Client),
+    /// The newest confirmed state of this node's own replica.
+    Own(Arc<dyn Fn() -> Arc<State> + Send + Sync>),
+}
+
+impl Source {
+    /// All at one height.
+    async fn rows(&self, keys: Vec<Blob>) -> anyhow::Result<Vec<Option<Blob>>> {
+        Ok(match self {
+            Self::Proven(client) => client.read_encoded(keys).await?.value,
+            Self::Own(state) => {
+                let state = state();
+                keys.iter().map(|key| state.read(key)).collect()
+            }
+        })
+    }
+
+    pub(crate) async fn read<V: DeserializeOwned>(
+        &self,
+        keys: &[Key<V>],
+    ) -> anyhow::Result<Vec<Option<V>>> {
+        let rows = self.rows(keys.iter().map(|key| key.bytes().clone()).collect()).await?;
+        rows.iter().map(decode).collect()
+    }
+}
+
+fn decode<V: DeserializeOwned>(row: &Option<Blob>) -> anyhow::Result<Option<V>> {
+    Ok(row.as_deref().map(codec::decode).transpose()?)
+}
+
+pub(crate) struct Copier {
+    source: Source,
+    mirror: Mirror,
+    /// The first lot not yet looked at.
+    next: LotId,
+    /// Planned lots whose graphs Quay doesn't hold yet. It has a bounded number of those.
+    unsigned: BTreeSet<LotId>,
+    pruned: LotId,
+}
+
+impl Copier {
+    pub(crate) fn new(source: Source, mirror: Mirror) -> anyhow::Result<Self> {
+        Ok(Self {
+            next: mirror.copied()?,
+            source,
+            mirror,
+            unsigned: BTreeSet::new(),
+            pruned: LotId(0),
+        })
+    }
+
+    /// Copies the claimed lots and a few more. Returns whether the mirror is now complete.
+    pub(crate) async fn step(&mut self, claimed: &[LotId]) -> anyhow::Result<bool> {
+        let lots = self.copy_rows().await?;
+        let fresh = (self.next.0..lots.0).map(LotId).filter(|id| self.mirror.keeps(*id));
+        let fresh: Vec<_> = fresh.take(LOTS_PER_READ).collect();
+        let next = match fresh.last() {
+            Some(last) if fresh.len() == LOTS_PER_READ => LotId(last.0 + 1),
+            _ => lots.max(self.next),
+        };
+        let is_complete = next >= lots;
+        let mut wanted: Vec<_> = claimed.iter().filter(|id| **id < lots).copied().collect();
+        wanted.extend(self.unsigned.iter().chain(&fresh));
+        let mut graphs = Vec::new();
+        for ids in wanted.chunks(LOTS_PER_READ) {
+            graphs.extend(self.fetch(ids).await?);
+            if graphs.len() >= LOTS_PER_READ {
+                self.store(std::mem::take(&mut graphs), Vec::new()).await?;
+            }
+        }
+        self.next = next;
+        if !graphs.is_empty() {
+            self.store(graphs, Vec::new()).await?;
+        }
+        Ok(is_complete)
+    }
+
+    /// Drops lots that both ledgers are done with. Quay's word alone is not enough.
+    pub(crate) async fn prune(&mut self, keelchain: &keel_client::Client) -> anyhow::Result<()> {
+        let held = self.mirror.lots_from(self.pruned, LOTS_PER_PRUNING)?;
+        let last = held.last().filter(|_| held.len() == LOTS_PER_PRUNING);
+        self.pruned = LotId(last.map_or(0, |lot| lot.output.number + 1));
+        let outpoints: Vec<_> = held.iter().map(|lot| lot.output.outpoint).collect();
+        let coins = keelchain.coins(&outpoints, false).await?;
+        let spent = held.iter().zip(coins).filter(|(_, coin)| coin.is_none());
+        let spent: Vec<_> = spent.map(|(lot, _)| LotId(lot.output.number)).collect();
+        let rows = self.source.read(&spent.iter().map(keys::lots).collect::<Vec<_>>()).await?;
+        let gone: Vec<_> = spent
+            .into_iter()
+            .zip(rows)
+            .filter(|(_, row)| row.is_none())
+            .map(|(id, _)| id)
+            .collect();
+        if gone.is_empty() { Ok(()) } else { self.store(Vec::new(), gone).await }
+    }
+
+    /// Copies new rosters and trees, and returns the number of the next lot. Every earlier lot
+    /// needs only rows that the mirror then has.
+    async fn copy_rows(&self) -> anyhow::Result<LotId> {
+        let asked = vec![keys::counters(&()).bytes().clone(), keys::roster_id(&()).bytes().clone()];
+        let rows = self.source.rows(asked).await?;
+        let counters: ledger::bridge::Counters = decode(&rows[0])?.context("Quay has no bridge")?;
+        let roster: RosterId = decode(&rows[1])?.context("Quay has no bridge")?;
+        let known = self.mirror.state();
+        let rosters = (known.rosters.len() as u32..=roster.0)
+            .map(|id| keys::rosters(&RosterId(id)).bytes().clone());
+        let trees = (known.seed_trees.len() as u64..counters.trees)
+            .map(|id| keys::seed_trees(&TreeId(id)).bytes().clone());
+        // The settings come last: once they are there, so is the founding roster.
+        let settings = (!known.has_bridge()).then(|| keys::settings(&()).bytes().clone());
+        for keys in rosters.chain(trees).chain(settings).collect::<Vec<_>>().chunks(ROWS_PER_READ) {
+            let values = self.source.rows(keys.to_vec()).await?;
+            let entry = |(key, value): (&Blob, Option<Blob>)| {
+                Some(Entry { key: key.clone(), value: value? })
+            };
+            let entries: Option<Vec<_>> = keys.iter().zip(values).map(entry).collect();
+            self.mirror.add_rows(&entries.context("Quay lacks a row that it has counted")?)?;
+        }
+        Ok(LotId(counters.lots))
+    }
+
+    async fn fetch(&mut self, ids: &[LotId]) -> anyhow::Result<Vec<Graph>> {
+        let both = |id| [keys::lots(id).bytes().clone(), keys::graphs(id).bytes().clone()];
+        let rows = self.source.rows(ids.iter().flat_map(both).collect()).await?;
+        let mut graphs = Vec::new();
+        for (id, row) in ids.iter().zip(rows.chunks_exact(2)) {
+            match (decode(&row[0])?, decode(&row[1])?) {
+                (Some(_), None) => _ = self.unsigned.insert(*id),
+                (Some(lot), Some(signatures)) => graphs.push((lot, signatures)),
+                (None, _) => _ = self.unsigned.remove(id),
+            }
+        }
+        Ok(graphs)
+    }
+
+    async fn store(&mut self, new: Vec<Graph>, gone: Vec<LotId>) -> anyhow::Result<()> {
+        new.iter().for_each(|(lot, _)| _ = self.unsigned.remove(&LotId(lot.output.number)));
+        let copied = self.unsigned.first().map_or(self.next, |first| self.next.min(*first));
+        let mirror = self.mirror.clone();
+        tokio::task::spawn_blocking(move || mirror.update(&new, &gone, copied)).await?
+    }
+}

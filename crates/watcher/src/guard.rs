@@ -1,0 +1,197 @@
+//! Which claims to challenge, worked out afresh for each block. No I/O.
+//!
+//! A round goes: feed the blocks; look up what spends [`Guard::tickets_to_check`] and tell
+//! [`Guard::saw`]; [`Guard::arm`] the open claims; send [`Guard::due`].
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bitcoin::{OutPoint, Transaction, Txid};
+use graph::{ClaimTag, Claimant, GraphSignatures, OperatorId};
+use keel_client::Spender;
+use ledger::{
+    State,
+    bridge::{Lot, LotId},
+};
+use params::{Height, Params};
+
+/// Where a Claim has its ticket.
+const TICKET_VOUT: u32 = 1;
+
+/// A mined Claim whose ticket no mined transaction spends.
+#[derive(Debug, Clone)]
+pub struct OpenClaim {
+    /// The Claim.
+    pub txid: Txid,
+    /// The lot that it says it claims.
+    pub lot: LotId,
+    /// The operator that it says it is from.
+    pub operator: OperatorId,
+    /// Its block.
+    pub mined: Height,
+    /// Its Challenge, once the lot's graph is at hand.
+    pub challenge: Option<Arc<Transaction>>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Ticket {
+    Unchecked,
+    Unspent,
+    /// By this transaction in the mempool.
+    Wanted(Txid),
+    /// In a block, as first noticed at this tip.
+    Spent(Height),
+}
+
+#[derive(Debug, Clone)]
+struct Tracked {
+    claim: OpenClaim,
+    ticket: Ticket,
+}
+
+/// The recent claims on one branch of Keelchain.
+#[derive(Debug, Clone)]
+pub struct Guard {
+    params: Params,
+    tip: Height,
+    claims: BTreeMap<Txid, Tracked>,
+}
+
+/// The Challenge of `claim`; nothing if it only poses as a Claim on this lot. `state` needs only
+/// its rosters and seed trees.
+pub fn challenge(
+    state: &State,
+    (lot, signatures): (&Lot, &GraphSignatures),
+    claim: &OpenClaim,
+) -> Option<Transaction> {
+    let graph = state.claim_graph(lot, claim.operator).ok()?;
+    let signatures = signatures.claims.get(&claim.operator)?;
+    graph.challenge(signatures).ok().filter(|_| graph.claim().txid() == claim.txid)
+}
+
+impl Guard {
+    /// A guard that has seen nothing. Feed it the last [`Guard::memory_blocks`] blocks.
+    pub fn new(params: Params) -> Self {
+        Self { params, tip: Height::default(), claims: BTreeMap::new() }
+    }
+
+    /// How old a Claim can be and still wait for its Take: it may be older than its lot, by as long
+    /// as a deposit waits for a Sweep.
+    pub fn memory_blocks(&self) -> u32 {
+        u32::from(self.params.take_blocks) + u32::from(self.params.refund_blocks)
+    }
+
+    /// The height of the last block that it took.
+    pub fn tip(&self) -> Height {
+        self.tip
+    }
+
+    /// Takes a block's transactions, or just those that spend operators' seeds.
+    pub fn connect(&mut self, height: Height, transactions: &[Transaction]) {
+        self.tip = height;
+        for transaction in transactions {
+            if let Some(ClaimTag { lot, claimant: Claimant::Operator(operator) }) =
+                ClaimTag::read(transaction)
+            {
+                let txid = transaction.compute_txid();
+                let claim =
+                    OpenClaim { txid, lot: LotId(lot), operator, mined: height, challenge: None };
+                self.claims.insert(txid, Tracked { claim, ticket: Ticket::Unchecked });
+            }
+        }
+        let memory_blocks = self.memory_blocks();
+        self.claims.retain(|_, it| height.since(it.claim.mined) <= memory_blocks);
+    }
+
+    /// Takes the tip back. Any ticket that was spent lately may now be unspent again.
+    pub fn disconnect(&mut self, height: Height) {
+        self.tip = Height(height.0.saturating_sub(1));
+        self.claims.retain(|_, it| it.claim.mined < height);
+        for tracked in self.claims.values_mut() {
+            if matches!(tracked.ticket, Ticket::Spent(noticed) if noticed >= height) {
+                tracked.ticket = Ticket::Unchecked;
+            }
+        }
+    }
+
+    /// The tickets that are new, or could be challenged.
+    pub fn tickets_to_check(&self) -> Vec<OutPoint> {
+        let is_wanted = |it: &&Tracked| match it.ticket {
+            Ticket::Unchecked => true,
+            Ticket::Unspent | Ticket::Wanted(_) => self.is_ripe(&it.claim),
+            Ticket::Spent(_) => false,
+        };
+        self.claims
+            .values()
+            .filter(is_wanted)
+            .map(|it| OutPoint::new(it.claim.txid, TICKET_VOUT))
+            .collect()
+    }
+
+    /// Notes what spends a ticket. `tip` is Keelchain's height *after* the look-up, so that a
+    /// spend is never taken to be older than it is.
+    pub fn saw(&mut self, ticket: OutPoint, spender: Option<Spender>, tip: Height) {
+        if let Some(tracked) = self.claims.get_mut(&ticket.txid) {
+            tracked.ticket = match spender {
+                None => Ticket::Unspent,
+                Some(Spender { txid, block: None }) => Ticket::Wanted(txid),
+                Some(_) => Ticket::Spent(tip),
+            };
+        }
+    }
+
+    /// The claims that nothing mined has answered, oldest first.
+    pub fn open(&self) -> Vec<OpenClaim> {
+        let mut open: Vec<_> =
+            self.claims.values().filter(|it| it.is_open()).map(|it| it.claim.clone()).collect();
+        open.sort_by_key(|claim| claim.mined);
+        open
+    }
+
+    /// Builds the missing Challenges, long before they are due. `build` gives nothing while it
+    /// lacks the lot's graph, and `Some(None)` for a transaction that only poses as a Claim.
+    pub fn arm(&mut self, mut build: impl FnMut(&OpenClaim) -> Option<Option<Transaction>>) {
+        self.claims.retain(|_, tracked| {
+            if tracked.is_open() && tracked.claim.challenge.is_none() {
+                let Some(built) = build(&tracked.claim) else { return true };
+                tracked.claim.challenge = built.map(Arc::new);
+                return tracked.claim.challenge.is_some();
+            }
+            true
+        });
+    }
+
+    /// The Challenges that are valid now and not in the mempool, oldest first.
+    pub fn due(&self) -> Vec<Arc<Transaction>> {
+        let ripe = self.claims.values().filter(|it| it.is_open() && self.is_ripe(&it.claim));
+        let mut due: Vec<_> = ripe
+            .filter_map(|it| {
+                let challenge = it.claim.challenge.clone()?;
+                (it.ticket != Ticket::Wanted(challenge.compute_txid()))
+                    .then_some((it.claim.mined, challenge))
+            })
+            .collect();
+        due.sort_by_key(|(mined, _)| *mined);
+        due.into_iter().map(|(_, challenge)| challenge).collect()
+    }
+
+    /// The operators with an open claim that isn't buried yet, for which a bounty may be had.
+    pub fn suspects(&self) -> Vec<OperatorId> {
+        let is_fresh =
+            |it: &&Tracked| it.claim.mined.depth_at(self.tip) < self.params.burial_blocks.into();
+        let open = self.claims.values().filter(|it| it.is_open()).filter(is_fresh);
+        let mut suspects: Vec<_> = open.map(|it| it.claim.operator).collect();
+        suspects.sort_unstable();
+        suspects.dedup();
+        suspects
+    }
+
+    fn is_ripe(&self, claim: &OpenClaim) -> bool {
+        claim.mined.depth_at(self.tip) >= self.params.release_blocks.into()
+    }
+}
+
+impl Tracked {
+    fn is_open(&self) -> bool {
+        matches!(self.ticket, Ticket::Unspent | Ticket::Wanted(_))
+    }
+}

@@ -1,0 +1,257 @@
+//! The watcher's three loops: challenging, copying graphs and reporting. Only the last two wait
+//! for Quay.
+
+use std::{
+    collections::{BTreeSet, HashMap},
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::Context;
+use bitcoin::{Amount, Transaction};
+use futures::StreamExt;
+use graph::{Claimant, OperatorId};
+use keel_client::{Event, Follower, Mode};
+use ledger::{
+    Signer,
+    bridge::{BridgeAction, LotId},
+    keys,
+};
+use node::{Condition, Counter, Gauge, Monitor};
+use params::Height;
+use tokio::sync::watch;
+
+use crate::{Guard, Mirror, OpenClaim, Source, challenge, copying::Copier};
+
+/// How often to try again while there is work outstanding: several times in even a test's block.
+const RETRY: Duration = Duration::from_millis(250);
+/// How often to look at Quay when Keelchain is quiet.
+const IDLE: Duration = Duration::from_secs(5);
+/// Keeps each call to Keelchain short, in a storm of tens of thousands of claims.
+const CALL_ITEMS: usize = 1_000;
+const PRUNE_EVERY_BLOCKS: u32 = 16;
+
+/// A watcher's parts.
+pub struct Watcher {
+    /// Its Keelchain node.
+    pub keelchain: keel_client::Client,
+    /// Where it reads Quay.
+    pub source: Source,
+    /// Its graphs.
+    pub mirror: Mirror,
+    /// Where it reports false claims.
+    pub quay: quay_client::Client,
+    /// The account that reports them.
+    pub reporter: Arc<Signer>,
+}
+
+/// What the challenging loop last found, for the other two.
+#[derive(Clone, Default)]
+struct Findings {
+    tip: Height,
+    lacking: Vec<LotId>,
+    suspects: Vec<OperatorId>,
+}
+
+struct Outputs {
+    findings: watch::Sender<Findings>,
+    open: watch::Sender<Arc<[OpenClaim]>>,
+    following: Condition,
+    open_claims: Gauge,
+    challenges: Counter,
+}
+
+impl Watcher {
+    /// The watcher's work, which ends only on an error that waiting can't mend, and the open
+    /// claims as of each round, for an owner with coins to bump their Challenges.
+    pub fn start(
+        self,
+        monitor: &Monitor,
+    ) -> (impl Future<Output = anyhow::Result<()>> + Send + use<>, watch::Receiver<Arc<[OpenClaim]>>)
+    {
+        let metrics = monitor.metrics();
+        let outputs = Outputs {
+            findings: watch::Sender::default(),
+            open: watch::Sender::default(),
+            following: monitor.condition("watching_claims"),
+            open_claims: metrics.gauge("open_claims", "Mined claims that nothing has answered"),
+            challenges: metrics.counter("challenges_sent", "Challenges that Keelchain accepted"),
+        };
+        let (open, monitor) = (outputs.open.subscribe(), monitor.clone());
+        let work = async move {
+            tokio::select! {
+                stopped = self.challenge(&outputs) => stopped,
+                stopped = self.copy(outputs.findings.subscribe(), &monitor) => stopped,
+                stopped = self.report(outputs.findings.subscribe()) => stopped,
+            }
+        };
+        (work, open)
+    }
+
+    async fn challenge(&self, outputs: &Outputs) -> anyhow::Result<()> {
+        let (mut guard, follower) = loop {
+            match self.begin().await {
+                Ok(begun) => break begun,
+                Err(error) => tracing::debug!(%error, "not watching yet"),
+            }
+            tokio::time::sleep(RETRY).await;
+        };
+        let (mut events, mut is_busy) = (follower.into_stream(), true);
+        let mut at_tip = false;
+        loop {
+            let pause = if is_busy { RETRY } else { IDLE };
+            if let Ok(event) = tokio::time::timeout(pause, events.next()).await {
+                at_tip = match event.context("the follower ended")?? {
+                    Event::Connected(block) => {
+                        guard.connect(Height(block.id.height), &block.transactions);
+                        block.is_tip
+                    }
+                    Event::Disconnected { block, .. } => {
+                        guard.disconnect(Height(block.height));
+                        false
+                    }
+                };
+                if !at_tip {
+                    continue;
+                }
+            }
+            let round = self.round(&mut guard, outputs).await;
+            is_busy =
+                round.inspect_err(|error| tracing::warn!(%error, "a round failed")).unwrap_or(true);
+            if at_tip {
+                outputs.following.set(true);
+            }
+        }
+    }
+
+    /// Starts far enough back to see every claim that could still mature, so a restart needs no
+    /// memory of its own.
+    async fn begin(&self) -> anyhow::Result<(Guard, Follower)> {
+        let state = self.mirror.state();
+        anyhow::ensure!(state.has_bridge(), "the mirror is still empty");
+        let (guard, context) = (Guard::new(state.params().clone()), state.founding_context());
+        let seed_script =
+            |id: &OperatorId| context.seed_script(Claimant::Operator(*id)).map(Into::into);
+        let scripts =
+            context.roster().operators.keys().map(seed_script).collect::<Result<_, _>>()?;
+        let from = self.keelchain.tip().await?.height.saturating_sub(guard.memory_blocks());
+        let cursor = self.keelchain.block_at(from).await?.context("Keelchain has shrunk")?;
+        Ok((guard, Follower::new(self.keelchain.clone(), cursor, Mode::Transactions(scripts))))
+    }
+
+    /// Returns whether to come back before the next block.
+    async fn round(&self, guard: &mut Guard, outputs: &Outputs) -> anyhow::Result<bool> {
+        for tickets in guard.tickets_to_check().chunks(CALL_ITEMS) {
+            let spenders = self.keelchain.spenders(tickets).await?;
+            let tip = Height(self.keelchain.tip().await?.height);
+            tickets
+                .iter()
+                .zip(spenders)
+                .for_each(|(ticket, spender)| guard.saw(*ticket, spender, tip));
+        }
+        // What is armed already goes first: a storm of new claims must not delay it.
+        let refused = self.send(guard.due(), outputs).await?;
+        let (mirror, mut armed) = (self.mirror.clone(), guard.clone());
+        let (armed, lacking) = tokio::task::spawn_blocking(move || {
+            let lacking = arm(&mut armed, &mirror);
+            (armed, lacking)
+        })
+        .await?;
+        let newly_due = armed.due().len() > guard.due().len();
+        *guard = armed;
+        let open = guard.open();
+        outputs.open_claims.set(open.len() as i64);
+        outputs.open.send_replace(open.into());
+        let is_busy = refused || newly_due || !lacking.is_empty();
+        outputs.findings.send_replace(Findings {
+            tip: guard.tip(),
+            lacking,
+            suspects: guard.suspects(),
+        });
+        Ok(is_busy)
+    }
+
+    /// Returns whether any was refused for a reason that may pass.
+    async fn send(&self, due: Vec<Arc<Transaction>>, outputs: &Outputs) -> anyhow::Result<bool> {
+        use keel_client::Refusal::{AlreadyMined, MissingInputs};
+        let mut refused = false;
+        for challenges in due.chunks(CALL_ITEMS) {
+            let challenges: Vec<_> = challenges.iter().map(|it| Transaction::clone(it)).collect();
+            for result in self.keelchain.send_all(&challenges).await? {
+                match result {
+                    Ok(_) => _ = outputs.challenges.inc(),
+                    Err(error) => {
+                        refused |= !matches!(error.refusal(), Some(AlreadyMined | MissingInputs))
+                    }
+                }
+            }
+        }
+        Ok(refused)
+    }
+
+    async fn copy(
+        &self,
+        mut findings: watch::Receiver<Findings>,
+        monitor: &Monitor,
+    ) -> anyhow::Result<()> {
+        let mut copier = Copier::new(self.source.clone(), self.mirror.clone())?;
+        let mut pruned_at = Height::default();
+        loop {
+            let Findings { tip, lacking, .. } = findings.borrow_and_update().clone();
+            let is_complete = match copier.step(&lacking).await {
+                Ok(is_complete) => is_complete,
+                Err(error) => {
+                    tracing::debug!(%error, "can't copy graphs");
+                    tokio::time::sleep(RETRY).await;
+                    continue;
+                }
+            };
+            monitor.show("mirror_complete", is_complete);
+            if !is_complete {
+                tokio::task::yield_now().await;
+                continue;
+            }
+            if tip.since(pruned_at) >= PRUNE_EVERY_BLOCKS
+                && copier.prune(&self.keelchain).await.is_ok()
+            {
+                pruned_at = tip;
+            }
+            let _ = tokio::time::timeout(IDLE, findings.changed()).await;
+        }
+    }
+
+    /// A report wins a bounty and nothing else, so one that fails is only tried in the next round.
+    async fn report(&self, mut findings: watch::Receiver<Findings>) -> anyhow::Result<()> {
+        loop {
+            findings.changed().await?;
+            let suspects = findings.borrow_and_update().suspects.clone();
+            if suspects.is_empty() {
+                continue;
+            }
+            let keys: Vec<_> = suspects.iter().map(keys::operators).collect();
+            let rows = self.source.read(&keys).await.unwrap_or_default();
+            let reports = suspects.into_iter().zip(rows).filter_map(|(operator, row)| {
+                row?.suspicion.filter(|suspicion| suspicion.reporter.is_none())?;
+                let report = BridgeAction::ReportClaim { operator };
+                Some(self.quay.submit(self.reporter.sign(Amount::ZERO, report.into())))
+            });
+            futures::future::join_all(reports).await;
+        }
+    }
+}
+
+/// Arms what the mirror has graphs for, and returns the lots that it lacks.
+fn arm(guard: &mut Guard, mirror: &Mirror) -> Vec<LotId> {
+    let (mut lacking, mut graphs) = (BTreeSet::new(), HashMap::new());
+    guard.arm(|claim| {
+        let graph =
+            graphs.entry(claim.lot).or_insert_with(|| mirror.graph(claim.lot).ok().flatten());
+        let Some((lot, signatures)) = graph else {
+            lacking.insert(claim.lot);
+            return None;
+        };
+        // Read after the graph: the rows that a graph needs are stored before it.
+        Some(challenge(&mirror.state(), (lot, signatures), claim))
+    });
+    lacking.into_iter().collect()
+}
