@@ -3,8 +3,9 @@
 //! Silence can't be proved. So an accusation benches a signer only for the plans that its accuser
 //! coordinates, until more sequencers agree than can cheat. See `journal/benching.md`.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, fmt};
 
+use bitcoin::XOnlyPublicKey;
 use graph::OperatorId;
 use params::Height;
 use serde::{Deserialize, Serialize};
@@ -25,6 +26,15 @@ pub enum Member {
     Operator(OperatorId),
     /// A sequencer, which may stand in.
     Sequencer(SequencerIndex),
+}
+
+impl fmt::Display for Member {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Operator(id) => write!(formatter, "operator {id}"),
+            Self::Sequencer(index) => write!(formatter, "sequencer {index}"),
+        }
+    }
 }
 
 /// What sequencers have said of one member.
@@ -50,6 +60,27 @@ impl State {
     pub fn is_benched_by(&self, member: Member, coordinator: SequencerIndex) -> bool {
         let absence = self.absences.get(&member);
         self.is_benched(member) || absence.is_some_and(|it| it.accusers.contains(&coordinator))
+    }
+
+    /// Whether `member` is accused and has served its time, so that it should ask to return.
+    pub fn may_return(&self, member: Member) -> bool {
+        let absence = self.absences.get(&member);
+        absence.is_some_and(|it| !it.accusers.is_empty() && it.until <= self.tip())
+    }
+
+    /// The key with which `member` signs on Keelchain.
+    pub fn key_of(&self, member: Member) -> Option<XOnlyPublicKey> {
+        let roster = self.founding_context().roster();
+        match member {
+            Member::Operator(id) => roster.operators.get(&id).copied(),
+            Member::Sequencer(index) => roster.sequencers.get(usize::from(index.0)).copied(),
+        }
+    }
+
+    /// Every sitting operator, and every sequencer.
+    pub fn members(&self) -> impl Iterator<Item = Member> {
+        let operators = self.sitting_operators().map(Member::Operator);
+        operators.chain(self.sequencers().map(Member::Sequencer))
     }
 
     /// Every sequencer's index.
@@ -81,16 +112,19 @@ impl State {
         found.map(|(index, _)| index).ok_or(BridgeRefusal::NotASequencer)
     }
 
-    pub(super) fn member(&self, account: AccountId) -> Result<Member, BridgeRefusal> {
+    /// The signer that sends requests from this account.
+    pub fn member(&self, account: AccountId) -> Result<Member, BridgeRefusal> {
         let sequencer = self.sequencer_of(account).map(Member::Sequencer);
         sequencer.or_else(|_| self.operator_of(account).map(Member::Operator))
     }
 
-    fn quorum(&self) -> usize {
+    /// How many sequencers make a seal, or stand in.
+    pub fn quorum(&self) -> usize {
         params::quorum(self.rules().sequencers.len())
     }
 
-    fn cheats_max(&self) -> usize {
+    /// How many sequencers may cheat.
+    pub fn cheats_max(&self) -> usize {
         self.rules().sequencers.len() - self.quorum()
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::{HashMap, VecDeque};
 
 use bitcoin::{Amount, Block, BlockHash, OutPoint, Txid};
-use graph::ClaimTag;
+use graph::{ClaimTag, Coin};
 use params::Height;
 
 use super::{BlockId, Mined};
@@ -44,12 +44,14 @@ pub struct View {
     first: Height,
     blocks: VecDeque<Summary>,
     spends: HashMap<OutPoint, Place>,
+    /// Blocks that reorgs took from it.
+    orphans: Vec<BlockId>,
 }
 
 impl View {
     /// An empty view, whose first block will be at `first`.
     pub fn starting_at(first: Height) -> Self {
-        Self { first, blocks: VecDeque::new(), spends: HashMap::new() }
+        Self { first, blocks: VecDeque::new(), spends: HashMap::new(), orphans: Vec::new() }
     }
 
     /// The height of its first block.
@@ -71,6 +73,23 @@ impl View {
     /// What spends `outpoint` in these blocks.
     pub fn spender(&self, outpoint: &OutPoint) -> Option<Mined> {
         self.place_of_spend(outpoint).map(|place| self.mined_at(place))
+    }
+
+    /// Whether these blocks pay `coin` to `key`.
+    pub fn pays(&self, key: OutputKey, coin: Coin) -> bool {
+        self.blocks.iter().rev().any(|block| {
+            block.paying(key).any(|output| {
+                let outpoint = OutPoint::new(block.txid(output.transaction), output.vout);
+                coin == Coin { outpoint, value: output.value }
+            })
+        })
+    }
+
+    /// Where it saw this block, even if a reorg has taken it since.
+    pub fn height_of(&self, hash: BlockHash) -> Option<Height> {
+        let position = self.blocks.iter().rposition(|block| block.hash == hash);
+        let orphan = || self.orphans.iter().find(|it| it.hash == hash).map(|it| it.height);
+        position.map(|position| self.first + position as u32).or_else(orphan)
     }
 
     /// Adds the block after the tip.
@@ -101,6 +120,7 @@ impl View {
 
     /// Removes the tip. An empty view then starts one block earlier.
     pub fn disconnect(&mut self) {
+        self.orphans.extend(self.tip());
         match self.blocks.pop_back() {
             Some(summary) => self.unindex(&summary),
             None => self.first = Height(self.first.0.saturating_sub(1)),
@@ -109,6 +129,7 @@ impl View {
 
     /// Forgets the blocks before `first`, but never the tip.
     pub fn prune(&mut self, first: Height) {
+        self.orphans.retain(|orphan| orphan.height >= first);
         while self.first < first && self.blocks.len() > 1 {
             let summary = self.blocks.pop_front().expect("there are at least two");
             self.unindex(&summary);

@@ -1,0 +1,39 @@
+//! What a signer can be asked, and what it answers.
+
+use graph::SealShare;
+use ledger::bridge::{Approval, PlanId};
+use serde::{Deserialize, Serialize};
+use signing::{AggregatedNonces, Nonces, Shares, Signature};
+
+use crate::Part;
+
+/// A request to one signer. Repeating one is harmless and gets the same answer.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's comment describes its fields")]
+pub enum Call {
+    /// From a sequencer: could you sign now?
+    Heartbeat,
+    /// From a plan's coordinator: the first round of one part.
+    Nonces { plan: PlanId, part: Part },
+    /// From a plan's coordinator: the second round.
+    Shares { plan: PlanId, part: Part, nonces: AggregatedNonces },
+    /// From a plan's coordinator, to an operator: sign the Sweep's rescued inputs.
+    Rescue { plan: PlanId },
+    /// From any member, to a sequencer: seal what Quay approved.
+    Seal(Approval),
+}
+
+/// The answer to the [`Call`] of the same name.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    /// It has caught up with both ledgers.
+    Heartbeat,
+    /// Its public nonces.
+    Nonces(Nonces),
+    /// Its shares.
+    Shares(Shares),
+    /// One for each input that names its key.
+    Rescue(Vec<Signature>),
+    /// One for each approved transaction.
+    Seal(Vec<SealShare>),
+}

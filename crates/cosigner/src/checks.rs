@@ -1,0 +1,92 @@
+//! What must hold before a signer gives anything that moves coins.
+//!
+//! Quay's planning keeps most of these true by itself. They are checked again because a captured
+//! Quay can feed its state machine false facts, and with the veto on a signer must outlast that.
+
+use graph::{Claimant, Coin, Draft};
+use ledger::{
+    OutputKey, State,
+    bridge::{Approval, LotId, Payer, Plan, Signers, View},
+};
+use signing::Batch;
+
+use crate::Refusal;
+
+/// The view has followed Keelchain at least as far as Quay has, and holds what Quay buried.
+pub fn view_is_current(state: &State, view: &View) -> Result<(), Refusal> {
+    view.check(state)?;
+    view.tip().filter(|tip| tip.height >= state.tip()).map(drop).ok_or(Refusal::Behind)
+}
+
+/// Either a whole roster signs, or a quorum of sequencers stands in. With the veto on, those left
+/// out of the founders, by the bench or by ejection, are too few to veto.
+pub fn signers_suffice(state: &State, signers: &Signers) -> Result<(), Refusal> {
+    let roster = state.sitting(signers.roster)?.roster();
+    let is_whole = signers.operators.iter().eq(roster.operators.keys());
+    let founders = state.founding_context().roster().operators.len();
+    let suffice = signers.operators.is_sorted_by(|one, next| one < next)
+        && signers.stand_ins.is_sorted_by(|one, next| one < next)
+        && signers.operators.len() >= state.params().assisting_operators(founders)
+        && (is_whole || signers.stand_ins.len() >= state.quorum());
+    suffice.then_some(()).ok_or(Refusal::WrongSigners)
+}
+
+/// Every output of the Sweep is one of the plan's lots, so none goes without a graph.
+pub fn lots_match(state: &State, plan: &Plan, sweep: &Draft) -> Result<(), Refusal> {
+    let is_output = |(vout, id)| {
+        let lot = state.lots.get(id).filter(|lot| lot.signers == plan.signers);
+        lot.is_some_and(|lot| Some(lot.output.coin()) == sweep.coin(vout))
+    };
+    let matches = plan.lots.len() == plan.sweep.lots.len() && (0..).zip(&plan.lots).all(is_output);
+    matches.then_some(()).ok_or(Refusal::WrongLots)
+}
+
+/// The deposits are on this node's own chain, and no Claim on the lots can be old enough to mature
+/// before a Challenge has had time to be buried.
+pub fn plan_fits_chain(
+    state: &State,
+    view: &View,
+    plan: &Plan,
+    sweep: &Draft,
+) -> Result<(), Refusal> {
+    view_is_current(state, view)?;
+    let (params, tip) = (state.params(), view.tip().ok_or(Refusal::Behind)?.height);
+    let age_blocks_max =
+        params.take_blocks.saturating_sub(params.release_blocks + params.burial_blocks);
+    for id in &plan.lots {
+        let planned = state.lots.get(id).and_then(|lot| view.height_of(lot.output.planned_at));
+        if planned.is_none_or(|planned| tip.since(planned) > age_blocks_max.into()) {
+            return Err(Refusal::Stale(*id));
+        }
+    }
+    for (deposit, prevout) in plan.sweep.deposits.iter().zip(sweep.prevouts()) {
+        let key = OutputKey::of(&prevout.script_pubkey);
+        let is_paid = key.is_some_and(|key| view.pays(key, deposit.coin));
+        if !is_paid || view.spender(&deposit.coin.outpoint).is_some() {
+            return Err(Refusal::NoDeposit(deposit.coin.outpoint));
+        }
+    }
+    Ok(())
+}
+
+/// Quay holds the lot's graph, with each claimant's signatures valid and under that claimant's name.
+/// `batch` is the graph's.
+pub fn graph_is_valid(state: &State, id: LotId, batch: &Batch) -> Result<(), Refusal> {
+    let stored = state.graphs.get(&id).ok_or(Refusal::GraphNotStored(id))?;
+    let lot = state.lots.get(&id).ok_or(Refusal::WrongLots)?;
+    let operators = stored.claims.keys().copied().map(Claimant::Operator);
+    let claimants = operators.chain(stored.escape.map(|_| Claimant::Quay));
+    let is_valid =
+        claimants.eq(lot.seeds.keys().copied()) && batch.verify(&stored.in_order()).is_ok();
+    is_valid.then_some(()).ok_or(Refusal::GraphInvalid(id))
+}
+
+/// The coins that must be confirmed before `approval` is sealed: unconfirmed funding would let a
+/// Payout be pinned. They may be older than any view, so the caller asks its Keelchain node.
+pub fn funding(state: &State, approval: Approval) -> &[Coin] {
+    let Approval::Attempt { batch, txid } = approval else { return &[] };
+    match state.attempts.get(&(batch, txid)).map(|attempt| &attempt.payer) {
+        Some(Payer::Operator(_, offer)) => &offer.funding,
+        _ => &[],
+    }
+}

@@ -1,0 +1,158 @@
+//! A signer's decisions. It has no sockets, clock or disk.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+};
+
+use graph::Draft;
+use ledger::{
+    State,
+    bridge::{Approval, Member, Plan, PlanId, Stage},
+};
+use parking_lot::Mutex;
+use signing::Batch;
+
+use crate::{Answer, Call, Feed, Identity, Part, Refusal, checks, session::Session};
+
+/// Worked out by the first call that needs it.
+type Derived<T> = OnceLock<Result<T, Refusal>>;
+
+/// Answers calls, several at once. It remembers only the plans that Quay has open for signing,
+/// which bounds its memory.
+pub struct Cosigner {
+    me: Identity,
+    plans: Mutex<BTreeMap<PlanId, Arc<Derived<Arc<Work>>>>>,
+}
+
+/// What this signer has derived of one plan.
+struct Work {
+    plan: Arc<Plan>,
+    sweep: Draft,
+    parts: BTreeMap<Part, Progress>,
+    /// Stored graphs never change, so one verdict on them serves every call.
+    graphs_valid: Derived<()>,
+}
+
+#[derive(Default)]
+struct Progress {
+    batch: Derived<Batch>,
+    session: Mutex<Session>,
+}
+
+impl Cosigner {
+    /// A signer that remembers nothing, as after any start.
+    pub fn new(me: Identity) -> Self {
+        Self { me, plans: Mutex::default() }
+    }
+
+    /// `state` must be confirmed, `caller` authenticated, and the [funding](checks::funding) of a
+    /// seal checked. It may compute for tens of milliseconds.
+    pub fn answer(
+        &self,
+        state: &State,
+        feed: &Feed,
+        caller: Member,
+        call: &Call,
+    ) -> Result<Answer, Refusal> {
+        checks::view_is_current(state, &feed.view())?;
+        match call {
+            Call::Heartbeat => Ok(Answer::Heartbeat),
+            Call::Nonces { plan, part } => {
+                let work = self.work_as_signer(state, caller, *plan)?;
+                let batch = work.batch(state, *part)?;
+                let mut session = work.progress(*part)?.session.lock();
+                Ok(Answer::Nonces(session.nonces(batch, &self.me.keypair)?))
+            }
+            Call::Shares { plan, part, nonces } => {
+                let work = self.work_as_signer(state, caller, *plan)?;
+                if let Part::Sweep(_) = part {
+                    work.check_sweep(state, feed)?;
+                }
+                Ok(Answer::Shares(work.progress(*part)?.session.lock().shares(nonces)?))
+            }
+            Call::Rescue { plan } => {
+                let work = self.work_as_signer(state, caller, *plan)?;
+                work.check_sweep(state, feed)?;
+                let messages = work.sweep.messages(&self.me.keypair.x_only_public_key().0);
+                Ok(Answer::Rescue(signing::sign(&self.me.keypair, &messages)?))
+            }
+            Call::Seal(_) if matches!(self.me.member, Member::Operator(_)) => Err(Refusal::NotMine),
+            Call::Seal(Approval::Sweep { plan }) => {
+                let work = self.work(state, caller, *plan)?;
+                work.check_sweep(state, feed)?;
+                self.seal(state, std::slice::from_ref(&work.sweep))
+            }
+            Call::Seal(approval) => {
+                self.seal(state, &state.approved(*approval).map_err(|_| Refusal::NotApproved)?)
+            }
+        }
+    }
+
+    fn seal(&self, state: &State, drafts: &[Draft]) -> Result<Answer, Refusal> {
+        let sealer = state.founding_context().sealer();
+        let share = |draft: &Draft| sealer.share(&self.me.keypair, &draft.seal_sighashes());
+        Ok(Answer::Seal(drafts.iter().map(share).collect::<Result<_, _>>()?))
+    }
+
+    /// An operator helps to move deposits only into lots that it guards itself.
+    fn work_as_signer(
+        &self,
+        state: &State,
+        caller: Member,
+        id: PlanId,
+    ) -> Result<Arc<Work>, Refusal> {
+        let work = self.work(state, caller, id)?;
+        let is_signer = work.plan.signers.members().any(|member| member == self.me.member);
+        if is_signer { Ok(work) } else { Err(Refusal::NotMine) }
+    }
+
+    fn work(&self, state: &State, caller: Member, id: PlanId) -> Result<Arc<Work>, Refusal> {
+        let is_signing = |id| matches!(state.open_plans.get(&id), Some(Stage::Signing { .. }));
+        let plan = state.plans.get(&id).filter(|_| is_signing(id));
+        let plan = plan.ok_or(Refusal::NotBeingSigned)?;
+        if caller != Member::Sequencer(plan.coordinator) {
+            return Err(Refusal::NotYours);
+        }
+        let slot = {
+            // A call that runs on an older state must not drop the plans of a newer one.
+            let next = PlanId(state.counters.get(&()).map_or(0, |counters| counters.plans));
+            let mut plans = self.plans.lock();
+            plans.retain(|id, _| *id >= next || is_signing(*id));
+            plans.entry(id).or_default().clone()
+        };
+        slot.get_or_init(|| Work::new(state, plan).map(Arc::new)).clone()
+    }
+}
+
+impl Work {
+    fn new(state: &State, plan: &Arc<Plan>) -> Result<Self, Refusal> {
+        checks::signers_suffice(state, &plan.signers)?;
+        let sweep = state.sweep_draft(plan)?;
+        checks::lots_match(state, plan, &sweep)?;
+        let parts = plan.lots.iter().copied().map(Part::Graph).chain(Part::of_sweep(plan));
+        let parts = parts.map(|part| (part, Progress::default())).collect();
+        Ok(Self { plan: plan.clone(), sweep, parts, graphs_valid: OnceLock::new() })
+    }
+
+    fn progress(&self, part: Part) -> Result<&Progress, Refusal> {
+        self.parts.get(&part).ok_or(Refusal::NotMine)
+    }
+
+    fn batch(&self, state: &State, part: Part) -> Result<&Batch, Refusal> {
+        let batch = self.progress(part)?.batch.get_or_init(|| part.batch(state, &self.sweep));
+        batch.as_ref().map_err(Clone::clone)
+    }
+
+    /// The gate before every signature on a Sweep, whichever path it is for.
+    fn check_sweep(&self, state: &State, feed: &Feed) -> Result<(), Refusal> {
+        let lots = &self.plan.lots;
+        if let Some(lot) = lots.iter().find(|lot| !state.graphs.contains(lot)) {
+            return Err(Refusal::GraphNotStored(*lot));
+        }
+        let check =
+            |lot: &_| checks::graph_is_valid(state, *lot, self.batch(state, Part::Graph(*lot))?);
+        self.graphs_valid.get_or_init(|| lots.iter().try_for_each(check)).clone()?;
+        checks::plan_fits_chain(state, &feed.view(), &self.plan, &self.sweep)
+    }
+}

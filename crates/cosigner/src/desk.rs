@@ -1,0 +1,96 @@
+//! The waiting and asking that a [`Cosigner`] can't do itself.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{FutureExt, future::BoxFuture};
+use graph::Coin;
+use ledger::Height;
+use node::Monitor;
+use replica::{Head, Replica};
+
+use crate::{Answer, Call, Cosigner, Envelope, Feed, Refusal, Workers, checks};
+
+/// A caller is often a block ahead. Holding its call for that is quicker than having it ask again.
+const CATCH_UP_MAX: Duration = Duration::from_secs(1);
+
+/// Whatever answers authenticated calls.
+pub trait Respond: Send + Sync + 'static {
+    /// Answers one call.
+    fn respond(&self, envelope: Envelope) -> BoxFuture<'_, Result<Answer, Refusal>>;
+}
+
+/// A [`Cosigner`] joined to a running node.
+pub struct Desk {
+    /// What decides and signs.
+    pub cosigner: Arc<Cosigner>,
+    /// The node's confirmed copy of Quay.
+    pub replica: Replica,
+    /// The node's view of Keelchain.
+    pub feed: Feed,
+    /// The node's Keelchain node.
+    pub keelchain: keel_client::Client,
+    /// Nothing is signed unless this is ready.
+    pub monitor: Monitor,
+    /// Where the arithmetic runs.
+    pub workers: Workers,
+}
+
+impl Respond for Desk {
+    fn respond(&self, envelope: Envelope) -> BoxFuture<'_, Result<Answer, Refusal>> {
+        self.answer(envelope).boxed()
+    }
+}
+
+impl Desk {
+    /// The newest confirmed block, if this node could sign on it now. A benched member asks to
+    /// return only then.
+    pub fn fit_head(&self) -> Result<Head, Refusal> {
+        let head = self.replica.head();
+        if !self.monitor.is_ready() || self.replica.stopped().is_some() {
+            return Err(Refusal::Behind);
+        }
+        checks::view_is_current(head.state(), &self.feed.view())?;
+        Ok(head)
+    }
+
+    async fn answer(&self, envelope: Envelope) -> Result<Answer, Refusal> {
+        let Envelope { caller, height, call, .. } = envelope;
+        let caught_up = tokio::time::timeout(CATCH_UP_MAX, self.catch_up(height)).await;
+        let head = caught_up.unwrap_or(Err(Refusal::Behind))?;
+        if let Call::Seal(approval) = call {
+            self.check_confirmed(checks::funding(head.state(), approval)).await?;
+        }
+        let (cosigner, feed) = (self.cosigner.clone(), self.feed.clone());
+        // A heartbeat must not queue behind graphs, or a busy signer would pass for a dead one.
+        let is_slight = call == Call::Heartbeat;
+        let answer = move || cosigner.answer(head.state(), &feed, caller, &call);
+        if is_slight { answer() } else { self.workers.run(answer).await }
+    }
+
+    async fn catch_up(&self, height: Height) -> Result<Head, Refusal> {
+        let (mut heads, mut sightings) = (self.replica.watch(), self.feed.changes());
+        loop {
+            match self.fit_head() {
+                Ok(head) if head.height() >= height => return Ok(head),
+                Ok(_) | Err(Refusal::Behind) => {}
+                Err(refusal) => return Err(refusal),
+            }
+            tokio::select! {
+                _ = heads.changed() => {}
+                _ = sightings.changed() => {}
+            }
+        }
+    }
+
+    async fn check_confirmed(&self, coins: &[Coin]) -> Result<(), Refusal> {
+        if coins.is_empty() {
+            return Ok(());
+        }
+        let outpoints: Vec<_> = coins.iter().map(|coin| coin.outpoint).collect();
+        let found = self.keelchain.coins(&outpoints, false).await.map_err(|_| Refusal::Behind)?;
+        coins.iter().zip(found).try_for_each(|(coin, found)| match found {
+            Some(found) if found.output.value == coin.value => Ok(()),
+            _ => Err(Refusal::FundingUnconfirmed(coin.outpoint)),
+        })
+    }
+}

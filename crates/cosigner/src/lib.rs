@@ -1,0 +1,37 @@
+//! Signing over the network, for operators and sequencers alike.
+//!
+//! A caller only ever names something in Quay's state. The signer derives the transactions from its
+//! own confirmed copy, and checks them against its own view of Keelchain.
+//!
+//! ```text
+//! Peers ──HTTP──▶ routes ──▶ Desk ──▶ Cosigner
+//! asks            who asks   waits    decides and signs, with no I/O
+//! ```
+//!
+//! `journal/signing-rounds.md` says why the rounds have this shape.
+
+mod call;
+pub mod checks;
+mod cosigner;
+mod desk;
+mod envelope;
+mod feed;
+mod part;
+mod peers;
+mod refusal;
+mod routes;
+mod seals;
+mod session;
+mod workers;
+
+pub use call::{Answer, Call};
+pub use cosigner::Cosigner;
+pub use desk::{Desk, Respond};
+pub use envelope::{Envelope, Identity, keypair};
+pub use feed::Feed;
+pub use part::Part;
+pub use peers::{CallError, Peers};
+pub use refusal::Refusal;
+pub use routes::routes;
+pub use seals::SealError;
+pub use workers::Workers;

@@ -1,0 +1,87 @@
+//! Calling other members.
+
+use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
+
+use ledger::{Height, bridge::Member, codec};
+use reqwest::{RequestBuilder, Url};
+
+use crate::{
+    Answer, Call, Identity, Refusal,
+    routes::{BODY_BYTES_MAX, PATH},
+    workers::joined,
+};
+
+/// The longest that any call holds memory. Callers judge lateness by their own, shorter, rules.
+const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A connection that answers no ping for this long is given up, and the next call makes a new one.
+const PING_INTERVAL: Duration = Duration::from_secs(3);
+
+/// Why a call got no answer.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message describes it and its fields")]
+pub enum CallError {
+    #[error("it can't be reached: {0}")]
+    Unreachable(String),
+    #[error("it refused: {0}")]
+    Refused(Refusal),
+    #[error("its answer is malformed or wrong")]
+    Wrong,
+}
+
+/// One member's client of the others: one HTTP/2 connection to each. Clones share them.
+#[derive(Clone)]
+pub struct Peers {
+    me: Identity,
+    http: reqwest::Client,
+    urls: Arc<BTreeMap<Member, Url>>,
+}
+
+impl Peers {
+    /// `urls` are the members' API addresses. Connects on first use.
+    pub fn new(
+        me: Identity,
+        urls: impl IntoIterator<Item = (Member, impl AsRef<str>)>,
+    ) -> io::Result<Self> {
+        let parse = |member, url: &str| match Url::parse(url).and_then(|url| url.join(PATH)) {
+            Ok(parsed) if parsed.scheme() == "http" => Ok((member, parsed)),
+            _ => Err(io::Error::other(format!("`{url}`, for {member}, is not an http:// address"))),
+        };
+        let urls = urls.into_iter().map(|(member, url)| parse(member, url.as_ref()));
+        let http = reqwest::Client::builder()
+            .http2_prior_knowledge()
+            .http2_keep_alive_interval(PING_INTERVAL)
+            .http2_keep_alive_timeout(PING_INTERVAL)
+            .connect_timeout(CONNECT_TIMEOUT)
+            .timeout(CALL_TIMEOUT)
+            .redirect(reqwest::redirect::Policy::none())
+            .no_proxy()
+            .build()
+            .map_err(io::Error::other)?;
+        Ok(Self { me, http, urls: Arc::new(urls.collect::<io::Result<_>>()?) })
+    }
+
+    /// Makes one call, for an answer as of `height` on Quay or later.
+    pub async fn call(&self, to: Member, height: Height, call: Call) -> Result<Answer, CallError> {
+        let unlisted = || CallError::Unreachable("no address is configured".to_owned());
+        let url = self.urls.get(&to).ok_or_else(unlisted)?.clone();
+        let request = self.http.post(url).body(codec::encode(&self.me.address(to, height, call)));
+        // Dropping a call resets its stream, and a server takes many resets for an attack and
+        // hangs up on all the other calls. So a call runs to its end even if nobody waits.
+        joined(tokio::spawn(exchange(request))).await
+    }
+}
+
+async fn exchange(request: RequestBuilder) -> Result<Answer, CallError> {
+    let unreachable = |error: reqwest::Error| CallError::Unreachable(error.to_string());
+    let response = request.send().await.and_then(|response| response.error_for_status());
+    let (mut response, mut body) = (response.map_err(unreachable)?, Vec::new());
+    while let Some(chunk) = response.chunk().await.map_err(unreachable)? {
+        if body.len() + chunk.len() > BODY_BYTES_MAX {
+            return Err(CallError::Wrong);
+        }
+        body.extend_from_slice(&chunk);
+    }
+    let answer: Result<Answer, Refusal> = codec::decode(&body).map_err(|_| CallError::Wrong)?;
+    answer.map_err(CallError::Refused)
+}
