@@ -83,7 +83,7 @@ impl<E: Runtime> Sequencer<E> {
         let clock = context.child("clock");
         let intake = Intake::new(
             (member.seat, replica.clone()),
-            Pool::new(tuning.pool_bytes_a_sequencer),
+            Pool::new(member.seat, tuning.pool_bytes_a_sequencer),
             move || clock.current(),
             monitor.metrics(),
         );
@@ -104,7 +104,6 @@ impl<E: Runtime> Sequencer<E> {
             intake: intake.clone(),
             history_blocks,
         };
-        duties.spawn_fallible("confirming", |context| confirming.run(context));
 
         let gap_blocks = history_blocks / 4;
         let (answered, answers) = mpsc::channel(catch_up::ANSWERS_QUEUED_MAX);
@@ -126,9 +125,17 @@ impl<E: Runtime> Sequencer<E> {
         let caught_up = monitor.condition("caught_up");
         let readiness =
             reporting::readiness(caught_up, chain.status(), replica.clone(), gap_blocks);
-        duties.spawn("readiness", |_| readiness.map(drop));
         let showing = reporting::show(monitor, chain.status(), EvidenceFile::in_folder(&data_dir));
-        duties.spawn("showing", |_| showing);
+        // These wait on the same watches. Tokio wakes a watch's tasks in a random order, so as
+        // separate tasks they would keep a simulator's seed from replaying.
+        duties.spawn_fallible("confirming", async |context| {
+            tokio::select! {
+                biased;
+                confirmed = confirming.run(context) => confirmed,
+                _ = readiness => Ok(()),
+                () = showing => Ok(()),
+            }
+        });
 
         let duties = duties.running;
         Ok(Self { intake, chain, context, replica, duties, vote: run })

@@ -60,7 +60,8 @@ pub struct Tuning {
     pub threads: NonZeroUsize,
     /// How long to wait for a proposal. By default four turns, but from 400 to 1,200 ms.
     pub leader_timeout_ms: Option<NonZeroU64>,
-    /// The memory for waiting requests that came in through any one sequencer.
+    /// The memory for paying requests that came in through any one sequencer. Its free requests get
+    /// an eighth as much, and the duties of each operator or sequencer a quarter.
     pub pool_bytes_a_sequencer: usize,
     /// How many blocks are kept for peers that fall behind. A node that is more than a quarter of
     /// this behind fetches a snapshot.

@@ -24,7 +24,7 @@ const OVERDUE: Duration = Duration::from_millis(500);
 const TEND_EVERY: Duration = Duration::from_millis(250);
 /// Few enough that resending can't add much to an overload.
 const RESENT: Budget = Budget { requests: 512, ..MESSAGE };
-const SWEPT_AN_ORIGIN: usize = 1024;
+const SWEPT_A_QUEUE: usize = 512;
 /// No honest sequencer forwards a forgery, and each one costs a batch its speed.
 const FORGER_IGNORED_FOR: Duration = Duration::from_secs(10);
 
@@ -34,7 +34,7 @@ pub(crate) async fn send_new(context: impl Runtime, intake: Intake, outbox: Outb
     loop {
         let mut budget = MESSAGE;
         let mut batch = Vec::new();
-        for (mark, request) in intake.pool().after(intake.seat(), cursor) {
+        for (mark, request) in intake.pool().own_after(cursor) {
             if !budget.spend(request) {
                 break;
             }
@@ -55,10 +55,10 @@ pub(crate) async fn tend(context: impl Runtime, intake: Intake, outbox: Outbox) 
     loop {
         context.sleep(TEND_EVERY).await;
         let cutoff = context.current().checked_sub(OVERDUE).unwrap_or(std::time::UNIX_EPOCH);
-        intake.sweep(cutoff, SWEPT_AN_ORIGIN);
+        intake.sweep(cutoff, SWEPT_A_QUEUE);
         let mut budget = RESENT;
         let pool = intake.pool();
-        let overdue = pool.overdue(intake.seat(), cutoff);
+        let overdue = pool.own_overdue(cutoff);
         let overdue: Vec<_> = overdue.take_while(|request| budget.spend(request)).collect();
         if !overdue.is_empty() {
             outbox.broadcast(codec::encode(&overdue).into());

@@ -84,7 +84,7 @@ impl Intake {
             }
             if let Err(rejection) = check(head.state(), &request) {
                 results[position] = Err(TurnedAway::Rejected(rejection));
-            } else if !self.pool().has_room(origin, &request) {
+            } else if !self.pool().has_room(origin, &request, head.state()) {
                 results[position] = Err(TurnedAway::Busy);
             } else {
                 places.push((position, origin));
@@ -100,9 +100,10 @@ impl Intake {
             for ((request, is_signed), (position, origin)) in
                 unchecked.into_iter().zip(signed).zip(places)
             {
-                let balance = head.state().balance(&request.account);
                 results[position] = match is_signed {
-                    true => pool.insert((origin, now), request, balance).map(drop).map_err(busy),
+                    true => {
+                        pool.insert((origin, now), request, head.state()).map(drop).map_err(busy)
+                    }
                     false => Err(TurnedAway::Rejected(Rejection::BadSignature)),
                 };
             }

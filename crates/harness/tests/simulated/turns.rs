@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use commonware_runtime::Clock;
 use ledger::{Blob, State};
 use sequencer::Witness;
 use tokio::sync::watch;
@@ -57,6 +58,21 @@ fn turns_shorter_than_a_view_still_make_blocks() {
             world.settle(&[]).await;
         });
     }
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let play = || {
+        simulate(4, SHORT_TURN_MS, async |mut world| {
+            world.launch().await;
+            let disks = world.kill([world.leader()]).await;
+            world.progress(20).await;
+            world.restart(disks).await;
+            world.progress(20).await;
+            (world.context.auditor().state(), world.context.current())
+        })
+    };
+    assert_eq!(play(), play());
 }
 
 /// Has one fact to offer, once it has been shown it.

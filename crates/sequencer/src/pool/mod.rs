@@ -1,8 +1,7 @@
 //! Requests whose signatures are checked, waiting for a block. No I/O.
 //!
-//! Each sequencer that requests come in through has a queue of its own, with its own share of the
-//! memory, and blocks draw from the queues in turn. A flood at one sequencer, or a cheating one,
-//! therefore can't crowd out the others' requests.
+//! Each [`Source`] has a queue with its own share of the memory, and blocks draw from the queues in
+//! turn. So a flood can crowd out only requests of its own kind that came the same way.
 
 #[cfg(test)]
 mod tests;
@@ -22,7 +21,7 @@ type Ticket = (AccountId, Nonce);
 /// Why a request that the ledger would admit is not taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Unpooled {
-    /// Its origin's share of the memory is used up.
+    /// Its source's share of the memory is used up.
     Full,
     /// Another request with its nonce is waiting.
     Rival,
@@ -45,6 +44,38 @@ impl Budget {
     }
 }
 
+/// Whose share a request counts against.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Source {
+    /// An operator's or a sequencer's duties. They are free, so each member has its own queue.
+    Member(AccountId),
+    /// Requests that pay the fee and came in through this sequencer.
+    Paying(Seat),
+    /// The free requests that anyone may send, through this sequencer.
+    Free(Seat),
+}
+
+impl Source {
+    fn of(request: &Request, origin: Seat, state: &State) -> Self {
+        if request.fee >= state.rules().fee {
+            Self::Paying(origin)
+        } else if state.member(request.account).is_ok() {
+            Self::Member(request.account)
+        } else {
+            Self::Free(origin)
+        }
+    }
+
+    /// With 12 sequencers and 40 operators, all queues together hold 26.5 times `paying_bytes`.
+    fn share_bytes(self, paying_bytes: usize) -> usize {
+        match self {
+            Self::Member(_) => paying_bytes / 4,
+            Self::Paying(_) => paying_bytes,
+            Self::Free(_) => paying_bytes / 8,
+        }
+    }
+}
+
 struct Waiting {
     request: Request,
     since: SystemTime,
@@ -57,17 +88,21 @@ struct Queue {
 }
 
 pub(crate) struct Pool {
-    bytes_an_origin: usize,
-    queues: BTreeMap<Seat, Queue>,
-    places: HashMap<Ticket, (Seat, u64)>,
+    seat: Seat,
+    paying_bytes: usize,
+    queues: BTreeMap<Source, Queue>,
+    places: HashMap<Ticket, (Source, u64)>,
+    /// By arrival, what came in through this sequencer and is for it to pass on.
+    own: BTreeMap<u64, Source>,
     fees_promised: HashMap<AccountId, Amount>,
     arrivals: u64,
 }
 
 impl Pool {
-    pub fn new(bytes_an_origin: usize) -> Self {
-        let (queues, places, fees_promised) = Default::default();
-        Self { bytes_an_origin, queues, places, fees_promised, arrivals: 0 }
+    /// The pool of `seat`, with `paying_bytes` for the paying requests of each sequencer.
+    pub fn new(seat: Seat, paying_bytes: usize) -> Self {
+        let (queues, places, own, fees_promised) = Default::default();
+        Self { seat, paying_bytes, queues, places, own, fees_promised, arrivals: 0 }
     }
 
     pub fn len(&self) -> usize {
@@ -81,32 +116,38 @@ impl Pool {
 
     /// Whether `origin` could add `request`, so that a flood is turned away before it costs a
     /// signature check.
-    pub fn has_room(&self, origin: Seat, request: &Request) -> bool {
-        let used = self.queues.get(&origin).map_or(0, |queue| queue.bytes);
-        used + cost_bytes(request) <= self.bytes_an_origin
+    pub fn has_room(&self, origin: Seat, request: &Request, confirmed: &State) -> bool {
+        let source = Source::of(request, origin, confirmed);
+        let used = self.queues.get(&source).map_or(0, |queue| queue.bytes);
+        used + cost_bytes(request) <= source.share_bytes(self.paying_bytes)
     }
 
-    /// Adds a signed request whose account has `balance`, and says whether it is new.
+    /// Adds a signed request that `confirmed` admits, and says whether it is new.
     pub fn insert(
         &mut self,
         (origin, now): (Seat, SystemTime),
         request: Request,
-        balance: Amount,
+        confirmed: &State,
     ) -> Result<bool, Unpooled> {
         if let Some(waiting) = self.with_ticket_of(&request) {
             return if waiting.id() == request.id() { Ok(false) } else { Err(Unpooled::Rival) };
         }
-        if !self.has_room(origin, &request) {
+        if !self.has_room(origin, &request, confirmed) {
             return Err(Unpooled::Full);
         }
         if request.fee > Amount::ZERO {
+            let balance = confirmed.balance(&request.account);
             let promised = self.fees_promised.get(&request.account).copied().unwrap_or_default();
             let promised = promised.checked_add(request.fee).filter(|&fees| fees <= balance);
             self.fees_promised.insert(request.account, promised.ok_or(Unpooled::FeesPromised)?);
         }
+        let source = Source::of(&request, origin, confirmed);
         self.arrivals += 1;
-        self.places.insert(ticket(&request), (origin, self.arrivals));
-        let queue = self.queues.entry(origin).or_default();
+        self.places.insert(ticket(&request), (source, self.arrivals));
+        if origin == self.seat {
+            self.own.insert(self.arrivals, source);
+        }
+        let queue = self.queues.entry(source).or_default();
         queue.bytes += cost_bytes(&request);
         queue.by_arrival.insert(self.arrivals, Waiting { request, since: now });
         Ok(true)
@@ -117,7 +158,7 @@ impl Pool {
         self.remove(ticket(confirmed));
     }
 
-    /// The oldest requests of each origin in turn that `parent` admits. They stay in the pool,
+    /// The oldest requests of each queue in turn that `parent` admits. They stay in the pool,
     /// because the block may never be confirmed.
     pub fn select(&self, parent: &State, mut budget: Budget) -> Vec<Request> {
         let mut queues: Vec<_> = self.queues.values().map(|q| q.by_arrival.values()).collect();
@@ -134,34 +175,37 @@ impl Pool {
     }
 
     /// Drops requests that have waited since `cutoff` and that `confirmed` no longer admits. It
-    /// looks at `checks` of each origin at most.
+    /// makes at most `checks` in each queue.
     pub fn sweep(&mut self, confirmed: &State, cutoff: SystemTime, checks: usize) {
-        let old = self.queues.keys().flat_map(|&origin| self.overdue(origin, cutoff).take(checks));
+        let queues = self.queues.values();
+        let old = queues.flat_map(|queue| overdue(queue.by_arrival.values(), cutoff).take(checks));
         let dead: Vec<_> = old.filter(|old| confirmed.admit(old).is_err()).map(ticket).collect();
         dead.into_iter().for_each(|ticket| self.remove(ticket));
     }
 
-    /// The requests of `origin` that have waited since `cutoff`, oldest first.
-    pub fn overdue(&self, origin: Seat, cutoff: SystemTime) -> impl Iterator<Item = &Request> {
-        let queue = self.queues.get(&origin).into_iter().flat_map(|q| q.by_arrival.values());
-        queue.take_while(move |waiting| waiting.since <= cutoff).map(|waiting| &waiting.request)
+    /// This sequencer's requests that have waited since `cutoff`, oldest first.
+    pub fn own_overdue(&self, cutoff: SystemTime) -> impl Iterator<Item = &Request> {
+        overdue(self.own.iter().map(|(&arrival, &source)| self.at((source, arrival))), cutoff)
     }
 
-    /// The requests of `origin` after the one that `cursor` marks, each with its own mark.
-    pub fn after(&self, origin: Seat, cursor: u64) -> impl Iterator<Item = (u64, &Request)> {
-        let queue = self.queues.get(&origin).into_iter();
-        let later = queue.flat_map(move |queue| queue.by_arrival.range(cursor + 1..));
-        later.map(|(&arrival, waiting)| (arrival, &waiting.request))
+    /// This sequencer's requests after the one that `cursor` marks, each with its own mark.
+    pub fn own_after(&self, cursor: u64) -> impl Iterator<Item = (u64, &Request)> {
+        let later = self.own.range(cursor + 1..);
+        later.map(|(&arrival, &source)| (arrival, &self.at((source, arrival)).request))
+    }
+
+    fn at(&self, (source, arrival): (Source, u64)) -> &Waiting {
+        &self.queues[&source].by_arrival[&arrival]
     }
 
     fn with_ticket_of(&self, request: &Request) -> Option<&Request> {
-        let (origin, arrival) = self.places.get(&ticket(request))?;
-        Some(&self.queues.get(origin)?.by_arrival.get(arrival)?.request)
+        self.places.get(&ticket(request)).map(|&place| &self.at(place).request)
     }
 
     fn remove(&mut self, ticket: Ticket) {
-        let Some((origin, arrival)) = self.places.remove(&ticket) else { return };
-        let queue = self.queues.get_mut(&origin).expect("a place is in a queue");
+        let Some((source, arrival)) = self.places.remove(&ticket) else { return };
+        self.own.remove(&arrival);
+        let queue = self.queues.get_mut(&source).expect("a place is in a queue");
         let request = queue.by_arrival.remove(&arrival).expect("a place holds a request").request;
         queue.bytes -= cost_bytes(&request);
         if let Some(promised) = self.fees_promised.get_mut(&request.account) {
@@ -171,6 +215,13 @@ impl Pool {
             }
         }
     }
+}
+
+fn overdue<'a>(
+    by_arrival: impl Iterator<Item = &'a Waiting>,
+    cutoff: SystemTime,
+) -> impl Iterator<Item = &'a Request> {
+    by_arrival.take_while(move |waiting| waiting.since <= cutoff).map(|waiting| &waiting.request)
 }
 
 fn ticket(request: &Request) -> Ticket {

@@ -6,7 +6,6 @@ use ledger::{AccountKey, Action, Amount, Genesis, NetworkId, Nonce, Request, Rul
 use super::{Budget, Pool, Unpooled, cost_bytes};
 
 const FEE: Amount = Amount::from_sat(10);
-const RICH: Amount = Amount::ONE_BTC;
 const NOW: SystemTime = SystemTime::UNIX_EPOCH;
 
 fn transfer(wallet: u8, nonce: u64, units: u64) -> Request {
@@ -15,33 +14,37 @@ fn transfer(wallet: u8, nonce: u64, units: u64) -> Request {
     key.sign(NetworkId([0; 32]), Nonce(nonce), FEE, action)
 }
 
-fn state_funding(wallets: &[u8]) -> State {
+fn state_funding(wallets: &[u8], balance: Amount) -> State {
     let id = |wallet| AccountKey::from_seed([wallet; 32]).id();
     let rules = Rules { sequencers: vec![id(0)], turn_ms: 100, fee: FEE };
-    Genesis::funded(rules, wallets.iter().map(|&wallet| (id(wallet), RICH))).state().unwrap()
+    Genesis::funded(rules, wallets.iter().map(|&wallet| (id(wallet), balance))).state().unwrap()
+}
+
+fn rich() -> State {
+    state_funding(&[1, 2], Amount::ONE_BTC)
 }
 
 fn pool_of(requests_an_origin: usize) -> Pool {
-    Pool::new(requests_an_origin * cost_bytes(&transfer(1, 0, 1)))
+    Pool::new(Seat(0), requests_an_origin * cost_bytes(&transfer(1, 0, 1)))
 }
 
 #[test]
 fn a_flood_at_one_origin_takes_neither_the_memory_nor_the_blocks_of_another() {
     let mut pool = pool_of(10);
-    let flood = (0..50).map(|nonce| pool.insert((Seat(0), NOW), transfer(1, nonce, 1), RICH));
+    let flood = (0..50).map(|nonce| pool.insert((Seat(0), NOW), transfer(1, nonce, 1), &rich()));
     assert_eq!(flood.filter(|taken| *taken == Err(Unpooled::Full)).count(), 40);
-    assert_eq!(pool.insert((Seat(1), NOW), transfer(2, 0, 1), RICH), Ok(true));
+    assert_eq!(pool.insert((Seat(1), NOW), transfer(2, 0, 1), &rich()), Ok(true));
 
-    let block = pool.select(&state_funding(&[1, 2]), Budget { requests: 3, bytes: 1 << 20 });
+    let block = pool.select(&rich(), Budget { requests: 3, bytes: 1 << 20 });
     assert_eq!(block, [transfer(1, 0, 1), transfer(2, 0, 1), transfer(1, 1, 1)]);
 }
 
 #[test]
 fn a_repeat_is_welcome_and_a_rival_is_not() {
     let mut pool = pool_of(10);
-    assert_eq!(pool.insert((Seat(0), NOW), transfer(1, 7, 1), RICH), Ok(true));
-    assert_eq!(pool.insert((Seat(1), NOW), transfer(1, 7, 1), RICH), Ok(false));
-    assert_eq!(pool.insert((Seat(0), NOW), transfer(1, 7, 2), RICH), Err(Unpooled::Rival));
+    assert_eq!(pool.insert((Seat(0), NOW), transfer(1, 7, 1), &rich()), Ok(true));
+    assert_eq!(pool.insert((Seat(1), NOW), transfer(1, 7, 1), &rich()), Ok(false));
+    assert_eq!(pool.insert((Seat(0), NOW), transfer(1, 7, 2), &rich()), Err(Unpooled::Rival));
     pool.retire(&transfer(1, 7, 2));
     assert_eq!(pool.len(), 0);
 }
@@ -50,7 +53,7 @@ fn a_repeat_is_welcome_and_a_rival_is_not() {
 fn a_copy_with_another_signature_is_not_taken_as_checked() {
     let mut pool = pool_of(10);
     let mut request = transfer(1, 0, 1);
-    pool.insert((Seat(0), NOW), request.clone(), RICH).unwrap();
+    pool.insert((Seat(0), NOW), request.clone(), &rich()).unwrap();
     assert!(pool.holds(&request));
     request.signature.0[0] ^= 1;
     assert!(!pool.holds(&request));
@@ -58,23 +61,36 @@ fn a_copy_with_another_signature_is_not_taken_as_checked() {
 
 #[test]
 fn one_fee_buys_one_place() {
+    let poor = state_funding(&[1], FEE);
     let mut pool = pool_of(10);
-    assert_eq!(pool.insert((Seat(0), NOW), transfer(1, 0, 0), FEE), Ok(true));
-    assert_eq!(pool.insert((Seat(0), NOW), transfer(1, 1, 0), FEE), Err(Unpooled::FeesPromised));
+    assert_eq!(pool.insert((Seat(0), NOW), transfer(1, 0, 0), &poor), Ok(true));
+    assert_eq!(pool.insert((Seat(0), NOW), transfer(1, 1, 0), &poor), Err(Unpooled::FeesPromised));
     pool.retire(&transfer(1, 0, 0));
-    assert_eq!(pool.insert((Seat(0), NOW), transfer(1, 1, 0), FEE), Ok(true));
+    assert_eq!(pool.insert((Seat(0), NOW), transfer(1, 1, 0), &poor), Ok(true));
 }
 
 #[test]
 fn requests_that_can_no_longer_land_are_skipped_and_then_swept() {
     let mut pool = pool_of(10);
     let later = NOW + Duration::from_secs(1);
-    pool.insert((Seat(0), later), transfer(1, 0, 1), RICH).unwrap();
-    pool.insert((Seat(0), later), transfer(2, 0, 1), RICH).unwrap();
-    let state = state_funding(&[2]);
+    pool.insert((Seat(0), later), transfer(1, 0, 1), &rich()).unwrap();
+    pool.insert((Seat(0), later), transfer(2, 0, 1), &rich()).unwrap();
+    let state = state_funding(&[2], FEE);
     assert_eq!(pool.select(&state, Budget { requests: 9, bytes: 1 << 20 }), [transfer(2, 0, 1)]);
     pool.sweep(&state, NOW, 10);
     assert_eq!(pool.len(), 2);
     pool.sweep(&state, later, 10);
-    assert_eq!(pool.overdue(Seat(0), later).collect::<Vec<_>>(), [&transfer(2, 0, 1)]);
+    assert_eq!(pool.own_overdue(later).collect::<Vec<_>>(), [&transfer(2, 0, 1)]);
+}
+
+#[test]
+fn strangers_duties_and_paying_requests_each_have_their_own_room() {
+    let (mut pool, state) = (pool_of(80), rich());
+    let mut fill = |wallet, fee| {
+        let requests = (0..200).map(|nonce| Request { fee, ..transfer(wallet, nonce, 1) });
+        requests.filter(|r| pool.insert((Seat(0), NOW), r.clone(), &state).is_ok()).count()
+    };
+    assert_eq!(fill(9, Amount::ZERO), 10);
+    assert_eq!(fill(1, FEE), 80);
+    assert_eq!(fill(0, Amount::ZERO), 20);
 }
