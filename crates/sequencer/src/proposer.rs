@@ -79,11 +79,15 @@ impl<E: Runtime> Proposer<E> {
         let time_ms = unix_ms(self.context.current());
         let (replica, me) = (self.replica.clone(), blocks::index(self.intake.seat()));
         let build = move || {
-            let built = replica.build(&parent, time_ms, me, facts, requests);
+            let with = |facts| replica.build(&parent, time_ms, me, facts, requests.iter().cloned());
+            // Every honest leader would be given the same facts, so failing here would halt Quay.
+            let built = with(facts).or_else(|error| {
+                tracing::error!(%error, "the ledger refuses this node's own facts");
+                with(None)
+            });
             built.map(|built| blocks::encode(&built.block))
         };
-        let built = offload(&self.context, build).await;
-        built.inspect_err(|error| tracing::error!(%error, "can't build a block")).ok()
+        offload(&self.context, build).await.ok()
     }
 
     /// `None` if this node is in no position to say.

@@ -8,6 +8,7 @@
 mod cheats;
 mod crashes;
 mod disks;
+mod facts;
 mod network;
 mod record;
 mod traffic;

@@ -1,13 +1,9 @@
 //! Who leads and for how long, when nothing fails.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::time::Duration;
 
 use commonware_runtime::Clock;
-use ledger::{Blob, State};
-use sequencer::Witness;
-use tokio::sync::watch;
 
 use crate::record::Confirmed;
 use crate::world::{LONG_TURN_MS, SHORT_TURN_MS, simulate};
@@ -73,46 +69,4 @@ fn a_seed_replays_exactly() {
         })
     };
     assert_eq!(play(), play());
-}
-
-/// Has one fact to offer, once it has been shown it.
-struct Onlooker(watch::Sender<()>, parking_lot::Mutex<bool>);
-
-impl Witness for Onlooker {
-    fn changes(&self) -> watch::Receiver<()> {
-        self.0.subscribe()
-    }
-
-    fn facts(&self, _: &State) -> Option<Blob> {
-        self.1.lock().then(|| Blob::from(vec![1]))
-    }
-
-    fn agrees(&self, _: &State, _: &Blob) -> Option<bool> {
-        self.1.lock().then_some(true)
-    }
-}
-
-#[test]
-fn facts_are_confirmed_only_once_a_quorum_has_seen_them() {
-    simulate(4, SHORT_TURN_MS, async |mut world| {
-        let onlookers = [(); 4].map(|()| Arc::new(Onlooker(Default::default(), false.into())));
-        for (machine, onlooker) in onlookers.clone().into_iter().enumerate() {
-            world
-                .conduct
-                .insert(machine, Arc::new(move |node, _, _| node.proposer(onlooker.clone())));
-        }
-        let show = |machine: usize| {
-            *onlookers[machine].1.lock() = true;
-            onlookers[machine].0.send_replace(());
-        };
-        world.launch().await;
-        let since = world.now();
-        show(0);
-        show(1);
-        world.progress(30).await;
-        assert!(world.record.blocks_since(since).iter().all(|block| !block.has_facts));
-        show(2);
-        world.until("facts", |w| w.record.blocks_since(since).iter().any(|b| b.has_facts)).await;
-        world.settle(&[]).await;
-    });
 }

@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 use commonware_runtime::deterministic::{self, Context};
 use commonware_runtime::{Clock, Handle, Runner, Spawner, Supervisor};
 use consensus::{Application, Chain, Committee, Seat, Taps, Timing};
-use ledger::{Amount, Genesis, Rules};
+use ledger::{Amount, Genesis, Rules, State};
 use node::{Monitor, Secret};
 use parking_lot::Mutex;
 use replica::{Flush, Options, Replica};
@@ -64,11 +64,21 @@ pub struct World {
 
 /// Plays `script` in a world whose machines are not started yet.
 pub fn simulate<T>(sequencers: usize, turn_ms: u64, script: impl AsyncFnOnce(World) -> T) -> T {
+    simulate_from(State::default(), sequencers, turn_ms, script)
+}
+
+/// The same, with a genesis that has the rows of `state` too.
+pub fn simulate_from<T>(
+    state: State,
+    sequencers: usize,
+    turn_ms: u64,
+    script: impl AsyncFnOnce(World) -> T,
+) -> T {
     let seed = std::env::var("SIMULATION_SEED").map_or(1, |seed| seed.parse().unwrap());
     let config =
         deterministic::Config::new().with_seed(seed).with_cycle(Duration::from_micros(100));
     deterministic::Runner::new(config)
-        .start(|context| script(World::new(context, sequencers, turn_ms)))
+        .start(|context| script(World::new(context, state, sequencers, turn_ms)))
 }
 
 fn secret(seat: usize) -> Secret {
@@ -76,11 +86,11 @@ fn secret(seat: usize) -> Secret {
 }
 
 impl World {
-    fn new(context: Context, sequencers: usize, turn_ms: u64) -> Self {
+    fn new(context: Context, mut state: State, sequencers: usize, turn_ms: u64) -> Self {
         let keys = (0..sequencers).map(|seat| sequencer::account_key(&secret(seat)).id());
         let rules = Rules { sequencers: keys.collect(), turn_ms, fee: traffic::FEE };
-        let genesis =
-            Genesis::funded(rules, traffic::wallets().map(|key| (key.id(), Amount::ONE_BTC)));
+        traffic::wallets().for_each(|key| state.credit(key.id(), Amount::ONE_BTC));
+        let genesis = Genesis::new(rules, &state);
         let public = genesis.network();
         let keys: Vec<_> = public.sequencers.iter().map(|key| key.0).collect();
         let committee = Committee::new(&quay_proof::vote_namespace(&public), &keys).unwrap();
