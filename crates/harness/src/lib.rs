@@ -2,3 +2,4 @@
 
 pub mod cheats;
 pub mod cluster;
+pub mod quay;

@@ -18,7 +18,7 @@ async fn stays_silent(stream: &mut TcpStream) -> bool {
 }
 
 #[tokio::test]
-async fn links_cut_cut_one_way_and_delay() {
+async fn links_are_cut_delayed_and_severed() {
     let folder = tempfile::tempdir().unwrap();
     let cluster = Cluster::new("unused", folder.path()).unwrap().with_links().unwrap();
     let links = cluster.links().unwrap();
@@ -46,6 +46,9 @@ async fn links_cut_cut_one_way_and_delay() {
     ann.write_u8(4).await.unwrap();
     assert_eq!(bob.read_u8().await.unwrap(), 4);
     assert!(sent.elapsed() >= SILENCE);
+
+    links.sever(&[BOB], &[ANN]);
+    assert!(ann.read_u8().await.is_err() && bob.read_u8().await.is_err());
 }
 
 #[test]

@@ -23,13 +23,14 @@ const THREADS: usize = 4;
 const CHUNK_BYTES: usize = 32 << 10;
 const CHUNKS_IN_FLIGHT_MAX: usize = 512;
 
-/// Names a cut or a delay, so that it can be undone while others last.
+/// Names a fault on links, so that it can be undone while others last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct LinkFault(u64);
 
 enum Rule {
     Cut { victims: BTreeSet<NodeId>, others: BTreeSet<NodeId>, one_way: bool },
     Delay { victims: BTreeSet<NodeId>, delay: Duration },
+    Sever { these: Vec<NodeId>, those: Vec<NodeId> },
 }
 
 #[derive(Default)]
@@ -42,7 +43,15 @@ impl Rules {
                 let outward = |from, to| victims.contains(from) && others.contains(to);
                 outward(&from, &to) || (!one_way && outward(&to, &from))
             }
-            Rule::Delay { .. } => false,
+            _ => false,
+        })
+    }
+
+    fn severs(&self, one: NodeId, other: NodeId) -> bool {
+        self.0.values().any(|rule| {
+            let Rule::Sever { these, those } = rule else { return false };
+            let between = |this, that| these.contains(this) && those.contains(that);
+            between(&one, &other) || between(&other, &one)
         })
     }
 
@@ -91,7 +100,12 @@ impl Links {
         self.add(Rule::Delay { victims: victims.iter().copied().collect(), delay })
     }
 
-    /// Ends a cut or a delay.
+    /// Closes every connection between `these` and `those`, now and until it is undone.
+    pub fn sever(&self, these: &[NodeId], those: &[NodeId]) -> LinkFault {
+        self.add(Rule::Sever { these: these.to_vec(), those: those.to_vec() })
+    }
+
+    /// Ends a fault.
     pub fn undo(&self, fault: LinkFault) {
         self.rules.send_modify(|rules| drop(rules.0.remove(&fault)));
     }
@@ -130,7 +144,16 @@ impl Drop for Links {
 async fn accept(listener: TcpListener, target: SocketAddr, outward: Direction) {
     loop {
         match listener.accept().await {
-            Ok((caller, _)) => drop(tokio::spawn(connect(caller, target, outward.clone()))),
+            Ok((caller, _)) => {
+                let (outward, Direction { from, to, mut rules }) = (outward.clone(), outward.clone());
+                tokio::spawn(async move {
+                    tokio::select! {
+                        biased;
+                        _severed = rules.wait_for(|rules| rules.severs(from, to)) => {}
+                        _closed = connect(caller, target, outward) => {}
+                    }
+                });
+            }
             Err(error) => {
                 tracing::warn!(%error, "a link can't accept a connection");
                 tokio::time::sleep(Duration::from_millis(50)).await;

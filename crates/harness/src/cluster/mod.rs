@@ -24,6 +24,7 @@ use node::{Health, Secret};
 use parking_lot::{Mutex, RwLock};
 pub use process::Usage;
 use rustix::process::Signal;
+use serde::de::DeserializeOwned;
 
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -134,6 +135,12 @@ impl Cluster {
         format!("http://{}", self.address(id))
     }
 
+    /// The base URLs by which `from` reaches `nodes`, through proxies if the cluster has them.
+    pub fn routed_urls(&self, from: NodeId, nodes: &[NodeId]) -> anyhow::Result<Vec<String>> {
+        let url = |&to| Ok(format!("http://{}", self.route(from, to, self.address(to))?));
+        nodes.iter().map(url).collect()
+    }
+
     /// From its next start, the node runs `ferry <command> --config FILE` in place of its role.
     pub fn set_command(&self, id: NodeId, command: &[&str]) {
         self.member(id).lock().command = command.iter().map(|&word| word.to_owned()).collect();
@@ -192,8 +199,12 @@ impl Cluster {
 
     /// What a node says at `/health`, ready or not.
     pub async fn health(&self, id: NodeId) -> anyhow::Result<Health> {
-        let answer = self.http.get(format!("{}/health", self.url(id))).send().await?;
-        Ok(answer.json().await?)
+        self.get_json(id, "/health").await
+    }
+
+    /// What a node says at `path`, whatever the status.
+    pub async fn get_json<T: DeserializeOwned>(&self, id: NodeId, path: &str) -> anyhow::Result<T> {
+        Ok(self.http.get(self.url(id) + path).send().await?.json().await?)
     }
 
     /// Waits until each of the nodes has been ready. Fails at once if one of them crashes.

@@ -1,0 +1,18 @@
+//! Quay on a local cluster: its layout, and for its own tests and benchmark a load of transfers
+//! whose record is checked.
+
+pub mod bench;
+mod check;
+mod layout;
+mod liar;
+mod record;
+mod testbed;
+mod traffic;
+mod wallets;
+
+pub use layout::{Committee, GENESIS_FILE, NETWORK_FILE, Quay, RELAY, SEQUENCER, TWIN};
+pub use liar::{Liar, Lie};
+pub use record::{Answer, Reading, Record, Sent};
+pub use testbed::{Plan, Testbed};
+pub use traffic::{Load, Traffic};
+pub use wallets::Wallets;
