@@ -16,7 +16,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use super::check::Balances;
-use super::{Committee, Load, Quay, Record, Traffic, Wallets};
+use super::{Committee, Load, Quay, RELAY, Record, Traffic, Wallets};
 use crate::cluster::{Cluster, Disk, NodeId};
 
 const FEE: Amount = Amount::from_sat(10);
@@ -132,7 +132,9 @@ impl Testbed {
             // A header fixes every balance, so beyond the first node a sample shows as much.
             let count = if position == 0 { usize::MAX } else { MAX_BATCH };
             finals.push(self.final_balances(id, last, count).await.with_context(|| format!("at {id}"))?);
-            gather_evidence(&self.cluster, id, &self.accused).await;
+            if id.role != RELAY {
+                gather_evidence(&self.cluster, id, &self.accused).await?;
+            }
         }
         let answers = || finals.iter().flatten();
         let end = answers().map(|answer| answer.head.0).fold(last, Height::max);
@@ -196,12 +198,13 @@ async fn observe(client: Client, observations: watch::Sender<Observed>) {
 /// Asks all along, because a node that loses its disk loses its evidence.
 async fn watch_evidence(cluster: Arc<Cluster>, id: NodeId, accused: Arc<Mutex<BTreeSet<usize>>>) {
     loop {
-        gather_evidence(&cluster, id, &accused).await;
+        let _it_may_be_down = gather_evidence(&cluster, id, &accused).await;
         tokio::time::sleep(EVIDENCE_INTERVAL).await;
     }
 }
 
-async fn gather_evidence(cluster: &Cluster, id: NodeId, accused: &Mutex<BTreeSet<usize>>) {
-    let evidence = cluster.get_json::<Vec<consensus::Evidence>>(id, "/v1/evidence").await;
-    accused.lock().extend(evidence.iter().flatten().map(|evidence| evidence.sequencer.0 as usize));
+async fn gather_evidence(cluster: &Cluster, id: NodeId, accused: &Mutex<BTreeSet<usize>>) -> anyhow::Result<()> {
+    let evidence = cluster.get_json::<Vec<consensus::Evidence>>(id, "/v1/evidence").await?;
+    accused.lock().extend(evidence.iter().map(|evidence| evidence.sequencer.0 as usize));
+    Ok(())
 }

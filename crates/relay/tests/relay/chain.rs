@@ -1,0 +1,105 @@
+//! A chain with no consensus: one node confirms whatever it is given at once.
+
+use std::sync::Arc;
+
+use axum::Router;
+use futures::future::BoxFuture;
+use ledger::*;
+use node::{Monitor, Shutdown};
+use quay_api::{Sink, TurnedAway};
+use quay_client::Client;
+use quay_proof::{Certificate, Run};
+use replica::{Options, Replica};
+use tempfile::TempDir;
+
+const SEEDS: [[u8; 32]; 4] = [[1; 32], [2; 32], [3; 32], [4; 32]];
+pub const FEE: Amount = Amount::ONE_SAT;
+pub const SHOP: AccountId = AccountId([7; 32]);
+
+/// One copy of the chain. All copies have the same genesis.
+pub struct Chain {
+    pub replica: Replica,
+    _folder: TempDir,
+}
+
+pub fn payer() -> AccountKey {
+    AccountKey::from_seed([9; 32])
+}
+
+pub fn serve(router: Router) -> String {
+    let listener = node::listen(([127, 0, 0, 1], 0).into()).unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(node::serve(listener, router, Shutdown::new()));
+    url
+}
+
+impl Chain {
+    /// A copy at the genesis, which keeps about as many bytes of blocks as given.
+    pub fn keeping(history_bytes: u64) -> Arc<Self> {
+        let sequencers = SEEDS.map(|seed| AccountKey::from_seed(seed).id()).to_vec();
+        let genesis = Genesis::funded(Rules { sequencers, turn_ms: 100, fee: FEE }, [(payer().id(), Amount::ONE_BTC)]);
+        let options = Options { history_bytes, checkpoint_bytes: history_bytes, background_checkpoints: false, ..Options::default() };
+        let folder = tempfile::tempdir().unwrap();
+        Arc::new(Self { replica: Replica::open(folder.path(), &genesis, options).unwrap(), _folder: folder })
+    }
+
+    pub fn at_genesis() -> Arc<Self> {
+        Self::keeping(u64::MAX)
+    }
+
+    /// A copy with an empty first block, so that it can prove things.
+    pub fn started() -> Arc<Self> {
+        let chain = Self::at_genesis();
+        chain.grow(Vec::new());
+        chain
+    }
+
+    pub fn pay(&self, nonce: u64, units: u64) -> Request {
+        let action = Action::Transfer { to: SHOP, amount: Amount::from_sat(units) };
+        payer().sign(self.replica.network().id, Nonce(nonce), FEE, action)
+    }
+
+    pub fn propose(&self, requests: Vec<Request>) -> Block {
+        let parent = self.replica.head().executed;
+        self.replica.build(&parent, 0, SequencerIndex(0), None, requests).unwrap().block
+    }
+
+    pub fn certify(&self, block: Block) -> Run {
+        let certificate = Certificate::sign(self.replica.network(), &block.digest(), block.header.height.0, &SEEDS);
+        Run { blocks: vec![block], certificate }
+    }
+
+    pub fn grow(&self, requests: Vec<Request>) -> Run {
+        let run = self.certify(self.propose(requests));
+        self.replica.confirm(vec![run.clone()]).unwrap();
+        run
+    }
+
+    pub fn router(self: &Arc<Self>) -> Router {
+        quay_api::router(self.replica.clone(), self.clone(), &Monitor::new("test"))
+    }
+
+    pub fn serve(self: &Arc<Self>) -> String {
+        serve(self.router())
+    }
+
+    pub fn client(&self, urls: &[String]) -> Client {
+        Client::new(self.replica.network().clone(), urls).unwrap()
+    }
+}
+
+impl Sink for Chain {
+    fn submit(&self, requests: Vec<Request>) -> BoxFuture<'_, Vec<Result<(), TurnedAway>>> {
+        let head = self.replica.head();
+        let judge = |request: &Request| match request.is_signed(self.replica.network().id) {
+            true => head.state().screen(request).map_err(TurnedAway::Rejected),
+            false => Err(TurnedAway::Rejected(Rejection::BadSignature)),
+        };
+        let verdicts = requests.iter().map(judge).collect();
+        let taken: Vec<_> = requests.into_iter().filter(|request| judge(request).is_ok()).collect();
+        if !taken.is_empty() {
+            self.grow(taken);
+        }
+        Box::pin(async { verdicts })
+    }
+}

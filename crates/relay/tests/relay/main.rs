@@ -1,0 +1,8 @@
+//! The API, the client and the follower together, on a chain whose every key the test holds. So it
+//! can show them what no working network would: forks, and certified blocks that are invalid.
+#![allow(clippy::unwrap_used)]
+
+mod chain;
+mod client;
+mod following;
+mod json;
