@@ -1,0 +1,14 @@
+//! Quay as twelve real processes under load, while things go wrong.
+//!
+//! Every test ends with [`Testbed::audit`](harness::quay::Testbed::audit), which holds the record
+//! of what clients sent and got back to the promises.
+#![allow(clippy::unwrap_used)]
+
+mod audit;
+mod crashes;
+mod disks;
+mod hostile;
+mod liars;
+mod partitions;
+mod setup;
+mod twins;
