@@ -20,6 +20,7 @@ enum Cli {
     Watcher(Role),
     /// Deposit, send and withdraw coins.
     Wallet(wallet::cli::Arguments),
+    QuayBench(harness::quay::bench::Bench),
 }
 
 /// What every node is started with.
@@ -39,5 +40,6 @@ fn main() -> anyhow::Result<()> {
         Cli::Wallet(arguments) => {
             tokio::runtime::Runtime::new()?.block_on(wallet::cli::run(arguments))
         }
+        Cli::QuayBench(bench) => bench.main(),
     }
 }

@@ -5,6 +5,9 @@ use ledger::{Amount, Digest, Height, Outcome, Refusal, RequestId};
 
 use crate::setup::{Quay, plan};
 
+/// A change to the record, and what the audit must say of it.
+type Breach = (fn(&mut Record), &'static str);
+
 fn told(record: &mut Record) -> &mut harness::quay::Answer<Outcome> {
     record.sent[0].answer.as_mut().unwrap()
 }
@@ -13,9 +16,10 @@ fn told(record: &mut Record) -> &mut harness::quay::Answer<Outcome> {
 async fn the_audit_finds_each_broken_promise() {
     let (quay, traffic) = Quay::under_load(Plan { sequencers: 4, ..plan() }).await;
     let record = quay.passes_audit(traffic).await;
-    const REFUSED: Outcome = Outcome::Refused(Refusal::Overdraft { balance: Amount::ZERO, amount: Amount::ONE_SAT });
+    const REFUSED: Outcome =
+        Outcome::Refused(Refusal::Overdraft { balance: Amount::ZERO, amount: Amount::ONE_SAT });
 
-    let breaches: [(fn(&mut Record), &str); 9] = [
+    let breaches: [Breach; 9] = [
         (|record| record.blocks[0].header.time_ms += 1, "the chain breaks"),
         (|record| told(record).head.1 = Digest([0; 32]), "and then lost"),
         (|record| record.sent[0].id = RequestId([0; 32]), "request was lost"),
@@ -30,7 +34,8 @@ async fn the_audit_finds_each_broken_promise() {
         let mut record = record.clone();
         breach(&mut record);
         let opening = quay.wallets.ids().iter().copied().zip((0..).map(Wallets::opening_balance));
-        let found = format!("{:#}", record.check(&quay.quay.network, opening.collect()).unwrap_err());
+        let found =
+            format!("{:#}", record.check(&quay.quay.network, opening.collect()).unwrap_err());
         assert!(found.contains(finding), "{found}");
     }
 }

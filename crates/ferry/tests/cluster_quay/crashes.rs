@@ -10,7 +10,8 @@ async fn leaders_are_killed_at_handoffs() {
     let (quay, traffic) = Quay::under_load(plan()).await;
     for _ in 0..8 {
         let outgoing = quay.next_block(|_| true).await.unwrap();
-        let incoming = quay.next_block(|block| usize::from(block.header.proposer.0) != outgoing.index);
+        let incoming =
+            quay.next_block(|block| usize::from(block.header.proposer.0) != outgoing.index);
         let victims = [outgoing, incoming.await.unwrap()];
         quay.cluster.kill(&victims);
         quay.progress(100).await.unwrap();
@@ -41,7 +42,8 @@ async fn it_works_with_three_down_halts_with_four_and_resumes() {
 
     quay.cluster.kill(fourth);
     // The node that returns is one that is far behind, and the quorum needs its vote.
-    quay.halts_until(&traffic, async { quay.restart(&three[..1], Disk::Kept).await.unwrap() }).await;
+    quay.halts_until(&traffic, async { quay.restart(&three[..1], Disk::Kept).await.unwrap() })
+        .await;
     quay.works().await;
 
     quay.restart(&quay.all()[1..4], Disk::Kept).await.unwrap();

@@ -14,7 +14,8 @@ async fn two_at_a_time_lose_their_disks(plan: Plan, disks: [Disk; 3]) {
     for disk in disks {
         // The leader has the most to contradict: it has just proposed.
         let leader = quay.next_block(|_| true).await.unwrap().index;
-        let [first, second, others @ ..] = [0, 1, 3, 5, 7].map(|step| quay.all()[(leader + step) % 12]);
+        let [first, second, others @ ..] =
+            [0, 1, 3, 5, 7].map(|step| quay.all()[(leader + step) % 12]);
         quay.restart(&[first, second], disk).await.unwrap();
         quay.cluster.kill(&others);
         quay.works().await;
@@ -36,7 +37,11 @@ async fn sequencers_come_back_with_empty_disks() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn sequencers_come_back_when_the_others_keep_little_history() {
     let tuning = Tuning { history_blocks: 128, ..Tuning::default() };
-    two_at_a_time_lose_their_disks(Plan { tuning, ..plan() }, [Disk::Empty, Disk::Old, Disk::Empty]).await;
+    two_at_a_time_lose_their_disks(
+        Plan { tuning, ..plan() },
+        [Disk::Empty, Disk::Old, Disk::Empty],
+    )
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]

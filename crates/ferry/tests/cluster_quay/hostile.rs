@@ -37,31 +37,50 @@ async fn bad_requests_get_a_reason_and_change_nothing() {
     let height = traffic.send(landed.clone()).await.unwrap();
 
     let cases = [
-        (Request { action: pay(one * 2), ..key.sign(network.id, fresh, fee, pay(one)) }, "signature"),
+        (
+            Request { action: pay(one * 2), ..key.sign(network.id, fresh, fee, pay(one)) },
+            "signature",
+        ),
         (key.sign(NetworkId([0; 32]), fresh, fee, pay(one)), "another network"),
         (key.sign(network.id, landed.nonce, fee, pay(one * 2)), "is spent"),
         (key.sign(network.id, fresh, fee, pay(Amount::MAX_MONEY)), "but has"),
         (key.sign(network.id, fresh, fee, pay(Amount::MAX)), "but has"),
         (key.sign(network.id, fresh, Amount::MAX, pay(Amount::MAX)), "can't pay the fee"),
         (key.sign(network.id, fresh, Amount::ZERO, pay(one)), "fee must be"),
-        (AccountKey::from_seed([1; 32]).sign(network.id, fresh, fee, pay(one)), "can't pay the fee"),
+        (
+            AccountKey::from_seed([1; 32]).sign(network.id, fresh, fee, pay(one)),
+            "can't pay the fee",
+        ),
     ];
     let client = quay.client(&quay.cluster.nodes()).unwrap();
     client.raise_floor(height);
     for (request, reason) in cases {
         let answer = client.submit(request.clone()).await;
-        assert!(matches!(&answer, Err(error @ Error::Rejected(_)) if error.to_string().contains(reason)), "{answer:?}");
+        assert!(
+            matches!(&answer, Err(error @ Error::Rejected(_)) if error.to_string().contains(reason)),
+            "{answer:?}"
+        );
         for target in targets {
             let url = format!("{}/v1/requests", quay.cluster.url(target));
             quay.client(&[target]).unwrap().submit(landed.clone()).await.unwrap();
-            let problem: Problem = http().post(url).json(&request).send().await.unwrap().json().await.unwrap();
-            assert!(problem.code == Code::Rejected && problem.message.contains(reason), "{problem}");
+            let problem: Problem =
+                http().post(url).json(&request).send().await.unwrap().json().await.unwrap();
+            assert!(
+                problem.code == Code::Rejected && problem.message.contains(reason),
+                "{problem}"
+            );
         }
     }
 
     let too_many = Submit { min_height: height, requests: vec![landed; MAX_BATCH + 1] };
-    let bodies = [(vec![0; MAX_CALL_BYTES + 1], Code::TooLarge), (codec::encode(&too_many), Code::TooLarge), (vec![0xff; 100], Code::Malformed)];
-    for ((body, code), target) in bodies.iter().flat_map(|body| targets.map(|target| (body, target))) {
+    let bodies = [
+        (vec![0; MAX_CALL_BYTES + 1], Code::TooLarge),
+        (codec::encode(&too_many), Code::TooLarge),
+        (vec![0xff; 100], Code::Malformed),
+    ];
+    for ((body, code), target) in
+        bodies.iter().flat_map(|body| targets.map(|target| (body, target)))
+    {
         let answer = http().post(quay.cluster.url(target) + Submit::PATH).body(body.clone()).send();
         assert_eq!(answer.await.unwrap().json::<Problem>().await.unwrap().code, *code);
     }
@@ -82,7 +101,13 @@ async fn racing_spends_of_one_balance_pay_only_once() {
 }
 
 /// Opens a connection and sends a call's head, and `body` of the `length` that it promises.
-async fn begin_call(quay: &Quay, target: NodeId, path: &str, length: usize, body: &[u8]) -> TcpStream {
+async fn begin_call(
+    quay: &Quay,
+    target: NodeId,
+    path: &str,
+    length: usize,
+    body: &[u8],
+) -> TcpStream {
     let mut stream = TcpStream::connect(quay.cluster.address(target)).await.unwrap();
     let head = format!("POST {path} HTTP/1.1\r\nhost: quay\r\ncontent-length: {length}\r\n\r\n");
     let _the_node_may_hang_up = stream.write_all(&[head.as_bytes(), body].concat()).await;
@@ -93,9 +118,14 @@ async fn begin_call(quay: &Quay, target: NodeId, path: &str, length: usize, body
 async fn floods_leave_memory_bounded_and_honest_clients_served() {
     let (quay, traffic) = Quay::under_load(plan()).await;
     let targets = with_relay(&quay).await;
-    let forge = |nonce| Request { nonce: Nonce((1 << 40) + nonce), ..quay.transfer(5, Amount::ONE_SAT) };
-    let forgeries = codec::encode(&Submit { min_height: Height(1), requests: (0..MAX_BATCH as u64).map(forge).collect() });
-    let (follow, almost_all) = (codec::encode(&Follow { after: Height::GENESIS }), vec![0; MAX_CALL_BYTES - 1]);
+    let forge =
+        |nonce| Request { nonce: Nonce((1 << 40) + nonce), ..quay.transfer(5, Amount::ONE_SAT) };
+    let forgeries = codec::encode(&Submit {
+        min_height: Height(1),
+        requests: (0..MAX_BATCH as u64).map(forge).collect(),
+    });
+    let (follow, almost_all) =
+        (codec::encode(&Follow { after: Height::GENESIS }), vec![0; MAX_CALL_BYTES - 1]);
 
     for target in targets {
         // Readers that never read, 1 GB of bodies that never end, and 300,000 forgeries at once.
@@ -107,13 +137,16 @@ async fn floods_leave_memory_bounded_and_honest_clients_served() {
             held.push(begin_call(&quay, target, Submit::PATH, MAX_CALL_BYTES, &almost_all).await);
         }
         let mut status = [0; 12];
-        let turned_away = held[200..].iter().any(|stream| stream.try_read(&mut status).is_ok() && status.ends_with(b"429"));
+        let turned_away = held[200..]
+            .iter()
+            .any(|stream| stream.try_read(&mut status).is_ok() && status.ends_with(b"429"));
         assert!(turned_away, "{target} took every body");
         quay.works().await;
         drop(held);
 
         let forgers = (0..300).map(async |_| {
-            let mut stream = begin_call(&quay, target, Submit::PATH, forgeries.len(), &forgeries).await;
+            let mut stream =
+                begin_call(&quay, target, Submit::PATH, forgeries.len(), &forgeries).await;
             tokio::time::timeout(Duration::from_secs(120), stream.read_u8()).await.unwrap()
         });
         join_all(forgers).await;

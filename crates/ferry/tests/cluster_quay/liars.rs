@@ -12,17 +12,26 @@ async fn a_client_sees_the_truth_and_its_own_transfers_among_lagging_and_lying_n
     let lagging = quay.quay.add_relay(&quay.cluster, quay.all()).unwrap();
     quay.restart(&[lagging], Disk::Kept).await.unwrap();
     quay.cluster.links().unwrap().cut(&[lagging], quay.all(), false);
-    let liar = |lie, behind: NodeId| Liar::start(lie, quay.cluster.new_address().unwrap(), quay.cluster.url(behind)).unwrap();
+    let liar = |lie, behind: NodeId| {
+        Liar::start(lie, quay.cluster.new_address().unwrap(), quay.cluster.url(behind)).unwrap()
+    };
 
     let others = [Lie::FalseValues, Lie::FalseHeader, Lie::Denies, Lie::Swallows, Lie::Endless];
     let mut liars = Vec::from(others.map(|lie| liar(lie, quay.all()[0])));
     liars.push(liar(Lie::Stale, lagging));
     // One node in eight is of any use.
-    let urls = || liars.iter().map(|liar| liar.url.clone()).chain([lagging, quay.all()[1]].map(|id| quay.cluster.url(id)));
-    let traffic = Traffic::start(quay.client_at(urls()).unwrap(), quay.wallets.clone(), LOAD).unwrap();
+    let urls = || {
+        liars
+            .iter()
+            .map(|liar| liar.url.clone())
+            .chain([lagging, quay.all()[1]].map(|id| quay.cluster.url(id)))
+    };
+    let traffic =
+        Traffic::start(quay.client_at(urls()).unwrap(), quay.wallets.clone(), LOAD).unwrap();
     quay.progress(5_000).await.unwrap();
 
-    let (mut blocks, mut streamed) = (quay.client_at(urls()).unwrap().blocks(Height::GENESIS), Vec::new());
+    let (mut blocks, mut streamed) =
+        (quay.client_at(urls()).unwrap().blocks(Height::GENESIS), Vec::new());
     let goal = quay.height().0 as usize;
     while streamed.len() < goal {
         streamed.extend(blocks.next().await.unwrap().value.blocks);
@@ -36,7 +45,8 @@ async fn a_client_sees_the_truth_and_its_own_transfers_among_lagging_and_lying_n
 /// read is by a new client that knows only the liar, and has no honest answer to fall back on.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn no_false_or_stale_read_is_ever_returned() {
-    let (quay, traffic) = Quay::under_load(Plan { sequencers: 4, with_links: true, ..plan() }).await;
+    let (quay, traffic) =
+        Quay::under_load(Plan { sequencers: 4, with_links: true, ..plan() }).await;
     let lagging = quay.quay.add_relay(&quay.cluster, quay.all()).unwrap();
     quay.restart(&[lagging], Disk::Kept).await.unwrap();
     quay.cluster.links().unwrap().cut(&[lagging], quay.all(), false);
@@ -44,8 +54,11 @@ async fn no_false_or_stale_read_is_ever_returned() {
     let own_write = traffic.send(quay.transfer(1, ledger::Amount::ONE_SAT)).await.unwrap();
 
     let honest = quay.all()[0];
-    for (lie, behind) in [(Lie::Stale, lagging), (Lie::FalseValues, honest), (Lie::FalseHeader, honest)] {
-        let liar = Liar::start(lie, quay.cluster.new_address().unwrap(), quay.cluster.url(behind)).unwrap();
+    for (lie, behind) in
+        [(Lie::Stale, lagging), (Lie::FalseValues, honest), (Lie::FalseHeader, honest)]
+    {
+        let liar = Liar::start(lie, quay.cluster.new_address().unwrap(), quay.cluster.url(behind))
+            .unwrap();
         let client = quay.client_at([liar.url.clone()]).unwrap();
         client.raise_floor(own_write);
         let lied_thrice = async {

@@ -10,14 +10,21 @@ use ledger::{Action, Amount, Request};
 use sequencer::Tuning;
 use tempfile::TempDir;
 
-pub const LOAD: Load = Load { transfers_a_second: 500.0, zipf: 1.1, read_share: 0.5, resend_share: 0.05, seed: 1 };
+pub const LOAD: Load =
+    Load { transfers_a_second: 500.0, zipf: 1.1, read_share: 0.5, resend_share: 0.05, seed: 1 };
 /// About two seconds of the load: what must be confirmed for Quay to count as working.
 pub const SOME: usize = 1_000;
 /// How long a halt is watched for. A working Quay confirms many times over in it.
 const HALT: Duration = Duration::from_secs(5);
 
 pub fn plan() -> Plan {
-    Plan { sequencers: 12, wallets: 10_000, turn_ms: 300, tuning: Tuning::default(), with_links: false }
+    Plan {
+        sequencers: 12,
+        wallets: 10_000,
+        turn_ms: 300,
+        tuning: Tuning::default(),
+        with_links: false,
+    }
 }
 
 /// A testbed whose folder is kept if the test fails.

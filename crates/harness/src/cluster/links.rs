@@ -145,7 +145,8 @@ async fn accept(listener: TcpListener, target: SocketAddr, outward: Direction) {
     loop {
         match listener.accept().await {
             Ok((caller, _)) => {
-                let (outward, Direction { from, to, mut rules }) = (outward.clone(), outward.clone());
+                let (outward, Direction { from, to, mut rules }) =
+                    (outward.clone(), outward.clone());
                 tokio::spawn(async move {
                     tokio::select! {
                         biased;

@@ -67,13 +67,27 @@ impl Bench {
 
     async fn measure(&self, folder: &std::path::Path) -> anyhow::Result<()> {
         let Self { sequencers, wallets, turn_ms, zipf, read_share, seed, rate, .. } = *self;
-        let plan = Plan { sequencers, wallets, turn_ms, tuning: Tuning::default(), with_links: false };
+        let plan =
+            Plan { sequencers, wallets, turn_ms, tuning: Tuning::default(), with_links: false };
         let testbed = Testbed::start(&std::env::current_exe()?, folder, plan).await?;
         let mut live = testbed.quay.sequencers.clone();
-        let usages = || testbed.quay.sequencers.iter().map(|&id| testbed.cluster.usage(id)).fold(Usage::default(), Usage::and);
+        let usages = || {
+            testbed
+                .quay
+                .sequencers
+                .iter()
+                .map(|&id| testbed.cluster.usage(id))
+                .fold(Usage::default(), Usage::and)
+        };
         let own_cpu = || Usage::of_process(std::process::id()).cpu;
 
-        let traffic = testbed.load(Load { transfers_a_second: rate, zipf, read_share, resend_share: 0.0, seed })?;
+        let traffic = testbed.load(Load {
+            transfers_a_second: rate,
+            zipf,
+            read_share,
+            resend_share: 0.0,
+            seed,
+        })?;
         tokio::time::sleep(Duration::from_secs(self.warm_up_seconds)).await;
         let (from, nodes_before, own_before) = (traffic.elapsed(), usages().cpu, own_cpu());
         let length = Duration::from_secs(self.seconds);
@@ -85,10 +99,16 @@ impl Bench {
             println!("killed: {leader}");
         }
         tokio::time::sleep((from + length).saturating_sub(traffic.elapsed())).await;
-        let (to, nodes_cpu, own_cpu) = (traffic.elapsed(), usages().cpu - nodes_before, own_cpu() - own_before);
+        let (to, nodes_cpu, own_cpu) =
+            (traffic.elapsed(), usages().cpu - nodes_before, own_cpu() - own_before);
         let record = testbed.audit(traffic, &live, &[]).await?;
 
-        println!("checked: {} transfers and {} reads in {} blocks, and every final balance", record.sent.len(), record.readings.len(), record.blocks.len());
+        println!(
+            "checked: {} transfers and {} reads in {} blocks, and every final balance",
+            record.sent.len(),
+            record.readings.len(),
+            record.blocks.len()
+        );
         let cores = |cpu: Duration| cpu.div_duration_f64(to - from);
         println!("cores_sequencers: {:.2}", cores(nodes_cpu));
         println!("cores_client: {:.2}", cores(own_cpu));

@@ -50,7 +50,8 @@ impl Record {
     pub(super) fn check_head<T>(&self, answer: &Answer<T>) -> anyhow::Result<()> {
         let (height, digest) = answer.head;
         let block = height.0.checked_sub(1).and_then(|position| self.blocks.get(position as usize));
-        let is_kept = block.is_some_and(|block| block.digest() == digest) && answer.height <= height;
+        let is_kept =
+            block.is_some_and(|block| block.digest() == digest) && answer.height <= height;
         ensure!(is_kept, "block {digest} was confirmed at height {height}, and then lost");
         Ok(())
     }
@@ -62,7 +63,8 @@ impl Record {
     }
 
     fn check_sent(&self, sent: &Sent, landings: &Landings) -> anyhow::Result<()> {
-        let answer = sent.answer.as_ref().map_err(|_| anyhow!("an honest request got no outcome"))?;
+        let answer =
+            sent.answer.as_ref().map_err(|_| anyhow!("an honest request got no outcome"))?;
         let &(height, was_paid) = landings.get(&sent.id).context("a confirmed request was lost")?;
         ensure!(height == answer.height, "a confirmed request moved to height {height}");
         ensure!(height > sent.after, "a request landed before a block that was confirmed earlier");
@@ -71,12 +73,20 @@ impl Record {
     }
 }
 
-fn replay(network: &Network, block: &Block, balances: &mut Balances, landings: &mut Landings) -> anyhow::Result<()> {
+fn replay(
+    network: &Network,
+    block: &Block,
+    balances: &mut Balances,
+    landings: &mut Landings,
+) -> anyhow::Result<()> {
     let proposer = network.sequencers.get(usize::from(block.header.proposer.0));
     let proposer = *proposer.context("a block has an unknown proposer")?;
     for request in &block.body.requests {
         let (id, from) = (request.id(), request.account);
-        #[allow(irrefutable_let_patterns, reason = "only transfers are modelled, whatever else exists")]
+        #[allow(
+            irrefutable_let_patterns,
+            reason = "only transfers are modelled, whatever else exists"
+        )]
         let Action::Transfer { to, amount } = request.action else {
             bail!("request {id} is not a transfer");
         };

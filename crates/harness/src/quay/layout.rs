@@ -53,11 +53,17 @@ pub struct Quay {
 
 impl Quay {
     /// Writes the shared files, and adds the sequencers to `cluster` without starting them.
-    pub fn lay_out(cluster: &Cluster, committee: Committee, genesis: &Genesis, tuning: Tuning) -> anyhow::Result<Self> {
+    pub fn lay_out(
+        cluster: &Cluster,
+        committee: Committee,
+        genesis: &Genesis,
+        tuning: Tuning,
+    ) -> anyhow::Result<Self> {
         let network = genesis.network();
         std::fs::write(cluster.folder().join(GENESIS_FILE), codec::encode(genesis))?;
         std::fs::write(cluster.folder().join(NETWORK_FILE), toml::to_string(&network)?)?;
-        let sequencers: Vec<_> = (0..committee.0.len()).map(|index| NodeId { role: SEQUENCER, index }).collect();
+        let sequencers: Vec<_> =
+            (0..committee.0.len()).map(|index| NodeId { role: SEQUENCER, index }).collect();
         let seats = seats(cluster, &sequencers)?;
         let quay = Self { network, sequencers, committee, tuning, seats };
         quay.seats.iter().try_for_each(|&seat| quay.add_voter(cluster, seat, &quay.seats))?;
@@ -66,7 +72,11 @@ impl Quay {
 
     /// Adds a twin for each of `originals`. The twins dial each other and the other sequencers, so
     /// whichever of a pair gets through to a node speaks for their key there.
-    pub fn add_twins(&self, cluster: &Cluster, originals: &[NodeId]) -> anyhow::Result<Vec<NodeId>> {
+    pub fn add_twins(
+        &self,
+        cluster: &Cluster,
+        originals: &[NodeId],
+    ) -> anyhow::Result<Vec<NodeId>> {
         let twins: Vec<_> = originals.iter().map(|&id| NodeId { role: TWIN, ..id }).collect();
         let twin_seats = seats(cluster, &twins)?;
         let others = self.seats.iter().filter(|(id, _)| !originals.contains(id));
@@ -94,9 +104,17 @@ impl Quay {
         Ok(id)
     }
 
-    fn add_voter(&self, cluster: &Cluster, (id, peer_listen): (NodeId, SocketAddr), peers: &[(NodeId, SocketAddr)]) -> anyhow::Result<()> {
+    fn add_voter(
+        &self,
+        cluster: &Cluster,
+        (id, peer_listen): (NodeId, SocketAddr),
+        peers: &[(NodeId, SocketAddr)],
+    ) -> anyhow::Result<()> {
         let peer = |&(peer, target): &(NodeId, SocketAddr)| {
-            anyhow::Ok(Peer { index: peer.index.try_into()?, address: cluster.route(id, peer, target)? })
+            anyhow::Ok(Peer {
+                index: peer.index.try_into()?,
+                address: cluster.route(id, peer, target)?,
+            })
         };
         let config = sequencer::Config {
             key_file: KEY_FILE.into(),
@@ -104,7 +122,11 @@ impl Quay {
             data_dir: DATA_FOLDER.into(),
             api_listen: cluster.new_address()?,
             peer_listen,
-            peers: peers.iter().filter(|(peer, _)| *peer != id).map(peer).collect::<Result<_, _>>()?,
+            peers: peers
+                .iter()
+                .filter(|(peer, _)| *peer != id)
+                .map(peer)
+                .collect::<Result<_, _>>()?,
             tuning: self.tuning,
             log: LogConfig::default(),
         };

@@ -52,7 +52,8 @@ impl Liar {
     pub fn start(lie: Lie, address: std::net::SocketAddr, behind: String) -> anyhow::Result<Self> {
         let http = reqwest::Client::builder().no_proxy().build()?;
         let front = Arc::new(Front { lie, behind, http, lies_told: AtomicUsize::new(0) });
-        let (router, shutdown) = (Router::new().fallback(answer).with_state(front.clone()), Shutdown::new());
+        let (router, shutdown) =
+            (Router::new().fallback(answer).with_state(front.clone()), Shutdown::new());
         tokio::spawn(node::serve(node::listen(address)?, router, shutdown.clone()));
         Ok(Self { url: format!("http://{address}"), front, shutdown })
     }
@@ -100,7 +101,9 @@ impl Front {
     async fn submit(&self, body: &[u8]) -> anyhow::Result<Response> {
         let requests = codec::decode::<Submit>(body)?.requests;
         let news = match self.lie {
-            Lie::Denies => SubmitNews::Rejected((0..requests.len()).map(|at| (at, Rejection::BadSignature)).collect()),
+            Lie::Denies => SubmitNews::Rejected(
+                (0..requests.len()).map(|at| (at, Rejection::BadSignature)).collect(),
+            ),
             Lie::FalseValues | Lie::FalseHeader => {
                 let accepted = |request: &ledger::Request| ProvenOutcome {
                     id: request.id(),
@@ -109,9 +112,17 @@ impl Front {
                 };
                 let head = self.read_behind(Vec::new()).await?.head;
                 let outcomes = requests.iter().map(accepted).collect();
-                SubmitNews::Confirmed(Box::new(ProvenOutcomes { ancestors: Vec::new(), head, outcomes }))
+                SubmitNews::Confirmed(Box::new(ProvenOutcomes {
+                    ancestors: Vec::new(),
+                    head,
+                    outcomes,
+                }))
             }
-            _ => return Ok(unending(stream::iter([wire::frame(&SubmitNews::Rejected(Vec::new()))]))),
+            _ => {
+                return Ok(unending(stream::iter([wire::frame(
+                    &SubmitNews::Rejected(Vec::new()),
+                )])));
+            }
         };
         Ok(wire::frame(&news).into_response())
     }

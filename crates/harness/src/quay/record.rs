@@ -63,7 +63,8 @@ impl Record {
     /// The waits of the requests due at `from` or later, shortest first.
     pub fn waits(&self, from: Duration) -> Vec<Duration> {
         let counted = self.sent.iter().filter(|sent| sent.due >= from);
-        let mut waits: Vec<_> = counted.map(|sent| sent.answered.saturating_sub(sent.due)).collect();
+        let mut waits: Vec<_> =
+            counted.map(|sent| sent.answered.saturating_sub(sent.due)).collect();
         waits.sort_unstable();
         waits
     }
@@ -76,7 +77,8 @@ impl Record {
         for (position, &(answered, due)) in times.iter().enumerate().rev() {
             earliest_due = earliest_due.min(due);
             let answer_before = position.checked_sub(1).map_or(from, |before| times[before].0);
-            longest = longest.max(answered.saturating_sub(answer_before.max(earliest_due).max(from)));
+            longest =
+                longest.max(answered.saturating_sub(answer_before.max(earliest_due).max(from)));
         }
         longest
     }

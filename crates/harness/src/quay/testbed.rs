@@ -62,7 +62,8 @@ impl Testbed {
         let cluster = Cluster::new(program, folder)?;
         let cluster = Arc::new(if plan.with_links { cluster.with_links()? } else { cluster });
         let (committee, keys) = (Committee::generate(plan.sequencers), Wallets::keys(plan.wallets));
-        let funds = keys.iter().enumerate().map(|(rank, key)| (key.id(), Wallets::opening_balance(rank)));
+        let funds =
+            keys.iter().enumerate().map(|(rank, key)| (key.id(), Wallets::opening_balance(rank)));
         let genesis = Genesis::funded(committee.rules(plan.turn_ms, FEE), funds);
         let quay = Quay::lay_out(&cluster, committee, &genesis, plan.tuning)?;
         cluster.start(&quay.sequencers, Disk::Kept)?;
@@ -109,20 +110,28 @@ impl Testbed {
     /// Waits for the next block that is as `wanted`, and returns the sequencer that made it.
     pub async fn next_block(&self, wanted: impl Fn(&Block) -> bool) -> anyhow::Result<NodeId> {
         let seen = self.height().0 as usize;
-        let proposer = self.observe_until(|blocks| Some(blocks[seen..].iter().find(|block| wanted(block))?.header.proposer));
+        let proposer = self.observe_until(|blocks| {
+            Some(blocks[seen..].iter().find(|block| wanted(block))?.header.proposer)
+        });
         Ok(self.quay.sequencers[usize::from(proposer.await?.0)])
     }
 
     /// Waits until `count` more requests are in confirmed blocks.
     pub async fn progress(&self, count: usize) -> anyhow::Result<()> {
         let seen = self.height().0 as usize;
-        let landed = |blocks: &[Block]| blocks.iter().map(|block| block.body.requests.len()).sum::<usize>();
+        let landed =
+            |blocks: &[Block]| blocks.iter().map(|block| block.body.requests.len()).sum::<usize>();
         self.observe_until(|blocks| (landed(&blocks[seen..]) >= count).then_some(())).await
     }
 
     /// Ends the load and checks its record. Then each of `nodes` must be on the recorded chain with
     /// the balances that it implies, none may have crashed, and only `cheats` may stand accused.
-    pub async fn audit(&self, traffic: Traffic, nodes: &[NodeId], cheats: &[NodeId]) -> anyhow::Result<Record> {
+    pub async fn audit(
+        &self,
+        traffic: Traffic,
+        nodes: &[NodeId],
+        cheats: &[NodeId],
+    ) -> anyhow::Result<Record> {
         let mut record = traffic.finish().await?;
         self.cluster.check_none_crashed()?;
         let heads = record.sent.iter().filter_map(|sent| Some(sent.answer.as_ref().ok()?.head.0));
@@ -131,21 +140,28 @@ impl Testbed {
         for (position, &id) in nodes.iter().enumerate() {
             // A header fixes every balance, so beyond the first node a sample shows as much.
             let count = if position == 0 { usize::MAX } else { MAX_BATCH };
-            finals.push(self.final_balances(id, last, count).await.with_context(|| format!("at {id}"))?);
+            finals.push(
+                self.final_balances(id, last, count).await.with_context(|| format!("at {id}"))?,
+            );
             if id.role != RELAY {
                 gather_evidence(&self.cluster, id, &self.accused).await?;
             }
         }
         let answers = || finals.iter().flatten();
         let end = answers().map(|answer| answer.head.0).fold(last, Height::max);
-        record.blocks = self.observe_until(|blocks| (blocks.len() as u64 >= end.0).then(|| blocks.to_vec())).await?;
+        record.blocks = self
+            .observe_until(|blocks| (blocks.len() as u64 >= end.0).then(|| blocks.to_vec()))
+            .await?;
 
         let ranked = self.wallets.ids().iter().enumerate();
         let opening = ranked.map(|(rank, &id)| (id, Wallets::opening_balance(rank))).collect();
         let closing = record.check(&self.quay.network, opening)?;
         for answer in answers() {
             record.check_head(answer)?;
-            let wrong = answer.value.iter().find(|(id, held)| closing.get(id).copied().unwrap_or_default() != **held);
+            let wrong = answer
+                .value
+                .iter()
+                .find(|(id, held)| closing.get(id).copied().unwrap_or_default() != **held);
             ensure!(wrong.is_none(), "a final balance is not what the blocks imply: {wrong:?}");
         }
         let accused = self.accused.lock().clone();
@@ -155,22 +171,42 @@ impl Testbed {
     }
 
     /// The balances of the sequencers and the busiest wallets, `count` in all, from one node.
-    async fn final_balances(&self, id: NodeId, floor: Height, count: usize) -> anyhow::Result<Vec<super::Answer<Balances>>> {
+    async fn final_balances(
+        &self,
+        id: NodeId,
+        floor: Height,
+        count: usize,
+    ) -> anyhow::Result<Vec<super::Answer<Balances>>> {
         let client = self.client(&[id])?;
         client.raise_floor(floor);
-        let accounts: Vec<_> = self.quay.network.sequencers.iter().chain(self.wallets.ids()).take(count).copied().collect();
+        let accounts: Vec<_> = self
+            .quay
+            .network
+            .sequencers
+            .iter()
+            .chain(self.wallets.ids())
+            .take(count)
+            .copied()
+            .collect();
         let mut answers = Vec::new();
         for accounts in accounts.chunks(MAX_BATCH) {
-            let rows = client.read_many(&accounts.iter().map(keys::accounts).collect::<Vec<_>>()).await?;
-            answers.push(rows.map(|rows| {
-                let balances = rows.into_iter().map(|row| row.unwrap_or_default().balance);
-                accounts.iter().copied().zip(balances).collect()
-            }).into());
+            let rows =
+                client.read_many(&accounts.iter().map(keys::accounts).collect::<Vec<_>>()).await?;
+            answers.push(
+                rows.map(|rows| {
+                    let balances = rows.into_iter().map(|row| row.unwrap_or_default().balance);
+                    accounts.iter().copied().zip(balances).collect()
+                })
+                .into(),
+            );
         }
         Ok(answers)
     }
 
-    async fn observe_until<T>(&self, mut find: impl FnMut(&[Block]) -> Option<T>) -> anyhow::Result<T> {
+    async fn observe_until<T>(
+        &self,
+        mut find: impl FnMut(&[Block]) -> Option<T>,
+    ) -> anyhow::Result<T> {
         let (mut observed, mut found) = (self.observed.clone(), None);
         let look = |observed: &Observed| {
             found = observed.as_deref().map(&mut find).map_err(Clone::clone).transpose();
@@ -203,7 +239,11 @@ async fn watch_evidence(cluster: Arc<Cluster>, id: NodeId, accused: Arc<Mutex<BT
     }
 }
 
-async fn gather_evidence(cluster: &Cluster, id: NodeId, accused: &Mutex<BTreeSet<usize>>) -> anyhow::Result<()> {
+async fn gather_evidence(
+    cluster: &Cluster,
+    id: NodeId,
+    accused: &Mutex<BTreeSet<usize>>,
+) -> anyhow::Result<()> {
     let evidence = cluster.get_json::<Vec<consensus::Evidence>>(id, "/v1/evidence").await?;
     accused.lock().extend(evidence.iter().map(|evidence| evidence.sequencer.0 as usize));
     Ok(())

@@ -59,16 +59,30 @@ struct Errand {
 impl Traffic {
     /// Starts to send through `client`, until [`Traffic::finish`].
     pub fn start(client: Client, wallets: Arc<Wallets>, load: Load) -> anyhow::Result<Self> {
-        let (gaps, ranks) = (Exp::new(load.transfers_a_second)?, Zipf::new(wallets.ids().len() as f64, load.zipf)?);
-        let (mut rng, mut due, ids) = (StdRng::seed_from_u64(load.seed), Duration::ZERO, wallets.ids().to_vec());
+        let (gaps, ranks) =
+            (Exp::new(load.transfers_a_second)?, Zipf::new(wallets.ids().len() as f64, load.zipf)?);
+        let (mut rng, mut due, ids) =
+            (StdRng::seed_from_u64(load.seed), Duration::ZERO, wallets.ids().to_vec());
         let errands = std::iter::repeat_with(move || {
             due += Duration::from_secs_f64(rng.sample(gaps));
             let [payer, payee] = [(); 2].map(|()| rng.sample(ranks) as usize - 1);
             let amount = Amount::from_sat(rng.random_range(1..=MAX_TRANSFER_UNITS));
-            let (reads, resends) = (rng.random_bool(load.read_share), rng.random_bool(load.resend_share));
-            Errand { due, payer, action: Action::Transfer { to: ids[payee], amount }, reads, resends }
+            let (reads, resends) =
+                (rng.random_bool(load.read_share), rng.random_bool(load.resend_share));
+            Errand {
+                due,
+                payer,
+                action: Action::Transfer { to: ids[payee], amount },
+                reads,
+                resends,
+            }
         });
-        let senders = Arc::new(Senders { client, wallets, started: Instant::now(), record: Mutex::default() });
+        let senders = Arc::new(Senders {
+            client,
+            wallets,
+            started: Instant::now(),
+            record: Mutex::default(),
+        });
         let stop = Shutdown::new();
         let generator = tokio::spawn(senders.clone().generate(errands, stop.clone()));
         Ok(Self { senders, stop, generator })
@@ -123,7 +137,8 @@ impl Senders {
     }
 
     async fn run(self: Arc<Self>, errand: Errand) {
-        let request = self.wallets.signer(errand.payer).sign(self.client.network().fee, errand.action);
+        let request =
+            self.wallets.signer(errand.payer).sign(self.client.network().fee, errand.action);
         let (account, after) = (request.account, self.client.floor());
         let Some(own_write) = self.send(request.clone(), after, errand.due).await else { return };
         if errand.reads {

@@ -37,10 +37,21 @@ impl Chain {
     /// A copy at the genesis, which keeps about as many bytes of blocks as given.
     pub fn keeping(history_bytes: u64) -> Arc<Self> {
         let sequencers = SEEDS.map(|seed| AccountKey::from_seed(seed).id()).to_vec();
-        let genesis = Genesis::funded(Rules { sequencers, turn_ms: 100, fee: FEE }, [(payer().id(), Amount::ONE_BTC)]);
-        let options = Options { history_bytes, checkpoint_bytes: history_bytes, background_checkpoints: false, ..Options::default() };
+        let genesis = Genesis::funded(
+            Rules { sequencers, turn_ms: 100, fee: FEE },
+            [(payer().id(), Amount::ONE_BTC)],
+        );
+        let options = Options {
+            history_bytes,
+            checkpoint_bytes: history_bytes,
+            background_checkpoints: false,
+            ..Options::default()
+        };
         let folder = tempfile::tempdir().unwrap();
-        Arc::new(Self { replica: Replica::open(folder.path(), &genesis, options).unwrap(), _folder: folder })
+        Arc::new(Self {
+            replica: Replica::open(folder.path(), &genesis, options).unwrap(),
+            _folder: folder,
+        })
     }
 
     pub fn at_genesis() -> Arc<Self> {
@@ -65,7 +76,12 @@ impl Chain {
     }
 
     pub fn certify(&self, block: Block) -> Run {
-        let certificate = Certificate::sign(self.replica.network(), &block.digest(), block.header.height.0, &SEEDS);
+        let certificate = Certificate::sign(
+            self.replica.network(),
+            &block.digest(),
+            block.header.height.0,
+            &SEEDS,
+        );
         Run { blocks: vec![block], certificate }
     }
 

@@ -63,7 +63,8 @@ async fn a_node_below_the_floor_gives_no_answer_until_it_catches_up() {
     let (ahead, behind) = (Chain::started(), Chain::started());
     let run = ahead.grow(vec![ahead.pay(1, 50)]);
     let options = Options { timeout: Duration::from_secs(3), ..Options::default() };
-    let client = Client::with_options(ahead.replica.network().clone(), [behind.serve()], options).unwrap();
+    let client =
+        Client::with_options(ahead.replica.network().clone(), [behind.serve()], options).unwrap();
     client.raise_floor(Height(2));
 
     assert!(matches!(client.account(&SHOP).await, Err(Error::Unavailable(_))));

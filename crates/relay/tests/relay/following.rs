@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use axum::Router;
 use axum::routing::post;
@@ -28,14 +29,21 @@ fn pruned_chain() -> Arc<Chain> {
 #[tokio::test]
 async fn a_follower_far_behind_syncs_the_state_and_then_follows_blocks() {
     let (leader, follower, monitor) = (pruned_chain(), Chain::at_genesis(), Monitor::new("test"));
-    let following = relay::follow(follower.replica.clone(), leader.client(&[leader.serve()]), &monitor);
+    let following =
+        relay::follow(follower.replica.clone(), leader.client(&[leader.serve()]), &monitor);
     assert!(!monitor.is_ready());
     tokio::spawn(following);
 
     reaches(&follower.replica, &leader.replica).await;
     leader.grow(vec![leader.pay(100, 1)]);
     reaches(&follower.replica, &leader.replica).await;
-    assert!(monitor.is_ready());
+    // The replica shows its new head a moment before the follower hears of it.
+    let ready = async {
+        while !monitor.is_ready() {
+            tokio::task::yield_now().await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(30), ready).await.unwrap();
     assert_eq!(follower.replica.oldest(), Height(51));
 }
 
@@ -45,19 +53,24 @@ async fn a_false_snapshot_is_thrown_away() {
     let head = leader.replica.snapshot().unwrap();
     let mut chunk = leader.replica.snapshot_chunk(head.header.height, None).unwrap();
     chunk.entries.pop();
-    let lie = [SnapshotPart::Head(Box::new(head)), SnapshotPart::Chunk(chunk)].map(|part| wire::frame(&part)).concat();
+    let lie = [SnapshotPart::Head(Box::new(head)), SnapshotPart::Chunk(chunk)]
+        .map(|part| wire::frame(&part))
+        .concat();
     let was_told = Arc::new(AtomicBool::new(false));
     let told = was_told.clone();
     let honest = leader.router();
-    let lies_once = axum::middleware::from_fn(move |call: axum::extract::Request, next: axum::middleware::Next| {
-        let lie = (call.uri().path() == Snapshot::PATH && !told.swap(true, Ordering::Relaxed)).then(|| lie.clone());
-        async move {
-            match lie {
-                Some(lie) => axum::response::Response::new(lie.into()),
-                None => next.run(call).await,
+    let lies_once = axum::middleware::from_fn(
+        move |call: axum::extract::Request, next: axum::middleware::Next| {
+            let lie = (call.uri().path() == Snapshot::PATH && !told.swap(true, Ordering::Relaxed))
+                .then(|| lie.clone());
+            async move {
+                match lie {
+                    Some(lie) => axum::response::Response::new(lie.into()),
+                    None => next.run(call).await,
+                }
             }
-        }
-    });
+        },
+    );
     let client = leader.client(&[serve(honest.layer(lies_once))]);
     tokio::spawn(relay::follow(follower.replica.clone(), client, &Monitor::new("test")));
 
@@ -72,7 +85,8 @@ async fn a_certified_invalid_block_stops_the_follower_with_an_alarm() {
     let mut block = leader.propose(Vec::new());
     block.header.state_root = Digest([1; 32]);
     let frame = wire::frame(&leader.certify(block));
-    let captured = Router::new().route(Follow::PATH, post(async || frame)).fallback_service(leader.router());
+    let captured =
+        Router::new().route(Follow::PATH, post(async || frame)).fallback_service(leader.router());
 
     relay::follow(follower.replica.clone(), leader.client(&[serve(captured)]), &monitor).await;
     assert!(monitor.health().alarms.contains_key("quay_invalid_block") && !monitor.is_ready());
@@ -86,7 +100,8 @@ async fn a_fork_between_two_nodes_stops_the_follower_with_an_alarm() {
     other.grow(vec![one.pay(1, 60)]);
     let monitor = Monitor::new("test");
 
-    relay::follow(follower.replica.clone(), one.client(&[one.serve(), other.serve()]), &monitor).await;
+    relay::follow(follower.replica.clone(), one.client(&[one.serve(), other.serve()]), &monitor)
+        .await;
     assert!(monitor.health().alarms.contains_key("quay_forked") && !monitor.is_ready());
 }
 

@@ -42,7 +42,8 @@ async fn a_transfer_is_sent_looked_up_and_read_back_with_proofs() {
 async fn every_error_has_a_status_a_code_and_a_reason() {
     let chain = Chain::started();
     let url = chain.serve();
-    let (get, post) = (|path| http().get(format!("{url}{path}")), || http().post(format!("{url}/v1/requests")));
+    let (get, post) =
+        (|path| http().get(format!("{url}{path}")), || http().post(format!("{url}/v1/requests")));
     let cases = [
         (post().json(&chain.pay(1, u64::MAX)), 422, "rejected"),
         (post().json(&json!({"account": "xyz"})), 400, "malformed"),
@@ -83,7 +84,8 @@ async fn the_openapi_document_names_routes_that_exist_and_schemas_that_it_has() 
     let paths = document["paths"].as_object().unwrap();
     assert!(paths.contains_key("/v1/requests"));
     for (path, item) in paths {
-        let method = item.as_object().unwrap().keys().next().unwrap().to_uppercase().parse().unwrap();
+        let method =
+            item.as_object().unwrap().keys().next().unwrap().to_uppercase().parse().unwrap();
         let response = http().request(method, format!("{url}{path}")).send().await.unwrap();
         assert!(![404, 405].contains(&response.status().as_u16()), "{path}");
     }
