@@ -11,6 +11,7 @@ mod disks;
 mod facts;
 mod network;
 mod record;
+mod storm;
 mod traffic;
 mod turns;
 mod world;
