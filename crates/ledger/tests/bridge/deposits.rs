@@ -1,0 +1,221 @@
+use bitcoin::{Amount, OutPoint};
+use graph::{Coin, OperatorId, Refund, SweepPath};
+use keelchain::Reorg;
+use ledger::{
+    SequencerIndex,
+    bridge::{Arrival, BridgeAction, BridgeRefusal, DepositStatus, Member, Unknown},
+};
+
+use crate::{
+    moves::RATE,
+    world::{By, OPENING_BALANCE, World, coins},
+};
+
+fn minted(world: &World, deposit: Coin) -> Amount {
+    let DepositStatus::Minted { amount, .. } = world.row(deposit).status else {
+        panic!("not minted")
+    };
+    assert!(amount < deposit.value && amount > deposit.value - Amount::from_sat(20_000));
+    amount
+}
+
+fn opened() -> World {
+    let mut world = World::new();
+    world.open().unwrap();
+    world
+}
+
+fn refund(world: &mut World, deposit: Coin) {
+    let refund =
+        Refund { deposit, terms: world.terms(), destination: world.user_script(), fee_rate: RATE };
+    let draft = refund.draft(&world.cast.context).unwrap();
+    world.send(&draft.sign(&world.cast.user).unwrap().finish().unwrap());
+}
+
+#[test]
+fn a_deposit_is_minted_when_its_sweep_is_six_deep_and_no_sooner() {
+    let mut world = opened();
+    let [deposit] = world.deposit([coins(2)]);
+    world.sweep(deposit);
+    world.mine(5);
+    assert_eq!(world.balance(By::User), OPENING_BALANCE);
+    world.mine(1);
+    assert_eq!(world.balance(By::User), OPENING_BALANCE + minted(&world, deposit));
+    assert_eq!(world.margin(), Some(Amount::ZERO));
+    assert!(world.state.plans.is_empty() && world.state.open_plans.is_empty());
+}
+
+#[test]
+fn an_address_opened_late_finds_both_of_its_payments_and_a_large_one_makes_several_lots() {
+    let mut world = World::new();
+    let deposits = world.deposit([coins(1), coins(1_200)]);
+    world.mine(10);
+    world.open().unwrap();
+    world.learn();
+    assert_eq!(world.open(), Err(BridgeRefusal::AlreadyDone));
+    deposits.into_iter().for_each(|deposit| world.sweep(deposit));
+    world.mine(6);
+    let total: Amount = deposits.iter().map(|deposit| minted(&world, *deposit)).sum();
+    assert_eq!(world.balance(By::User), OPENING_BALANCE + total);
+    assert_eq!(world.state.lots.len(), 3 + 1 + 3);
+}
+
+#[test]
+fn strangers_opening_addresses_make_no_accounts_and_the_list_stays_bounded() {
+    let mut world = World::with(|settings| settings.addresses_max = 4);
+    let accounts = world.state.accounts.len();
+    for nth in 0..10 {
+        let refund_key = rehearsal::keypair(&nth.to_string()).x_only_public_key().0;
+        world
+            .ask(By::Stranger, BridgeAction::OpenAddress { roster: Default::default(), refund_key })
+            .unwrap();
+    }
+    let state = &world.state;
+    assert_eq!(state.accounts.len(), accounts);
+    assert_eq!(
+        (state.addresses.len(), state.address_keys.len(), state.address_order.len()),
+        (4, 4, 4)
+    );
+}
+
+#[test]
+fn a_tiny_deposit_and_an_unsigned_one_are_refunded_and_never_minted() {
+    let mut world = opened();
+    let deposits @ [tiny, _] = world.deposit([Amount::from_sat(50_000), coins(1)]);
+    assert_eq!(world.row(tiny).status, DepositStatus::Unsweepable);
+    for _ in 0..47 {
+        world.time_ms += 60_000;
+        world.mine(1);
+    }
+    assert!(world.state.plans.is_empty(), "a deposit near its timeout is left alone");
+    deposits.into_iter().for_each(|deposit| refund(&mut world, deposit));
+    world.mine(6);
+    assert!(
+        deposits.iter().all(|it| matches!(world.row(*it).status, DepositStatus::Refunded { .. }))
+    );
+    assert_eq!(world.balance(By::User), OPENING_BALANCE);
+    world.mine(6 * 48);
+    assert!(world.state.deposits.is_empty() && world.state.history.is_empty());
+}
+
+#[test]
+fn a_withheld_sweep_is_still_minted_once_after_quay_has_planned_again() {
+    let mut world = opened();
+    let [deposit] = world.deposit([coins(2)]);
+    let withheld = world.sign_plan(world.plan_of(deposit));
+    world.time_ms += 60_000;
+    world.mine(1);
+    assert_eq!(world.row(deposit).plans.len(), 2);
+    world.sign_plan(world.plan_of(deposit));
+    world.send(&withheld);
+    world.mine(12);
+    assert_eq!(world.balance(By::User), OPENING_BALANCE + minted(&world, deposit));
+    assert_eq!(
+        (world.state.plans.len(), world.state.lots.len(), world.state.graphs.len()),
+        (0, 4, 4)
+    );
+}
+
+#[test]
+fn a_deposit_that_vanishes_in_a_reorg_is_not_minted_and_does_not_strand_its_neighbour() {
+    let mut world = World::with(|settings| settings.deposits_per_sweep = 100);
+    world.open().unwrap();
+    let [lost, kept] = world.deposit([coins(2), coins(3)]);
+    assert_eq!(world.plan_of(lost), world.plan_of(kept));
+    world.sweep(kept);
+    world.mine(2);
+    world.reorg(Reorg { depth: 3, drop: vec![lost.outpoint.txid], ..Reorg::default() });
+    assert_eq!(world.row(lost).mined, None);
+    world.mine(1);
+    assert_ne!(world.plan_of(lost), world.plan_of(kept));
+    world.sweep(kept);
+    world.mine(6);
+    assert_eq!(world.balance(By::User), OPENING_BALANCE + minted(&world, kept));
+    assert!(world.state.plans.is_empty());
+}
+
+#[test]
+fn a_sweep_that_a_reorg_moves_is_counted_from_its_new_block() {
+    let mut world = opened();
+    let [deposit] = world.deposit([coins(2)]);
+    world.sweep(deposit);
+    world.mine(5);
+    world.reorg(Reorg { depth: 5, ..Reorg::default() });
+    world.mine(5);
+    assert_eq!(world.balance(By::User), OPENING_BALANCE);
+    world.mine(1);
+    assert_eq!(world.balance(By::User), OPENING_BALANCE + minted(&world, deposit));
+}
+
+#[test]
+fn a_reorg_of_a_buried_block_stops_all_facts() {
+    let mut world = World::new();
+    world.mine(10);
+    world.reorg(Reorg { depth: 6, ..Reorg::default() });
+    assert_eq!(world.view.news(&world.state), Err(Unknown::DeepReorg));
+}
+
+#[test]
+fn a_voter_refuses_facts_that_its_own_view_does_not_give() {
+    let mut world = opened();
+    world.keelchain.mine(0);
+    let stale = world.view.clone();
+    world.follow();
+    let mut facts = world.view.news(&world.state).unwrap().unwrap();
+    assert_eq!(stale.agrees(&world.state, &facts), Err(Unknown::Behind));
+    let key = *world.state.address_keys.iter().next().unwrap().0;
+    facts.arrivals.push(Arrival {
+        outpoint: OutPoint::null(),
+        value: coins(5),
+        key,
+        height: facts.tip.height,
+    });
+    assert_eq!(world.view.agrees(&world.state, &facts), Ok(false));
+}
+
+#[test]
+fn an_accused_signer_is_left_out_only_by_its_accuser_until_enough_agree() {
+    let mut world = opened();
+    let dead = Member::Operator(OperatorId(0));
+    let [deposit] = world.deposit([coins(2)]);
+    let accuse = || BridgeAction::Accuse { members: vec![dead] };
+    world.ask(By::Sequencer(0), accuse()).unwrap();
+    assert!(!world.state.is_benched_by(dead, SequencerIndex(1)));
+
+    let plan = world.state.plans.get(&world.plan_of(deposit)).unwrap();
+    assert_eq!((plan.signers.operators.len(), plan.signers.stand_ins.len()), (3, 3));
+    assert_eq!(plan.sweep.deposits[0].path, SweepPath::Rescue(OperatorId(1)));
+    assert_eq!(world.state.lots.get(&plan.lots[0]).unwrap().seeds.len(), 5, "it keeps its Take");
+    world.sweep(deposit);
+
+    world.ask(By::Sequencer(1), accuse()).unwrap();
+    assert!(world.state.is_benched(dead));
+    assert!(matches!(
+        world.ask(By::Operator(0), BridgeAction::Return),
+        Err(BridgeRefusal::TooEarly { .. })
+    ));
+    world.mine(6);
+    minted(&world, deposit);
+    world.ask(By::Operator(0), BridgeAction::Return).unwrap();
+    world.ask(By::Sequencer(0), accuse()).unwrap();
+    assert!(
+        world.state.absences.get(&dead).unwrap().until >= world.state.tip() + 4u32,
+        "it stays longer"
+    );
+}
+
+#[test]
+fn nothing_is_planned_without_an_operator_or_without_enough_stand_ins() {
+    let operators = |count| (0..count).map(|id| Member::Operator(OperatorId(id)));
+    let sequencers = [2, 3].map(|index| Member::Sequencer(SequencerIndex(index)));
+    for members in [operators(4).collect::<Vec<_>>(), operators(1).chain(sequencers).collect()] {
+        let mut world = opened();
+        for accuser in 0..2 {
+            world
+                .ask(By::Sequencer(accuser), BridgeAction::Accuse { members: members.clone() })
+                .unwrap();
+        }
+        world.deposit([coins(2)]);
+        assert!(world.state.plans.is_empty());
+    }
+}

@@ -1,0 +1,9 @@
+//! The bridge's rules, played by hand against a Keelchain in memory with real transactions.
+//! After every Quay block, [`world::World`] checks that the vault covers all that Quay owes.
+#![allow(clippy::unwrap_used, reason = "a test's helpers may panic too")]
+
+mod claims;
+mod deposits;
+mod moves;
+mod withdrawals;
+mod world;

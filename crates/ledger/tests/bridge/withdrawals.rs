@@ -1,0 +1,182 @@
+use bitcoin::{Amount, ScriptBuf};
+use graph::{Claimant, OperatorId, Payment};
+use keelchain::Reorg;
+use ledger::bridge::{
+    BridgeAction, BridgeRefusal, LotId, ReclaimForm, WithdrawalId, WithdrawalStatus,
+};
+
+use crate::{
+    moves::RATE,
+    world::{By, OPENING_BALANCE, World, coins},
+};
+
+const QUAY_FEE: Amount = Amount::from_sat(10);
+
+fn reclaim(
+    world: &mut World,
+    withdrawal: WithdrawalId,
+    form: ReclaimForm,
+) -> Result<Option<u64>, BridgeRefusal> {
+    world.ask(By::User, BridgeAction::Reclaim { withdrawal, form })
+}
+
+fn received(world: &World) -> Amount {
+    world.keelchain.chain().coins_of(&world.user_script()).map(|(_, output, _)| output.value).sum()
+}
+
+#[test]
+fn a_withdrawal_needs_a_standard_address_a_sane_amount_and_a_high_enough_cap() {
+    let mut world = World::new();
+    let good = world.user_script();
+    let mut ask = |script, amount, fee_max| {
+        world.ask(By::User, BridgeAction::Withdraw { script, amount, fee_max })
+    };
+    assert_eq!(
+        ask(ScriptBuf::new_op_return([1]), coins(1), coins(1)),
+        Err(BridgeRefusal::UnpayableScript)
+    );
+    for amount in [Amount::ONE_SAT, Amount::MAX] {
+        assert!(matches!(
+            ask(good.clone(), amount, Amount::MAX),
+            Err(BridgeRefusal::AmountOutOfRange { .. })
+        ));
+    }
+    assert!(matches!(ask(good, coins(1), Amount::ONE_SAT), Err(BridgeRefusal::FeeOverCap { .. })));
+    assert!(world.state.withdrawals.is_empty());
+}
+
+#[test]
+fn a_large_withdrawal_is_paid_in_parts_that_add_up() {
+    let mut world = World::with(|settings| settings.batch_max = coins(40));
+    let first = world.withdraw(coins(100));
+    let parts: Vec<_> =
+        world.state.withdrawals.iter().map(|(_, it)| (it.amount, it.parts_after)).collect();
+    assert_eq!(parts.iter().map(|part| part.0).sum::<Amount>(), coins(100));
+    assert_eq!(parts.iter().map(|part| part.1).collect::<Vec<_>>(), [2, 1, 0]);
+    world.mine(1);
+    assert_ne!(world.batch_of(first), world.batch_of(WithdrawalId(first.0 + 1)));
+}
+
+#[test]
+fn others_may_pay_a_block_later_and_only_the_rival_that_is_buried_earns_credit() {
+    let mut world = World::new();
+    let (first, second) = (world.operator_coin(0), world.operator_coin(1));
+    let id = world.withdraw(coins(5));
+    world.mine(1);
+    let batch = world.batch_of(id);
+    let assigned = world.payout(0, batch, first).unwrap();
+    assert!(matches!(world.payout(1, batch, second), Err(BridgeRefusal::TooEarly { .. })));
+    world.mine(1);
+    let rival = world.payout(1, batch, second).unwrap();
+    world.send(&assigned);
+    world.mine(3);
+    world.reorg(Reorg { depth: 3, conflicts: vec![rival], ..Reorg::default() });
+    world.mine(2);
+    assert!(matches!(world.status(id), WithdrawalStatus::Paid(_)));
+    assert_eq!(received(&world), coins(5));
+    assert_eq!(world.credit(0), Amount::ZERO);
+    assert_eq!(world.credit(1), OPENING_BALANCE - QUAY_FEE - world.balance(By::User));
+    assert!(world.state.attempts.is_empty() && world.state.pledges.is_empty());
+}
+
+#[test]
+fn an_operator_that_double_spends_its_funding_is_barred() {
+    let mut world = World::new();
+    let (funding, other) = (world.operator_coin(0), world.operator_coin(0));
+    let first = world.withdraw(coins(5));
+    world.mine(1);
+    let second = world.withdraw(coins(5));
+    world.mine(2);
+    world.payout(0, world.batch_of(first), funding).unwrap();
+    assert_eq!(
+        world.payout(0, world.batch_of(second), funding),
+        Err(BridgeRefusal::FundingPledged)
+    );
+
+    let away = Payment { funding: vec![funding], outputs: Vec::new(), fee_rate: RATE };
+    let away = away.draft(world.cast.context.wallet(OperatorId(0)).unwrap()).unwrap();
+    world.send(&world.signed(away, 0).finish().unwrap());
+    world.mine(1);
+    assert!(matches!(
+        world.payout(0, world.batch_of(first), other),
+        Err(BridgeRefusal::TooEarly { .. })
+    ));
+}
+
+#[test]
+fn a_void_returns_the_reclaimed_withdrawal_and_queues_the_others_again() {
+    let mut world = World::new();
+    let (id, patient) = (world.withdraw(coins(5)), world.withdraw(coins(7)));
+    let balance = world.balance(By::User);
+    world.mine(17);
+    let batch = world.batch_of(patient);
+    assert!(matches!(
+        reclaim(&mut world, id, ReclaimForm::OnQuay),
+        Err(BridgeRefusal::TooEarly { .. })
+    ));
+    world.mine(1);
+    let theft = BridgeAction::Reclaim { withdrawal: id, form: ReclaimForm::OnQuay };
+    assert_eq!(world.ask(By::Stranger, theft), Err(BridgeRefusal::NotYours));
+    reclaim(&mut world, id, ReclaimForm::OnQuay).unwrap();
+    world.mine_with_sequencers(6);
+    assert_eq!(world.balance(By::User), balance, "the Void is only 5 deep");
+    world.mine(1);
+    assert_eq!(
+        world.balance(By::User),
+        balance + coins(5) + world.state.withdrawals.get(&id).unwrap().fee
+    );
+    assert_ne!(world.batch_of(patient), batch);
+    assert_eq!(reclaim(&mut world, id, ReclaimForm::OnQuay), Err(BridgeRefusal::AlreadyDone));
+}
+
+#[test]
+fn a_late_payout_that_beats_the_void_is_paid_and_not_reclaimed() {
+    let mut world = World::new();
+    let funding = world.operator_coin(0);
+    let id = world.withdraw(coins(5));
+    let balance = world.balance(By::User);
+    world.mine(18);
+    let late = world.payout(0, world.batch_of(id), funding).unwrap();
+    reclaim(&mut world, id, ReclaimForm::OnQuay).unwrap();
+    world.mine_with_sequencers(4);
+    world.reorg(Reorg { depth: 4, conflicts: vec![late], ..Reorg::default() });
+    world.mine_with_sequencers(10);
+    assert_eq!((received(&world), world.balance(By::User)), (coins(5), balance));
+}
+
+#[test]
+fn with_no_operator_a_user_is_paid_out_of_the_vault_and_the_change_returns_to_a_lot() {
+    let mut world = World::new();
+    let id = world.withdraw(coins(5));
+    world.mine(18);
+    reclaim(&mut world, id, ReclaimForm::FromVault).unwrap();
+    world.mine_with_sequencers(55);
+    assert!(matches!(world.status(id), WithdrawalStatus::Paid(_)));
+    assert_eq!(received(&world), coins(5));
+    assert_eq!(world.balance(By::User), OPENING_BALANCE - coins(5) - QUAY_FEE);
+    assert_eq!(world.state.harbours.iter().map(|(_, it)| it.value).sum::<Amount>(), coins(95));
+
+    world.open().unwrap();
+    let [deposit] = world.deposit([coins(1)]);
+    world.sweep(deposit);
+    world.mine(6);
+    assert!(world.state.harbours.is_empty() && world.state.alarms.is_empty());
+    assert_eq!(world.margin(), Some(Amount::ZERO));
+}
+
+#[test]
+fn a_vetoed_escape_sends_the_user_back_to_quay() {
+    let mut world = World::new();
+    let id = world.withdraw(coins(5));
+    world.mine(18);
+    reclaim(&mut world, id, ReclaimForm::FromVault).unwrap();
+    world.mine_with_sequencers(10);
+    let lot = LotId(2);
+    let graph = world.state.escape_graph(world.state.lots.get(&lot).unwrap()).unwrap();
+    let veto = graph.veto(&world.state.graphs.get(&lot).unwrap().escape.unwrap()).unwrap();
+    world.send(&world.signed(veto, 3).finish().unwrap());
+    world.mine_with_sequencers(6);
+    assert_eq!(world.balance(By::User), OPENING_BALANCE - QUAY_FEE);
+    let lot = world.state.lots.get(&lot).unwrap();
+    assert!(lot.is_free_for(Claimant::Operator(OperatorId(0))) && !lot.is_free_for(Claimant::Quay));
+}

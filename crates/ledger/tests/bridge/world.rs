@@ -1,0 +1,248 @@
+//! Both ledgers in one thread: 4 operators, 4 sequencers and one user.
+
+use std::sync::Arc;
+
+use bitcoin::{Amount, OutPoint, Transaction, TxOut, consensus};
+use graph::{Claimant, Coin, OperatorId, SeedTree};
+use keelchain::{Ledger, Reorg};
+use ledger::{
+    AccountKey, Body, Effects, Execution, Genesis, NetworkId, Nonce, Outcome, Refusal, Rejection,
+    Rules, SequencerIndex, Slot, State,
+    bridge::{
+        BlockId, BridgeAction, BridgeRefusal, Founding, LotStatus, Settings, View, WithdrawalStatus,
+    },
+    codec,
+};
+use params::Height;
+use rehearsal::Cast;
+
+pub const BOND: Amount = coins(10);
+pub const OPENING_BALANCE: Amount = coins(160);
+const LOTS: [Amount; 3] = [coins(10), coins(90), coins(100)];
+
+pub const fn coins(count: u64) -> Amount {
+    Amount::from_int_btc(count)
+}
+
+/// Who signs a request.
+#[derive(Clone, Copy)]
+pub enum By {
+    User,
+    Stranger,
+    Operator(u16),
+    Sequencer(u8),
+}
+
+impl By {
+    pub fn key(self) -> AccountKey {
+        AccountKey::from_seed(match self {
+            Self::User => [200; 32],
+            Self::Stranger => [201; 32],
+            Self::Operator(id) => [100 + id as u8; 32],
+            Self::Sequencer(index) => [index; 32],
+        })
+    }
+}
+
+pub struct World {
+    pub cast: Cast,
+    pub keelchain: Ledger,
+    pub view: View,
+    pub state: State,
+    pub proposer: SequencerIndex,
+    pub time_ms: u64,
+    /// Turned off where a test breaks the trust assumptions on purpose.
+    pub must_be_solvent: bool,
+    blocks: u64,
+}
+
+impl World {
+    pub fn new() -> Self {
+        Self::with(|_| {})
+    }
+
+    pub fn with(adjust: impl FnOnce(&mut Settings)) -> Self {
+        let cast = Cast::new(4, 4, 0).unwrap().without_sessions();
+        let (context, mut keelchain) = (&cast.context, Ledger::new(keelchain::Rules::default()));
+        let mut settings = Settings::new(context.params().clone());
+        adjust(&mut settings);
+        let mut fund = |script: &bitcoin::Script, value| {
+            let outpoint =
+                keelchain.faucet(&[TxOut { value, script_pubkey: script.into() }]).unwrap()[0];
+            keelchain.mine(0);
+            Coin { outpoint, value }
+        };
+        let lots = LOTS.map(|value| fund(context.covenant().lot().script_pubkey(), value)).to_vec();
+        let batons =
+            (0..3).map(|_| fund(context.baton().script_pubkey(), settings.baton_value)).collect();
+        let owners = (0..4).map(|id| Claimant::Operator(OperatorId(id)));
+        let kinds = owners
+            .flat_map(|it| settings.params.seed_sizes().into_iter().map(move |size| (it, size)));
+        let seed_trees = kinds
+            .chain([(Claimant::Quay, settings.params.quay_seed_size())])
+            .map(|(owner, seed_size)| {
+                let tree = SeedTree { owner, root: OutPoint::null(), seed_size, count: 16 };
+                let root =
+                    fund(context.seed_script(owner).unwrap(), tree.root_value(context).unwrap());
+                SeedTree { root: root.outpoint, ..tree }
+            })
+            .collect();
+        (0..5).for_each(|_| drop(keelchain.mine(0)));
+
+        let block = |depth: u32| {
+            let block = keelchain.chain().at(keelchain.chain().tip().height + 1 - depth).unwrap();
+            BlockId { height: Height(block.height), hash: block.hash }
+        };
+        let operators =
+            (0..4).map(|id| (OperatorId(id), (By::Operator(id).key().id(), BOND))).collect();
+        let (roster, tip, buried) = (context.roster().clone(), block(1), block(6));
+        let mut state = State::default();
+        state.credit(By::User.key().id(), OPENING_BALANCE);
+        state
+            .found_bridge(Founding {
+                settings,
+                roster,
+                operators,
+                tip,
+                buried,
+                batons,
+                seed_trees,
+                lots,
+            })
+            .unwrap();
+        for (id, lot) in state.clone().lots.iter() {
+            let signatures = cast.sign_graph(context.covenant(), &state.lot_graph(lot).unwrap());
+            state.graphs.insert(*id, Arc::new(signatures.unwrap()));
+        }
+        let sequencers = (0..4).map(|index| By::Sequencer(index).key().id()).collect();
+        let rules = Rules { sequencers, turn_ms: 100, fee: Amount::from_sat(10) };
+        let state = Genesis::new(rules, &state).state().unwrap();
+        let view = View::starting_at(state.first_needed_block());
+        let proposer = SequencerIndex(0);
+        let mut world = Self {
+            cast,
+            keelchain,
+            view,
+            state,
+            proposer,
+            time_ms: 0,
+            must_be_solvent: true,
+            blocks: 0,
+        };
+        world.follow();
+        world
+    }
+
+    /// Makes a Quay block of one request. A rejection at the door reads like a refusal.
+    pub fn ask(&mut self, by: By, action: BridgeAction) -> Result<Option<u64>, BridgeRefusal> {
+        let fee = if let BridgeAction::Withdraw { .. } = action {
+            self.state.rules().fee
+        } else {
+            Amount::ZERO
+        };
+        let request = by.key().sign(NetworkId([0; 32]), Nonce(self.blocks), fee, action.into());
+        let refusal = match self.state.admit(&request) {
+            Err(Rejection::WouldBeRefused(refusal)) => refusal,
+            _ => match self
+                .execute(Body { facts: None, requests: vec![request] })
+                .outcomes
+                .remove(0)
+                .1
+            {
+                Outcome::Accepted { number } => return Ok(number),
+                Outcome::Refused(refusal) => refusal,
+            },
+        };
+        let Refusal::Bridge(refusal) = refusal else { panic!("{refusal}") };
+        Err(refusal)
+    }
+
+    pub fn send(&mut self, transaction: &Transaction) {
+        self.keelchain.submit(transaction.clone()).unwrap();
+    }
+
+    /// Mines blocks, and has Quay learn of each.
+    pub fn mine(&mut self, blocks: u16) {
+        for _ in 0..blocks {
+            self.keelchain.mine(self.time_ms);
+            self.follow();
+            self.learn();
+        }
+    }
+
+    pub fn reorg(&mut self, reorg: Reorg) {
+        self.keelchain.reorg(reorg, self.time_ms).unwrap();
+        self.follow();
+        self.learn();
+    }
+
+    /// Has Quay catch up with the view.
+    pub fn learn(&mut self) {
+        while let Ok(Some(facts)) = self.view.news(&self.state) {
+            assert_eq!(self.view.agrees(&self.state, &facts), Ok(true));
+            self.execute(Body { facts: Some(codec::encode(&facts).into()), requests: Vec::new() });
+        }
+    }
+
+    /// Brings the view, but not Quay, up to date.
+    pub fn follow(&mut self) {
+        let chain = self.keelchain.chain();
+        while self
+            .view
+            .tip()
+            .is_some_and(|tip| chain.at(tip.height.0).is_none_or(|it| it.hash != tip.hash))
+        {
+            self.view.disconnect();
+        }
+        let next = self.view.tip().map_or(self.view.first().0, |tip| tip.height.0 + 1);
+        for block in (next..).map_while(|height| chain.at(height)) {
+            self.view.connect(&consensus::deserialize(&block.encode()).unwrap());
+        }
+        self.view.prune(self.state.first_needed_block());
+    }
+
+    pub fn balance(&self, of: By) -> Amount {
+        self.state.balance(&of.key().id())
+    }
+
+    /// What the vault holds beyond what Quay owes.
+    pub fn margin(&self) -> Option<Amount> {
+        let (state, chain) = (&self.state, self.keelchain.chain());
+        let held = |outpoint: &OutPoint| {
+            // Quay writes a spend off only when it is buried, and so does this sum.
+            let is_gone = chain.spender(outpoint).is_some() && state.spender(outpoint).is_none();
+            chain.transaction(&outpoint.txid).is_some() && !is_gone
+        };
+        let lots =
+            state.lots.iter().filter(|(_, lot)| lot.plan().is_none() && held(&lot.output.outpoint));
+        let unpromised = lots.filter(|(_, lot)| !matches!(lot.status, LotStatus::Released { .. }));
+        let harbours = state.harbours.iter().filter(|(outpoint, _)| held(outpoint));
+        let vault: Amount = unpromised
+            .map(|(_, lot)| lot.output.value)
+            .chain(harbours.map(|(_, it)| it.value))
+            .sum();
+        let escrow = state.withdrawals.iter().filter(|(_, it)| {
+            !matches!(it.status, WithdrawalStatus::Paid(_) | WithdrawalStatus::Reclaimed(_))
+        });
+        let owed = (escrow.map(|(_, it)| it.amount + it.fee))
+            .chain(state.operators.iter().map(|(_, it)| it.bond))
+            .chain(state.receipts.iter().map(|(_, it)| it.credit));
+        vault.checked_sub(state.total_balance() + owed.sum())
+    }
+
+    fn execute(&mut self, body: Body) -> Effects {
+        self.blocks += 1;
+        let slot = Slot {
+            height: ledger::Height(self.blocks),
+            time_ms: self.time_ms,
+            proposer: self.proposer,
+        };
+        let effects = Execution::run(&self.state, slot, &body).unwrap();
+        self.state = effects.state.clone();
+        assert!(
+            !self.must_be_solvent || self.margin().is_some(),
+            "Quay owes more than the vault holds"
+        );
+        effects
+    }
+}
