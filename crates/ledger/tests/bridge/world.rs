@@ -18,6 +18,8 @@ use rehearsal::Cast;
 
 pub const BOND: Amount = coins(10);
 pub const OPENING_BALANCE: Amount = coins(160);
+/// A Claim's tag is a lock time in the 1990s, so the clock must be later than that.
+const START_MS: u64 = 1_800_000_000_000;
 const LOTS: [Amount; 3] = [coins(10), coins(90), coins(100)];
 
 pub const fn coins(count: u64) -> Amount {
@@ -69,7 +71,7 @@ impl World {
         let mut fund = |script: &bitcoin::Script, value| {
             let outpoint =
                 keelchain.faucet(&[TxOut { value, script_pubkey: script.into() }]).unwrap()[0];
-            keelchain.mine(0);
+            keelchain.mine(START_MS);
             Coin { outpoint, value }
         };
         let lots = LOTS.map(|value| fund(context.covenant().lot().script_pubkey(), value)).to_vec();
@@ -87,7 +89,7 @@ impl World {
                 SeedTree { root: root.outpoint, ..tree }
             })
             .collect();
-        (0..5).for_each(|_| drop(keelchain.mine(0)));
+        (0..5).for_each(|_| drop(keelchain.mine(START_MS)));
 
         let block = |depth: u32| {
             let block = keelchain.chain().at(keelchain.chain().tip().height + 1 - depth).unwrap();
@@ -125,7 +127,7 @@ impl World {
             view,
             state,
             proposer,
-            time_ms: 0,
+            time_ms: START_MS,
             must_be_solvent: true,
             blocks: 0,
         };
