@@ -31,6 +31,8 @@ enum Verdict {
     Trap(String),
     /// Bitcoin accepts, and Keelchain refuses for this reason.
     Stricter(String),
+    /// Keelchain accepts this spend, and Bitcoin refuses it.
+    Lenient(String),
 }
 
 /// Every step of every story, with all the keys that sign it.
@@ -75,6 +77,7 @@ fn keelchain_accepts_no_mutant_that_the_kernel_refuses() {
     };
     let mut tally = BTreeMap::new();
     for verdict in (0..MUTANTS).into_par_iter().map(judge_mutant).collect::<Vec<_>>() {
+        assert!(!matches!(verdict, Verdict::Lenient(_)), "{verdict:?}");
         *tally.entry(verdict).or_insert(0_u64) += 1;
     }
     println!("{tally:#?}");
@@ -92,7 +95,7 @@ fn keelchain_accepts_no_mutant_that_the_kernel_refuses() {
 fn judge(spend: &Spend) -> Verdict {
     match (script::verify(&spend.transaction, &spend.prevouts), judges::kernel_accepts(spend)) {
         (Ok(()), true) => Verdict::BothAccept,
-        (Ok(()), false) => panic!("Keelchain accepts what Bitcoin refuses: {spend:?}"),
+        (Ok(()), false) => Verdict::Lenient(format!("{spend:?}")),
         (Err(error), true) => Verdict::Stricter(kind(&error.reason)),
         (Err(error), false)
             if TRAPS.contains(&error.reason) && judges::interpreter_accepts(spend) =>
