@@ -1,5 +1,7 @@
 //! Local clusters of real processes, and the faults that are done to them.
 
+pub mod bridge;
 pub mod cheats;
 pub mod cluster;
 pub mod quay;
+pub mod scenario;

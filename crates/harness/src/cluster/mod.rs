@@ -8,7 +8,7 @@ mod links;
 mod member;
 mod process;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -37,6 +37,8 @@ pub struct Cluster {
     folder: PathBuf,
     members: RwLock<BTreeMap<NodeId, Arc<Mutex<Member>>>>,
     links: Option<Links>,
+    /// The nodes whose links have proxies, if not all.
+    proxied: Option<BTreeSet<NodeId>>,
     addresses: Addresses,
     http: reqwest::Client,
 }
@@ -51,6 +53,7 @@ impl Cluster {
             folder: folder.canonicalize()?,
             members: RwLock::default(),
             links: None,
+            proxied: None,
             addresses: Addresses::claim()?,
             http: reqwest::Client::builder()
                 .no_proxy()
@@ -64,6 +67,12 @@ impl Cluster {
     pub fn with_links(mut self) -> anyhow::Result<Self> {
         self.links = Some(Links::new()?);
         Ok(self)
+    }
+
+    /// As [`Cluster::with_links`], but only for the routes to and from `nodes`.
+    pub fn with_links_of(mut self, nodes: BTreeSet<NodeId>) -> anyhow::Result<Self> {
+        self.proxied = Some(nodes);
+        self.with_links()
     }
 
     /// The links, to cut or delay.
@@ -93,7 +102,9 @@ impl Cluster {
         to: NodeId,
         target: SocketAddr,
     ) -> anyhow::Result<SocketAddr> {
-        let Some(links) = &self.links else { return Ok(target) };
+        let can_fail =
+            self.proxied.as_ref().is_none_or(|it| it.contains(&from) || it.contains(&to));
+        let Some(links) = self.links.as_ref().filter(|_| can_fail) else { return Ok(target) };
         let entry = self.new_address()?;
         links.open(from, to, entry, target)?;
         Ok(entry)
