@@ -17,6 +17,7 @@ use bitcoin::{
 use miniscript::interpreter::{Interpreter, KeySigPair, SatisfiedConstraint};
 use miniscript::{Miniscript, Tap};
 use rayon::prelude::*;
+use std::ops::Range;
 use std::sync::LazyLock;
 
 /// Inputs that share one sighash cache and one thread. Each cache hashes the whole transaction
@@ -84,20 +85,27 @@ pub fn is_anchor(script: &Script) -> bool {
 /// those fields have matured is the chain's question.
 pub fn verify(transaction: &Transaction, prevouts: &[TxOut]) -> Result<(), ScriptError> {
     let count = transaction.input.len();
+    if count <= INPUTS_PER_TASK {
+        return verify_inputs(transaction, prevouts, 0..count);
+    }
+    let starts = (0..count).into_par_iter().step_by(INPUTS_PER_TASK);
+    let check = |start| verify_inputs(transaction, prevouts, start..start + INPUTS_PER_TASK).err();
+    starts.find_map_first(check).map_or(Ok(()), Err)
+}
+
+/// `verify` for those of the transaction's inputs that are in the range.
+pub fn verify_inputs(
+    transaction: &Transaction,
+    prevouts: &[TxOut],
+    inputs: Range<usize>,
+) -> Result<(), ScriptError> {
+    let count = transaction.input.len();
     if prevouts.len() != count {
         return Err(ScriptError { input: count.min(prevouts.len()), reason: Reason::PrevoutCount });
     }
-    let first_failure = |start: usize| {
-        let mut spend = Spend { transaction, prevouts, sighashes: SighashCache::new(transaction) };
-        (start..count.min(start + INPUTS_PER_TASK))
-            .find_map(|input| spend.check(input).err().map(|reason| ScriptError { input, reason }))
-    };
-    let failure = if count <= INPUTS_PER_TASK {
-        first_failure(0)
-    } else {
-        (0..count).into_par_iter().step_by(INPUTS_PER_TASK).find_map_first(first_failure)
-    };
-    failure.map_or(Ok(()), Err)
+    let mut spend = Spend { transaction, prevouts, sighashes: SighashCache::new(transaction) };
+    (inputs.start..inputs.end.min(count))
+        .try_for_each(|input| spend.check(input).map_err(|reason| ScriptError { input, reason }))
 }
 
 struct Spend<'a> {
