@@ -1,5 +1,6 @@
 //! A running Keelchain: the ledger with a disk, a miner and two ports.
 
+mod cache;
 mod config;
 mod pace;
 mod service;

@@ -2,31 +2,28 @@
 //!
 //! Rayon's threads check signatures and never touch a lock, so a holder may wait for them.
 
+use super::cache::Cache;
 use super::store::Store;
 use super::{NodeError, Pace};
-use crate::chain::{Block, Change};
+use crate::chain::{Block, Change, Touch};
 use crate::{Candidate, Ledger, Rejection, Submission};
 use bitcoin::{BlockHash, Transaction};
 use parking_lot::{Mutex, RwLock};
 use rayon::prelude::*;
-use serde_json::value::RawValue;
-use std::collections::VecDeque;
-use std::sync::{Arc, OnceLock};
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 use tokio::sync::watch;
-
-/// Followers ask for the same few newest blocks; this many stay encoded.
-const ENCODED_BLOCKS: usize = 16;
-
-type Encoded = Arc<OnceLock<Arc<RawValue>>>;
 
 pub(crate) struct Service {
     pub ledger: RwLock<Ledger>,
     pub tip: watch::Sender<Arc<Block>>,
     pub pace: watch::Sender<Pace>,
+    pub blocks: Cache<BlockHash>,
+    /// What a block's inputs and outputs at these places did.
+    pub activity: Cache<(BlockHash, BTreeSet<Touch>)>,
     /// Held from planning a change to applying it, so that no plan goes stale.
     store: Mutex<Option<Store>>,
-    encoded: Mutex<VecDeque<(BlockHash, Encoded)>>,
 }
 
 impl Service {
@@ -36,7 +33,8 @@ impl Service {
             pace: watch::Sender::new(pace),
             ledger: RwLock::new(ledger),
             store: Mutex::new(store),
-            encoded: Mutex::default(),
+            blocks: Cache::new(),
+            activity: Cache::new(),
         }
     }
 
@@ -80,24 +78,6 @@ impl Service {
             self.ledger.write().admit(&verified).map(|_| verified.txid)
         };
         self.verify(transactions).into_iter().map(admit).collect()
-    }
-
-    /// A block as a JSON string of hexadecimal, encoded once however many ask at once.
-    pub fn encoded(&self, block: &Block) -> Arc<RawValue> {
-        let slot = {
-            let mut encoded = self.encoded.lock();
-            encoded
-                .iter()
-                .find(|(hash, _)| *hash == block.hash)
-                .map(|it| it.1.clone())
-                .unwrap_or_else(|| {
-                    encoded.truncate(ENCODED_BLOCKS - 1);
-                    encoded.push_front((block.hash, Encoded::default()));
-                    encoded[0].1.clone()
-                })
-        };
-        let encode = || serde_json::value::to_raw_value(&const_hex::encode(block.encode()));
-        slot.get_or_init(|| encode().expect("a string is JSON").into()).clone()
     }
 }
 

@@ -6,6 +6,7 @@ mod coins;
 mod controls;
 mod mempool;
 mod render;
+mod scripts;
 mod submit;
 
 use crate::node::Service;
@@ -139,8 +140,8 @@ fn run_core(service: &Service, call: &Call) -> Answer {
         "getrawtransaction" => coins::transaction(&ledger(), call),
         "gettxout" => coins::output(&ledger(), call),
         "gettxspendingprevout" => coins::spenders(&ledger(), call),
-        "scantxoutset" => coins::scan(service, call),
-        "getdescriptoractivity" => coins::activity(service, call),
+        "scantxoutset" => scripts::scan(service, call),
+        "getdescriptoractivity" => scripts::activity(service, call),
         "getmempoolentry" => mempool::entry(&ledger(), call),
         "getrawmempool" => mempool::list(&ledger(), call),
         "getmempoolinfo" => mempool::info(&ledger()),
