@@ -12,7 +12,7 @@ use bitcoin::{OutPoint, ScriptBuf, Txid};
 use graph::{Coin, DepositTerms, RosterId};
 use ledger::{Blob, Digest, Height, Outcome, Rejection, Request, codec};
 use parking_lot::Mutex;
-use quay_proof::Run;
+use quay_proof::{CertifiedHeader, Run, SnapshotChunk};
 use serde::{Deserialize, Serialize};
 
 /// The record, in a run's folder.
@@ -46,6 +46,13 @@ pub enum Entry {
     End {
         at_ms: u64,
     },
+    /// The start of a copy of Quay's whole state. One is taken after the drain, and more may be,
+    /// one at a time. One whose last chunk never comes is passed over.
+    Snapshot(CertifiedHeader),
+    /// The next part of that copy.
+    SnapshotChunk(SnapshotChunk),
+    /// A client was shown two certified blocks that exclude each other.
+    Fork(String),
 }
 
 /// The shape of a run.
