@@ -34,6 +34,9 @@ pub struct Config {
     pub peer_listen: SocketAddr,
     /// Where it reaches them. An entry for itself is ignored, so all can share one list.
     pub peers: Vec<Peer>,
+    /// Where it finds the rest of the bridge. Without this it runs Quay alone.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub bridge: Option<crate::bridge::Config>,
     /// What sequencers may set differently.
     #[serde(default)]
     pub tuning: Tuning,

@@ -5,10 +5,11 @@
 //! others execute it before they vote, and each confirms it in its replica once a quorum has.
 //!
 //! [`run`] is the whole process. [`Sequencer`] is the part that needs no sockets, and also runs in
-//! the seeded simulator. The bridge joins in through a [`Witness`].
+//! the seeded simulator. The [`bridge`] joins in through a [`Witness`].
 
 mod assembly;
 pub mod blocks;
+pub mod bridge;
 mod catch_up;
 mod config;
 mod confirming;

@@ -13,6 +13,7 @@ use ledger::{Genesis, codec};
 use node::{Monitor, Secret, Shutdown};
 use replica::{Flush, Options, Replica};
 
+use crate::bridge::Bridge;
 use crate::{Blind, Config, Sequencer, Setup, reporting};
 
 /// A sequencer that has started, for others to build on before it votes.
@@ -50,9 +51,17 @@ impl Node<'_> {
     }
 }
 
-/// Runs a sequencer of Quay alone, from its configuration file.
+/// Runs a sequencer from its configuration file.
 pub fn main(config_file: &Path) -> anyhow::Result<()> {
-    run(&Config::load(config_file)?, async |node| Ok(node.plain()))
+    let config = Config::load(config_file)?;
+    run(&config, async |node| match &config.bridge {
+        Some(bridge) => Ok(Bridge::start(bridge, &node)?.extend(&node)),
+        None => {
+            let has_bridge = node.setup.replica.head().state().has_bridge();
+            anyhow::ensure!(!has_bridge, "the genesis has a bridge, so add a [bridge] section");
+            Ok(node.plain())
+        }
+    })
 }
 
 /// Runs a sequencer until it fails or gets a signal. `extend` is called inside its tokio runtime,

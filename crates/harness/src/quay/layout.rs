@@ -127,6 +127,7 @@ impl Quay {
                 .filter(|(peer, _)| *peer != id)
                 .map(peer)
                 .collect::<Result<_, _>>()?,
+            bridge: None,
             tuning: self.tuning,
             log: LogConfig::default(),
         };

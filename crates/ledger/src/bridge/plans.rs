@@ -106,7 +106,7 @@ impl Step<'_> {
         Ok(())
     }
 
-    /// Stops waiting for the plans that are late, or that need a signer who is now benched.
+    /// Stops waiting for the plans that are late, or that have lost a signer or a deposit.
     pub(super) fn review_plans(&mut self, new_tip: bool) {
         let open = self.open_plans.iter().map(|(id, stage)| (*id, *stage));
         let due = open.filter(|(_, stage)| new_tip || matches!(stage, Stage::Signing { .. }));
@@ -123,7 +123,9 @@ impl Step<'_> {
             } else if is_late {
                 self.rests.insert(plan.coordinator, tip + REST_BLOCKS);
                 self.abandon_plan(id, &plan);
-            } else if matches!(stage, Stage::Signing { .. }) && self.lacks_signer(&plan) {
+            } else if matches!(stage, Stage::Signing { .. })
+                && (self.lacks_signer(&plan) || (new_tip && self.lacks_deposit(&plan)))
+            {
                 self.abandon_plan(id, &plan);
             }
         }
@@ -132,6 +134,14 @@ impl Step<'_> {
     fn lacks_signer(&self, plan: &Plan) -> bool {
         self.is_benched(Member::Sequencer(plan.coordinator))
             || plan.signers.members().any(|member| self.is_benched_by(member, plan.coordinator))
+    }
+
+    /// No honest signer would sign its Sweep, so its other deposits needn't wait for the deadline.
+    fn lacks_deposit(&self, plan: &Plan) -> bool {
+        plan.sweep.deposits.iter().map(|deposit| &deposit.coin.outpoint).any(|outpoint| {
+            self.spender(outpoint).is_some()
+                || self.deposits.get(outpoint).is_none_or(|deposit| deposit.mined.is_none())
+        })
     }
 
     fn abandon_plan(&mut self, id: PlanId, plan: &Plan) {

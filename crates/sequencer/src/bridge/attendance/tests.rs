@@ -1,0 +1,41 @@
+use graph::OperatorId;
+use ledger::SequencerIndex;
+
+use super::*;
+
+const OPERATOR: Member = Member::Operator(OperatorId(0));
+const QUORUM: usize = 3;
+
+fn beat(attendance: &mut Attendance, sequencers: u8, operator_answers: bool) -> Vec<Member> {
+    let sequencer = |index| Member::Sequencer(SequencerIndex(index));
+    let answered = (0..sequencers).map(sequencer).chain(operator_answers.then_some(OPERATOR));
+    attendance.record((0..4).map(sequencer).chain([OPERATOR]), &answered.collect(), QUORUM)
+}
+
+#[test]
+fn only_misses_in_a_row_count() {
+    let mut attendance = Attendance::default();
+    for answers in [true, false, true, false] {
+        assert_eq!(beat(&mut attendance, 4, answers), []);
+    }
+    assert_eq!(beat(&mut attendance, 4, false), [OPERATOR]);
+}
+
+#[test]
+fn a_node_that_was_cut_off_blames_nobody_for_that_time() {
+    let mut attendance = Attendance::default();
+    beat(&mut attendance, 4, true);
+    for _ in 0..10 {
+        assert_eq!(beat(&mut attendance, 2, false), []);
+    }
+    assert_eq!(beat(&mut attendance, 4, false), []);
+}
+
+#[test]
+fn a_member_that_is_still_starting_gets_longer_but_not_for_ever() {
+    let mut attendance = Attendance::default();
+    for _ in 1..MISSES_AT_START_MAX {
+        assert_eq!(beat(&mut attendance, 4, false), []);
+    }
+    assert_eq!(beat(&mut attendance, 4, false), [OPERATOR]);
+}

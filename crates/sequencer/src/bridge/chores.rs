@@ -1,0 +1,57 @@
+//! What a sequencer does once for each Keelchain block that Quay learns of.
+
+use std::sync::Arc;
+
+use futures::future::join_all;
+use graph::Draft;
+use ledger::bridge::{Approval, BridgeAction};
+use replica::Head;
+use tokio::time::timeout;
+
+use super::{Bridge, duties};
+
+/// Each takes a call to every sequencer.
+const SEALS_AT_ONCE: usize = 16;
+
+pub(super) async fn run(bridge: Arc<Bridge>) {
+    let (mut heads, mut done_for) = (bridge.desk.replica.watch(), None);
+    loop {
+        let _block_or_time = timeout(bridge.patience, heads.changed()).await;
+        let Ok(head) = bridge.desk.fit_head() else { continue };
+        let tip = head.state().keelchain().tip;
+        if done_for.replace(tip) == Some(tip) {
+            continue;
+        }
+        if head.state().may_return(bridge.me.member) {
+            bridge.offer(bridge.request(BridgeAction::Return));
+        }
+        let own = duties::own_to_send(head.state(), &bridge.desk.feed.view(), bridge.index);
+        let sending = async {
+            for approvals in own.chunks(SEALS_AT_ONCE) {
+                join_all(approvals.iter().map(|it| send_own(&bridge, &head, *it))).await;
+            }
+        };
+        tokio::join!(report_fee_rate(&bridge, &head), sending);
+    }
+}
+
+async fn report_fee_rate(bridge: &Bridge, head: &Head) {
+    if let Ok(seen) = bridge.desk.keelchain.fee_rate().await
+        && duties::fee_rate_moved(head.state(), bridge.index, seen)
+    {
+        bridge.offer(bridge.request(BridgeAction::ReportFeeRate(seen)));
+    }
+}
+
+/// Of an Escape's transactions, some are mined already and some are too early, so refusals are usual.
+async fn send_own(bridge: &Bridge, head: &Head, approval: Approval) {
+    let send = async {
+        let sealed = bridge.peers.seal(head, approval).await?;
+        let transactions = sealed.into_iter().map(Draft::finish).collect::<Result<Vec<_>, _>>()?;
+        anyhow::Ok(bridge.desk.keelchain.send_all(&transactions).await?)
+    };
+    match send.await {
+        Ok(verdicts) => tracing::debug!(?approval, ?verdicts, "sent transactions of Quay's own"),
+        Err(error) => tracing::info!(?approval, %error, "a transaction of Quay's own wasn't sent"),
+    }
+}

@@ -1,0 +1,58 @@
+//! What a sequencer should do, given a confirmed state and its own view. No I/O.
+
+use bitcoin::FeeRate;
+use ledger::bridge::{Approval, LotStatus, Member, Plan, PlanId, Stage, View};
+use ledger::{SequencerIndex, State};
+
+/// A smaller move is noise: everything that Quay pays starts a quarter above the going rate.
+const FEE_MOVE_PERCENT: u64 = 10;
+
+/// The plans that `me` must get signed now.
+pub fn plans_to_sign(state: &State, me: SequencerIndex) -> impl Iterator<Item = PlanId> {
+    let signing = state.open_plans.iter().filter(|(_, it)| matches!(it, Stage::Signing { .. }));
+    let is_mine = move |id: &_| state.plans.get(id).is_some_and(|plan| plan.coordinator == me);
+    signing.map(|(id, _)| *id).filter(is_mine)
+}
+
+/// Whether a plan's signed Sweep could go in the next block: neither it nor a rival is mined.
+pub fn awaits_mining(plan: &Plan, view: &View) -> bool {
+    plan.sweep.deposits.iter().all(|deposit| view.spender(&deposit.coin.outpoint).is_none())
+}
+
+/// Whether `seen` is far enough from `me`'s last report to be worth another.
+pub fn fee_rate_moved(state: &State, me: SequencerIndex, seen: FeeRate) -> bool {
+    state.keelchain().fee_reports.get(usize::from(me.0)).is_some_and(|reported| {
+        let reported = reported.to_sat_per_kwu();
+        reported.abs_diff(seen.to_sat_per_kwu()) > reported * FEE_MOVE_PERCENT / 100
+    })
+}
+
+/// Quay's own transactions that `me` should send in this Keelchain block.
+///
+/// One more sequencer sends than can cheat, and the turn moves with each block, so those that are
+/// down but not yet benched cost one block at most.
+pub fn own_to_send(state: &State, view: &View, me: SequencerIndex) -> Vec<Approval> {
+    let is_present = |index: &_| !state.is_benched(Member::Sequencer(*index));
+    let present: Vec<_> = state.sequencers().filter(is_present).collect();
+    let senders = state.cheats_max() + 1;
+    let first = (state.tip().0 as usize * senders).checked_rem(present.len()).unwrap_or(0);
+    let is_my_turn = present.iter().cycle().skip(first).take(senders).any(|index| *index == me);
+    if !is_my_turn && !present.is_empty() {
+        return Vec::new();
+    }
+    let mut approvals = state.own_approvals();
+    approvals.retain(|approval| !is_idle_escape(state, view, *approval));
+    approvals
+}
+
+/// An Escape has nothing to send while its mined claim matures, or once its gate is spent.
+fn is_idle_escape(state: &State, view: &View, approval: Approval) -> bool {
+    let Approval::Escape { lot } = approval else { return false };
+    let Some(lot) = state.lots.get(&lot) else { return true };
+    let LotStatus::Escaping { gate, .. } = lot.status else { return true };
+    let Ok(graph) = state.escape_graph(lot) else { return true };
+    let seed = graph.claim().unsigned().input.first().map(|input| input.previous_output);
+    let claimed = seed.and_then(|seed| view.spender(&seed));
+    let matures = claimed.map(|claim| claim.height + state.params().escape_blocks);
+    view.spender(&gate).is_some() || matures.is_some_and(|at| at > state.tip() + 1u32)
+}

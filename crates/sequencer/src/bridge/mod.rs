@@ -1,0 +1,131 @@
+//! A sequencer's duties to the bridge. None keeps anything on disk: each is worked out afresh from
+//! the confirmed state, so a restart, even from nothing, loses no more than the plans in hand.
+//!
+//! | decides | does | what |
+//! | --- | --- | --- |
+//! | `ledger::bridge::View` | `witness` | proposes Keelchain's facts, and votes on others' |
+//! | `cosigner::Cosigner` | `cosigner::Desk` | seals, and stands in for benched operators |
+//! | [`duties`], [`lateness`] | `coordinator`, `plan`, `round` | gets its plans signed and mined |
+//! | [`attendance`] | `heartbeats` | accuses members that are down before a plan needs them |
+//! | [`duties`] | `chores` | reports fees, leaves the bench, sends Quay's own transactions |
+
+pub mod attendance;
+mod chores;
+mod config;
+mod coordinator;
+pub mod duties;
+mod heartbeats;
+pub mod lateness;
+mod plan;
+mod round;
+mod witness;
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, ensure};
+use axum::Router;
+use cosigner::{Cosigner, Desk, Feed, Identity, Peers, Respond, Workers};
+use ledger::bridge::{BridgeAction, Member};
+use ledger::{Action, Amount, Request, SequencerIndex, Signer};
+
+pub use config::{Config, Tuning};
+
+use crate::{Extension, Intake, Node, account_key, blocks};
+
+/// A healthy Keelchain node answers in milliseconds, and every call is made again.
+const KEELCHAIN_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// What a sequencer's duties share.
+pub struct Bridge {
+    /// Its honest answers to other members, and its copies of both ledgers.
+    pub desk: Arc<Desk>,
+    /// Its client of the other members.
+    pub peers: Peers,
+    /// Its seat and its Keelchain key.
+    pub me: Identity,
+    index: SequencerIndex,
+    patience: Duration,
+    signer: Signer,
+    intake: Intake,
+}
+
+impl Bridge {
+    /// Starts following Keelchain, and every duty that nobody has to ask for.
+    pub fn start(config: &Config, node: &Node) -> anyhow::Result<Arc<Self>> {
+        let bridge = Arc::new(Self::new(config, node)?);
+        let Desk { feed, keelchain, replica, monitor, .. } = &*bridge.desk;
+        tokio::spawn(feed.clone().follow(keelchain.clone(), replica.clone(), monitor.clone()));
+        tokio::spawn(coordinator::run(bridge.clone()));
+        tokio::spawn(heartbeats::run(bridge.clone()));
+        tokio::spawn(chores::run(bridge.clone()));
+        Ok(bridge)
+    }
+
+    /// The whole of an honest sequencer: it votes by its own view, and answers from its own desk.
+    pub fn extend(&self, node: &Node) -> Extension {
+        let proposer = node.sequencer.proposer(Arc::new(self.desk.feed.clone()));
+        Extension { proposer, routes: self.routes(node, self.desk.clone()) }
+    }
+
+    /// Quay's API, and the signer's route with `responder` behind it.
+    pub fn routes(&self, node: &Node, responder: Arc<dyn Respond>) -> Router {
+        node.routes().merge(cosigner::routes(self.me.clone(), self.desk.replica.clone(), responder))
+    }
+
+    fn new(config: &Config, node: &Node) -> anyhow::Result<Self> {
+        let (secret, replica) = (&node.setup.secret, node.setup.replica.clone());
+        let (head, network) = (replica.head(), replica.network().id);
+        let (state, index) = (head.state(), blocks::index(node.sequencer.intake.seat()));
+        ensure!(state.has_bridge(), "the genesis has no bridge, so remove the [bridge] section");
+        let me = Identity::find(network, state, cosigner::keypair(secret))
+            .filter(|me| me.member == Member::Sequencer(index))
+            .context("the genesis' roster lists another Keelchain key for this sequencer")?;
+        let is_listed = |member| config.urls().any(|(listed, _)| listed == member);
+        if let Some(member) = state.members().find(|member| !is_listed(*member)) {
+            anyhow::bail!("the [bridge] section has no URL for {member}");
+        }
+        let desk = Desk {
+            cosigner: Arc::new(Cosigner::new(me.clone())),
+            replica,
+            feed: Feed::new(state),
+            keelchain: keel_client::Client::new(&config.keelchain_url)
+                .with_timeout(KEELCHAIN_TIMEOUT),
+            monitor: node.setup.monitor.clone(),
+            workers: Workers::new(config.tuning.threads),
+        };
+        let now_micros = SystemTime::UNIX_EPOCH.elapsed()?.as_micros().try_into()?;
+        Ok(Self {
+            desk: Arc::new(desk),
+            peers: Peers::new(me.clone(), config.urls())?,
+            me,
+            index,
+            patience: Duration::from_millis(config.tuning.patience_ms.get()),
+            signer: Signer::new(account_key(secret), network, now_micros),
+            intake: node.sequencer.intake.clone(),
+        })
+    }
+
+    fn request(&self, action: BridgeAction) -> Request {
+        self.signer.sign(Amount::ZERO, Action::Bridge(action))
+    }
+
+    /// Offers a request to Quay once. A duty that is still due is offered again.
+    fn offer(&self, request: Request) {
+        if let Some(Err(reason)) = self.intake.take(vec![request]).pop() {
+            tracing::debug!(?reason, "the pool didn't take a duty");
+        }
+    }
+
+    fn accuse(&self, members: Vec<Member>, reason: &str) {
+        let head = self.desk.replica.head();
+        let is_new = |member: &Member| !head.state().is_benched_by(*member, self.index);
+        let members: Vec<_> = members.into_iter().filter(is_new).collect();
+        if !members.is_empty() {
+            tracing::warn!(?members, reason, "accusing signers");
+            let help = "Members that this sequencer has accused of failing to sign";
+            self.desk.monitor.metrics().counter("accusations", help).inc_by(members.len() as u64);
+            self.offer(self.request(BridgeAction::Accuse { members }));
+        }
+    }
+}

@@ -1,0 +1,208 @@
+//! Getting one plan signed. The coordinator adds up what others sign, and is trusted with nothing.
+//!
+//! ```text
+//! each lot:  nonces ─ shares ─ StoreGraph confirmed ─┬─ shares of the Sweep ─┬─ finished
+//! the Sweep: nonces ─────────────────────────────────┤─ rescuers' signatures ┤
+//!                                                    └─ the seal ────────────┘
+//! ```
+
+use std::sync::Arc;
+
+use bitcoin::{Transaction, XOnlyPublicKey};
+use cosigner::{Answer, Call, Part, checks};
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use graph::{Draft, SweepPath};
+use ledger::State;
+use ledger::bridge::{Approval, BridgeAction, LotId, Member, Plan, PlanId};
+use replica::Head;
+use signing::{AggregatedNonces, Aggregator, Signature};
+use tokio::time::{sleep, timeout};
+
+use super::Bridge;
+
+/// All the lots of a pooled plan. Only one very large deposit makes more.
+const LOTS_AT_ONCE: usize = 8;
+
+/// One plan in its coordinator's hands.
+pub(super) struct Signing {
+    pub(super) bridge: Arc<Bridge>,
+    id: PlanId,
+    plan: Arc<Plan>,
+    /// A confirmed block in which the plan is being signed.
+    head: Head,
+    sweep: Arc<Draft>,
+}
+
+/// A part whose first round is over.
+struct Begun {
+    part: Part,
+    members: Vec<Member>,
+    aggregator: Aggregator,
+    nonces: AggregatedNonces,
+}
+
+/// Signatures on all of the Sweep's inputs that name one key.
+type Signed = (XOnlyPublicKey, Vec<Signature>);
+
+/// The plan's Sweep, ready to send. If a signer fails, this accuses it and never returns.
+pub(super) async fn sign(
+    bridge: Arc<Bridge>,
+    id: PlanId,
+    head: Head,
+) -> anyhow::Result<Transaction> {
+    let plan = head.state().plans.get(&id).cloned().ok_or(cosigner::Refusal::NotBeingSigned)?;
+    let (state, drafted) = (head.clone(), plan.clone());
+    let sweep = bridge.desk.workers.run(move || state.state().sweep_draft(&drafted)).await?;
+    Signing { bridge, id, plan, head, sweep: Arc::new(sweep) }.run().await
+}
+
+impl Signing {
+    async fn run(&self) -> anyhow::Result<Transaction> {
+        let graphs = stream::iter(self.plan.lots.clone()).map(|lot| self.store_graph(lot));
+        let graphs = graphs.buffer_unordered(LOTS_AT_ONCE).try_collect::<()>();
+        let begun = try_join_all(Part::of_sweep(&self.plan).map(|part| self.begin(part)));
+        let ((), begun) = tokio::try_join!(graphs, begun)?;
+
+        let covenants = try_join_all(begun.into_iter().map(|begun| self.finish(begun)));
+        let (covenants, rescuers, sweep) = tokio::try_join!(covenants, self.rescue(), self.seal())?;
+        let mut signed = covenants.into_iter().chain(rescuers);
+        Ok(signed
+            .try_fold(sweep, |sweep, (key, signatures)| sweep.attach(&key, &signatures))?
+            .finish()?)
+    }
+
+    async fn store_graph(&self, lot: LotId) -> anyhow::Result<()> {
+        let is_stored = |head: &Head| head.state().graphs.contains(&lot);
+        let mut heads = self.bridge.desk.replica.watch();
+        if is_stored(&heads.borrow()) {
+            return Ok(());
+        }
+        let (_, signatures) = self.finish(self.begin(Part::Graph(lot)).await?).await?;
+        let assemble = move |state: &State| {
+            let row = state.lots.get(&lot).ok_or(cosigner::Refusal::WrongLots)?;
+            anyhow::Ok(Arc::new(state.lot_graph(row)?.assemble(&signatures)?))
+        };
+        let signatures = self.work(assemble).await?;
+        let request = self.bridge.request(BridgeAction::StoreGraph { lot, signatures });
+        loop {
+            self.bridge.offer(request.clone());
+            if timeout(self.bridge.patience, heads.wait_for(is_stored)).await.is_ok() {
+                return Ok(());
+            }
+        }
+    }
+
+    async fn begin(&self, part: Part) -> anyhow::Result<Begun> {
+        let members = part.members(self.head.state(), &self.plan)?;
+        let sweep = self.sweep.clone();
+        let (batch, answers) = tokio::join!(
+            self.work(move |state| part.batch(state, &sweep)),
+            self.ask_all(&members, Call::Nonces { plan: self.id, part }),
+        );
+        let mut aggregator = Aggregator::new(batch?);
+        let sum = self.work(move |state| {
+            take_each(state, answers, |key, answer| {
+                matches!(answer, Answer::Nonces(nonces) if aggregator.add_nonces(key, nonces).is_ok())
+            })?;
+            Ok((aggregator.aggregate_nonces(), aggregator))
+        });
+        let (nonces, aggregator) = self.or_blame(sum.await).await;
+        Ok(Begun { part, members, aggregator, nonces: nonces? })
+    }
+
+    async fn finish(&self, begun: Begun) -> anyhow::Result<Signed> {
+        let Begun { part, members, mut aggregator, nonces } = begun;
+        let answers = self.ask_all(&members, Call::Shares { plan: self.id, part, nonces }).await;
+        let key = aggregator.batch().signers().joint_key();
+        let sum = self.work(move |state| {
+            take_each(state, answers, |key, answer| {
+                matches!(answer, Answer::Shares(shares) if aggregator.add_shares(key, shares).is_ok())
+            })?;
+            match aggregator.finish() {
+                Err(signing::Error::BadShares(keys)) => {
+                    let is_bad = |it: &_| state.key_of(*it).is_some_and(|key| keys.contains(&key));
+                    Err(members.into_iter().filter(is_bad).collect())
+                }
+                signatures => Ok(signatures),
+            }
+        });
+        Ok((key, self.or_blame(sum.await).await?))
+    }
+
+    /// Every signer is asked, though most have nothing to sign: a lone rescuer's silence could not
+    /// be told from the coordinator's own trouble.
+    async fn rescue(&self) -> anyhow::Result<Vec<Signed>> {
+        if self.plan.sweep.deposits.iter().all(|deposit| deposit.path == SweepPath::Covenant) {
+            return Ok(Vec::new());
+        }
+        let members: Vec<_> = self.plan.signers.members().collect();
+        let answers = self.ask_all(&members, Call::Rescue { plan: self.id }).await;
+        let sweep = self.sweep.clone();
+        let checked = self.work(move |state| {
+            let mut signed = Vec::new();
+            take_each(state, answers, |key, answer| {
+                let Answer::Rescue(signatures) = answer else { return false };
+                signed.push((*key, signatures.clone()));
+                signing::verify(key, &sweep.messages(key), signatures).is_ok()
+            })?;
+            Ok(signed)
+        });
+        Ok(self.or_blame(checked.await).await)
+    }
+
+    /// The Sweep, with the seal if it needs one.
+    async fn seal(&self) -> anyhow::Result<Draft> {
+        let (sweep, approval) = (Draft::clone(&self.sweep), Approval::Sweep { plan: self.id });
+        if sweep.seal_sighashes().is_empty() {
+            return Ok(sweep);
+        }
+        loop {
+            let head = self.bridge.desk.replica.head();
+            match self.bridge.peers.seal_drafts(&head, approval, vec![sweep.clone()]).await {
+                Ok(mut sealed) => return Ok(sealed.swap_remove(0)),
+                Err(error) => tracing::info!(plan = %self.id, %error, "no seal for a Sweep yet"),
+            }
+            sleep(self.bridge.patience / 4).await;
+        }
+    }
+
+    async fn work<T: Send + 'static>(&self, job: impl FnOnce(&State) -> T + Send + 'static) -> T {
+        let head = self.head.clone();
+        self.bridge.desk.workers.run(move || job(head.state())).await
+    }
+
+    async fn or_blame<T>(&self, result: Result<T, Vec<Member>>) -> T {
+        let culprits = match result {
+            Ok(value) => return value,
+            Err(culprits) => culprits,
+        };
+        loop {
+            self.blame(culprits.clone(), "bad nonces, shares or signatures").await;
+            sleep(self.bridge.patience / 2).await;
+        }
+    }
+
+    /// Accuses `culprits`, unless this node is cut off or would have refused the plan itself.
+    pub(super) async fn blame(&self, culprits: Vec<Member>, reason: &str) {
+        let Self { bridge, plan, sweep, .. } = self;
+        let Ok(head) = bridge.desk.fit_head() else { return };
+        if bridge.is_in_touch(&head).await
+            && checks::plan_fits_chain(head.state(), &bridge.desk.feed.view(), plan, sweep).is_ok()
+        {
+            bridge.accuse(culprits, reason);
+        }
+    }
+}
+
+/// Gives each answer to `take`, and names all whose answers it didn't accept.
+fn take_each(
+    state: &State,
+    answers: Vec<(Member, Answer)>,
+    mut take: impl FnMut(&XOnlyPublicKey, &Answer) -> bool,
+) -> Result<(), Vec<Member>> {
+    let mut is_taken = |member, answer| state.key_of(member).is_some_and(|key| take(&key, answer));
+    let refused = answers.iter().filter(|(member, answer)| !is_taken(*member, answer));
+    let culprits: Vec<_> = refused.map(|(member, _)| *member).collect();
+    if culprits.is_empty() { Ok(()) } else { Err(culprits) }
+}
