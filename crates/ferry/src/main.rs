@@ -1,8 +1,9 @@
 //! The one command of Ferrybridge.
 
+mod devnet;
 mod keelchain;
 
-use std::path::PathBuf;
+use std::{path::PathBuf, process::ExitCode};
 
 use clap::{Args, Parser};
 
@@ -10,6 +11,8 @@ use clap::{Args, Parser};
 #[derive(Parser)]
 #[command(version)]
 enum Cli {
+    /// Run a whole bridge on this machine, and show a deposit and a withdrawal crossing it.
+    Devnet(devnet::Arguments),
     /// Run the simulated base ledger.
     Keelchain(keelchain::Arguments),
     /// Order Quay's requests into blocks, as one of its sequencers.
@@ -31,8 +34,11 @@ struct Role {
     config: PathBuf,
 }
 
-fn main() -> anyhow::Result<()> {
+fn main() -> anyhow::Result<ExitCode> {
     match Cli::parse() {
+        Cli::Devnet(arguments) => {
+            return tokio::runtime::Runtime::new()?.block_on(devnet::run(arguments));
+        }
         Cli::Keelchain(arguments) => keelchain::run(arguments),
         Cli::Sequencer(role) => sequencer::main(&role.config),
         Cli::Relay(role) => relay::main(&role.config),
@@ -41,5 +47,6 @@ fn main() -> anyhow::Result<()> {
             tokio::runtime::Runtime::new()?.block_on(wallet::cli::run(arguments))
         }
         Cli::QuayBench(bench) => bench.main(),
-    }
+    }?;
+    Ok(ExitCode::SUCCESS)
 }
