@@ -23,10 +23,9 @@ pub struct Timing {
 }
 
 impl Timing {
-    /// The least time between blocks. Every block costs each sequencer the same votes and disk
-    /// flushes however little it holds, so this bounds what a trickle of requests can cost. It
-    /// fixes the views in a turn, so it must be the same on every sequencer.
-    pub const SLOT: Duration = Duration::from_millis(25);
+    /// Every block costs each sequencer the same votes and disk flushes however little it holds, so
+    /// blocks are spaced out by this. It fixes the views in a turn, so all sequencers must share it.
+    const SLOT: Duration = Duration::from_millis(50);
     /// How often a vote to skip a view, or a question to a peer, is repeated.
     pub(crate) const RETRY: Duration = Duration::from_millis(250);
 
@@ -39,6 +38,11 @@ impl Timing {
     /// How long a leader waits for work before it makes an empty block, to show that it is alive.
     pub fn heartbeat(&self) -> Duration {
         self.leader_timeout / 2
+    }
+
+    /// The least time between blocks.
+    pub(crate) fn slot(&self) -> Duration {
+        self.turn.min(Self::SLOT)
     }
 
     /// How long a view may take once its proposal has come.

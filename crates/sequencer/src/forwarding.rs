@@ -13,12 +13,14 @@ use ledger::{MAX_REQUEST_BYTES, Request, codec};
 use crate::pool::Budget;
 use crate::{Intake, offload};
 
-/// Requests wait at most this long to share a message, and a batch of signature checks.
+/// Requests wait at most this long to share a message.
 const GATHER: Duration = Duration::from_millis(20);
 const MESSAGE: Budget = Budget { requests: 4096, bytes: 2 * MAX_REQUEST_BYTES };
 /// Room for the count in front of a message's requests.
 const COUNT_BYTES: usize = 8;
-const MESSAGES_A_CHECK_MAX: usize = 16;
+const MESSAGES_A_CHECK_MAX: usize = 64;
+/// Messages from different peers wait at most this long to share a batch of checks.
+const CHECK_GAP: Duration = Duration::from_millis(10);
 /// A request that has waited this long may have missed the leader, and is sent again.
 const OVERDUE: Duration = Duration::from_millis(500);
 const TEND_EVERY: Duration = Duration::from_millis(250);
@@ -88,5 +90,6 @@ pub(crate) async fn receive(context: impl Runtime, intake: Intake, inbox: Inbox)
             tracing::warn!(%forger, "a sequencer forwarded a forged request");
             ignored_until.insert(forger, now + FORGER_IGNORED_FOR);
         }
+        context.sleep_until(now + CHECK_GAP).await;
     }
 }

@@ -89,6 +89,10 @@ impl TurnClock {
         Some(Opening { until: now + left.min(heartbeat), heartbeat: left >= heartbeat })
     }
 
+    fn next_slot(&self, now: SystemTime) -> SystemTime {
+        self.last_block.min(now) + self.timing.slot()
+    }
+
     /// An honest leader's last block may be late by as long as any proposal may take.
     fn is_overdue(&mut self, view: View, now: SystemTime) -> bool {
         self.age(view, now).is_some_and(|age| age > self.timing.turn + self.timing.leader_timeout)
@@ -142,8 +146,8 @@ impl<E: Clock> commonware_consensus::Application<E> for Turns {
             return None;
         }
         let opening = self.clock.lock().opening(view, now)?;
-        let slot = self.clock.lock().last_block.min(now) + Timing::SLOT;
-        runtime.sleep_until(slot).await;
+        let next_slot = self.clock.lock().next_slot(now);
+        runtime.sleep_until(next_slot).await;
         let block =
             self.application.propose(self.stage(&context), erase(ancestry), opening).await?;
         self.clock.lock().last_block = runtime.current();

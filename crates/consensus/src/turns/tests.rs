@@ -9,7 +9,7 @@ fn at(ms: u64) -> SystemTime {
     SystemTime::UNIX_EPOCH + Duration::from_millis(ms)
 }
 
-/// Turns of 30 s, which are views 1 to 1,200, 1,201 to 2,400, and so on.
+/// Turns of 30 s, which are views 1 to 600, 601 to 1,200, and so on.
 fn clock() -> TurnClock {
     let timing = Timing::new(Duration::from_secs(30));
     TurnClock { timing, turn: View::zero(), began: at(0), last_block: at(0) }
@@ -31,6 +31,6 @@ fn a_leader_that_overstays_is_refused_and_the_next_is_not() {
     assert!(!is_overdue(1, 0));
     assert!(!is_overdue(50, 31_200));
     assert!(is_overdue(51, 31_201));
-    assert!(!is_overdue(1_201, 90_000));
-    assert!(!is_overdue(1_202, 90_025));
+    assert!(!is_overdue(601, 90_000));
+    assert!(!is_overdue(602, 90_025));
 }

@@ -46,7 +46,7 @@ fn short_turns_go_round_all_twelve_under_load() {
 
 #[test]
 fn turns_shorter_than_a_view_still_make_blocks() {
-    for turn_ms in [25, 50] {
+    for turn_ms in [25, 50, 100] {
         simulate(4, turn_ms, async |mut world| {
             world.network.wires.lock().delay = Duration::from_millis(40);
             world.launch().await;
