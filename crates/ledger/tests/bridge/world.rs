@@ -64,7 +64,11 @@ impl World {
     }
 
     pub fn with(adjust: impl FnOnce(&mut Settings)) -> Self {
-        let cast = Cast::new(4, 4, 0).unwrap().without_sessions();
+        Self::of(Cast::new(4, 4, 0).unwrap(), adjust)
+    }
+
+    pub fn of(cast: Cast, adjust: impl FnOnce(&mut Settings)) -> Self {
+        let cast = cast.without_sessions();
         let (context, mut keelchain) = (&cast.context, Ledger::new(keelchain::Rules::default()));
         let mut settings = Settings::new(context.params().clone());
         adjust(&mut settings);
