@@ -19,6 +19,8 @@ enum Cli {
     Sequencer(Role),
     /// Follow Quay and serve its API, so that readers add no load to the sequencers.
     Relay(Role),
+    /// Front withdrawals, sign graphs and guard the vault, as one of the bridge's operators.
+    Operator(Role),
     /// Challenge false claims. It needs no coins.
     Watcher(Role),
     /// Deposit, send and withdraw coins.
@@ -42,6 +44,7 @@ fn main() -> anyhow::Result<ExitCode> {
         Cli::Keelchain(arguments) => keelchain::run(arguments),
         Cli::Sequencer(role) => sequencer::main(&role.config),
         Cli::Relay(role) => relay::main(&role.config),
+        Cli::Operator(role) => operator::main(&role.config),
         Cli::Watcher(role) => watcher::main(&role.config),
         Cli::Wallet(arguments) => {
             tokio::runtime::Runtime::new()?.block_on(wallet::cli::run(arguments))

@@ -18,7 +18,8 @@ const BUDGET_BYTES: usize = 64 << 20;
 const OVERHEAD_BYTES: usize = 1024;
 const MAX_SIGNATURE_JOBS: usize = 2;
 
-pub(crate) struct Forwarder {
+/// Takes the requests that are sent to a node with no vote.
+pub struct Forwarder {
     replica: Replica,
     upstream: Client,
     budget: Arc<Semaphore>,
@@ -26,7 +27,8 @@ pub(crate) struct Forwarder {
 }
 
 impl Forwarder {
-    pub(crate) fn new(replica: Replica, upstream: Client) -> Self {
+    /// Checks them against `replica`, and passes them to the nodes of `upstream`.
+    pub fn new(replica: Replica, upstream: Client) -> Self {
         let budget = Arc::new(Semaphore::new(BUDGET_BYTES));
         Self { replica, upstream, budget, signature_jobs: Semaphore::new(MAX_SIGNATURE_JOBS) }
     }

@@ -13,12 +13,11 @@ use std::sync::Arc;
 use anyhow::Context;
 pub use config::Config;
 pub use follow::{Stopped, follow};
+pub use forward::Forwarder;
 use ledger::{Genesis, codec};
 use node::{Monitor, Shutdown};
 use quay_client::Client;
 use replica::Replica;
-
-use crate::forward::Forwarder;
 
 /// The relay as a process, until SIGINT or SIGTERM.
 pub fn main(config_file: &Path) -> anyhow::Result<()> {
@@ -29,7 +28,7 @@ pub fn main(config_file: &Path) -> anyhow::Result<()> {
 
 /// Runs a relay until `shutdown`. If following stops, the relay stays up to show why in `/health`.
 pub async fn run(config: Config, shutdown: Shutdown) -> anyhow::Result<()> {
-    let replica = open_replica(&config)?;
+    let replica = open_replica(&config.genesis_file, &config.data_dir, &config.replica)?;
     let upstream = Client::new(replica.network().clone(), &config.upstream)?;
     let monitor = Monitor::new("relay");
     let _follower = tokio::spawn(shutdown.clone().run_until_cancelled_owned(follow(
@@ -44,10 +43,15 @@ pub async fn run(config: Config, shutdown: Shutdown) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn open_replica(config: &Config) -> anyhow::Result<Replica> {
-    let unusable = || format!("can't use the genesis {}", config.genesis_file.display());
-    let genesis = std::fs::read(&config.genesis_file).with_context(unusable)?;
+/// Opens the replica in `data_dir`, or starts one there from the genesis.
+pub fn open_replica(
+    genesis_file: &Path,
+    data_dir: &Path,
+    options: &replica::Options,
+) -> anyhow::Result<Replica> {
+    let unusable = || format!("can't use the genesis {}", genesis_file.display());
+    let genesis = std::fs::read(genesis_file).with_context(unusable)?;
     let genesis: Genesis = codec::decode(&genesis).with_context(unusable)?;
-    Replica::open(&config.data_dir, &genesis, config.replica.clone())
-        .with_context(|| format!("can't open {}", config.data_dir.display()))
+    Replica::open(data_dir, &genesis, options.clone())
+        .with_context(|| format!("can't open {}", data_dir.display()))
 }

@@ -211,11 +211,21 @@ impl Survey<'_> {
         claims
     }
 
+    /// Any batch's attempt is an innocent spender: a reorg can revive a race that the operator had
+    /// lost, after it gave the coin to another batch. A buried spend has been judged already, and
+    /// its attempt is forgotten.
     fn double_spenders(&self) -> Vec<OperatorId> {
+        let is_innocent = |by: Mined| {
+            self.state.is_buried(by.height)
+                || self
+                    .state
+                    .batches
+                    .iter()
+                    .any(|(id, _)| self.state.attempts.contains(&(*id, by.txid)))
+        };
         let broken = self.state.pledges.iter().filter(|((_, coin), pledge)| {
-            let is_attempt = |by: Mined| self.state.attempts.contains(&(pledge.batch, by.txid));
-            self.spend_of(coin).is_some_and(|(_, by)| !is_attempt(by))
-                && self.spend_of(&pledge.baton).is_none()
+            self.spend_of(&pledge.baton).is_none()
+                && self.spend_of(coin).is_some_and(|(_, by)| !is_innocent(by))
         });
         let operators: BTreeSet<_> = broken.map(|((operator, _), _)| *operator).collect();
         operators.into_iter().collect()

@@ -85,6 +85,28 @@ impl View {
         })
     }
 
+    /// What the block at `height` pays to `key`.
+    pub fn payments(&self, height: Height, key: OutputKey) -> impl Iterator<Item = Coin> {
+        self.block(height).into_iter().flat_map(move |block| {
+            block.paying(key).map(|output| Coin {
+                outpoint: OutPoint::new(block.txid(output.transaction), output.vout),
+                value: output.value,
+            })
+        })
+    }
+
+    /// The transactions that say they are Claims, oldest first.
+    pub fn claims(&self) -> impl Iterator<Item = (ClaimTag, Mined)> {
+        (self.first.0..).map(Height).zip(&self.blocks).flat_map(|(height, block)| {
+            block.claims.iter().map(move |(tag, txid)| (*tag, Mined { txid: *txid, height }))
+        })
+    }
+
+    /// Whether this block is on its branch.
+    pub fn holds(&self, block: BlockId) -> bool {
+        self.block_id(block.height) == Some(block)
+    }
+
     /// Where it saw this block, even if a reorg has taken it since.
     pub fn height_of(&self, hash: BlockHash) -> Option<Height> {
         let position = self.blocks.iter().rposition(|block| block.hash == hash);

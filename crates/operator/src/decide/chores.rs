@@ -1,0 +1,108 @@
+//! The wallet's payments to itself: splitting its float, gathering crumbs, making petty coins and
+//! funding seed trees.
+
+use bitcoin::{Amount, TxOut};
+use graph::{Coin, Payment};
+use ledger::bridge::BatchId;
+use params::Height;
+
+use super::{
+    fees::{LEISURELY, replacing},
+    funds::{is_petty, petty_value},
+    seeds,
+    selection::Need,
+    turn::{Outcome, Turn},
+};
+
+/// How many petty coins are made at once, when half as many are left.
+const PETTY_COINS: usize = 8;
+/// A petty coin that has shrunk to this share is gathered in.
+const PETTY_PER_WORN: u64 = 4;
+/// Float below this share of a full batch is a crumb: a Payout has room for only eight coins.
+const BATCH_PER_CRUMB: u64 = 8;
+const CRUMBS: std::ops::RangeInclusive<usize> = 8..=64;
+const OUTPUT_VBYTES: u64 = 43;
+
+/// Payments that are not buried yet. Their coins are kept out of Payouts until they are.
+#[derive(Debug, Default)]
+pub(super) struct Chores {
+    /// Each with the last block at which it was seen unmined.
+    under_way: Vec<(Payment, Height)>,
+    /// The first batch made since this operator started. An earlier run may have offered any coin
+    /// for an earlier one, in a request that has yet to land.
+    first_own_batch: Option<BatchId>,
+}
+
+impl Chores {
+    pub(super) fn hold_coins(&self, turn: &mut Turn) {
+        self.under_way.iter().for_each(|(payment, _)| turn.funds.take(&payment.funding));
+    }
+
+    pub(super) fn run(&mut self, turn: &mut Turn) -> Outcome {
+        let (state, tip) = (turn.sight.state, turn.sight.tip());
+        let roots = seeds::restock(turn)?;
+        let next_batch = BatchId(state.counters.get(&()).map_or(0, |it| it.batches));
+        let first_own = *self.first_own_batch.get_or_insert(next_batch);
+        let is_busy = self.under_way.iter().any(|(it, _)| turn.wallet.has(&it.funding))
+            || state.batches.range(..first_own).any(|(_, batch)| batch.mined.is_none());
+        if !is_busy && let Some(payment) = plan(turn, roots)? {
+            turn.funds.take(&payment.funding);
+            self.under_way.push((payment, tip));
+        }
+        for (payment, unmined_at) in &mut self.under_way {
+            if turn.wallet.has(&payment.funding) {
+                *unmined_at = tip;
+                if payment.fee_rate < turn.going_rate() {
+                    let bid = LEISURELY.bid(turn.going_rate(), 0);
+                    payment.fee_rate = bid.max(replacing(payment.fee_rate));
+                }
+                turn.send(payment.draft(turn.context().wallet(turn.keys.id)?)?)?;
+            }
+        }
+        self.under_way.retain(|(_, at)| tip.since(*at) <= state.params().burial_blocks.into());
+        Ok(())
+    }
+}
+
+fn plan(turn: &Turn, mut outputs: Vec<TxOut>) -> Result<Option<Payment>, graph::Error> {
+    let (params, own) = (turn.sight.state.params(), turn.context().wallet(turn.keys.id)?);
+    let worn = petty_value(params) / PETTY_PER_WORN;
+    let sound_petty = turn.wallet.coins().filter(|it| is_petty(params, it) && it.value > worn);
+    if sound_petty.count() <= PETTY_COINS / 2 {
+        outputs.extend(vec![own.holding(petty_value(params)); PETTY_COINS]);
+    }
+    let (petty, float): (Vec<_>, Vec<_>) = turn.funds.idle().partition(|it| is_petty(params, it));
+    let crumb = turn.sight.state.settings().batch_max / BATCH_PER_CRUMB;
+    let crumbs: Vec<_> =
+        float.iter().filter(|it| it.value < crumb).take(*CRUMBS.end()).copied().collect();
+    let fee_rate = LEISURELY.bid(turn.going_rate(), 0);
+    // A petty coin's worth is left over, for higher fees later.
+    let amount = outputs.iter().map(|it| it.value).sum::<Amount>() + petty_value(params);
+    let mut funding = if let Some((coin, pieces)) = split(turn, &float, amount) {
+        outputs.extend(vec![own.holding((coin.value - amount) / pieces); pieces as usize - 1]);
+        vec![coin]
+    } else if CRUMBS.contains(&crumbs.len())
+        && crumbs.iter().map(|it| it.value).sum::<Amount>() > amount
+    {
+        crumbs
+    } else {
+        let vbytes = OUTPUT_VBYTES * outputs.len() as u64;
+        let need = Need { amount, vbytes, fee_rate, coins_max: *CRUMBS.end() };
+        let Some(funding) = need.select(&float).filter(|_| !outputs.is_empty()) else {
+            return Ok(None);
+        };
+        funding
+    };
+    funding.extend(petty.into_iter().filter(|it| it.value <= worn).take(*CRUMBS.end()));
+    Ok(Some(Payment { funding, outputs, fee_rate }))
+}
+
+/// The coin to split once it has paid `amount`, and into how many, if the wallet has too few.
+fn split(turn: &Turn, idle_float: &[Coin], amount: Amount) -> Option<(Coin, u64)> {
+    let (state, wanted) = (turn.sight.state, turn.policy.coins.max(1));
+    let piece = (turn.wallet.balance() / wanted).max(state.settings().batch_max / 2);
+    let useful = turn.wallet.coins().filter(|coin| coin.value >= piece / 2).count() as u64;
+    let largest = *idle_float.iter().max_by_key(|coin| coin.value)?;
+    let pieces = largest.value.checked_sub(amount)?.to_sat() / piece.to_sat();
+    (useful < wanted / 2 && pieces >= 2).then_some((largest, pieces))
+}

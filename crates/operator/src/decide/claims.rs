@@ -1,0 +1,134 @@
+//! Carrying a reserved lot through to its Take: branches, then Claim and Release, then the wait.
+
+use std::collections::BTreeMap;
+
+use bitcoin::{FeeRate, OutPoint};
+use graph::{Claimant, Draft, Release};
+use ledger::bridge::{Approval, BridgeAction, Lot, LotId, LotStatus, Reservation};
+use params::Height;
+
+use super::{
+    Duty, SeedStatus,
+    bumps::Bumps,
+    fees::{LEISURELY, Ladder, replacing, scale},
+    turn::{Outcome, Turn, report},
+    wallet::first_input,
+};
+
+/// For a Release whose Claim was mined without it. It reaches 128 times the going rate four blocks
+/// before a Challenge could cost the stake.
+const URGENT: Ladder = Ladder { calm_blocks: 0, step_percent: 200, steps_max: 7 };
+/// Quay approves 32 Releases a claim. The rest are kept for when there is a deadline.
+const LEISURELY_RELEASES_MAX: usize = 16;
+
+/// The block since which each claim has been waiting for its branches, or for its Claim.
+#[derive(Debug, Default)]
+pub(super) struct Claims(BTreeMap<LotId, Height>);
+
+impl Claims {
+    pub(super) fn run(&mut self, turn: &mut Turn, bumps: &mut Bumps) {
+        let (me, tip) = (turn.keys.id, turn.sight.tip());
+        let earlier = std::mem::take(&mut self.0);
+        for (&id, lot) in turn.sight.state.lots.iter() {
+            match &lot.status {
+                LotStatus::Reserved(held)
+                    if held.operator == me && turn.sight.view.spender(&held.ticket).is_none() =>
+                {
+                    let since = earlier.get(&id).copied().unwrap_or(tip);
+                    self.0.insert(id, since);
+                    report("claim", claim(turn, bumps, (lot, held), tip.since(since)));
+                }
+                LotStatus::Released { operator, gate } if *operator == me => {
+                    report("take", take(turn, lot, *gate));
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
+fn claim(
+    turn: &mut Turn,
+    bumps: &mut Bumps,
+    (lot, held): (&Lot, &Reservation),
+    waited_blocks: u32,
+) -> Outcome {
+    let (state, going) = (turn.sight.state, turn.going_rate());
+    let graph = state.claim_graph(lot, held.operator)?;
+    let seed = state.seed_of(lot, Claimant::Operator(held.operator))?;
+    let (ladder, waited_blocks, claim) = match turn.wallet.seed_status(turn.context(), seed)? {
+        SeedStatus::Behind(branches) => {
+            return mine_branches(turn, bumps, branches, LEISURELY.needed(going, waited_blocks));
+        }
+        SeedStatus::Ready => (LEISURELY, waited_blocks, Some(turn.sign(graph.claim().clone())?)),
+        SeedStatus::Gone => {
+            let mined = turn.sight.view.spender(&first_input(graph.claim()));
+            (URGENT, mined.map_or(u32::MAX, |it| it.height.depth_at(turn.sight.tip())), None)
+        }
+    };
+    let funded = held.releases.iter().filter(|(_, release)| turn.wallet.has(&release.funding));
+    let best = funded.max_by_key(|(_, release)| release.fee_rate);
+    let may_ask = claim.is_none() || held.releases.len() < LEISURELY_RELEASES_MAX;
+    let id = LotId(lot.output.number);
+    if best.is_none_or(|(_, it)| may_ask && it.fee_rate < ladder.needed(going, waited_blocks)) {
+        ask_again(turn, (id, held), best.map(|(_, it)| it), ladder.bid(going, waited_blocks));
+    }
+    let Some((change, release)) = best else { return Ok(()) };
+    let draft = release.draft(state.context(lot.signers.roster)?, &graph)?;
+    turn.send_sealed(Approval::Release { lot: id, txid: change.outpoint.txid }, draft, claim)
+}
+
+fn ask_again(
+    turn: &mut Turn,
+    (id, held): (LotId, &Reservation),
+    old: Option<&Release>,
+    bid: FeeRate,
+) {
+    if turn.is_pending(|it| matches!(it, BridgeAction::Release { lot, .. } if *lot == id)) {
+        return;
+    }
+    let kept = old.map(|old| old.funding.clone());
+    let Some(funding) = kept.or_else(|| Some(vec![turn.funds.take_petty()?])) else { return };
+    let fee_rate = old.map_or(bid, |old| bid.max(replacing(old.fee_rate)));
+    let release = Release { receipts: held.receipts.clone(), funding, fee_rate };
+    turn.request(BridgeAction::Release { lot: id, release });
+}
+
+/// Branches pay the normal rate. Above that, a bump of the last pays for the whole path.
+fn mine_branches(
+    turn: &mut Turn,
+    bumps: &mut Bumps,
+    branches: Vec<Draft>,
+    rate: FeeRate,
+) -> Outcome {
+    let last_fee = branches.last().map(Draft::fee);
+    let signed = branches.into_iter().map(|it| turn.sign(it)).collect::<Result<Vec<_>, _>>()?;
+    turn.duties.push(Duty::Send(signed.clone()));
+    if let Some(last) = signed.last().zip(last_fee)
+        && rate > turn.sight.state.params().normal_fee_rate
+    {
+        bumps.raise(turn, last, scale(rate, 100 * signed.len() as u64));
+    }
+    Ok(())
+}
+
+fn take(turn: &mut Turn, lot: &Lot, gate: OutPoint) -> Outcome {
+    let (state, view, me) = (turn.sight.state, turn.sight.view, turn.keys.id);
+    if view.spender(&gate).is_some() {
+        return Ok(());
+    }
+    let (tree, index) = state.seed_of(lot, Claimant::Operator(me))?;
+    // A Claim that has left the view is older than any Take's wait.
+    let mined = view.spender(&tree.seed(turn.context(), index)?).map_or(Height(0), |it| it.height);
+    let depth = mined.depth_at(turn.sight.tip());
+    let Some(waited_blocks) = depth.checked_sub(state.params().take_blocks.into()) else {
+        return Ok(());
+    };
+    let signatures = state.graphs.get(&LotId(lot.output.number)).and_then(|it| it.claims.get(&me));
+    let draft = state.claim_graph(lot, me)?.take(
+        signatures.ok_or(graph::Error::OtherGraph)?,
+        turn.context().wallet(me)?.script_pubkey(),
+        LEISURELY.bid(turn.going_rate(), waited_blocks),
+    )?;
+    turn.send(draft)
+}

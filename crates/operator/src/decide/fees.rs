@@ -1,0 +1,53 @@
+//! Fee rates that rise with delay.
+
+use bitcoin::{Amount, FeeRate};
+
+/// A bid is this far above what is needed, so that a small drift doesn't force another.
+const MARGIN_PERCENT: u64 = 110;
+/// A replacement must add one unit a vbyte. The second covers rounding.
+const REPLACEMENT_STEP: FeeRate = FeeRate::from_sat_per_vb_u32(2);
+
+/// How the rate that a transaction needs grows with each block that it waits.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Ladder {
+    /// The blocks for which the going rate is enough. A transaction may miss one by bad timing.
+    pub(super) calm_blocks: u32,
+    /// Each later block multiplies the rate by this.
+    pub(super) step_percent: u64,
+    /// For this many blocks at most.
+    pub(super) steps_max: u32,
+}
+
+/// For what has no deadline: up to about four times the going rate.
+pub(super) const LEISURELY: Ladder = Ladder { calm_blocks: 2, step_percent: 125, steps_max: 6 };
+
+impl Ladder {
+    /// The least rate that is good enough after `waited_blocks`.
+    pub(super) fn needed(self, going: FeeRate, waited_blocks: u32) -> FeeRate {
+        let steps = waited_blocks.saturating_sub(self.calm_blocks).min(self.steps_max);
+        (0..steps).fold(going, |rate, _| scale(rate, self.step_percent))
+    }
+
+    /// What to offer after `waited_blocks`.
+    pub(super) fn bid(self, going: FeeRate, waited_blocks: u32) -> FeeRate {
+        scale(self.needed(going, waited_blocks), MARGIN_PERCENT)
+    }
+}
+
+pub(super) fn scale(rate: FeeRate, percent: u64) -> FeeRate {
+    FeeRate::from_sat_per_kwu(rate.to_sat_per_kwu().saturating_mul(percent) / 100)
+}
+
+/// The least rate that replaces a transaction of the same size.
+pub(super) fn replacing(rate: FeeRate) -> FeeRate {
+    let sum = rate.to_sat_per_kwu().saturating_add(REPLACEMENT_STEP.to_sat_per_kwu());
+    FeeRate::from_sat_per_kwu(sum)
+}
+
+pub(super) fn rate_of(fee: Amount, vbytes: u64) -> FeeRate {
+    FeeRate::from_sat_per_kwu(fee.to_sat().saturating_mul(250).div_ceil(vbytes.max(1)))
+}
+
+pub(super) fn fee_at(rate: FeeRate, vbytes: u64) -> Amount {
+    rate.fee_vb(vbytes).unwrap_or(Amount::MAX_MONEY).min(Amount::MAX_MONEY)
+}

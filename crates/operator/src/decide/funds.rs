@@ -1,0 +1,124 @@
+//! Which coins are free for what.
+//!
+//! Quay bars an operator whose Payout's funding is spent by anything but a Payout. So coins come in
+//! two kinds, told apart by their value alone. *Float* funds Payouts. *Petty* coins pay for all else
+//! that a stranger could hold back and send later, such as a bump.
+
+use std::collections::BTreeSet;
+
+use bitcoin::{Amount, OutPoint};
+use graph::{Coin, OperatorId};
+use ledger::{
+    State,
+    bridge::{BatchId, BridgeAction, Hold, LotStatus},
+};
+use params::Params;
+
+use super::{Mempool, Sight, Spending, Wallet, fees::fee_at};
+
+/// A new petty coin pays for this much at the normal rate: a full Release at 400 times it.
+const PETTY_VBYTES: u64 = 500_000;
+
+pub(super) fn petty_value(params: &Params) -> Amount {
+    fee_at(params.normal_fee_rate, PETTY_VBYTES)
+}
+
+pub(super) fn is_petty(params: &Params, coin: &Coin) -> bool {
+    coin.value <= petty_value(params) * 2
+}
+
+/// The wallet's coins during one step.
+pub(super) struct Funds<'a> {
+    operator: OperatorId,
+    sight: &'a Sight<'a>,
+    wallet: &'a Wallet,
+    mempool: &'a Mempool,
+    taken: BTreeSet<OutPoint>,
+}
+
+impl<'a> Funds<'a> {
+    pub(super) fn new(
+        operator: OperatorId,
+        sight: &'a Sight<'a>,
+        (wallet, mempool): (&'a Wallet, &'a Mempool),
+    ) -> Self {
+        let mut funds = Self { operator, sight, wallet, mempool, taken: BTreeSet::new() };
+        sight.pending.iter().for_each(|action| funds.take(funding_of(action)));
+        for (_, receipt) in sight.state.receipts_of(operator) {
+            if let Hold::Release(lot) = receipt.hold
+                && let Some(LotStatus::Reserved(held)) =
+                    sight.state.lots.get(&lot).map(|it| &it.status)
+            {
+                held.releases.iter().for_each(|(_, release)| funds.take(&release.funding));
+            }
+        }
+        funds
+    }
+
+    /// Keeps these coins from any other use.
+    pub(super) fn take(&mut self, coins: &[Coin]) {
+        self.taken.extend(coins.iter().map(|coin| coin.outpoint));
+    }
+
+    /// Coins of either kind that nothing has a call on.
+    pub(super) fn idle(&self) -> impl Iterator<Item = Coin> {
+        self.untaken().filter(|coin| {
+            self.mempool.spendings.get(&coin.outpoint) == Some(&Spending::Unspent)
+                && !self.sight.state.pledges.contains(&(self.operator, coin.outpoint))
+        })
+    }
+
+    /// Takes the largest idle petty coin.
+    pub(super) fn take_petty(&mut self) -> Option<Coin> {
+        let petty = self.idle().filter(|coin| is_petty(self.sight.state.params(), coin));
+        let coin = petty.max_by_key(|coin| coin.value)?;
+        self.take(&[coin]);
+        Some(coin)
+    }
+
+    /// The float that may fund a Payout of `batch`, as three ever larger sets: what is pledged to
+    /// it already, then idle coins too, then those of lost races too. A reorg could revive a lost
+    /// race, and the two Payouts would then be in each other's way.
+    pub(super) fn for_payout(&self, batch: BatchId) -> [Vec<Coin>; 3] {
+        let state = self.sight.state;
+        let mut sets = [const { Vec::new() }; 3];
+        let float = self.untaken().filter(|coin| !is_petty(state.params(), coin));
+        for coin in float.filter(|coin| self.is_clear_for(state, coin, batch)) {
+            let first_set = match state.pledges.get(&(self.operator, coin.outpoint)) {
+                Some(pledge) if pledge.batch == batch => 0,
+                None => 1,
+                Some(pledge)
+                    if state.may_fund(self.operator, coin.outpoint, batch)
+                        && self.sight.view.spender(&pledge.baton).is_some() =>
+                {
+                    2
+                }
+                Some(_) => continue,
+            };
+            sets[first_set..].iter_mut().for_each(|set| set.push(coin));
+        }
+        sets
+    }
+
+    /// Whether nothing in the mempool spends `coin`, but perhaps an earlier try at `batch`.
+    pub(super) fn is_clear_for(&self, state: &State, coin: &Coin, batch: BatchId) -> bool {
+        match self.mempool.spendings.get(&coin.outpoint) {
+            Some(Spending::Unspent) => true,
+            Some(Spending::Waiting(rival)) => state.attempts.contains(&(batch, rival.txid)),
+            Some(Spending::Mined) | None => false,
+        }
+    }
+
+    fn untaken(&self) -> impl Iterator<Item = Coin> {
+        self.wallet.coins().filter(|coin| !self.taken.contains(&coin.outpoint))
+    }
+}
+
+pub(super) fn funding_of(action: &BridgeAction) -> &[Coin] {
+    match action {
+        BridgeAction::Pay { offer, .. } => &offer.funding,
+        BridgeAction::Release { release, .. } => &release.funding,
+        BridgeAction::Merge(merge) => &merge.funding,
+        _ => &[],
+    }
+}

@@ -1,0 +1,264 @@
+//! All that an operator decides. Nothing here does I/O or reads a clock.
+//!
+//! | module | decides |
+//! | --- | --- |
+//! | `lanes`, `payouts` | which batches to pay, when, and at what fee |
+//! | `credit`, `claims` | which lots to claim, and each step to their Takes |
+//! | `vetoes`, `late`, `scrutiny` | which claims to kill, and when to stop trusting Quay |
+//! | `wallet`, `funds`, `selection`, `chores`, `seeds` | which coins pay for what |
+
+mod bumps;
+mod chores;
+mod claims;
+mod credit;
+mod fees;
+mod funds;
+mod lanes;
+mod late;
+mod payouts;
+mod scrutiny;
+mod seeds;
+mod selection;
+mod sight;
+mod turn;
+mod vetoes;
+mod wallet;
+
+use bitcoin::OutPoint;
+use graph::{ClaimTag, Claimant, Merge};
+pub use lanes::{OpenBatch, open_batches};
+use ledger::{
+    State,
+    bridge::{BlockId, BridgeAction, Member, Mined},
+};
+use params::Height;
+pub use scrutiny::{Breach, Scrutiny};
+pub use sight::{Duty, Keys, Mempool, Rival, Sight, Spending};
+pub use wallet::{SeedStatus, Wallet};
+
+use self::{
+    funds::Funds,
+    turn::{Turn, report},
+};
+use crate::Policy;
+
+/// Work that follows blocks is also done this often, in case a call failed.
+const REPEAT_MS: u64 = 2_000;
+
+/// The blocks for which some work was last done, and when.
+#[derive(Debug, Clone, Copy, Default)]
+struct Done(Option<(Option<BlockId>, BlockId, u64)>);
+
+impl Done {
+    fn at(sight: &Sight) -> Self {
+        Self(Some((sight.view.tip(), sight.checked.keelchain().tip, sight.now_ms)))
+    }
+
+    fn is_stale(self, sight: &Sight) -> bool {
+        self.0.is_none_or(|(own_tip, quay_tip, at_ms)| {
+            (own_tip, quay_tip) != (sight.view.tip(), sight.checked.keelchain().tip)
+                || sight.now_ms >= at_ms + REPEAT_MS
+        })
+    }
+}
+
+/// One operator's judgement. What it remembers only saves time and fees.
+///
+/// Whenever either ledger moves, and every few tens of milliseconds while it has questions: bring
+/// the [`Wallet`] level, ask Keelchain its [`questions`](Self::questions), and [`step`](Self::step).
+#[derive(Debug)]
+pub struct Operator {
+    keys: Keys,
+    policy: Policy,
+    wallet: Wallet,
+    races: payouts::Races,
+    claims: claims::Claims,
+    bumps: bumps::Bumps,
+    chores: chores::Chores,
+    vetoes: vetoes::Vetoes,
+    due_vetoes: Vec<vetoes::Veto>,
+    merge: Option<Merge>,
+    breach: Option<Breach>,
+    guarded: Done,
+    tended: Done,
+    /// Whether its last round left requests whose answers call for another.
+    awaits_answers: bool,
+}
+
+impl Operator {
+    /// An operator that knows nothing but who it is.
+    pub fn new(keys: Keys, policy: Policy, state: &State) -> Result<Self, graph::Error> {
+        Ok(Self {
+            wallet: Wallet::new(state.founding_context(), keys.id)?,
+            keys,
+            policy,
+            races: Default::default(),
+            claims: Default::default(),
+            bumps: Default::default(),
+            chores: Default::default(),
+            vetoes: Default::default(),
+            due_vetoes: Vec::new(),
+            merge: None,
+            breach: None,
+            guarded: Done::default(),
+            tended: Done::default(),
+            awaits_answers: false,
+        })
+    }
+
+    /// Who it is.
+    pub fn keys(&self) -> &Keys {
+        &self.keys
+    }
+
+    /// Its coins.
+    pub fn wallet(&self) -> &Wallet {
+        &self.wallet
+    }
+
+    /// Its coins, to bring them level with the view.
+    pub fn wallet_mut(&mut self) -> &mut Wallet {
+        &mut self.wallet
+    }
+
+    /// Why it has stopped fronting for good, if it found a reason itself.
+    pub fn breach(&self) -> Option<&Breach> {
+        self.breach.as_ref()
+    }
+
+    /// The gate that Quay's claim on each lot would have. A claim may be older than the view, so
+    /// an operator that starts looks these up and tells [`Operator::remember_claims`] what it finds.
+    pub fn escape_gates(state: &State) -> Vec<(ClaimTag, OutPoint)> {
+        let gates = state.lots.iter().filter_map(|(id, lot)| {
+            let txid = vetoes::claim_id(state, lot, Claimant::Quay).ok()?;
+            let tag = ClaimTag { lot: id.0, claimant: Claimant::Quay };
+            Some((tag, OutPoint::new(txid, vetoes::GATE_VOUT)))
+        });
+        gates.collect()
+    }
+
+    /// Takes those of [`Operator::escape_gates`] that are on Keelchain, to veto them.
+    pub fn remember_claims(&mut self, gates: impl IntoIterator<Item = (ClaimTag, OutPoint)>) {
+        let claim = |gate: OutPoint| Mined { txid: gate.txid, height: Height::default() };
+        self.vetoes.older = gates.into_iter().map(|(tag, gate)| (tag, claim(gate))).collect();
+        self.guarded = Done::default();
+    }
+
+    /// The outputs whose spenders it needs to know now, if it needs the mempool at all.
+    pub fn questions(&self, sight: &Sight) -> Option<Vec<OutPoint>> {
+        if !self.wallet.is_level_with(sight.view) {
+            return None;
+        }
+        let open = if self.is_fronting(sight) {
+            open_batches(sight.state, sight.view)
+        } else {
+            Vec::new()
+        };
+        let payable = open.iter().filter(|it| sight.state.may_pay(self.keys.id, it.batch).is_ok());
+        let mut questions: Vec<_> = payable.map(|it| it.baton.outpoint).collect();
+        if questions.is_empty() && !self.is_round_due(sight) {
+            return None;
+        }
+        questions.extend(self.wallet.coins().map(|coin| coin.outpoint));
+        Some(questions)
+    }
+
+    /// What to do now. `mempool` answers its questions about this same sight, if it had any and
+    /// Keelchain replied.
+    pub fn step(&mut self, sight: &Sight, mempool: Option<&Mempool>) -> Vec<Duty> {
+        let mut duties = Vec::from_iter(self.guard(sight));
+        let is_behind = sight.state.tip().since(sight.tip()) > 1;
+        if sight.is_caught_up && (is_behind || self.is_stopped(sight)) {
+            let open = open_batches(sight.state, sight.view).into_iter();
+            duties.extend(open.filter_map(|open| payouts::pass(sight, self.keys.id, open)));
+        }
+        if let Some(mempool) = mempool.filter(|_| self.wallet.is_level_with(sight.view)) {
+            duties.extend(self.spend(sight, mempool));
+        }
+        duties
+    }
+
+    fn is_stopped(&self, sight: &Sight) -> bool {
+        sight.is_betrayed || self.breach.is_some()
+    }
+
+    fn is_fronting(&self, sight: &Sight) -> bool {
+        sight.is_current() && !self.is_stopped(sight)
+    }
+
+    fn is_round_due(&self, sight: &Sight) -> bool {
+        self.tended.is_stale(sight)
+            || (self.awaits_answers && !sight.pending.iter().any(is_of_a_round))
+    }
+
+    /// Needs no coins and no word from Quay, so it goes on whatever else has stopped.
+    fn guard(&mut self, sight: &Sight) -> Option<Duty> {
+        if !self.guarded.is_stale(sight) {
+            return None;
+        }
+        self.guarded = Done::at(sight);
+        let findings = self.vetoes.run(&self.keys, sight, self.policy.doubt_ms);
+        let mut strange = lanes::strange_spends(sight.state, sight.view).into_iter();
+        let rogue = strange.find(|spend| sight.has_seen(sight.state, spend.height));
+        let recorded = sight.state.alarms.iter().next();
+        self.breach = (self.breach.take().or(findings.breach))
+            .or(rogue.map(|spend| Breach::RogueSeal(spend.txid)))
+            .or(recorded.map(|(_, alarm)| Breach::Recorded(alarm.clone())));
+        self.due_vetoes = findings.vetoes;
+        let vetoes: Vec<_> = self.due_vetoes.iter().map(|it| it.transaction.clone()).collect();
+        (!vetoes.is_empty()).then_some(Duty::Send(vetoes))
+    }
+
+    fn spend(&mut self, sight: &Sight, mempool: &Mempool) -> Vec<Duty> {
+        let (is_fronting, is_round_due) = (self.is_fronting(sight), self.is_round_due(sight));
+        let (keys, policy, wallet) = (&self.keys, &self.policy, &self.wallet);
+        let funds = Funds::new(keys.id, sight, (wallet, mempool));
+        let turn = &mut Turn { keys, policy, sight, wallet, mempool, funds, duties: Vec::new() };
+        self.chores.hold_coins(turn);
+        if is_fronting {
+            self.races.run(turn, &open_batches(sight.state, sight.view));
+        }
+        if !is_round_due {
+            return std::mem::take(&mut turn.duties);
+        }
+        self.merge.iter().for_each(|merge| turn.funds.take(&merge.funding));
+        self.bumps.begin(turn);
+        if sight.is_current() {
+            self.claims.run(turn, &mut self.bumps);
+        }
+        late::bump(turn, &mut self.bumps, &self.due_vetoes);
+        if is_fronting {
+            report("merge", credit::finish_merge(turn, self.merge.as_ref()));
+            credit::spend(turn);
+            report("chores", self.chores.run(turn));
+            if sight.state.may_return(Member::Operator(keys.id))
+                && !sight.pending.contains(&BridgeAction::Return)
+            {
+                turn.request(BridgeAction::Return);
+            }
+        }
+        let duties = std::mem::take(&mut turn.duties);
+        self.note_round(sight, &duties);
+        duties
+    }
+
+    fn note_round(&mut self, sight: &Sight, duties: &[Duty]) {
+        self.tended = Done::at(sight);
+        self.awaits_answers = sight.pending.iter().any(is_of_a_round);
+        for duty in duties {
+            let Duty::Request(action) = duty else { continue };
+            self.awaits_answers |= is_of_a_round(action);
+            if let BridgeAction::Merge(merge) = action {
+                self.merge = Some(merge.clone());
+            }
+        }
+    }
+}
+
+/// Whether the answer to a request opens the way to more of a round's work.
+fn is_of_a_round(action: &BridgeAction) -> bool {
+    matches!(
+        action,
+        BridgeAction::Release { .. } | BridgeAction::Merge(_) | BridgeAction::CashIn { .. }
+    )
+}

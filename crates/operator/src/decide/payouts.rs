@@ -1,0 +1,198 @@
+//! Getting every batch mined. `journal/payout-racing.md` says how the rules were chosen.
+//!
+//! One rule serves for a dead operator, a pin, an eviction, a jump in fees and a reorg: a batch is
+//! *attended* while the mempool holds a spend of its baton that pays enough for the batch's age,
+//! whoever's that is. An operator whose turn has come pays any batch that isn't.
+
+use std::collections::BTreeMap;
+
+use bitcoin::{Amount, FeeRate, OutPoint, Txid};
+use graph::{Coin, OperatorId};
+use ledger::{
+    State,
+    bridge::{Approval, BridgeAction, FUNDING_COINS_MAX, Member, Offer, Payer},
+};
+use params::{DUST_VALUE, Height, Params};
+
+use super::{
+    Duty, OpenBatch, Rival, Sight, Spending,
+    fees::{Ladder, rate_of, replacing},
+    selection::Need,
+    turn::{Outcome, Turn, report},
+};
+
+/// It reaches 17 times the going rate with three blocks of the 2 hours to spare.
+const LADDER: Ladder = Ladder { calm_blocks: 2, step_percent: 150, steps_max: 7 };
+/// After this many blocks nobody waits for its rank.
+const STAGGER_BLOCKS: u32 = 4;
+/// A batch this old is late, however recently this operator started or a reorg reopened it.
+const LATE_BLOCKS: u32 = Params::PAYOUT_BLOCKS as u32 / 2;
+/// A Payout that was just sent needs a moment to show in the mempool.
+const RESEND_MS: u64 = 50;
+
+/// The race for one baton.
+#[derive(Debug, Clone, Copy)]
+struct Race {
+    opened: Height,
+    unattended_since_ms: Option<u64>,
+    sent: Option<(Txid, u64)>,
+}
+
+/// The races that this operator has seen open. Losing them costs only time.
+#[derive(Debug, Default)]
+pub(super) struct Races(BTreeMap<OutPoint, Race>);
+
+impl Races {
+    pub(super) fn run(&mut self, turn: &mut Turn, open: &[OpenBatch]) {
+        self.0.retain(|baton, _| open.iter().any(|it| it.baton.outpoint == *baton));
+        let mut oldest_first = open.to_vec();
+        oldest_first.sort_by_key(|it| it.id);
+        for open in oldest_first {
+            let fresh = Race { opened: turn.sight.tip(), unattended_since_ms: None, sent: None };
+            let race = self.0.entry(open.baton.outpoint).or_insert(fresh);
+            if turn.sight.state.may_pay(turn.keys.id, open.batch).is_ok() {
+                report("payout", race.run(turn, open));
+            }
+        }
+    }
+}
+
+impl Race {
+    fn run(&mut self, turn: &mut Turn, open: OpenBatch) -> Outcome {
+        let (tip, now_ms) = (turn.sight.tip(), turn.sight.now_ms);
+        let waited_blocks =
+            tip.since(self.opened).max(tip.since(open.batch.made).saturating_sub(LATE_BLOCKS));
+        let needed = LADDER.needed(turn.going_rate(), waited_blocks);
+        let rival = match turn.mempool.spendings.get(&open.baton.outpoint) {
+            Some(Spending::Unspent) => None,
+            Some(Spending::Waiting(rival)) if rival.mining_rate() < needed => Some(*rival),
+            _ => {
+                self.unattended_since_ms = None;
+                return Ok(());
+            }
+        };
+        let since_ms = *self.unattended_since_ms.get_or_insert(now_ms);
+        if now_ms - since_ms < delay_ms(turn, open, waited_blocks) {
+            return Ok(());
+        }
+        let vbytes = least_vbytes(turn, open)?;
+        let entry_rate = rival.map_or(FeeRate::ZERO, |rival| rival.replaced_at(vbytes));
+        let best = best_offer(turn, open).filter(|(_, offer)| offer.fee_rate >= entry_rate);
+        if best.is_none_or(|(_, offer)| offer.fee_rate < needed) {
+            let fee_rate = LADDER.bid(turn.going_rate(), waited_blocks).max(entry_rate);
+            make_offer(turn, open, vbytes, fee_rate);
+        }
+        let Some((txid, offer)) = best else { return Ok(()) };
+        if self.sent.is_some_and(|(sent, at_ms)| sent == txid && now_ms < at_ms + RESEND_MS) {
+            return Ok(());
+        }
+        self.sent = Some((txid, now_ms));
+        let payer = Payer::Operator(turn.keys.id, offer.clone());
+        let draft = turn.sight.state.attempt_draft(open.batch, &payer)?;
+        turn.send_sealed(Approval::Attempt { batch: open.id, txid }, draft, None)
+    }
+}
+
+impl Rival {
+    /// The rate at which a miner would take it, alone or with its child.
+    fn mining_rate(&self) -> FeeRate {
+        rate_of(self.fee, self.vbytes).max(rate_of(self.family_fee, self.family_vbytes))
+    }
+
+    /// The rate at which a transaction of at least `vbytes` replaces it: one that pays for all
+    /// that it removes, and would be mined sooner.
+    fn replaced_at(&self, vbytes: u64) -> FeeRate {
+        replacing(rate_of(self.family_fee, vbytes).max(self.mining_rate()))
+    }
+}
+
+/// How long this operator leaves an unattended batch to others.
+fn delay_ms(turn: &Turn, open: OpenBatch, waited_blocks: u32) -> u64 {
+    let (state, me) = (turn.sight.state, turn.keys.id);
+    let is_mine = open.batch.assigned == Some(me)
+        || state.attempts_at(open.id).any(|(_, it)| offer_by(me, &it.payer).is_some());
+    if is_mine || waited_blocks >= STAGGER_BLOCKS || has_just_stood_in(state, me) {
+        return 0;
+    }
+    let haste = u64::from(waited_blocks.max(1).pow(2));
+    rank(state, me, open).saturating_mul(turn.policy.stagger_ms) / haste
+}
+
+/// An operator that has had to pay for others goes first, so that a lone honest one doesn't wait
+/// out 39 ranks for every batch.
+fn has_just_stood_in(state: &State, me: OperatorId) -> bool {
+    state.batches.iter().filter(|(_, batch)| batch.assigned != Some(me)).any(|(id, batch)| {
+        let winner = batch.mined.and_then(|mined| state.attempts.get(&(*id, mined.txid)));
+        winner.is_some_and(|attempt| offer_by(me, &attempt.payer).is_some())
+    })
+}
+
+/// This operator's place in line for a batch. The line starts somewhere else for each batch, and
+/// leaves out those who are known to be unable.
+fn rank(state: &State, me: OperatorId, open: OpenBatch) -> u64 {
+    let is_able = |id: &OperatorId| {
+        Some(*id) != open.batch.assigned
+            && !state.is_benched(Member::Operator(*id))
+            && state.may_pay(*id, open.batch).is_ok()
+    };
+    let line: Vec<_> = state.sitting_operators().filter(is_able).collect();
+    let length = line.len() as u64;
+    let place = line.iter().position(|id| *id == me);
+    place.map_or(length, |place| (place as u64 + open.id.0 % length) % length)
+}
+
+fn offer_by(operator: OperatorId, payer: &Payer) -> Option<&Offer> {
+    match payer {
+        Payer::Operator(by, offer) if *by == operator => Some(offer),
+        _ => None,
+    }
+}
+
+/// This operator's best-paying approved Payout that could be mined on this branch.
+fn best_offer<'a>(turn: &Turn<'a>, open: OpenBatch) -> Option<(Txid, &'a Offer)> {
+    let (state, me) = (turn.sight.state, turn.keys.id);
+    let is_still_funded = |coin: &Coin| {
+        state.pledges.get(&(me, coin.outpoint)).is_some_and(|pledge| pledge.batch == open.id)
+            && turn.funds.is_clear_for(state, coin, open.id)
+    };
+    let own =
+        state.attempts_at(open.id).filter_map(|(txid, it)| Some((txid, offer_by(me, &it.payer)?)));
+    own.filter(|(_, offer)| offer.baton == open.baton && offer.funding.iter().all(is_still_funded))
+        .max_by_key(|(_, offer)| offer.fee_rate)
+}
+
+/// The size of this batch's Payout with one funding coin.
+fn least_vbytes(turn: &Turn, open: OpenBatch) -> Result<u64, graph::Error> {
+    let ample = Coin { outpoint: OutPoint::null(), value: open.batch.amount + Amount::ONE_BTC };
+    let payer = Payer::Operator(turn.keys.id, offer(open, vec![ample], FeeRate::ZERO));
+    Ok(turn.sight.state.attempt_draft(open.batch, &payer)?.vbytes())
+}
+
+fn offer(open: OpenBatch, funding: Vec<Coin>, fee_rate: FeeRate) -> Offer {
+    Offer { baton: open.baton, funding, receipt_value: DUST_VALUE, fee_rate }
+}
+
+fn make_offer(turn: &mut Turn, open: OpenBatch, vbytes: u64, fee_rate: FeeRate) {
+    if turn.is_pending(|it| matches!(it, BridgeAction::Pay { batch, .. } if *batch == open.id)) {
+        return;
+    }
+    // A whole baton's worth is more than a Payout ever has to put back into one.
+    let amount = open.batch.amount + DUST_VALUE + turn.sight.state.settings().baton_value;
+    let need = Need { amount, vbytes, fee_rate, coins_max: FUNDING_COINS_MAX };
+    match turn.funds.for_payout(open.id).iter().find_map(|coins| need.select(coins)) {
+        Some(funding) => {
+            turn.request(BridgeAction::Pay {
+                batch: open.id,
+                offer: offer(open, funding, fee_rate),
+            });
+        }
+        None => turn.duties.extend(pass(turn.sight, turn.keys.id, open)),
+    }
+}
+
+/// Hands a batch on, if it is this operator's alone and so would otherwise lose a block.
+pub(super) fn pass(sight: &Sight, me: OperatorId, open: OpenBatch) -> Option<Duty> {
+    let action = BridgeAction::Pass { batch: open.id };
+    let is_exclusive = open.batch.assigned == Some(me) && open.batch.made >= sight.state.tip();
+    (is_exclusive && !sight.pending.contains(&action)).then_some(Duty::Request(action))
+}

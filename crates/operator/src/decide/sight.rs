@@ -1,0 +1,126 @@
+//! What an operator decides from, and what it decides.
+
+use std::collections::BTreeMap;
+
+use bitcoin::{Amount, FeeRate, OutPoint, Transaction, Txid};
+use graph::{Claimant, Draft, OperatorId};
+use ledger::{
+    State,
+    bridge::{Approval, BridgeAction, View},
+};
+use params::Height;
+use signing::Keypair;
+use watcher::OpenClaim;
+
+/// Who an operator is.
+#[derive(Debug, Clone, Copy)]
+pub struct Keys {
+    /// Its seat.
+    pub id: OperatorId,
+    /// Its Keelchain key.
+    pub keypair: Keypair,
+    /// The shared key, where one operator is enough to veto.
+    pub veto: Option<Keypair>,
+}
+
+impl Keys {
+    pub(super) fn claimant(&self) -> Claimant {
+        Claimant::Operator(self.id)
+    }
+}
+
+/// Both ledgers at one moment.
+#[derive(Clone, Copy)]
+pub struct Sight<'a> {
+    /// Quay's newest confirmed state.
+    pub state: &'a State,
+    /// The newest state whose facts the view has borne out; see [`crate::Scrutiny`].
+    pub checked: &'a State,
+    /// The operator's own view of Keelchain.
+    pub view: &'a View,
+    /// Its watcher's unanswered claims, oldest first.
+    pub open_claims: &'a [OpenClaim],
+    /// Its requests that `state` may not show yet. A refused one should stay here for a moment,
+    /// or it may be made again at once.
+    pub pending: &'a [BridgeAction],
+    /// Whether `state` has caught up with Quay since the operator started.
+    pub is_caught_up: bool,
+    /// Whether Quay has certified an invalid block, a fork or false facts.
+    pub is_betrayed: bool,
+    /// Any clock that doesn't run backwards.
+    pub now_ms: u64,
+}
+
+impl Sight<'_> {
+    /// The height of the view's newest block.
+    pub fn tip(&self) -> Height {
+        self.view.tip().map(|tip| tip.height).unwrap_or_default()
+    }
+
+    /// Whether the view is as new as Quay's picture of Keelchain. An older one could show coins
+    /// that are already spent.
+    pub(super) fn is_current(&self) -> bool {
+        self.is_caught_up && self.tip() >= self.state.tip() && self.view.check(self.state).is_ok()
+    }
+
+    /// Whether `state` has seen this branch up to `height`. Whatever Quay approved for a
+    /// transaction that is mined there, it approved earlier, so `state` knows of that too.
+    pub(super) fn has_seen(&self, state: &State, height: Height) -> bool {
+        height <= state.tip() && self.view.holds(state.keelchain().tip)
+    }
+}
+
+/// Keelchain's answers to [`crate::Operator::questions`].
+#[derive(Debug, Clone)]
+pub struct Mempool {
+    /// The going fee rate.
+    pub fee_rate: FeeRate,
+    /// What spends each output that was asked about.
+    pub spendings: BTreeMap<OutPoint, Spending>,
+}
+
+/// What spends an output.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Spending {
+    /// Nothing.
+    Unspent,
+    /// A transaction in the mempool.
+    Waiting(Rival),
+    /// A transaction in a block, which the view may not have yet.
+    Mined,
+}
+
+/// A transaction in the mempool, as someone who might replace it sees it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Rival {
+    /// Its id.
+    pub txid: Txid,
+    /// Its size.
+    pub vbytes: u64,
+    /// What miners get for it, side payments included.
+    pub fee: Amount,
+    /// Its size with its descendants.
+    pub family_vbytes: u64,
+    /// Its fee with its descendants: what a replacement must pay for.
+    pub family_fee: Amount,
+}
+
+/// Something to do now. One that fails or is lost comes up again.
+#[derive(Debug, Clone)]
+pub enum Duty {
+    /// Sign this and have Quay confirm it. List it in [`Sight::pending`] until then.
+    Request(BridgeAction),
+    /// Send these to Keelchain, one after another.
+    Send(Vec<Transaction>),
+    /// Send a parent and the child that pays for it, as a package.
+    SendPackage(Box<[Transaction; 2]>),
+    /// Gather the seal for this approval, attach it and send the transaction.
+    SendSealed {
+        /// What Quay approved.
+        approval: Approval,
+        /// Its transaction, which lacks only the seal.
+        draft: Box<Draft>,
+        /// The Claim to send with a Release. It must not be sent if there is no seal.
+        claim: Option<Transaction>,
+    },
+}

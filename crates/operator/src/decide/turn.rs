@@ -1,0 +1,84 @@
+//! What every part of an operator's deciding shares during one step.
+
+use bitcoin::{Amount, FeeRate, Transaction};
+use graph::{Bump, Coin, Context, Draft};
+use ledger::bridge::{Approval, BridgeAction};
+
+use super::{
+    Duty, Keys, Mempool, Sight, Wallet,
+    funds::{Funds, funding_of},
+};
+use crate::Policy;
+
+/// A draft fails only on a value that is too small for its fee, or on a row that Quay shouldn't
+/// hold. Either way the duty is skipped, and the others go on.
+pub(super) type Outcome = Result<(), graph::Error>;
+
+pub(super) struct Turn<'a> {
+    pub(super) keys: &'a Keys,
+    pub(super) policy: &'a Policy,
+    pub(super) sight: &'a Sight<'a>,
+    pub(super) wallet: &'a Wallet,
+    pub(super) mempool: &'a Mempool,
+    pub(super) funds: Funds<'a>,
+    pub(super) duties: Vec<Duty>,
+}
+
+impl<'a> Turn<'a> {
+    pub(super) fn context(&self) -> &'a Context {
+        self.sight.state.founding_context()
+    }
+
+    pub(super) fn going_rate(&self) -> FeeRate {
+        self.mempool.fee_rate
+    }
+
+    pub(super) fn is_pending(&self, is_it: impl Fn(&BridgeAction) -> bool) -> bool {
+        self.sight.pending.iter().any(is_it)
+    }
+
+    pub(super) fn request(&mut self, action: BridgeAction) {
+        self.funds.take(funding_of(&action));
+        self.duties.push(Duty::Request(action));
+    }
+
+    pub(super) fn sign(&self, draft: Draft) -> Result<Transaction, graph::Error> {
+        draft.sign(&self.keys.keypair)?.finish()
+    }
+
+    pub(super) fn send(&mut self, draft: Draft) -> Outcome {
+        self.duties.push(Duty::Send(vec![self.sign(draft)?]));
+        Ok(())
+    }
+
+    pub(super) fn send_sealed(
+        &mut self,
+        approval: Approval,
+        draft: Draft,
+        claim: Option<Transaction>,
+    ) -> Outcome {
+        let draft = Box::new(draft.sign(&self.keys.keypair)?);
+        self.duties.push(Duty::SendSealed { approval, draft, claim });
+        Ok(())
+    }
+
+    /// Sends `parent`, which pays `fee`, with a child that brings the two up to `fee_rate`.
+    pub(super) fn send_bumped(
+        &mut self,
+        (parent, parent_fee): (&Transaction, Amount),
+        petty: Coin,
+        fee_rate: FeeRate,
+    ) -> Outcome {
+        let bump = Bump { parent, parent_fee, funding: vec![petty], fee_rate };
+        let child = self.sign(bump.draft(self.context().wallet(self.keys.id)?)?)?;
+        self.duties.push(Duty::SendPackage(Box::new([parent.clone(), child])));
+        Ok(())
+    }
+}
+
+/// Logs a duty that had to be skipped.
+pub(super) fn report(duty: &str, outcome: Outcome) {
+    if let Err(error) = outcome {
+        tracing::warn!(duty, %error, "can't build a transaction");
+    }
+}

@@ -1,0 +1,19 @@
+//! The operator. It fronts withdrawals with its own coins, claims lots to be repaid, signs graphs
+//! and guards the vault.
+//!
+//! [`Operator`] decides, with no I/O and no clock: a [`Sight`] of both ledgers goes in and [`Duty`]s
+//! come out. It works them out afresh each time, so its key and its configuration are all that it
+//! needs to come back. [`run`] joins it to the network.
+
+mod config;
+mod decide;
+mod policy;
+mod process;
+
+pub use config::Config;
+pub use decide::{
+    Breach, Duty, Keys, Mempool, OpenBatch, Operator, Rival, Scrutiny, SeedStatus, Sight, Spending,
+    Wallet, open_batches,
+};
+pub use policy::Policy;
+pub use process::{Conduct, Honest, KEY_PURPOSE, Node, account_key, main, run};

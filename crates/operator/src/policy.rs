@@ -1,0 +1,26 @@
+//! The choices that are each operator's own. Operators need not agree on them.
+
+use serde::{Deserialize, Serialize};
+
+/// How an operator trades fees against idle coins, and haste against wasted work.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Policy {
+    /// How much longer than the operator ranked before it each one waits to pay a neglected batch.
+    /// It should cover one approval and one seal.
+    pub stagger_ms: u64,
+    /// How many coins the wallet is split into. Each Payout in flight needs one, and a lost race
+    /// ties one up until its batch is settled.
+    pub coins: u64,
+    /// A lot is claimed only if it is worth this many times the fees of claiming it.
+    pub lot_per_fee: u64,
+    /// With the veto on, how long a claim may be overdue for Quay's approval before it is vetoed
+    /// unheard. It lets an operator that was away catch up with Quay first.
+    pub doubt_ms: u64,
+}
+
+impl Default for Policy {
+    fn default() -> Self {
+        Self { stagger_ms: 200, coins: 32, lot_per_fee: 10_000, doubt_ms: 8_000 }
+    }
+}

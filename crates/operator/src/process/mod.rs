@@ -1,0 +1,177 @@
+//! The operator as a process: its parts, and how they are put together.
+
+mod driver;
+mod gauges;
+mod performer;
+mod probe;
+
+use std::{num::NonZero, path::Path, sync::Arc, time::Duration};
+
+use anyhow::Context;
+use cosigner::{Cosigner, Desk, Feed, Identity, Peers, Respond, Workers};
+pub use driver::{Conduct, Honest};
+use ledger::{AccountKey, Signer, bridge::Member};
+use node::{Monitor, Secret, Shutdown};
+use replica::Replica;
+use tokio::sync::watch;
+use watcher::{Mirror, OpenClaim, Source, Watcher};
+
+use crate::{Config, Keys};
+
+/// Names the key of the account that signs an operator's requests.
+pub const KEY_PURPOSE: &str = "quay operator";
+/// A call that takes longer is given up and made afresh, from newer facts.
+const KEELCHAIN_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The key of an operator's account on Quay.
+pub fn account_key(secret: &Secret) -> AccountKey {
+    AccountKey::from_seed(secret.derive(KEY_PURPOSE))
+}
+
+/// The operator as a process, until SIGINT or SIGTERM.
+pub fn main(config_file: &Path) -> anyhow::Result<()> {
+    let config = Config::load(config_file)?;
+    node::logs::init(&config.log)?;
+    node::run(config.threads, async |shutdown| run(config, shutdown).await)
+}
+
+/// Runs an operator until `shutdown`.
+pub async fn run(config: Config, shutdown: Shutdown) -> anyhow::Result<()> {
+    let node = Node::start(config, shutdown)?;
+    let (watching, open_claims) = node.watcher()?.start(&node.monitor);
+    node.serve(Arc::new(node.desk()))?;
+    tokio::select! {
+        stopped = tokio::spawn(watching) => stopped?.context("the watcher stopped"),
+        stopped = node.operate(Honest, open_claims) => stopped,
+    }
+}
+
+/// An operator's keys and connections, following both ledgers. [`run`] adds the rest.
+#[allow(missing_docs, reason = "each field is the one part of its type")]
+pub struct Node {
+    pub config: Config,
+    pub keys: Keys,
+    pub identity: Identity,
+    pub signer: Arc<Signer>,
+    pub replica: Replica,
+    pub feed: Feed,
+    pub quay: quay_client::Client,
+    pub keelchain: keel_client::Client,
+    pub sequencers: Peers,
+    pub monitor: Monitor,
+    pub shutdown: Shutdown,
+    following: tokio::task::JoinHandle<Option<relay::Stopped>>,
+}
+
+impl Node {
+    /// Opens the disk, finds the operator's seat and starts following Quay and Keelchain.
+    pub fn start(config: Config, shutdown: Shutdown) -> anyhow::Result<Self> {
+        let secret = Secret::load(&config.key_file)?;
+        let replica = relay::open_replica(&config.genesis_file, &config.data_dir, &config.replica)?;
+        let head = replica.head();
+        let state = head.state();
+        anyhow::ensure!(state.has_bridge(), "the genesis has no bridge");
+        let identity = Identity::find(replica.network().id, state, cosigner::keypair(&secret));
+        let Some(identity @ Identity { member: Member::Operator(id), keypair, .. }) = identity
+        else {
+            anyhow::bail!("{} is not an operator's key in this genesis", config.key_file.display());
+        };
+        let keys = Keys { id, keypair, veto: veto_key(&config, state)? };
+        anyhow::ensure!(
+            config.sequencers.len() == state.sequencers().count(),
+            "`sequencers` must list all {} sequencers, in the order of the genesis",
+            state.sequencers().count()
+        );
+        let urls = state.sequencers().map(Member::Sequencer).zip(&config.sequencers);
+        let sequencers = Peers::new(identity.clone(), urls)?;
+        let quay = quay_client::Client::new(replica.network().clone(), &config.sequencers)?;
+        let keelchain = keel_client::Client::new(&config.keelchain).with_timeout(KEELCHAIN_TIMEOUT);
+        let (feed, monitor) = (Feed::new(state), Monitor::new("operator"));
+        monitor.show("operator", id.0);
+        let until_shutdown = shutdown.clone();
+        let feeding = feed.clone().follow(keelchain.clone(), replica.clone(), monitor.clone());
+        tokio::spawn(until_shutdown.clone().run_until_cancelled_owned(feeding));
+        let following = relay::follow(replica.clone(), quay.clone(), &monitor);
+        Ok(Self {
+            following: tokio::spawn(until_shutdown.run_until_cancelled_owned(following)),
+            signer: Arc::new(quay.signer(account_key(&secret))),
+            config,
+            keys,
+            identity,
+            replica,
+            feed,
+            quay,
+            keelchain,
+            sequencers,
+            monitor,
+            shutdown,
+        })
+    }
+
+    /// The watcher that challenges false claims, reading this node's own copy of Quay.
+    pub fn watcher(&self) -> anyhow::Result<Watcher> {
+        let replica = self.replica.clone();
+        Ok(Watcher {
+            keelchain: self.keelchain.clone(),
+            source: Source::Own(Arc::new(move || Arc::new(replica.head().state().clone()))),
+            mirror: Mirror::open(&self.config.data_dir.join("watcher"), NonZero::<u32>::MIN)?,
+            quay: self.quay.clone(),
+            reporter: self.signer.clone(),
+        })
+    }
+
+    /// The signer of graphs and Sweeps.
+    pub fn desk(&self) -> Desk {
+        Desk {
+            cosigner: Arc::new(Cosigner::new(self.identity.clone())),
+            replica: self.replica.clone(),
+            feed: self.feed.clone(),
+            keelchain: self.keelchain.clone(),
+            monitor: self.monitor.clone(),
+            workers: Workers::new(
+                NonZero::new(self.config.threads).unwrap_or(NonZero::<usize>::MIN),
+            ),
+        }
+    }
+
+    /// Starts serving Quay's API, `/health` and `/metrics`, with `signer` answering coordinators.
+    pub fn serve(&self, signer: Arc<dyn Respond>) -> anyhow::Result<()> {
+        let sink = Arc::new(relay::Forwarder::new(self.replica.clone(), self.quay.clone()));
+        let router = quay_api::router(self.replica.clone(), sink, &self.monitor)
+            .merge(cosigner::routes(self.identity.clone(), self.replica.clone(), signer));
+        let listener = node::listen(self.config.api_listen)?;
+        tracing::info!(operator = %self.keys.id, listen = %self.config.api_listen, "operator started");
+        tokio::spawn(node::serve(listener, router, self.shutdown.clone()));
+        Ok(())
+    }
+
+    /// Pays, claims and guards until shutdown. Deciding blocks the thread for a moment, so await
+    /// this where the process starts, and not in a task among the ones that serve calls.
+    pub async fn operate(
+        &self,
+        conduct: impl Conduct,
+        open_claims: watch::Receiver<Arc<[OpenClaim]>>,
+    ) -> anyhow::Result<()> {
+        let driver = driver::Driver::new(self, conduct, open_claims)?;
+        self.shutdown.run_until_cancelled(driver.run()).await;
+        Ok(())
+    }
+}
+
+fn veto_key(config: &Config, state: &ledger::State) -> anyhow::Result<Option<signing::Keypair>> {
+    let veto_operators = state.params().veto_operators;
+    anyhow::ensure!(
+        veto_operators <= 1,
+        "this bridge's veto takes {veto_operators} operators, but operators can't yet gather one \
+         another's signatures: set veto_operators to 0 or 1"
+    );
+    let Some(shared) = state.founding_context().roster().veto_key.filter(|_| veto_operators == 1)
+    else {
+        return Ok(None);
+    };
+    let file = config.veto_key_file.as_ref().context("the veto is on, so set `veto_key_file`")?;
+    let keypair = cosigner::keypair(&Secret::load(file)?);
+    let is_shared = keypair.x_only_public_key().0 == shared;
+    anyhow::ensure!(is_shared, "{} is not this genesis' veto key", file.display());
+    Ok(Some(keypair))
+}

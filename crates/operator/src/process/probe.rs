@@ -1,0 +1,73 @@
+//! What an operator asks of its Keelchain node.
+
+use std::{collections::HashMap, time::Duration};
+
+use bitcoin::{OutPoint, Txid};
+use futures::future::try_join_all;
+use graph::ClaimTag;
+use keel_client::{Client, Error, Spender};
+use ledger::bridge::BlockId;
+use params::Height;
+use replica::Head;
+
+use crate::{Mempool, Operator, Rival, Spending, Wallet};
+
+const RETRY: Duration = Duration::from_secs(1);
+/// Keeps each call short.
+const CALL_ITEMS: usize = 500;
+
+/// Answers [`Operator::questions`]. A spender that leaves the mempool between two calls is left
+/// unanswered, for the next look.
+pub(super) async fn mempool(keelchain: &Client, questions: &[OutPoint]) -> Result<Mempool, Error> {
+    let (fee_rate, spenders) =
+        tokio::try_join!(keelchain.fee_rate(), keelchain.spenders(questions))?;
+    let waiting = spenders.iter().flatten().filter(|it| it.block.is_none());
+    let waiting = std::collections::BTreeSet::from_iter(waiting.map(|it| it.txid));
+    let rivals = try_join_all(waiting.into_iter().map(|txid| rival(keelchain, txid))).await?;
+    let rivals: HashMap<_, _> = rivals.into_iter().flatten().map(|it| (it.txid, it)).collect();
+    let spending = |spender| match spender {
+        None => Some(Spending::Unspent),
+        Some(Spender { block: Some(_), .. }) => Some(Spending::Mined),
+        Some(Spender { txid, block: None }) => rivals.get(&txid).copied().map(Spending::Waiting),
+    };
+    let answers = questions.iter().zip(spenders).filter_map(|(at, it)| Some((*at, spending(it)?)));
+    Ok(Mempool { fee_rate, spendings: answers.collect() })
+}
+
+async fn rival(keelchain: &Client, txid: Txid) -> Result<Option<Rival>, Error> {
+    Ok(keelchain.mempool_entry(txid).await?.map(|entry| Rival {
+        txid,
+        vbytes: entry.ancestor_vbytes,
+        fee: entry.ancestor_fee,
+        family_vbytes: entry.descendant_vbytes,
+        family_fee: entry.descendant_fee,
+    }))
+}
+
+pub(super) async fn scan(keelchain: &Client, wallet: &mut Wallet) -> Result<(), Error> {
+    let scan = keelchain.scan(&wallet.scripts()).await?;
+    let unspents = scan.unspents.into_iter().map(|it| (it.outpoint, it.output, Height(it.height)));
+    let tip = BlockId { height: Height(scan.tip.height), hash: scan.tip.hash };
+    wallet.restore(tip, &Vec::from_iter(unspents));
+    Ok(())
+}
+
+/// The open gates of Quay's claims, if some could be older than a view of `head`.
+pub(super) async fn old_escapes(keelchain: Client, head: Head) -> Vec<(ClaimTag, OutPoint)> {
+    if head.state().first_needed_block() <= head.state().keelchain().founded {
+        return Vec::new();
+    }
+    let gates = tokio::task::spawn_blocking(move || Operator::escape_gates(head.state())).await;
+    let mut open = Vec::new();
+    for gates in gates.unwrap_or_default().chunks(CALL_ITEMS) {
+        let outpoints: Vec<_> = gates.iter().map(|(_, gate)| *gate).collect();
+        let coins = loop {
+            match keelchain.coins(&outpoints, false).await {
+                Ok(coins) => break coins,
+                Err(_) => tokio::time::sleep(RETRY).await,
+            }
+        };
+        open.extend(gates.iter().zip(coins).filter(|(_, coin)| coin.is_some()).map(|(it, _)| *it));
+    }
+    open
+}
