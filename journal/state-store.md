@@ -78,6 +78,25 @@ That is half a core at 10,000 transfers a second. By `perf`, a third is signatur
 The first version peaked at 1,674 MiB with 4,000,000 accounts. The trie was not to blame. Holding the genesis as one buffer instead of a list of rows, and hashing it in lots, brought that to 1,057. Rows also arrive sorted, which leaves every B-tree node
 half empty; inserting every third row late brought it to 893. That figure is for accounts that have mostly never sent anything: each that has costs about 48 bytes more (derived).
 
+## In a running cluster
+
+`ferry quay-bench --seconds 60` (12 sequencers, 400,000 wallets, on a 32-core machine that other work had already filled) confirmed 10,000 transfers a second with a p99 of 130 ms, at 301 MiB and just under a core for each sequencer.
+A checkpoint was suspected of an earlier slow run. This run wrote one, and its slowest transfer took 181 ms.
+
+A minute is too short to fill the history, so we also watched one of four sequencers for 8 minutes at the same rate (`--sequencers 4 --seconds 480`):
+
+| after | resident memory | block log on disk | checkpoint |
+| --- | --- | --- | --- |
+| 1 minute | 321 MiB | 120 MiB | 35 MiB |
+| 3 minutes | 424 MiB | 344 MiB | 41 MiB |
+| 5 minutes | 445 MiB | 361 MiB | 41 MiB |
+| 8 minutes | 474 MiB | 363 MiB | 41 MiB |
+
+The disk levels off once pruning starts, which also says how long an outcome can be looked up at this rate: about 3 minutes. Memory was still creeping up. Wallets sending for the first time explain at most 19 MiB of
+that (derived); the allocator's fragments are the likely rest, but no longer run has shown it.
+
+The allocator takes about an eighth of a sequencer's CPU. `mimalloc` cut a follower's block from 10.2 to 9.0 ms and added 10% to its memory. It was left out, as the target holds without it.
+
 ## How it is tested
 
 `tests/replica/crashes.rs` records every write, resize and sync on both files through blocks, checkpoints, pruning and an installed snapshot. It then restarts from each prefix of that
