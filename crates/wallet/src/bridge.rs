@@ -90,7 +90,7 @@ impl Bridge {
     pub async fn carry_out(&self, request: Request) -> Result<Option<u64>, Error> {
         match self.quay.submit(request).await?.value {
             Outcome::Accepted { number } => Ok(number),
-            Outcome::Refused(refusal) => Err(refusal.into()),
+            Outcome::Refused(refusal) => Err(Error::Refused(refusal)),
         }
     }
 

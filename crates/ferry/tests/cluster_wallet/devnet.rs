@@ -1,0 +1,61 @@
+use std::{path::Path, process::Stdio};
+
+use tokio::{
+    io::{AsyncBufReadExt, BufReader},
+    process::Command,
+};
+
+use crate::user::{FERRY, PATIENCE};
+
+fn devnet(folder: &Path) -> Command {
+    let mut command = Command::new(FERRY);
+    command.args(["devnet", "--block-ms", "500", "--dir"]).arg(folder).kill_on_drop(true);
+    command
+}
+
+/// How many processes were started with a file in `folder`.
+fn nodes_in(folder: &Path) -> usize {
+    let commands = std::fs::read_dir("/proc")
+        .unwrap()
+        .filter_map(|entry| std::fs::read_to_string(entry.ok()?.path().join("cmdline")).ok());
+    commands.filter(|command| command.contains(&format!("{}/", folder.display()))).count()
+}
+
+#[tokio::test]
+async fn the_tour_crosses_both_ways_and_ctrl_c_stops_every_node() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut child = devnet(folder.path()).stdout(Stdio::piped()).spawn().unwrap();
+    let (mut lines, mut tour) =
+        (BufReader::new(child.stdout.take().unwrap()).lines(), String::new());
+    while !tour.contains("configuration and log") {
+        tour += &tokio::time::timeout(PATIENCE, lines.next_line()).await.unwrap().unwrap().unwrap();
+    }
+    assert!(tour.contains("minted 1.9999") && tour.contains("of 1 coin: paid by"), "{tour}");
+    assert_eq!(nodes_in(folder.path()), 1 + 4 + 4 + 1);
+    assert!(!devnet(folder.path()).status().await.unwrap().success(), "the folder is in use");
+
+    Command::new("sh")
+        .args(["-c", &format!("kill -INT {}", child.id().unwrap())])
+        .status()
+        .await
+        .unwrap();
+    assert!(child.wait().await.unwrap().success());
+    assert_eq!(nodes_in(folder.path()), 0);
+}
+
+#[tokio::test]
+async fn exec_runs_a_command_against_the_bridge_and_exits_with_its_status() {
+    let folder = tempfile::tempdir().unwrap();
+    let status =
+        devnet(folder.path()).args(["--exec", "ferry wallet deposit 1 && exit 7"]).status();
+    assert_eq!(tokio::time::timeout(PATIENCE, status).await.unwrap().unwrap().code(), Some(7));
+    assert_eq!(nodes_in(folder.path()), 0);
+}
+
+#[tokio::test]
+async fn a_folder_with_other_files_is_left_alone() {
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::write(folder.path().join("thesis.txt"), "precious").unwrap();
+    assert!(!devnet(folder.path()).status().await.unwrap().success());
+    assert!(folder.path().join("thesis.txt").exists());
+}

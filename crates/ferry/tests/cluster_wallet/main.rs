@@ -1,0 +1,126 @@
+//! `ferry wallet` and `ferry devnet`, run as a user would, against real processes.
+#![allow(clippy::unwrap_used, reason = "a test's helpers may panic too")]
+
+mod devnet;
+mod user;
+
+use bitcoin::{Address, Amount, TxOut, address::NetworkUnchecked};
+use harness::bridge::{OPERATOR, SEQUENCER};
+use serde_json::Value;
+use user::Town;
+
+fn units(value: &Value) -> u64 {
+    value.as_u64().unwrap()
+}
+
+fn states(list: &Value) -> Vec<&str> {
+    let mut states: Vec<_> =
+        list.as_array().unwrap().iter().map(|it| it["state"].as_str().unwrap()).collect();
+    states.sort_unstable();
+    states
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn coins_go_in_move_and_come_out_and_a_restored_wallet_sees_it_all() {
+    let town = Town::start().await;
+    let (alice, bob) = (town.funded_user("alice").await, town.user("bob").await);
+    let minted = alice.run("deposit 2").await;
+    assert_eq!(minted["state"], "minted");
+    assert!((199_990_000..200_000_000).contains(&units(&minted["amount"])));
+
+    alice.run(&format!("send 0.5 {}", bob.account())).await;
+    assert_eq!(units(&bob.run("balance").await["quay"]), 50_000_000);
+    assert!(
+        bob.fail(&format!("send 0.6 {}", alice.account())).await.contains("needs 60000000 units")
+    );
+    assert!(bob.fail("withdraw 0.1 --max-fee 0.00000001").await.contains("raise --max-fee"));
+    assert!(bob.fail("deposit 1").await.contains("too little"));
+
+    let quote = units(&bob.run("withdraw 0.25 --quote").await["fee"]);
+    let paid = bob.run("withdraw 0.25").await;
+    assert_eq!(units(&paid["withdrawals"][0]["fee"]), quote);
+    let balance = bob.run("balance").await;
+    assert_eq!(units(&balance["keelchain"]), 25_000_000);
+    assert_eq!(units(&balance["quay"]), 25_000_000 - quote - town.quay_fee_units());
+
+    let restored = town.restore("bob again", &bob).await;
+    assert_eq!(restored.run("balance").await, balance);
+    restored.until("status", |status| states(&status["withdrawals"]) == ["paid"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn withdrawals_reach_every_standard_kind_of_address() {
+    let town = Town::start().await;
+    let alice = town.funded_user("alice").await;
+    alice.run("deposit 2").await;
+    let (key, script) =
+        (bitcoin::CompressedPublicKey(town.any_key()), bitcoin::ScriptBuf::from(vec![0x51]));
+    let network = keel_client::NETWORK;
+    let addresses = [
+        Address::p2pkh(key, network),
+        Address::p2shwpkh(&key, network),
+        Address::p2wpkh(&key, network),
+        Address::p2wsh(&script, network),
+    ];
+    for address in addresses {
+        alice.run(&format!("withdraw 0.1 {address}")).await;
+        let found = town.bridge.keelchain.scan(&[address.script_pubkey()]).await.unwrap().unspents;
+        assert_eq!(
+            found.iter().map(|it| it.output.value.to_sat()).collect::<Vec<_>>(),
+            [10_000_000]
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_address_paid_thrice_mints_twice_and_refunds_the_tiny_payment_with_every_node_down() {
+    let town = Town::start().await;
+    let carol = town.user("carol").await;
+    let address: Address<NetworkUnchecked> =
+        serde_json::from_value(carol.run("deposit").await["address"].take()).unwrap();
+    let script_pubkey = address.assume_checked().script_pubkey();
+    for units in [100_000_000, 300_000_000, 50_000] {
+        let output = TxOut { value: Amount::from_sat(units), script_pubkey: script_pubkey.clone() };
+        town.bridge.controls.fund(&[output]).await.unwrap();
+    }
+    carol
+        .until("status", |status| {
+            states(&status["deposits"]) == ["minted", "minted", "unsweepable"]
+        })
+        .await;
+    assert!((399_980_000..400_000_000).contains(&units(&carol.run("balance").await["quay"])));
+    assert!(states(&carol.run("refund").await["refunds"]).is_empty(), "it hasn't timed out");
+
+    let cluster = &town.bridge.cluster;
+    cluster.kill(&[cluster.nodes_of(SEQUENCER), cluster.nodes_of(OPERATOR)].concat());
+    town.bridge.controls.mine(48).await.unwrap();
+    let restored = town.restore("carol again", &carol).await;
+    assert_eq!(states(&restored.run("refund").await["refunds"]), ["refunding"]);
+    town.bridge.controls.mine(1).await.unwrap();
+    let back = town.bridge.keelchain.scan(&[carol.script()]).await.unwrap().unspents;
+    assert!((45_000..50_000).contains(&back[0].output.value.to_sat()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn with_every_operator_dead_one_command_takes_either_timeout_path() {
+    let town = Town::start().await;
+    let (alice, bob) = (town.funded_user("alice").await, town.user("bob").await);
+    alice.run("deposit 4").await;
+    alice.run(&format!("send 2 {}", bob.account())).await;
+    town.bridge.cluster.kill(&town.bridge.cluster.nodes_of(OPERATOR));
+    let before = units(&alice.run("balance").await["quay"]);
+    for user in [&alice, &bob] {
+        user.run("withdraw 1 --no-wait").await;
+        assert!(
+            states(&user.run("reclaim").await["withdrawals"]).is_empty(),
+            "it hasn't timed out"
+        );
+    }
+    bob.until("status", |status| states(&status["withdrawals"]) == ["reclaimable"]).await;
+
+    let (back, out) = tokio::join!(alice.run("reclaim"), bob.run("reclaim --from-vault"));
+    assert_eq!(states(&back["withdrawals"]), ["reclaimed"]);
+    assert_eq!(units(&alice.run("balance").await["quay"]), before - town.quay_fee_units());
+    assert!(matches!(states(&out["withdrawals"])[..], ["mined" | "paid"]));
+    assert_eq!(units(&bob.run("balance").await["keelchain"]), 100_000_000);
+}
