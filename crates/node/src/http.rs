@@ -20,7 +20,7 @@ const CONNECTIONS_MAX: usize = 4096;
 const BACKLOG: u32 = 1024;
 const STREAMS_A_CONNECTION_MAX: u32 = 1024;
 const BUFFER_BYTES: usize = 64 << 10;
-/// A caller that sends no whole request, or answers no ping, for this long gives up its connection.
+/// A connection is closed after this long between HTTP/1 requests, or with no answer to a ping.
 const SILENCE_MAX: Duration = Duration::from_secs(30);
 /// Streams never end by themselves, so a stopping node waits only this long for its answers.
 const DRAIN_MAX: Duration = Duration::from_secs(1);

@@ -16,13 +16,16 @@ use quay_client::wire::{
 
 use crate::TurnedAway;
 use crate::error::ApiError;
-use crate::service::Service;
+use crate::service::{Service, end_of};
 use crate::submission::Submission;
 
 /// The answer to a call `C`. An error in it ends the stream, as the status has left by then.
-trait Frames<C: Call>: Stream<Item = Result<C::Frame, ApiError>> + Send + 'static {}
+///
+/// It yields all the frames that it holds at once. The gate counts only what has been yielded, and
+/// a caller that stops reading would leave the rest in memory for free.
+trait Frames<C: Call>: Stream<Item = Result<Vec<C::Frame>, ApiError>> + Send + 'static {}
 
-impl<C: Call, S: Stream<Item = Result<C::Frame, ApiError>> + Send + 'static> Frames<C> for S {}
+impl<C: Call, S: Stream<Item = Result<Vec<C::Frame>, ApiError>> + Send + 'static> Frames<C> for S {}
 
 pub(crate) fn routes() -> Router<Arc<Service>> {
     route(submit)
@@ -41,7 +44,7 @@ where
     let handler = move |State(service), body: Bytes| async move {
         let call = codec::decode(&body)?;
         drop(body);
-        let frames = answer(service, call).await?.map_ok(|frame| wire::frame(&frame));
+        let frames = answer(service, call).await?.map_ok(|frames| wire::frames(&frames));
         Ok::<_, ApiError>(Body::from_stream(frames.map_err(|error| error.0)))
     };
     Router::new().route(C::PATH, post(handler))
@@ -61,21 +64,19 @@ async fn submit(service: Arc<Service>, call: Submit) -> Result<impl Frames<Submi
         return Err(TurnedAway::Busy.into());
     }
     Ok(try_stream! {
-        yield SubmitNews::Rejected(rejected);
+        yield vec![SubmitNews::Rejected(rejected)];
         while let Some(proofs) = submission.next().await? {
-            for proof in proofs {
-                yield SubmitNews::Confirmed(Box::new(proof));
-            }
+            yield proofs.into_iter().map(Box::new).map(SubmitNews::Confirmed).collect();
         }
     })
 }
 
 async fn read(service: Arc<Service>, call: Read) -> Result<impl Frames<Read>, ApiError> {
-    Ok(stream::iter([Ok(service.read(call.min_height, call.keys).await?)]))
+    Ok(stream::iter([Ok(vec![service.read(call.min_height, call.keys).await?])]))
 }
 
 async fn lookup(service: Arc<Service>, call: Lookup) -> Result<impl Frames<Lookup>, ApiError> {
-    Ok(stream::iter([Ok(service.outcome(call.min_height, call.id).await?)]))
+    Ok(stream::iter([Ok(vec![service.outcome(call.min_height, call.id).await?])]))
 }
 
 async fn follow(
@@ -86,10 +87,8 @@ async fn follow(
     let mut head = service.replica.watch();
     Ok(try_stream! {
         loop {
-            for run in runs {
-                after = run.blocks.last().map_or(after, |block| block.header.height);
-                yield run;
-            }
+            after = end_of(&runs).unwrap_or(after);
+            yield runs;
             if head.wait_for(|head| head.height() > after).await.is_err() {
                 break;
             }
@@ -106,13 +105,13 @@ async fn snapshot(
     let head = head.ok_or_else(|| service.behind(min_height))?;
     let height = head.header.height;
     Ok(try_stream! {
-        yield SnapshotPart::Head(Box::new(head));
+        yield vec![SnapshotPart::Head(Box::new(head))];
         let (mut cursor, mut last) = (None::<ledger::Blob>, false);
         while !last {
             let chunk = service.slowly(move |replica| replica.snapshot_chunk(height, cursor.as_deref()));
             let chunk = chunk.await?.map_err(|error| ApiError::new(Code::Pruned, error))?;
             (cursor, last) = (chunk.entries.last().map(|entry| entry.key.clone()), chunk.last);
-            yield SnapshotPart::Chunk(chunk);
+            yield vec![SnapshotPart::Chunk(chunk)];
         }
     })
 }

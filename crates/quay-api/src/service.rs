@@ -68,13 +68,10 @@ impl Service {
         check_batch(keys.len())?;
         self.reach(min_height).await?;
         self.rows_read.inc_by(keys.len() as u64);
-        let read = match keys.len() {
-            ..=MAX_QUICK_KEYS => self.replica.read(&keys),
-            _ => {
-                self.slowly(move |replica| check_size(replica, &keys).map(|()| replica.read(&keys)))
-                    .await??
-            }
-        };
+        let is_quick = keys.len() <= MAX_QUICK_KEYS;
+        let read =
+            move |replica: &Replica| check_size(replica, &keys).map(|()| replica.read(&keys));
+        let read = if is_quick { read(&self.replica)? } else { self.slowly(read).await?? };
         read.ok_or_else(|| self.behind(min_height))
     }
 
@@ -116,6 +113,11 @@ impl Service {
         });
         done.await.map_err(|error| ApiError::new(Code::Internal, error))
     }
+}
+
+/// The height of the last block in `runs`.
+pub(crate) fn end_of(runs: &[Run]) -> Option<Height> {
+    Some(runs.last()?.blocks.last()?.header.height)
 }
 
 pub(crate) fn check_batch(count: usize) -> Result<(), ApiError> {

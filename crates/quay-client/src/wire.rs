@@ -114,11 +114,15 @@ impl Call for Snapshot {
     type Frame = SnapshotPart;
 }
 
-/// Encodes one frame of an answer.
-pub fn frame(value: &impl Serialize) -> Bytes {
-    let encoded = codec::encode(value);
-    let length = u32::try_from(encoded.len()).unwrap_or(u32::MAX);
-    [&length.to_be_bytes(), encoded.as_slice()].concat().into()
+/// Encodes some frames of an answer.
+pub fn frames(values: &[impl Serialize]) -> Bytes {
+    let mut framed = Vec::new();
+    for encoded in values.iter().map(codec::encode) {
+        framed.extend(u32::try_from(encoded.len()).unwrap_or(u32::MAX).to_be_bytes());
+        framed.extend(encoded);
+    }
+    // A node's budget counts the length, so there must be no spare capacity behind it.
+    framed.into_boxed_slice().into()
 }
 
 /// Why a node gave no answer. Nothing proves it, so a client takes no single node's word for it.

@@ -7,7 +7,7 @@ use sequencer::Tuning;
 
 use crate::setup::{LOAD, Quay, plan};
 
-async fn two_at_a_time_lose_their_disks(plan: Plan, disks: [Disk; 3]) {
+async fn two_at_a_time_lose_their_disks(plan: Plan, disks: [Disk; 3]) -> Quay {
     let (quay, traffic) = Quay::under_load(plan).await;
     quay.all().iter().for_each(|&id| quay.cluster.copy_disk(id).unwrap());
     quay.works().await;
@@ -22,6 +22,7 @@ async fn two_at_a_time_lose_their_disks(plan: Plan, disks: [Disk; 3]) {
         quay.restart(&others, Disk::Kept).await.unwrap();
     }
     quay.passes_audit(traffic).await;
+    quay
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]

@@ -8,7 +8,7 @@ use harness::cluster::{Disk, NodeId};
 use harness::quay::Wallets;
 use ledger::{AccountKey, Action, Amount, Height, NetworkId, Nonce, Request, codec};
 use quay_client::Error;
-use quay_client::wire::{Call, Code, Follow, MAX_BATCH, MAX_CALL_BYTES, Problem, Submit};
+use quay_client::wire::{Call, Code, Follow, MAX_BATCH, MAX_CALL_BYTES, Problem, Read, Submit};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -156,4 +156,32 @@ async fn floods_leave_memory_bounded_and_honest_clients_served() {
         println!("{target} took at most {} MiB", peak_bytes >> 20);
     }
     quay.audit(traffic, &quay.cluster.nodes(), &[]).await.unwrap();
+}
+
+/// HTTP/2 lets a caller grant no room at all for an answer, so not a byte of it can leave.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn answers_that_nobody_takes_leave_memory_bounded() {
+    let (quay, traffic) = Quay::under_load(plan()).await;
+    quay.progress(3_000).await.unwrap();
+    let target = quay.all()[0];
+    let keys =
+        quay.wallets.ids()[..MAX_BATCH].iter().map(|id| ledger::keys::accounts(id).bytes().clone());
+    let read = codec::encode(&Read { min_height: Height(1), keys: keys.collect() });
+    let follow = codec::encode(&Follow { after: Height::GENESIS });
+
+    for (path, body) in [(Read::PATH, read), (Follow::PATH, follow)] {
+        let mut held = Vec::new();
+        for _connection in 0..4 {
+            let http = reqwest::Client::builder().no_proxy().http2_prior_knowledge();
+            let http = http.http2_initial_stream_window_size(0).build().unwrap();
+            let call = |_| http.post(quay.cluster.url(target) + path).body(body.clone()).send();
+            held.extend(join_all((0..500).map(call)).await);
+        }
+        assert!(held.iter().flatten().any(|answer| answer.status().is_success()));
+        quay.works().await;
+        let peak_bytes = quay.cluster.usage(target).peak_rss_bytes;
+        assert!(peak_bytes < MAX_RSS_BYTES, "{path} took {} MiB", peak_bytes >> 20);
+        println!("{path} took at most {} MiB", peak_bytes >> 20);
+    }
+    quay.passes_audit(traffic).await;
 }

@@ -117,9 +117,13 @@ impl Member {
         self.earlier_lives.and(self.process.as_ref().map(Process::usage).unwrap_or_default())
     }
 
+    pub(super) fn log(&self) -> String {
+        std::fs::read_to_string(self.folder.join(LOG_FILE)).unwrap_or_default()
+    }
+
     pub(super) fn log_tail(&self) -> String {
         const LINES: usize = 15;
-        let log = std::fs::read_to_string(self.folder.join(LOG_FILE)).unwrap_or_default();
+        let log = self.log();
         let lines: Vec<_> = log.lines().collect();
         lines[lines.len().saturating_sub(LINES)..].join("\n")
     }

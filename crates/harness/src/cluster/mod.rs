@@ -203,6 +203,11 @@ impl Cluster {
         self.member(id).lock().usage()
     }
 
+    /// What a node has logged, over all of its lives.
+    pub fn log(&self, id: NodeId) -> String {
+        self.member(id).lock().log()
+    }
+
     /// The size of a node's data folder.
     pub fn disk_bytes(&self, id: NodeId) -> u64 {
         disk::size_bytes(&self.folder_of(id).join(DATA_FOLDER))

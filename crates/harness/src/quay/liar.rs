@@ -95,7 +95,7 @@ impl Front {
             let rich = codec::encode(&Account { balance: Amount::MAX_MONEY, ..Account::default() });
             read.values.iter_mut().for_each(|row| row.value = Some(rich.clone().into()));
         }
-        Ok(wire::frame(&read).into_response())
+        Ok(wire::frames(&[read]).into_response())
     }
 
     async fn submit(&self, body: &[u8]) -> anyhow::Result<Response> {
@@ -119,12 +119,11 @@ impl Front {
                 }))
             }
             _ => {
-                return Ok(unending(stream::iter([wire::frame(
-                    &SubmitNews::Rejected(Vec::new()),
-                )])));
+                let all_taken = wire::frames(&[SubmitNews::Rejected(Vec::new())]);
+                return Ok(unending(stream::iter([all_taken])));
             }
         };
-        Ok(wire::frame(&news).into_response())
+        Ok(wire::frames(&[news]).into_response())
     }
 
     async fn read_behind(&self, keys: Vec<ledger::Blob>) -> anyhow::Result<ProvenRead> {

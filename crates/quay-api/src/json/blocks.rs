@@ -1,15 +1,15 @@
 //! Confirmed blocks, by page and as they come.
 
-use async_stream::try_stream;
 use axum::Json;
 use axum::response::sse::{self, KeepAlive, Sse};
-use futures::Stream;
+use futures::{Stream, stream};
 use ledger::{Digest, Event, Height, Outcome, RequestId};
 use quay_proof::{CertifiedHeader, Run};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::{Answer, Floor, Problem, Query, Shared};
+use crate::service::end_of;
 
 /// The newest confirmed header.
 #[utoipa::path(
@@ -60,8 +60,7 @@ pub(super) async fn blocks(
     Query(Cursor { after }): Query<Cursor>,
 ) -> Answer<Page> {
     let runs = service.runs(after).await?;
-    let last = runs.last().and_then(|run| run.blocks.last());
-    Ok(Json(Page { next_after: last.map_or(after, |block| block.header.height), runs }))
+    Ok(Json(Page { next_after: end_of(&runs).unwrap_or(after), runs }))
 }
 
 #[derive(Serialize, ToSchema)]
@@ -91,13 +90,15 @@ struct BlockUpdate<'a> {
 pub(super) async fn updates(
     service: Shared,
 ) -> Sse<impl Stream<Item = Result<sse::Event, axum::Error>>> {
-    let mut confirmed = service.replica.subscribe();
-    let events = try_stream! {
-        while let Ok(applied) = confirmed.recv().await {
-            let (height, digest) = (applied.block.header.height, applied.block.digest());
-            let update = BlockUpdate { height, digest, outcomes: &applied.outcomes, events: &applied.events };
-            yield sse::Event::default().event("block").id(height.to_string()).json_data(update)?;
-        }
-    };
+    let events = stream::unfold(service.replica.subscribe(), async |mut confirmed| {
+        let applied = confirmed.recv().await.ok()?;
+        let (height, digest) = (applied.block.header.height, applied.block.digest());
+        let update =
+            BlockUpdate { height, digest, outcomes: &applied.outcomes, events: &applied.events };
+        Some((
+            sse::Event::default().event("block").id(height.to_string()).json_data(update),
+            confirmed,
+        ))
+    });
     Sse::new(events).keep_alive(KeepAlive::default())
 }

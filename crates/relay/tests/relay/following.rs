@@ -53,9 +53,7 @@ async fn a_false_snapshot_is_thrown_away() {
     let head = leader.replica.snapshot().unwrap();
     let mut chunk = leader.replica.snapshot_chunk(head.header.height, None).unwrap();
     chunk.entries.pop();
-    let lie = [SnapshotPart::Head(Box::new(head)), SnapshotPart::Chunk(chunk)]
-        .map(|part| wire::frame(&part))
-        .concat();
+    let lie = wire::frames(&[SnapshotPart::Head(Box::new(head)), SnapshotPart::Chunk(chunk)]);
     let was_told = Arc::new(AtomicBool::new(false));
     let told = was_told.clone();
     let honest = leader.router();
@@ -84,7 +82,7 @@ async fn a_certified_invalid_block_stops_the_follower_with_an_alarm() {
     let (leader, follower, monitor) = (Chain::started(), Chain::started(), Monitor::new("test"));
     let mut block = leader.propose(Vec::new());
     block.header.state_root = Digest([1; 32]);
-    let frame = wire::frame(&leader.certify(block));
+    let frame = wire::frames(&[leader.certify(block)]);
     let captured =
         Router::new().route(Follow::PATH, post(async || frame)).fallback_service(leader.router());
 
