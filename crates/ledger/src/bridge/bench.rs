@@ -17,6 +17,9 @@ use crate::{AccountId, SequencerIndex, State};
 const FIRST_STAY_BLOCKS: u32 = 2;
 /// Each stay is twice the last, up to this many times.
 const DOUBLINGS_MAX: u8 = 7;
+/// The same while its accusers might all be cheats. With none, signers that each spoil only a few
+/// coordinators' plans come back faster than they can be benched.
+const UNCONFIRMED_DOUBLINGS_MAX: u8 = 3;
 
 /// Someone who signs graphs.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -44,7 +47,7 @@ pub struct Absence {
     pub accusers: BTreeSet<SequencerIndex>,
     /// Who has accused it since it was last forgiven.
     pub past_accusers: BTreeSet<SequencerIndex>,
-    /// How often it came back after an honest sequencer had accused it.
+    /// How often its stay has been doubled.
     pub strikes: u8,
     /// When it may return.
     pub until: Height,
@@ -173,7 +176,8 @@ impl Step<'_> {
         let absence = self.absences.get(&member).filter(|absence| !absence.accusers.is_empty());
         let absence = absence.ok_or(BridgeRefusal::AlreadyDone)?;
         self.wait_for(absence.until)?;
-        let strike = u8::from(absence.past_accusers.len() > self.cheats_max());
+        let is_confirmed = absence.past_accusers.len() > self.cheats_max();
+        let strike = u8::from(is_confirmed || absence.strikes < UNCONFIRMED_DOUBLINGS_MAX);
         self.absences.update(&member, |absence| {
             absence.accusers.clear();
             absence.strikes = (absence.strikes + strike).min(DOUBLINGS_MAX);
