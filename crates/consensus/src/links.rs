@@ -41,7 +41,8 @@ impl Channel {
             Self::Votes | Self::Certificates => (NZU32!(2000), NZU32!(128)),
             Self::CertificateRepair => (NZU32!(500), NZU32!(32)),
             Self::Blocks => (NZU32!(200), NZU32!(8)),
-            Self::BlockRepair | Self::Requests => (NZU32!(500), NZU32!(16)),
+            Self::BlockRepair => (NZU32!(500), NZU32!(16)),
+            Self::Requests => (NZU32!(100), NZU32!(16)),
             Self::Rejoin => (NZU32!(50), NZU32!(16)),
             Self::Snapshots => (NZU32!(200), NZU32!(8)),
         };

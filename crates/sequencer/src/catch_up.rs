@@ -21,6 +21,8 @@ const STUCK_AFTER: Duration = Duration::from_secs(3);
 /// How long a peer may take to offer a snapshot, and then over each chunk.
 const OFFER_TIMEOUT: Duration = Duration::from_secs(1);
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(5);
+/// Links drop what exceeds their rate limit, and one lost chunk would end the attempt.
+const QUESTION_GAP: Duration = Duration::from_millis(10);
 /// A peer slower than this overall is dropped, so that a cheat can't drip chunks for ever.
 const BYTES_A_SECOND_MIN: u64 = 1 << 20;
 pub(crate) const ANSWERS_QUEUED_MAX: usize = 16;
@@ -161,6 +163,7 @@ impl<E: Runtime> CatchUp<E> {
         question: Question,
         timeout: Duration,
     ) -> anyhow::Result<Answer> {
+        self.context.sleep(QUESTION_GAP).await;
         while self.answers.try_recv().is_ok() {}
         self.questions_asked += 1;
         let number = self.questions_asked;

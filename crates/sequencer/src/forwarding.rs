@@ -16,8 +16,8 @@ use crate::{Intake, offload};
 /// Requests wait at most this long to share a message.
 const GATHER: Duration = Duration::from_millis(20);
 const MESSAGE: Budget = Budget { requests: 4096, bytes: 2 * MAX_REQUEST_BYTES };
-/// Room for the count in front of a message's requests.
-const COUNT_BYTES: usize = 8;
+/// What one peer may have checked at a time, so that a cheat can't hold up the others' requests.
+const CHECKED_BYTES_A_PEER: usize = 2 * MESSAGE.bytes;
 const MESSAGES_A_CHECK_MAX: usize = 64;
 /// Messages from different peers wait at most this long to share a batch of checks.
 const CHECK_GAP: Duration = Duration::from_millis(10);
@@ -74,8 +74,11 @@ pub(crate) async fn receive(context: impl Runtime, intake: Intake, inbox: Inbox)
     let mut ignored_until = BTreeMap::new();
     while let Some(mut messages) = inbox.next().await {
         let now = context.current();
+        let mut sent_bytes = BTreeMap::new();
         messages.retain(|(origin, message)| {
-            message.len() <= MESSAGE.bytes + COUNT_BYTES
+            let sent_bytes = sent_bytes.entry(*origin).or_insert(0);
+            *sent_bytes += message.len();
+            *sent_bytes <= CHECKED_BYTES_A_PEER
                 && ignored_until.get(origin).is_none_or(|&until| until < now)
         });
         let intake = intake.clone();

@@ -96,11 +96,13 @@ impl<E: Runtime> Proposer<E> {
         if block.header.proposer != blocks::index(leader) {
             return Some(Err("it names another proposer".to_owned()));
         }
+        let parent = self.execute(ancestry).await?;
+        // No block may be older than its parent, so a leader isn't to blame for a parent's time.
+        let is_later = block.header.time_ms > parent.header().time_ms;
         let ahead_ms = block.header.time_ms.saturating_sub(unix_ms(self.context.current()));
-        if Duration::from_millis(ahead_ms) > CLOCK_DRIFT_MAX {
+        if is_later && Duration::from_millis(ahead_ms) > CLOCK_DRIFT_MAX {
             return Some(Err(format!("its time is {ahead_ms} ms ahead of this node's clock")));
         }
-        let parent = self.execute(ancestry).await?;
         if let Some(facts) = &block.body.facts
             && !self.agrees(parent.state(), facts).await?
         {
