@@ -125,6 +125,7 @@ impl<E: Runtime> Sequencer<E> {
         let caught_up = monitor.condition("caught_up");
         let readiness =
             reporting::readiness(caught_up, chain.status(), replica.clone(), gap_blocks);
+        let heights = reporting::show_height(monitor.clone(), chain.status(), replica.clone());
         let showing = reporting::show(monitor, chain.status(), EvidenceFile::in_folder(&data_dir));
         // These wait on the same watches. Tokio wakes a watch's tasks in a random order, so as
         // separate tasks they would keep a simulator's seed from replaying.
@@ -133,6 +134,7 @@ impl<E: Runtime> Sequencer<E> {
                 biased;
                 confirmed = confirming.run(context) => confirmed,
                 _ = readiness => Ok(()),
+                () = heights => Ok(()),
                 () = showing => Ok(()),
             }
         });

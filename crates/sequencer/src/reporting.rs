@@ -35,6 +35,26 @@ pub(crate) async fn readiness(
     }
 }
 
+/// Mirrors the replica's height in `/health` and `/metrics`.
+pub(crate) async fn show_height(
+    monitor: Monitor,
+    status: watch::Receiver<Status>,
+    replica: Replica,
+) {
+    let metrics = monitor.metrics();
+    let executed = metrics.gauge("quay_height", "The newest block that this node has executed");
+    let lag =
+        metrics.gauge("quay_lag_blocks", "Blocks known to be confirmed, but not yet executed");
+    let mut heads = replica.watch();
+    heads.mark_changed();
+    while heads.changed().await.is_ok() {
+        let height = heads.borrow_and_update().height().0;
+        monitor.show("height", height);
+        executed.set(height.cast_signed());
+        lag.set(status.borrow().tip_height.saturating_sub(height).cast_signed());
+    }
+}
+
 /// Mirrors the engine's status in `/health` and `/metrics`, and saves new evidence.
 pub(crate) async fn show(
     monitor: Monitor,
@@ -46,7 +66,7 @@ pub(crate) async fn show(
     let (mut leader, mut evidence_shown) = (None, 0);
     loop {
         let now = status.borrow_and_update().clone();
-        view.set(now.view.try_into().unwrap_or(i64::MAX));
+        view.set(now.view.cast_signed());
         if std::mem::replace(&mut leader, now.leader) != now.leader {
             handoffs.inc();
             monitor.show("leader", leader.map(|seat| seat.0));
