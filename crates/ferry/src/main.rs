@@ -25,6 +25,7 @@ enum Cli {
     Watcher(Role),
     /// Deposit, send and withdraw coins.
     Wallet(wallet::cli::Arguments),
+    Bench(harness::bench::Bench),
     QuayBench(harness::quay::bench::Bench),
 }
 
@@ -49,6 +50,7 @@ fn main() -> anyhow::Result<ExitCode> {
         Cli::Wallet(arguments) => {
             tokio::runtime::Runtime::new()?.block_on(wallet::cli::run(arguments))
         }
+        Cli::Bench(bench) => return Ok(bench.main()),
         Cli::QuayBench(bench) => bench.main(),
     }?;
     Ok(ExitCode::SUCCESS)

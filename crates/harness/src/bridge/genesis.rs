@@ -25,16 +25,7 @@ pub(super) struct Makings<'a> {
 impl Makings<'_> {
     pub fn into_genesis(self) -> anyhow::Result<(Genesis, Wallets)> {
         let Self { blueprint, members, context, endowment, tip, buried } = self;
-        let seat = |(id, secret)| {
-            (
-                id,
-                (
-                    ledger::AccountKey::from_seed(node::Secret::derive(secret, "quay operator"))
-                        .id(),
-                    blueprint.bond,
-                ),
-            )
-        };
+        let seat = |(id, secret)| (id, (operator::account_key(secret).id(), blueprint.bond));
         let mut state = State::default();
         let founded = state.found_bridge(Founding {
             settings: blueprint.settings.clone(),

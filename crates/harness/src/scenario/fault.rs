@@ -17,7 +17,7 @@ pub struct Fault {
     /// When it first starts.
     pub at_block: u32,
     /// How long it lasts, if not to the end of the drain.
-    pub for_blocks: Option<u32>,
+    pub for_blocks: Option<NonZeroU32>,
     /// How often it starts again, with new victims, while load is offered.
     pub every_blocks: Option<NonZeroU32>,
     /// What happens.

@@ -17,6 +17,7 @@ use serde::Deserialize;
 pub use traffic::{Amounts, Phase};
 
 use crate::bridge::{Blueprint, Override};
+use crate::cluster::NodeId;
 
 /// What Keelchain's faucet holds, less room for bonds, seeds and deposits.
 const FAUCET_COINS: f64 = 19_000_000.0;
@@ -35,6 +36,9 @@ pub struct Scenario {
     pub drain_blocks: u32,
     /// Allows more cheating sequencers than Quay is built to bear.
     pub beyond_assumptions: bool,
+    /// What the file's rates have been multiplied by.
+    #[serde(skip)]
+    pub load: f64,
     /// The base ledger.
     pub keelchain: Keelchain,
     /// The nodes.
@@ -114,6 +118,7 @@ impl Default for Scenario {
             blocks: 60,
             drain_blocks: 200,
             beyond_assumptions: false,
+            load: 1.0,
             keelchain: Keelchain::default(),
             cluster: Nodes::default(),
             ledger: Ledger::default(),
@@ -181,17 +186,18 @@ impl Scenario {
     #[must_use]
     pub fn at_load(&self, load: f64) -> Self {
         let traffic = self.traffic.iter().map(|phase| phase.at_load(load)).collect();
-        Self { traffic, ..self.clone() }
+        Self { traffic, load: self.load * load, ..self.clone() }
     }
 
-    /// How many nodes have this role.
-    pub fn count_of(&self, role: Role) -> usize {
-        match role {
+    /// The nodes that have this role.
+    pub fn nodes_of(&self, role: Role) -> Vec<NodeId> {
+        let count = match role {
             Role::Sequencer => self.cluster.sequencers,
             Role::Operator => self.cluster.operators,
             Role::Watcher => self.cluster.watchers,
             Role::Keelchain => 1,
-        }
+        };
+        (0..count).map(|index| role.node(index)).collect()
     }
 
     /// The highest multiple of the normal fee rate that strangers ever pay.

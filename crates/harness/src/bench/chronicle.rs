@@ -1,0 +1,95 @@
+//! Copying both ledgers into the record.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use audit::record::{Entry, KeelchainBlock, Recorder};
+use futures::TryFutureExt;
+use keel_client::{Pace, Tenure};
+use ledger::Height;
+use quay_client::{Client, Error};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+
+use super::clock::now_ms;
+use crate::bridge::{Bridge, KEELCHAIN_NODE, OPERATOR, SEQUENCER};
+use crate::cluster::Disk;
+
+/// For the last blocks to arrive, and for Keelchain to come back if a fault left it dead.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// Follows Quay as its blocks are confirmed, since sequencers keep only recent ones. No fault is
+/// done to its links.
+pub(super) struct Chronicle {
+    recorder: Arc<Recorder>,
+    recorded: watch::Receiver<Height>,
+    task: JoinSet<()>,
+}
+
+impl Chronicle {
+    pub fn start(bridge: &Bridge, recorder: Arc<Recorder>) -> anyhow::Result<Self> {
+        let urls = bridge.cluster.nodes_of(SEQUENCER).into_iter().map(|id| bridge.cluster.url(id));
+        let mut blocks = Client::new(bridge.public.network.clone(), urls)?.blocks(Height::GENESIS);
+        let ((height, recorded), mut task) = (watch::channel(Height::GENESIS), JoinSet::new());
+        let pen = recorder.clone();
+        task.spawn(async move {
+            loop {
+                let run = match blocks.next().await {
+                    Ok(run) => run,
+                    Err(Error::Fork(fork)) => return pen.write(&Entry::Fork(fork.to_string())),
+                    Err(error) => return eprintln!("can't follow Quay any further: {error}"),
+                };
+                pen.write(&Entry::QuayBlocks { at_ms: now_ms(), run: run.value });
+                height.send_replace(run.evidence.height);
+            }
+        });
+        Ok(Self { recorder, recorded, task })
+    }
+
+    /// Stops the miner, records Quay's state and blocks up to at least `seen`, and then all of
+    /// Keelchain, orphans included.
+    pub async fn finish(mut self, bridge: &Bridge, seen: Height) -> anyhow::Result<Vec<Tenure>> {
+        let Bridge { cluster, controls, keelchain, .. } = bridge;
+        cluster.resume(&cluster.nodes())?;
+        if !cluster.is_running(KEELCHAIN_NODE) {
+            cluster.start(&[KEELCHAIN_NODE], Disk::Kept)?;
+        }
+        cluster.wait_ready(&[KEELCHAIN_NODE], PATIENCE).await?;
+        controls.set_pace(Pace::OnDemand).await?;
+        let seen = self.snapshot(bridge, seen).await.context("can't copy Quay's last state")?;
+        // If the blocks never come, the audit finds answers that no recorded block bears out.
+        drop(
+            tokio::time::timeout(PATIENCE, self.recorded.wait_for(|height| *height >= seen)).await,
+        );
+        self.task.shutdown().await;
+
+        let history = controls.history().await.context("can't read Keelchain's history")?;
+        for &Tenure { id, connected_ms, disconnected_ms, .. } in &history {
+            let block = bitcoin::consensus::serialize(&keelchain.block(id.hash).await?).into();
+            let entry = KeelchainBlock { height: id.height, connected_ms, disconnected_ms, block };
+            self.recorder.write(&Entry::KeelchainBlock(entry));
+        }
+        Ok(history)
+    }
+
+    /// Records a whole state from `seen` or later, and returns its height. A node may fail partway.
+    async fn snapshot(&self, bridge: &Bridge, seen: Height) -> Result<Height, Error> {
+        let servers = [bridge.cluster.nodes_of(SEQUENCER), bridge.cluster.nodes_of(OPERATOR)];
+        let urls = servers.concat().into_iter().map(|id| bridge.cluster.url(id));
+        let client = Client::new(bridge.public.network.clone(), urls)?;
+        let download = async || {
+            let mut download = client.snapshot(seen).await?;
+            let mut chunks = vec![download.next().await?];
+            while chunks.last().is_some_and(|chunk| !chunk.last) {
+                chunks.push(download.next().await?);
+            }
+            Ok::<_, Error>(((*download.evidence().head).clone(), chunks))
+        };
+        let (head, chunks) = download().or_else(|_| download()).or_else(|_| download()).await?;
+        let height = head.header.height;
+        self.recorder.write(&Entry::Snapshot(head));
+        chunks.into_iter().for_each(|chunk| self.recorder.write(&Entry::SnapshotChunk(chunk)));
+        Ok(height)
+    }
+}

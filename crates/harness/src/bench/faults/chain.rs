@@ -1,0 +1,118 @@
+//! The faults that happen to Keelchain itself: reorgs and fee spikes.
+
+use std::time::Duration;
+
+use bitcoin::Transaction;
+use keel_client::Error;
+use rand::RngExt;
+
+use super::Faults;
+use crate::scenario::{Effect, Reorg};
+
+/// What strangers ask for of every block during a fee spike.
+const SPIKE_FILL: f64 = 1.2;
+/// Double spends of 111 vbytes take up to half of the new branch's first block. The rest follow.
+const BLOCK_VBYTES_A_CONFLICT: usize = 222;
+const RETRY_PAUSE: Duration = Duration::from_millis(20);
+
+impl Faults {
+    /// Makes strangers pay what the highest spike in force asks, or the normal rate.
+    pub(super) async fn set_strangers(&self) -> anyhow::Result<()> {
+        Ok(insist(|| {
+            let active: Vec<_> = self.state.lock().active.keys().copied().collect();
+            let spikes =
+                active.into_iter().filter_map(|it| match self.plan.occurrences[it].effect {
+                    Effect::Fees { times } => Some(times),
+                    _ => None,
+                });
+            let quiet = self.bridge.blueprint.keelchain.background_fill;
+            let spike = spikes.reduce(f64::max).map(|times| (SPIKE_FILL.max(quiet), times));
+            let (fill, times) = spike.unwrap_or((quiet, 1.0));
+            self.bridge.controls.set_strangers(fill, times)
+        })
+        .await?)
+    }
+
+    /// A Keelchain that has restarted has forgotten its pace and its strangers.
+    pub(super) async fn restart_miner(&self) -> anyhow::Result<()> {
+        self.set_strangers().await?;
+        self.bridge.start_mining().await?;
+        self.set_strangers().await
+    }
+
+    pub(super) async fn reorg(
+        &self,
+        Reorg { depth, drop, at_handoff }: Reorg,
+    ) -> anyhow::Result<()> {
+        let keelchain = &self.bridge.keelchain;
+        let tip = insist(|| keelchain.tip()).await?;
+        // The users' transactions of each block, newest first, that the reorg will take for good.
+        let (mut doomed, mut hash) = (Vec::new(), tip.hash);
+        for _ in 0..depth.min(tip.height) {
+            let block = insist(|| keelchain.block(hash)).await?;
+            hash = block.header.prev_blockhash;
+            doomed.push(self.draw_doomed(block.txdata, drop));
+        }
+        if at_handoff {
+            self.wait_for_handoff().await?;
+        }
+        loop {
+            let now = insist(|| keelchain.tip()).await?;
+            let mined_since = now.height.saturating_sub(tip.height);
+            doomed.truncate(depth.saturating_sub(mined_since) as usize);
+            let reorg = self.plan_reorg(depth, doomed.concat());
+            match self.bridge.controls.reorg(&reorg).await {
+                // The miner got in between, and the oldest block is out of reach.
+                Err(_) if keelchain.tip().await? != now => {}
+                done => return Ok(done.map(|_| ())?),
+            }
+        }
+    }
+
+    /// Draws from the deposits and refunds in a block, which are what pays the users' own script.
+    fn draw_doomed(&self, mut transactions: Vec<Transaction>, share: f64) -> Vec<Transaction> {
+        let (script, random) = (self.users.script(), &mut self.state.lock().random);
+        transactions.retain(|it| {
+            let is_users = it.output.last().is_some_and(|output| output.script_pubkey == script);
+            let is_deposit =
+                it.input.len() == 1 && it.output.len() == 2 && it.output[0].script_pubkey != script;
+            is_users && (is_deposit || is_refund(it)) && random.random_bool(share)
+        });
+        transactions
+    }
+
+    fn plan_reorg(&self, depth: u32, doomed: Vec<Transaction>) -> keel_client::Reorg {
+        let mut reorg = keel_client::Reorg { depth, ..Default::default() };
+        for transaction in doomed {
+            let txid = transaction.compute_txid();
+            if is_refund(&transaction) {
+                self.users.replace_refund(txid);
+            } else {
+                reorg
+                    .conflicts
+                    .extend(self.users.double_spend(transaction.input[0].previous_output));
+            }
+            reorg.drop.push(txid);
+        }
+        let block_vbytes = self.bridge.blueprint.keelchain.block_vbytes as usize;
+        reorg.conflicts.truncate(block_vbytes / BLOCK_VBYTES_A_CONFLICT);
+        reorg
+    }
+}
+
+fn is_refund(transaction: &Transaction) -> bool {
+    transaction.input.iter().any(|input| input.sequence.is_relative_lock_time())
+}
+
+/// Waits out any outage of Keelchain.
+async fn insist<T, F>(call: impl Fn() -> F) -> Result<T, Error>
+where
+    F: Future<Output = Result<T, Error>>,
+{
+    loop {
+        match call().await {
+            Err(Error::Unreachable(_)) => tokio::time::sleep(RETRY_PAUSE).await,
+            answer => return answer,
+        }
+    }
+}

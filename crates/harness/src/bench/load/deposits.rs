@@ -1,0 +1,262 @@
+//! Depositors: they pay, send again until the payment is mined, and wait for a mint or a refund.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use audit::record::{self, Entry};
+use bitcoin::{Amount, FeeRate, OutPoint, Transaction, TxOut, Txid};
+use graph::{Coin, Context, DepositTerms};
+use ledger::bridge::{DepositStatus, Sitting};
+use ledger::keys;
+use params::Height;
+use wallet::DepositAddress;
+
+use super::sight::Sight;
+use super::{Intent, Users, deposit_outpoint};
+use crate::bench::clock::now_ms;
+use crate::bridge::Wallets;
+
+/// Once the load has ended, a payment that has been outbid for this long is sent at the going
+/// rate. Otherwise fees that never come down would keep it unfinished through no fault of the bridge.
+const STUCK_BLOCKS: u32 = 12;
+/// A Refund is under this size, so at a rate of the deposit's value over this, it leaves half.
+const REFUND_VBYTES_TWICE: u64 = 400;
+const SENDS_A_CALL: usize = 1_000;
+const MINT_CHECKS_A_BLOCK: u32 = 4;
+
+/// The deposits that have no buried ending, by the coin that funds each.
+#[derive(Default)]
+pub(super) struct Book {
+    open: HashMap<OutPoint, Open>,
+    made: u64,
+}
+
+struct Open {
+    intent: Intent,
+    rank: usize,
+    funding: Coin,
+    amount: Amount,
+    address: DepositAddress,
+    sitting: Arc<Sitting>,
+    /// The depth at which a hostile user first tells Quay of its address.
+    open_at_depth: Option<u32>,
+    /// Every version of the payment.
+    payments: Vec<Txid>,
+    /// What the user wants mined: the newest of those, or a double spend.
+    spend: Option<Transaction>,
+    sent: (Height, FeeRate),
+    refund: Option<Refunds>,
+}
+
+struct Refunds {
+    due_ms: u64,
+    txids: Vec<Txid>,
+    newest: Option<(Transaction, FeeRate)>,
+}
+
+/// What depositors do about one block.
+#[derive(Default)]
+struct Chores {
+    send: Vec<Transaction>,
+    open: Vec<(Intent, usize, DepositAddress)>,
+    swept: Vec<(OutPoint, usize)>,
+}
+
+impl Book {
+    pub fn len(&self) -> usize {
+        self.open.len()
+    }
+}
+
+impl Users {
+    /// Pays a wallet's address, and opens it meanwhile unless `open_at_depth` puts that off.
+    pub(super) async fn deposit(
+        &self,
+        intent: Intent,
+        rank: usize,
+        (funding, amount): (Coin, Amount),
+        open_at_depth: Option<u32>,
+    ) {
+        let ((roster, sitting), sent) = {
+            let sight = self.sight.read();
+            (sight.roster.clone(), (sight.tip(), sight.fee_rate))
+        };
+        let account = self.accounts.get(rank).copied().unwrap_or_else(|| Wallets::key(rank).id());
+        let refund_key = Wallets::refund_key(rank).x_only_public_key().0;
+        let terms = DepositTerms { account: account.0, refund_key };
+        let address = DepositAddress::new(roster, context(&sitting), terms);
+        let mut open = Open {
+            intent,
+            rank,
+            funding,
+            amount,
+            address: address.clone(),
+            sitting,
+            open_at_depth,
+            payments: Vec::new(),
+            spend: None,
+            sent,
+            refund: None,
+        };
+        self.sign_payment(&mut open, sent);
+        let payment = open.spend.clone();
+        let made = {
+            let mut book = self.deposits.lock();
+            book.open.insert(funding.outpoint, open);
+            book.made += 1;
+            book.made
+        };
+        // Quay forgets an address that many others have been used after.
+        let last_use = self.addresses.lock().insert((roster, rank), made);
+        let remembered = self.settings().addresses_max / 4;
+        let is_open = last_use.is_some_and(|last| made.saturating_sub(last) < remembered);
+        let opening = async {
+            if !is_open && open_at_depth.is_none() {
+                self.submit(intent, address.opening(&self.signer(rank))).await;
+            }
+        };
+        tokio::join!(self.send(Vec::from_iter(payment)), opening);
+    }
+
+    /// Turns a depositor against its own payment, if this coin funds one. The transaction that
+    /// comes back returns the coin to its owner, at a fee that replaces the payment.
+    pub fn double_spend(&self, funding: OutPoint) -> Option<Transaction> {
+        let mut book = self.deposits.lock();
+        let open = book.open.get_mut(&funding)?;
+        let rate = 2 * open.sent.1.to_sat_per_vb_ceil() + 2;
+        open.spend = Some(self.purse.pay(&[(open.funding.value, funding)], Vec::new(), rate)?);
+        open.spend.clone()
+    }
+
+    /// Makes the sender of a Refund that can never be mined again sign another.
+    pub fn replace_refund(&self, refund: Txid) {
+        for refunds in self.deposits.lock().open.values_mut().filter_map(|it| it.refund.as_mut()) {
+            if refunds.txids.contains(&refund) {
+                refunds.newest = None;
+            }
+        }
+    }
+
+    pub(super) async fn follow_deposits(self: Arc<Self>) {
+        let mut changes = self.sight.read().changes.subscribe();
+        while changes.changed().await.is_ok() {
+            let mut chores = Chores::default();
+            {
+                let (sight, mut book) = (self.sight.read(), self.deposits.lock());
+                book.open.retain(|_, open| self.review(open, &sight, &mut chores));
+            }
+            for (intent, rank, address) in chores.open {
+                let (users, request) = (self.clone(), address.opening(&self.signer(rank)));
+                self.errands.spawn(async move { users.submit(intent, request).await });
+            }
+            self.errands.spawn(self.clone().await_mints(chores.swept));
+            self.send(chores.send).await;
+        }
+    }
+
+    /// A refusal needs no handling: whatever isn't mined is sent again after the next block.
+    pub(super) async fn send(&self, transactions: Vec<Transaction>) {
+        for transactions in transactions.chunks(SENDS_A_CALL) {
+            self.stop.run_until_cancelled(self.client.keelchain.send_all(transactions)).await;
+        }
+    }
+
+    /// Works out what a deposit needs now, and says whether it is still open.
+    fn review(&self, open: &mut Open, sight: &Sight, chores: &mut Chores) -> bool {
+        let Some(payment) = sight.view.spender(&open.funding.outpoint) else {
+            self.resend(open, sight, chores);
+            return true;
+        };
+        if !open.payments.contains(&payment.txid) {
+            return !sight.is_buried(payment.height);
+        }
+        let (outpoint, depth) =
+            (deposit_outpoint(payment.txid), payment.height.depth_at(sight.tip()));
+        if let Some(spend) = sight.view.spender(&outpoint) {
+            let is_refund = open.refund.as_ref().is_some_and(|it| it.txids.contains(&spend.txid));
+            if sight.is_buried(spend.height) && !is_refund {
+                chores.swept.push((outpoint, open.rank));
+            }
+            return !sight.is_buried(spend.height);
+        }
+        if open.open_at_depth.take_if(|least| *least <= depth).is_some() {
+            let intent = Intent { due_ms: now_ms(), ..open.intent };
+            chores.open.push((intent, open.rank, open.address.clone()));
+        }
+        if depth >= self.settings().params.refund_blocks.into() {
+            chores.send.extend(self.refund(open, outpoint, sight.fee_rate));
+        }
+        true
+    }
+
+    fn resend(&self, open: &mut Open, sight: &Sight, chores: &mut Chores) {
+        let (height, rate) = open.sent;
+        let is_payment = open.spend.as_ref().is_none_or(|spend| spend.output.len() > 1);
+        let is_stuck = sight.tip().since(height) >= STUCK_BLOCKS && sight.fee_rate > rate;
+        if is_payment && is_stuck && self.clock.now() > self.scenario.blocks.into() {
+            self.sign_payment(open, (sight.tip(), sight.fee_rate));
+        }
+        chores.send.extend(open.spend.clone());
+    }
+
+    /// Pays the rate in `sent`, or as much of it as the coin allows.
+    fn sign_payment(&self, open: &mut Open, sent: (Height, FeeRate)) {
+        let Open { intent: Intent { due_ms, hostile }, funding, amount, .. } = *open;
+        let output = TxOut { value: amount, script_pubkey: open.address.script.clone() };
+        let mut rates = std::iter::successors(Some(sent.1.to_sat_per_vb_ceil()), |it| Some(it / 2));
+        let coins = [(funding.value, funding.outpoint)];
+        let payment = rates.find_map(|rate| self.purse.pay(&coins, vec![output.clone()], rate));
+        let payment = payment.expect("a funding coin holds more than its deposit");
+        let coin = Coin { outpoint: deposit_outpoint(payment.compute_txid()), value: amount };
+        let (funding, DepositAddress { roster, terms, .. }) = (funding.outpoint, &open.address);
+        let entry =
+            record::Deposit { due_ms, hostile, funding, coin, roster: *roster, terms: *terms };
+        self.recorder.write(&Entry::Deposit(entry));
+        self.statuses.add(keys::deposits(&coin.outpoint).bytes().clone());
+        open.payments.push(coin.outpoint.txid);
+        (open.spend, open.sent) = (Some(payment), sent);
+    }
+
+    /// The Refund to send, signed anew if the going rate has left the last one behind.
+    fn refund(&self, open: &mut Open, deposit: OutPoint, going: FeeRate) -> Option<Transaction> {
+        let fresh = || Refunds { due_ms: now_ms(), txids: Vec::new(), newest: None };
+        let refunds = open.refund.get_or_insert_with(fresh);
+        let affordable = open.amount.to_sat() / REFUND_VBYTES_TWICE;
+        let rate = going.to_sat_per_vb_ceil().min(affordable);
+        if refunds.newest.as_ref().is_none_or(|(_, paid)| paid.to_sat_per_vb_ceil() < rate) {
+            // Paying a little more each time gives each Refund an id of its own.
+            let rate = FeeRate::from_sat_per_vb(rate + refunds.txids.len() as u64)?;
+            let (coin, key) =
+                (Coin { outpoint: deposit, value: open.amount }, Wallets::refund_key(open.rank));
+            let refund = open
+                .address
+                .refund(context(&open.sitting), coin, (&key, self.script()), rate)
+                .ok()?;
+            let (due_ms, txid) = (refunds.due_ms, refund.compute_txid());
+            self.recorder.write(&Entry::Refund { due_ms, deposit, txid });
+            refunds.txids.push(txid);
+            refunds.newest = Some((refund, rate));
+        }
+        refunds.newest.as_ref().map(|(refund, _)| refund.clone())
+    }
+
+    /// Waits for Quay to credit deposits whose Sweeps are buried.
+    async fn await_mints(self: Arc<Self>, mut swept: Vec<(OutPoint, usize)>) {
+        while !swept.is_empty() && !self.stop.is_cancelled() {
+            tokio::time::sleep(self.clock.block / MINT_CHECKS_A_BLOCK).await;
+            let keys: Vec<_> = swept.iter().map(|(outpoint, _)| keys::deposits(outpoint)).collect();
+            let mut rows = self.read_rows(&keys).await.into_iter();
+            swept.retain(|(_, rank)| match rows.next().flatten().map(|row| row.status) {
+                Some(DepositStatus::Minted { amount, .. }) => {
+                    self.balances.give(*rank, amount);
+                    false
+                }
+                _ => true,
+            });
+        }
+    }
+}
+
+fn context(sitting: &Sitting) -> &Context {
+    sitting.context().expect("users take up only a roster that has addresses")
+}

@@ -1,0 +1,191 @@
+//! One run: a fresh cluster, the load and the faults, the drain, and the record of it all.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::Context;
+use audit::record::{Entry, Recorder, Start};
+use bitcoin::Amount;
+use graph::Claimant;
+use tokio::task::JoinSet;
+
+use super::chronicle::Chronicle;
+use super::clock::{Clock, now_ms};
+use super::faults::{self, Faults, Plan};
+use super::load::{Demand, OpenClaim, Users};
+use super::meter::{self, Meter};
+use super::report::{self, Measured, Report};
+use crate::bridge::{Blueprint, Bridge, Override};
+use crate::cluster::{Cluster, DATA_FOLDER};
+use crate::scenario::{Role, Scenario};
+
+const CLUSTER_FOLDER: &str = "cluster";
+/// An operator claims a block or two after its payout is buried, so the drain waits this long for more.
+const QUIET_BLOCKS: u32 = 4;
+/// The drain counts mined blocks. If Keelchain is down, it ends after this many times their time.
+const DRAIN_TIMES_MAX: f64 = 2.0;
+const BLOCKS_A_PROGRESS_LINE: u32 = 5;
+
+/// A scenario that has been found fit to run.
+#[derive(Debug, Clone)]
+pub struct Run {
+    scenario: Scenario,
+    blueprint: Blueprint,
+    plan: Plan,
+}
+
+impl Run {
+    /// Makes every check that needs no cluster.
+    pub fn new(scenario: Scenario, overrides: &[Override]) -> anyhow::Result<Self> {
+        let (blueprint, plan) = (scenario.blueprint(overrides)?, Plan::draw(&scenario)?);
+        report::check_limits(&scenario, &blueprint)?;
+        faults::check_possible(&plan)?;
+        Ok(Self { scenario, blueprint, plan })
+    }
+
+    /// The same run with every rate multiplied by `load`.
+    #[must_use]
+    pub fn at_load(&self, load: f64) -> Self {
+        Self { scenario: self.scenario.at_load(load), ..self.clone() }
+    }
+
+    /// Plays the scenario on nodes that run `program`, and audits it. `folder` gets the record, the
+    /// report and the nodes' logs. It needs a runtime with several threads.
+    pub async fn play(self, program: &Path, folder: &Path) -> anyhow::Result<Report> {
+        let Self { scenario, mut blueprint, plan } = self;
+        let demand = Demand::draw(&scenario, &blueprint.settings);
+        blueprint.deposits = demand.coins.len() as u64;
+        blueprint.inflow = demand.coins.iter().map(|coin| coin.value).sum::<Amount>();
+
+        let began = Instant::now();
+        let cluster = fresh_cluster(program.into(), folder, &plan)?;
+        let (bridge, coins) = Bridge::found(cluster, blueprint, &demand.coins).await?;
+        eprintln!("founded after {:.1?}", began.elapsed());
+        let (bridge, recorder) = (Arc::new(bridge), Arc::new(Recorder::create(folder)?));
+        let chronicle = Chronicle::start(&bridge, recorder.clone())?;
+        bridge.start_nodes().await?;
+        eprintln!("{} nodes ready after {:.1?}", bridge.cluster.nodes().len(), began.elapsed());
+
+        let meter = Meter::start(&bridge.cluster);
+        bridge.start_mining().await?;
+        let clock = Clock::start(scenario.block(), plan.lead_in_blocks());
+        let users = Users::new(&bridge, &scenario, clock, recorder.clone())?;
+        let (at_ms, blocks, block_ms) =
+            (clock.ms_at(0.0), scenario.blocks, scenario.keelchain.block_ms);
+        recorder.write(&Entry::Start(Start {
+            at_ms,
+            blocks,
+            block_ms,
+            users_script: users.script(),
+        }));
+        let faults = Faults::new(
+            (bridge.clone(), users.clone()),
+            (plan, scenario.seed),
+            clock,
+            recorder.clone(),
+        );
+        let (load, mut mischief) = (users.start(demand, coins), JoinSet::new());
+        mischief.spawn(faults.clone().run());
+
+        let stage =
+            Stage { scenario: &scenario, bridge: &bridge, users: &users, faults: &faults, clock };
+        let drained_blocks = stage.see_out().await;
+        recorder.write(&Entry::End { at_ms: now_ms() });
+        let reading = meter.read(&bridge.cluster);
+        mischief.shutdown().await;
+        users.stop(load).await;
+        faults.finish();
+        let crash = bridge.cluster.check_none_crashed().err();
+        let history = chronicle.finish(&bridge, users.quay_height()).await?;
+        recorder.finish().context("can't write the record")?;
+        clear_away(&bridge.cluster);
+
+        let pace = meter::pace(&history, at_ms..clock.ms_at(blocks.into()));
+        let (faults, unfunded) = (faults.counts(), users.unfunded());
+        let measured = Measured { reading, pace, faults, unfunded, drained_blocks, crash };
+        let report = Report::make(&scenario, &bridge.blueprint, measured, folder)?;
+        report.save(folder)?;
+        Ok(report)
+    }
+}
+
+/// A run under way.
+struct Stage<'a> {
+    scenario: &'a Scenario,
+    bridge: &'a Bridge,
+    users: &'a Users,
+    faults: &'a Faults,
+    clock: Clock,
+}
+
+impl Stage<'_> {
+    /// Waits out the load and the drain, and returns how many blocks the drain took.
+    async fn see_out(&self) -> u32 {
+        let Scenario { blocks, drain_blocks, .. } = *self.scenario;
+        for block in 1..=blocks {
+            self.clock.wait_until(block.into()).await;
+            self.show(block);
+        }
+        let (load_tip, mut busy_tip) = (self.users.tip(), self.users.tip());
+        let last_block = blocks + (f64::from(drain_blocks) * DRAIN_TIMES_MAX) as u32;
+        for block in blocks + 1..=last_block {
+            // Halfway through a block, what the last one set off has settled.
+            self.clock.wait_until(f64::from(block) + 0.5).await;
+            self.show(block);
+            let tip = self.users.tip();
+            if self.users.waiting() != [0; 3] || self.awaited_claims() > 0 || !self.faults.is_done()
+            {
+                busy_tip = tip;
+            }
+            if tip.since(busy_tip) >= QUIET_BLOCKS || tip.since(load_tip) >= drain_blocks {
+                break;
+            }
+        }
+        self.users.tip().since(load_tip)
+    }
+
+    /// A sound operator must see its claim through. Any other's is waited for while it could still
+    /// be challenged, and a little longer to see whether it is taken.
+    fn awaited_claims(&self) -> usize {
+        let (params, victims) = (&self.bridge.blueprint.settings.params, self.faults.victims());
+        let is_awaited = |claim: &&OpenClaim| {
+            let is_sound = matches!(claim.claimant, Claimant::Operator(id) if !victims.contains(&Role::Operator.node(id.0.into())));
+            is_sound || claim.depth <= u32::from(params.take_blocks + params.burial_blocks)
+        };
+        self.users.open_claims().iter().filter(is_awaited).count()
+    }
+
+    fn show(&self, block: u32) {
+        if block.is_multiple_of(BLOCKS_A_PROGRESS_LINE) {
+            let [requests, deposits, withdrawals] = self.users.waiting();
+            eprintln!(
+                "block {block}: Keelchain at {}, Quay at {}; open: {requests} requests, {deposits} \
+                 deposits, {withdrawals} withdrawals, {} claims",
+                self.users.tip(),
+                self.users.quay_height(),
+                self.awaited_claims(),
+            );
+        }
+    }
+}
+
+fn fresh_cluster(program: PathBuf, folder: &Path, plan: &Plan) -> anyhow::Result<Cluster> {
+    let nodes = folder.join(CLUSTER_FOLDER);
+    if nodes.exists() {
+        std::fs::remove_dir_all(&nodes)
+            .with_context(|| format!("can't clear {}", nodes.display()))?;
+    }
+    let _none_yet = std::fs::remove_file(folder.join(report::REPORT_FILE));
+    let (cluster, proxied) = (Cluster::new(program, &nodes)?, plan.nodes_with_link_faults());
+    if proxied.is_empty() { Ok(cluster) } else { cluster.with_links_of(proxied) }
+}
+
+/// Ends the nodes and deletes their disks, which take gigabytes. Their logs stay.
+fn clear_away(cluster: &Cluster) {
+    cluster.kill(&cluster.nodes());
+    for folder in cluster.nodes().into_iter().map(|id| cluster.folder_of(id).join(DATA_FOLDER)) {
+        let _best_effort = std::fs::remove_dir_all(folder.with_extension("old"));
+        let _best_effort = std::fs::remove_dir_all(folder);
+    }
+}
