@@ -12,8 +12,8 @@ mod process;
 
 pub use config::Config;
 pub use decide::{
-    Breach, Duty, Keys, Mempool, OpenBatch, Operator, Rival, Scrutiny, SeedStatus, Sight, Spending,
-    Wallet, open_batches,
+    Breach, Duty, Keys, Mempool, OBJECTIONS_MAX, OpenBatch, Operator, Rival, Scrutiny, SeedStatus,
+    Sight, Spending, VetoShare, Wallet, open_batches,
 };
 pub use policy::Policy;
 pub use process::{Conduct, Honest, KEY_PURPOSE, Node, account_key, main, run};

@@ -71,7 +71,12 @@ impl<'a> Layout<'a> {
             layout.add_sequencer(*id, secret, &peers)?;
         }
         for (id, secret) in layout.operators.iter().zip(&members.operators) {
-            layout.add_operator(*id, secret, members.veto.as_ref())?;
+            layout.add_operator(
+                *id,
+                secret,
+                members.veto.as_ref(),
+                blueprint.settings.params.veto_operators > 1,
+            )?;
         }
         let watchers = ids(WATCHER, blueprint.watchers);
         watchers.into_iter().try_for_each(|id| layout.add_watcher(id, blueprint.mirror_one_in()))
@@ -110,6 +115,7 @@ impl<'a> Layout<'a> {
         id: NodeId,
         secret: &Secret,
         veto: Option<&Secret>,
+        needs_peers: bool,
     ) -> anyhow::Result<()> {
         let mut config = serde_json::json!({
             "key_file": KEY_FILE,
@@ -118,6 +124,7 @@ impl<'a> Layout<'a> {
             "api_listen": self.api[&id],
             "keelchain": self.keelchain_url(id)?,
             "sequencers": self.urls(id, &self.sequencers)?,
+            "operators": self.urls(id, if needs_peers { &self.operators } else { &[] })?,
             "replica": replica::Options { flush: replica::Flush::Lazily, ..Default::default() },
         });
         if veto.is_some() {

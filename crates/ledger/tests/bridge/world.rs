@@ -46,6 +46,13 @@ impl By {
     }
 }
 
+/// How large a genesis is.
+pub struct Size {
+    pub lots: Vec<Amount>,
+    pub lanes: usize,
+    pub seeds: u32,
+}
+
 pub struct World {
     pub cast: Cast,
     pub keelchain: Ledger,
@@ -68,7 +75,12 @@ impl World {
     }
 
     pub fn of(cast: Cast, adjust: impl FnOnce(&mut Settings)) -> Self {
-        let cast = cast.without_sessions();
+        Self::sized(cast, adjust, &Size { lots: LOTS.to_vec(), lanes: 3, seeds: 16 })
+    }
+
+    /// The user holds all of the lots' value that isn't bonds.
+    pub fn sized(cast: Cast, adjust: impl FnOnce(&mut Settings), size: &Size) -> Self {
+        let (seats, cast) = (cast.operators.len() as u16, cast.without_sessions());
         let (context, mut keelchain) = (&cast.context, Ledger::new(keelchain::Rules::default()));
         let mut settings = Settings::new(context.params().clone());
         adjust(&mut settings);
@@ -78,16 +90,21 @@ impl World {
             keelchain.mine(START_MS);
             Coin { outpoint, value }
         };
-        let lots = LOTS.map(|value| fund(context.covenant().lot().script_pubkey(), value)).to_vec();
-        let batons =
-            (0..3).map(|_| fund(context.baton().script_pubkey(), settings.baton_value)).collect();
-        let owners = (0..4).map(|id| Claimant::Operator(OperatorId(id)));
+        let lots = size
+            .lots
+            .iter()
+            .map(|value| fund(context.covenant().lot().script_pubkey(), *value))
+            .collect();
+        let batons = (0..size.lanes)
+            .map(|_| fund(context.baton().script_pubkey(), settings.baton_value))
+            .collect();
+        let owners = (0..seats).map(|id| Claimant::Operator(OperatorId(id)));
         let kinds = owners
             .flat_map(|it| settings.params.seed_sizes().into_iter().map(move |size| (it, size)));
         let seed_trees = kinds
             .chain([(Claimant::Quay, settings.params.quay_seed_size())])
             .map(|(owner, seed_size)| {
-                let tree = SeedTree { owner, root: OutPoint::null(), seed_size, count: 16 };
+                let tree = SeedTree { owner, root: OutPoint::null(), seed_size, count: size.seeds };
                 let root =
                     fund(context.seed_script(owner).unwrap(), tree.root_value(context).unwrap());
                 SeedTree { root: root.outpoint, ..tree }
@@ -100,10 +117,13 @@ impl World {
             BlockId { height: Height(block.height), hash: block.hash }
         };
         let operators =
-            (0..4).map(|id| (OperatorId(id), (By::Operator(id).key().id(), BOND))).collect();
+            (0..seats).map(|id| (OperatorId(id), (By::Operator(id).key().id(), BOND))).collect();
         let (roster, tip, buried) = (context.roster().clone(), block(1), block(6));
         let mut state = State::default();
-        state.credit(By::User.key().id(), OPENING_BALANCE);
+        state.credit(
+            By::User.key().id(),
+            size.lots.iter().copied().sum::<Amount>() - BOND * seats.into(),
+        );
         state
             .found_bridge(Founding {
                 settings,

@@ -4,12 +4,7 @@ use bitcoin::{Amount, FeeRate, OutPoint, hashes::Hash};
 use params::{ANCHOR_VALUE, Height};
 use watcher::OpenClaim;
 
-use super::{
-    bumps::Bumps,
-    fees::Ladder,
-    turn::Turn,
-    vetoes::{GATE_VOUT, Veto},
-};
+use super::{bumps::Bumps, fees::Ladder, objection::Objection, turn::Turn, vetoes::GATE_VOUT};
 
 /// A stake already pays a hundred times the normal rate, so this matters only when the block is
 /// full of other stakes. The going rate is then theirs.
@@ -19,7 +14,11 @@ const GRACE_BLOCKS: u32 = 2;
 /// Leaves petty coins for this operator's own Releases.
 const BUMPS_MAX: usize = 4;
 
-pub(super) fn bump(turn: &mut Turn, bumps: &mut Bumps, vetoes: &[Veto]) {
+pub(super) fn bump<'a>(
+    turn: &mut Turn<'a>,
+    bumps: &mut Bumps,
+    objections: impl Iterator<Item = &'a Objection>,
+) {
     let (sight, release_blocks) = (turn.sight, turn.sight.state.params().release_blocks);
     let is_open =
         |it: &&OpenClaim| sight.view.spender(&OutPoint::new(it.txid, GATE_VOUT)).is_none();
@@ -28,8 +27,9 @@ pub(super) fn bump(turn: &mut Turn, bumps: &mut Bumps, vetoes: &[Veto]) {
         rate(turn, due)?;
         Some((due, claim.txid, claim.challenge.as_deref()?, stake(turn, claim)?))
     });
-    let vetoes =
-        vetoes.iter().map(|it| (it.claim.height + 1u32, it.claim.txid, &it.transaction, it.fee));
+    let vetoes = objections.filter_map(|it| {
+        Some((it.claim.height + 1u32, it.claim.txid, it.veto.as_ref()?, it.fee()))
+    });
     let mut late: Vec<_> = challenges.chain(vetoes).collect();
     // Among claims of one age each operator has its own order, so that they don't all bump the same.
     let own_byte = usize::from(turn.keys.id.0);

@@ -4,7 +4,7 @@
 //! | --- | --- |
 //! | `lanes`, `payouts` | which batches to pay, when, and at what fee |
 //! | `credit`, `claims` | which lots to claim, and each step to their Takes |
-//! | `vetoes`, `late`, `scrutiny` | which claims to kill, and when to stop trusting Quay |
+//! | `vetoes`, `objection`, `late`, `scrutiny` | which claims to kill, and when to stop trusting Quay |
 //! | `wallet`, `funds`, `selection`, `chores`, `seeds` | which coins pay for what |
 
 mod bumps;
@@ -15,6 +15,7 @@ mod fees;
 mod funds;
 mod lanes;
 mod late;
+mod objection;
 mod payouts;
 mod scrutiny;
 mod seeds;
@@ -25,15 +26,17 @@ mod vetoes;
 mod wallet;
 
 use bitcoin::OutPoint;
-use graph::{ClaimTag, Claimant, Merge};
+use graph::{ClaimTag, Claimant, Merge, OperatorId};
 pub use lanes::{OpenBatch, open_batches};
 use ledger::{
     State,
     bridge::{BlockId, BridgeAction, Member, Mined},
 };
+pub use objection::VetoShare;
 use params::Height;
 pub use scrutiny::{Breach, Scrutiny};
 pub use sight::{Duty, Keys, Mempool, Rival, Sight, Spending};
+pub use vetoes::OBJECTIONS_MAX;
 pub use wallet::{SeedStatus, Wallet};
 
 use self::{
@@ -76,7 +79,6 @@ pub struct Operator {
     bumps: bumps::Bumps,
     chores: chores::Chores,
     vetoes: vetoes::Vetoes,
-    due_vetoes: Vec<vetoes::Veto>,
     merge: Option<Merge>,
     breach: Option<Breach>,
     guarded: Done,
@@ -97,7 +99,6 @@ impl Operator {
             bumps: Default::default(),
             chores: Default::default(),
             vetoes: Default::default(),
-            due_vetoes: Vec::new(),
             merge: None,
             breach: None,
             guarded: Done::default(),
@@ -142,6 +143,30 @@ impl Operator {
         let claim = |gate: OutPoint| Mined { txid: gate.txid, height: Height::default() };
         self.vetoes.older = gates.into_iter().map(|(tag, gate)| (tag, claim(gate))).collect();
         self.guarded = Done::default();
+    }
+
+    /// Its signatures on the Vetoes of the claims that it condemns, for the other operators.
+    pub fn veto_shares(&self) -> Vec<VetoShare> {
+        self.vetoes.objections.values().map(|objection| objection.share()).collect()
+    }
+
+    /// Whether a Veto of its still lacks other operators' signatures.
+    pub fn lacks_veto_shares(&self) -> bool {
+        self.vetoes.objections.values().any(|objection| objection.veto.is_none())
+    }
+
+    /// Takes another operator's [`Operator::veto_shares`].
+    pub fn hear_veto_shares(&mut self, state: &State, from: OperatorId, shares: &[VetoShare]) {
+        let Some(key) = state.key_of(Member::Operator(from)) else { return };
+        let whole =
+            |vetoes: &vetoes::Vetoes| vetoes.objections.values().flat_map(|it| &it.veto).count();
+        let whole_before = whole(&self.vetoes);
+        if let Err(error) = self.vetoes.hear(key, shares) {
+            tracing::debug!(%from, %error, "a bad share of a Veto");
+        }
+        if whole(&self.vetoes) > whole_before {
+            self.guarded = Done::default();
+        }
     }
 
     /// The outputs whose spenders it needs to know now, if it needs the mempool at all.
@@ -197,15 +222,15 @@ impl Operator {
             return None;
         }
         self.guarded = Done::at(sight);
-        let findings = self.vetoes.run(&self.keys, sight, self.policy.doubt_ms);
+        let released = self.vetoes.review(&self.keys, sight, self.policy.doubt_ms);
         let mut strange = lanes::strange_spends(sight.state, sight.view).into_iter();
         let rogue = strange.find(|spend| sight.has_seen(sight.state, spend.height));
         let recorded = sight.state.alarms.iter().next();
-        self.breach = (self.breach.take().or(findings.breach))
+        self.breach = (self.breach.take().or(released))
             .or(rogue.map(|spend| Breach::RogueSeal(spend.txid)))
             .or(recorded.map(|(_, alarm)| Breach::Recorded(alarm.clone())));
-        self.due_vetoes = findings.vetoes;
-        let vetoes: Vec<_> = self.due_vetoes.iter().map(|it| it.transaction.clone()).collect();
+        let vetoes: Vec<_> =
+            self.vetoes.objections.values().filter_map(|it| it.veto.clone()).collect();
         (!vetoes.is_empty()).then_some(Duty::Send(vetoes))
     }
 
@@ -226,7 +251,7 @@ impl Operator {
         if sight.is_current() {
             self.claims.run(turn, &mut self.bumps);
         }
-        late::bump(turn, &mut self.bumps, &self.due_vetoes);
+        late::bump(turn, &mut self.bumps, self.vetoes.objections.values());
         if is_fronting {
             report("merge", credit::finish_merge(turn, self.merge.as_ref()));
             credit::spend(turn);

@@ -1,105 +1,141 @@
 //! Killing the claims that no Challenge can: Quay's own, and with the veto on, any that this
 //! operator's copy of Quay never approved. Claims are found on Keelchain, never from Quay's word.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
-use bitcoin::{Amount, OutPoint, Transaction, Txid};
-use graph::{ClaimTag, Claimant, Draft, OperatorId};
+use bitcoin::{OutPoint, Txid, XOnlyPublicKey};
+use graph::{ClaimTag, Claimant, OperatorId};
 use ledger::{
     State,
     bridge::{Lot, LotId, LotStatus, Mined},
 };
 
-use super::{Breach, Keys, Sight};
+use super::{Breach, Keys, Sight, VetoShare, objection::Objection};
 
-/// About a block's worth. More in the mempool would not be mined any sooner.
-const VETOES_MAX: usize = 6_000;
+/// About a block's worth of the smallest Vetoes. More would not be mined any sooner.
+pub const OBJECTIONS_MAX: usize = 6_000;
 pub(super) const GATE_VOUT: u32 = 0;
 const TICKET_VOUT: u32 = 1;
 
-/// A signed Veto.
-#[derive(Debug)]
-pub(super) struct Veto {
-    pub(super) claim: Mined,
-    pub(super) transaction: Transaction,
-    pub(super) fee: Amount,
-}
-
-/// What an operator remembers of the claims in its view.
+/// What an operator remembers of the claims whose gates are unspent.
 #[derive(Debug, Default)]
 pub(super) struct Vetoes {
     /// Claims of Quay's that were mined before the view begins.
     pub(super) older: Vec<(ClaimTag, Mined)>,
+    /// The oldest claims that it condemns.
+    pub(super) objections: BTreeMap<Txid, Objection>,
     /// Transactions that only carry a Claim's tag.
     impostors: HashSet<Txid>,
     /// Since when each claim has been overdue for an approval.
     doubted_since_ms: HashMap<Txid, u64>,
 }
 
-/// What one pass over the open claims found.
+/// What to do about one claim.
 #[derive(Default)]
-pub(super) struct Findings {
-    /// Oldest first.
-    pub(super) vetoes: Vec<Veto>,
-    pub(super) breach: Option<Breach>,
+struct Verdict {
+    is_condemned: bool,
+    /// A Release that Quay never approved.
+    rogue: Option<Txid>,
 }
 
 impl Vetoes {
-    pub(super) fn run(&mut self, keys: &Keys, sight: &Sight, doubt_ms: u64) -> Findings {
+    /// Judges every open claim again. Returns a breach if one has a Release that it shouldn't.
+    pub(super) fn review(&mut self, keys: &Keys, sight: &Sight, doubt_ms: u64) -> Option<Breach> {
         let gate_spend = |claim: &Mined| sight.view.spender(&OutPoint::new(claim.txid, GATE_VOUT));
         let buried = sight.checked.keelchain().buried.height;
         self.older.retain(|(_, claim)| gate_spend(claim).is_none_or(|it| it.height > buried));
-        let (mut findings, mut next) = (Findings::default(), Self::default());
-        let claims = self.older.iter().copied().chain(sight.view.claims());
-        for (tag, claim) in claims.filter(|(_, claim)| gate_spend(claim).is_none()) {
-            if self.impostors.contains(&claim.txid) {
-                next.impostors.insert(claim.txid);
+        let mut last = std::mem::take(self);
+        self.older = last.older.clone();
+        let mut breach = None;
+        for (tag, claim) in std::mem::take(&mut last.older).into_iter().chain(sight.view.claims()) {
+            if gate_spend(&claim).is_some() {
                 continue;
             }
-            let (mut is_due, mut rogue) = (true, None);
-            if let Claimant::Operator(operator) = tag.claimant {
-                let release = sight.view.spender(&OutPoint::new(claim.txid, TICKET_VOUT));
-                if is_approved(sight.checked, (LotId(tag.lot), operator), release) {
-                    continue;
-                }
-                let is_certain = sight.has_seen(sight.checked, release.unwrap_or(claim).height);
-                let mut is_unheard = false;
-                if claim.height.depth_at(sight.tip()) >= sight.state.params().release_blocks.into()
-                {
-                    let since_ms = *self.doubted_since_ms.get(&claim.txid).unwrap_or(&sight.now_ms);
-                    next.doubted_since_ms.insert(claim.txid, since_ms);
-                    is_unheard = sight.now_ms - since_ms >= doubt_ms;
-                }
-                is_due = keys.veto.is_some() && (is_certain || is_unheard);
-                rogue = release.filter(|_| is_certain && findings.breach.is_none());
-            }
-            is_due &= findings.vetoes.len() < VETOES_MAX;
-            if !is_due && rogue.is_none() {
+            if last.impostors.contains(&claim.txid) {
+                self.impostors.insert(claim.txid);
                 continue;
             }
-            // A captured Quay may have dropped the lot's rows, by lying about Keelchain.
-            let mut states = [sight.state, sight.checked].into_iter();
-            let Some((state, lot)) =
-                states.find_map(|it| Some((it, it.lots.get(&LotId(tag.lot))?)))
-            else {
-                continue;
-            };
-            if claim_id(state, lot, tag.claimant) != Ok(claim.txid) {
-                next.impostors.insert(claim.txid);
+            let mut verdict = self.judge(&last, sight, (tag, claim), doubt_ms);
+            verdict.is_condemned &= self.objections.len() < OBJECTIONS_MAX;
+            if verdict.is_condemned
+                && let Some(kept) = last.objections.remove(&claim.txid)
+            {
+                self.objections.insert(claim.txid, kept);
+            } else if verdict.is_condemned || (verdict.rogue.is_some() && breach.is_none()) {
+                self.examine(keys, sight, (tag, claim), &mut verdict);
+            } else {
                 continue;
             }
-            findings.breach = findings.breach.or(rogue.map(|it| Breach::RogueSeal(it.txid)));
-            if is_due && let Ok(draft) = veto(keys, state, lot, tag.claimant) {
-                let fee = draft.fee();
-                findings.vetoes.extend(draft.finish().map(|transaction| Veto {
-                    claim,
-                    transaction,
-                    fee,
-                }));
+            breach = breach.or(verdict.rogue.map(Breach::RogueSeal));
+        }
+        breach
+    }
+
+    /// Takes another operator's shares. It stops at a bad one, so a cheat wastes one check a call.
+    pub(super) fn hear(
+        &mut self,
+        key: XOnlyPublicKey,
+        shares: &[VetoShare],
+    ) -> Result<(), graph::Error> {
+        shares.iter().try_for_each(|share| {
+            self.objections.get_mut(&share.claim).map_or(Ok(()), |it| it.add(key, share.signature))
+        })
+    }
+
+    /// A wrong Veto costs an honest operator its stake. So a claim is condemned once Quay has seen
+    /// its block without approving it, or else when waiting for Quay is no longer safe.
+    fn judge(
+        &mut self,
+        last: &Self,
+        sight: &Sight,
+        (tag, claim): (ClaimTag, Mined),
+        doubt_ms: u64,
+    ) -> Verdict {
+        let Claimant::Operator(operator) = tag.claimant else {
+            return Verdict { is_condemned: true, rogue: None };
+        };
+        let (params, checked) = (sight.state.params(), sight.checked);
+        let release = sight.view.spender(&OutPoint::new(claim.txid, TICKET_VOUT));
+        if is_approved(checked, (LotId(tag.lot), operator), release) {
+            return Verdict::default();
+        }
+        let is_certain = sight.has_seen(checked, release.unwrap_or(claim).height);
+        let mut is_unheard = false;
+        if params.veto_is_on() && claim.height.depth_at(sight.tip()) >= params.release_blocks.into()
+        {
+            let since_ms = last.doubted_since_ms.get(&claim.txid).copied().unwrap_or(sight.now_ms);
+            self.doubted_since_ms.insert(claim.txid, since_ms);
+            is_unheard = sight.now_ms - since_ms >= doubt_ms;
+        }
+        Verdict {
+            is_condemned: params.veto_is_on() && (is_certain || is_unheard),
+            rogue: release.filter(|_| is_certain).map(|release| release.txid),
+        }
+    }
+
+    /// Checks that the claim is what its tag says, and signs its Veto if it is condemned.
+    fn examine(
+        &mut self,
+        keys: &Keys,
+        sight: &Sight,
+        (tag, claim): (ClaimTag, Mined),
+        verdict: &mut Verdict,
+    ) {
+        // A captured Quay may have dropped the lot's rows, by lying about Keelchain.
+        let mut states = [sight.state, sight.checked].into_iter();
+        let Some((state, lot)) = states.find_map(|it| Some((it, it.lots.get(&LotId(tag.lot))?)))
+        else {
+            return *verdict = Verdict::default();
+        };
+        if claim_id(state, lot, tag.claimant) != Ok(claim.txid) {
+            self.impostors.insert(claim.txid);
+            *verdict = Verdict::default();
+        } else if verdict.is_condemned {
+            match Objection::new(keys, state, (lot, tag.claimant), claim) {
+                Ok(objection) => _ = self.objections.insert(claim.txid, objection),
+                Err(error) => tracing::warn!(claim = %claim.txid, %error, "can't veto"),
             }
         }
-        (self.impostors, self.doubted_since_ms) = (next.impostors, next.doubted_since_ms);
-        findings
     }
 }
 
@@ -123,20 +159,4 @@ pub(super) fn claim_id(state: &State, lot: &Lot, claimant: Claimant) -> Result<T
         Claimant::Operator(operator) => state.claim_graph(lot, operator)?.claim().txid(),
         Claimant::Quay => state.escape_graph(lot)?.claim().txid(),
     })
-}
-
-fn veto(keys: &Keys, state: &State, lot: &Lot, claimant: Claimant) -> Result<Draft, graph::Error> {
-    let lacking = || graph::Error::OtherGraph;
-    let signatures = state.graphs.get(&LotId(lot.output.number)).ok_or_else(lacking)?;
-    match claimant {
-        Claimant::Quay => {
-            let signatures = signatures.escape.as_ref().ok_or_else(lacking)?;
-            state.escape_graph(lot)?.veto(signatures)?.sign(&keys.keypair)
-        }
-        Claimant::Operator(operator) => {
-            let signatures = signatures.claims.get(&operator).ok_or_else(lacking)?;
-            let key = keys.veto.as_ref().ok_or(graph::Error::VetoOff)?;
-            state.claim_graph(lot, operator)?.veto(signatures)?.sign(key)
-        }
-    }
 }

@@ -112,6 +112,9 @@ impl<'a, C: Conduct> Driver<'a, C> {
         // A request leaves the list only once the replica shows it, so in this order none is missed.
         let (pending, head) = (self.performer.pending(), self.node.replica.head());
         self.scrutinise(&head);
+        for (peer, shares) in self.node.shares.take_heard() {
+            self.operator.hear_veto_shares(head.state(), peer, &shares);
+        }
         let open_claims = self.open_claims.borrow().clone();
         let no_view = View::starting_at(Default::default());
         let moment = Sight {
@@ -140,6 +143,11 @@ impl<'a, C: Conduct> Driver<'a, C> {
             self.operator.step(&sight, mempool.as_ref().filter(|_| view.tip() == asked_at));
         for duty in self.conduct.review(&self.operator, &sight, duties) {
             self.performer.perform(duty, &head);
+        }
+        if head.state().params().veto_operators > 1 {
+            self.node
+                .shares
+                .publish(&self.operator.veto_shares(), self.operator.lacks_veto_shares());
         }
         if mempool.is_some() {
             self.gauges.show(&self.operator, head.state());

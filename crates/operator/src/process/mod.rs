@@ -4,12 +4,14 @@ mod driver;
 mod gauges;
 mod performer;
 mod probe;
+mod shares;
 
 use std::{num::NonZero, path::Path, sync::Arc, time::Duration};
 
 use anyhow::Context;
 use cosigner::{Cosigner, Desk, Feed, Identity, Peers, Respond, Workers};
 pub use driver::{Conduct, Honest};
+use graph::OperatorId;
 use ledger::{AccountKey, Signer, bridge::Member};
 use node::{Monitor, Secret, Shutdown};
 use replica::Replica;
@@ -60,6 +62,7 @@ pub struct Node {
     pub sequencers: Peers,
     pub monitor: Monitor,
     pub shutdown: Shutdown,
+    shares: shares::Exchange,
     following: tokio::task::JoinHandle<Option<relay::Stopped>>,
 }
 
@@ -95,6 +98,7 @@ impl Node {
         Ok(Self {
             following: tokio::spawn(until_shutdown.run_until_cancelled_owned(following)),
             signer: Arc::new(quay.signer(account_key(&secret))),
+            shares: shares::Exchange::default(),
             config,
             keys,
             identity,
@@ -138,6 +142,7 @@ impl Node {
     pub fn serve(&self, signer: Arc<dyn Respond>) -> anyhow::Result<()> {
         let sink = Arc::new(relay::Forwarder::new(self.replica.clone(), self.quay.clone()));
         let router = quay_api::router(self.replica.clone(), sink, &self.monitor)
+            .merge(self.shares.routes())
             .merge(cosigner::routes(self.identity.clone(), self.replica.clone(), signer));
         let listener = node::listen(self.config.api_listen)?;
         tracing::info!(operator = %self.keys.id, listen = %self.config.api_listen, "operator started");
@@ -152,6 +157,8 @@ impl Node {
         conduct: impl Conduct,
         open_claims: watch::Receiver<Arc<[OpenClaim]>>,
     ) -> anyhow::Result<()> {
+        let peers = (0..).map(OperatorId).zip(&self.config.operators);
+        let _readers = self.shares.read(peers.filter(|(id, _)| *id != self.keys.id))?;
         let driver = driver::Driver::new(self, conduct, open_claims)?;
         self.shutdown.run_until_cancelled(driver.run()).await;
         Ok(())
@@ -161,9 +168,9 @@ impl Node {
 fn veto_key(config: &Config, state: &ledger::State) -> anyhow::Result<Option<signing::Keypair>> {
     let veto_operators = state.params().veto_operators;
     anyhow::ensure!(
-        veto_operators <= 1,
-        "this bridge's veto takes {veto_operators} operators, but operators can't yet gather one \
-         another's signatures: set veto_operators to 0 or 1"
+        veto_operators <= 1 || config.operators.len() == state.operators.len(),
+        "a Veto takes {veto_operators} operators, so `operators` must list all {}, by id",
+        state.operators.len()
     );
     let Some(shared) = state.founding_context().roster().veto_key.filter(|_| veto_operators == 1)
     else {

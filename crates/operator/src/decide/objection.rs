@@ -1,0 +1,95 @@
+//! One Veto, from the operator's own signature until it has as many as it needs.
+
+use std::collections::BTreeSet;
+
+use bitcoin::{Amount, Transaction, Txid, XOnlyPublicKey};
+use graph::{Claimant, Draft};
+use ledger::{
+    State,
+    bridge::{Lot, LotId, Mined},
+};
+use serde::{Deserialize, Serialize};
+use signing::{Keypair, Signature};
+
+use super::Keys;
+
+/// An operator's signature on the Veto of a claim that its own copy of Quay never approved.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VetoShare {
+    /// The Claim.
+    pub claim: Txid,
+    /// The signature.
+    pub signature: Signature,
+}
+
+#[derive(Debug)]
+pub(super) struct Objection {
+    pub(super) claim: Mined,
+    draft: Draft,
+    own: Signature,
+    signers: BTreeSet<XOnlyPublicKey>,
+    /// The Veto, once enough have signed.
+    pub(super) veto: Option<Transaction>,
+}
+
+impl Objection {
+    /// Signs the Veto of `claimant`'s claim on `lot`.
+    pub(super) fn new(
+        keys: &Keys,
+        state: &State,
+        (lot, claimant): (&Lot, Claimant),
+        claim: Mined,
+    ) -> Result<Self, graph::Error> {
+        let lacking = || graph::Error::OtherGraph;
+        let signatures = state.graphs.get(&LotId(lot.output.number)).ok_or_else(lacking)?;
+        let draft = match claimant {
+            Claimant::Quay => {
+                state.escape_graph(lot)?.veto(signatures.escape.as_ref().ok_or_else(lacking)?)?
+            }
+            Claimant::Operator(operator) => {
+                let signatures = signatures.claims.get(&operator).ok_or_else(lacking)?;
+                state.claim_graph(lot, operator)?.veto(signatures)?
+            }
+        };
+        Self::signed(claim, draft, keys.veto.as_ref().unwrap_or(&keys.keypair))
+    }
+
+    fn signed(claim: Mined, draft: Draft, keypair: &Keypair) -> Result<Self, graph::Error> {
+        let key = keypair.x_only_public_key().0;
+        let own = signing::sign(keypair, &draft.messages(&key))?;
+        let own = *own.first().ok_or(signing::Error::NotASigner(key))?;
+        let mut objection = Self { claim, draft, own, signers: BTreeSet::new(), veto: None };
+        objection.attach(key, own)?;
+        Ok(objection)
+    }
+
+    pub(super) fn fee(&self) -> Amount {
+        self.draft.fee()
+    }
+
+    pub(super) fn share(&self) -> VetoShare {
+        VetoShare { claim: self.claim.txid, signature: self.own }
+    }
+
+    /// Adds another operator's signature, if it is still wanted.
+    pub(super) fn add(
+        &mut self,
+        key: XOnlyPublicKey,
+        signature: Signature,
+    ) -> Result<(), graph::Error> {
+        let messages = self.draft.messages(&key);
+        // An operator that was ejected before the lot was made isn't named in its Veto.
+        if self.veto.is_some() || self.signers.contains(&key) || messages.is_empty() {
+            return Ok(());
+        }
+        signing::verify(&key, &messages, &[signature])?;
+        self.attach(key, signature)
+    }
+
+    fn attach(&mut self, key: XOnlyPublicKey, signature: Signature) -> Result<(), graph::Error> {
+        self.draft = self.draft.clone().attach(&key, &[signature])?;
+        self.signers.insert(key);
+        self.veto = self.draft.clone().finish().ok();
+        Ok(())
+    }
+}

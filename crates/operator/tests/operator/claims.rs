@@ -1,0 +1,198 @@
+use bitcoin::{Amount, SignedAmount};
+use graph::{Claimant, OperatorId};
+use keelchain::{Reorg, Strangers};
+use ledger::bridge::{BridgeAction, LotId, LotStatus, Member};
+
+use crate::{
+    crew::Crew,
+    world::{By, coins},
+};
+
+/// From a batch to its lot's burial as taken, with a few blocks to spare.
+const REPAID_BLOCKS: u32 = 56;
+const FEES_MAX: Amount = Amount::from_sat(2_000_000);
+
+impl Crew {
+    /// Operator 0, alone, with a lot reserved.
+    fn claiming() -> (Self, LotId) {
+        let mut crew = Self::small();
+        crew.keep_only(|id| id == 0);
+        crew.batch(coins(120));
+        crew.run(7);
+        let mut lots = crew.world.state.lots.iter();
+        let (&id, _) = lots.find(|(_, it)| matches!(it.status, LotStatus::Reserved(_))).unwrap();
+        drop(lots);
+        (crew, id)
+    }
+
+    fn assert_repaid(&self, lot: LotId) {
+        assert!(!self.world.state.lots.contains(&lot));
+        // The stake came out of a seed, and goes back to the wallet.
+        let stake = self.world.state.params().seed_size_for(coins(100)).unwrap();
+        assert!(self.balance(0) >= coins(980) + stake - FEES_MAX);
+        self.assert_in_good_standing();
+    }
+
+    fn graph(&self, lot: LotId) -> graph::ClaimGraph {
+        let state = &self.world.state;
+        state.claim_graph(state.lots.get(&lot).unwrap(), OperatorId(0)).unwrap()
+    }
+}
+
+#[test]
+fn a_payout_is_repaid_from_a_lot_and_the_rest_stays_as_credit() {
+    let (mut crew, lot) = Crew::claiming();
+    crew.run(REPAID_BLOCKS);
+    crew.assert_repaid(lot);
+    assert!((coins(20)..coins(21)).contains(&crew.world.credit(0)));
+}
+
+#[test]
+fn an_operator_that_restarts_in_every_block_is_repaid_all_the_same() {
+    let (mut crew, lot) = Crew::claiming();
+    for _ in 0..REPAID_BLOCKS {
+        crew.restart(0);
+        crew.run(1);
+    }
+    crew.assert_repaid(lot);
+}
+
+#[test]
+fn an_operator_that_was_away_longer_than_its_view_still_takes() {
+    let (mut crew, lot) = Crew::claiming();
+    crew.run(2);
+    crew.world.mine(100);
+    crew.restart(0);
+    crew.run(8);
+    crew.assert_repaid(lot);
+}
+
+#[test]
+fn a_claim_survives_reorgs_at_every_stage() {
+    let (mut crew, lot) = Crew::claiming();
+    for _ in 0..14 {
+        crew.run(3);
+        crew.world.reorg(Reorg { depth: 3, ..Reorg::default() });
+    }
+    crew.run(20);
+    crew.assert_repaid(lot);
+}
+
+#[test]
+fn no_claim_is_sent_without_its_sealed_release() {
+    let (mut crew, lot) = Crew::claiming();
+    crew.is_sealing = false;
+    let claim = crew.graph(lot).claim().txid();
+    crew.world.keelchain.prioritise(claim, SignedAmount::from_sat(100_000)).unwrap();
+    crew.run(20);
+    assert!(crew.world.keelchain.chain().transaction(&claim).is_none());
+    crew.is_sealing = true;
+    crew.run(REPAID_BLOCKS);
+    crew.assert_repaid(lot);
+}
+
+#[test]
+fn a_release_left_behind_by_its_claim_is_bumped_in_long_before_the_challenge() {
+    let (mut crew, lot) = Crew::claiming();
+    crew.work();
+    let graph = crew.graph(lot);
+    let release = crew.waiting_spender(graph.ticket().outpoint).unwrap();
+    // An enemy pays the miner to take the Claim alone, just as fees jump.
+    let keelchain = &mut crew.world.keelchain;
+    keelchain.prioritise(graph.claim().txid(), SignedAmount::from_sat(100_000)).unwrap();
+    keelchain.set_strangers(Strangers::new(1.2, 10.0).unwrap());
+    crew.world.mine(1);
+    assert!(crew.world.keelchain.chain().transaction(&graph.claim().txid()).is_some());
+    assert_eq!(crew.mined_spender(graph.ticket().outpoint), None);
+    crew.run(1);
+    assert_ne!(crew.mined_spender(graph.ticket().outpoint).unwrap(), release.compute_txid());
+}
+
+#[test]
+fn branches_are_bumped_through_their_anchor_when_fees_are_high() {
+    let mut crew = Crew::small();
+    crew.keep_only(|id| id == 0);
+    crew.world.keelchain.set_strangers(Strangers::new(1.2, 10.0).unwrap());
+    crew.batch(coins(120));
+    crew.run(15);
+    let mut lots = crew.world.state.lots.iter();
+    assert!(lots.any(|(_, lot)| matches!(lot.status, LotStatus::Released { .. })));
+}
+
+#[test]
+fn many_small_receipts_are_merged_until_they_pay_for_a_lot() {
+    let mut crew = Crew::small();
+    crew.keep_only(|id| id == 0);
+    for block in 0..60 {
+        crew.batch(coins(2));
+        if block % 5 == 0 {
+            crew.restart(0);
+        }
+    }
+    crew.run(REPAID_BLOCKS + 14);
+    assert!(crew.count(|it| matches!(it, BridgeAction::Merge(_))) >= 4);
+    assert_eq!(crew.world.state.lots.len(), 11);
+    assert_eq!(crew.world.balance(By::Operator(0)), Amount::ZERO, "no credit was cashed in");
+    crew.assert_in_good_standing();
+}
+
+#[test]
+fn a_lot_that_is_not_worth_its_fees_is_left_alone() {
+    let mut crew = Crew::new(4, 0, vec![coins(500), coins(1), coins(2)], coins(1_000));
+    crew.batch(coins(4));
+    crew.run(30);
+    let is_free = |lot| crew.world.state.lots.get(&LotId(lot)).unwrap().status == LotStatus::Free;
+    assert_eq!([0, 1, 2].map(is_free), [true, true, false]);
+}
+
+#[test]
+fn operators_with_thin_capital_keep_paying_and_seldom_pick_the_same_lot() {
+    let mut crew = Crew::new(4, 0, vec![coins(100); 80], coins(700));
+    let ids = Vec::from_iter((0..150).map(|_| crew.batch(coins(40))));
+    crew.run(8);
+    assert!(ids.iter().all(|id| crew.wait_blocks(*id) <= 3));
+    let refused = crew.requests.iter().filter(|(_, _, answer)| answer.is_err()).count();
+    assert!(refused <= 2, "{refused} requests were refused");
+    crew.assert_in_good_standing();
+}
+
+#[test]
+fn seeds_are_topped_up_before_they_run_out_even_across_restarts() {
+    let mut crew = Crew::small();
+    crew.world.open().unwrap();
+    let size = crew.world.state.params().seed_size_for(coins(1)).unwrap();
+    for block in 0..40 {
+        let [deposit] = crew.world.deposit([coins(1)]);
+        let lot = crew.world.state.plans.get(&crew.world.plan_of(deposit)).unwrap().lots[0];
+        let seeds = &crew.world.state.lots.get(&lot).unwrap().seeds;
+        assert!((0..4).all(|id| seeds.contains_key(&Claimant::Operator(OperatorId(id)))));
+        crew.world.sweep(deposit);
+        if block % 3 == 0 {
+            crew.restart(0);
+        }
+        crew.work();
+    }
+    let trees = crew.world.state.seed_trees.iter().map(|(_, tree)| tree);
+    let own =
+        trees.filter(|it| (it.owner, it.seed_size) == (Claimant::Operator(OperatorId(0)), size));
+    for tree in own {
+        let root = crew.world.keelchain.chain().coin(&tree.root).unwrap().0.value;
+        assert_eq!(root, tree.root_value(&crew.world.cast.context).unwrap());
+    }
+    let added = crew.count(|it| matches!(it, BridgeAction::AddSeeds(_)));
+    assert!((4..=12).contains(&added), "{added} trees were added");
+}
+
+#[test]
+fn a_benched_operator_returns_when_its_time_is_served() {
+    let (mut crew, member) = (Crew::small(), Member::Operator(OperatorId(1)));
+    for accuser in 0..2 {
+        crew.world
+            .ask(By::Sequencer(accuser), BridgeAction::Accuse { members: vec![member] })
+            .unwrap();
+    }
+    assert!(crew.world.state.is_benched(member));
+    crew.run(5);
+    assert!(!crew.world.state.is_benched(member));
+    assert!(crew.requests.iter().all(|(_, _, answer)| answer.is_ok()));
+}

@@ -1,0 +1,207 @@
+use std::sync::Arc;
+
+use bitcoin::{Amount, OutPoint, Txid, hashes::Hash};
+use graph::{ClaimGraph, Claimant, Coin, OperatorId, Release, Void};
+use keelchain::Strangers;
+use ledger::{
+    Body, Execution, SequencerIndex, Slot,
+    bridge::{BridgeAction, LaneId, LotId, Mined, Spend},
+    codec,
+};
+use operator::{Breach, Operator, Scrutiny};
+use params::DUST_VALUE;
+use watcher::OpenClaim;
+
+use crate::{crew::Crew, moves::RATE, world::coins};
+
+const LOT: LotId = LotId(0);
+
+impl Crew {
+    fn with_veto(veto_operators: u16, honest: u16) -> Self {
+        let mut crew = Self::new(4, veto_operators, vec![coins(100); 4], coins(1_000));
+        crew.keep_only(|id| id < honest);
+        crew
+    }
+
+    /// Operator 3 claims a lot, and a captured Quay seals a Release that it never approved.
+    fn steal(&mut self, lot: LotId) -> ClaimGraph {
+        let context = &self.world.cast.context;
+        let script = context.receipt(OperatorId(3)).unwrap().script_pubkey().into();
+        let forged = self.world.fund(script, DUST_VALUE * 100);
+        let (graph, claim) = self.world.claim(3, lot);
+        let release = Release { receipts: vec![forged], funding: Vec::new(), fee_rate: RATE };
+        let draft = self.world.cast.seal(release.draft(&self.world.cast.context, &graph).unwrap());
+        let release = self.world.signed(draft.unwrap(), 3).finish().unwrap();
+        self.world.keelchain.submit_package(vec![claim, release]).unwrap();
+        self.world.mine(1);
+        assert!(self.mined_spender(graph.ticket().outpoint).is_some());
+        graph
+    }
+
+    /// Sequencers claim a lot for Quay, with no word of it in Quay's state. Returns the gate.
+    fn escape(&mut self) -> Coin {
+        let (state, cast) = (self.world.state.clone(), &self.world.cast);
+        let lot = state.lots.get(&LOT).unwrap();
+        let (graph, (tree, index)) =
+            (state.escape_graph(lot).unwrap(), state.seed_of(lot, Claimant::Quay).unwrap());
+        let drafts =
+            tree.branches(&cast.context, index).unwrap().into_iter().chain([graph.claim().clone()]);
+        for sealed in Vec::from_iter(drafts.map(|it| cast.seal(it).unwrap().finish().unwrap())) {
+            self.world.send(&sealed);
+            self.world.mine(1);
+        }
+        graph.gate()
+    }
+
+    fn is_spent(&self, gate: Coin) -> bool {
+        self.mined_spender(gate.outpoint).is_some()
+    }
+}
+
+#[test]
+fn quays_claim_is_vetoed_in_the_next_block() {
+    let mut crew = Crew::with_veto(0, 1);
+    let gate = crew.escape();
+    crew.run(1);
+    assert!(crew.is_spent(gate));
+}
+
+#[test]
+fn a_claim_of_quays_from_before_the_view_is_found_by_its_gate() {
+    let mut crew = Crew::with_veto(0, 0);
+    let gate = crew.escape();
+    crew.world.mine(60);
+    crew.restart(0);
+    crew.run(2);
+    assert!(!crew.is_spent(gate));
+    let gates = Operator::escape_gates(&crew.world.state).into_iter();
+    let open =
+        Vec::from_iter(gates.filter(|(_, it)| crew.world.keelchain.chain().coin(it).is_some()));
+    crew.operators.get_mut(&0).unwrap().remember_claims(open);
+    crew.run(1);
+    assert!(crew.is_spent(gate));
+}
+
+#[test]
+fn a_released_claim_is_vetoed_by_as_many_operators_as_the_setting_asks_and_no_fewer() {
+    for (veto_operators, honest, is_vetoed) in
+        [(0, 3, false), (1, 1, true), (3, 2, false), (3, 3, true)]
+    {
+        let mut crew = Crew::with_veto(veto_operators, honest);
+        let graph = crew.steal(LOT);
+        crew.run(1);
+        assert_eq!(crew.is_spent(graph.gate()), is_vetoed, "{honest} of {veto_operators}");
+        assert!(matches!(crew.operators[&0].breach(), Some(Breach::RogueSeal(_))));
+    }
+}
+
+#[test]
+fn an_operator_that_has_stopped_fronting_passes_and_still_vetoes() {
+    let mut crew = Crew::with_veto(1, 1);
+    crew.steal(LOT);
+    crew.batch(coins(1));
+    let second = crew.steal(LotId(1));
+    crew.run(3);
+    assert!(crew.is_spent(second.gate()));
+    assert_eq!((crew.offers(), crew.paid()), (0, Amount::ZERO));
+}
+
+#[test]
+fn an_honest_claim_is_not_vetoed() {
+    let mut crew = Crew::with_veto(1, 4);
+    crew.batch(coins(110));
+    crew.run(56);
+    assert_eq!(crew.world.state.lots.len(), 3);
+    crew.assert_in_good_standing();
+}
+
+#[test]
+fn an_operator_cut_off_from_quay_waits_as_long_as_is_safe_and_then_vetoes() {
+    let mut crew = Crew::with_veto(1, 1);
+    crew.stale = Some(crew.world.state.clone());
+    let graph = crew.steal(LOT);
+    crew.run(12);
+    assert!(!crew.is_spent(graph.gate()));
+    crew.run(6);
+    assert!(crew.is_spent(graph.gate()));
+}
+
+#[test]
+fn a_baton_spent_under_an_unapproved_seal_stops_fronting() {
+    let mut crew = Crew::small();
+    let baton = crew.world.state.lanes.get(&LaneId(5)).unwrap().baton;
+    let void = Void { baton, fee_rate: RATE }.draft(&crew.world.cast.context).unwrap();
+    let void = crew.world.cast.seal(void).unwrap().finish().unwrap();
+    crew.world.send(&void);
+    crew.batch(coins(1));
+    crew.run(2);
+    assert_eq!(crew.operators[&0].breach(), Some(&Breach::RogueSeal(void.compute_txid())));
+    assert_eq!(crew.offers(), 0);
+    assert_eq!(crew.count(|it| matches!(it, BridgeAction::Pass { .. })), 4);
+}
+
+#[test]
+fn nothing_is_fronted_after_a_deep_reorg() {
+    let mut crew = Crew::small();
+    crew.run(8);
+    crew.batch(coins(1));
+    crew.world.reorg(keelchain::Reorg { depth: 7, ..Default::default() });
+    crew.run(3);
+    assert_eq!(crew.offers(), 0);
+}
+
+#[test]
+fn a_challenge_that_its_stake_does_not_get_mined_is_bumped() {
+    let mut crew = Crew::new(4, 0, vec![coins(1), coins(100)], coins(1_000));
+    crew.keep_only(|id| id == 0);
+    let (graph, claim) = crew.world.claim(3, LOT);
+    crew.world.mine_alone(&claim);
+    let signatures = crew.world.state.graphs.get(&LOT).unwrap().claims[&OperatorId(3)];
+    let challenge = graph.challenge(&signatures).unwrap();
+    let mined = crew.world.state.tip();
+    crew.world.mine(11);
+    crew.world.keelchain.set_strangers(Strangers::new(1.2, 200.0).unwrap());
+    crew.world.send(&challenge);
+    crew.world.mine(3);
+    assert!(!crew.is_spent(graph.gate()));
+    let (txid, challenge) = (claim.compute_txid(), Some(Arc::new(challenge)));
+    crew.open_claims =
+        vec![OpenClaim { txid, lot: LOT, operator: OperatorId(3), mined, challenge }];
+    crew.run(1);
+    assert!(crew.is_spent(graph.gate()));
+}
+
+#[test]
+fn true_facts_move_the_checked_state_on_and_a_false_one_freezes_it() {
+    let mut crew = Crew::small();
+    crew.batch(coins(1));
+    crew.run(5);
+    let (mut scrutiny, world) = (Scrutiny::new(crew.world.state.clone()), &mut crew.world);
+    for is_lie in [false, true] {
+        world.keelchain.mine(world.time_ms);
+        world.follow();
+        let mut facts = world.view.news(&world.state).unwrap().unwrap();
+        let (lot, by): (OutPoint, _) =
+            (world.state.lots.get(&LOT).unwrap().output.outpoint, Txid::all_zeros());
+        if is_lie {
+            facts.spends.push(Spend {
+                by: Mined { txid: by, height: facts.buried.height },
+                outpoints: vec![lot],
+            });
+        }
+        assert!(facts.spends.iter().any(|spend| spend.by.height == facts.buried.height));
+        let slot =
+            Slot { height: ledger::Height(1), time_ms: world.time_ms, proposer: SequencerIndex(0) };
+        let body = Body { facts: Some(codec::encode(&facts).into()), requests: Vec::new() };
+        world.state = Execution::run(&world.state, slot, &body).unwrap().state;
+        scrutiny.hear(facts);
+        scrutiny.check(&world.view, &world.state);
+        assert_eq!(
+            scrutiny.breach().cloned(),
+            is_lie.then_some(Breach::FalseFact { outpoint: lot, by })
+        );
+        assert_eq!(scrutiny.checked().tip() == world.state.tip(), !is_lie);
+        assert!(scrutiny.checked().graphs.contains(&LOT));
+    }
+    assert!(!world.state.graphs.contains(&LOT));
+}

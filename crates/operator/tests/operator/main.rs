@@ -1,0 +1,14 @@
+//! The operator's decisions, against the real state machine and the real mempool in one thread.
+#![allow(clippy::unwrap_used, reason = "a test's helpers may panic too")]
+
+#[allow(dead_code, reason = "the ledger's tests use the rest")]
+#[path = "../../../ledger/tests/bridge/moves.rs"]
+mod moves;
+#[allow(dead_code, reason = "the ledger's tests use the rest")]
+#[path = "../../../ledger/tests/bridge/world.rs"]
+mod world;
+
+mod claims;
+mod crew;
+mod guarding;
+mod payouts;

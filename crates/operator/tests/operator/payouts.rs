@@ -1,0 +1,260 @@
+use bitcoin::{Amount, FeeRate, ScriptBuf, Transaction, TxOut, script::PushBytesBuf};
+use graph::{Coin, Draft, OperatorId, Payment};
+use keelchain::{Reorg, Strangers};
+use ledger::bridge::{Approval, BatchId, BridgeAction, Offer, Payer, WithdrawalId};
+use params::DUST_VALUE;
+
+use crate::{
+    crew::Crew,
+    world::{By, coins},
+};
+
+fn forty() -> Crew {
+    Crew::new(40, 0, vec![coins(500); 4], coins(5_000))
+}
+
+impl Crew {
+    /// One withdrawal a block, with `meddle` called at the start of each. Returns their waits.
+    fn stream(&mut self, blocks: u32, mut meddle: impl FnMut(&mut Self)) -> Vec<u32> {
+        let mut ids: Vec<WithdrawalId> = Vec::new();
+        for block in 0..blocks + 18 {
+            ids.extend((block < blocks).then(|| self.world.withdraw(coins(1))));
+            meddle(self);
+            self.run(1);
+        }
+        assert_eq!(self.paid(), coins(blocks.into()));
+        self.assert_in_good_standing();
+        ids.iter().map(|id| self.wait_blocks(*id)).collect()
+    }
+
+    fn open(&self) -> Vec<(BatchId, Coin)> {
+        let open = operator::open_batches(&self.world.state, &self.world.view);
+        open.iter().map(|it| (it.id, it.baton)).collect()
+    }
+
+    /// A cheat's approved and sealed Payout, if Quay lets it have one, and its funding.
+    fn rival(&mut self, cheat: u16, batch: BatchId, rate: u32) -> Option<(Draft, Coin)> {
+        let (state, id) = (&self.world.state, OperatorId(cheat));
+        let script = self.world.cast.context.wallet(id).unwrap().script_pubkey();
+        let mut own = self.world.keelchain.chain().coins_of(script);
+        let (outpoint, output, _) = own.find(|(at, output, _)| {
+            output.value > coins(10) && !state.pledges.contains(&(id, *at))
+        })?;
+        let funding = Coin { outpoint, value: output.value };
+        let offer = Offer {
+            baton: state.baton_for(batch)?,
+            funding: vec![funding],
+            receipt_value: DUST_VALUE,
+            fee_rate: FeeRate::from_sat_per_vb_u32(rate),
+        };
+        let payer = Payer::Operator(id, offer.clone());
+        let txid = state.attempt_draft(state.batches.get(&batch)?, &payer).unwrap().txid();
+        drop(own);
+        self.world.ask(By::Operator(cheat), BridgeAction::Pay { batch, offer }).ok()?;
+        let draft = self.world.state.approved(Approval::Attempt { batch, txid }).unwrap().remove(0);
+        Some((self.world.signed(self.world.cast.seal(draft).unwrap(), cheat), funding))
+    }
+
+    /// Parks a Payout and the largest child, both at `rate`. Returns whether they got in.
+    fn pin(&mut self, cheat: u16, batch: BatchId, rate: u32) -> bool {
+        let Some((payout, _)) = self.rival(cheat, batch, rate) else { return false };
+        let wallet = self.world.cast.context.wallet(OperatorId(cheat)).unwrap();
+        let change = payout.coin(payout.unsigned().output.len() as u32 - 1).unwrap();
+        let padding = ScriptBuf::new_op_return(PushBytesBuf::try_from(vec![0; 860]).unwrap());
+        let outputs = vec![
+            wallet.holding(change.value - Amount::from_sat(1_000 * u64::from(rate))),
+            TxOut { value: Amount::ZERO, script_pubkey: padding },
+        ];
+        let child =
+            self.world.signed(Draft::v3(vec![wallet.spend(change)], outputs).unwrap(), cheat);
+        [payout, child]
+            .into_iter()
+            .all(|it| self.world.keelchain.submit(it.finish().unwrap()).is_ok())
+    }
+
+    fn double_spend(&self, cheat: u16, coin: Coin, rate: u32) -> Transaction {
+        let fee_rate = FeeRate::from_sat_per_vb_u32(rate);
+        let payment = Payment { funding: vec![coin], outputs: Vec::new(), fee_rate };
+        let draft = payment.draft(self.world.cast.context.wallet(OperatorId(cheat)).unwrap());
+        self.world.signed(draft.unwrap(), cheat).finish().unwrap()
+    }
+}
+
+fn longest(waits: &[u32]) -> u32 {
+    println!("waits: {waits:?}");
+    *waits.iter().max().unwrap()
+}
+
+#[test]
+fn on_a_quiet_day_each_batch_is_offered_once_and_mined_in_the_next_block() {
+    let mut crew = forty();
+    assert_eq!(longest(&crew.stream(20, |_| {})), 2);
+    assert_eq!(crew.offers(), 20);
+}
+
+#[test]
+fn a_dead_operators_batch_loses_one_block_and_draws_no_stampede() {
+    let mut crew = forty();
+    crew.keep_only(|id| id % 4 != 0);
+    assert_eq!(longest(&crew.stream(40, |_| {})), 3);
+    println!("offers: {}", crew.offers());
+    assert!(crew.offers() <= 50);
+}
+
+#[test]
+fn one_live_operator_of_forty_pays_everything() {
+    let mut crew = forty();
+    crew.keep_only(|id| id == 30);
+    let waits = crew.stream(30, |_| {});
+    assert!(longest(&waits) <= 6);
+    assert!(longest(&waits[10..]) <= 3, "once it has stood in, it goes first");
+}
+
+#[test]
+fn an_operator_without_the_coins_passes_and_no_block_is_lost() {
+    let mut crew = Crew::new(4, 0, vec![coins(100); 4], coins(20));
+    let script = crew.world.cast.context.wallet(OperatorId(2)).unwrap().script_pubkey().into();
+    crew.world.fund(script, coins(200));
+    let id = crew.batch(coins(150));
+    crew.run(7);
+    assert_eq!(crew.wait_blocks(id), 2);
+    assert_eq!(crew.count(|it| matches!(it, BridgeAction::Pass { .. })), 2);
+}
+
+#[test]
+fn a_payout_is_bumped_when_fees_jump_tenfold() {
+    let mut crew = Crew::small();
+    let id = crew.batch(coins(5));
+    crew.ticks(10);
+    crew.world.keelchain.set_strangers(Strangers::new(1.2, 10.0).unwrap());
+    crew.run(7);
+    assert_eq!((crew.wait_blocks(id), crew.offers(), crew.paid()), (2, 2, coins(5)));
+}
+
+#[test]
+fn one_honest_operator_outbids_pins_at_ten_times_the_fees() {
+    let mut crew = forty();
+    crew.keep_only(|id| id == 30);
+    crew.world.keelchain.set_strangers(Strangers::new(1.2, 10.0).unwrap());
+    let mut pins = 0;
+    let waits = crew.stream(12, |crew| {
+        for (batch, baton) in crew.open() {
+            let assigned = crew.world.state.batches.get(&batch).unwrap().assigned.unwrap().0;
+            if assigned != 30 && crew.waiting_spender(baton.outpoint).is_none() {
+                // Just under the cheapest stranger: as costly to replace as it can be, unmined.
+                pins += u32::from(crew.pin(assigned, batch, 85));
+            }
+        }
+    });
+    assert_eq!(pins, 12);
+    assert!(longest(&waits) <= 6);
+}
+
+#[test]
+fn an_evicted_payout_is_back_before_the_block_and_the_cycler_is_barred() {
+    let mut crew = Crew::small();
+    crew.keep_only(|id| id == 3);
+    let id = crew.batch(coins(5));
+    crew.run(1);
+    crew.ticks(12);
+    let (batch, baton) = crew.open()[0];
+    let honest = crew.waiting_spender(baton.outpoint).unwrap();
+    for (cheat, rate) in [(0, 20), (1, 30)] {
+        let (rival, funding) = crew.rival(cheat, batch, rate).unwrap();
+        crew.world.send(&rival.finish().unwrap());
+        crew.ticks(2);
+        crew.world.send(&crew.double_spend(cheat, funding, 10 * rate));
+        assert_eq!(crew.waiting_spender(baton.outpoint), None);
+        crew.ticks(2);
+        assert_eq!(
+            crew.waiting_spender(baton.outpoint).unwrap().compute_txid(),
+            honest.compute_txid()
+        );
+    }
+    crew.run(7);
+    assert_eq!((crew.wait_blocks(id), crew.offers()), (3, 1));
+    crew.assert_in_good_standing();
+}
+
+#[test]
+fn losing_every_race_to_a_late_payer_costs_no_coins_and_no_standing() {
+    let mut crew = Crew::new(4, 0, vec![coins(100); 4], coins(300));
+    crew.keep_only(|id| id == 3);
+    let (before, mut stolen) = (crew.balance(3), 0);
+    for block in 0..30 {
+        crew.world.withdraw(coins(1));
+        crew.work();
+        for (batch, baton) in crew.open() {
+            if crew.waiting_spender(baton.outpoint).is_some()
+                && let Some((rival, _)) = crew.rival(block % 3, batch, 40)
+            {
+                crew.world.send(&rival.finish().unwrap());
+                stolen += 1;
+            }
+        }
+        crew.world.mine(1);
+    }
+    assert!(stolen >= 20);
+    crew.run(12);
+    assert_eq!(crew.paid(), coins(30));
+    assert!(before - crew.balance(3) < coins(31 - stolen));
+    crew.assert_in_good_standing();
+}
+
+#[test]
+fn a_reorg_that_revives_a_lost_race_does_not_get_the_loser_barred() {
+    let mut crew = Crew::new(4, 0, vec![coins(100); 4], coins(100));
+    crew.keep_only(|id| id == 3);
+    crew.batch(coins(5));
+    crew.run(1);
+    crew.work();
+    let (batch, baton) = crew.open()[0];
+    let lost = crew.waiting_spender(baton.outpoint).unwrap();
+    let (rival, _) = crew.rival(0, batch, 40).unwrap();
+    crew.world.send(&rival.finish().unwrap());
+    crew.batch(coins(7));
+    crew.run(1);
+    crew.work();
+    let reused = crew.waiting_spender(lost.input[1].previous_output).unwrap();
+    assert_ne!(reused.compute_txid(), lost.compute_txid(), "its only coin funds the next batch");
+    crew.world.reorg(Reorg { depth: 2, conflicts: vec![lost], ..Reorg::default() });
+    crew.run(8);
+    assert_eq!(crew.paid(), coins(12));
+    crew.assert_in_good_standing();
+}
+
+#[test]
+fn lanes_are_redone_after_reorgs_of_three_blocks() {
+    let mut crew = forty();
+    let mut block = 0;
+    let waits = crew.stream(30, |crew| {
+        block += 1;
+        if block % 7 == 0 && block < 35 {
+            crew.world.reorg(Reorg { depth: 3, ..Reorg::default() });
+        }
+    });
+    println!("offers: {}", crew.offers());
+    assert!(longest(&waits) <= 12);
+}
+
+#[test]
+fn operators_that_keep_losing_their_memory_pay_each_batch_once() {
+    let mut crew = Crew::small();
+    let mut ticks = 0;
+    let waits = crew.stream(24, |crew| {
+        ticks = (ticks + 1) % 6;
+        crew.ticks(ticks);
+        (0..4).for_each(|id| crew.restart(id));
+    });
+    assert_eq!((longest(&waits), crew.offers()), (2, 24));
+}
+
+#[test]
+fn a_wallet_of_one_coin_is_split_to_pay_many_batches_at_once() {
+    let mut crew = Crew::new(4, 0, vec![coins(500); 6], coins(25_000));
+    crew.keep_only(|id| id == 0);
+    let id = crew.batch(coins(2_500));
+    crew.run(9);
+    assert_eq!(crew.paid(), coins(2_500));
+    assert!((0..10).all(|part| crew.wait_blocks(WithdrawalId(id.0 + part)) <= 3));
+}
