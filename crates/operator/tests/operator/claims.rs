@@ -68,13 +68,26 @@ fn an_operator_that_was_away_longer_than_its_view_still_takes() {
 }
 
 #[test]
-fn a_claim_survives_reorgs_at_every_stage() {
+fn a_claim_survives_a_reorg_at_any_stage() {
+    for stage in 0..44 {
+        let (mut crew, lot) = Crew::claiming();
+        crew.run(stage);
+        crew.world.reorg(Reorg { depth: 3, ..Reorg::default() });
+        crew.run(REPAID_BLOCKS - stage);
+        crew.assert_repaid(lot);
+    }
+}
+
+#[test]
+fn a_claim_whose_every_block_is_orphaned_goes_on_when_that_ends() {
     let (mut crew, lot) = Crew::claiming();
     for _ in 0..14 {
         crew.run(3);
         crew.world.reorg(Reorg { depth: 3, ..Reorg::default() });
     }
-    crew.run(20);
+    assert!(crew.world.keelchain.chain().transaction(&crew.graph(lot).claim().txid()).is_none());
+    // One block for the branches, one for the Claim, its wait, and the Take's burial.
+    crew.run(2 + 36 + 5);
     crew.assert_repaid(lot);
 }
 
