@@ -2,12 +2,16 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
+use consensus::{Ancestry, Application, Block, Opening, Stage};
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use harness::cheats::sequencer::{Censor, Equivocator};
 use rand::seq::SliceRandom;
 
 use crate::network::Machine;
-use crate::world::{Conduct, SHORT_TURN_MS, World, honest, simulate};
+use crate::world::{Conduct, LONG_TURN_MS, SHORT_TURN_MS, World, honest, simulate};
 
 const CHEATS: [Machine; 3] = [0, 1, 2];
 
@@ -82,6 +86,41 @@ fn a_censor_delays_a_transfer_only_until_an_honest_turn() {
         let mut censored = world.record.blocks_since(since);
         censored.retain(|block| CHEATS.contains(&block.header.proposer.0.into()));
         assert!(!censored.is_empty() && censored.iter().all(|block| block.requests == 0));
+        world.settle(&[]).await;
+    });
+}
+
+/// Votes like anyone else, so that it never looks dead, and sits on its own turns.
+struct Staller(Arc<dyn Application>);
+
+impl Application for Staller {
+    fn propose(&self, _: Stage, _: Ancestry, _: Opening) -> BoxFuture<'_, Option<Block>> {
+        std::future::pending().boxed()
+    }
+
+    fn verify(&self, stage: Stage, ancestry: Ancestry) -> BoxFuture<'_, bool> {
+        self.0.verify(stage, ancestry)
+    }
+}
+
+#[test]
+fn a_stalling_leader_holds_a_long_turn_for_under_three_seconds() {
+    simulate(12, LONG_TURN_MS, async |mut world| {
+        world.launch().await;
+        let leader = world.leader();
+        let conduct: Conduct = Arc::new(|node, _, _| Arc::new(Staller(honest(node))));
+        world.conduct.insert(leader, conduct);
+        let since = world.now();
+        let disk = world.kill([leader]).await;
+        world.restart(disk).await;
+        // Its turn comes again once the eleven others have had theirs.
+        world.settle(&[]).await;
+        world.pass_ms(11 * LONG_TURN_MS - 5_000).await;
+        world.until("its turn", |world| world.leader() == leader).await;
+        world.traffic.lock().is_paused = false;
+        world.progress(10).await;
+        assert_ne!(world.leader(), leader);
+        assert!(world.record.longest_stall(since, world.now()) < Duration::from_secs(3));
         world.settle(&[]).await;
     });
 }
