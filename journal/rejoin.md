@@ -109,3 +109,7 @@ simulator, and records every vote as it leaves a node, delivered or not.
   `three_down_goes_on_and_four_down_halts_until_any_one_returns` are the two cases that the stricter
   rules fail.
 - The `storm` tests draw kills, cuts and old or empty disks for two nodes, while three others equivocate.
+
+With the guard taken out of the code by hand, the wiped-leader test failed and no other did, storms
+included. A node has to come back inside the very view that it died in, and random faults rarely manage
+that: a plain kill-and-wipe test says almost nothing about this rule.
