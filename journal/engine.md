@@ -11,7 +11,7 @@ little with the noise; latencies move a lot.
 ## The engine
 
 commonware's simplex, pinned at 2026.10.0. A trial with no execution confirmed in 20 ms with 12 processes.
-Malachite was the runner-up and was not measured. What decided it was commonware's runtime: clock, disk
+Malachite was the runner-up; we have no figures for it. What decided it was commonware's runtime: clock, disk
 and tasks sit behind traits, so the production sequencer runs unchanged in a seeded simulator. The 23
 simulated tests take about 10 s together.
 
