@@ -4,6 +4,11 @@ use std::{collections::BTreeMap, fmt};
 
 use serde::Serialize;
 
+use crate::numbers::Numbers;
+
+/// One wrong balance can show in every later read, so only so many of a kind are spelt out.
+pub(crate) const TEXTS_MAX: usize = 20;
+
 /// The names in [`Findings::numbers`].
 pub const NUMBERS: &[&str] = &[
     "violations",
@@ -90,4 +95,72 @@ pub struct Findings {
     pub violations: Vec<Violation>,
     /// The first few pieces of work that had no outcome. `numbers` counts them all.
     pub unfinished: Vec<String>,
+}
+
+impl Findings {
+    /// How many times a promise was broken.
+    pub fn count(&self, promise: Promise) -> usize {
+        self.numbers.get(&promise.number_name()).map_or(0, |count| *count as usize)
+    }
+
+    /// Whether every promise held and all work finished.
+    pub fn is_clean(&self) -> bool {
+        self.violations.is_empty() && self.unfinished.is_empty()
+    }
+}
+
+impl fmt::Display for Findings {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.numbers.iter().try_for_each(|(name, value)| writeln!(out, "{name:<32}{value}"))?;
+        self.violations.iter().try_for_each(|violation| writeln!(out, "broken {violation}"))?;
+        self.unfinished.iter().try_for_each(|what| writeln!(out, "unfinished: {what}"))?;
+        Promise::ALL.into_iter().try_for_each(|promise| match self.count(promise) {
+            0 => writeln!(out, "promise {} held", promise as u8),
+            count => writeln!(out, "promise {} BROKE (violations: {count})", promise as u8),
+        })
+    }
+}
+
+impl Promise {
+    /// In the order of their numbers.
+    pub const ALL: [Self; 5] =
+        [Self::Backed, Self::MintedOnce, Self::Paid, Self::Earned, Self::Final];
+
+    fn number_name(self) -> String {
+        format!("violations_promise_{}", self as u8)
+    }
+}
+
+/// The violations so far.
+#[derive(Default)]
+pub(crate) struct Violations(BTreeMap<Promise, (usize, Vec<String>)>);
+
+impl Violations {
+    pub fn add(&mut self, promise: Promise, text: String) {
+        self.add_many(promise, 1, [text]);
+    }
+
+    pub fn absorb(&mut self, other: Self) {
+        other
+            .0
+            .into_iter()
+            .for_each(|(promise, (count, texts))| self.add_many(promise, count, texts));
+    }
+
+    fn add_many(&mut self, promise: Promise, more: usize, new: impl IntoIterator<Item = String>) {
+        let (count, texts) = self.0.entry(promise).or_default();
+        *count += more;
+        texts.extend(new.into_iter().take(TEXTS_MAX - texts.len()));
+    }
+
+    pub fn conclude(mut self, mut numbers: Numbers) -> Findings {
+        numbers.set_count("violations", self.0.values().map(|(count, _)| count).sum());
+        let mut violations = Vec::new();
+        for promise in Promise::ALL {
+            let (count, texts) = self.0.remove(&promise).unwrap_or_default();
+            numbers.set_count(&promise.number_name(), count);
+            violations.extend(texts.into_iter().map(|text| Violation { promise, text }));
+        }
+        Findings { numbers: numbers.values, violations, unfinished: numbers.unfinished }
+    }
 }

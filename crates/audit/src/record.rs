@@ -1,13 +1,14 @@
 //! What clients sent and got back, what was done to the nodes, and both ledgers' blocks.
 //!
-//! The file is a run of [`Entry`]s, each after its length, in no particular order. Every time is in
+//! The file is a run of [`Entry`]s, each after its length, in no particular order. It ends with
+//! a length of zero, so that a file cut short can't pass for a shorter run. Every time is in
 //! milliseconds of Unix time on one machine.
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, BufWriter, Read as _, Write};
 use std::path::Path;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use bitcoin::{OutPoint, ScriptBuf, Txid};
 use graph::{Coin, DepositTerms, RosterId};
 use ledger::{Blob, Digest, Height, Outcome, Rejection, Request, codec};
@@ -203,7 +204,9 @@ impl Recorder {
     /// Closes the file. Later entries are dropped.
     pub fn finish(&self) -> io::Result<()> {
         let closed = Err(io::Error::other("the record is finished"));
-        std::mem::replace(&mut *self.0.lock(), closed)?.flush()
+        let mut file = std::mem::replace(&mut *self.0.lock(), closed)?;
+        file.write_all(&0u32.to_le_bytes())?;
+        file.flush()
     }
 }
 
@@ -216,11 +219,15 @@ pub fn entries(folder: &Path) -> anyhow::Result<impl Iterator<Item = anyhow::Res
 }
 
 fn next_entry(file: &mut BufReader<File>) -> anyhow::Result<Option<Entry>> {
-    if file.fill_buf()?.is_empty() {
+    const CUT_SHORT: &str = "the record is cut short";
+    let mut length = [0; 4];
+    file.read_exact(&mut length).context(CUT_SHORT)?;
+    let length = u32::from_le_bytes(length) as usize;
+    if length == 0 {
+        ensure!(file.fill_buf()?.is_empty(), "the record goes on after its end");
         return Ok(None);
     }
-    let (mut length, mut bytes) = ([0; 4], Vec::new());
-    file.read_exact(&mut length)?;
-    file.take(u32::from_le_bytes(length).into()).read_to_end(&mut bytes)?;
+    let mut bytes = Vec::with_capacity(length.min(BUFFER_BYTES));
+    ensure!(file.take(length as u64).read_to_end(&mut bytes)? == length, CUT_SHORT);
     Ok(Some(codec::decode(&bytes).context("the record has a malformed entry")?))
 }

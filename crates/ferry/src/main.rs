@@ -1,5 +1,6 @@
 //! The one command of Ferrybridge.
 
+mod audit;
 mod devnet;
 mod keelchain;
 
@@ -26,6 +27,9 @@ enum Cli {
     /// Deposit, send and withdraw coins.
     Wallet(wallet::cli::Arguments),
     Bench(harness::bench::Bench),
+    /// Check the five promises against the record of a run. Exits 1 if one broke or work is
+    /// unfinished, and 2 if the record can't be judged.
+    Audit(audit::Arguments),
     QuayBench(harness::quay::bench::Bench),
 }
 
@@ -51,6 +55,7 @@ fn main() -> anyhow::Result<ExitCode> {
             tokio::runtime::Runtime::new()?.block_on(wallet::cli::run(arguments))
         }
         Cli::Bench(bench) => return Ok(bench.main()),
+        Cli::Audit(arguments) => return audit::run(&arguments),
         Cli::QuayBench(bench) => bench.main(),
     }?;
     Ok(ExitCode::SUCCESS)

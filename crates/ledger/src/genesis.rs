@@ -113,6 +113,12 @@ impl Genesis {
         Network { id, sequencers, turn_ms, fee }
     }
 
+    /// Its stored keys and values, for a reader that has no need of a whole state.
+    pub fn rows(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
+        let mut rest = &*self.entries;
+        std::iter::from_fn(move || next_row(&mut rest))
+    }
+
     /// Checks the genesis and builds its state.
     pub fn state(&self) -> Result<State, GenesisError> {
         let count = self.rules.sequencers.len();
@@ -121,11 +127,7 @@ impl Genesis {
             return Err(GenesisError::Sequencers);
         }
         let (mut state, mut rest) = (State::default(), &*self.entries);
-        state.restore_more(std::iter::from_fn(|| {
-            let entry;
-            (entry, rest) = postcard::take_from_bytes(rest).ok()?;
-            Some(entry)
-        }))?;
+        state.restore_more(std::iter::from_fn(|| next_row(&mut rest)))?;
         if !rest.is_empty() {
             return Err(EntryError::Malformed(codec::DecodeError::Trailing(rest.len())).into());
         }
@@ -137,4 +139,10 @@ impl Genesis {
         state.take_writes();
         Ok(state)
     }
+}
+
+fn next_row<'a>(rest: &mut &'a [u8]) -> Option<(&'a [u8], &'a [u8])> {
+    let row;
+    (row, *rest) = postcard::take_from_bytes(rest).ok()?;
+    Some(row)
 }

@@ -1,0 +1,196 @@
+//! The audit's own books: Quay's certified requests, replayed by a model that knows only money.
+//!
+//! It has no plans, batches, lanes or reservations. A fact tells it *when* Quay acted on a Keelchain
+//! transaction; *what* that was worth comes from the transaction itself.
+
+mod accounts;
+mod facts;
+mod requests;
+mod withdrawals;
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::path::Path;
+
+use accounts::Accounts;
+pub use accounts::Holding;
+use anyhow::{Context as _, ensure};
+use bitcoin::{Amount, FeeRate, OutPoint, SignedAmount};
+use graph::OperatorId;
+use ledger::{AccountId, Block, Digest, Height, RequestId};
+use quay_proof::Run;
+use rayon::prelude::*;
+pub use requests::{Landed, Verdict};
+pub use withdrawals::{Part, Withdrawals};
+
+use crate::chain::{Chain, TransactionIndex};
+use crate::findings::{Promise, Violations};
+use crate::record::{self, Entry};
+use crate::{founding::Founding, notes::Notes, units::signed};
+
+/// Signatures are checked on all cores, this many runs at a time.
+const RUNS_AT_ONCE: usize = 256;
+
+/// The books after one Quay block.
+#[derive(Debug, Clone, Copy)]
+pub struct Page {
+    pub digest: Digest,
+    /// The opening balances and bonds, plus all mints, less the bonds that were burnt.
+    pub issued: SignedAmount,
+    /// What Takes and harbour payouts have since paid of that.
+    pub redeemed: SignedAmount,
+    /// The vault, going by the transactions that Quay has acted on.
+    pub vault: SignedAmount,
+    /// The newest Keelchain height that Quay takes as buried.
+    pub buried: u32,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub struct Mint {
+    pub at: Height,
+    pub amount: Amount,
+    pub sweep: TransactionIndex,
+}
+
+/// A bond that was forfeited.
+#[derive(Debug, Clone, Copy)]
+pub struct Slashing {
+    pub at: Height,
+    pub lot: u64,
+}
+
+pub struct Books<'a> {
+    pub founding: &'a Founding,
+    pub notes: &'a Notes,
+    pub chain: &'a Chain,
+    /// By Quay height.
+    pub pages: Vec<Page>,
+    pub accounts: Accounts,
+    pub mints: HashMap<OutPoint, Mint>,
+    pub withdrawals: Withdrawals,
+    pub slashings: BTreeMap<OperatorId, Slashing>,
+    pub requests: HashMap<RequestId, Landed>,
+    /// The most credit that an operator had at any time when it asked for a lot.
+    credit_shown: HashMap<(OperatorId, u64), SignedAmount>,
+    /// The page being written, and its height.
+    page: Page,
+    height: Height,
+    tip: ledger::bridge::BlockId,
+    fee_reports: Vec<FeeRate>,
+    reporters: HashMap<OperatorId, AccountId>,
+    settled: HashSet<TransactionIndex>,
+    nonces: HashSet<(accounts::AccountIndex, u64)>,
+}
+
+impl<'a> Books<'a> {
+    pub fn open(
+        founding: &'a Founding,
+        balances: Vec<(AccountId, Amount)>,
+        notes: &'a Notes,
+        chain: &'a Chain,
+    ) -> Self {
+        let accounts = Accounts::new(balances);
+        let bonds = founding.operators.values().map(|operator| operator.bond).sum();
+        let page = Page {
+            digest: founding.network.genesis_block().digest(),
+            issued: accounts.opening_total() + signed(bonds),
+            redeemed: SignedAmount::ZERO,
+            vault: signed(founding.lots.values().map(|lot| lot.value).sum()),
+            buried: founding.keelchain.buried.height.0,
+        };
+        Self {
+            founding,
+            notes,
+            chain,
+            pages: vec![page],
+            accounts,
+            mints: HashMap::new(),
+            withdrawals: Withdrawals::default(),
+            slashings: BTreeMap::new(),
+            requests: HashMap::new(),
+            credit_shown: HashMap::new(),
+            page,
+            height: Height::GENESIS,
+            tip: founding.keelchain.tip,
+            fee_reports: founding.keelchain.fee_reports.clone(),
+            reporters: HashMap::new(),
+            settled: HashSet::new(),
+            nonces: HashSet::new(),
+        }
+    }
+
+    /// Enters all of Quay's blocks, and closes the books.
+    pub fn replay(&mut self, folder: &Path, found: &mut Violations) -> anyhow::Result<()> {
+        let mut runs = Vec::new();
+        for entry in record::entries(folder)? {
+            if let Entry::QuayBlocks { run, .. } = entry? {
+                runs.push(run);
+            }
+            if runs.len() == RUNS_AT_ONCE {
+                self.enter_runs(std::mem::take(&mut runs), found)?;
+            }
+        }
+        self.enter_runs(runs, found)?;
+        ensure!(self.pages.len() > 1, "the record has no Quay block");
+        self.accounts.close();
+        self.nonces = HashSet::new();
+        self.note_unsettled_payouts(found);
+        Ok(())
+    }
+
+    /// The books after a block.
+    pub fn page(&self, height: Height) -> anyhow::Result<&Page> {
+        let page = self.pages.get(height.0 as usize);
+        page.with_context(|| format!("the record names Quay block {height}, but doesn't hold it"))
+    }
+
+    /// Whether an operator asked Quay for a lot while its payouts were worth that much.
+    pub fn is_backed(&self, operator: OperatorId, lot: u64, value: Amount) -> bool {
+        self.credit_shown.get(&(operator, lot)).is_some_and(|credit| *credit >= signed(value))
+            && self.slashings.get(&operator).is_none_or(|slashing| slashing.lot != lot)
+    }
+
+    fn enter_runs(&mut self, runs: Vec<Run>, found: &mut Violations) -> anyhow::Result<()> {
+        let network = &self.founding.network;
+        let verify = |run: &Run| {
+            run.verify(network).context("the record has a Quay block that isn't certified")?;
+            let requests = run.blocks.iter().flat_map(|block| &block.body.requests);
+            Ok(ledger::all_signed(network.id, requests))
+        };
+        let signed: Vec<bool> = runs.par_iter().map(verify).collect::<anyhow::Result<_>>()?;
+        for (run, is_signed) in runs.iter().zip(signed) {
+            run.blocks.iter().try_for_each(|block| self.enter_block(block, found))?;
+            if !is_signed {
+                found.add(Promise::Final, format!("Quay block {} has a forgery", self.height));
+            }
+        }
+        Ok(())
+    }
+
+    fn enter_block(&mut self, block: &Block, found: &mut Violations) -> anyhow::Result<()> {
+        let (height, digest) = (block.header.height, block.digest());
+        if let Some(page) = self.pages.get(height.0 as usize) {
+            if page.digest != digest {
+                found.add(Promise::Final, format!("two Quay blocks are certified at {height}"));
+            }
+            return Ok(());
+        }
+        ensure!(height == self.height.next(), "the record lacks Quay block {}", self.height.next());
+        if block.header.parent != self.page.digest {
+            found.add(Promise::Final, format!("Quay block {height} drops its confirmed parent"));
+        }
+        (self.height, self.page.digest) = (height, digest);
+        if let Some(facts) = &block.body.facts {
+            let facts = ledger::codec::decode(facts);
+            self.enter_facts(
+                &facts.with_context(|| format!("Quay block {height}'s facts"))?,
+                found,
+            );
+        }
+        let proposer = self.founding.network.sequencers.get(usize::from(block.header.proposer.0));
+        let proposer = *proposer.with_context(|| format!("Quay block {height} has no proposer"))?;
+        block.body.requests.iter().for_each(|it| self.enter_request(it, proposer, found));
+        self.accounts.end_block(height);
+        self.pages.push(self.page);
+        Ok(())
+    }
+}

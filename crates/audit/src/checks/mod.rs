@@ -1,0 +1,14 @@
+//! Holding the books against Keelchain, and everything that Quay certified against the books.
+
+mod answers;
+mod deposits;
+mod rows;
+mod snapshots;
+mod vault;
+mod withdrawals;
+
+pub use answers::{Answers, Crossing};
+pub use deposits::check_deposits;
+pub use snapshots::Closing;
+pub use vault::Vault;
+pub use withdrawals::check_withdrawals;

@@ -1,0 +1,210 @@
+//! A whole certified state against the books. This is what shows coins that no client asked about.
+
+use std::collections::{BTreeMap, HashMap};
+
+use anyhow::ensure;
+use bitcoin::{Amount, OutPoint, SignedAmount};
+use graph::{Covenant, OperatorId};
+use ledger::bridge::{Lot, LotStatus, Signers, WithdrawalId, WithdrawalStatus};
+use ledger::{AccountId, Entry, Header, Height};
+use quay_proof::{Hasher, Leaf};
+use rayon::slice::ParallelSliceMut;
+
+use super::rows::check_row;
+use crate::books::Books;
+use crate::chain::{Role, ScriptIndex};
+use crate::findings::{Promise, Violations};
+use crate::{rows::Row, units::signed};
+
+/// What a snapshot says of the operators. The last one closes the run.
+#[derive(Debug, Default)]
+pub struct Closing {
+    pub height: Height,
+    /// The worth of all receipts.
+    pub credit: Amount,
+    /// The lots that are promised to operators.
+    pub promised: Vec<(OperatorId, u64)>,
+    pub lot_values: HashMap<u64, Amount>,
+    /// How much less Quay gives each operator than it earned.
+    pub underpaid: BTreeMap<OperatorId, SignedAmount>,
+}
+
+/// A snapshot on its way in. What it finds counts only once its root is checked.
+pub struct Snapshot<'a> {
+    books: &'a Books<'a>,
+    header: Header,
+    leaves: Vec<([u8; 32], [u8; 32])>,
+    found: Violations,
+    closing: Closing,
+    operators: HashMap<AccountId, OperatorId>,
+    /// Each operator's balance, receipts and released lots.
+    worth: HashMap<OperatorId, Amount>,
+    owed: Amount,
+    vault: Amount,
+    funded_accounts: usize,
+    has_withdrawal: Vec<bool>,
+    covenants: HashMap<Signers, Option<ScriptIndex>>,
+}
+
+impl<'a> Snapshot<'a> {
+    pub fn new(books: &'a Books<'a>, header: Header) -> Self {
+        Self {
+            books,
+            leaves: Vec::new(),
+            found: Violations::default(),
+            closing: Closing { height: header.height, ..Closing::default() },
+            header,
+            operators: books.founding.operators.iter().map(|(id, it)| (it.account, *id)).collect(),
+            worth: HashMap::new(),
+            owed: Amount::ZERO,
+            vault: Amount::ZERO,
+            funded_accounts: 0,
+            has_withdrawal: vec![false; books.withdrawals.parts.len()],
+            covenants: HashMap::new(),
+        }
+    }
+
+    pub fn add(&mut self, entry: &Entry) -> anyhow::Result<()> {
+        let (books, at) = (self.books, self.header.height);
+        let leaf = Leaf::new(&entry.key, &entry.value);
+        self.leaves.push((leaf.path.0, leaf.value_hash.0));
+        let row = Row::decode(&entry.key, Some(&entry.value))?;
+        check_row(books, at, &row, &mut self.found);
+        match row {
+            Row::Account(id, Some(account)) => {
+                self.funded_accounts +=
+                    usize::from(books.accounts.at(&id, at).balance.is_positive());
+                self.owe(self.operators.get(&id).copied(), account.balance);
+            }
+            Row::Withdrawal(id, Some(row)) => {
+                if let Some(has) = self.has_withdrawal.get_mut(id.0 as usize) {
+                    *has = true;
+                }
+                if !matches!(row.status, WithdrawalStatus::Paid(_) | WithdrawalStatus::Reclaimed(_))
+                {
+                    self.owe(None, row.amount + row.fee);
+                }
+            }
+            Row::Receipt((operator, _), Some(receipt)) => {
+                self.closing.credit += receipt.credit;
+                self.owe(Some(operator), receipt.credit);
+            }
+            Row::Operator(id, Some(operator)) => {
+                self.owe(None, operator.bond);
+                let is_slashed = books.slashings.get(&id).is_some_and(|it| it.at <= at);
+                let bond = books.founding.operators.get(&id).filter(|_| !is_slashed);
+                let lacking =
+                    signed(bond.map_or(Amount::ZERO, |it| it.bond)) - signed(operator.bond);
+                *self.closing.underpaid.entry(id).or_default() += lacking.max(SignedAmount::ZERO);
+            }
+            Row::Lot(_, Some(lot)) => self.add_lot(&lot),
+            Row::Harbour(outpoint, Some(harbour)) => {
+                let script = books.chain.script(books.founding.context.harbour().script_pubkey());
+                self.add_to_vault(outpoint, (harbour.value, script, Role::Harbour));
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn owe(&mut self, operator: Option<OperatorId>, amount: Amount) {
+        self.owed += amount;
+        if let Some(operator) = operator {
+            *self.worth.entry(operator).or_default() += amount;
+        }
+    }
+
+    fn add_lot(&mut self, lot: &Lot) {
+        let graph::Lot { number, outpoint, value, .. } = lot.output;
+        self.closing.lot_values.insert(number, value);
+        match &lot.status {
+            LotStatus::Planned(_) => return,
+            LotStatus::Reserved(held) => self.closing.promised.push((held.operator, number)),
+            LotStatus::Released { operator, .. } => {
+                self.closing.promised.push((*operator, number));
+                self.owe(Some(*operator), value);
+            }
+            LotStatus::Free | LotStatus::Escaping { .. } => {}
+        }
+        let (books, signers) = (self.books, &lot.signers);
+        let script = self.covenants.entry(signers.clone());
+        let script = *script.or_insert_with(|| covenant_script(books, signers));
+        self.add_to_vault(outpoint, (value, script, Role::Lot));
+    }
+
+    fn add_to_vault(&mut self, outpoint: OutPoint, said: (Amount, Option<ScriptIndex>, Role)) {
+        self.vault += said.0;
+        let output = self.books.chain.output(&outpoint);
+        if output.map(|it| (it.value, Some(it.script), it.role)) != Some(said) {
+            let text =
+                format!("Quay counts {outpoint} in the vault, but Keelchain has no such output");
+            self.found.add(Promise::Backed, text);
+        }
+    }
+
+    pub fn finish(mut self, found: &mut Violations) -> anyhow::Result<Closing> {
+        let (books, at) = (self.books, self.header.height);
+        self.leaves.par_sort_unstable();
+        let is_distinct = self.leaves.windows(2).all(|pair| pair[0].0 != pair[1].0);
+        let leaves = std::mem::take(&mut self.leaves);
+        ensure!(
+            is_distinct
+                && nomt_core::update::build_trie::<Hasher>(0, leaves, |_| ())
+                    == self.header.state_root.0,
+            "the snapshot at Quay block {at} is not the state that was certified"
+        );
+        found.absorb(self.found);
+
+        let numbered = (0..).map(WithdrawalId).zip(&self.has_withdrawal);
+        for (id, _) in numbered.filter(|(_, has)| !**has) {
+            check_row(books, at, &Row::Withdrawal(id, None), found);
+        }
+        let mut report =
+            |promise, text| found.add(promise, format!("after Quay block {at}, {text}"));
+        let missing = books.accounts.funded_at(at) - self.funded_accounts;
+        if missing > 0 {
+            report(Promise::Final, format!("{missing} accounts that had coins are gone"));
+        }
+        let page = books.page(at)?;
+        let excess = (signed(self.owed) - (page.issued - page.redeemed)).to_sat();
+        if excess > 0 {
+            report(Promise::Backed, format!("Quay owes {excess} units that no deposit paid for"));
+        }
+        if signed(self.vault) != page.vault {
+            let (said, real) = (self.vault.to_sat(), page.vault.to_sat());
+            report(
+                Promise::Backed,
+                format!("Quay's vault has {said} units, and Keelchain's {real}"),
+            );
+        }
+        for (id, operator) in &books.founding.operators {
+            let holding = books.accounts.at(&operator.account, at);
+            let worth = signed(self.worth.get(id).copied().unwrap_or_default());
+            let excess = worth - (holding.balance + holding.due);
+            if excess.is_positive() {
+                let (id, units) = (id.0, excess.to_sat());
+                report(
+                    Promise::Earned,
+                    format!("operator {id} has {units} units that it never paid out"),
+                );
+            } else {
+                *self.closing.underpaid.entry(*id).or_default() -= excess;
+            }
+        }
+        Ok(self.closing)
+    }
+}
+
+/// The script of a lot under these signers, if they are enough to guard one: the whole roster, or
+/// some of it with a quorum of sequencers.
+fn covenant_script(books: &Books, signers: &Signers) -> Option<ScriptIndex> {
+    let context = books.notes.contexts.get(&signers.roster)?;
+    let roster = context.roster();
+    let is_whole = signers.operators.iter().eq(roster.operators.keys());
+    let has_stand_ins = signers.stand_ins.len() >= params::quorum(roster.sequencers.len());
+    (is_whole || (has_stand_ins && !signers.operators.is_empty())).then_some(())?;
+    let operators = signers.operators.iter().map(|id| roster.operators.get(id));
+    let stand_ins = signers.stand_ins.iter().map(|it| roster.sequencers.get(usize::from(it.0)));
+    let keys = operators.chain(stand_ins).map(Option::<&_>::copied).collect::<Option<Vec<_>>>()?;
+    books.chain.script(Covenant::new(context, keys).ok()?.lot().script_pubkey())
+}

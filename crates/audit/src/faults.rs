@@ -1,0 +1,58 @@
+//! Who could be counted on, and when.
+
+use std::ops::RangeInclusive;
+
+use graph::OperatorId;
+
+use crate::record::{Fault, FaultKind};
+
+const SEQUENCER: &str = "sequencer";
+const OPERATOR: &str = "operator";
+const KEELCHAIN: &str = "keelchain";
+
+/// The faults that take a node away or turn it hostile. Delays, reorgs and fees excuse nothing.
+pub struct Faults(Vec<Fault>);
+
+impl Faults {
+    pub fn new(mut faults: Vec<Fault>) -> Self {
+        use FaultKind::{Cheat, Cut, Kill, Pause};
+        faults.retain(|it| matches!(it.kind, Kill { .. } | Pause | Cut { .. } | Cheat { .. }));
+        Self(faults)
+    }
+
+    fn during(&self, role: &str, span_ms: RangeInclusive<u64>) -> impl Iterator<Item = &Fault> {
+        self.0.iter().filter(move |fault| {
+            fault.role == role
+                && fault.from_ms <= *span_ms.end()
+                && fault.until_ms.is_none_or(|until_ms| until_ms >= *span_ms.start())
+        })
+    }
+
+    /// Whether it never cheated in the whole run.
+    pub fn is_honest(&self, operator: OperatorId) -> bool {
+        !self.during(OPERATOR, 0..=u64::MAX).any(|fault| {
+            matches!(fault.kind, FaultKind::Cheat { .. })
+                && fault.victims.contains(&operator.0.into())
+        })
+    }
+
+    /// Whether it was running, in reach and honest for the whole span.
+    pub fn is_sound(&self, operator: OperatorId, span_ms: RangeInclusive<u64>) -> bool {
+        !self.during(OPERATOR, span_ms).any(|fault| fault.victims.contains(&operator.0.into()))
+    }
+
+    /// Whether a quorum of sound sequencers could reach Keelchain at every moment of the span. They
+    /// need not be the same ones throughout.
+    pub fn has_quorum(&self, sequencers: usize, span_ms: RangeInclusive<u64>) -> bool {
+        let onsets = self.during(SEQUENCER, span_ms.clone()).map(|fault| fault.from_ms);
+        let is_enough = |at_ms: u64| {
+            let is_sound = |index: &usize| {
+                !self.during(SEQUENCER, at_ms..=at_ms).any(|it| it.victims.contains(index))
+            };
+            (0..sequencers).filter(is_sound).count() >= params::quorum(sequencers)
+        };
+        let is_cut = |fault: &Fault| matches!(fault.kind, FaultKind::Cut { .. });
+        onsets.map(|at_ms| at_ms.max(*span_ms.start())).all(is_enough)
+            && !self.during(KEELCHAIN, span_ms).any(is_cut)
+    }
+}

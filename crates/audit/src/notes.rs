@@ -1,0 +1,169 @@
+//! A first reading of the record, for all that must be known before either ledger is walked.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::path::Path;
+
+use anyhow::{Context as _, ensure};
+use bitcoin::{OutPoint, ScriptBuf};
+use graph::{Context, DepositTerms, Roster, RosterId, output::DepositOutput};
+use ledger::bridge::{BridgeAction, WithdrawalId, WithdrawalStatus};
+use ledger::{Action, Height, RequestId};
+use rayon::prelude::*;
+
+use crate::faults::Faults;
+use crate::founding::Founding;
+use crate::record::{self, Answer, Deposit, Entry, Start};
+use crate::rows::Row;
+
+pub struct Notes {
+    pub start: Start,
+    pub end_ms: u64,
+    pub faults: Faults,
+    pub deposits: Vec<Deposit>,
+    /// When each deposit's first Refund was due.
+    pub refunds_due_ms: HashMap<OutPoint, u64>,
+    /// Every deposit address that a user paid or opened.
+    pub addresses: HashMap<ScriptBuf, DepositTerms>,
+    pub contexts: BTreeMap<RosterId, Context>,
+    /// How Quay says that each withdrawal ended. It only tells twins apart and dates a return.
+    pub endings: HashMap<WithdrawalId, WithdrawalStatus>,
+    /// The requests that clients saw refused in a block.
+    pub refused: HashSet<RequestId>,
+    /// For each Quay height, the first moment at which any client knew it to be confirmed.
+    confirmed_ms: Vec<u64>,
+}
+
+#[derive(Default)]
+struct Draft {
+    start: Option<Start>,
+    end_ms: Option<u64>,
+    faults: Vec<record::Fault>,
+    deposits: Vec<Deposit>,
+    refunds_due_ms: HashMap<OutPoint, u64>,
+    addresses: HashSet<(RosterId, DepositTerms)>,
+    rosters: BTreeMap<RosterId, Roster>,
+    endings: HashMap<WithdrawalId, WithdrawalStatus>,
+    refused: HashSet<RequestId>,
+    blocks: usize,
+    seen_ms: BTreeMap<Height, u64>,
+}
+
+impl Notes {
+    pub fn take(folder: &Path, founding: &Founding) -> anyhow::Result<Self> {
+        let mut draft = Draft::default();
+        record::entries(folder)?.try_for_each(|entry| draft.note(entry?))?;
+        draft.finish(founding)
+    }
+
+    pub fn confirmed_ms(&self, height: Height) -> u64 {
+        self.confirmed_ms.get(height.0 as usize).copied().unwrap_or(u64::MAX)
+    }
+
+    /// Ascending.
+    pub fn confirmations_ms(&self) -> &[u64] {
+        &self.confirmed_ms
+    }
+}
+
+impl Draft {
+    fn note(&mut self, entry: Entry) -> anyhow::Result<()> {
+        match entry {
+            Entry::Start(start) => self.start = Some(start),
+            Entry::End { at_ms } => self.end_ms = Some(at_ms),
+            Entry::Fault(fault) => self.faults.push(fault),
+            Entry::Deposit(deposit) => {
+                self.addresses.insert((deposit.roster, deposit.terms));
+                self.deposits.push(deposit);
+            }
+            Entry::Refund { due_ms, deposit, .. } => {
+                let first_ms = self.refunds_due_ms.entry(deposit).or_insert(due_ms);
+                *first_ms = due_ms.min(*first_ms);
+            }
+            Entry::Submission(sent) => {
+                if let Answer::Confirmed { outcome, proof, .. } = &sent.answer {
+                    self.see(proof.height, sent.ended_ms);
+                    self.refused.extend((!outcome.is_accepted()).then(|| sent.request.id()));
+                }
+            }
+            Entry::Read(read) => {
+                let Some((proof, values)) = read.answer else { return Ok(()) };
+                ensure!(read.keys.len() == values.len(), "a read has the wrong number of values");
+                self.see(proof.height, read.ended_ms);
+                for (key, value) in read.keys.iter().zip(values) {
+                    self.note_row(Row::decode(key, value.as_deref())?);
+                }
+            }
+            Entry::QuayBlocks { at_ms, run } => {
+                self.blocks += run.blocks.len();
+                run.blocks.iter().for_each(|block| self.see(block.header.height, at_ms));
+                for request in run.blocks.iter().flat_map(|block| &block.body.requests) {
+                    if let Action::Bridge(BridgeAction::OpenAddress { roster, refund_key }) =
+                        request.action
+                    {
+                        let terms = DepositTerms { account: request.account.0, refund_key };
+                        self.addresses.insert((roster, terms));
+                    }
+                }
+            }
+            Entry::SnapshotChunk(chunk) => {
+                for entry in chunk.entries {
+                    self.note_row(Row::decode(&entry.key, Some(&entry.value))?);
+                }
+            }
+            Entry::KeelchainBlock(_) | Entry::Snapshot(_) | Entry::Fork(_) => {}
+        }
+        Ok(())
+    }
+
+    fn note_row(&mut self, row: Row) {
+        use WithdrawalStatus::{Paid, Reclaimed};
+        match row {
+            Row::Roster(id, Some(sitting)) => _ = self.rosters.insert(id, sitting.roster().clone()),
+            Row::Withdrawal(id, Some(row)) if matches!(row.status, Paid(_) | Reclaimed(_)) => {
+                self.endings.insert(id, row.status);
+            }
+            _ => {}
+        }
+    }
+
+    fn see(&mut self, height: Height, at_ms: u64) {
+        let first_ms = self.seen_ms.entry(height).or_insert(at_ms);
+        *first_ms = at_ms.min(*first_ms);
+    }
+
+    fn finish(mut self, founding: &Founding) -> anyhow::Result<Notes> {
+        // A block is confirmed no later than any that descends from it.
+        let mut confirmed_ms = vec![u64::MAX; self.blocks + 1];
+        for (height, at_ms) in self.seen_ms.range(..=Height(self.blocks as u64)) {
+            confirmed_ms[height.0 as usize] = *at_ms;
+        }
+        for height in (0..self.blocks).rev() {
+            confirmed_ms[height] = confirmed_ms[height].min(confirmed_ms[height + 1]);
+        }
+
+        let first = founding.context.roster();
+        self.rosters.insert(RosterId(0), first.clone());
+        // A roster may only ever lose operators. One that lost too many has no scripts.
+        let derive = |(id, roster): (RosterId, Roster)| {
+            let mut own = first.clone();
+            own.operators.retain(|operator, _| roster.operators.contains_key(operator));
+            Some((id, Context::new(own, founding.settings.params.clone()).ok()?))
+        };
+        let contexts: BTreeMap<_, _> = self.rosters.into_iter().filter_map(derive).collect();
+        let address = |(roster, terms): (RosterId, DepositTerms)| {
+            Some((DepositOutput::new(contexts.get(&roster)?, &terms).script_pubkey().into(), terms))
+        };
+        Ok(Notes {
+            start: self.start.context("the record has no start")?,
+            end_ms: self.end_ms.context("the record has no end")?,
+            faults: Faults::new(self.faults),
+            deposits: self.deposits,
+            refunds_due_ms: self.refunds_due_ms,
+            addresses: self.addresses.into_par_iter().filter_map(address).collect(),
+            contexts,
+            endings: self.endings,
+            refused: self.refused,
+            confirmed_ms,
+        })
+    }
+}
