@@ -88,13 +88,14 @@ impl Bench {
         while let Some(load) = search.next_load() {
             eprintln!("trying load {load}");
             let played =
-                play(run.at_load(load), &folder.join(format!("load-{load}"))).and_then(|report| {
-                    if report.carried_its_load() || search.capacity() == 0.0 {
-                        report.save(folder)?;
-                    }
-                    Ok(report.carried_its_load())
-                });
-            let passed = played.inspect_err(|error| eprintln!("the run broke down: {error:#}"));
+                play(run.at_load(load).giving_up_early(), &folder.join(format!("load-{load}")))
+                    .and_then(|report| {
+                        if report.carried_its_load() || search.capacity() == 0.0 {
+                            report.save(folder)?;
+                        }
+                        Ok(report.carried_its_load())
+                    });
+            let passed = played.inspect_err(|error| eprintln!("the run ended early: {error:#}"));
             let passed = passed.unwrap_or(false);
             println!("load {load}: {}", if passed { "carried" } else { "not carried" });
             search.learn(load, passed);

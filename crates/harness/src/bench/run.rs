@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Instant;
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use audit::record::{Entry, Recorder, Start};
 use bitcoin::Amount;
 use graph::Claimant;
@@ -33,6 +33,7 @@ pub struct Run {
     scenario: Scenario,
     blueprint: Blueprint,
     plan: Plan,
+    may_give_up: bool,
 }
 
 impl Run {
@@ -41,7 +42,7 @@ impl Run {
         let (blueprint, plan) = (scenario.blueprint(overrides)?, Plan::draw(&scenario)?);
         report::check_limits(&scenario, &blueprint)?;
         faults::check_possible(&plan)?;
-        Ok(Self { scenario, blueprint, plan })
+        Ok(Self { scenario, blueprint, plan, may_give_up: false })
     }
 
     /// The same run with every rate multiplied by `load`.
@@ -50,10 +51,16 @@ impl Run {
         Self { scenario: self.scenario.at_load(load), ..self.clone() }
     }
 
+    /// The same run, which ends with an error and no report once it is far over a limit on a wait.
+    #[must_use]
+    pub fn giving_up_early(self) -> Self {
+        Self { may_give_up: true, ..self }
+    }
+
     /// Plays the scenario on nodes that run `program`, and audits it. `folder` gets the record, the
     /// report and the nodes' logs. It needs a runtime with several threads.
     pub async fn play(self, program: &Path, folder: &Path) -> anyhow::Result<Report> {
-        let Self { scenario, mut blueprint, plan } = self;
+        let Self { scenario, mut blueprint, plan, may_give_up } = self;
         let demand = Demand::draw(&scenario, &blueprint.settings);
         blueprint.deposits = demand.coins.len() as u64;
         blueprint.inflow = demand.coins.iter().map(|coin| coin.value).sum::<Amount>();
@@ -90,7 +97,8 @@ impl Run {
 
         let stage =
             Stage { scenario: &scenario, bridge: &bridge, users: &users, faults: &faults, clock };
-        let drained_blocks = stage.see_out().await;
+        let drained_blocks = stage.see_out(may_give_up).await;
+        let drained_blocks = drained_blocks.inspect_err(|_| clear_away(&bridge.cluster))?;
         recorder.write(&Entry::End { at_ms: now_ms() });
         let reading = meter.read(&bridge.cluster);
         mischief.shutdown().await;
@@ -121,11 +129,14 @@ struct Stage<'a> {
 
 impl Stage<'_> {
     /// Waits out the load and the drain, and returns how many blocks the drain took.
-    async fn see_out(&self) -> u32 {
+    async fn see_out(&self, may_give_up: bool) -> anyhow::Result<u32> {
         let Scenario { blocks, drain_blocks, .. } = *self.scenario;
         for block in 1..=blocks {
             self.clock.wait_until(block.into()).await;
             self.show(block);
+            if let Some(key) = self.users.hopeless_limit().filter(|_| may_give_up) {
+                bail!("by block {block}, too many waits were over the limit on {key}");
+            }
         }
         let (load_tip, mut busy_tip) = (self.users.tip(), self.users.tip());
         let last_block = blocks + (f64::from(drain_blocks) * DRAIN_TIMES_MAX) as u32;
@@ -142,7 +153,7 @@ impl Stage<'_> {
                 break;
             }
         }
-        self.users.tip().since(load_tip)
+        Ok(self.users.tip().since(load_tip))
     }
 
     /// A sound operator must see its claim through. Any other's is waited for while it could still

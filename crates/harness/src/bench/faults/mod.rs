@@ -140,7 +140,7 @@ impl Faults {
             Effect::Reorg(reorg) => self.reorg(*reorg).await?,
             Effect::Fees { .. } => self.set_strangers().await?,
         }
-        eprintln!("block {start}: {effect:?} {}", names(&victims));
+        eprintln!("block {start}: {:?} on {}", kind(effect), names(&victims));
         let mut state = self.state.lock();
         state.injected += 1;
         if let Effect::Reorg(_) = effect {
@@ -224,30 +224,34 @@ impl Faults {
     }
 
     fn record(&self, index: usize, active: Active, until_ms: Option<u64>) {
-        let kind = match &self.plan.occurrences[index].effect {
-            Effect::Kill(disk) => FaultKind::Kill { loses_disk: *disk != Disk::Kept },
-            Effect::Pause => FaultKind::Pause,
-            &Effect::Cut { keelchain_only, one_way } => FaultKind::Cut { keelchain_only, one_way },
-            Effect::Slow(delay) => FaultKind::Slow { delay_ms: delay.as_millis() as u64 },
-            Effect::Cheat(it) => {
-                FaultKind::Cheat { how: it.how.iter().map(ToString::to_string).collect() }
-            }
-            Effect::Reorg(reorg) => FaultKind::Reorg { depth: reorg.depth },
-            Effect::Fees { times } => FaultKind::Fees { times: *times },
-        };
         self.recorder.write(&Entry::Fault(record::Fault {
             from_ms: active.from_ms,
             until_ms,
             role: active.victims.first().map_or(KEELCHAIN, |id| id.role).to_owned(),
             victims: active.victims.iter().map(|id| id.index).collect(),
-            kind,
+            kind: kind(&self.plan.occurrences[index].effect),
         }));
+    }
+}
+
+fn kind(effect: &Effect) -> FaultKind {
+    match effect {
+        Effect::Kill(disk) => FaultKind::Kill { loses_disk: *disk != Disk::Kept },
+        Effect::Pause => FaultKind::Pause,
+        &Effect::Cut { keelchain_only, one_way } => FaultKind::Cut { keelchain_only, one_way },
+        Effect::Slow(delay) => FaultKind::Slow { delay_ms: delay.as_millis() as u64 },
+        Effect::Cheat(it) => {
+            FaultKind::Cheat { how: it.how.iter().map(ToString::to_string).collect() }
+        }
+        Effect::Reorg(reorg) => FaultKind::Reorg { depth: reorg.depth },
+        Effect::Fees { times } => FaultKind::Fees { times: *times },
     }
 }
 
 fn names(nodes: &[NodeId]) -> String {
     const NAMED_MAX: usize = 5;
     match nodes {
+        [] => KEELCHAIN.to_owned(),
         [first, ..] if nodes.len() > NAMED_MAX => format!("{} {}s", nodes.len(), first.role),
         _ => nodes.iter().map(ToString::to_string).collect::<Vec<_>>().join(" "),
     }

@@ -31,6 +31,7 @@ impl Users {
         let Intent { due_ms, hostile } = intent;
         if outcome.is_some() && !hostile {
             self.confirmed.add(request.clone());
+            self.lateness.confirming.note(now_ms().saturating_sub(due_ms) as f64);
         }
         let submission = Submission { due_ms, ended_ms: now_ms(), hostile, request, answer };
         self.recorder.write(&Entry::Submission(submission));

@@ -46,6 +46,8 @@ struct Open {
     spend: Option<Transaction>,
     sent: (Height, FeeRate),
     refund: Option<Refunds>,
+    /// Whether it counts towards [`Users::hopeless_limit`] when it is late. It does so once.
+    is_timed: bool,
 }
 
 struct Refunds {
@@ -97,6 +99,7 @@ impl Users {
             spend: None,
             sent,
             refund: None,
+            is_timed: !intent.hostile,
         };
         self.sign_payment(&mut open, sent);
         let payment = open.spend.clone();
@@ -179,6 +182,8 @@ impl Users {
             }
             return !sight.is_buried(spend.height);
         }
+        let least_wait = depth + u32::from(self.settings().params.burial_blocks);
+        open.is_timed = open.is_timed && !self.lateness.minting.note(least_wait.into());
         if open.open_at_depth.take_if(|least| *least <= depth).is_some() {
             let intent = Intent { due_ms: now_ms(), ..open.intent };
             chores.open.push((intent, open.rank, open.address.clone()));
@@ -191,6 +196,8 @@ impl Users {
 
     fn resend(&self, open: &mut Open, sight: &Sight, chores: &mut Chores) {
         let (height, rate) = open.sent;
+        let least_wait = sight.tip().since(height) + 1;
+        open.is_timed = open.is_timed && !self.lateness.mining.note(least_wait.into());
         let is_payment = open.spend.as_ref().is_none_or(|spend| spend.output.len() > 1);
         let is_stuck = sight.tip().since(height) >= STUCK_BLOCKS && sight.fee_rate > rate;
         if is_payment && is_stuck && self.clock.now() > self.scenario.blocks.into() {

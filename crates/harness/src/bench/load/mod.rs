@@ -8,6 +8,7 @@ mod demand;
 mod deposits;
 mod everyday;
 mod hostile;
+mod lateness;
 mod sight;
 mod withdrawals;
 
@@ -57,6 +58,7 @@ pub(super) struct Users {
     strangers: AtomicU64,
     /// Requests that no wallet was rich enough for.
     unfunded: AtomicU64,
+    lateness: lateness::Lateness,
     purse: Purse,
     sight: RwLock<Sight>,
     deposits: Mutex<deposits::Book>,
@@ -100,6 +102,7 @@ impl Users {
             nonces: accounts.iter().map(|_| AtomicU64::new(0)).collect(),
             strangers: AtomicU64::new(0),
             unfunded: AtomicU64::new(0),
+            lateness: lateness::Lateness::new(scenario),
             purse: demand::purse(),
             sight: RwLock::new(Sight::new(bridge)),
             deposits: Mutex::default(),

@@ -1,0 +1,140 @@
+//! Reading scenario files, drawing their faults, and the search for capacity.
+
+use std::collections::BTreeSet;
+
+use harness::bench::{Plan, Run, Search, Step};
+use harness::bridge::Wallets;
+use harness::cluster::Disk;
+use harness::scenario::{Effect, Scenario, coins};
+
+fn shipped(name: &str) -> Scenario {
+    let path = format!("{}/../../scenarios/{name}.toml", env!("CARGO_MANIFEST_DIR"));
+    Scenario::load(path.as_ref()).expect("the shipped scenarios are sound")
+}
+
+/// A file with one fault at block 1, whose keys are parted by semicolons.
+fn with_fault(keys: &str) -> String {
+    format!("[[fault]]\nat_block = 1\n{}\n", keys.replace(';', "\n"))
+}
+
+fn assert_refused(text: &str, naming: &str) {
+    let run = text.parse().and_then(|scenario| Run::new(scenario, &[]));
+    let error = format!("{:#}", run.expect_err(text));
+    // A TOML error first quotes the line, which would name anything.
+    let reason = error.rsplit('^').next().unwrap_or_default();
+    assert!(reason.contains(naming), "`{naming}` is not named in: {error}");
+}
+
+#[test]
+fn every_shipped_scenario_can_be_planned() {
+    let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios");
+    for file in std::fs::read_dir(folder).unwrap() {
+        let scenario = Scenario::load(&file.unwrap().path()).unwrap();
+        scenario.blueprint(&[]).unwrap();
+        Plan::draw(&scenario).unwrap();
+    }
+}
+
+#[test]
+fn an_unknown_key_or_value_is_named() {
+    assert_refused("blokcs = 3", "blokcs");
+    assert_refused("[cluster]\nrelays = 3", "relays");
+    assert_refused("[keelchain]\nspacing = 'on_demand'", "on_demand");
+    assert_refused("[[traffic]]\nswaps = 3", "swaps");
+    assert_refused("[[traffic]]\ndeposit_coins = { median = 1, mean = 2 }", "mean");
+    assert_refused("[expect]\ndeposit_wait = 3", "deposit_wait");
+    assert_refused("[expect_min]\nprocess = 3", "process");
+    assert_refused(&with_fault("do = 'flood'"), "flood");
+    assert_refused(&with_fault("do = 'kill'; role = 'miner'"), "miner");
+    assert_refused(&with_fault("do = 'kill'; role = 'watcher'; disk = 'full'"), "full");
+    assert_refused(&with_fault("do = 'cheat'; role = 'operator'; how = 'bribe'"), "bribe");
+    assert_refused(&with_fault("do = 'reorg'; depth = 2; when = 'soon'"), "soon");
+}
+
+#[test]
+fn a_fault_that_would_be_skipped_or_changed_is_refused() {
+    assert_refused(&with_fault("do = 'pause'; role = 'watcher'; disk = 'old'"), "disk");
+    assert_refused(&with_fault("do = 'slow'; role = 'watcher'"), "delay_ms");
+    assert_refused(&with_fault("do = 'kill'"), "role");
+    assert_refused(&with_fault("do = 'kill'; role = 'operator'; who = 'leader'"), "leader");
+    assert_refused(&with_fault("do = 'kill'; role = 'sequencer'; count = 13"), "count");
+    assert_refused(&with_fault("do = 'fees'; role = 'operator'; times = 3"), "role");
+    assert_refused(&with_fault("do = 'cheat'; role = 'watcher'; how = ['censor']"), "censor");
+    assert_refused("[[fault]]\nat_block = 260\ndo = 'fees'\ntimes = 2", "at_block");
+}
+
+#[test]
+fn more_than_three_cheating_sequencers_must_be_owned_up_to() {
+    let two = with_fault("do = 'cheat'; role = 'sequencer'; how = 'censor'; count = 2");
+    assert_refused(&two.repeat(2), "beyond_assumptions");
+    let owned_up = format!("beyond_assumptions = true\n{}", two.repeat(2));
+    Plan::draw(&owned_up.parse().unwrap()).unwrap();
+}
+
+#[test]
+fn the_seed_fixes_the_victims() {
+    let draw = |seed| Plan::draw(&Scenario { seed, ..shipped("bad-week") }).unwrap();
+    assert_eq!(draw(1), draw(1));
+    assert_ne!(draw(1), draw(2));
+}
+
+#[test]
+fn no_node_is_under_two_drawn_faults_and_each_old_disk_is_old_enough() {
+    for seed in 0..200 {
+        let plan = Plan::draw(&Scenario { seed, ..shipped("bad-week") }).unwrap();
+        assert_eq!(plan.occurrences.len(), 7 + 6 + 9 + 8 + 11 + 1 + 1);
+        let (mut struck, mut copies) = (BTreeSet::new(), std::collections::BTreeMap::new());
+        for &(block, step) in &plan.steps {
+            match step {
+                Step::CopyDisk(node) => drop(copies.insert(node, block)),
+                Step::Start(index) => {
+                    assert!(plan.occurrences[index].drawn.iter().all(|node| struck.insert(*node)));
+                }
+                Step::Undo(index) => {
+                    let fault = &plan.occurrences[index];
+                    let is_old = fault.effect == Effect::Kill(Disk::Old);
+                    for node in &fault.drawn {
+                        struck.remove(node);
+                        assert!(!is_old || copies[node] + 5 <= i64::from(fault.start));
+                    }
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn settings_can_be_changed_by_name() {
+    let blueprint = |sets: &[&str]| {
+        let overrides: Vec<_> = sets.iter().map(|set| set.parse().unwrap()).collect();
+        shipped("smoke").blueprint(&overrides)
+    };
+    let changed =
+        blueprint(&["deposits_per_sweep=7", "lanes=5", "lot_max=10_000_000_000"]).unwrap();
+    assert_eq!((changed.settings.deposits_per_sweep, changed.lanes), (7, 5));
+    assert!(changed.settings.batch_max <= coins(100.0));
+    assert!(blueprint(&["lane=5"]).is_err());
+    assert!(blueprint(&["take_blocks=3"]).is_err());
+}
+
+#[test]
+fn opening_balances_follow_the_rank_and_add_up() {
+    let Wallets { balances, .. } = Wallets::new(1_000, coins(1_000.0));
+    assert_eq!(balances.iter().copied().sum::<bitcoin::Amount>(), coins(1_000.0));
+    assert!((balances[9].to_btc() / balances[99].to_btc() - 10.0).abs() < 1e-4);
+}
+
+#[test]
+fn the_search_ends_within_a_tenth_below_the_true_capacity() {
+    let found = |limit: f64| {
+        let mut search = Search::starting_at(1.0);
+        while let Some(load) = search.next_load() {
+            search.learn(load, load <= limit);
+        }
+        search.capacity()
+    };
+    for limit in [0.004, 0.14, 0.99, 1.0, 5.5, 300.0] {
+        assert!((limit / 1.1..=limit).contains(&found(limit)), "{limit}: {}", found(limit));
+    }
+    assert_eq!(found(0.0), 0.0);
+}

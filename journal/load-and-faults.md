@@ -1,0 +1,55 @@
+# How scenarios are played
+
+A benchmark can flatter a system without anyone meaning it to. These are the places where ours could have, and what
+was chosen at each. `docs/scenarios.md` is the reference. Nothing here was measured both ways unless it has two figures.
+
+## Whose clock
+
+Scenarios count in blocks, which could mean Keelchain's height or the wall clock. Height fails three ways: a fault that
+kills Keelchain "for 5 blocks" would never end, a reorg adds a block in no time, and a slow miner would slow the load
+and hide the overload that slowed it. So traffic and faults follow the wall clock, and only the drain counts mined blocks.
+
+## An open loop with a closed budget
+
+Requests go out when due, whatever is unanswered, and waits start at the due time. But `honest_requests_refused` must be 0,
+and under a Zipf draw one wallet has hundreds of requests in flight, so reading a balance first would be both stale and
+a closed loop. Each wallet instead sets coins aside when it sends, and counts coins only when it has proof of them. Its own
+figure is then never above Quay's.
+
+That makes the draw of a poor wallet depend on timing. To keep the seed's hold, each arrival has a generator of its
+own: one redraw can't shift the arrivals after it.
+
+## Deposits need coins that exist
+
+A deposit is one input, the deposit and change. Chaining change would make deposits wait for each other and hit the
+mempool's limit on clusters, and a faucet call for each would put the harness's bytes in the blocks being measured.
+The whole demand is drawn before the run, and one coin for each deposit is mined before Quay's genesis.
+
+## A reorg's new branch is empty
+
+Keelchain can mine the lost transactions again in the new branch, as a real rival mostly would. We don't ask it to.
+An empty branch costs each withdrawal in flight `depth` + 1 of its 12 blocks and unwinds every chain of batons, which
+is the harder case. `drop` double-spends the funding coin with a real transaction, so that the audit can see from
+the blocks alone why a deposit vanished.
+
+## Victims are drawn ahead
+
+Three things need to know a victim before its fault: an old disk must be copied 5 blocks earlier, a cut needs a proxy on the
+link from the start, and a file that asks for more victims than exist should be refused before minutes of setup. A proxy on every
+link of the 1,000-process scenario would be over 11,000 listeners, each with two sockets a connection, against a limit of
+20,000 files; drawn ahead, only victims' links have one, and a run with no link faults has none.
+
+Only the leader can't be known. If a file strikes it, every sequencer is prepared, and a drawn victim that the leader's fault has
+hit is replaced.
+
+## Seeds for a long run
+
+A tree with enough of the largest seeds for every deposit of `peak.toml` would hold 2.4 million coins across 40 operators (120,000 seeds of
+half a coin each), more than the vault. But a lot needs that size only if it holds 89 coins or more, and the run's inflow bounds how many such
+lots there can be. Each size's tree is cut to that bound, which also keeps it shallow.
+
+## Giving up early
+
+A failing run of `peak.toml` takes 4 minutes of load and up to 7 of drain, and half of a capacity search's runs fail. The users count the waits that
+are already over a limit on a 99th percentile, and the search drops a run at 3%. That can't make a run pass. It could fail one whose late
+deposits would all have been refunded, and so left out of the waits, but a bridge that refunds 3% of its deposits isn't carrying its load.
