@@ -16,7 +16,8 @@ use crate::{Client, Error, Proven};
 
 /// A stream can't tell a quiet chain from a node that holds blocks back. So this often it asks a
 /// random node for its newest header, and leaves a source that is slow to deliver that height.
-const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// Leaving takes up to four of these, and an operator that lags for a second is benched.
+const CHECK_INTERVAL: Duration = Duration::from_millis(150);
 const RUNS_AHEAD: usize = 16;
 
 /// A stream of confirmed blocks with no gaps and no repeats.

@@ -10,7 +10,7 @@ mod tests;
 /// One miss may be a connection that was being replaced.
 const MISSES_MAX: u32 = 2;
 /// Nodes that start together don't come up together. A plan that needs one still accuses it at once.
-const MISSES_AT_START_MAX: u32 = 40;
+const MISSES_AT_START_MAX: u32 = 12;
 
 /// Each member's run of missed heartbeats.
 #[derive(Debug, Default)]
