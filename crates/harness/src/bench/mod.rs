@@ -47,6 +47,9 @@ pub struct Bench {
     /// Change `lanes` or one of the bridge's settings, such as deposits_per_sweep=250
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<Override>,
+    /// Leave the nodes' data folders in place, as well as their logs
+    #[arg(long)]
+    keep_disks: bool,
 }
 
 impl Bench {
@@ -79,7 +82,7 @@ impl Bench {
         scenario.seed = self.seed.unwrap_or(scenario.seed);
         let name = self.scenario.file_stem().unwrap_or_default();
         let folder = self.out.clone().unwrap_or_else(|| Path::new(".ferry/bench").join(name));
-        Ok((Run::new(scenario, &self.set)?, folder))
+        Ok((Run::new(scenario, &self.set)?.keeping_disks(self.keep_disks), folder))
     }
 
     /// Each run gets a folder of its own, and the report of the best is copied beside them.

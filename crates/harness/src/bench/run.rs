@@ -17,7 +17,7 @@ use super::load::{Demand, OpenClaim, Users};
 use super::meter::{self, Meter};
 use super::report::{self, Measured, Report};
 use crate::bridge::{Blueprint, Bridge, Override};
-use crate::cluster::{Cluster, DATA_FOLDER};
+use crate::cluster::Cluster;
 use crate::scenario::{Role, Scenario};
 
 const CLUSTER_FOLDER: &str = "cluster";
@@ -34,6 +34,7 @@ pub struct Run {
     blueprint: Blueprint,
     plan: Plan,
     may_give_up: bool,
+    keeps_disks: bool,
 }
 
 impl Run {
@@ -42,7 +43,7 @@ impl Run {
         let (blueprint, plan) = (scenario.blueprint(overrides)?, Plan::draw(&scenario)?);
         report::check_limits(&scenario, &blueprint)?;
         faults::check_possible(&plan)?;
-        Ok(Self { scenario, blueprint, plan, may_give_up: false })
+        Ok(Self { scenario, blueprint, plan, may_give_up: false, keeps_disks: false })
     }
 
     /// The same run with every rate multiplied by `load`.
@@ -57,16 +58,22 @@ impl Run {
         Self { may_give_up: true, ..self }
     }
 
+    /// The same run, which leaves the nodes' disks behind or deletes them.
+    #[must_use]
+    pub fn keeping_disks(self, keeps_disks: bool) -> Self {
+        Self { keeps_disks, ..self }
+    }
+
     /// Plays the scenario on nodes that run `program`, and audits it. `folder` gets the record, the
     /// report and the nodes' logs. It needs a runtime with several threads.
     pub async fn play(self, program: &Path, folder: &Path) -> anyhow::Result<Report> {
-        let Self { scenario, mut blueprint, plan, may_give_up } = self;
+        let Self { scenario, mut blueprint, plan, may_give_up, keeps_disks } = self;
         let demand = Demand::draw(&scenario, &blueprint.settings);
         blueprint.deposits = demand.coins.len() as u64;
         blueprint.inflow = demand.coins.iter().map(|coin| coin.value).sum::<Amount>();
 
         let began = Instant::now();
-        let cluster = fresh_cluster(program.into(), folder, &plan)?;
+        let cluster = fresh_cluster(program.into(), folder, &plan)?.keeping_disks(keeps_disks);
         let (bridge, coins) = Bridge::found(cluster, blueprint, &demand.coins).await?;
         eprintln!("founded after {:.1?}", began.elapsed());
         let (bridge, recorder) = (Arc::new(bridge), Arc::new(Recorder::create(folder)?));
@@ -97,8 +104,7 @@ impl Run {
 
         let stage =
             Stage { scenario: &scenario, bridge: &bridge, users: &users, faults: &faults, clock };
-        let drained_blocks = stage.see_out(may_give_up).await;
-        let drained_blocks = drained_blocks.inspect_err(|_| clear_away(&bridge.cluster))?;
+        let drained_blocks = stage.see_out(may_give_up).await?;
         recorder.write(&Entry::End { at_ms: now_ms() });
         let reading = meter.read(&bridge.cluster);
         mischief.shutdown().await;
@@ -107,7 +113,7 @@ impl Run {
         let crash = bridge.cluster.check_none_crashed().err();
         let history = chronicle.finish(&bridge, users.quay_height()).await?;
         recorder.finish().context("can't write the record")?;
-        clear_away(&bridge.cluster);
+        bridge.cluster.kill(&bridge.cluster.nodes());
 
         let pace = meter::pace(&history, at_ms..clock.ms_at(blocks.into()));
         let (faults, unfunded) = (faults.counts(), users.unfunded());
@@ -190,13 +196,4 @@ fn fresh_cluster(program: PathBuf, folder: &Path, plan: &Plan) -> anyhow::Result
     let _none_yet = std::fs::remove_file(folder.join(report::REPORT_FILE));
     let (cluster, proxied) = (Cluster::new(program, &nodes)?, plan.nodes_with_link_faults());
     if proxied.is_empty() { Ok(cluster) } else { cluster.with_links_of(proxied) }
-}
-
-/// Ends the nodes and deletes their disks, which take gigabytes. Their logs stay.
-fn clear_away(cluster: &Cluster) {
-    cluster.kill(&cluster.nodes());
-    for folder in cluster.nodes().into_iter().map(|id| cluster.folder_of(id).join(DATA_FOLDER)) {
-        let _best_effort = std::fs::remove_dir_all(folder.with_extension("old"));
-        let _best_effort = std::fs::remove_dir_all(folder);
-    }
 }

@@ -93,20 +93,22 @@ impl<'a> Layout<'a> {
             anyhow::Ok(sequencer::Peer { index: peer.index.try_into()?, address })
         };
         let others = peers.iter().filter(|(peer, _)| **peer != id);
-        let others: Vec<_> = others.map(peer).collect::<Result<_, _>>()?;
-        let config = serde_json::json!({
-            "key_file": KEY_FILE,
-            "genesis_file": shared(GENESIS_FILE),
-            "data_dir": DATA_FOLDER,
-            "api_listen": self.api[&id],
-            "peer_listen": peers[&id],
-            "peers": others,
-            "bridge": {
-                "keelchain_url": self.keelchain_url(id)?,
-                "sequencer_urls": self.urls(id, &self.sequencers)?,
-                "operator_urls": self.urls(id, &self.operators)?,
-            },
-        });
+        let config = sequencer::Config {
+            key_file: KEY_FILE.into(),
+            genesis_file: shared(GENESIS_FILE),
+            data_dir: DATA_FOLDER.into(),
+            api_listen: self.api[&id],
+            peer_listen: peers[&id],
+            peers: others.map(peer).collect::<Result<_, _>>()?,
+            bridge: Some(sequencer::bridge::Config {
+                keelchain_url: self.keelchain_url(id)?,
+                sequencer_urls: self.urls(id, &self.sequencers)?,
+                operator_urls: self.urls(id, &self.operators)?,
+                tuning: sequencer::bridge::Tuning::default(),
+            }),
+            tuning: sequencer::Tuning::default(),
+            log: LogConfig::default(),
+        };
         self.cluster.add(id, self.api[&id], secret, &config)
     }
 
@@ -117,19 +119,20 @@ impl<'a> Layout<'a> {
         veto: Option<&Secret>,
         needs_peers: bool,
     ) -> anyhow::Result<()> {
-        let mut config = serde_json::json!({
-            "key_file": KEY_FILE,
-            "genesis_file": shared(GENESIS_FILE),
-            "data_dir": DATA_FOLDER,
-            "api_listen": self.api[&id],
-            "keelchain": self.keelchain_url(id)?,
-            "sequencers": self.urls(id, &self.sequencers)?,
-            "operators": self.urls(id, if needs_peers { &self.operators } else { &[] })?,
-            "replica": replica::Options { flush: replica::Flush::Lazily, ..Default::default() },
-        });
-        if veto.is_some() {
-            config["veto_key_file"] = VETO_KEY_FILE.into();
-        }
+        let config = operator::Config {
+            key_file: KEY_FILE.into(),
+            veto_key_file: veto.map(|_| VETO_KEY_FILE.into()),
+            genesis_file: shared(GENESIS_FILE),
+            data_dir: DATA_FOLDER.into(),
+            api_listen: self.api[&id],
+            keelchain: self.keelchain_url(id)?,
+            sequencers: self.urls(id, &self.sequencers)?,
+            operators: self.urls(id, if needs_peers { &self.operators } else { &[] })?,
+            threads: operator::Config::default_threads(),
+            policy: operator::Policy::default(),
+            replica: replica::Options { flush: replica::Flush::Lazily, ..Default::default() },
+            log: LogConfig::default(),
+        };
         self.cluster.add(id, self.api[&id], secret, &config)?;
         let veto_key_file = self.cluster.folder_of(id).join(VETO_KEY_FILE);
         Ok(veto.map_or(Ok(()), |veto| veto.save(&veto_key_file))?)

@@ -103,6 +103,12 @@ impl Member {
         Ok(copied?)
     }
 
+    pub(super) fn delete_disks(&self) {
+        for folder in [DATA_FOLDER, OLD_DATA_FOLDER] {
+            let _may_not_exist = std::fs::remove_dir_all(self.folder.join(folder));
+        }
+    }
+
     pub(super) fn is_running(&mut self) -> bool {
         self.process.as_mut().is_some_and(|process| process.exit_status().is_none())
     }

@@ -39,6 +39,7 @@ pub struct Cluster {
     links: Option<Links>,
     /// The nodes whose links have proxies, if not all.
     proxied: Option<BTreeSet<NodeId>>,
+    keeps_disks: bool,
     addresses: Addresses,
     http: reqwest::Client,
 }
@@ -54,6 +55,7 @@ impl Cluster {
             members: RwLock::default(),
             links: None,
             proxied: None,
+            keeps_disks: true,
             addresses: Addresses::claim()?,
             http: reqwest::Client::builder()
                 .no_proxy()
@@ -73,6 +75,13 @@ impl Cluster {
     pub fn with_links_of(mut self, nodes: BTreeSet<NodeId>) -> anyhow::Result<Self> {
         self.proxied = Some(nodes);
         self.with_links()
+    }
+
+    /// Whether the nodes' disks, which can take gigabytes, outlast the cluster. Logs always do.
+    #[must_use]
+    pub fn keeping_disks(mut self, keeps_disks: bool) -> Self {
+        self.keeps_disks = keeps_disks;
+        self
     }
 
     /// The links, to cut or delay.
@@ -262,5 +271,8 @@ impl Cluster {
 impl Drop for Cluster {
     fn drop(&mut self) {
         self.kill(&self.nodes());
+        if !self.keeps_disks {
+            self.members.read().values().for_each(|member| member.lock().delete_disks());
+        }
     }
 }

@@ -1,0 +1,72 @@
+//! `ferry bench` as a user runs it, on real processes.
+
+use std::path::Path;
+use std::process::Command;
+
+use serde_json::Value;
+
+/// The exit code, all that was printed, and the report if one was written.
+fn bench(scenario: &Path) -> (Option<i32>, String, Option<Value>) {
+    let out = tempfile::tempdir().expect("there is a temporary folder");
+    let mut command = Command::new(env!("CARGO_BIN_EXE_ferry"));
+    let output = command.arg("bench").arg(scenario).arg("--out").arg(out.path()).output();
+    let output = output.expect("ferry runs");
+    let report = std::fs::read(out.path().join("report.json")).ok();
+    let report = report.map(|bytes| serde_json::from_slice(&bytes).expect("the report is JSON"));
+    let printed = String::from_utf8_lossy(&[output.stderr, output.stdout].concat()).into_owned();
+    (output.status.code(), printed, report)
+}
+
+fn bench_text(text: &str) -> (Option<i32>, String, Option<Value>) {
+    let file = tempfile::NamedTempFile::new().expect("there is a temporary folder");
+    std::fs::write(&file, text).expect("the file can be written");
+    bench(file.path())
+}
+
+fn assert_passes(file: &str) {
+    let (code, printed, report) = bench(&Path::new(env!("CARGO_MANIFEST_DIR")).join(file));
+    assert_eq!(code, Some(0), "{printed}");
+    let report = report.expect("a run writes a report");
+    assert_eq!((&report["violations"], &report["unfinished"]), (&0.into(), &0.into()));
+}
+
+const TINY: &str = "
+    blocks = 4
+    keelchain = { block_ms = 500, spacing = 'poisson' }
+    cluster = { sequencers = 4, operators = 2, watchers = 0 }
+    ledger = { wallets = 10, locked_coins = 10 }
+";
+
+#[test]
+fn smoke_passes() {
+    assert_passes("../../scenarios/smoke.toml");
+}
+
+#[test]
+fn the_promises_hold_through_every_fault() {
+    assert_passes("tests/every-fault.toml");
+}
+
+#[test]
+fn a_missed_limit_fails_the_run() {
+    let limits = "expect = { processes = 5 }\nexpect_min = { deposits_minted = 1 }";
+    let (code, printed, report) = bench_text(&format!("{TINY}{limits}"));
+    assert_eq!(code, Some(1), "{printed}");
+    assert!(printed.contains("processes is 6") && printed.contains("deposits_minted is 0"));
+    assert_eq!(report.unwrap()["violations"], 0);
+}
+
+#[test]
+fn work_left_after_the_drain_fails_the_run() {
+    let (code, printed, report) =
+        bench_text(&format!("{TINY}drain_blocks = 0\ntraffic = [{{ deposits = 10 }}]"));
+    assert_eq!(code, Some(1), "{printed}");
+    assert!(report.unwrap()["unfinished"].as_u64() > Some(0));
+}
+
+#[test]
+fn a_file_that_cant_be_used_starts_nothing() {
+    let (code, printed, report) = bench_text("[[fault]]\nat_block = 1\ndo = 'flood'");
+    assert_eq!((code, report), (Some(2), None));
+    assert!(printed.contains("`flood`"), "{printed}");
+}
