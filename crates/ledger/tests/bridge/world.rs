@@ -53,6 +53,18 @@ pub struct Size {
     pub seeds: u32,
 }
 
+/// A Quay block that was made, with all that an audit's record of it needs.
+#[derive(Clone)]
+#[allow(dead_code, reason = "only the audit's tests read it")]
+pub struct Played {
+    pub body: Body,
+    pub proposer: SequencerIndex,
+    pub outcomes: Vec<Outcome>,
+    pub state: State,
+    /// How many Keelchain blocks had been mined by then, orphans too.
+    pub mined: usize,
+}
+
 pub struct World {
     pub cast: Cast,
     pub keelchain: Ledger,
@@ -62,6 +74,9 @@ pub struct World {
     pub time_ms: u64,
     /// Turned off where a test breaks the trust assumptions on purpose.
     pub must_be_solvent: bool,
+    pub genesis: Genesis,
+    /// Every Quay block from when a test sets this.
+    pub played: Option<Vec<Played>>,
     blocks: u64,
 }
 
@@ -142,7 +157,8 @@ impl World {
         }
         let sequencers = (0..4).map(|index| By::Sequencer(index).key().id()).collect();
         let rules = Rules { sequencers, turn_ms: 100, fee: Amount::from_sat(10) };
-        let state = Genesis::new(rules, &state).state().unwrap();
+        let genesis = Genesis::new(rules, &state);
+        let state = genesis.state().unwrap();
         let view = View::starting_at(state.first_needed_block());
         let proposer = SequencerIndex(0);
         let mut world = Self {
@@ -153,6 +169,8 @@ impl World {
             proposer,
             time_ms: START_MS,
             must_be_solvent: true,
+            genesis,
+            played: None,
             blocks: 0,
         };
         world.follow();
@@ -166,7 +184,10 @@ impl World {
         } else {
             Amount::ZERO
         };
-        let request = by.key().sign(NetworkId([0; 32]), Nonce(self.blocks), fee, action.into());
+        // Nothing here checks signatures, and hashing a large genesis for each is slow.
+        let network =
+            self.played.as_ref().map_or(NetworkId([0; 32]), |_| self.genesis.network().id);
+        let request = by.key().sign(network, Nonce(self.blocks), fee, action.into());
         let refusal = match self.state.admit(&request) {
             Err(Rejection::WouldBeRefused(refusal)) => refusal,
             _ => match self
@@ -265,6 +286,11 @@ impl World {
         };
         let effects = Execution::run(&self.state, slot, &body).unwrap();
         self.state = effects.state.clone();
+        if let Some(played) = &mut self.played {
+            let outcomes = effects.outcomes.iter().map(|(_, outcome)| outcome.clone()).collect();
+            let (state, mined) = (self.state.clone(), self.keelchain.chain().history().len());
+            played.push(Played { body, proposer: self.proposer, outcomes, state, mined });
+        }
         assert!(
             !self.must_be_solvent || self.margin().is_some(),
             "Quay owes more than the vault holds"
