@@ -6,13 +6,13 @@ use graph::{GraphSignatures, OperatorId, RosterId};
 use keelchain::Reorg;
 use ledger::{
     SequencerIndex,
-    bridge::{Approval, DepositStatus, Signers},
+    bridge::{Approval, BridgeAction, DepositStatus, Member, Signers},
 };
 use rehearsal::Cast;
 
 use crate::{
     table::{SWEEP, Table, operator, sequencer},
-    world::World,
+    world::{By, World},
 };
 
 fn stored() -> Table {
@@ -198,4 +198,22 @@ fn a_rescue_waits_for_the_stand_ins_graph_with_the_veto_on_or_off() {
         let seal = state.founding_context().sealer().combine(shares).unwrap();
         assert_mints(table, sweep.attach_seal(&seal).unwrap());
     }
+}
+
+#[test]
+fn a_stay_on_the_bench_is_cut_short_when_it_stops_every_plan() {
+    let mut world = World::new();
+    let accuse = |world: &mut World, members: &[Member]| {
+        for accuser in 0..2 {
+            let action = BridgeAction::Accuse { members: members.to_vec() };
+            world.ask(By::Sequencer(accuser), action).unwrap();
+        }
+    };
+    accuse(&mut world, &[operator(0), operator(1), operator(2)]);
+    world.mine(1);
+    assert!(!world.state.may_return(operator(0)));
+    accuse(&mut world, &[operator(3)]);
+    assert!(world.state.may_return(operator(0)) && !world.state.may_return(operator(3)));
+    world.ask(By::Operator(0), BridgeAction::Return).unwrap();
+    assert!(world.ask(By::Operator(1), BridgeAction::Return).is_err());
 }

@@ -49,6 +49,8 @@ pub struct Absence {
     pub past_accusers: BTreeSet<SequencerIndex>,
     /// How often its stay has been doubled.
     pub strikes: u8,
+    /// When its stay began.
+    pub since: Height,
     /// When it may return.
     pub until: Height,
 }
@@ -68,7 +70,14 @@ impl State {
     /// Whether `member` is accused and has served its time, so that it should ask to return.
     pub fn may_return(&self, member: Member) -> bool {
         let absence = self.absences.get(&member);
-        absence.is_some_and(|it| !it.accusers.is_empty() && it.until <= self.tip())
+        absence.is_some_and(|it| !it.accusers.is_empty() && self.end_of_stay(it) <= self.tip())
+    }
+
+    /// The bench is there to keep deposits moving. If it stops every plan, it lasts one block.
+    fn end_of_stay(&self, absence: &Absence) -> Height {
+        let can_plan =
+            |index| !self.is_benched(Member::Sequencer(index)) && self.signers_for(index).is_some();
+        if self.sequencers().any(can_plan) { absence.until } else { absence.since + 1u32 }
     }
 
     /// The key with which `member` signs on Keelchain.
@@ -163,6 +172,7 @@ impl Step<'_> {
                     // Stays end on round heights, so that cheats who take turns come back together
                     // and spoil one plan instead of one each.
                     let stay_blocks = FIRST_STAY_BLOCKS << absence.strikes;
+                    absence.since = tip;
                     absence.until = Height((tip + stay_blocks).0.next_multiple_of(stay_blocks));
                 }
                 absence.accusers.insert(accuser);
@@ -175,7 +185,7 @@ impl Step<'_> {
     pub(super) fn leave_bench(&mut self, member: Member) -> Result<(), BridgeRefusal> {
         let absence = self.absences.get(&member).filter(|absence| !absence.accusers.is_empty());
         let absence = absence.ok_or(BridgeRefusal::AlreadyDone)?;
-        self.wait_for(absence.until)?;
+        self.wait_for(self.end_of_stay(absence))?;
         let is_confirmed = absence.past_accusers.len() > self.cheats_max();
         let strike = u8::from(is_confirmed || absence.strikes < UNCONFIRMED_DOUBLINGS_MAX);
         self.absences.update(&member, |absence| {

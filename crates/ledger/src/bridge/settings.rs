@@ -48,7 +48,7 @@ impl Settings {
         Self {
             deposits_per_sweep: 1,
             signing_plans_max: 48,
-            signing_ms: 6_000,
+            signing_ms: 12_000,
             deposit_min: Amount::from_sat(100_000),
             withdrawal_min: Amount::from_sat(10_000),
             batch_max: params.lot_max / 2,

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bitcoin::Transaction;
+use keel_client::Refusal;
 use ledger::bridge::{BridgeAction, PlanId};
 use replica::Head;
 use tokio::task::AbortHandle;
@@ -72,7 +73,9 @@ async fn keep_sending(bridge: &Bridge, id: PlanId, sweep: &Transaction) {
         let plan = bridge.desk.replica.head().state().plans.get(&id).cloned();
         if plan.is_some_and(|plan| duties::awaits_mining(&plan, &bridge.desk.feed.view())) {
             let verdict = bridge.desk.keelchain.send(sweep).await;
-            if let Err(error) = &verdict {
+            if let Err(error) = &verdict
+                && error.refusal() != Some(Refusal::AlreadyMined)
+            {
                 tracing::info!(plan = %id, %error, "a Sweep isn't in the mempool");
             }
             // Even a refusal ends the signing: Quay then plans again, at a higher fee.

@@ -28,8 +28,10 @@ use axum::Router;
 use cosigner::{Cosigner, Desk, Feed, Identity, Peers, Respond, Workers};
 use ledger::bridge::{BridgeAction, Member};
 use ledger::{Action, Amount, Request, SequencerIndex, Signer};
+use parking_lot::Mutex;
 
 pub use config::{Config, Tuning};
+use lateness::Strain;
 
 use crate::{Extension, Intake, Node, account_key, blocks};
 
@@ -46,6 +48,7 @@ pub struct Bridge {
     pub me: Identity,
     index: SequencerIndex,
     patience: Duration,
+    strain: Mutex<Strain>,
     signer: Signer,
     intake: Intake,
 }
@@ -101,6 +104,7 @@ impl Bridge {
             me,
             index,
             patience: Duration::from_millis(config.tuning.patience_ms.get()),
+            strain: Mutex::default(),
             signer: Signer::new(account_key(secret), network, now_micros),
             intake: node.sequencer.intake.clone(),
         })

@@ -7,9 +7,11 @@
 //! ```
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use bitcoin::{Transaction, XOnlyPublicKey};
 use cosigner::{Answer, Call, Part, checks};
+use cpu_time::ThreadTime;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use graph::{Draft, SweepPath};
@@ -168,8 +170,14 @@ impl Signing {
     }
 
     async fn work<T: Send + 'static>(&self, job: impl FnOnce(&State) -> T + Send + 'static) -> T {
-        let head = self.head.clone();
-        self.bridge.desk.workers.run(move || job(head.state())).await
+        let (head, bridge) = (self.head.clone(), self.bridge.clone());
+        let timed = move || {
+            let (wall, cpu) = (Instant::now(), ThreadTime::now());
+            let result = job(head.state());
+            bridge.strain.lock().record(wall.elapsed(), cpu.elapsed());
+            result
+        };
+        self.bridge.desk.workers.run(timed).await
     }
 
     async fn or_blame<T>(&self, result: Result<T, Vec<Member>>) -> T {

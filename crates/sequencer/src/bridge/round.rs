@@ -55,7 +55,8 @@ impl Signing {
                 },
                 _ = ticks.tick() => {
                     waited += TICK;
-                    let limit = lateness::limit(bridge.patience, members.len(), &answered_at);
+                    let patience = bridge.strain.lock().stretch(bridge.patience);
+                    let limit = lateness::limit(patience, &answered_at);
                     let is_late = limit.is_some_and(|limit| waited > limit);
                     let culprits = missing.iter().filter(|(it, _)| is_late || broken.contains(*it));
                     if waited >= next_blame && let Some(reason) = describe(culprits.clone(), waited) {

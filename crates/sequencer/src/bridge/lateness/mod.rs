@@ -1,22 +1,51 @@
 //! When a round has waited long enough to blame those who haven't answered. No I/O.
 //!
-//! A fixed timeout blames everyone when the work is heavy or the machines are busy, which makes the
-//! work heavier still. So a signer is late only beside the others.
+//! A fixed timeout blames everyone when the work is heavy or the machines are busy, and stand-ins
+//! then make the work heavier still. So a signer is late only beside the others, and beside the
+//! coordinator itself.
 
 use std::time::Duration;
 
 #[cfg(test)]
 mod tests;
 
-/// Signers do the same work in the same order, so an honest one is seldom twice the median.
-const TIMES_THE_MEDIAN: u32 = 2;
-/// Cheats in the majority own the median, but can't slow the first answer.
+/// While answers keep coming, signers are busy and not silent.
+const TIMES_THE_LATEST: u32 = 2;
+/// Cheats can trickle their answers, but can't slow the first. Three rounds of this many patiences
+/// must fit in a plan's time, or they could make every plan lapse with nobody to blame.
+const PATIENCES_MAX: u32 = 3;
+/// Heavy work shows in the first answer too.
 const TIMES_THE_FIRST: u32 = 8;
+/// The weight that earlier jobs keep with each new one.
+const MEMORY: f64 = 0.9;
 
-/// How long a round of `asked` signers waits, given when each answer so far came, earliest first.
-/// With no answer at all, the fault may be the coordinator's own, and nobody is late.
-pub fn limit(patience: Duration, asked: usize, answered: &[Duration]) -> Option<Duration> {
-    let by_first = *answered.first()? * TIMES_THE_FIRST;
-    let by_median = answered.get(asked / 2).map(|median| *median * TIMES_THE_MEDIAN);
-    Some(patience + by_median.map_or(by_first, |by_median| by_median.min(by_first)))
+/// How long a round waits, given when each answer so far came, earliest first. With no answer at
+/// all, the fault may be the coordinator's own, and nobody is late.
+pub fn limit(patience: Duration, answered: &[Duration]) -> Option<Duration> {
+    let by_latest = patience + *answered.last()? * TIMES_THE_LATEST;
+    Some(by_latest.min(patience * PATIENCES_MAX + *answered.first()? * TIMES_THE_FIRST))
+}
+
+/// How much longer this node's own arithmetic has lately taken than the CPU time that it needed.
+/// No peer can fake that.
+#[derive(Debug, Default)]
+pub struct Strain {
+    wall: Duration,
+    cpu: Duration,
+}
+
+impl Strain {
+    /// Takes one finished job into account.
+    pub fn record(&mut self, wall: Duration, cpu: Duration) {
+        self.wall = self.wall.mul_f64(MEMORY) + wall;
+        self.cpu = self.cpu.mul_f64(MEMORY) + cpu;
+    }
+
+    /// `patience`, for signers that are as short of CPU as this node.
+    pub fn stretch(&self, patience: Duration) -> Duration {
+        if self.cpu.is_zero() {
+            return patience;
+        }
+        patience.mul_f64(self.wall.div_duration_f64(self.cpu).max(1.0))
+    }
 }

@@ -1,23 +1,37 @@
 use super::*;
 
-fn limit_ms(asked: usize, answered_ms: &[u64]) -> Option<u128> {
+const PATIENCE: Duration = Duration::from_secs(1);
+
+fn limit_ms(answered_ms: &[u64]) -> Option<u128> {
     let answered: Vec<_> = answered_ms.iter().copied().map(Duration::from_millis).collect();
-    limit(Duration::from_secs(1), asked, &answered).map(|limit| limit.as_millis())
+    limit(PATIENCE, &answered).map(|limit| limit.as_millis())
 }
 
 #[test]
 fn nobody_is_late_until_somebody_answers() {
-    assert_eq!(limit_ms(40, &[]), None);
+    assert_eq!(limit_ms(&[]), None);
 }
 
 #[test]
-fn a_round_that_is_slow_for_everyone_waits_longer() {
-    assert_eq!(limit_ms(4, &[20, 25, 30]), Some(1_060));
-    assert_eq!(limit_ms(4, &[900, 1_400, 1_500]), Some(4_000));
+fn a_round_waits_longer_while_answers_keep_coming() {
+    assert_eq!(limit_ms(&[20, 25, 30]), Some(1_060));
+    assert_eq!(limit_ms(&[20, 400, 900]), Some(2_800));
+    assert_eq!(limit_ms(&[900, 1_400, 2_500]), Some(6_000));
 }
 
 #[test]
-fn a_majority_that_is_silent_or_trickles_cannot_stretch_the_round() {
-    assert_eq!(limit_ms(4, &[20]), Some(1_160));
-    assert_eq!(limit_ms(4, &[20, 1_000, 1_100]), Some(1_160));
+fn cheats_that_trickle_cannot_stretch_three_rounds_past_a_plans_time() {
+    assert_eq!(limit_ms(&[20, 1_000, 2_900]), Some(3_160));
+    let settings = ledger::bridge::Settings::new(params::Params::test());
+    assert!(3 * 3_160 < settings.signing_ms);
+}
+
+#[test]
+fn patience_grows_with_the_nodes_own_strain_and_recovers() {
+    let (mut strain, job) = (Strain::default(), Duration::from_millis(50));
+    assert_eq!(strain.stretch(PATIENCE), PATIENCE);
+    strain.record(job * 4, job);
+    assert_eq!(strain.stretch(PATIENCE), PATIENCE * 4);
+    (0..50).for_each(|_| strain.record(job, job));
+    assert!(strain.stretch(PATIENCE) < PATIENCE * 101 / 100);
 }
