@@ -1,0 +1,40 @@
+//! `bad_signatures` and `withhold_signatures`. Either looks healthy until a plan depends on it.
+
+use std::time::Duration;
+
+use cosigner::{Answer, Call, Desk, Envelope, Part, Refusal, Respond};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+
+use crate::cheats::decide::spoil;
+use crate::cheats::plot::Conspirator;
+use crate::scenario::How;
+
+/// Longer than any coordinator waits.
+const SILENCE: Duration = Duration::from_secs(15);
+
+pub(super) struct Signer {
+    pub honest: Desk,
+    pub me: Conspirator,
+}
+
+impl Respond for Signer {
+    fn respond(&self, envelope: Envelope) -> BoxFuture<'_, Result<Answer, Refusal>> {
+        async move {
+            // By the Sweep's turn, everyone has done all of the work on the graphs.
+            let is_last =
+                matches!(envelope.call, Call::Shares { part: Part::Sweep(_), .. } | Call::Rescue { .. });
+            if is_last && self.me.does(How::WithholdSignatures) {
+                self.me.tried(How::WithholdSignatures, 1);
+                tokio::time::sleep(SILENCE).await;
+                return Err(Refusal::Busy);
+            }
+            let mut answer = self.honest.respond(envelope).await?;
+            if self.me.does(How::BadSignatures) && spoil(&mut answer) {
+                self.me.tried(How::BadSignatures, 1);
+            }
+            Ok(answer)
+        }
+        .boxed()
+    }
+}

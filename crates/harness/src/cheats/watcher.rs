@@ -1,0 +1,35 @@
+//! A watcher that, while it cheats, challenges only those who are honest.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use ledger::AccountKey;
+use node::Secret;
+use wallet::Public;
+use watcher::Config;
+
+use super::challenger::Challenger;
+use super::plot::Conspirator;
+
+pub(super) fn main(config_file: &Path, me: Conspirator) -> anyhow::Result<()> {
+    let config = Config::load(config_file)?;
+    node::logs::init(&config.log)?;
+    let public: Public = serde_json::from_slice(&std::fs::read(&config.network_file)?)?;
+    let key = AccountKey::from_seed(Secret::load(&config.key_file)?.derive(watcher::KEY_PURPOSE));
+    node::run(1, async |shutdown| {
+        let quay = quay_client::Client::new(public.network, &config.quay_urls)?;
+        let challenger = Challenger {
+            me: me.clone(),
+            keelchain: keel_client::Client::new(&config.keelchain_url),
+            reporter: Arc::new(quay.signer(key)),
+            quay,
+        };
+        let watch = || watcher::run(config.clone(), shutdown.clone());
+        tokio::select! {
+            () = me.clone().whenever(Conspirator::is_honest, watch) => {}
+            () = me.whenever(|me| !me.is_honest(), || challenger.clone().run()) => {}
+            () = shutdown.cancelled() => {}
+        }
+        Ok(())
+    })
+}
