@@ -30,6 +30,8 @@ enum Cli {
     /// Check the five promises against the record of a run. Exits 1 if one broke or work is
     /// unfinished, and 2 if the record can't be judged.
     Audit(audit::Arguments),
+    #[command(hide = true)]
+    Cheat(harness::cheats::Corruptible),
     QuayBench(harness::quay::bench::Bench),
 }
 
@@ -56,6 +58,7 @@ fn main() -> anyhow::Result<ExitCode> {
         }
         Cli::Bench(bench) => return Ok(bench.main()),
         Cli::Audit(arguments) => return audit::run(&arguments),
+        Cli::Cheat(node) => node.main(),
         Cli::QuayBench(bench) => bench.main(),
     }?;
     Ok(ExitCode::SUCCESS)

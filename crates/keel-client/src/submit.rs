@@ -85,6 +85,14 @@ impl Client {
         let params = json!([txid, 0, by.to_sat()]);
         self.transport.call::<bool>("prioritisetransaction", params).await.map(drop)
     }
+
+    /// `prioritise` for each in turn, in one round trip. Fails if any is refused.
+    pub async fn prioritise_all(&self, payments: &[(Txid, SignedAmount)]) -> Result<(), Error> {
+        let calls: Vec<_> =
+            payments.iter().map(|(txid, by)| json!([txid, 0, by.to_sat()])).collect();
+        let outcomes = self.transport.batch::<bool>("prioritisetransaction", calls).await?;
+        outcomes.into_iter().try_for_each(|outcome| outcome.map(drop))
+    }
 }
 
 fn send_params(transaction: &Transaction) -> Value {

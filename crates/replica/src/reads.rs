@@ -7,17 +7,23 @@ use quay_proof::{
     CertifiedHeader, ProvenOutcome, ProvenOutcomes, ProvenRead, ProvenValue, Run, SnapshotChunk,
 };
 
-use crate::{HistoryError, Replica, SnapshotError, log::Record, snapshot::next_chunk};
+use crate::{Head, HistoryError, Replica, SnapshotError, log::Record, snapshot::next_chunk};
+
+impl Head {
+    /// The values under stored keys in this block. Nothing can be proved at the genesis.
+    pub fn read(&self, keys: &[Blob]) -> Option<ProvenRead> {
+        let prove = |key: &Blob| ProvenValue {
+            value: self.state().read(key),
+            proof: self.executed.tree.prove(key),
+        };
+        Some(ProvenRead { head: self.certified()?, values: keys.iter().map(prove).collect() })
+    }
+}
 
 impl Replica {
-    /// The values under stored keys at the head. Nothing can be proved at the genesis.
+    /// [`Head::read`] at the head.
     pub fn read(&self, keys: &[Blob]) -> Option<ProvenRead> {
-        let head = self.head();
-        let prove = |key: &Blob| ProvenValue {
-            value: head.state().read(key),
-            proof: head.executed.tree.prove(key),
-        };
-        Some(ProvenRead { head: head.certified()?, values: keys.iter().map(prove).collect() })
+        self.head().read(keys)
     }
 
     /// The height of the kept block that holds a request, from memory alone.

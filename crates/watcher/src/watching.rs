@@ -32,6 +32,7 @@ const CALL_ITEMS: usize = 1_000;
 const PRUNE_EVERY_BLOCKS: u32 = 16;
 
 /// A watcher's parts.
+#[derive(Clone)]
 pub struct Watcher {
     /// Its Keelchain node.
     pub keelchain: keel_client::Client,

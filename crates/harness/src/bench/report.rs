@@ -10,7 +10,7 @@ use serde_json::Value;
 
 use super::meter::{HARNESS, ROLES, Reading};
 use crate::bridge::{Blueprint, KEELCHAIN, OPERATOR, SEQUENCER, WATCHER};
-use crate::scenario::Scenario;
+use crate::scenario::{How, Scenario};
 
 /// The report, in a run's folder.
 pub const REPORT_FILE: &str = "report.json";
@@ -25,6 +25,8 @@ pub(super) struct Measured {
     pub pace: Duration,
     /// Planned, then injected.
     pub faults: (usize, usize),
+    /// How often each cheat was tried.
+    pub attempts: BTreeMap<How, u64>,
     pub unfunded: u64,
     pub drained_blocks: u32,
     /// A node that ended by itself.
@@ -168,5 +170,13 @@ fn own_numbers(
             (format!("cpu_seconds_{role}"), cpu_ms(role) / 1e3),
         ]
     });
-    numbers.map(|(key, number)| (key.to_owned(), number)).into_iter().chain(by_role).collect()
+    let attempts = How::ALL.map(|how| {
+        (format!("attempts_{how}"), measured.attempts.get(&how).copied().unwrap_or(0) as f64)
+    });
+    numbers
+        .map(|(key, number)| (key.to_owned(), number))
+        .into_iter()
+        .chain(by_role)
+        .chain(attempts)
+        .collect()
 }

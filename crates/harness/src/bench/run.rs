@@ -12,12 +12,13 @@ use tokio::task::JoinSet;
 
 use super::chronicle::Chronicle;
 use super::clock::{Clock, now_ms};
-use super::faults::{self, Faults, Plan};
+use super::faults::{Faults, Plan};
 use super::load::{Demand, OpenClaim, Users};
 use super::meter::{self, Meter};
 use super::report::{self, Measured, Report};
 use crate::bridge::{Blueprint, Bridge, Override};
 use crate::cluster::Cluster;
+use crate::cheats::{self, Corruptible};
 use crate::scenario::{Role, Scenario};
 
 const CLUSTER_FOLDER: &str = "cluster";
@@ -44,6 +45,7 @@ impl Run {
         report::check_limits(&scenario, &blueprint)?;
         faults::check_possible(&plan)?;
         Ok(Self { scenario, blueprint, plan, may_give_up: false, keeps_disks: false })
+        Ok(Self { scenario, blueprint, plan, may_give_up: false })
     }
 
     /// The same run with every rate multiplied by `load`.
@@ -78,6 +80,7 @@ impl Run {
         eprintln!("founded after {:.1?}", began.elapsed());
         let (bridge, recorder) = (Arc::new(bridge), Arc::new(Recorder::create(folder)?));
         let chronicle = Chronicle::start(&bridge, recorder.clone())?;
+        plan.possible_cheats().into_iter().for_each(|id| Corruptible::recruit(&bridge.cluster, id));
         bridge.start_nodes().await?;
         eprintln!("{} nodes ready after {:.1?}", bridge.cluster.nodes().len(), began.elapsed());
 
@@ -117,7 +120,9 @@ impl Run {
 
         let pace = meter::pace(&history, at_ms..clock.ms_at(blocks.into()));
         let (faults, unfunded) = (faults.counts(), users.unfunded());
-        let measured = Measured { reading, pace, faults, unfunded, drained_blocks, crash };
+        let attempts = cheats::attempts(&bridge.cluster);
+        let measured =
+            Measured { attempts, reading, pace, faults, unfunded, drained_blocks, crash };
         let report = Report::make(&scenario, &bridge.blueprint, measured, folder)?;
         report.save(folder)?;
         Ok(report)

@@ -54,7 +54,8 @@ impl Challenger {
     }
 
     fn report(&self, operator: OperatorId) {
-        let report = self.reporter.sign(Amount::ZERO, BridgeAction::ReportClaim { operator }.into());
+        let report =
+            self.reporter.sign(Amount::ZERO, BridgeAction::ReportClaim { operator }.into());
         let quay = self.quay.clone();
         tokio::spawn(async move { quay.submit(report).await });
     }

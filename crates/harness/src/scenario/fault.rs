@@ -47,7 +47,7 @@ pub enum Effect {
 }
 
 /// How victims cheat.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cheat {
     /// All that each of them does.
     pub how: Vec<How>,
@@ -133,6 +133,26 @@ impl Victims {
 }
 
 impl How {
+    /// Every way.
+    pub const ALL: [Self; 13] = {
+        use How::*;
+        [
+            FalseClaims,
+            NeverPay,
+            PayLate,
+            PayWrong,
+            Pin,
+            BadSignatures,
+            WithholdSignatures,
+            FalseChallenges,
+            Equivocate,
+            Censor,
+            FalseMint,
+            StaleReads,
+            FalseSeals,
+        ]
+    };
+
     fn suits(self, role: Role) -> bool {
         use How::*;
         match self {

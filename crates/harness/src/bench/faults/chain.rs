@@ -18,6 +18,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(20);
 impl Faults {
     /// Makes strangers pay what the highest spike in force asks, or the normal rate.
     pub(super) async fn set_strangers(&self) -> anyhow::Result<()> {
+        self.publish_plot()?;
         Ok(insist(|| {
             let active: Vec<_> = self.state.lock().active.keys().copied().collect();
             let spikes =

@@ -7,7 +7,7 @@ mod plan;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use anyhow::{Context, bail};
+use anyhow::Context;
 use audit::record::{self, Entry, FaultKind, Recorder};
 use parking_lot::Mutex;
 pub use plan::{Occurrence, Plan, Step};
@@ -18,6 +18,7 @@ use tokio::task::{JoinSet, block_in_place};
 use super::clock::{Clock, now_ms};
 use super::load::Users;
 use crate::bridge::{Bridge, KEELCHAIN, KEELCHAIN_NODE, USERS};
+use crate::cheats::{Order, Plot};
 use crate::cluster::{Disk, LinkFault, NodeId};
 use crate::scenario::{Effect, Victims};
 
@@ -48,14 +49,6 @@ struct Active {
     from_ms: u64,
     victims: Vec<NodeId>,
     link: Option<LinkFault>,
-}
-
-/// Refuses the faults that a file may name but this harness can't do.
-pub(super) fn check_possible(plan: &Plan) -> anyhow::Result<()> {
-    match plan.occurrences.iter().map(|it| &it.effect).find(|it| matches!(it, Effect::Cheat(_))) {
-        Some(Effect::Cheat(cheat)) => bail!("the `cheat` fault is not built: `{}`", cheat.how[0]),
-        _ => Ok(()),
-    }
 }
 
 impl Faults {
@@ -136,7 +129,7 @@ impl Faults {
                 link = Some(cluster.links()?.cut(&victims, &others, *one_way));
             }
             Effect::Slow(delay) => link = Some(cluster.links()?.delay(&victims, *delay)),
-            Effect::Cheat(_) => check_possible(&self.plan)?,
+            Effect::Cheat(_) => self.publish_plot()?,
             Effect::Reorg(reorg) => self.reorg(*reorg).await?,
             Effect::Fees { .. } => self.set_strangers().await?,
         }
@@ -170,13 +163,33 @@ impl Faults {
                     Ok(())
                 }
                 Effect::Fees { .. } => self.set_strangers().await,
-                Effect::Cheat(_) | Effect::Reorg(_) => Ok(()),
+                Effect::Cheat(_) => self.publish_plot(),
+                Effect::Reorg(_) => Ok(()),
             }
         };
         let undone = undone.await;
         self.record(index, active, Some(now_ms()));
         // A fault that was left half done is not the one that the file asked for.
         undone.inspect_err(|_| self.state.lock().injected -= 1)
+    }
+
+    /// Tells the cheats of the faults that are on now.
+    fn publish_plot(&self) -> anyhow::Result<()> {
+        let (state, mut plot) = (self.state.lock(), Plot::default());
+        for (index, active) in &state.active {
+            match &self.plan.occurrences[*index].effect {
+                Effect::Cheat(cheat) => plot.orders.extend(active.victims.iter().map(|id| Order {
+                    role: id.role.to_owned(),
+                    index: id.index,
+                    cheat: cheat.clone(),
+                })),
+                Effect::Fees { times } => {
+                    plot.fee_spike = Some(times.max(plot.fee_spike.unwrap_or(0.0)));
+                }
+                _ => {}
+            }
+        }
+        plot.publish(self.bridge.cluster.folder())
     }
 
     /// Starts the victims that no other kill is on, and leaves any other fault on them in force.

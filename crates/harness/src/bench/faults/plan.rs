@@ -101,6 +101,12 @@ impl Plan {
         self.occurrences.iter().filter(on_links).flat_map(|it| it.possible.clone()).collect()
     }
 
+    /// The nodes that may be told to cheat.
+    pub fn possible_cheats(&self) -> BTreeSet<NodeId> {
+        let cheats = self.occurrences.iter().filter(|it| matches!(it.effect, Effect::Cheat(_)));
+        cheats.flat_map(|it| it.possible.clone()).collect()
+    }
+
     /// How long the cluster must run before block 0, for its first old disk to be old enough.
     pub fn lead_in_blocks(&self) -> u32 {
         self.steps.first().map_or(0, |(block, _)| u32::try_from(-block).unwrap_or(0))

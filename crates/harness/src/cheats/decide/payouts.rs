@@ -102,7 +102,8 @@ pub fn double_spend(
 ) -> Result<Draft, graph::Error> {
     let funding = Vec::from_iter(offer.funding.first().copied());
     let at = |fee_rate| {
-        Payment { funding: funding.clone(), outputs: Vec::new(), fee_rate }.draft(context.wallet(me)?)
+        Payment { funding: funding.clone(), outputs: Vec::new(), fee_rate }
+            .draft(context.wallet(me)?)
     };
     at(replacing(payout.fee(), at(FeeRate::ZERO)?.vbytes()))
 }

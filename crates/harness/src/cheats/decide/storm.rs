@@ -44,7 +44,10 @@ enum Stage {
     Sent,
     /// Its seed was spent before it was picked: perhaps by this Claim, before a restart.
     Spent,
-    Open { mined: Height, is_released: bool },
+    Open {
+        mined: Height,
+        is_released: bool,
+    },
     /// Its gate is spent, though a reorg may yet undo that.
     Ended,
 }
@@ -117,20 +120,22 @@ impl Storm {
         let (mut volley, mut branches) = (Volley::default(), BTreeSet::new());
         for target in self.targets.values_mut() {
             match target.stage {
-                Stage::Picked | Stage::Sent => match seed_status(state, wallet, &target.lot, &keys)? {
-                    SeedStatus::Behind(path) => {
-                        for branch in path.into_iter().filter(|it| branches.insert(it.txid())) {
-                            volley.transactions.push(send(branch)?);
+                Stage::Picked | Stage::Sent => {
+                    match seed_status(state, wallet, &target.lot, &keys)? {
+                        SeedStatus::Behind(path) => {
+                            for branch in path.into_iter().filter(|it| branches.insert(it.txid())) {
+                                volley.transactions.push(send(branch)?);
+                            }
                         }
+                        SeedStatus::Ready => {
+                            volley.new_claims += usize::from(target.stage == Stage::Picked);
+                            target.stage = Stage::Sent;
+                            volley.transactions.push(send(target.graph.claim().clone())?);
+                            volley.releases.push(target.release(state)?);
+                        }
+                        SeedStatus::Gone => target.stage = Stage::Spent,
                     }
-                    SeedStatus::Ready => {
-                        volley.new_claims += usize::from(target.stage == Stage::Picked);
-                        target.stage = Stage::Sent;
-                        volley.transactions.push(send(target.graph.claim().clone())?);
-                        volley.releases.push(target.release(state)?);
-                    }
-                    SeedStatus::Gone => target.stage = Stage::Spent,
-                },
+                }
                 Stage::Open { mined, .. }
                     if mined.depth_at(self.tip) >= state.params().take_blocks.into() =>
                 {

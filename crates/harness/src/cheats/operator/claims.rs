@@ -32,7 +32,8 @@ struct Raid {
 
 pub(super) async fn storm(rogue: Arc<Rogue>) -> anyhow::Result<()> {
     let claims = rogue.me.order(How::FalseClaims).and_then(|order| order.claims);
-    let (mut storm, mut sightings) = (Storm::new(rogue.node.keys, claims), rogue.node.feed.changes());
+    let (mut storm, mut sightings) =
+        (Storm::new(rogue.node.keys, claims), rogue.node.feed.changes());
     let miner = || Miner::new(rogue.node.keelchain.clone());
     let mut raid = Raid {
         wallet: rogue.new_wallet()?,

@@ -27,7 +27,8 @@ const APPROVAL_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Pays the miner to leave outsiders' Payouts out, as soon as Quay shows their ids.
 pub(super) async fn keep_out(rogue: Arc<Rogue>) -> anyhow::Result<()> {
-    let (mut miner, mut heads) = (Miner::new(rogue.node.keelchain.clone()), rogue.node.replica.watch());
+    let (mut miner, mut heads) =
+        (Miner::new(rogue.node.keelchain.clone()), rogue.node.replica.watch());
     loop {
         let head = heads.borrow_and_update().clone();
         let bribes = payouts_to_keep_out(head.state(), &rogue.gang(How::Pin, head.state()));

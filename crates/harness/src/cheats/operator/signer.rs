@@ -22,8 +22,10 @@ impl Respond for Signer {
     fn respond(&self, envelope: Envelope) -> BoxFuture<'_, Result<Answer, Refusal>> {
         async move {
             // By the Sweep's turn, everyone has done all of the work on the graphs.
-            let is_last =
-                matches!(envelope.call, Call::Shares { part: Part::Sweep(_), .. } | Call::Rescue { .. });
+            let is_last = matches!(
+                envelope.call,
+                Call::Shares { part: Part::Sweep(_), .. } | Call::Rescue { .. }
+            );
             if is_last && self.me.does(How::WithholdSignatures) {
                 self.me.tried(How::WithholdSignatures, 1);
                 tokio::time::sleep(SILENCE).await;

@@ -81,7 +81,7 @@ impl Front {
         };
         let read = head.read(&codec::decode::<Read>(body)?.keys).context("it is at the genesis")?;
         self.me.tried(How::StaleReads, (head.height() < self.replica.head().height()).into());
-        Ok(wire::frame(&read))
+        Ok(wire::frames(&[read]))
     }
 
     fn seal(&self, body: &[u8]) -> anyhow::Result<Bytes> {
