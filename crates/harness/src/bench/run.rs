@@ -17,8 +17,8 @@ use super::load::{Demand, OpenClaim, Users};
 use super::meter::{self, Meter};
 use super::report::{self, Measured, Report};
 use crate::bridge::{Blueprint, Bridge, Override};
-use crate::cluster::Cluster;
 use crate::cheats::{self, Corruptible};
+use crate::cluster::Cluster;
 use crate::scenario::{Role, Scenario};
 
 const CLUSTER_FOLDER: &str = "cluster";
@@ -43,9 +43,7 @@ impl Run {
     pub fn new(scenario: Scenario, overrides: &[Override]) -> anyhow::Result<Self> {
         let (blueprint, plan) = (scenario.blueprint(overrides)?, Plan::draw(&scenario)?);
         report::check_limits(&scenario, &blueprint)?;
-        faults::check_possible(&plan)?;
         Ok(Self { scenario, blueprint, plan, may_give_up: false, keeps_disks: false })
-        Ok(Self { scenario, blueprint, plan, may_give_up: false })
     }
 
     /// The same run with every rate multiplied by `load`.
