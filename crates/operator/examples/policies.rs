@@ -24,7 +24,9 @@ fn main() {
     for live in [40, 30, 1] {
         [0, 50, 200, 800].into_iter().for_each(|stagger_ms| race(live, stagger_ms));
     }
-    println!("\nlots, lot_per_fee: claims, refusals, vbytes a claim, most owed, left idle, longest wait");
+    println!(
+        "\nlots, lot_per_fee: claims, refusals, vbytes a claim, most owed, left idle, longest wait"
+    );
     for lot_per_fee in [1_000, 10_000, 100_000] {
         // A long tail like that of deposits: the nth largest of 1,000 holds 60 / n^0.75 coins.
         let small = (1..=1_000).map(|nth| (6e9 / f64::from(nth).powf(0.75)) as u64);
@@ -60,7 +62,8 @@ fn race(live: u16, stagger_ms: u64) {
     let mut crew = with_policy(crew, Policy { stagger_ms, ..Policy::default() });
     crew.keep_only(|id| (id * 7 + 30) % OPERATORS < live);
     let (waits, _) = play(&mut crew, (40, coins(1)), 18);
-    let (longest, mean) = (waits.iter().max().unwrap(), f64::from(waits.iter().sum::<u32>()) / 40.0);
+    let (longest, mean) =
+        (waits.iter().max().unwrap(), f64::from(waits.iter().sum::<u32>()) / 40.0);
     println!("{live}, {stagger_ms}: {}, {longest}, {mean:.2}", crew.offers());
 }
 
@@ -73,7 +76,8 @@ fn claim(name: &str, (lots, each): (Vec<Amount>, Amount), load: (u32, Amount), l
     let user = crew.world.user_script();
     let mined = (first..).map_while(|height| chain.at(height)).flat_map(|it| &it.transactions[1..]);
     let upkeep = mined.filter(|it| it.body.output.iter().all(|out| out.script_pubkey != user));
-    let (vbytes, claims) = (upkeep.map(|it| it.vbytes()).sum::<u64>(), lots_before - crew.world.state.lots.len());
+    let (vbytes, claims) =
+        (upkeep.map(|it| it.vbytes()).sum::<u64>(), lots_before - crew.world.state.lots.len());
     let is_refused_claim = |(_, action, answer): &&(_, _, Result<_, _>)| {
         matches!(action, BridgeAction::Release { .. }) && answer.is_err()
     };

@@ -52,8 +52,8 @@ impl Chores {
         for (payment, unmined_at) in &mut self.under_way {
             if turn.wallet.has(&payment.funding) {
                 *unmined_at = tip;
-                if payment.fee_rate < turn.going_rate() {
-                    let bid = LEISURELY.bid(turn.going_rate(), 0);
+                if payment.fee_rate < turn.patient_rate(0) {
+                    let bid = LEISURELY.bid(turn.patient_rate(0), 0);
                     payment.fee_rate = bid.max(replacing(payment.fee_rate));
                 }
                 turn.send(payment.draft(turn.context().wallet(turn.keys.id)?)?)?;
@@ -75,7 +75,7 @@ fn plan(turn: &Turn, mut outputs: Vec<TxOut>) -> Result<Option<Payment>, graph::
     let crumb = turn.sight.state.settings().batch_max / BATCH_PER_CRUMB;
     let crumbs: Vec<_> =
         float.iter().filter(|it| it.value < crumb).take(*CRUMBS.end()).copied().collect();
-    let fee_rate = LEISURELY.bid(turn.going_rate(), 0);
+    let fee_rate = LEISURELY.bid(turn.patient_rate(0), 0);
     // A petty coin's worth is left over, for higher fees later.
     let amount = outputs.iter().map(|it| it.value).sum::<Amount>() + petty_value(params);
     let mut funding = if let Some((coin, pieces)) = split(turn, &float, amount) {

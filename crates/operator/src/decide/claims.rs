@@ -53,7 +53,7 @@ fn claim(
     (lot, held): (&Lot, &Reservation),
     waited_blocks: u32,
 ) -> Outcome {
-    let (state, going) = (turn.sight.state, turn.going_rate());
+    let (state, mut going) = (turn.sight.state, turn.patient_rate(waited_blocks));
     let graph = state.claim_graph(lot, held.operator)?;
     let seed = state.seed_of(lot, Claimant::Operator(held.operator))?;
     let (ladder, waited_blocks, claim) = match turn.wallet.seed_status(turn.context(), seed)? {
@@ -62,6 +62,7 @@ fn claim(
         }
         SeedStatus::Ready => (LEISURELY, waited_blocks, Some(turn.sign(graph.claim().clone())?)),
         SeedStatus::Gone => {
+            going = turn.going_rate();
             let mined = turn.sight.view.spender(&first_input(graph.claim()));
             (URGENT, mined.map_or(u32::MAX, |it| it.height.depth_at(turn.sight.tip())), None)
         }
@@ -128,7 +129,7 @@ fn take(turn: &mut Turn, lot: &Lot, gate: OutPoint) -> Outcome {
     let draft = state.claim_graph(lot, me)?.take(
         signatures.ok_or(graph::Error::OtherGraph)?,
         turn.context().wallet(me)?.script_pubkey(),
-        LEISURELY.bid(turn.going_rate(), waited_blocks),
+        LEISURELY.bid(turn.patient_rate(waited_blocks), waited_blocks),
     )?;
     turn.send(draft)
 }

@@ -105,7 +105,7 @@ fn reserve(turn: &mut Turn, lot: &Lot, free: &[Credit], fit: usize) {
     let release = Release {
         receipts: free.iter().take(count).map(|(coin, _)| *coin).collect(),
         funding: vec![petty],
-        fee_rate: LEISURELY.bid(turn.going_rate(), 0),
+        fee_rate: LEISURELY.bid(turn.patient_rate(0), 0),
     };
     turn.request(BridgeAction::Release { lot: LotId(lot.output.number), release });
 }
@@ -113,7 +113,7 @@ fn reserve(turn: &mut Turn, lot: &Lot, free: &[Credit], fit: usize) {
 fn merge(turn: &mut Turn, receipts: Vec<Coin>, replaced: Option<&Merge>) {
     let kept = replaced.map(|old| old.funding.clone()).filter(|coins| turn.wallet.has(coins));
     let Some(funding) = kept.or_else(|| Some(vec![turn.funds.take_petty()?])) else { return };
-    let bid = LEISURELY.bid(turn.going_rate(), 0);
+    let bid = LEISURELY.bid(turn.patient_rate(0), 0);
     let fee_rate = replaced.map_or(bid, |old| bid.max(replacing(old.fee_rate)));
     turn.request(BridgeAction::Merge(Merge {
         operator: turn.keys.id,
@@ -140,7 +140,7 @@ pub(super) fn finish_merge(turn: &mut Turn, asked: Option<&Merge>) -> Outcome {
         let draft = asked.draft(turn.context())?;
         if merged.iter().all(|coin| coin.outpoint.txid == draft.txid())
             && turn.wallet.has(&asked.funding)
-            && asked.fee_rate >= turn.going_rate()
+            && asked.fee_rate >= turn.patient_rate(0)
         {
             return turn.send(draft);
         }

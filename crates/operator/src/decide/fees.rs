@@ -7,6 +7,11 @@ const MARGIN_PERCENT: u64 = 110;
 /// A replacement must add one unit a vbyte. The second covers rounding.
 const REPLACEMENT_STEP: FeeRate = FeeRate::from_sat_per_vb_u32(2);
 
+/// Up to this multiple of the normal rate, the going rate is paid without waiting for it to fall.
+const BELIEVED_TIMES: u64 = 20;
+/// Each block of waiting multiplies that by this, so six reach any rate that a stake can set.
+const BELIEVED_STEP: u64 = 4;
+
 /// How the rate that a transaction needs grows with each block that it waits.
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Ladder {
@@ -32,6 +37,13 @@ impl Ladder {
     pub(super) fn bid(self, going: FeeRate, waited_blocks: u32) -> FeeRate {
         scale(self.needed(going, waited_blocks), MARGIN_PERCENT)
     }
+}
+
+/// The going rate, as far as something that has waited this long should believe it. One block full
+/// of stakes puts it at 36,000 times the normal rate, and the block after may be empty.
+pub(super) fn believed(going: FeeRate, normal: FeeRate, waited_blocks: u32) -> FeeRate {
+    let times = BELIEVED_TIMES.saturating_mul(BELIEVED_STEP.saturating_pow(waited_blocks));
+    going.min(scale(normal, times.saturating_mul(100)))
 }
 
 pub(super) fn scale(rate: FeeRate, percent: u64) -> FeeRate {

@@ -62,7 +62,8 @@ impl Race {
         let (tip, now_ms) = (turn.sight.tip(), turn.sight.now_ms);
         let waited_blocks =
             tip.since(self.opened).max(tip.since(open.batch.made).saturating_sub(LATE_BLOCKS));
-        let needed = LADDER.needed(turn.going_rate(), waited_blocks);
+        let going = turn.patient_rate(waited_blocks);
+        let needed = LADDER.needed(going, waited_blocks);
         let rival = match turn.mempool.spendings.get(&open.baton.outpoint) {
             Some(Spending::Unspent) => None,
             Some(Spending::Waiting(rival)) if rival.mining_rate() < needed => Some(*rival),
@@ -79,7 +80,7 @@ impl Race {
         let entry_rate = rival.map_or(FeeRate::ZERO, |rival| rival.replaced_at(vbytes));
         let best = best_offer(turn, open).filter(|(_, offer)| offer.fee_rate >= entry_rate);
         if best.is_none_or(|(_, offer)| offer.fee_rate < needed) {
-            let fee_rate = LADDER.bid(turn.going_rate(), waited_blocks).max(entry_rate);
+            let fee_rate = LADDER.bid(going, waited_blocks).max(entry_rate);
             make_offer(turn, open, vbytes, fee_rate);
         }
         let Some((txid, offer)) = best else { return Ok(()) };

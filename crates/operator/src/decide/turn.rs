@@ -6,6 +6,7 @@ use ledger::bridge::{Approval, BridgeAction};
 
 use super::{
     Duty, Keys, Mempool, Sight, Wallet,
+    fees::believed,
     funds::{Funds, funding_of},
 };
 use crate::Policy;
@@ -31,6 +32,11 @@ impl<'a> Turn<'a> {
 
     pub(super) fn going_rate(&self) -> FeeRate {
         self.mempool.fee_rate
+    }
+
+    /// The going rate for what could wait out a spike, and has waited this long.
+    pub(super) fn patient_rate(&self, waited_blocks: u32) -> FeeRate {
+        believed(self.going_rate(), self.sight.state.params().normal_fee_rate, waited_blocks)
     }
 
     pub(super) fn is_pending(&self, is_it: impl Fn(&BridgeAction) -> bool) -> bool {

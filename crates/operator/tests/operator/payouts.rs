@@ -132,6 +132,25 @@ fn a_payout_is_bumped_when_fees_jump_tenfold() {
 }
 
 #[test]
+fn a_spike_of_one_block_is_waited_out_but_lasting_high_fees_are_paid() {
+    let spike = Strangers::new(1.2, 5_000.0).unwrap();
+    for (is_lasting, wait_blocks_max, fees_max) in [(false, 5, coins(1) / 10), (true, 7, coins(1))]
+    {
+        let mut crew = Crew::small();
+        crew.keep_only(|id| id == 0);
+        let (before, id) = (crew.balance(0), crew.batch(coins(5)));
+        crew.world.keelchain.set_strangers(spike);
+        if !is_lasting {
+            crew.world.keelchain.set_strangers(Strangers::NONE);
+        }
+        crew.run(12);
+        let fees = before - crew.balance(0) - coins(5);
+        println!("waited {} blocks, and paid {fees}", crew.wait_blocks(id));
+        assert!(crew.wait_blocks(id) <= wait_blocks_max && fees < fees_max);
+    }
+}
+
+#[test]
 fn one_honest_operator_outbids_pins_at_ten_times_the_fees() {
     let mut crew = forty();
     crew.keep_only(|id| id == 30);
