@@ -77,7 +77,9 @@ impl Race {
             return Ok(());
         }
         let vbytes = least_vbytes(turn, open)?;
-        let entry_rate = rival.map_or(FeeRate::ZERO, |rival| rival.replaced_at(vbytes));
+        let entry_rate = rival.map_or(FeeRate::ZERO, |rival| {
+            rival.replaced_at(vbytes).max(making_up(turn, open, rival, needed))
+        });
         let best = best_offer(turn, open).filter(|(_, offer)| offer.fee_rate >= entry_rate);
         if best.is_none_or(|(_, offer)| offer.fee_rate < needed) {
             let fee_rate = LADDER.bid(going, waited_blocks).max(entry_rate);
@@ -105,6 +107,17 @@ impl Rival {
     fn replaced_at(&self, vbytes: u64) -> FeeRate {
         replacing(rate_of(self.family_fee, vbytes).max(self.mining_rate()))
     }
+}
+
+/// If `rival` is this operator's own, the rate that would look like `needed` to a miner who is paid
+/// on the side to leave it out. Whoever paid will pay as much against the next one.
+fn making_up(turn: &Turn, open: OpenBatch, rival: Rival, needed: FeeRate) -> FeeRate {
+    let attempt = turn.sight.state.attempts.get(&(open.id, rival.txid));
+    let Some(own) = attempt.and_then(|it| offer_by(turn.keys.id, &it.payer)) else {
+        return FeeRate::ZERO;
+    };
+    let shortfall = needed.to_sat_per_kwu().saturating_sub(rival.mining_rate().to_sat_per_kwu());
+    replacing(FeeRate::from_sat_per_kwu(own.fee_rate.to_sat_per_kwu().saturating_add(shortfall)))
 }
 
 /// How long this operator leaves an unattended batch to others.

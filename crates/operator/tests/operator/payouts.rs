@@ -1,4 +1,4 @@
-use bitcoin::{Amount, FeeRate, ScriptBuf, Transaction, TxOut, script::PushBytesBuf};
+use bitcoin::{Amount, FeeRate, ScriptBuf, SignedAmount, Transaction, TxOut, script::PushBytesBuf};
 use graph::{Coin, Draft, OperatorId, Payment};
 use keelchain::{Reorg, Strangers};
 use ledger::bridge::{Approval, BatchId, BridgeAction, Offer, Payer, WithdrawalId};
@@ -167,6 +167,27 @@ fn one_honest_operator_outbids_pins_at_ten_times_the_fees() {
     });
     assert_eq!(pins, 12);
     assert!(longest(&waits) <= 6);
+}
+
+#[test]
+fn a_payout_that_miners_are_paid_to_leave_out_makes_up_the_difference() {
+    let mut crew = Crew::small();
+    crew.keep_only(|id| id == 0);
+    let id = crew.batch(coins(5));
+    let (baton, mut bribed) = (crew.open()[0].1, std::collections::BTreeSet::new());
+    for _ in 0..14 {
+        for _ in 0..10 {
+            crew.ticks(2);
+            if let Some(payout) = crew.waiting_spender(baton.outpoint)
+                && bribed.insert(payout.compute_txid())
+            {
+                let bribe = SignedAmount::from_sat(-20 * payout.vsize() as i64);
+                crew.world.keelchain.prioritise(payout.compute_txid(), bribe).unwrap();
+            }
+        }
+        crew.world.mine(1);
+    }
+    assert_eq!(crew.wait_blocks(id), 2);
 }
 
 #[test]
