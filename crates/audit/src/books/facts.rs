@@ -5,7 +5,7 @@ use graph::{ClaimTag, Claimant};
 use ledger::bridge::{Facts, FalseClaim, Mined};
 
 use super::{Books, Mint, Slashing};
-use crate::chain::{BlockIndex, Kind, Swept, TransactionIndex};
+use crate::chain::{BlockIndex, Kind, Role, Swept, TransactionIndex};
 use crate::findings::{Promise, Violations};
 use crate::units::signed;
 
@@ -78,13 +78,15 @@ impl Books<'_> {
         lost: SignedAmount,
         found: &mut Violations,
     ) {
+        let transaction = &self.chain[sweep];
+        let elsewhere = transaction.outputs.iter().filter(|output| output.role != Role::Lot);
+        if elsewhere.map(|output| output.value).sum::<Amount>() > params::ANCHOR_VALUE {
+            let text = format!("{} sends deposited coins outside the vault", transaction.txid);
+            found.add(Promise::MintedOnce, text);
+        }
         let share = (lost.to_sat().max(0) as u64).div_ceil(deposits.len() as u64);
         for &Swept { deposit, account, value } in deposits {
             let amount = value.checked_sub(Amount::from_sat(share)).unwrap_or_default();
-            if amount == Amount::ZERO {
-                let text = format!("deposit {deposit} was spent, and none of it reached the vault");
-                found.add(Promise::MintedOnce, text);
-            }
             if self.mints.insert(deposit, Mint { at: self.height, amount, sweep }).is_some() {
                 found.add(Promise::MintedOnce, format!("deposit {deposit} was minted twice"));
             }

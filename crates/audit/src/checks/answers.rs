@@ -33,8 +33,10 @@ pub struct Answers {
     pub withdrawals: Vec<Crossing>,
     pub reclaims_due_ms: HashMap<WithdrawalId, u64>,
     pub closing: Closing,
-    /// When the client learnt of each of its requests, and that request's block.
-    confirmations: Vec<(u64, Height)>,
+    /// The block of the newest confirmed request.
+    newest_request: Height,
+    /// When the client had each answer, and that answer's block.
+    seen: Vec<(u64, Height)>,
     /// When each read was sent, and the block that answered it.
     reads: Vec<(u64, Height)>,
 }
@@ -66,9 +68,8 @@ impl Answers {
             }
         }
         answers.closing = closing.context("the record has no whole snapshot of Quay")?;
-        let newest = answers.confirmations.iter().map(|(_, height)| *height).max();
         ensure!(
-            newest <= Some(answers.closing.height),
+            answers.newest_request <= answers.closing.height,
             "the record's last snapshot is older than its last confirmed request"
         );
         answers.check_freshness(found);
@@ -84,7 +85,8 @@ impl Answers {
         let id = sent.request.id();
         let landed = books.requests.get(&id).copied();
         if let Answer::Confirmed { outcome, height, proof } = &sent.answer {
-            self.confirmations.push((sent.ended_ms, *height));
+            self.seen.push((sent.ended_ms, *height));
+            self.newest_request = self.newest_request.max(*height);
             if is_in_history(books, *proof, found)?
                 && let Err(what) = check_outcome(landed, *height, outcome)
             {
@@ -142,6 +144,7 @@ impl Answers {
         self.read_waits_ms.extend(read.due_ms.map(wait_ms));
         let Some((proof, values)) = &read.answer else { return Ok(()) };
         self.reads.push((read.sent_ms, proof.height));
+        self.seen.push((read.ended_ms, proof.height));
         if is_in_history(books, *proof, found)? {
             for (key, value) in read.keys.iter().zip(values) {
                 check_row(books, proof.height, &Row::decode(key, value.as_deref())?, found);
@@ -150,16 +153,16 @@ impl Answers {
         Ok(())
     }
 
-    /// A read must be as new as every request that the client had seen confirmed before sending it.
+    /// A read must be as new as every answer that the client had before sending it.
     fn check_freshness(&mut self, found: &mut Violations) {
-        let mut floors = std::mem::take(&mut self.confirmations);
+        let mut floors = std::mem::take(&mut self.seen);
         floors.sort_unstable();
         (1..floors.len()).for_each(|nth| floors[nth].1 = floors[nth].1.max(floors[nth - 1].1));
         for (sent_ms, height) in std::mem::take(&mut self.reads) {
             let earlier = &floors[..floors.partition_point(|(at_ms, _)| *at_ms < sent_ms)];
             if let Some((_, floor)) = earlier.last().filter(|(_, floor)| *floor > height) {
                 let text =
-                    format!("a client with a request in block {floor} then read block {height}");
+                    format!("a client that had seen Quay block {floor} then read block {height}");
                 found.add(Promise::Final, text);
             }
         }

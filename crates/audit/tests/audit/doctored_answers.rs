@@ -31,11 +31,22 @@ fn a_read_from_before_the_clients_own_request() {
         both_ways().audit_doctored(|entries| {
             let sent_ms = withdrawal(entries).ended_ms + later_ms;
             let stale = Read { sent_ms, ended_ms: sent_ms + 1, ..first_read(entries).clone() };
+            entries.retain(|entry| !matches!(entry, Entry::Read(_)));
             entries.push(Entry::Read(stale));
         })
     };
     assert!(read_again_at(0).unwrap().is_clean(), "it raced the confirmation");
     assert_broke(&read_again_at(1).unwrap(), &[Final], "then read block 1");
+}
+
+#[test]
+fn a_read_from_before_an_earlier_read() {
+    let findings = both_ways().audit_doctored(|entries| {
+        entries.retain(|entry| !matches!(entry, Entry::Submission(_)));
+        let stale = Read { sent_ms: u64::MAX, ended_ms: u64::MAX, ..first_read(entries).clone() };
+        entries.push(Entry::Read(stale));
+    });
+    assert_broke(&findings.unwrap(), &[Final], "then read block 1");
 }
 
 #[test]

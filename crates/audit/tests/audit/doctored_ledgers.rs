@@ -3,7 +3,7 @@
 use audit::Promise::{Backed, Earned, Final, MintedOnce, Paid};
 use audit::record::FaultKind;
 use bitcoin::Amount;
-use graph::OperatorId;
+use graph::{Draft, OperatorId, output::DepositOutput};
 use keelchain::Reorg;
 use ledger::bridge::{DepositStatus, Facts, Mined, ReclaimForm, WithdrawalId, WithdrawalStatus};
 use ledger::{State, codec};
@@ -102,6 +102,20 @@ fn promise_2_a_sweep_that_quay_passes_over() {
     world.state.watches.remove(&deposit.outpoint);
     world.mine(12);
     assert_broke(&Story::of(&world).audit(), &[MintedOnce], "swept, and never minted");
+}
+
+#[test]
+fn promise_2_all_operators_together_send_a_deposit_to_one_of_themselves() {
+    let mut world = begin();
+    let [deposit] = world.deposit([coins(2)]);
+    let context = &world.cast.context;
+    let input = DepositOutput::new(context, &world.terms()).spend_by_covenant(deposit);
+    let value = deposit.value - Amount::from_sat(5_000);
+    let loot = context.wallet(OperatorId(0)).unwrap().holding(value);
+    let theft = world.cast.sign_by_covenant(Draft::v2(vec![input], vec![loot]).unwrap()).unwrap();
+    world.send(&theft.finish().unwrap());
+    world.mine(6);
+    assert_broke(&Story::of(&world).audit(), &[MintedOnce], "outside the vault");
 }
 
 #[test]

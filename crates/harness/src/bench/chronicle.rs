@@ -12,7 +12,7 @@ use quay_client::{Client, Error};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-use super::clock::now_ms;
+use super::clock::{Clock, now_ms};
 use crate::bridge::{Bridge, KEELCHAIN_NODE, OPERATOR, SEQUENCER};
 use crate::cluster::Disk;
 
@@ -25,6 +25,7 @@ pub(super) struct Chronicle {
     recorder: Arc<Recorder>,
     recorded: watch::Receiver<Height>,
     task: JoinSet<()>,
+    interim: JoinSet<()>,
 }
 
 impl Chronicle {
@@ -44,7 +45,20 @@ impl Chronicle {
                 height.send_replace(run.evidence.height);
             }
         });
-        Ok(Self { recorder, recorded, task })
+        Ok(Self { recorder, recorded, task, interim: JoinSet::new() })
+    }
+
+    /// Records Quay's state at `block`, for the audit to see work that is still under way. A fault
+    /// may prevent that, and then only the last state is recorded.
+    pub fn snapshot_at(&mut self, bridge: Arc<Bridge>, clock: Clock, block: u32) {
+        let (recorder, recorded) = (self.recorder.clone(), self.recorded.clone());
+        self.interim.spawn(async move {
+            clock.wait_until(block.into()).await;
+            let seen = *recorded.borrow();
+            if let Err(error) = snapshot(&bridge, &recorder, seen).await {
+                eprintln!("can't copy Quay's state at block {block}: {error}");
+            }
+        });
     }
 
     /// Stops the miner, records Quay's state and blocks up to at least `seen`, and then all of
@@ -57,7 +71,10 @@ impl Chronicle {
         }
         cluster.wait_ready(&[KEELCHAIN_NODE], PATIENCE).await?;
         controls.set_pace(Pace::OnDemand).await?;
-        let seen = self.snapshot(bridge, seen).await.context("can't copy Quay's last state")?;
+        self.interim.shutdown().await;
+        let seen = seen.max(*self.recorded.borrow());
+        let seen =
+            snapshot(bridge, &self.recorder, seen).await.context("can't copy Quay's last state")?;
         // If the blocks never come, the audit finds answers that no recorded block bears out.
         drop(
             tokio::time::timeout(PATIENCE, self.recorded.wait_for(|height| *height >= seen)).await,
@@ -72,24 +89,24 @@ impl Chronicle {
         }
         Ok(history)
     }
+}
 
-    /// Records a whole state from `seen` or later, and returns its height. A node may fail partway.
-    async fn snapshot(&self, bridge: &Bridge, seen: Height) -> Result<Height, Error> {
-        let servers = [bridge.cluster.nodes_of(SEQUENCER), bridge.cluster.nodes_of(OPERATOR)];
-        let urls = servers.concat().into_iter().map(|id| bridge.cluster.url(id));
-        let client = Client::new(bridge.public.network.clone(), urls)?;
-        let download = async || {
-            let mut download = client.snapshot(seen).await?;
-            let mut chunks = vec![download.next().await?];
-            while chunks.last().is_some_and(|chunk| !chunk.last) {
-                chunks.push(download.next().await?);
-            }
-            Ok::<_, Error>(((*download.evidence().head).clone(), chunks))
-        };
-        let (head, chunks) = download().or_else(|_| download()).or_else(|_| download()).await?;
-        let height = head.header.height;
-        self.recorder.write(&Entry::Snapshot(head));
-        chunks.into_iter().for_each(|chunk| self.recorder.write(&Entry::SnapshotChunk(chunk)));
-        Ok(height)
-    }
+/// Records a whole state from `seen` or later, and returns its height. A node may fail partway.
+async fn snapshot(bridge: &Bridge, recorder: &Recorder, seen: Height) -> Result<Height, Error> {
+    let servers = [bridge.cluster.nodes_of(SEQUENCER), bridge.cluster.nodes_of(OPERATOR)];
+    let urls = servers.concat().into_iter().map(|id| bridge.cluster.url(id));
+    let client = Client::new(bridge.public.network.clone(), urls)?;
+    let download = async || {
+        let mut download = client.snapshot(seen).await?;
+        let mut chunks = vec![download.next().await?];
+        while chunks.last().is_some_and(|chunk| !chunk.last) {
+            chunks.push(download.next().await?);
+        }
+        Ok::<_, Error>(((*download.evidence().head).clone(), chunks))
+    };
+    let (head, chunks) = download().or_else(|_| download()).or_else(|_| download()).await?;
+    let height = head.header.height;
+    recorder.write(&Entry::Snapshot(head));
+    chunks.into_iter().for_each(|chunk| recorder.write(&Entry::SnapshotChunk(chunk)));
+    Ok(height)
 }

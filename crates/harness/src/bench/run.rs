@@ -77,7 +77,7 @@ impl Run {
         let (bridge, coins) = Bridge::found(cluster, blueprint, &demand.coins).await?;
         eprintln!("founded after {:.1?}", began.elapsed());
         let (bridge, recorder) = (Arc::new(bridge), Arc::new(Recorder::create(folder)?));
-        let chronicle = Chronicle::start(&bridge, recorder.clone())?;
+        let mut chronicle = Chronicle::start(&bridge, recorder.clone())?;
         plan.possible_cheats().into_iter().for_each(|id| Corruptible::recruit(&bridge.cluster, id));
         bridge.start_nodes().await?;
         eprintln!("{} nodes ready after {:.1?}", bridge.cluster.nodes().len(), began.elapsed());
@@ -94,6 +94,8 @@ impl Run {
             block_ms,
             users_script: users.script(),
         }));
+        // Just after the load, so that the copy slows no request that is timed.
+        chronicle.snapshot_at(bridge.clone(), clock, blocks + 1);
         let faults = Faults::new(
             (bridge.clone(), users.clone()),
             (plan, scenario.seed),
