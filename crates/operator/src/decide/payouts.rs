@@ -16,7 +16,7 @@ use params::{DUST_VALUE, Height, Params};
 
 use super::{
     Duty, OpenBatch, Rival, Sight, Spending,
-    fees::{Ladder, rate_of, replacing},
+    fees::{Ladder, rate_of, replacing, scale},
     selection::Need,
     turn::{Outcome, Turn, report},
 };
@@ -29,6 +29,8 @@ const STAGGER_BLOCKS: u32 = 4;
 const LATE_BLOCKS: u32 = Params::PAYOUT_BLOCKS as u32 / 2;
 /// A Payout that was just sent needs a moment to show in the mempool.
 const RESEND_MS: u64 = 50;
+/// A greater [`Handicap`] is left to the ladder, so that one bribe can't make every Payout dear.
+const HANDICAP_PERCENT_MAX: u64 = 400;
 
 /// The race for one baton.
 #[derive(Debug, Clone, Copy)]
@@ -40,25 +42,62 @@ struct Race {
 
 /// The races that this operator has seen open. Losing them costs only time.
 #[derive(Debug, Default)]
-pub(super) struct Races(BTreeMap<OutPoint, Race>);
+pub(super) struct Races {
+    races: BTreeMap<OutPoint, Race>,
+    handicap: Handicap,
+}
+
+/// How much less than their fees the miner counts this operator's Payouts for, because someone pays
+/// it to leave them out. The ladder would outbid that too, but only after four blocks each time.
+#[derive(Debug, Default, Clone, Copy)]
+struct Handicap {
+    /// Of the going rate.
+    percent: u64,
+    seen: Height,
+}
+
+impl Handicap {
+    fn measure(&mut self, turn: &Turn, open: OpenBatch) {
+        let tip = turn.sight.tip();
+        if tip.since(self.seen) > Params::PAYOUT_BLOCKS.into() {
+            self.percent = 0;
+        }
+        if let Some(Spending::Waiting(rival)) = turn.mempool.spendings.get(&open.baton.outpoint)
+            && let Some(attempt) = turn.sight.state.attempts.get(&(open.id, rival.txid))
+            && let Some(offer) = offer_by(turn.keys.id, &attempt.payer)
+        {
+            let counted = rate_of(rival.fee, rival.vbytes).to_sat_per_kwu();
+            let lost = offer.fee_rate.to_sat_per_kwu().saturating_sub(counted);
+            let percent = lost.saturating_mul(100) / turn.going_rate().to_sat_per_kwu().max(1);
+            *self = Self { percent: percent.min(HANDICAP_PERCENT_MAX), seen: tip };
+        }
+    }
+
+    /// What to offer for the miner to count it as `rate`.
+    fn over(self, rate: FeeRate, going: FeeRate) -> FeeRate {
+        let extra = scale(going, self.percent).to_sat_per_kwu();
+        FeeRate::from_sat_per_kwu(rate.to_sat_per_kwu().saturating_add(extra))
+    }
+}
 
 impl Races {
     pub(super) fn run(&mut self, turn: &mut Turn, open: &[OpenBatch]) {
-        self.0.retain(|baton, _| open.iter().any(|it| it.baton.outpoint == *baton));
+        self.races.retain(|baton, _| open.iter().any(|it| it.baton.outpoint == *baton));
         let mut oldest_first = open.to_vec();
         oldest_first.sort_by_key(|it| it.id);
         for open in oldest_first {
             let fresh = Race { opened: turn.sight.tip(), unattended_since_ms: None, sent: None };
-            let race = self.0.entry(open.baton.outpoint).or_insert(fresh);
+            let race = self.races.entry(open.baton.outpoint).or_insert(fresh);
             if turn.sight.state.may_pay(turn.keys.id, open.batch).is_ok() {
-                report("payout", race.run(turn, open));
+                self.handicap.measure(turn, open);
+                report("payout", race.run(turn, open, self.handicap));
             }
         }
     }
 }
 
 impl Race {
-    fn run(&mut self, turn: &mut Turn, open: OpenBatch) -> Outcome {
+    fn run(&mut self, turn: &mut Turn, open: OpenBatch, handicap: Handicap) -> Outcome {
         let (tip, now_ms) = (turn.sight.tip(), turn.sight.now_ms);
         let waited_blocks =
             tip.since(self.opened).max(tip.since(open.batch.made).saturating_sub(LATE_BLOCKS));
@@ -81,8 +120,10 @@ impl Race {
             rival.replaced_at(vbytes).max(making_up(turn, open, rival, needed))
         });
         let best = best_offer(turn, open).filter(|(_, offer)| offer.fee_rate >= entry_rate);
-        if best.is_none_or(|(_, offer)| offer.fee_rate < needed) {
-            let fee_rate = LADDER.bid(going, waited_blocks).max(entry_rate);
+        if best
+            .is_none_or(|(_, offer)| offer.fee_rate < handicap.over(needed.max(entry_rate), going))
+        {
+            let fee_rate = handicap.over(LADDER.bid(going, waited_blocks).max(entry_rate), going);
             make_offer(turn, open, vbytes, fee_rate);
         }
         let Some((txid, offer)) = best else { return Ok(()) };

@@ -298,3 +298,27 @@ fn a_wallet_of_one_coin_is_split_to_pay_many_batches_at_once() {
     assert_eq!(crew.paid(), coins(2_500));
     assert!((0..10).all(|part| crew.wait_blocks(WithdrawalId(id.0 + part)) <= 3));
 }
+
+#[test]
+fn a_miner_paid_to_leave_payouts_out_delays_only_the_first_few() {
+    let mut crew = Crew::small();
+    crew.keep_only(|id| id == 0);
+    let (mut bribed, mut ids) = (std::collections::BTreeSet::new(), Vec::new());
+    for block in 0..36 {
+        ids.extend((block < 20).then(|| crew.world.withdraw(coins(1))));
+        for _ in 0..20 {
+            crew.ticks(1);
+            let attempts = Vec::from_iter(crew.world.state.attempts.iter().map(|(key, _)| *key));
+            for (batch, txid) in attempts.into_iter().filter(|key| bribed.insert(*key)) {
+                let payout = crew.world.state.approved(Approval::Attempt { batch, txid }).unwrap();
+                let twice_the_rate =
+                    bitcoin::SignedAmount::from_sat(20 * payout[0].vbytes() as i64);
+                crew.world.keelchain.prioritise(txid, -twice_the_rate).unwrap();
+            }
+        }
+        crew.world.mine(1);
+    }
+    let waits: Vec<_> = ids.iter().map(|id| crew.wait_blocks(*id)).collect();
+    assert!(longest(&waits) <= 7);
+    assert!(longest(&waits[8..]) <= 3);
+}
