@@ -48,6 +48,11 @@ fn the_promises_hold_through_every_fault() {
 }
 
 #[test]
+fn three_operators_gather_vetoes_against_a_captured_quay() {
+    assert_passes("../operator/scenarios/veto-by-three.toml");
+}
+
+#[test]
 fn a_missed_limit_fails_the_run() {
     let limits = "expect = { processes = 5 }\nexpect_min = { deposits_minted = 1 }";
     let (code, printed, report) = bench_text(&format!("{TINY}{limits}"));

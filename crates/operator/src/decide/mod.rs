@@ -194,8 +194,9 @@ impl Operator {
         let mut duties = Vec::from_iter(self.guard(sight));
         let is_behind = sight.state.tip().since(sight.tip()) > 1;
         if sight.is_caught_up && (is_behind || self.is_stopped(sight)) {
-            let open = open_batches(sight.state, sight.view).into_iter();
-            duties.extend(open.filter_map(|open| payouts::pass(sight, self.keys.id, open)));
+            let batches = sight.state.batches.iter();
+            duties
+                .extend(batches.filter_map(|(id, it)| payouts::pass(sight, self.keys.id, *id, it)));
         }
         if let Some(mempool) = mempool.filter(|_| self.wallet.is_level_with(sight.view)) {
             duties.extend(self.spend(sight, mempool));

@@ -10,7 +10,7 @@ use bitcoin::{Amount, FeeRate, OutPoint, Txid};
 use graph::{Coin, OperatorId};
 use ledger::{
     State,
-    bridge::{Approval, BridgeAction, FUNDING_COINS_MAX, Member, Offer, Payer},
+    bridge::{Approval, Batch, BatchId, BridgeAction, FUNDING_COINS_MAX, Member, Offer, Payer},
 };
 use params::{DUST_VALUE, Height, Params};
 
@@ -241,13 +241,13 @@ fn make_offer(turn: &mut Turn, open: OpenBatch, vbytes: u64, fee_rate: FeeRate) 
                 offer: offer(open, funding, fee_rate),
             });
         }
-        None => turn.duties.extend(pass(turn.sight, turn.keys.id, open)),
+        None => turn.duties.extend(pass(turn.sight, turn.keys.id, open.id, open.batch)),
     }
 }
 
 /// Hands a batch on, if it is this operator's alone and so would otherwise lose a block.
-pub(super) fn pass(sight: &Sight, me: OperatorId, open: OpenBatch) -> Option<Duty> {
-    let action = BridgeAction::Pass { batch: open.id };
-    let is_exclusive = open.batch.assigned == Some(me) && open.batch.made >= sight.state.tip();
+pub(super) fn pass(sight: &Sight, me: OperatorId, id: BatchId, batch: &Batch) -> Option<Duty> {
+    let action = BridgeAction::Pass { batch: id };
+    let is_exclusive = batch.assigned == Some(me) && batch.made >= sight.state.tip();
     (is_exclusive && !sight.pending.contains(&action)).then_some(Duty::Request(action))
 }
