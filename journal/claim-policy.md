@@ -76,7 +76,8 @@ size and count, no full branch has that value, and a scan of Keelchain finds it 
 
 ## What is left
 
-- A higher fee for a Release needs Quay's approval. If a Claim is mined alone while fees jump and Quay is down for all of
-  `release_blocks`, the operator loses the stake. A child of the Release could add the fee without Quay.
+- A higher Release needs Quay's approval, so when Quay is silent a child adds the fee instead. But seals are kept only
+  in memory. If a Claim is mined alone, and Keelchain and the operator both restart while Quay is down for all of
+  `release_blocks`, the operator loses the stake.
 - Quay keeps a Merge's id but not the Merge. An operator that restarts asks for another, and if the first is mined after
   all, the credit becomes coins on Quay. Nothing is lost, but the operator doesn't withdraw them by itself.

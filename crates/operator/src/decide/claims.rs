@@ -5,12 +5,12 @@ use std::collections::BTreeMap;
 use bitcoin::{FeeRate, OutPoint};
 use graph::{Claimant, Draft, Release};
 use ledger::bridge::{Approval, BridgeAction, Lot, LotId, LotStatus, Reservation};
-use params::Height;
+use params::{DUST_VALUE, Height};
 
 use super::{
     Duty, SeedStatus,
     bumps::Bumps,
-    fees::{LEISURELY, Ladder, replacing, scale},
+    fees::{LEISURELY, Ladder, fee_at, replacing, scale},
     turn::{Outcome, Turn, report},
     wallet::first_input,
 };
@@ -20,6 +20,9 @@ use super::{
 const URGENT: Ladder = Ladder { calm_blocks: 0, step_percent: 200, steps_max: 7 };
 /// Quay approves 32 Releases a claim. The rest are kept for when there is a deadline.
 const LEISURELY_RELEASES_MAX: usize = 16;
+const RELEASE_CHANGE_VOUT: u32 = Release::RECEIPT_VOUT + 1;
+/// One coin in, and one out.
+const CHILD_VBYTES: u64 = 111;
 
 /// The block since which each claim has been waiting for its branches, or for its Claim.
 #[derive(Debug, Default)]
@@ -76,7 +79,23 @@ fn claim(
     }
     let Some((change, release)) = best else { return Ok(()) };
     let draft = release.draft(state.context(lot.signers.roster)?, &graph)?;
+    // A higher Release was due a block ago, so Quay isn't answering.
+    if claim.is_none()
+        && release.fee_rate < URGENT.needed(going, waited_blocks.saturating_sub(1))
+        && waited_blocks > 1
+    {
+        report("child", push_with_child(turn, &draft, URGENT.bid(going, waited_blocks)));
+    }
     turn.send_sealed(Approval::Release { lot: id, txid: change.outpoint.txid }, draft, claim)
+}
+
+/// Raises a waiting Release's fee out of its change, which needs no new seal.
+fn push_with_child(turn: &mut Turn, release: &Draft, fee_rate: FeeRate) -> Outcome {
+    let wallet = turn.context().wallet(turn.keys.id)?;
+    let change = release.coin(RELEASE_CHANGE_VOUT).ok_or(graph::Error::Empty("change output"))?;
+    let fee = fee_at(fee_rate, release.vbytes() + CHILD_VBYTES);
+    let rest = change.value.checked_sub(fee).unwrap_or_default().max(DUST_VALUE);
+    turn.send(Draft::v3(vec![wallet.spend(change)], vec![wallet.holding(rest)])?)
 }
 
 fn ask_again(

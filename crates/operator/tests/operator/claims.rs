@@ -1,4 +1,4 @@
-use bitcoin::{Amount, SignedAmount};
+use bitcoin::{Amount, OutPoint, SignedAmount, Txid};
 use graph::{Claimant, OperatorId};
 use keelchain::{Reorg, Strangers};
 use ledger::bridge::{BridgeAction, LotId, LotStatus, Member};
@@ -23,6 +23,22 @@ impl Crew {
         let (&id, _) = lots.find(|(_, it)| matches!(it.status, LotStatus::Reserved(_))).unwrap();
         drop(lots);
         (crew, id)
+    }
+
+    /// An enemy pays the miner to take the Claim alone, just as fees jump. Returns the ticket, and
+    /// the Release that is left in the mempool.
+    fn with_claim_mined_alone() -> (Self, OutPoint, Txid) {
+        let (mut crew, lot) = Self::claiming();
+        crew.work();
+        let graph = crew.graph(lot);
+        let release = crew.waiting_spender(graph.ticket().outpoint).unwrap();
+        let keelchain = &mut crew.world.keelchain;
+        keelchain.prioritise(graph.claim().txid(), SignedAmount::from_sat(100_000)).unwrap();
+        keelchain.set_strangers(Strangers::new(1.2, 10.0).unwrap());
+        crew.world.mine(1);
+        assert!(crew.world.keelchain.chain().transaction(&graph.claim().txid()).is_some());
+        assert_eq!(crew.mined_spender(graph.ticket().outpoint), None);
+        (crew, graph.ticket().outpoint, release.compute_txid())
     }
 
     fn assert_repaid(&self, lot: LotId) {
@@ -106,19 +122,17 @@ fn no_claim_is_sent_without_its_sealed_release() {
 
 #[test]
 fn a_release_left_behind_by_its_claim_is_bumped_in_long_before_the_challenge() {
-    let (mut crew, lot) = Crew::claiming();
-    crew.work();
-    let graph = crew.graph(lot);
-    let release = crew.waiting_spender(graph.ticket().outpoint).unwrap();
-    // An enemy pays the miner to take the Claim alone, just as fees jump.
-    let keelchain = &mut crew.world.keelchain;
-    keelchain.prioritise(graph.claim().txid(), SignedAmount::from_sat(100_000)).unwrap();
-    keelchain.set_strangers(Strangers::new(1.2, 10.0).unwrap());
-    crew.world.mine(1);
-    assert!(crew.world.keelchain.chain().transaction(&graph.claim().txid()).is_some());
-    assert_eq!(crew.mined_spender(graph.ticket().outpoint), None);
+    let (mut crew, ticket, release) = Crew::with_claim_mined_alone();
     crew.run(1);
-    assert_ne!(crew.mined_spender(graph.ticket().outpoint).unwrap(), release.compute_txid());
+    assert_ne!(crew.mined_spender(ticket).unwrap(), release);
+}
+
+#[test]
+fn a_release_left_behind_while_quay_is_silent_is_pushed_in_by_a_child() {
+    let (mut crew, ticket, release) = Crew::with_claim_mined_alone();
+    crew.stale = Some(crew.world.state.clone());
+    crew.run(2);
+    assert_eq!(crew.mined_spender(ticket), Some(release));
 }
 
 #[test]
