@@ -24,6 +24,7 @@ pub const NUMBERS: &[&str] = &[
     "withdrawals_offered",
     "withdrawals_paid",
     "withdrawals_reclaimed",
+    "withdrawals_late_excused",
     "honest_requests_refused",
     "unfinished",
     "crossings",

@@ -45,7 +45,9 @@ pub fn check(folder: &Path) -> anyhow::Result<Findings> {
     books.replay(folder, &mut found)?;
     let vault = Vault::check(&books, &mut found);
     checks::check_deposits(&books, &mut found);
-    checks::check_withdrawals(&books, &vault, &mut found);
+    let excused = checks::check_withdrawals(&books, &vault, &mut found);
     let answers = Answers::check(folder, &books, &mut found)?;
-    Ok(found.conclude(Numbers::measure(&books, &vault, answers)))
+    let mut numbers = Numbers::measure(&books, &vault, answers);
+    numbers.set_count("withdrawals_late_excused", excused);
+    Ok(found.conclude(numbers))
 }

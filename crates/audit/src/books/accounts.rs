@@ -29,6 +29,8 @@ pub struct Accounts {
     changed: Vec<AccountIndex>,
     /// Each holding after each block that changed it. It is sorted when the books close.
     journal: Vec<(AccountIndex, u32, Holding)>,
+    /// Where each account's lines then begin, and where the last one's end.
+    starts: Vec<u32>,
 }
 
 impl Accounts {
@@ -81,6 +83,9 @@ impl Accounts {
 
     pub fn close(&mut self) {
         self.journal.sort_unstable_by_key(|(index, height, _)| (*index, *height));
+        self.starts = vec![0; self.now.len() + 1];
+        self.journal.iter().for_each(|(index, ..)| self.starts[index.0 as usize + 1] += 1);
+        (1..self.starts.len()).for_each(|nth| self.starts[nth] += self.starts[nth - 1]);
     }
 
     /// What an account held after a block, once the books are closed.
@@ -94,12 +99,13 @@ impl Accounts {
         held.filter(|holding| holding.balance.is_positive()).count()
     }
 
-    fn held(&self, index: AccountIndex, height: Height) -> Holding {
-        let end = self.journal.partition_point(|it| (it.0, u64::from(it.1)) <= (index, height.0));
-        match self.journal[..end].last() {
-            Some((owner, _, holding)) if *owner == index => *holding,
-            _ => {
-                let balance = self.opening.get(index.0 as usize).copied().unwrap_or_default();
+    fn held(&self, AccountIndex(index): AccountIndex, height: Height) -> Holding {
+        let index = index as usize;
+        let lines = &self.journal[self.starts[index] as usize..self.starts[index + 1] as usize];
+        match lines[..lines.partition_point(|(_, at, _)| u64::from(*at) <= height.0)].last() {
+            Some((.., holding)) => *holding,
+            None => {
+                let balance = self.opening.get(index).copied().unwrap_or_default();
                 Holding { balance, due: SignedAmount::ZERO }
             }
         }

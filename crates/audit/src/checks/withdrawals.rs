@@ -13,8 +13,10 @@ use crate::units::signed;
 
 const PAYOUT_BLOCKS: u32 = Params::PAYOUT_BLOCKS as u32;
 
-pub fn check_withdrawals(books: &Books, vault: &Vault, found: &mut Violations) {
-    let (chain, mut backlogs) = (books.chain, HashMap::new());
+/// Returns how many were late when the two hours were not promised.
+pub fn check_withdrawals(books: &Books, vault: &Vault, found: &mut Violations) -> usize {
+    let mut excused = 0;
+    let (chain, mut batches) = (books.chain, HashMap::new());
     for (id, part) in (0..).map(WithdrawalId).zip(&books.withdrawals.parts) {
         let mut report = |what: &str| found.add(Promise::Paid, format!("withdrawal {id} {what}"));
         let paid = paid_at(books, part);
@@ -30,12 +32,15 @@ pub fn check_withdrawals(books: &Books, vault: &Vault, found: &mut Violations) {
         if deadline > chain.height() || paid.is_some_and(|height| height <= deadline) {
             continue;
         }
-        let backlog = *backlogs.entry(deadline).or_insert_with(|| backlog_at(books, deadline));
-        if was_promised(books, vault, (from_ms, deadline), backlog) {
+        let batch = *batches.entry(deadline).or_insert_with(|| largest_batch_at(books, deadline));
+        if was_promised(books, vault, (from_ms, deadline), batch) {
             let paid = paid.map_or("never paid".into(), |height| format!("paid in {height}"));
             report(&format!("was due by Keelchain block {deadline}, and was {paid}"));
+        } else {
+            excused += 1;
         }
     }
+    excused
 }
 
 fn paid_at(books: &Books, part: &Part) -> Option<u32> {
@@ -48,12 +53,14 @@ fn deadline_of(books: &Books, part: &Part) -> (u64, u32) {
     (from_ms, books.chain.height_at(from_ms) + PAYOUT_BLOCKS)
 }
 
-/// All that was asked for and unpaid at a height: the most that one batch could have held.
-fn backlog_at(books: &Books, height: u32) -> Amount {
-    let asked = books.withdrawals.parts.iter();
-    let asked = asked.take_while(|part| deadline_of(books, part).1 <= height + PAYOUT_BLOCKS);
-    let unpaid = asked.filter(|part| paid_at(books, part).is_none_or(|paid| paid > height));
-    unpaid.map(|part| part.amount).sum()
+/// The most that one batch could have held, of what was asked for and unpaid at a height.
+fn largest_batch_at(books: &Books, height: u32) -> Amount {
+    let (parts, most) = (&books.withdrawals.parts, books.founding.settings.batch_max);
+    let asked = parts.partition_point(|it| deadline_of(books, it).1 <= height + PAYOUT_BLOCKS);
+    let is_unpaid = |part: &&Part| paid_at(books, part).is_none_or(|paid| paid > height);
+    let mut unpaid = parts[..asked].iter().rev().filter(is_unpaid);
+    let add = |total: Amount, part: &Part| Some(total + part.amount).filter(|it| *it < most);
+    unpaid.try_fold(Amount::ZERO, add).unwrap_or(most)
 }
 
 /// Whether, from confirmation to deadline, Quay had a quorum and one operator was honest, running,
@@ -62,17 +69,16 @@ fn was_promised(
     books: &Books,
     vault: &Vault,
     (from_ms, deadline): (u64, u32),
-    backlog: Amount,
+    batch: Amount,
 ) -> bool {
     let (chain, founding, faults) = (books.chain, books.founding, &books.notes.faults);
     let blocks = || (deadline - PAYOUT_BLOCKS..=deadline).filter_map(|height| chain.at(height));
     let span_ms = from_ms..=blocks().next_back().map_or(from_ms, |last| chain[last].connected_ms);
-    let batch = signed(backlog.min(founding.settings.batch_max));
     faults.has_quorum(founding.network.sequencers.len(), span_ms.clone())
         && founding.operators.keys().any(|operator| {
             let is_ejected = books.slashings.contains_key(operator) && !faults.is_honest(*operator);
             let has_coins = |block| {
-                vault.after(block).wallets.get(operator).is_some_and(|coins| *coins > batch)
+                vault.after(block).wallets.get(operator).is_some_and(|coins| *coins > signed(batch))
             };
             !is_ejected && faults.is_sound(*operator, span_ms.clone()) && blocks().all(has_coins)
         })

@@ -140,6 +140,7 @@ fn promise_3_is_excused_only_by_no_quorum_or_no_able_operator() {
     for (role, victims, kind, is_excused) in faults {
         let findings = late().with_fault(role, victims, kind.clone()).audit();
         assert_eq!(findings.count(Paid) == 0, is_excused, "{role} {victims:?} {kind:?}");
+        assert_numbers(&findings, &[("withdrawals_late_excused", u8::from(is_excused).into())]);
     }
 }
 
