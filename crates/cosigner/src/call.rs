@@ -23,6 +23,19 @@ pub enum Call {
     Seal(Approval),
 }
 
+impl Call {
+    /// The plan that it is about, if any.
+    pub fn plan(&self) -> Option<PlanId> {
+        match *self {
+            Self::Nonces { plan, .. }
+            | Self::Shares { plan, .. }
+            | Self::Rescue { plan }
+            | Self::Seal(Approval::Sweep { plan }) => Some(plan),
+            Self::Heartbeat | Self::Seal(_) => None,
+        }
+    }
+}
+
 /// The answer to the [`Call`] of the same name.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {

@@ -62,9 +62,9 @@ impl Desk {
         }
         let (cosigner, feed) = (self.cosigner.clone(), self.feed.clone());
         // A heartbeat must not queue behind graphs, or a busy signer would pass for a dead one.
-        let is_slight = call == Call::Heartbeat;
+        let (is_slight, plan) = (call == Call::Heartbeat, call.plan());
         let answer = move || cosigner.answer(head.state(), &feed, caller, &call);
-        if is_slight { answer() } else { self.workers.run(answer).await }
+        if is_slight { answer() } else { self.workers.run(plan, answer).await }
     }
 
     async fn catch_up(&self, height: Height) -> Result<Head, Refusal> {

@@ -1,27 +1,72 @@
 //! Curve arithmetic, kept off the threads that carry votes and calls.
 
-use std::{num::NonZeroUsize, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    num::NonZeroUsize,
+    panic::{AssertUnwindSafe, catch_unwind, resume_unwind},
+    sync::Arc,
+};
 
-use tokio::sync::Semaphore;
+use ledger::bridge::PlanId;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
 
-/// Runs a few jobs at a time, in the order that they came. Clones share the threads.
+/// Runs a few jobs at a time. Clones share the threads. Each queued job has a caller waiting, so
+/// whatever bounds the callers bounds the queue.
 #[derive(Clone)]
-pub struct Workers(Arc<Semaphore>);
+pub struct Workers(Arc<Mutex<Queue>>);
+
+type Job = Box<dyn FnOnce() + Send>;
+
+struct Queue {
+    idle_threads: usize,
+    arrivals: u64,
+    jobs: BTreeMap<(Option<PlanId>, u64), Job>,
+}
 
 impl Workers {
     /// At most `threads` jobs run at once.
     pub fn new(threads: NonZeroUsize) -> Self {
-        Self(Arc::new(Semaphore::new(threads.get())))
+        let queue = Queue { idle_threads: threads.get(), arrivals: 0, jobs: BTreeMap::new() };
+        Self(Arc::new(Mutex::new(queue)))
     }
 
-    /// A job that is dropped before its turn never runs.
-    pub async fn run<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
-        let turn = self.0.clone().acquire_owned().await.expect("the semaphore is never closed");
-        let running = tokio::task::spawn_blocking(move || {
-            let _turn = turn;
-            job()
+    /// Jobs for no plan go first, then the oldest plan's. Every node keeps that order, so under
+    /// load plans finish one after another, and not all at the end or never.
+    pub async fn run<T: Send + 'static>(
+        &self,
+        plan: Option<PlanId>,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let (sender, result) = oneshot::channel();
+        self.push(plan, move || {
+            if !sender.is_closed() {
+                let _caller_left = sender.send(catch_unwind(AssertUnwindSafe(job)));
+            }
         });
-        joined(running).await
+        let result = result.await.expect("a job stays queued until it runs, and then it answers");
+        result.unwrap_or_else(|panic| resume_unwind(panic))
+    }
+
+    fn push(&self, plan: Option<PlanId>, job: impl FnOnce() + Send + 'static) {
+        let mut queue = self.0.lock();
+        queue.arrivals += 1;
+        let place = (plan, queue.arrivals);
+        queue.jobs.insert(place, Box::new(job));
+        if queue.idle_threads > 0 {
+            queue.idle_threads -= 1;
+            let workers = self.clone();
+            tokio::task::spawn_blocking(move || {
+                std::iter::from_fn(|| workers.next_or_idle()).for_each(|job| job());
+            });
+        }
+    }
+
+    fn next_or_idle(&self) -> Option<Job> {
+        let mut queue = self.0.lock();
+        let next = queue.jobs.pop_first();
+        queue.idle_threads += usize::from(next.is_none());
+        next.map(|(_, job)| job)
     }
 }
 
@@ -29,7 +74,7 @@ impl Workers {
 pub(crate) async fn joined<T>(task: tokio::task::JoinHandle<T>) -> T {
     match task.await.map_err(|error| error.try_into_panic()) {
         Ok(result) => result,
-        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        Err(Ok(panic)) => resume_unwind(panic),
         Err(Err(_cancelled)) => std::future::pending().await,
     }
 }

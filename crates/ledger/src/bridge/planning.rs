@@ -24,6 +24,8 @@ const RETRY_FEE_PERCENT: u64 = 150;
 const FEE_PERCENT_MAX: u64 = 400;
 /// The share of a plan's time that each further lot adds.
 const LOTS_PER_DEADLINE: u64 = 8;
+/// And each plan ahead of it, since signers take the oldest first.
+const PLANS_PER_DEADLINE: u64 = 32;
 
 /// Deposits chosen for one Sweep.
 #[derive(Default)]
@@ -37,8 +39,7 @@ struct Pool {
 impl Step<'_> {
     /// Plans the oldest deposits first, and never waits for a Sweep to fill.
     pub(super) fn plan_sweeps(&mut self) {
-        let is_signing = |(_, stage): &(_, &Stage)| matches!(stage, Stage::Signing { .. });
-        let signing = self.open_plans.iter().filter(is_signing).count();
+        let signing = self.plans_being_signed();
         let room = (self.settings().signing_plans_max as usize).saturating_sub(signing);
         if self.unplanned.is_empty() || room == 0 {
             return;
@@ -136,7 +137,8 @@ impl Step<'_> {
             self.harbours.update(&coin.outpoint, |harbour| harbour.plans.push(id));
         }
         let signing_ms = self.settings().signing_ms;
-        let extra_ms = signing_ms * (lots.len() as u64 - 1) / LOTS_PER_DEADLINE;
+        let extra_ms = signing_ms * (lots.len() as u64 - 1) / LOTS_PER_DEADLINE
+            + signing_ms * self.plans_being_signed() as u64 / PLANS_PER_DEADLINE;
         let until_ms = self.slot.time_ms.saturating_add(signing_ms + extra_ms);
         self.open_plans.insert(id, Stage::Signing { until_ms });
         let signers = signers.clone();
@@ -148,6 +150,10 @@ impl Step<'_> {
 }
 
 impl State {
+    fn plans_being_signed(&self) -> usize {
+        self.open_plans.iter().filter(|(_, stage)| matches!(stage, Stage::Signing { .. })).count()
+    }
+
     /// How these signers would sweep a deposit, the rate that it needs and the size of its input;
     /// nothing if they can't, or if fees are too high for it just now.
     fn sweepable(

@@ -55,7 +55,8 @@ pub(super) async fn sign(
 ) -> anyhow::Result<Transaction> {
     let plan = head.state().plans.get(&id).cloned().ok_or(cosigner::Refusal::NotBeingSigned)?;
     let (state, drafted) = (head.clone(), plan.clone());
-    let sweep = bridge.desk.workers.run(move || state.state().sweep_draft(&drafted)).await?;
+    let sweep =
+        bridge.desk.workers.run(Some(id), move || state.state().sweep_draft(&drafted)).await?;
     Signing { bridge, id, plan, head, sweep: Arc::new(sweep) }.run().await
 }
 
@@ -177,7 +178,7 @@ impl Signing {
             bridge.strain.lock().record(wall.elapsed(), cpu.elapsed());
             result
         };
-        self.bridge.desk.workers.run(timed).await
+        self.bridge.desk.workers.run(Some(self.id), timed).await
     }
 
     async fn or_blame<T>(&self, result: Result<T, Vec<Member>>) -> T {
