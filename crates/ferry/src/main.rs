@@ -27,6 +27,7 @@ enum Cli {
     /// Deposit, send and withdraw coins.
     Wallet(wallet::cli::Arguments),
     Bench(harness::bench::Bench),
+    Host(harness::cluster::Host),
     /// Check the five promises against the record of a run. Exits 1 if one broke or work is
     /// unfinished, and 2 if the record can't be judged.
     Audit(audit::Arguments),
@@ -58,6 +59,7 @@ fn main() -> anyhow::Result<ExitCode> {
         }
         Cli::Bench(bench) => return Ok(bench.main()),
         Cli::Audit(arguments) => return audit::run(&arguments),
+        Cli::Host(host) => host.main(),
         Cli::Cheat(node) => node.main(),
         Cli::QuayBench(bench) => bench.main(),
     }?;

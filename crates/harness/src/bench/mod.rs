@@ -20,6 +20,7 @@ pub use run::Run;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::bridge::Override;
+use crate::cluster::HostList;
 use crate::scenario::Scenario;
 
 const UNUSABLE_FILE: u8 = 2;
@@ -50,6 +51,9 @@ pub struct Bench {
     /// Leave the nodes' data folders in place, as well as their logs
     #[arg(long)]
     keep_disks: bool,
+    /// Run the nodes on the machines that this file lists; see config/hosts.toml
+    #[arg(long, value_name = "FILE")]
+    hosts: Option<PathBuf>,
 }
 
 impl Bench {
@@ -82,7 +86,11 @@ impl Bench {
         scenario.seed = self.seed.unwrap_or(scenario.seed);
         let name = self.scenario.file_stem().unwrap_or_default();
         let folder = self.out.clone().unwrap_or_else(|| Path::new(".ferry/bench").join(name));
-        Ok((Run::new(scenario, &self.set)?.keeping_disks(self.keep_disks), folder))
+        let run = Run::new(scenario, &self.set)?.keeping_disks(self.keep_disks);
+        match &self.hosts {
+            Some(file) => Ok((run.on_hosts(HostList::load(file)?)?, folder)),
+            None => Ok((run, folder)),
+        }
     }
 
     /// Each run gets a folder of its own, and the report of the best is copied beside them.

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Instant;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use audit::record::{Entry, Recorder, Start};
 use bitcoin::Amount;
 use graph::Claimant;
@@ -18,7 +18,7 @@ use super::meter::{self, Meter};
 use super::report::{self, Measured, Report};
 use crate::bridge::{Blueprint, Bridge, Override};
 use crate::cheats::{self, Corruptible};
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, HostList};
 use crate::scenario::{Role, Scenario};
 
 const CLUSTER_FOLDER: &str = "cluster";
@@ -36,6 +36,7 @@ pub struct Run {
     plan: Plan,
     may_give_up: bool,
     keeps_disks: bool,
+    hosts: Option<HostList>,
 }
 
 impl Run {
@@ -43,7 +44,7 @@ impl Run {
     pub fn new(scenario: Scenario, overrides: &[Override]) -> anyhow::Result<Self> {
         let (blueprint, plan) = (scenario.blueprint(overrides)?, Plan::draw(&scenario)?);
         report::check_limits(&scenario, &blueprint)?;
-        Ok(Self { scenario, blueprint, plan, may_give_up: false, keeps_disks: false })
+        Ok(Self { scenario, blueprint, plan, may_give_up: false, keeps_disks: false, hosts: None })
     }
 
     /// The same run with every rate multiplied by `load`.
@@ -64,16 +65,29 @@ impl Run {
         Self { keeps_disks, ..self }
     }
 
+    /// The same run, with its nodes on other machines.
+    pub fn on_hosts(self, hosts: HostList) -> anyhow::Result<Self> {
+        ensure!(
+            self.scenario.faults.iter().all(|fault| fault.victims.role().is_none()),
+            "with --hosts only `reorg` and `fees` can be played; do other faults to the machines"
+        );
+        Ok(Self { hosts: Some(hosts), ..self })
+    }
+
     /// Plays the scenario on nodes that run `program`, and audits it. `folder` gets the record, the
     /// report and the nodes' logs. It needs a runtime with several threads.
     pub async fn play(self, program: &Path, folder: &Path) -> anyhow::Result<Report> {
-        let Self { scenario, mut blueprint, plan, may_give_up, keeps_disks } = self;
+        let Self { scenario, mut blueprint, plan, may_give_up, keeps_disks, hosts } = self;
         let demand = Demand::draw(&scenario, &blueprint.settings);
         blueprint.deposits = demand.coins.len() as u64;
         blueprint.inflow = demand.coins.iter().map(|coin| coin.value).sum::<Amount>();
 
         let began = Instant::now();
         let cluster = fresh_cluster(program.into(), folder, &plan)?.keeping_disks(keeps_disks);
+        let cluster = match hosts {
+            Some(hosts) => cluster.with_hosts(hosts)?,
+            None => cluster,
+        };
         let (bridge, coins) = Bridge::found(cluster, blueprint, &demand.coins).await?;
         eprintln!("founded after {:.1?}", began.elapsed());
         let (bridge, recorder) = (Arc::new(bridge), Arc::new(Recorder::create(folder)?));
@@ -82,6 +96,7 @@ impl Run {
         bridge.start_nodes().await?;
         eprintln!("{} nodes ready after {:.1?}", bridge.cluster.nodes().len(), began.elapsed());
 
+        bridge.cluster.hear_hosts().await;
         let meter = Meter::start(&bridge.cluster);
         bridge.start_mining().await?;
         let clock = Clock::start(scenario.block(), plan.lead_in_blocks());
@@ -116,7 +131,7 @@ impl Run {
         let crash = bridge.cluster.check_none_crashed().err();
         let history = chronicle.finish(&bridge, users.quay_height()).await?;
         recorder.finish().context("can't write the record")?;
-        bridge.cluster.kill(&bridge.cluster.nodes());
+        bridge.cluster.stop().await;
 
         let pace = meter::pace(&history, at_ms..clock.ms_at(blocks.into()));
         let (faults, unfunded) = (faults.counts(), users.unfunded());

@@ -41,7 +41,7 @@ pub(super) fn add_keelchain(
     blueprint: &Blueprint,
 ) -> anyhow::Result<SocketAddr> {
     let config = keelchain::Config {
-        rpc: cluster.new_address()?,
+        rpc: cluster.new_address_of(KEELCHAIN_NODE)?,
         control: cluster.new_address()?,
         data: Some(DATA_FOLDER.into()),
         spacing: keelchain::Spacing::OnDemand,
@@ -151,7 +151,7 @@ impl<'a> Layout<'a> {
             key_file: KEY_FILE.into(),
             network_file: shared(PUBLIC_FILE),
             data_dir: DATA_FOLDER.into(),
-            listen: self.cluster.new_address()?,
+            listen: self.cluster.new_address_of(id)?,
             keelchain_url: self.keelchain_url(id)?,
             quay_urls: self.urls(id, &sources.concat())?,
             mirror_one_in,
@@ -182,7 +182,7 @@ fn addresses<'a>(
     cluster: &Cluster,
     ids: impl IntoIterator<Item = &'a NodeId>,
 ) -> anyhow::Result<BTreeMap<NodeId, SocketAddr>> {
-    ids.into_iter().map(|id| Ok((*id, cluster.new_address()?))).collect()
+    ids.into_iter().map(|id| Ok((*id, cluster.new_address_of(*id)?))).collect()
 }
 
 /// A file in the cluster's folder, as seen from a node's.

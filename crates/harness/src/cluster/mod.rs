@@ -1,9 +1,10 @@
-//! Nodes as child processes on one machine: their files, addresses, lives and links.
+//! Nodes as child processes: their files, addresses, lives and links.
 //!
 //! Each node has a folder `<role>-<index>` with its `config.toml`, `key`, `log` and `data`.
 
 mod addresses;
 mod disk;
+mod hosts;
 mod links;
 mod member;
 mod process;
@@ -17,6 +18,8 @@ use std::time::{Duration, Instant};
 use addresses::Addresses;
 use anyhow::{Context, bail};
 pub use disk::Disk;
+use hosts::{Depot, Vitals};
+pub use hosts::{Host, HostList};
 pub use links::{LinkFault, Links};
 use member::{CONFIG_FILE, Member};
 pub use member::{DATA_FOLDER, KEY_FILE, NodeId};
@@ -39,6 +42,8 @@ pub struct Cluster {
     links: Option<Links>,
     /// The nodes whose links have proxies, if not all.
     proxied: Option<BTreeSet<NodeId>>,
+    /// Serves the nodes that run on other machines.
+    depot: Option<Depot>,
     keeps_disks: bool,
     addresses: Addresses,
     http: reqwest::Client,
@@ -55,6 +60,7 @@ impl Cluster {
             members: RwLock::default(),
             links: None,
             proxied: None,
+            depot: None,
             keeps_disks: true,
             addresses: Addresses::claim()?,
             http: reqwest::Client::builder()
@@ -75,6 +81,27 @@ impl Cluster {
     pub fn with_links_of(mut self, nodes: BTreeSet<NodeId>) -> anyhow::Result<Self> {
         self.proxied = Some(nodes);
         self.with_links()
+    }
+
+    /// Spreads the nodes over other machines. Those can only be started, once, and looked at.
+    pub fn with_hosts(mut self, list: HostList) -> anyhow::Result<Self> {
+        self.depot = Some(Depot::open(list, &self.folder)?);
+        Ok(self)
+    }
+
+    /// Waits for fresh figures of the nodes on other machines, if there are any.
+    pub async fn hear_hosts(&self) {
+        if let Some(depot) = &self.depot {
+            depot.hear().await;
+        }
+    }
+
+    /// Ends every node, on this machine and on the others.
+    pub async fn stop(&self) {
+        self.kill(&self.nodes());
+        if let Some(depot) = &self.depot {
+            depot.close().await;
+        }
     }
 
     /// Whether the nodes' disks, which can take gigabytes, outlast the cluster. Logs always do.
@@ -104,6 +131,11 @@ impl Cluster {
         self.addresses.next()
     }
 
+    /// A fresh address for `id` to listen on, which nodes on other machines can reach too.
+    pub fn new_address_of(&self, id: NodeId) -> anyhow::Result<SocketAddr> {
+        self.depot.as_ref().map_or_else(|| self.new_address(), |depot| depot.new_address(id))
+    }
+
     /// The address that `from` must dial to reach `to`, which listens at `target`.
     pub fn route(
         &self,
@@ -131,7 +163,8 @@ impl Cluster {
         std::fs::create_dir_all(folder.join(DATA_FOLDER))?;
         secret.save(&folder.join(KEY_FILE))?;
         std::fs::write(folder.join(CONFIG_FILE), toml::to_string(config)?)?;
-        self.members.write().insert(id, Arc::new(Mutex::new(Member::new(id, folder, http))));
+        self.adopt(id, http);
+        self.depot.iter().for_each(|depot| depot.add(id, http));
         Ok(())
     }
 
@@ -168,7 +201,8 @@ impl Cluster {
 
     /// Starts nodes on the given kind of disk, killing first any that still run.
     pub fn start(&self, ids: &[NodeId], disk: Disk) -> anyhow::Result<()> {
-        ids.iter().try_for_each(|&id| {
+        let is_away = |id| self.depot.as_ref().is_some_and(|depot| depot.start(id));
+        ids.iter().filter(|&&id| !is_away(id)).try_for_each(|&id| {
             self.member(id)
                 .lock()
                 .start(&self.program, disk)
@@ -199,7 +233,7 @@ impl Cluster {
 
     /// Whether a node's process exists, paused or not.
     pub fn is_running(&self, id: NodeId) -> bool {
-        self.member(id).lock().is_running()
+        self.away(id).map_or_else(|| self.member(id).lock().is_running(), |it| it.is_running)
     }
 
     /// Fails if a node has ended without being killed, and shows the end of its log.
@@ -209,7 +243,7 @@ impl Cluster {
 
     /// What a node has used, over all of its lives.
     pub fn usage(&self, id: NodeId) -> Usage {
-        self.member(id).lock().usage()
+        self.away(id).map_or_else(|| self.member(id).lock().usage(), |it| it.usage)
     }
 
     /// What a node has logged, over all of its lives.
@@ -219,7 +253,8 @@ impl Cluster {
 
     /// The size of a node's data folder.
     pub fn disk_bytes(&self, id: NodeId) -> u64 {
-        disk::size_bytes(&self.folder_of(id).join(DATA_FOLDER))
+        let here = || disk::size_bytes(&self.folder_of(id).join(DATA_FOLDER));
+        self.away(id).map_or_else(here, |it| it.disk_bytes)
     }
 
     /// What a node says at `/health`, ready or not.
@@ -253,7 +288,7 @@ impl Cluster {
     }
 
     fn check_not_crashed(&self, id: NodeId) -> anyhow::Result<()> {
-        match self.member(id).lock().crash() {
+        match self.away(id).map_or_else(|| self.member(id).lock().crash(), |it| it.crash) {
             Some(crash) => bail!("{id} ended by itself with {crash}"),
             None => Ok(()),
         }
@@ -261,6 +296,17 @@ impl Cluster {
 
     fn signal(&self, ids: &[NodeId], signal: Signal) -> anyhow::Result<()> {
         Ok(ids.iter().try_for_each(|&id| self.member(id).lock().signal(signal))?)
+    }
+
+    /// Takes on a node whose files are in place.
+    fn adopt(&self, id: NodeId, http: SocketAddr) {
+        let member = Member::new(id, self.folder_of(id), http);
+        self.members.write().insert(id, Arc::new(Mutex::new(member)));
+    }
+
+    /// How a node fares, if it is on another machine.
+    fn away(&self, id: NodeId) -> Option<Vitals> {
+        self.depot.as_ref()?.vitals(id)
     }
 
     fn member(&self, id: NodeId) -> Arc<Mutex<Member>> {

@@ -26,7 +26,7 @@ static PARENT_THREAD: LazyLock<mpsc::SyncSender<Order>> = LazyLock::new(|| {
 });
 
 /// What a node has used of the machine.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Usage {
     /// Time on a core, in user space and in the kernel.
     pub cpu: Duration,
