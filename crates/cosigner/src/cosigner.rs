@@ -22,6 +22,7 @@ type Derived<T> = OnceLock<Result<T, Refusal>>;
 /// which bounds its memory.
 pub struct Cosigner {
     me: Identity,
+    entropy: Box<dyn Fn() -> [u8; 32] + Send + Sync>,
     plans: Mutex<BTreeMap<PlanId, Arc<Derived<Arc<Work>>>>>,
 }
 
@@ -43,7 +44,15 @@ struct Progress {
 impl Cosigner {
     /// A signer that remembers nothing, as after any start.
     pub fn new(me: Identity) -> Self {
-        Self { me, plans: Mutex::default() }
+        Self::with_entropy(me, signing::entropy)
+    }
+
+    /// The same, for a simulation that must replay; see [`Batch::begin_with`].
+    pub fn with_entropy(
+        me: Identity,
+        entropy: impl Fn() -> [u8; 32] + Send + Sync + 'static,
+    ) -> Self {
+        Self { me, entropy: Box::new(entropy), plans: Mutex::default() }
     }
 
     /// `state` must be confirmed, `caller` authenticated, and the [funding](checks::funding) of a
@@ -62,7 +71,7 @@ impl Cosigner {
                 let work = self.work_as_signer(state, caller, *plan)?;
                 let batch = work.batch(state, *part)?;
                 let mut session = work.progress(*part)?.session.lock();
-                Ok(Answer::Nonces(session.nonces(batch, &self.me.keypair)?))
+                Ok(Answer::Nonces(session.nonces(batch, &self.me.keypair, &self.entropy)?))
             }
             Call::Shares { plan, part, nonces } => {
                 let work = self.work_as_signer(state, caller, *plan)?;

@@ -10,10 +10,12 @@
 //!
 //! `journal/signing-rounds.md` says why the rounds have this shape.
 
+pub mod attendance;
 mod call;
 pub mod checks;
 mod cosigner;
 mod desk;
+pub mod duties;
 mod envelope;
 mod feed;
 mod part;

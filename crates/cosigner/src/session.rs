@@ -14,11 +14,16 @@ pub(crate) struct Session {
 }
 
 impl Session {
-    pub(crate) fn nonces(&mut self, batch: &Batch, keypair: &Keypair) -> Result<Nonces, Refusal> {
+    pub(crate) fn nonces(
+        &mut self,
+        batch: &Batch,
+        keypair: &Keypair,
+        entropy: impl Fn() -> [u8; 32],
+    ) -> Result<Nonces, Refusal> {
         if let Some(public) = &self.public {
             return Ok(public.clone());
         }
-        let (secret, public) = batch.begin(keypair)?;
+        let (secret, public) = batch.begin_with(keypair, entropy)?;
         (self.secret, self.public) = (Some(secret), Some(public.clone()));
         Ok(public)
     }

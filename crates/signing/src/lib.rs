@@ -29,7 +29,7 @@ pub use aggregator::Aggregator;
 pub use batch::{Batch, BatchId};
 pub use error::Error;
 pub use key_set::KeySet;
-pub use signer::SecretNonces;
+pub use signer::{SecretNonces, entropy};
 pub use single::{Message, sign, verify};
 pub use wire::{AggregatedNonces, Nonces, Shares};
 

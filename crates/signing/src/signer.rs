@@ -19,9 +19,24 @@ pub struct SecretNonces {
     public: Nonces,
 }
 
+/// Fresh bytes from a generator that the operating system seeds.
+pub fn entropy() -> [u8; 32] {
+    rand::random()
+}
+
 impl Batch {
     /// Round one: draws a fresh random nonce for each message.
     pub fn begin(&self, keypair: &Keypair) -> Result<(SecretNonces, Nonces), Error> {
+        self.begin_with(keypair, entropy)
+    }
+
+    /// [`Batch::begin`], for a run that must replay. Whoever can predict `entropy`, or make it
+    /// repeat, learns the key.
+    pub fn begin_with(
+        &self,
+        keypair: &Keypair,
+        entropy: impl Fn() -> [u8; 32],
+    ) -> Result<(SecretNonces, Nonces), Error> {
         self.signers().position(&keypair.x_only_public_key().0)?;
         let keypair = secp256k1::Keypair::from_secret_bytes(even_secret(keypair).secret_bytes())
             .expect("both versions of the library encode secrets alike");
@@ -29,7 +44,7 @@ impl Batch {
         let mut bytes = Vec::new();
         let mut secrets = Vec::with_capacity(self.messages().len());
         for (sighash, cache) in self.entries() {
-            let random = SessionSecretRand::from_rng(&mut rand::rng());
+            let random = SessionSecretRand::assume_uniformly_random(entropy());
             let (secret, public) = new_nonce_pair(
                 random,
                 Some(cache),

@@ -105,6 +105,11 @@ impl Ledger {
         self.mempool.prioritise(txid, by)
     }
 
+    /// Empties the mempool, as a node's restart does.
+    pub fn clear_mempool(&mut self) {
+        self.mempool.evict(self.mempool.entries().map(|entry| entry.transaction.txid).collect());
+    }
+
     /// Mines the best-paying block that the mempool allows.
     pub fn mine(&mut self, now_ms: u64) -> Arc<Block> {
         self.apply(&self.plan_block(now_ms));

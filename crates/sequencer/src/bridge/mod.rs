@@ -9,11 +9,9 @@
 //! | [`attendance`] | `heartbeats` | accuses members that are down before a plan needs them |
 //! | [`duties`] | `chores` | reports fees, leaves the bench, sends Quay's own transactions |
 
-pub mod attendance;
 mod chores;
 mod config;
 mod coordinator;
-pub mod duties;
 mod heartbeats;
 pub mod lateness;
 mod plan;
@@ -25,7 +23,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
 use axum::Router;
-use cosigner::{Cosigner, Desk, Feed, Identity, Peers, Respond, Workers};
+use cosigner::{Cosigner, Desk, Feed, Identity, Peers, Respond, Workers, attendance, duties};
 use ledger::bridge::{BridgeAction, Member};
 use ledger::{Action, Amount, Request, SequencerIndex, Signer};
 use parking_lot::Mutex;

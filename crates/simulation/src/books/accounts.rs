@@ -1,0 +1,263 @@
+//! What each account should hold. Every event of Quay's must be borne out before it is entered.
+
+use std::collections::BTreeMap;
+
+use bitcoin::{Amount, OutPoint, Txid};
+use graph::OperatorId;
+use ledger::{
+    AccountId, Event, State,
+    bridge::{BridgeEvent, Member, WithdrawalId},
+};
+use params::Height;
+
+use super::{Violation, chain::Reading};
+use crate::{
+    Scenario,
+    founding::{account, user_account},
+    quay::Confirmed,
+    roles::{Users, payee},
+    stage::Stage,
+};
+
+pub(super) struct Accounts {
+    plans: Vec<crate::Withdrawal>,
+    balances: BTreeMap<AccountId, Amount>,
+    bonds: BTreeMap<OperatorId, Amount>,
+    cashed: BTreeMap<OperatorId, Amount>,
+    /// All that went into escrow, less what went back to its user.
+    escrowed: Amount,
+    /// The confirmed withdrawals, numbered as in the scenario.
+    pub(super) withdrawals: BTreeMap<usize, Asked>,
+    /// The Sweep of each minted deposit, and what it was minted.
+    pub(super) minted: BTreeMap<OutPoint, (Txid, Amount)>,
+}
+
+pub(super) struct Asked {
+    /// Keelchain's own height when Quay confirmed it.
+    pub(super) at: Height,
+    pub(super) parts: BTreeMap<WithdrawalId, Part>,
+}
+
+pub(super) struct Part {
+    amount: Amount,
+    fee: Amount,
+    pub(super) end: Option<End>,
+}
+
+#[derive(PartialEq, Eq)]
+pub(super) enum End {
+    Paid,
+    Reclaimed,
+}
+
+impl Asked {
+    pub(super) fn amount(&self) -> Amount {
+        self.parts.values().map(|part| part.amount).sum()
+    }
+
+    pub(super) fn reclaimed(&self) -> Amount {
+        self.parts.values().filter(|it| it.end == Some(End::Reclaimed)).map(|it| it.amount).sum()
+    }
+}
+
+impl Accounts {
+    pub(super) fn new(scenario: &Scenario, genesis: &State) -> Self {
+        Self {
+            plans: scenario.withdrawals.clone(),
+            balances: genesis.accounts.iter().map(|(id, it)| (*id, it.balance)).collect(),
+            bonds: genesis.operators.iter().map(|(id, it)| (*id, it.bond)).collect(),
+            cashed: BTreeMap::new(),
+            escrowed: Amount::ZERO,
+            withdrawals: BTreeMap::new(),
+            minted: BTreeMap::new(),
+        }
+    }
+
+    pub(super) fn operators(&self) -> impl Iterator<Item = OperatorId> {
+        self.bonds.keys().copied()
+    }
+
+    pub(super) fn cashed_by(&self, operator: OperatorId) -> Amount {
+        self.cashed.get(&operator).copied().unwrap_or_default()
+    }
+
+    /// What the part of this amount paid on top.
+    pub(super) fn fee_of(&self, withdrawal: usize, amount: Amount) -> Amount {
+        let mut parts =
+            self.withdrawals.get(&withdrawal).into_iter().flat_map(|it| it.parts.values());
+        parts.find(|part| part.amount == amount).map_or(Amount::ZERO, |part| part.fee)
+    }
+
+    /// What Quay would owe if no operator had been repaid and the harbour had paid nobody.
+    pub(super) fn owed(&self) -> Amount {
+        self.balances.values().chain(self.bonds.values()).copied().sum::<Amount>() + self.escrowed
+    }
+
+    pub(super) fn enter(
+        &mut self,
+        stage: &Stage,
+        block: &Confirmed,
+        (buried, users): (&Reading, &Users),
+    ) -> Result<(), Violation> {
+        let mut debits: Vec<_> =
+            block.requests.iter().map(|(it, _)| (it.account, it.fee)).collect();
+        let fees = debits.iter().map(|(_, fee)| *fee).sum();
+        self.credit(account(Member::Sequencer(block.proposer).into()), fees);
+        for event in &block.events {
+            let Event::Bridge(event) = event else { continue };
+            if let BridgeEvent::Escrowed { account, amount, fee, .. } = *event {
+                debits.push((account, amount + fee));
+            }
+            self.enter_event(stage, event, (buried, users))?;
+        }
+        for (account, debit) in debits {
+            *self.balances.entry(account).or_default() -= debit;
+        }
+        let known = self.balances.keys().chain(block.state.accounts.iter().map(|(id, _)| id));
+        for &account in known {
+            let (held, due) = (
+                block.state.balance(&account),
+                self.balances.get(&account).copied().unwrap_or_default(),
+            );
+            if held != due {
+                return Err(Violation::WrongBalance { account, held, due });
+            }
+        }
+        self.check_members(stage, &block.state)
+    }
+
+    fn check_members(&self, stage: &Stage, state: &State) -> Result<(), Violation> {
+        for (&operator, row) in state.operators.iter().filter(|(id, _)| stage.is_honest(**id)) {
+            if row.ejected || row.suspicion.is_some() || row.bond != self.bonds[&operator] {
+                return Err(Violation::Wronged {
+                    operator,
+                    reason: "was held to have claimed falsely",
+                });
+            }
+            if row.barred_until > Height(0) {
+                return Err(Violation::Wronged { operator, reason: "was barred" });
+            }
+        }
+        Ok(())
+    }
+
+    fn credit(&mut self, account: AccountId, amount: Amount) {
+        *self.balances.entry(account).or_default() += amount;
+    }
+
+    fn enter_event(
+        &mut self,
+        stage: &Stage,
+        event: &BridgeEvent,
+        (buried, users): (&Reading, &Users),
+    ) -> Result<(), Violation> {
+        match *event {
+            BridgeEvent::Minted { deposit, amount, sweep, .. } => {
+                let owner = self.mint(stage, (buried, users), deposit, (sweep, amount));
+                self.credit(
+                    owner.map_err(|reason| Violation::Deposit { deposit, reason })?,
+                    amount,
+                );
+            }
+            BridgeEvent::Refunded { deposit, .. } => {
+                let spender = stage.keel.chain().spender(&deposit).map(|by| by.transaction.txid);
+                if !stage.keel.is_spent_for_good(&deposit)
+                    || spender.is_some_and(|it| buried.sweeps.contains_key(&it))
+                {
+                    return Err(Violation::Deposit {
+                        deposit,
+                        reason: "was written off with no buried Refund",
+                    });
+                }
+            }
+            BridgeEvent::Escrowed { withdrawal, ref script, amount, fee, .. } => {
+                let nth = (0..self.plans.len()).find(|nth| payee(*nth) == *script);
+                let nth =
+                    nth.ok_or(Violation::Withdrawal { withdrawal, reason: "was never asked for" })?;
+                let fresh = || Asked { at: stage.keel.tip(), parts: BTreeMap::new() };
+                let asked = self.withdrawals.entry(nth).or_insert_with(fresh);
+                asked.parts.insert(withdrawal, Part { amount, fee, end: None });
+                self.escrowed += amount + fee;
+            }
+            BridgeEvent::Paid { withdrawal, payout, .. } => {
+                let (nth, amount, fee) = self.end(withdrawal, End::Paid)?;
+                let mut payments = buried.payments.iter();
+                let found = payments
+                    .find(|it| (it.txid, it.withdrawal, it.amount) == (payout, nth, amount));
+                let reason = "was written off with no buried payout";
+                if found.ok_or(Violation::Withdrawal { withdrawal, reason })?.operator.is_none() {
+                    self.give_back(nth, fee);
+                }
+            }
+            BridgeEvent::Reclaimed { withdrawal, .. } => {
+                let (nth, amount, fee) = self.end(withdrawal, End::Reclaimed)?;
+                if stage.signed.could_be_paid(withdrawal, &stage.keel) {
+                    let reason = "was reclaimed while a sealed payout could still be mined";
+                    return Err(Violation::Withdrawal { withdrawal, reason });
+                }
+                self.give_back(nth, amount + fee);
+            }
+            BridgeEvent::CashedIn { operator, amount } => {
+                *self.cashed.entry(operator).or_default() += amount;
+                self.credit(account(Member::Operator(operator).into()), amount);
+            }
+            BridgeEvent::Slashed { operator, reporter, bounty, .. } => {
+                self.bonds.insert(operator, Amount::ZERO);
+                reporter.inspect(|reporter| self.credit(*reporter, bounty));
+            }
+            BridgeEvent::Alarm(ref alarm) => return Err(Violation::FalseAlarm(alarm.to_string())),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Returns the account that the deposit was paid for.
+    fn mint(
+        &mut self,
+        stage: &Stage,
+        (buried, users): (&Reading, &Users),
+        deposit: OutPoint,
+        (sweep, amount): (Txid, Amount),
+    ) -> Result<AccountId, &'static str> {
+        let paid =
+            users.deposits.iter().find(|it| it.coin.outpoint == deposit).ok_or("was never made")?;
+        let spender = stage.keel.chain().spender(&deposit).map(|by| by.transaction.txid);
+        let gained = buried.sweeps.get(&sweep).filter(|_| spender == Some(sweep));
+        let gained = *gained.ok_or("was minted with no buried Sweep")?;
+        if self.minted.insert(deposit, (sweep, amount)).is_some() {
+            return Err("was minted twice");
+        }
+        let minted: Amount = self.minted.values().filter(|it| it.0 == sweep).map(|it| it.1).sum();
+        if minted > gained || amount > paid.coin.value {
+            return Err("was minted for more than the vault gained");
+        }
+        Ok(user_account(paid.plan.user))
+    }
+
+    /// Returns the part's withdrawal, amount and fee.
+    fn end(
+        &mut self,
+        withdrawal: WithdrawalId,
+        end: End,
+    ) -> Result<(usize, Amount, Amount), Violation> {
+        let mut all = self.withdrawals.iter_mut();
+        let found = all.find_map(|(nth, asked)| Some((*nth, asked.parts.get_mut(&withdrawal)?)));
+        let open = found.filter(|(_, part)| part.end.is_none());
+        let (nth, part) =
+            open.ok_or(Violation::Withdrawal { withdrawal, reason: "ended twice" })?;
+        part.end = Some(end);
+        Ok((nth, part.amount, part.fee))
+    }
+
+    fn give_back(&mut self, withdrawal: usize, amount: Amount) {
+        self.escrowed -= amount;
+        self.credit(user_account(self.plans[withdrawal].user), amount);
+    }
+
+    /// The first withdrawal whose parts don't add up to what its user asked for.
+    pub(super) fn misread(&self) -> Option<WithdrawalId> {
+        let wrong =
+            self.withdrawals.iter().find(|(nth, it)| it.amount() != self.plans[**nth].amount);
+        wrong.and_then(|(_, asked)| asked.parts.keys().next().copied())
+    }
+}

@@ -1,0 +1,202 @@
+//! What Keelchain's transactions did, told from their scripts and inputs alone.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+};
+
+use bitcoin::{Amount, OutPoint, ScriptBuf, Txid};
+use graph::{ClaimTag, Claimant, OperatorId};
+use keelchain::Verified;
+use params::Height;
+
+use crate::{
+    Scenario,
+    keel::BURIED_DEPTH,
+    roles::{Users, payee},
+    stage::Stage,
+};
+
+/// One branch of Keelchain, up to some block.
+#[derive(Clone)]
+pub(super) struct Reading {
+    payees: Rc<BTreeMap<ScriptBuf, usize>>,
+    next: Height,
+    /// The unspent lots and harbour outputs.
+    vault: BTreeMap<OutPoint, Amount>,
+    /// What the vault held in the newest buried block, less what has left it since.
+    pub(super) backing: Amount,
+    /// What each Sweep added to the vault.
+    pub(super) sweeps: BTreeMap<Txid, Amount>,
+    pub(super) payments: Vec<Payment>,
+    pub(super) paid_from_harbour: Amount,
+    pub(super) taken: BTreeMap<OperatorId, Amount>,
+    /// The unspent gates, each with its claim and that claim's block.
+    pub(super) gates: BTreeMap<OutPoint, (ClaimTag, Height)>,
+}
+
+/// An output that pays a withdrawal, or one part of it.
+#[derive(Clone, Copy)]
+pub(super) struct Payment {
+    pub(super) txid: Txid,
+    pub(super) withdrawal: usize,
+    pub(super) amount: Amount,
+    /// Whose coins paid it, unless the harbour's did.
+    pub(super) operator: Option<OperatorId>,
+}
+
+/// A transaction that matters to the bridge.
+#[derive(Debug, Clone, Copy)]
+#[allow(dead_code, reason = "a trace prints every field")]
+pub(super) enum Move {
+    Sweep {
+        txid: Txid,
+        is_rescue: bool,
+    },
+    Refund,
+    Payout(Option<OperatorId>),
+    Void,
+    Merge,
+    Bump,
+    Claim(ClaimTag),
+    /// A gate was spent: with its lot by a Take or an Escape, with its ticket by a Challenge, or
+    /// alone by a Veto.
+    Gate {
+        txid: Txid,
+        tag: ClaimTag,
+        claimed: Height,
+        end: End,
+    },
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum End {
+    Taken,
+    Challenged,
+    Vetoed,
+}
+
+impl Reading {
+    pub(super) fn new(scenario: &Scenario, stage: &Stage) -> Self {
+        let lots = stage.keel.chain().coins_of(stage.cast.context.covenant().lot().script_pubkey());
+        let vault: BTreeMap<_, _> =
+            lots.map(|(outpoint, output, _)| (outpoint, output.value)).collect();
+        Self {
+            payees: Rc::new((0..scenario.withdrawals.len()).map(|nth| (payee(nth), nth)).collect()),
+            next: stage.quay.state().keelchain().founded + 1u32,
+            backing: vault.values().copied().sum(),
+            sweeps: BTreeMap::new(),
+            payments: Vec::new(),
+            paid_from_harbour: Amount::ZERO,
+            taken: BTreeMap::new(),
+            gates: BTreeMap::new(),
+            vault,
+        }
+    }
+
+    pub(super) fn paid(&self, withdrawal: usize) -> Amount {
+        self.payments.iter().filter(|it| it.withdrawal == withdrawal).map(|it| it.amount).sum()
+    }
+
+    pub(super) fn read_buried(&mut self, stage: &Stage, users: &Users) -> Vec<Move> {
+        self.read(stage, users, BURIED_DEPTH)
+    }
+
+    pub(super) fn read_shallow(&mut self, stage: &Stage, users: &Users) -> Vec<Move> {
+        self.read(stage, users, 1)
+    }
+
+    fn read(&mut self, stage: &Stage, users: &Users, depth_min: u32) -> Vec<Move> {
+        let deposits: BTreeSet<_> = users.deposits.iter().map(|it| it.coin.outpoint).collect();
+        let mut moves = Vec::new();
+        while self.next.depth_at(stage.keel.tip()) >= depth_min
+            && let Some(block) = stage.keel.chain().at(self.next.0)
+        {
+            for transaction in &block.transactions[1..] {
+                let held_before: Amount = self.vault.values().copied().sum();
+                moves.extend(self.enter(stage, &deposits, transaction));
+                let held: Amount = self.vault.values().copied().sum();
+                if held < held_before || depth_min == BURIED_DEPTH {
+                    self.backing =
+                        (self.backing + held).checked_sub(held_before).unwrap_or_default();
+                }
+            }
+            self.next = self.next + 1u32;
+        }
+        moves
+    }
+
+    fn enter(
+        &mut self,
+        stage: &Stage,
+        deposits: &BTreeSet<OutPoint>,
+        it: &Verified,
+    ) -> Option<Move> {
+        let (context, txid) = (&stage.cast.context, it.txid);
+        let left: Amount = it.spent().filter_map(|coin| self.vault.remove(&coin)).sum();
+        let harbours =
+            it.created().filter(|(_, it)| it.script_pubkey == *context.harbour().script_pubkey());
+        self.vault.extend(harbours.map(|(outpoint, output)| (outpoint, output.value)));
+        if let Some(input) = it.body.input.iter().find(|it| deposits.contains(&it.previous_output))
+        {
+            // Of the ways to spend a deposit, only the Refund waits.
+            if input.sequence.is_relative_lock_time() {
+                return Some(Move::Refund);
+            }
+            let lots = || it.created().filter(|(_, output)| output.script_pubkey.is_p2tr());
+            self.vault.extend(lots().map(|(outpoint, output)| (outpoint, output.value)));
+            self.sweeps.insert(txid, lots().map(|(_, output)| output.value).sum::<Amount>() - left);
+            return Some(Move::Sweep { txid, is_rescue: input.witness.len() > 1 });
+        }
+        if let Some(tag) = ClaimTag::read(&it.body) {
+            self.gates.insert(OutPoint::new(txid, 0), (tag, self.next));
+            return Some(Move::Claim(tag));
+        }
+        if let Some((tag, claimed)) = it.spent().find_map(|coin| self.gates.remove(&coin)) {
+            if let Claimant::Operator(operator) = tag.claimant {
+                *self.taken.entry(operator).or_default() += left;
+            }
+            let end = match (left, it.body.input.len()) {
+                (Amount::ZERO, 1) => End::Vetoed,
+                (Amount::ZERO, _) => End::Challenged,
+                _ => End::Taken,
+            };
+            return Some(Move::Gate { txid, tag, claimed, end });
+        }
+        self.enter_payments(stage, it)
+    }
+
+    fn enter_payments(&mut self, stage: &Stage, it: &Verified) -> Option<Move> {
+        let context = &stage.cast.context;
+        let spends = |script: &bitcoin::Script| {
+            it.prevouts.iter().any(|prevout| *prevout.script_pubkey == *script)
+        };
+        let operators = || context.roster().operators.keys().copied();
+        let operator =
+            operators().find(|id| context.wallet(*id).is_ok_and(|it| spends(it.script_pubkey())));
+        let before = self.payments.len();
+        for output in &it.body.output {
+            if let Some(&withdrawal) = self.payees.get(&output.script_pubkey) {
+                self.payments.push(Payment {
+                    txid: it.txid,
+                    withdrawal,
+                    amount: output.value,
+                    operator,
+                });
+                self.paid_from_harbour += operator.map_or(output.value, |_| Amount::ZERO);
+            }
+        }
+        let starts_with = |script: &bitcoin::Script| *it.prevouts[0].script_pubkey == *script;
+        if self.payments.len() > before {
+            Some(Move::Payout(operator))
+        } else if spends(context.baton().script_pubkey()) {
+            Some(Move::Void)
+        } else if operators()
+            .any(|id| context.receipt(id).is_ok_and(|it| starts_with(it.script_pubkey())))
+        {
+            Some(Move::Merge)
+        } else {
+            spends(&graph::output::anchor::output().script_pubkey).then_some(Move::Bump)
+        }
+    }
+}

@@ -1,0 +1,116 @@
+//! The promises that have a time in them. Each runs only while its assumptions hold, so the books
+//! keep track of since when they have.
+
+use std::collections::BTreeSet;
+
+use bitcoin::Amount;
+use graph::Claimant;
+use ledger::bridge::Member;
+use params::{Height, Params};
+
+use super::{
+    Violation,
+    accounts::Accounts,
+    chain::{End, Move, Reading},
+};
+use crate::{Scenario, Seat, node::Node, stage::Stage};
+
+/// How long an operator may need to come back, find an Escape's claim and get its Veto mined.
+const VETO_BLOCKS: u32 = 6;
+
+pub(super) struct Deadlines {
+    /// What the lanes can pay in a third of the 2 hours. A longer queue is a matter of capacity.
+    backlog_max: Amount,
+    /// The last block at which the queue was longer.
+    congested: Height,
+    /// The last block at which some honest operator had been live for [`VETO_BLOCKS`].
+    guarded: Height,
+    /// Withdrawals whose users gave up on the operators.
+    abandoned: BTreeSet<usize>,
+}
+
+impl Deadlines {
+    pub(super) fn new(scenario: &Scenario) -> Self {
+        let batches = (scenario.lanes as u64 - 1) * u64::from(Params::PAYOUT_BLOCKS) / 3;
+        let (congested, guarded, abandoned) = Default::default();
+        Self { backlog_max: scenario.settings.batch_max * batches, congested, guarded, abandoned }
+    }
+
+    /// `moves` are those of the blocks that aren't buried.
+    pub(super) fn check(
+        &mut self,
+        stage: &Stage,
+        books: (&Accounts, &Reading),
+        moves: &[Move],
+    ) -> Result<(), Violation> {
+        let (tip, keelchain) = (stage.keel.tip(), stage.keel.calm_since);
+        let operator = calm_since(stage, |it| matches!(it, Member::Operator(_)), 1).max(keelchain);
+        let quorum = stage.quay.state().quorum();
+        let quay = calm_since(stage, |it| matches!(it, Member::Sequencer(_)), quorum);
+        moves.iter().try_for_each(|it| self.check_gate(stage, *it, quay.max(keelchain)))?;
+        if tip.since(operator) >= VETO_BLOCKS {
+            self.guarded = tip;
+        }
+        self.check_payouts(stage, books, operator.max(quay))
+    }
+
+    fn check_gate(&self, stage: &Stage, it: Move, quay_calm: Height) -> Result<(), Violation> {
+        let Move::Gate { txid, tag, claimed, end } = it else { return Ok(()) };
+        let depth = stage.keel.depth_of(txid);
+        match (tag.claimant, end) {
+            (Claimant::Quay, End::Taken) if depth == 1 && self.guarded >= claimed + VETO_BLOCKS => {
+                Err(Violation::Unopposed(txid))
+            }
+            // A slow operator may lose its stake, and so may one whose peers can't hear Quay.
+            (Claimant::Operator(operator), End::Challenged | End::Vetoed)
+                if stage.is_honest(operator) =>
+            {
+                let own = stage.node(Member::Operator(operator)).calm_since;
+                let all = stage.nodes.values().map(|node| node.calm_since).fold(own, Height::max);
+                let calm = quay_calm.max(if end == End::Vetoed { all } else { own });
+                let reason = "lost a stake with nothing amiss";
+                if calm < claimed { Err(Violation::Wronged { operator, reason }) } else { Ok(()) }
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn check_payouts(
+        &mut self,
+        stage: &Stage,
+        (accounts, chain): (&Accounts, &Reading),
+        calm: Height,
+    ) -> Result<(), Violation> {
+        let (tip, state, mut backlog) = (stage.keel.tip(), stage.quay.state(), Amount::ZERO);
+        for (&withdrawal, asked) in &accounts.withdrawals {
+            let rows = asked.parts.keys().filter_map(|id| state.withdrawals.get(id));
+            if rows.into_iter().any(|row| row.reclaim.is_some()) {
+                self.abandoned.insert(withdrawal);
+            }
+            let unpaid = asked.amount().checked_sub(chain.paid(withdrawal) + asked.reclaimed());
+            backlog += unpaid.unwrap_or_default();
+            let since = asked.at.max(calm).max(self.congested);
+            if unpaid > Some(Amount::ZERO)
+                && !self.abandoned.contains(&withdrawal)
+                && tip.since(since) >= Params::PAYOUT_BLOCKS.into()
+            {
+                return Err(Violation::Late { withdrawal, since });
+            }
+        }
+        if backlog > self.backlog_max {
+            self.congested = tip;
+        }
+        Ok(())
+    }
+}
+
+/// The block since which `count` honest members of one kind have had no trouble.
+pub(super) fn calm_since(stage: &Stage, is_kind: impl Fn(Member) -> bool, count: usize) -> Height {
+    let is_counted = |(seat, node): &(&Seat, &Node)| {
+        node.is_honest() && matches!(seat, Seat::Member(member) if is_kind(*member))
+    };
+    let mut all: Vec<_> =
+        stage.nodes.iter().filter(is_counted).map(|(_, it)| it.calm_since).collect();
+    all.sort_unstable();
+    all.get(count - 1).copied().unwrap_or(stage.keel.tip())
+}

@@ -1,0 +1,100 @@
+//! The promises, checked after every block of either ledger.
+//!
+//! The books take what Quay *did* (its balances and events) and hold it against what users asked
+//! for and what Keelchain shows. They never take Quay's word for what the vault holds, what is
+//! buried, who paid what or who is owed.
+
+mod accounts;
+mod chain;
+mod deadlines;
+mod ending;
+mod paths;
+mod signed;
+mod violation;
+
+use bitcoin::{Amount, BlockHash};
+pub(crate) use signed::Signed;
+pub use violation::Violation;
+
+use self::{accounts::Accounts, chain::Reading, deadlines::Deadlines};
+use crate::{Scenario, roles::Users, stage::Stage};
+
+pub(crate) struct Books {
+    /// Keelchain up to its newest buried block.
+    buried: Reading,
+    /// Keelchain up to its tip.
+    newest: Reading,
+    tip: Option<BlockHash>,
+    accounts: Accounts,
+    deadlines: Deadlines,
+    /// The height of the last Quay block entered.
+    entered: usize,
+}
+
+impl Books {
+    pub(crate) fn new(scenario: &Scenario, stage: &Stage) -> Self {
+        let buried = Reading::new(scenario, stage);
+        Self {
+            newest: buried.clone(),
+            buried,
+            tip: None,
+            accounts: Accounts::new(scenario, &stage.quay.state()),
+            deadlines: Deadlines::new(scenario),
+            entered: 0,
+        }
+    }
+
+    pub(crate) fn check(&mut self, stage: &mut Stage, users: &Users) -> Result<(), Violation> {
+        stage.signed.check()?;
+        let tip = stage.keel.chain().tip().hash;
+        if self.tip.replace(tip) != Some(tip) {
+            let moves = self.buried.read_buried(stage, users);
+            self.newest = self.buried.clone();
+            let shallow = self.newest.read_shallow(stage, users);
+            moves.iter().for_each(|it| paths::note_move(stage, it));
+            self.deadlines.check(stage, (&self.accounts, &self.newest), &shallow)?;
+            self.check_sums()?;
+        }
+        while self.entered < stage.quay.height() {
+            self.entered += 1;
+            paths::note_block(stage, self.entered);
+            self.accounts.enter(stage, &stage.quay.log[self.entered], (&self.buried, users))?;
+            self.check_sums()?;
+        }
+        Ok(())
+    }
+
+    /// Promises 1, 3 and 4, as sums over the branch that Keelchain is on now.
+    fn check_sums(&self) -> Result<(), Violation> {
+        let (accounts, chain) = (&self.accounts, &self.newest);
+        let mut repaid = Amount::ZERO;
+        for operator in accounts.operators() {
+            let (earned, got) = self.standing(operator);
+            if got > earned {
+                return Err(Violation::Overpaid { operator, earned, got });
+            }
+            repaid += got;
+        }
+        for (nth, asked) in accounts.withdrawals.iter() {
+            let got = chain.paid(*nth) + asked.reclaimed();
+            if got > asked.amount() {
+                return Err(Violation::PaidTwice { withdrawal: *nth, asked: asked.amount(), got });
+            }
+        }
+        let owed =
+            accounts.owed().checked_sub(repaid + chain.paid_from_harbour).unwrap_or_default();
+        if owed > chain.backing {
+            return Err(Violation::Insolvent { owed, vault: chain.backing });
+        }
+        Ok(())
+    }
+
+    /// What an operator has earned by its payouts, and what it has had back on either ledger.
+    fn standing(&self, operator: graph::OperatorId) -> (Amount, Amount) {
+        let fronted = self.newest.payments.iter().filter(|it| it.operator == Some(operator));
+        let earned =
+            fronted.map(|it| it.amount + self.accounts.fee_of(it.withdrawal, it.amount)).sum();
+        let taken = self.newest.taken.get(&operator).copied().unwrap_or_default();
+        (earned, taken + self.accounts.cashed_by(operator))
+    }
+}

@@ -1,0 +1,93 @@
+//! Names what the ledgers did, for the coverage counts and the trace.
+
+use graph::Claimant;
+use ledger::{
+    Action, Event, Outcome,
+    bridge::{BridgeAction, BridgeEvent},
+};
+
+use super::chain::{End, Move};
+use crate::stage::Stage;
+
+pub(super) fn note_move(stage: &mut Stage, it: &Move) {
+    tracing::info!("buried: {it:?}");
+    let is_honest = |claimant| matches!(claimant, Claimant::Operator(id) if stage.is_honest(id));
+    let path = match *it {
+        Move::Sweep { is_rescue: false, .. } => "buried: Sweep",
+        Move::Sweep { is_rescue: true, .. } => "buried: Sweep by rescue",
+        Move::Refund => "buried: Refund",
+        Move::Payout(Some(_)) => "buried: Payout",
+        Move::Payout(None) => "buried: harbour payout",
+        Move::Void => "buried: Void",
+        Move::Merge => "buried: Merge",
+        Move::Bump => "buried: bump",
+        Move::Claim(_) => "buried: claim",
+        Move::Gate { tag, end, .. } => match (tag.claimant, end) {
+            (Claimant::Quay, End::Taken) => "buried: Escape",
+            (Claimant::Quay, _) => "buried: Veto of an Escape",
+            (_, End::Taken) => "buried: Take",
+            (claimant, _) if is_honest(claimant) => {
+                "buried: a slow honest operator loses its stake"
+            }
+            (_, End::Challenged) => "buried: Challenge",
+            (_, End::Vetoed) => "buried: Veto",
+        },
+    };
+    stage.coverage.reach(path);
+}
+
+pub(super) fn note_block(stage: &mut Stage, height: usize) {
+    let (parent, block) = (&stage.quay.log[height - 1].state, &stage.quay.log[height]);
+    let mut paths = vec!["quay: block"];
+    if let Some(facts) = &block.facts {
+        paths.extend(facts.vanished.iter().map(|_| "quay: a reorg takes a deposit"));
+        paths.extend(facts.unspent.iter().map(|_| "quay: a reorg takes a spend"));
+        paths.extend(facts.double_spenders.iter().map(|_| "quay: bars an operator"));
+    }
+    for (request, outcome) in &block.requests {
+        let Action::Bridge(action) = &request.action else { continue };
+        let sender = parent.member(request.account).ok();
+        tracing::info!("{sender:?} {outcome:?}: {:.260}", format!("{action:?}"));
+        paths.extend(
+            matches!(outcome, Outcome::Accepted { .. }).then(|| of_action(action)).flatten(),
+        );
+    }
+    for event in &block.events {
+        let Event::Bridge(event) = event else { continue };
+        tracing::info!("{event:?}");
+        paths.extend(match event {
+            BridgeEvent::Planned { plan } => block.state.plans.get(plan).map(|plan| match () {
+                () if !plan.sweep.harbours.is_empty() => "quay: plans to sweep the harbour",
+                () if !plan.signers.stand_ins.is_empty() => "quay: plans with stand-ins",
+                () if plan.sweep.deposits.len() > 1 => "quay: plans a pooled Sweep",
+                () => "quay: plans a plain Sweep",
+            }),
+            BridgeEvent::Minted { deposit, sweep, .. } => {
+                let newest =
+                    parent.deposits.get(deposit).and_then(|it| parent.plans.get(it.plans.last()?));
+                let is_older = newest.is_some_and(|plan| plan.txid != *sweep);
+                Some(if is_older {
+                    "quay: mints for a plan that it had given up"
+                } else {
+                    "quay: mints"
+                })
+            }
+            BridgeEvent::Reclaimed { .. } => Some("quay: gives a withdrawal back"),
+            BridgeEvent::CashedIn { .. } => Some("quay: cashes credit in"),
+            BridgeEvent::Slashed { .. } => Some("quay: slashes"),
+            _ => None,
+        });
+    }
+    paths.into_iter().for_each(|path| stage.coverage.reach(path));
+}
+
+fn of_action(action: &BridgeAction) -> Option<&'static str> {
+    Some(match action {
+        BridgeAction::Pass { .. } => "quay: a batch is passed on",
+        BridgeAction::AddSeeds(_) => "quay: seeds are added",
+        BridgeAction::Accuse { .. } => "quay: an accusation",
+        BridgeAction::Return => "quay: a return from the bench",
+        BridgeAction::ReportClaim { .. } => "quay: a false claim is reported",
+        _ => return None,
+    })
+}

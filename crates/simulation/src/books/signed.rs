@@ -1,0 +1,71 @@
+//! What honest signers gave out: every nonce, every share, and every seal on a payout.
+
+use std::collections::BTreeMap;
+
+use bitcoin::OutPoint;
+use cosigner::{Answer, Call, Part};
+use graph::Draft;
+use ledger::{
+    State,
+    bridge::{Approval, Member, Payer, PlanId, WithdrawalId},
+};
+use signing::Nonces;
+
+use super::Violation;
+use crate::keel::Keel;
+
+const NONCE_BYTES: usize = 66;
+const SHARE_BYTES: usize = 32;
+
+/// A member in one of its lives, and what it signs.
+type Session = ((Member, u32), PlanId, Part);
+
+#[derive(Default)]
+pub(crate) struct Signed {
+    /// The session that drew each nonce, and the share made with it.
+    nonces: BTreeMap<Vec<u8>, (Session, Option<Vec<u8>>)>,
+    latest: BTreeMap<Session, Nonces>,
+    culprit: Option<Member>,
+    /// The batons of the sealed transactions that would pay each withdrawal.
+    batons: BTreeMap<WithdrawalId, Vec<OutPoint>>,
+}
+
+impl Signed {
+    pub(crate) fn note_answer(&mut self, signer: (Member, u32), call: &Call, answer: &Answer) {
+        let (Call::Nonces { plan, part } | Call::Shares { plan, part, .. }) = call else { return };
+        let session = (signer, *plan, *part);
+        if let Answer::Nonces(nonces) = answer {
+            self.latest.insert(session, nonces.clone());
+        }
+        let shares = if let Answer::Shares(shares) = answer { &shares.bytes[..] } else { &[] };
+        let mut shares = shares.chunks(SHARE_BYTES);
+        for nonce in self.latest[&session].bytes.chunks(NONCE_BYTES) {
+            let (drawn_by, made) = self.nonces.entry(nonce.into()).or_insert((session, None));
+            let differs = shares.next().is_some_and(|it| made.get_or_insert(it.into()) != it);
+            if differs || *drawn_by != session {
+                self.culprit = Some(signer.0);
+            }
+        }
+    }
+
+    pub(crate) fn note_seal(&mut self, state: &State, approval: Approval, drafts: &[Draft]) {
+        let Approval::Attempt { batch, txid } = approval else { return };
+        let attempt = state.attempts.get(&(batch, txid));
+        if attempt.is_some_and(|it| !matches!(it.payer, Payer::Nobody(_))) {
+            for id in state.batches.get(&batch).iter().flat_map(|it| it.withdrawals.iter()) {
+                let batons = drafts.iter().map(|it| it.unsigned().input[0].previous_output);
+                self.batons.entry(*id).or_default().extend(batons);
+            }
+        }
+    }
+
+    pub(super) fn check(&self) -> Result<(), Violation> {
+        self.culprit.map(Violation::NonceReused).map_or(Ok(()), Err)
+    }
+
+    /// Whether a sealed payout of this withdrawal could be mined, given a reorg of under 6 blocks.
+    pub(super) fn could_be_paid(&self, withdrawal: WithdrawalId, keel: &Keel) -> bool {
+        let mut batons = self.batons.get(&withdrawal).into_iter().flatten();
+        batons.any(|baton| keel.depth_of(baton.txid) > 0 && !keel.is_spent_for_good(baton))
+    }
+}

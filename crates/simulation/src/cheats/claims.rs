@@ -1,0 +1,92 @@
+//! Claims with no Release, carried through to their Takes if nobody stops them.
+
+use std::collections::BTreeMap;
+
+use bitcoin::Transaction;
+use graph::{ClaimGraph, Claimant, OperatorId};
+use ledger::{
+    State,
+    bridge::{Lot, LotId, Member},
+};
+
+use super::{Cheat, signed};
+use crate::stage::Stage;
+
+/// A stake pays for a Challenge at 100 times the normal rate, and nobody may outbid that for long.
+const BRIBE_TIMES: u64 = 3;
+const BLOCKS_PER_CLAIM: u8 = 8;
+
+#[derive(Default)]
+pub(super) struct Claims(BTreeMap<LotId, Raid>);
+
+struct Raid {
+    graph: ClaimGraph,
+    /// The branches down to the seed, and then the Claim.
+    steps: Vec<Transaction>,
+}
+
+impl Claims {
+    pub(super) fn press(&mut self, stage: &mut Stage, id: OperatorId) {
+        let state = stage.state_of(Member::Operator(id));
+        if stage.is_stormy {
+            self.choose(stage, &state, id);
+        }
+        self.0.iter().for_each(|(lot, raid)| raid.press(stage, &state, *lot));
+    }
+
+    fn choose(&mut self, stage: &mut Stage, state: &State, id: OperatorId) {
+        for (&number, lot) in state.lots.iter() {
+            let node = &stage.nodes[&Member::Operator(id).into()];
+            let is_unswept = stage.keel.depth_of(lot.output.outpoint.txid) == 0;
+            let is_wanted = if is_unswept {
+                node.does(Cheat::PreAgedClaims)
+            } else {
+                let odds = usize::from(BLOCKS_PER_CLAIM) * state.lots.len();
+                node.does(Cheat::ClaimStorm)
+                    || (node.does(Cheat::FalseClaims) && stage.dice.usize(0..odds) == 0)
+            };
+            if is_wanted
+                && !self.0.contains_key(&number)
+                && let Some(raid) = Raid::new(stage, state, lot, id)
+            {
+                raid.steps
+                    .last()
+                    .inspect(|it| stage.keel.bribe(it, stage.keel.fee_rate(BRIBE_TIMES)));
+                self.0.insert(number, raid);
+                stage.coverage.reach(if is_unswept {
+                    "cheat: claims an unswept lot"
+                } else {
+                    "cheat: claims a lot"
+                });
+            }
+        }
+    }
+}
+
+impl Raid {
+    fn new(stage: &Stage, state: &State, lot: &Lot, id: OperatorId) -> Option<Self> {
+        let graph = state.claim_graph(lot, id).ok()?;
+        let (tree, index) = state.seed_of(lot, Claimant::Operator(id)).ok()?;
+        let drafts = tree.branches(state.founding_context(), index).ok()?;
+        let drafts = drafts.into_iter().chain([graph.claim().clone()]);
+        Some(Self { steps: drafts.map(|it| signed(stage, id, it)).collect::<Option<_>>()?, graph })
+    }
+
+    fn press(&self, stage: &mut Stage, state: &State, lot: LotId) {
+        let (id, depth) = (self.graph.operator(), stage.keel.depth_of(self.graph.claim().txid()));
+        if depth == 0 {
+            self.steps.iter().for_each(|step| _ = stage.keel.submit(step.clone()));
+        } else if depth >= state.params().take_blocks.into()
+            && stage.keel.chain().coin(&self.graph.gate().outpoint).is_some()
+            && let Some(signatures) = state.graphs.get(&lot).and_then(|it| it.claims.get(&id))
+            && let Ok(wallet) = stage.cast.context.wallet(id)
+            && let Ok(take) =
+                self.graph.take(signatures, wallet.script_pubkey(), stage.keel.fee_rate(1))
+            && let Some(take) = signed(stage, id, take)
+        {
+            // The prize is worth any bribe, so a Challenge that is still waiting now is too late.
+            stage.keel.bribe(&take, bitcoin::FeeRate::from_sat_per_vb_u32(1_000_000));
+            stage.keel.submit(take);
+        }
+    }
+}

@@ -1,0 +1,162 @@
+//! Sealed Payouts that are meant to keep the honest one out.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bitcoin::{Amount, FeeRate, OutPoint, Transaction, TxOut, Txid, opcodes::all::OP_RETURN};
+use graph::{Coin, Draft, OperatorId, Payment, output::KeyOutput};
+use ledger::{
+    State,
+    bridge::{Approval, BridgeAction, Member, Offer, Payer},
+};
+use operator::{OpenBatch, Spending, open_batches};
+use params::{DUST_VALUE, Height};
+
+use super::{Cheat, signed};
+use crate::{roles::Requests, stage::Stage};
+
+/// Above all that an honest operator ever bids. The cheat never lets this Payout be mined.
+const CYCLE_FEE_TIMES: u64 = 40;
+/// Brings a child to just under the 1,000 vbytes that v3 allows.
+const PADDING_BYTES: usize = 860;
+/// Late enough, at times, to race a Void.
+const LATE_BLOCKS_MAX: u32 = 26;
+
+#[derive(Default)]
+pub(super) struct Payouts {
+    /// By the baton that each spends.
+    held: BTreeMap<OutPoint, Held>,
+    sealed: BTreeSet<Txid>,
+}
+
+struct Held {
+    cheat: Cheat,
+    payout: Transaction,
+    funding: Coin,
+    due: Height,
+}
+
+impl Payouts {
+    /// Gets one Payout approved and sealed for each open batch.
+    pub(super) fn prepare(
+        &mut self,
+        stage: &mut Stage,
+        (id, cheat): (OperatorId, Cheat),
+        requests: &mut Requests,
+    ) {
+        let me = Member::Operator(id);
+        let Some(state) = stage.fit_state(me) else { return };
+        let open = open_batches(&state, &stage.node(me).feed.view());
+        for open in open {
+            if self.held.contains_key(&open.baton.outpoint) {
+                continue;
+            }
+            let approved = state.attempts_at(open.id).find_map(|(txid, it)| match &it.payer {
+                Payer::Operator(by, offer) if *by == id && !self.sealed.contains(&txid) => {
+                    Some((txid, *offer.funding.first()?)).filter(|_| offer.baton == open.baton)
+                }
+                _ => None,
+            });
+            if let Some((txid, funding)) = approved {
+                let approval = Approval::Attempt { batch: open.id, txid };
+                let sealed =
+                    state.approved(approval).ok().and_then(|it| stage.seal(me, approval, it));
+                if let Some(payout) = sealed.and_then(|mut it| signed(stage, id, it.pop()?)) {
+                    let wait = if cheat == Cheat::PayLate {
+                        stage.dice.u32(1..=LATE_BLOCKS_MAX)
+                    } else {
+                        0
+                    };
+                    stage.keel.leak(&payout);
+                    self.sealed.insert(txid);
+                    let held = Held { cheat, payout, funding, due: stage.keel.tip() + wait };
+                    self.held.insert(open.baton.outpoint, held);
+                }
+            } else if state.may_pay(id, open.batch).is_ok()
+                && !requests.pending().iter().any(|it| matches!(it, BridgeAction::Pay { .. }))
+                && let Some(offer) = offer(stage, &state, (id, cheat), open)
+            {
+                requests.add(BridgeAction::Pay { batch: open.id, offer });
+            }
+        }
+    }
+
+    pub(super) fn strike(&mut self, stage: &mut Stage, id: OperatorId) {
+        self.held.retain(|baton, held| {
+            !stage.keel.is_spent_for_good(baton)
+                && (held.due > stage.keel.tip() || held.strike(stage, id, baton))
+        });
+    }
+}
+
+impl Held {
+    /// Returns whether it can be used again.
+    fn strike(&self, stage: &mut Stage, id: OperatorId, baton: &OutPoint) -> bool {
+        let cast = stage.cast.clone();
+        let wallet = cast.context.wallet(id).expect("it is in the founding roster");
+        match (self.cheat, stage.keel.spending(baton)) {
+            (_, Spending::Mined) | (Cheat::Cycle, Spending::Unspent) => true,
+            (Cheat::Cycle, _) => {
+                let fee_rate = stage.keel.fee_rate(CYCLE_FEE_TIMES * CYCLE_FEE_TIMES);
+                let back = Payment { funding: vec![self.funding], outputs: Vec::new(), fee_rate };
+                if let Some(back) = back.draft(wallet).ok().and_then(|it| signed(stage, id, it))
+                    && stage.keel.submit(self.payout.clone())
+                    && stage.keel.submit(back)
+                {
+                    stage.coverage.reach("cheat: cycles a Payout out");
+                }
+                false
+            }
+            (Cheat::Pin, _) => {
+                if let Some(child) =
+                    self.padded_child(stage, wallet).and_then(|it| signed(stage, id, it))
+                    && stage.keel.submit(self.payout.clone())
+                    && stage.keel.submit(child)
+                {
+                    stage.coverage.reach("cheat: pins a baton");
+                }
+                true
+            }
+            _ => {
+                stage.keel.bribe(&self.payout, stage.keel.fee_rate(CYCLE_FEE_TIMES));
+                if stage.keel.submit(self.payout.clone()) {
+                    stage.coverage.reach("cheat: pays late");
+                }
+                true
+            }
+        }
+    }
+
+    /// It makes a replacement as dear as it can without making the pin worth mining.
+    fn padded_child(&self, stage: &Stage, wallet: &KeyOutput) -> Option<Draft> {
+        let vout = self.payout.output.len() - 1;
+        let outpoint = OutPoint::new(self.payout.compute_txid(), vout as u32);
+        let change = Coin { outpoint, value: self.payout.output[vout].value };
+        let script = [&[OP_RETURN.to_u8()], &[0; PADDING_BYTES][..]].concat();
+        let padding = TxOut { value: Amount::ZERO, script_pubkey: script.into() };
+        let rest =
+            change.value.checked_sub(stage.keel.fee_rate(1).fee_vb(PADDING_BYTES as u64)?)?;
+        Draft::v3(vec![wallet.spend(change)], vec![padding, wallet.holding(rest)]).ok()
+    }
+}
+
+fn offer(
+    stage: &Stage,
+    state: &State,
+    (id, cheat): (OperatorId, Cheat),
+    open: OpenBatch,
+) -> Option<Offer> {
+    let mut coins =
+        stage.keel.chain().coins_of(stage.cast.context.wallet(id).ok()?.script_pubkey());
+    let (outpoint, output, _) = coins.find(|(outpoint, output, _)| {
+        output.value > open.batch.amount + Amount::ONE_BTC
+            && !state.pledges.contains(&(id, *outpoint))
+            && stage.keel.spending(outpoint) == Spending::Unspent
+    })?;
+    let fee_rate = match cheat {
+        Cheat::Pin => FeeRate::from_sat_per_vb_u32(2),
+        Cheat::Cycle => stage.keel.fee_rate(CYCLE_FEE_TIMES),
+        _ => stage.keel.fee_rate(1),
+    };
+    let funding = vec![Coin { outpoint, value: output.value }];
+    Some(Offer { baton: open.baton, funding, receipt_value: DUST_VALUE, fee_rate })
+}

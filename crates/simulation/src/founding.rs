@@ -1,0 +1,132 @@
+//! A scenario's genesis, on both ledgers.
+
+use std::sync::Arc;
+
+use bitcoin::{Amount, OutPoint, TxOut};
+use graph::{Claimant, Coin, Context, OperatorId, SeedTree, output::KeyOutput};
+use keelchain::Ledger;
+use ledger::{
+    AccountId, Digest, Genesis, Rules, State,
+    bridge::{BlockId, Founding, Member},
+};
+use params::Height;
+use rehearsal::Cast;
+
+use crate::{Scenario, Seat, scenario::USERS, stage::START_MS};
+
+/// Small blocks fill up with few transactions, which keeps storms and fee spikes cheap to run.
+const BLOCK_VBYTES: u32 = 5_000;
+/// An operator can front all that users hold, so that the 2 hours always apply.
+const LOTS_PER_WALLET: u64 = 24;
+const LOT_PER_BOND: u64 = 50;
+
+/// Signatures on requests are the sequencer's to check, before the ledger sees them. So an account
+/// here needs no key.
+pub(crate) fn account(seat: Seat) -> AccountId {
+    AccountId(Digest::of("simulation/seat", &format!("{seat:?}")).0)
+}
+
+pub(crate) fn user_account(user: usize) -> AccountId {
+    AccountId(Digest::of("simulation/user", &user).0)
+}
+
+/// All that exists before the first tick.
+pub(crate) struct Founded {
+    pub(crate) cast: Cast,
+    pub(crate) keelchain: Ledger,
+    pub(crate) state: State,
+    /// A coin of the depositors' for each of the scenario's deposits.
+    pub(crate) purses: Vec<Coin>,
+}
+
+pub(crate) fn found(scenario: &Scenario) -> anyhow::Result<Founded> {
+    let (settings, params) = (scenario.settings.clone(), &scenario.settings.params);
+    let cast = Cast::new(scenario.operators, scenario.sequencers.into(), params.veto_operators)?;
+    let mut cast = cast.without_sessions();
+    cast.context = Context::new(cast.context.roster().clone(), params.clone())?;
+    let context = &cast.context;
+    let rules =
+        keelchain::Rules { block_vbytes: BLOCK_VBYTES, seed: scenario.seed, ..Default::default() };
+    let mut keelchain = Ledger::new(rules);
+    let ids = || (0..scenario.operators).map(OperatorId);
+
+    let lots = scenario.lots.iter().map(|value| context.covenant().lot().holding(*value));
+    let lots = fund(&mut keelchain, lots.collect());
+    let batons =
+        fund(&mut keelchain, vec![context.baton().holding(settings.baton_value); scenario.lanes]);
+    let wallets = ids().map(|id| Ok(context.wallet(id)?.holding(params.lot_max * LOTS_PER_WALLET)));
+    fund(&mut keelchain, wallets.collect::<Result<_, graph::Error>>()?);
+    let depositors = KeyOutput::wallet(cast.user.x_only_public_key().0);
+    let purses = scenario.deposits.iter().map(|it| depositors.holding(it.value + Amount::ONE_BTC));
+    let purses = fund(&mut keelchain, purses.collect());
+    let seed_trees = plant_trees(scenario, context, &mut keelchain)?;
+    (1..params.burial_blocks).for_each(|_| drop(keelchain.mine(START_MS)));
+
+    let bond = params.lot_max / LOT_PER_BOND;
+    let mut state = State::default();
+    let free = scenario.lots.iter().copied().sum::<Amount>() - bond * scenario.operators.into();
+    (0..USERS).for_each(|user| state.credit(user_account(user), free / USERS as u64));
+    state.found_bridge(Founding {
+        roster: context.roster().clone(),
+        operators: ids()
+            .map(|id| (id, (account(Seat::Member(Member::Operator(id))), bond)))
+            .collect(),
+        tip: block_at_depth(&keelchain, 1),
+        buried: block_at_depth(&keelchain, params.burial_blocks.into()),
+        settings,
+        batons,
+        seed_trees,
+        lots,
+    })?;
+    let joint = cast.joint_keypair(context.covenant())?;
+    for (id, lot) in state.clone().lots.iter() {
+        state.graphs.insert(*id, Arc::new(state.lot_graph(lot)?.sign_alone(&joint)?));
+    }
+    let sequencers = scenario.seats().into_iter().take(scenario.sequencers.into()).map(account);
+    let rules = Rules { sequencers: sequencers.collect(), turn_ms: 1, fee: Amount::from_sat(10) };
+    let state = Genesis::new(rules, &state).state()?;
+    Ok(Founded { cast, keelchain, state, purses })
+}
+
+fn plant_trees(
+    scenario: &Scenario,
+    context: &Context,
+    keelchain: &mut Ledger,
+) -> Result<Vec<SeedTree>, graph::Error> {
+    let params = context.params();
+    let count = scenario.lots.len() as u32 + scenario.spare_seeds;
+    let owners = (0..scenario.operators).map(|id| Claimant::Operator(OperatorId(id)));
+    let kinds = owners.flat_map(|owner| params.seed_sizes().into_iter().map(move |it| (owner, it)));
+    let trees: Vec<_> = (kinds.chain([(Claimant::Quay, params.quay_seed_size())]))
+        .map(|(owner, seed_size)| SeedTree { owner, root: OutPoint::null(), seed_size, count })
+        .collect();
+    let root = |tree: &SeedTree| {
+        let script_pubkey = context.seed_script(tree.owner)?.into();
+        Ok(TxOut { value: tree.root_value(context)?, script_pubkey })
+    };
+    let roots = fund(keelchain, trees.iter().map(root).collect::<Result<_, graph::Error>>()?);
+    Ok(trees
+        .iter()
+        .zip(roots)
+        .map(|(tree, root)| SeedTree { root: root.outpoint, ..*tree })
+        .collect())
+}
+
+/// Pays these outputs from the faucet, and mines until they are confirmed.
+fn fund(keelchain: &mut Ledger, outputs: Vec<TxOut>) -> Vec<Coin> {
+    let outpoints = keelchain.faucet(&outputs).expect("the faucet holds 20 million coins");
+    while keelchain.mempool().vbytes() > 0 {
+        keelchain.mine(START_MS);
+    }
+    outpoints
+        .into_iter()
+        .zip(outputs)
+        .map(|(outpoint, it)| Coin { outpoint, value: it.value })
+        .collect()
+}
+
+fn block_at_depth(keelchain: &Ledger, depth: u32) -> BlockId {
+    let height = keelchain.chain().tip().height + 1 - depth;
+    let block = keelchain.chain().at(height).expect("that many blocks were just mined");
+    BlockId { height: Height(height), hash: block.hash }
+}

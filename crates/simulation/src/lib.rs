@@ -1,0 +1,61 @@
+//! The whole bridge in one thread, with no socket, disk or clock.
+//!
+//! Every decision is made by the code that real nodes run, against a Keelchain with real scripts and
+//! a real mempool. This crate supplies what lies between them: time, the network, the order of
+//! Quay's blocks, users, faults and cheats. A seed fixes all of it.
+//!
+//! | module | is |
+//! | --- | --- |
+//! | `scenario`, `founding` | what a seed draws, and the genesis for it |
+//! | `world`, `faults` | the order of one tick, and what goes wrong in it |
+//! | `stage`, `node`, `keel`, `quay`, `ordering` | the network and both ledgers |
+//! | `roles` | each role's I/O, around its production decisions |
+//! | `cheats` | what dishonest members do instead |
+//! | `books` | the promises, checked from Keelchain's transactions and users' requests |
+
+mod books;
+mod cheats;
+mod coverage;
+mod faults;
+mod founding;
+mod keel;
+mod node;
+mod ordering;
+mod quay;
+mod roles;
+mod scenario;
+mod stage;
+mod world;
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use bitcoin::BlockHash;
+pub use books::Violation;
+pub use cheats::Cheat;
+pub use coverage::Coverage;
+pub use faults::{Disk, Fault, Trouble};
+use ledger::Digest;
+pub use node::Seat;
+pub use scenario::{Deposit, Scenario, TICKS_PER_BLOCK, Withdrawal};
+
+/// A run in which every promise held and all work finished.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Report {
+    /// Keelchain's last block. It commits to every transaction and signature that was mined.
+    pub keelchain: BlockHash,
+    /// A hash of every Quay block's body.
+    pub quay: Digest,
+    /// What the run went through.
+    pub coverage: Coverage,
+}
+
+impl Scenario {
+    /// Plays it to the end, or to the first violation. A panic in any node's code is one too.
+    pub fn run(&self) -> Result<Report, Violation> {
+        catch_unwind(AssertUnwindSafe(|| world::World::new(self).run())).unwrap_or_else(|panic| {
+            let text = panic.downcast_ref::<String>().map(String::as_str);
+            let text = text.or(panic.downcast_ref::<&str>().copied());
+            Err(Violation::Panic(text.unwrap_or_default().into()))
+        })
+    }
+}

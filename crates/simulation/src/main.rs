@@ -1,0 +1,49 @@
+//! Runs a range of seeds in parallel, or one with a trace.
+
+use std::{ops::Range, process::ExitCode, time::Instant};
+
+use anyhow::Context;
+use clap::Parser;
+use rayon::prelude::*;
+use simulation::{Coverage, Scenario};
+
+/// Simulates the whole bridge under faults and cheats, and checks its promises at every step.
+#[derive(Parser)]
+struct Arguments {
+    /// One seed, or a range such as 0..1000.
+    #[arg(long, value_parser = parse_seeds)]
+    seeds: Range<u64>,
+    /// How many seeds run at once. The default is one for each core.
+    #[arg(long, default_value_t = 0)]
+    threads: usize,
+    /// Prints each scenario and all that happens in it. Use it with one seed.
+    #[arg(long)]
+    trace: bool,
+}
+
+fn parse_seeds(text: &str) -> anyhow::Result<Range<u64>> {
+    Ok(match text.split_once("..") {
+        Some((first, end)) => first.parse()?..end.parse()?,
+        None => text.parse()?..text.parse::<u64>()?.checked_add(1).context("it is too large")?,
+    })
+}
+
+fn main() -> anyhow::Result<ExitCode> {
+    let Arguments { seeds, threads, trace } = Arguments::parse();
+    rayon::ThreadPoolBuilder::new().num_threads(threads).build_global()?;
+    if trace {
+        tracing_subscriber::fmt().without_time().with_target(false).with_ansi(false).init();
+    }
+    let (started, count) = (Instant::now(), seeds.end.saturating_sub(seeds.start));
+    let run = |seed| {
+        let scenario = Scenario::draw(seed);
+        tracing::info!("{scenario:#?}");
+        let verdict = scenario.run().inspect_err(|violation| println!("seed {seed}: {violation}"));
+        verdict.ok().map(|report| report.coverage)
+    };
+    let passed: Vec<Coverage> = seeds.into_par_iter().filter_map(run).collect();
+    let failed = count - passed.len() as u64;
+    println!("{}", passed.into_iter().sum::<Coverage>());
+    println!("{count} seeds, {failed} failed, {:.1?}", started.elapsed());
+    Ok(if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}

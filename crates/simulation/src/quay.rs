@@ -1,0 +1,108 @@
+//! Quay's confirmed blocks, and the requests on their way into one.
+//!
+//! Each block is executed once. A node's replica is a height in this one log.
+
+use std::{collections::BTreeMap, rc::Rc};
+
+use bitcoin::Amount;
+use ledger::{
+    AccountId, Body, Digest, Event, Execution, Height, Nonce, Outcome, Request, SequencerIndex,
+    Signature, Slot, State,
+    bridge::{BridgeAction, Facts},
+    codec,
+};
+
+/// A confirmed block and what it did.
+pub(crate) struct Confirmed {
+    pub(crate) state: Rc<State>,
+    pub(crate) facts: Option<Facts>,
+    pub(crate) proposer: SequencerIndex,
+    pub(crate) requests: Vec<(Request, Outcome)>,
+    pub(crate) events: Vec<Event>,
+}
+
+/// Names a request that was sent.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Ticket(u64);
+
+pub(crate) struct Quay {
+    /// By height.
+    pub(crate) log: Vec<Confirmed>,
+    pub(crate) digest: Digest,
+    /// By the tick at which each arrives.
+    pool: BTreeMap<(u32, Ticket), Request>,
+    /// The height at which each request was executed or turned away.
+    answers: BTreeMap<Ticket, usize>,
+    nonces: BTreeMap<AccountId, u64>,
+    tickets: u64,
+}
+
+impl Quay {
+    pub(crate) fn new(state: State) -> Self {
+        let (state, proposer) = (Rc::new(state), SequencerIndex(0));
+        let (facts, requests, events, pool, answers, nonces) = Default::default();
+        let log = vec![Confirmed { state, facts, proposer, requests, events }];
+        Self { log, digest: Digest([0; 32]), pool, answers, nonces, tickets: 0 }
+    }
+
+    pub(crate) fn height(&self) -> usize {
+        self.log.len() - 1
+    }
+
+    pub(crate) fn state(&self) -> Rc<State> {
+        self.log[self.height()].state.clone()
+    }
+
+    pub(crate) fn post(
+        &mut self,
+        arrival_tick: u32,
+        account: AccountId,
+        action: BridgeAction,
+    ) -> Ticket {
+        let pays = matches!(action, BridgeAction::Withdraw { .. });
+        let fee = if pays { self.state().rules().fee } else { Amount::ZERO };
+        let nonce = self.nonces.entry(account).or_default();
+        (*nonce, self.tickets) = (*nonce + 1, self.tickets + 1);
+        let (nonce, signature) = (Nonce(*nonce), Signature([0; 64]));
+        let request = Request { account, nonce, fee, action: action.into(), signature };
+        self.pool.insert((arrival_tick, Ticket(self.tickets)), request);
+        Ticket(self.tickets)
+    }
+
+    /// Whether a replica at `height` shows all that will ever come of a request.
+    pub(crate) fn is_answered(&self, ticket: Ticket, height: usize) -> bool {
+        self.answers.get(&ticket).is_some_and(|answered| *answered <= height)
+    }
+
+    pub(crate) fn has_requests(&self, tick: u32) -> bool {
+        self.pool.first_key_value().is_some_and(|((arrival, _), _)| *arrival <= tick)
+    }
+
+    /// Confirms a block of these facts and of the requests that have arrived by `tick`, if any.
+    pub(crate) fn confirm(
+        &mut self,
+        (proposer, time_ms): (SequencerIndex, u64),
+        facts: Option<Facts>,
+        tick: Option<u32>,
+    ) {
+        let slot = Slot { height: Height(self.log.len() as u64), time_ms, proposer };
+        let mut body =
+            Body { facts: facts.as_ref().map(|it| codec::encode(it).into()), requests: Vec::new() };
+        let mut execution = Execution::begin(&self.state(), slot, body.facts.as_ref())
+            .expect("a quorum voted for these facts");
+        while tick.is_some_and(|tick| self.has_requests(tick))
+            && let Some(((_, ticket), request)) = self.pool.pop_first()
+        {
+            self.answers.insert(ticket, self.log.len());
+            if execution.apply(&request).is_ok() {
+                body.requests.push(request);
+            }
+        }
+        self.digest = Digest::of("simulation/quay", &(self.digest, body.digest()));
+        let effects = execution.finish();
+        let outcomes = effects.outcomes.into_iter().map(|(_, outcome)| outcome);
+        let requests = body.requests.into_iter().zip(outcomes).collect();
+        let (state, events) = (Rc::new(effects.state), effects.events);
+        self.log.push(Confirmed { state, facts, proposer, requests, events });
+    }
+}

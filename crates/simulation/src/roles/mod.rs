@@ -1,0 +1,15 @@
+//! Each role's calls, retries and timers. They stand in for the real nodes' asynchronous drivers,
+//! and leave the decisions to the code that those drivers call.
+
+mod operator;
+mod sequencer;
+mod signing;
+mod users;
+mod watch;
+
+pub(crate) use self::{
+    operator::{OperatorRole, Requests},
+    sequencer::SequencerRole,
+    users::{Users, payee},
+    watch::Watch,
+};

@@ -1,0 +1,180 @@
+//! What a seed draws before its run starts: the bridge's shape, its users' plans, faults and cheats.
+//!
+//! Every draw stays inside the trust assumptions, so any violation is a bug.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bitcoin::Amount;
+use fastrand::Rng;
+use graph::OperatorId;
+use ledger::{
+    SequencerIndex,
+    bridge::{Member, ReclaimForm, Settings},
+};
+use params::Params;
+
+use crate::{Cheat, Fault, Seat, faults};
+
+/// How often each node acts between two Keelchain blocks.
+pub const TICKS_PER_BLOCK: u32 = 8;
+/// A block then takes the 2 seconds that the test timeouts are made for.
+pub(crate) const TICK_MS: u64 = 250;
+pub(crate) const USERS: usize = 3;
+
+/// One run, apart from the luck of its network. A test may change any field.
+#[derive(Debug, Clone)]
+pub struct Scenario {
+    /// Fixes what is drawn while it runs.
+    pub seed: u64,
+    /// The bridge's constants.
+    pub settings: Settings,
+    /// How many operators there are.
+    pub operators: u16,
+    /// How many sequencers there are.
+    pub sequencers: u8,
+    /// How many lanes there are, the harbour's included.
+    pub lanes: usize,
+    /// The founding lots.
+    pub lots: Vec<Amount>,
+    /// How many seeds of each size a claimant has beyond those for the founding lots.
+    pub spare_seeds: u32,
+    /// How many coins each operator splits its wallet into.
+    pub wallet_coins: u64,
+    /// How long one sequencer leads.
+    pub turn_ticks: u32,
+    /// For how many blocks faults begin and cheats start new claims. Other cheating never ends.
+    pub stormy_blocks: u32,
+    /// The dishonest members, and what each does.
+    pub cheats: BTreeMap<Member, BTreeSet<Cheat>>,
+    /// Each with the tick at which it strikes.
+    pub faults: Vec<(u32, Fault)>,
+    /// What users pay in.
+    pub deposits: Vec<Deposit>,
+    /// What users ask to be paid.
+    pub withdrawals: Vec<Withdrawal>,
+}
+
+/// A user's plan to deposit.
+#[derive(Debug, Clone, Copy)]
+pub struct Deposit {
+    /// Who deposits.
+    pub user: usize,
+    /// How much.
+    pub value: Amount,
+    /// When it pays.
+    pub pay_tick: u32,
+    /// When it asks Quay to look out for its address, which may be later.
+    pub open_tick: u32,
+}
+
+/// A user's plan to withdraw.
+#[derive(Debug, Clone, Copy)]
+pub struct Withdrawal {
+    /// Who withdraws.
+    pub user: usize,
+    /// How much.
+    pub amount: Amount,
+    /// When it asks.
+    pub tick: u32,
+    /// The timeout path that it takes as soon as it may, unless it waits for ever.
+    pub reclaim: Option<ReclaimForm>,
+}
+
+impl Scenario {
+    /// The scenario that a seed stands for.
+    pub fn draw(seed: u64) -> Self {
+        let dice = &mut Rng::with_seed(seed);
+        let mut scenario = Self::calm(seed, dice);
+        scenario.draw_cheats(dice);
+        scenario.faults = faults::draw(&scenario, dice);
+        scenario
+    }
+
+    /// Everyone who runs a node.
+    pub fn seats(&self) -> Vec<Seat> {
+        let sequencers = (0..self.sequencers).map(|it| Member::Sequencer(SequencerIndex(it)));
+        let operators = (0..self.operators).map(|id| Member::Operator(OperatorId(id)));
+        sequencers.chain(operators).map(Seat::Member).chain([Seat::Watcher]).collect()
+    }
+
+    fn calm(seed: u64, dice: &mut Rng) -> Self {
+        let lot_max = Amount::from_int_btc(pick(dice, &[4, 4, 40, 500]));
+        let veto_operators = pick(dice, &[0, 0, 0, 0, 0, 0, 1, 2]);
+        let settings = Settings {
+            deposits_per_sweep: pick(dice, &[1, 1, 3, 250]),
+            signing_plans_max: pick(dice, &[1, 2, 48]),
+            signing_ms: pick(dice, &[3_000, 6_000, 12_000]),
+            history_blocks: pick(dice, &[49, 288]),
+            ..Settings::new(Params { lot_max, veto_operators, ..Params::test() })
+        };
+        let stormy_blocks = dice.u32(20..=40);
+        let ticks = stormy_blocks * TICKS_PER_BLOCK;
+        let deposits = (0..dice.usize(2..=5)).map(|_| draw_deposit(dice, lot_max, 0..ticks));
+        let mut deposits: Vec<_> = deposits.collect();
+        // One comes as the faults end, to show that they leave nothing jammed.
+        deposits.push(draw_deposit(dice, lot_max, ticks..ticks + 1));
+        // Many small payouts leave an operator more receipts than one Release can spend.
+        let (count, most) = match dice.u8(0..20) {
+            0 => (40, lot_max / 100),
+            _ => (dice.usize(4..=10), lot_max * 3 / 4),
+        };
+        let withdrawals = (0..count).map(|_| Withdrawal {
+            user: dice.usize(0..USERS),
+            amount: between(dice, settings.withdrawal_min, most),
+            tick: dice.u32(0..=ticks),
+            reclaim: pick(dice, &[None, Some(ReclaimForm::OnQuay), Some(ReclaimForm::FromVault)]),
+        });
+        Self {
+            withdrawals: withdrawals.collect(),
+            operators: pick(dice, &[3, 3, 4, 5]),
+            sequencers: pick(dice, &[4, 4, 4, 4, 4, 4, 5, 7]),
+            lanes: dice.usize(2..=5),
+            lots: (0..dice.usize(4..=7)).map(|_| between(dice, lot_max / 5, lot_max)).collect(),
+            spare_seeds: pick(dice, &[3, 40, 40]),
+            wallet_coins: pick(dice, &[4, 8, 32]),
+            turn_ticks: dice.u32(1..=4),
+            cheats: BTreeMap::new(),
+            faults: Vec::new(),
+            seed,
+            settings,
+            stormy_blocks,
+            deposits,
+        }
+    }
+
+    /// One operator stays honest, and so does a quorum of the sequencers.
+    fn draw_cheats(&mut self, dice: &mut Rng) {
+        let mut operators: Vec<_> = (0..self.operators).map(OperatorId).collect();
+        let mut sequencers: Vec<_> = (0..self.sequencers).map(SequencerIndex).collect();
+        dice.shuffle(&mut operators);
+        dice.shuffle(&mut sequencers);
+        let cheats_max = sequencers.len() - params::quorum(sequencers.len());
+        operators.truncate(dice.usize(0..operators.len()));
+        sequencers.truncate(dice.usize(0..=cheats_max));
+        let operators = operators.into_iter().map(|it| (Member::Operator(it), Cheat::OF_OPERATORS));
+        let sequencers =
+            sequencers.into_iter().map(|it| (Member::Sequencer(it), Cheat::OF_SEQUENCERS));
+        for (member, choices) in operators.chain(sequencers) {
+            self.cheats.insert(member, (0..dice.u8(1..=3)).map(|_| pick(dice, choices)).collect());
+        }
+    }
+}
+
+fn draw_deposit(dice: &mut Rng, lot_max: Amount, ticks: std::ops::Range<u32>) -> Deposit {
+    let value = match dice.u8(0..24) {
+        0 => Amount::from_sat(dice.u64(20_000..200_000)),
+        1 | 2 => between(dice, lot_max, lot_max * 3),
+        _ => between(dice, lot_max / 100, lot_max / 2),
+    };
+    let pay_tick = dice.u32(ticks);
+    let open_tick = pay_tick + pick(dice, &[0, 0, 0, 3, 10]) * TICKS_PER_BLOCK;
+    Deposit { user: dice.usize(0..USERS), value, pay_tick, open_tick }
+}
+
+pub(crate) fn pick<T: Copy>(dice: &mut Rng, choices: &[T]) -> T {
+    choices[dice.usize(0..choices.len())]
+}
+
+fn between(dice: &mut Rng, least: Amount, most: Amount) -> Amount {
+    Amount::from_sat(dice.u64(least.to_sat()..=most.to_sat()))
+}

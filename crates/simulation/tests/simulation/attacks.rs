@@ -1,0 +1,78 @@
+//! Attacks 3 and 5 to 8. Each checks that its attack was really made, and `scripts/plant-bugs`
+//! shows that each succeeds once its defence is taken out.
+
+use bitcoin::Amount;
+use graph::OperatorId;
+use ledger::{
+    SequencerIndex,
+    bridge::{Member, ReclaimForm},
+};
+use simulation::{Cheat, Scenario};
+
+use crate::{assert_reached, run_all};
+
+const OPERATORS: u16 = 5;
+const SEQUENCERS: u8 = 4;
+
+/// A seed's traffic and settings, with no faults, no veto, and only these cheats.
+fn staged(seed: u64, cheats: impl Iterator<Item = Member>, cheat: Cheat) -> Scenario {
+    let mut scenario = Scenario::draw(seed);
+    scenario.settings.params.veto_operators = 0;
+    Scenario {
+        operators: OPERATORS,
+        sequencers: SEQUENCERS,
+        faults: Vec::new(),
+        cheats: cheats.map(|member| (member, [cheat].into())).collect(),
+        ..scenario
+    }
+}
+
+fn all_operators_but_one() -> impl Iterator<Item = Member> {
+    (1..OPERATORS).map(|id| Member::Operator(OperatorId(id)))
+}
+
+fn sequencers(count: u8) -> impl Iterator<Item = Member> {
+    (0..count).map(|index| Member::Sequencer(SequencerIndex(index)))
+}
+
+#[test]
+fn a_withheld_sweep_is_minted_when_it_comes_out() {
+    let coverage = run_all((0..24).map(|seed| staged(seed, sequencers(1), Cheat::WithholdSweep)));
+    assert_reached(&coverage, &["quay: mints for a plan that it had given up"]);
+}
+
+/// Four cheats claim 120 lots each, which fills about 20 blocks.
+#[test]
+fn no_challenge_is_buried_under_a_storm_of_claims() {
+    let storm = |seed| Scenario {
+        lots: vec![Amount::ONE_BTC; 120],
+        ..staged(seed, all_operators_but_one(), Cheat::ClaimStorm)
+    };
+    let coverage = run_all((0..2).map(storm));
+    assert!(coverage.times("buried: Challenge") >= 900, "{coverage}");
+}
+
+#[test]
+fn an_escape_that_sequencers_force_is_vetoed() {
+    let starved = |seed| {
+        let mut scenario = staged(seed, sequencers(SEQUENCERS), Cheat::StarvePayouts);
+        scenario.withdrawals.iter_mut().for_each(|it| it.reclaim = Some(ReclaimForm::FromVault));
+        scenario
+    };
+    let coverage = run_all((0..4).map(starved));
+    assert_reached(&coverage, &["buried: Veto of an Escape"]);
+    assert_eq!(coverage.times("buried: Escape"), 0);
+}
+
+#[test]
+fn a_cycled_payout_is_still_in_time() {
+    let coverage = run_all((0..8).map(|seed| staged(seed, all_operators_but_one(), Cheat::Cycle)));
+    assert_reached(&coverage, &["cheat: cycles a Payout out"]);
+}
+
+#[test]
+fn a_receipt_is_repaid_once() {
+    let reuse = |seed| staged(seed, all_operators_but_one(), Cheat::ReuseReceipts);
+    let coverage = run_all((0..8).map(reuse));
+    assert_reached(&coverage, &["cheat: reuses receipts", "cheat: spends reserved receipts"]);
+}

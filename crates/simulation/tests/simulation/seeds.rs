@@ -1,0 +1,43 @@
+//! Scenarios just as their seeds draw them.
+
+use simulation::Scenario;
+
+use crate::{assert_reached, run_all};
+
+#[test]
+fn a_slice_of_seeds_keeps_every_promise() {
+    let coverage = run_all((0..200).map(Scenario::draw));
+    assert_reached(
+        &coverage,
+        &[
+            "buried: Challenge",
+            "buried: Escape",
+            "buried: Merge",
+            "buried: Refund",
+            "buried: Sweep by rescue",
+            "buried: Take",
+            "buried: Veto",
+            "buried: Veto of an Escape",
+            "buried: Void",
+            "buried: harbour payout",
+            "cheat: asks for a second share",
+            "cheat: claims an unswept lot",
+            "cheat: pins a baton",
+            "cheat: proposes false facts",
+            "cheat: stores a false graph",
+            "quay: plans a pooled Sweep",
+            "quay: slashes",
+            "reorg: double-spends a deposit",
+            "reorg: learnt at a handoff",
+            "reorg: revives a loser",
+        ],
+    );
+}
+
+/// Each hash map is keyed afresh, so its order differs between the two runs.
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 0..24 {
+        assert_eq!(Scenario::draw(seed).run(), Scenario::draw(seed).run(), "seed {seed}");
+    }
+}
