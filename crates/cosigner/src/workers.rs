@@ -18,21 +18,24 @@ pub struct Workers(Arc<Mutex<Queue>>);
 
 type Job = Box<dyn FnOnce() + Send>;
 
+#[derive(Default)]
 struct Queue {
     idle_threads: usize,
     arrivals: u64,
     jobs: BTreeMap<(Option<PlanId>, u64), Job>,
+    was_for_plan: bool,
 }
 
 impl Workers {
     /// At most `threads` jobs run at once.
     pub fn new(threads: NonZeroUsize) -> Self {
-        let queue = Queue { idle_threads: threads.get(), arrivals: 0, jobs: BTreeMap::new() };
+        let queue = Queue { idle_threads: threads.get(), ..Queue::default() };
         Self(Arc::new(Mutex::new(queue)))
     }
 
-    /// Jobs for no plan go first, then the oldest plan's. Every node keeps that order, so under
-    /// load plans finish one after another, and not all at the end or never.
+    /// The oldest plan's jobs go first. Every node keeps that order, so under load plans finish one
+    /// after another, and not all at the end or never. Jobs for no plan get every other turn: a
+    /// Payout's seal doesn't wait for graphs, and a flood of seals doesn't stop them.
     pub async fn run<T: Send + 'static>(
         &self,
         plan: Option<PlanId>,
@@ -64,9 +67,14 @@ impl Workers {
 
     fn next_or_idle(&self) -> Option<Job> {
         let mut queue = self.0.lock();
-        let next = queue.jobs.pop_first();
-        queue.idle_threads += usize::from(next.is_none());
-        next.map(|(_, job)| job)
+        let start = ((!queue.was_for_plan).then_some(PlanId(0)), 0);
+        let next = queue.jobs.range(start..).chain(&queue.jobs).next().map(|(place, _)| *place);
+        let Some(place @ (plan, _)) = next else {
+            queue.idle_threads += 1;
+            return None;
+        };
+        queue.was_for_plan = plan.is_some();
+        queue.jobs.remove(&place)
     }
 }
 

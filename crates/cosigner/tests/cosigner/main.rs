@@ -12,3 +12,4 @@ mod world;
 mod over_http;
 mod refusals;
 mod table;
+mod workers;
