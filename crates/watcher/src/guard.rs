@@ -134,7 +134,11 @@ impl Guard {
             tracked.ticket = match spender {
                 None => Ticket::Unspent,
                 Some(Spender { txid, block: None }) => Ticket::Wanted(txid),
-                Some(_) => Ticket::Spent(tip),
+                Some(_) => {
+                    // A storm leaves a great many of these, and a reorg that reopens one arms it again.
+                    tracked.claim.challenge = None;
+                    Ticket::Spent(tip)
+                }
             };
         }
     }

@@ -86,3 +86,17 @@ fn without_the_veto_a_captured_quay_and_its_operators_rob_the_vault() {
     scenario.cluster.veto_operators = 0;
     assert_robbed(scenario);
 }
+
+#[test]
+fn a_cheating_watcher_spares_its_accomplices_until_the_fault_is_undone() {
+    assert_passes(scenario("repentant"));
+}
+
+#[test]
+fn an_operator_that_turns_honest_challenges_its_own_claims() {
+    let mut scenario = scenario("repentant");
+    scenario.cluster.watchers = 0;
+    let spell = scenario.faults.remove(0).for_blocks;
+    scenario.faults[0].for_blocks = spell;
+    assert_passes(scenario);
+}
