@@ -101,7 +101,8 @@ impl Race {
         let (tip, now_ms) = (turn.sight.tip(), turn.sight.now_ms);
         let waited_blocks =
             tip.since(self.opened).max(tip.since(open.batch.made).saturating_sub(LATE_BLOCKS));
-        let going = turn.patient_rate(waited_blocks);
+        // A reorg starts the race again, but not the 2 hours.
+        let going = turn.patient_rate(tip.since(open.batch.made));
         let needed = LADDER.needed(going, waited_blocks);
         let rival = match turn.mempool.spendings.get(&open.baton.outpoint) {
             Some(Spending::Unspent) => None,

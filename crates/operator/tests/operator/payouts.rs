@@ -322,3 +322,15 @@ fn a_miner_paid_to_leave_payouts_out_delays_only_the_first_few() {
     assert!(longest(&waits) <= 7);
     assert!(longest(&waits[8..]) <= 3);
 }
+
+#[test]
+fn a_batch_that_a_reorg_has_made_late_does_not_wait_out_a_spike() {
+    let mut crew = Crew::small();
+    crew.keep_only(|id| id == 0);
+    let id = crew.batch(coins(5));
+    crew.run(5);
+    crew.world.reorg(Reorg { depth: 5, ..Reorg::default() });
+    crew.world.keelchain.set_strangers(Strangers::new(1.2, 10_000.0).unwrap());
+    crew.run(14);
+    assert_eq!(crew.wait_blocks(id), 8);
+}
