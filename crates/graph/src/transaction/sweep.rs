@@ -9,6 +9,11 @@ use crate::{
     output::{DepositOutput, anchor},
 };
 
+/// How many bits of the plan's number fit in nSequence.
+const SEQUENCE_BITS: u32 = 30;
+/// Turns the relative timelock off. That also keeps a Refund from making a Sweep's id.
+const SEQUENCE_MARKER: u32 = 0x8000_0000;
+
 /// How a Sweep spends a deposit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SweepPath {
@@ -38,6 +43,9 @@ pub struct SweptDeposit {
 /// transaction could hold only 170 deposits.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sweep {
+    /// The number of its plan, which its id commits to. A graph is signed for a lot's outpoint, so
+    /// if two plans had one id, the graph of the one that was given up could take the other's lot.
+    pub plan: u64,
     /// The roster of the new lots.
     pub roster: RosterId,
     /// At least one deposit, since deposits pay the fee.
@@ -68,18 +76,19 @@ impl Sweep {
         };
         let mut inputs = self.deposits.iter().map(spend).collect::<Result<Vec<Input>, _>>()?;
         inputs.extend(self.harbours.iter().map(|coin| current.harbour().spend(*coin)));
-        Draft::v2(inputs, self.outputs(covenant))
+        let (sequence, lock_time) = self.stamp();
+        let inputs = inputs.into_iter().map(|input| input.with_sequence(sequence)).collect();
+        Draft::new(Version::TWO, lock_time, inputs, self.outputs(covenant))
     }
 
     /// The draft's id, without its checks or its curve arithmetic.
     pub fn txid(&self, covenant: &Covenant) -> Txid {
         let coins = self.deposits.iter().map(|deposit| &deposit.coin).chain(&self.harbours);
-        let sequence = Sequence::ENABLE_RBF_NO_LOCKTIME;
+        let (sequence, lock_time) = self.stamp();
         let input =
             coins.map(|coin| TxIn { previous_output: coin.outpoint, sequence, ..TxIn::default() });
         let (input, output) = (input.collect(), self.outputs(covenant));
-        Transaction { version: Version::TWO, lock_time: LockTime::ZERO, input, output }
-            .compute_txid()
+        Transaction { version: Version::TWO, lock_time, input, output }.compute_txid()
     }
 
     /// The draft's size, without its checks or its curve arithmetic. It depends on how many lots
@@ -102,6 +111,13 @@ impl Sweep {
             self.harbours.iter().map(|coin| current.harbour().spend(*coin).witness_bytes()),
         );
         Ok(fee::vbytes_of(&witnesses, &self.outputs(current.covenant())))
+    }
+
+    /// The plan's number, at no cost in bytes. The lock time is a block that is long past: it
+    /// moves on by one for every billion plans.
+    fn stamp(&self) -> (Sequence, LockTime) {
+        let (high, low) = (self.plan >> SEQUENCE_BITS, self.plan % (1 << SEQUENCE_BITS));
+        (Sequence(SEQUENCE_MARKER | low as u32), LockTime::from_consensus(high as u32))
     }
 
     fn outputs(&self, covenant: &Covenant) -> Vec<TxOut> {

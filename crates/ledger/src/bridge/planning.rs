@@ -109,7 +109,9 @@ impl Step<'_> {
         let harbours = self.harbours_to_sweep();
         let gross = pool.value + harbours.iter().map(|coin| coin.value).sum();
         let lots = split(gross, lot_max).collect();
-        let mut sweep = Sweep { roster: signers.roster, deposits: pool.deposits, harbours, lots };
+        let plan = self.counters.get(&()).map_or(0, |next| next.plans);
+        let mut sweep =
+            Sweep { plan, roster: signers.roster, deposits: pool.deposits, harbours, lots };
         let count = sweep.deposits.len() as u64;
         let cost = fee_at(fee_rate, self.sweep_vbytes(&sweep)?) + ANCHOR_VALUE;
         let fee_each = Amount::from_sat(cost.to_sat().div_ceil(count));
@@ -182,7 +184,8 @@ impl State {
         let fee_rate = retry.clamp(scale(going, FIRST_FEE_PERCENT), ceiling);
 
         let (roster, deposits) = (signers.roster, vec![swept]);
-        let alone = Sweep { roster, deposits, harbours: Vec::new(), lots: vec![deposit.value] };
+        let alone =
+            Sweep { plan: 0, roster, deposits, harbours: Vec::new(), lots: vec![deposit.value] };
         let vbytes = self.sweep_vbytes(&alone)?;
         let is_worth_it = fee_at(fee_rate, vbytes) + ANCHOR_VALUE <= deposit.value * 3 / 4;
         let frame_vbytes = self.sweep_vbytes(&Sweep { deposits: Vec::new(), ..alone })?;

@@ -2,6 +2,7 @@
 //! After every Quay block, [`world::World`] checks that the vault covers all that Quay owes.
 #![allow(clippy::unwrap_used, reason = "a test's helpers may panic too")]
 
+mod attacks;
 mod claims;
 mod deposits;
 mod moves;

@@ -75,8 +75,13 @@ impl Heist {
         let coin = self.stage.fund(DepositOutput::new(context, &terms).holding(value + SWEEP_FEE));
         let deposits =
             vec![SweptDeposit { roster: RosterId(0), terms, coin, path: SweepPath::Covenant }];
-        let sweep =
-            Sweep { roster: RosterId(0), deposits, harbours: Vec::new(), lots: vec![value] };
+        let sweep = Sweep {
+            plan: 0,
+            roster: RosterId(0),
+            deposits,
+            harbours: Vec::new(),
+            lots: vec![value],
+        };
         let sweep = sweep.draft(context.covenant(), |_| Some(context)).unwrap();
         let lot = Lot { number: 1, outpoint: OutPoint::new(sweep.txid(), 0), value, planned_at };
         (self.cast.sign_by_covenant(sweep).unwrap().finish().unwrap(), lot)
