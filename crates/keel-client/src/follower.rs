@@ -9,6 +9,7 @@ use crate::{Activity, BlockId, Client, Error};
 use bitcoin::block::Header;
 use bitcoin::{ScriptBuf, Transaction};
 use futures::stream::BoxStream;
+use std::collections::VecDeque;
 use std::time::Duration;
 
 /// How long Keelchain holds a request when nothing happens. A dead link is noticed after this and
@@ -17,6 +18,9 @@ const LONG_POLL: Duration = Duration::from_secs(10);
 const FIRST_RETRY: Duration = Duration::from_millis(20);
 /// Well under a block even at a test's pace, so a restart costs followers no block.
 const LONGEST_RETRY: Duration = Duration::from_millis(500);
+/// How many whole blocks a follower that is behind fetches at once. One by one, each costs four
+/// round trips, and a restarted sequencer can't vote until it has some fifty of them.
+const READ_AHEAD_BLOCKS: usize = 16;
 
 /// How much of each block a follower takes.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -76,12 +80,14 @@ pub struct Follower {
     client: Client,
     cursor: BlockId,
     mode: Mode,
+    /// The blocks after the cursor that are already here.
+    ahead: VecDeque<Connected>,
 }
 
 impl Follower {
     /// `cursor` is the last block that the caller has dealt with. It may since have been orphaned.
     pub fn new(client: Client, cursor: BlockId, mode: Mode) -> Self {
-        Self { client, cursor, mode }
+        Self { client, cursor, mode, ahead: VecDeque::new() }
     }
 
     /// The last block given out and not taken back.
@@ -92,6 +98,7 @@ impl Follower {
     /// Changes what is taken of later blocks. For a new script's past, scan or follow again.
     pub fn set_mode(&mut self, mode: Mode) {
         self.mode = mode;
+        self.ahead.clear();
     }
 
     /// Waits for the next event, through any outage. The only error is `Error::UnknownCursor`:
@@ -127,13 +134,44 @@ impl Follower {
     /// One attempt, for a caller that wants to know of outages. `None` means that the cursor was
     /// still the tip after `wait`.
     pub async fn poll(&mut self, wait: Duration) -> Result<Option<Event>, Error> {
-        let tip = self.client.wait_for_tip(self.cursor.hash, wait).await?;
-        if tip == self.cursor {
-            return Ok(None);
-        }
-        let event = self.step_towards(tip).await?;
+        let event = match self.ahead.pop_front() {
+            Some(block) => Event::Connected(block),
+            None => {
+                let tip = self.client.wait_for_tip(self.cursor.hash, wait).await?;
+                if tip == self.cursor {
+                    return Ok(None);
+                }
+                let event = self.step_towards(tip).await?;
+                if let (Event::Connected(block), Mode::Full) = (&event, &self.mode) {
+                    self.ahead = self.read_ahead(block.id, tip).await;
+                }
+                event
+            }
+        };
         self.cursor = event.cursor();
         Ok(Some(event))
+    }
+
+    /// Blocks that follow on from `parent`, up to the first that fails to come or is of another
+    /// branch. The tip is left out, so that it is fetched when it is given.
+    async fn read_ahead(&self, mut parent: BlockId, tip: BlockId) -> VecDeque<Connected> {
+        let fetch = async |height| {
+            let id = self.client.block_at(height).await.ok()??;
+            let bitcoin::Block { header, txdata } = self.client.block(id.hash).await.ok()?;
+            Some(Connected {
+                id,
+                header,
+                transactions: txdata,
+                activity: Vec::new(),
+                is_tip: false,
+            })
+        };
+        let heights = (parent.height + 1..tip.height).take(READ_AHEAD_BLOCKS);
+        let blocks = futures::future::join_all(heights.map(fetch)).await.into_iter();
+        let follows = |block: &Connected| {
+            block.header.prev_blockhash == std::mem::replace(&mut parent, block.id).hash
+        };
+        blocks.map_while(|block| block).take_while(follows).collect()
     }
 
     async fn step_towards(&self, tip: BlockId) -> Result<Event, Error> {
