@@ -41,6 +41,9 @@ is the most possible. The smaller clusters shared a machine that was overloaded 
 No false claim was paid in any of them. `rough-storm` has blocks at random times and a reorg of 4 every 9 blocks. It
 wipes the disks of the only watcher and the only honest operator together, and restarts Keelchain.
 
+In `scenarios/captured-quay.toml`, all 12 sequencers sealed a Release for each of 780 false claims. The one honest
+operator vetoed them all, with 34 of 35 blocks to spare at worst.
+
 I expected the Challenges to be the weak point. They were not. Each pays 36,000 times the normal rate, so it goes to the
 front of the block, and once they flow they crowd out the Claims that feed them.
 
