@@ -8,6 +8,11 @@ use std::{path::PathBuf, process::ExitCode};
 
 use clap::{Args, Parser};
 
+/// Every block copies and frees thousands of small nodes of the state, which took glibc a fifth of
+/// a node's time. See `journal/bottlenecks.md`.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// A bridge between Keelchain, a slow base ledger, and Quay, a fast one.
 #[derive(Parser)]
 #[command(version)]

@@ -5,7 +5,7 @@ use std::{
     ops::{Bound, RangeBounds},
 };
 
-use imbl::{OrdMap, OrdSet};
+use imbl::OrdMap;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::codec::{self, Blob, DecodeError};
@@ -68,12 +68,13 @@ fn stored_key<K: Serialize>(prefix: u8, key: &K) -> Blob {
 #[derive(Clone)]
 pub struct Table<K, V> {
     rows: OrdMap<K, V>,
-    changed: OrdSet<K>,
+    /// With repeats. Each block ends by emptying it, so a clone has nothing to copy.
+    changed: Vec<K>,
 }
 
 impl<K, V> Default for Table<K, V> {
     fn default() -> Self {
-        Self { rows: OrdMap::new(), changed: OrdSet::new() }
+        Self { rows: OrdMap::new(), changed: Vec::new() }
     }
 }
 
@@ -110,21 +111,21 @@ impl<K: Ord + Clone, V: Clone> Table<K, V> {
 
     /// Sets the value under `key`, and returns the one it replaces.
     pub fn insert(&mut self, key: K, value: V) -> Option<V> {
-        self.changed.insert(key.clone());
+        self.changed.push(key.clone());
         self.rows.insert(key, value)
     }
 
     /// Removes and returns the value under `key`.
     pub fn remove(&mut self, key: &K) -> Option<V> {
         let value = self.rows.remove(key)?;
-        self.changed.insert(key.clone());
+        self.changed.push(key.clone());
         Some(value)
     }
 
     /// Changes the value under `key` in place, if there is one.
     pub fn update<T>(&mut self, key: &K, change: impl FnOnce(&mut V) -> T) -> Option<T> {
         let value = self.rows.get_mut(key)?;
-        self.changed.insert(key.clone());
+        self.changed.push(key.clone());
         Some(change(value))
     }
 
@@ -133,7 +134,7 @@ impl<K: Ord + Clone, V: Clone> Table<K, V> {
     where
         V: Default,
     {
-        self.changed.insert(key.clone());
+        self.changed.push(key.clone());
         match self.rows.get_mut(&key) {
             Some(value) => change(value),
             None => change(self.rows.entry(key).or_default()),
@@ -182,7 +183,10 @@ where
     }
 
     fn take_writes(&mut self, prefix: u8, writes: &mut Vec<Write>) {
-        writes.extend(std::mem::take(&mut self.changed).iter().map(|key| Write {
+        let mut changed = std::mem::take(&mut self.changed);
+        changed.sort_unstable();
+        changed.dedup();
+        writes.extend(changed.iter().map(|key| Write {
             key: stored_key(prefix, key),
             value: self.rows.get(key).map(|value| codec::encode(value).into()),
         }));

@@ -9,8 +9,7 @@ use std::sync::Arc;
 use ledger::{Digest, Entry};
 use nomt_core::{
     hasher::NodeHasher,
-    trie::{InternalData, KeyPath},
-    update::build_trie,
+    trie::{InternalData, KeyPath, LeafData, TERMINATOR},
 };
 use quay_proof::{Hasher, Leaf, Proof};
 
@@ -189,8 +188,16 @@ fn total_bytes(rows: &[Row]) -> u64 {
     rows.iter().map(|row| u64::from(row.size_bytes)).sum()
 }
 
+/// What `nomt_core::update::build_trie` gives, without its allocations and its walks over bits.
 fn hash_rows(rows: &[Row], depth: usize) -> [u8; 32] {
-    build_trie::<Hasher>(depth, rows.iter().map(|row| (row.path, row.value_hash)), |_| ())
+    match rows {
+        [] => TERMINATOR,
+        [row] => Hasher::hash_leaf(&LeafData { key_path: row.path, value_hash: row.value_hash }),
+        _ => {
+            let [left, right] = split(rows, depth).map(|half| hash_rows(half, depth + 1));
+            Hasher::hash_internal(&InternalData { left, right })
+        }
+    }
 }
 
 /// Which child `path` goes to at `depth`: 0 is left.

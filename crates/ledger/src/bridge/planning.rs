@@ -69,9 +69,14 @@ impl Step<'_> {
     }
 
     /// Fills a pool from the queue, and leaves `from` at the first deposit that it didn't look at.
+    ///
+    /// A graph costs the same however little its lot holds, so a pool that is half full closes
+    /// rather than start another lot.
     fn next_pool(&mut self, signers: &Signers, from: &mut (Height, OutPoint)) -> Pool {
         let (mut pool, mut stale) = (Pool::default(), Vec::new());
         let value_max = self.params().lot_max * POOLED_LOTS_MAX;
+        let deposits_max = self.settings().deposits_per_sweep as usize;
+        let lots = |value: Amount| value.to_sat().div_ceil(self.params().lot_max.to_sat());
         for (key @ (height, outpoint), _) in self.unplanned.range(*from..) {
             let deposit = self.deposits.get(outpoint).filter(|deposit| {
                 deposit.mined == Some(*height) && self.needs_plan(outpoint, deposit)
@@ -80,8 +85,9 @@ impl Step<'_> {
                 None => stale.push(*key),
                 Some(None) => {}
                 Some(Some((swept, fee_rate, vbytes))) => {
-                    let is_full = pool.deposits.len()
-                        >= self.settings().deposits_per_sweep as usize
+                    let is_full = pool.deposits.len() >= deposits_max
+                        || (pool.deposits.len() >= deposits_max / 2
+                            && lots(pool.value + swept.coin.value) > lots(pool.value))
                         || pool.value + swept.coin.value > value_max
                         || pool.vbytes + vbytes > INPUT_VBYTES_MAX;
                     if is_full && !pool.deposits.is_empty() {

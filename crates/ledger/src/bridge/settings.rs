@@ -46,7 +46,7 @@ impl Settings {
     /// The defaults for these timeouts.
     pub fn new(params: Params) -> Self {
         Self {
-            deposits_per_sweep: 1,
+            deposits_per_sweep: 500,
             signing_plans_max: 48,
             signing_ms: 12_000,
             deposit_min: Amount::from_sat(100_000),

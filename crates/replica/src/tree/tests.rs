@@ -9,7 +9,8 @@ fn plain_root(model: &BTreeMap<u8, Vec<u8>>) -> Digest {
     let mut rows: Vec<_> =
         model.iter().map(|(key, value)| Row::new(&[*key], Some(value))).collect();
     rows.sort_by_key(|row| row.path);
-    Digest(hash_rows(&rows, 0))
+    let leaves = rows.iter().map(|row| (row.path, row.value_hash));
+    Digest(nomt_core::update::build_trie::<Hasher>(0, leaves, |_| ()))
 }
 
 fn batch() -> impl Strategy<Value = BTreeMap<u8, Option<Vec<u8>>>> {
