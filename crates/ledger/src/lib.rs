@@ -33,5 +33,5 @@ pub use nonces::{MAX_NONCE_RUNS, Nonce, Nonces};
 pub use outcome::{Event, Outcome, Refusal};
 pub use request::{Action, MAX_REQUEST_BYTES, Request};
 pub use signing::{AccountKey, Signer, all_signed, check_signatures};
-pub use state::{State, keys};
+pub use state::{State, keys, neighbourhood};
 pub use table::{Entry, EntryError, Key, Table, Write};

@@ -9,9 +9,10 @@ use params::Height;
 use crate::{Account, AccountId, Blob, Entry, EntryError, Key, Rules, Table, Write, table::Stored};
 use crate::{OutputKey, SequencerIndex, bridge::*};
 
-/// Declares [`State`] and [`keys`] from lines of the form `prefix name: Key => Value,`.
+/// Declares [`State`] and [`keys`] from lines of the form `prefix name: Key => Value,`. A table
+/// whose keys start with a serial number may add `; by N`: see [`neighbourhood`].
 macro_rules! tables {
-    ($($(#[$doc:meta])* $prefix:literal $name:ident: $key:ty => $value:ty,)*) => {
+    ($($(#[$doc:meta])* $prefix:literal $name:ident: $key:ty => $value:ty $(; by $run:expr)?,)*) => {
         /// Quay's state after some block. Cloning takes constant time, so a fork costs only what
         /// it changes.
         #[derive(Clone, Default)]
@@ -26,6 +27,14 @@ macro_rules! tables {
             $($(#[$doc])* pub fn $name(key: &$key) -> Key<$value> {
                 Key::new($prefix, key)
             })*
+        }
+
+        /// How many consecutive numbers of a table's keys are neighbours.
+        fn neighbours(prefix: u8) -> Option<u64> {
+            match prefix {
+                $($($prefix => Some($run),)?)*
+                _ => None,
+            }
         }
 
         const PREFIXES: &[u8] = &[$($prefix),*];
@@ -64,7 +73,7 @@ tables! {
     /// The Keelchain outputs that Quay cares about.
     13 watches: OutPoint => Watch,
     /// Rows to look at again, by Keelchain height.
-    14 history: (Height, Record) => (),
+    14 history: (Height, Record) => (); by 1,
     /// Breaches of the trust assumptions, by the output that showed each.
     15 alarms: OutPoint => Alarm,
 
@@ -88,13 +97,13 @@ tables! {
     /// The same, by the key in their script.
     31 address_keys: OutputKey => AddressId,
     /// The same, from the one unused for longest.
-    32 address_order: u64 => AddressId,
+    32 address_order: u64 => AddressId; by 128,
     /// Addresses opened since the last facts, which may have been paid already.
-    33 unscanned: OutputKey => (),
+    33 unscanned: OutputKey => (); by u64::MAX,
     /// Deposits under way, and recent ones.
     34 deposits: OutPoint => Deposit,
     /// Deposits that may need a plan, oldest first.
-    35 unplanned: (Height, OutPoint) => (),
+    35 unplanned: (Height, OutPoint) => (); by 1,
     /// Every plan whose Sweep could still be buried.
     36 plans: PlanId => Arc<Plan>,
     /// The plans that Quay is counting on.
@@ -112,9 +121,9 @@ tables! {
     44 harbours: OutPoint => Harbour,
 
     /// Withdrawals under way, and recent ones.
-    50 withdrawals: WithdrawalId => Withdrawal,
+    50 withdrawals: WithdrawalId => Withdrawal; by 128,
     /// Those that wait for a batch.
-    51 queued: WithdrawalId => (),
+    51 queued: WithdrawalId => (); by 128,
     /// Those whose owners want them paid out of the vault.
     52 escaping: WithdrawalId => (),
     /// The lanes.
@@ -129,6 +138,16 @@ tables! {
     57 turn: () => Turn,
     /// Each account's newest withdrawal, from which a restored wallet finds the rest.
     58 newest_withdrawals: AccountId => WithdrawalId,
+}
+
+/// What a stored key has in common with the keys that tend to be written in the same block: its
+/// table, and its run of numbers. The Merkle trie keeps such rows together, so that they share the
+/// cost of the way down to them.
+pub fn neighbourhood(key: &[u8]) -> Option<(u8, u64)> {
+    let (&prefix, key) = key.split_first()?;
+    let run = neighbours(prefix)?;
+    let (number, _) = postcard::take_from_bytes::<u64>(key).ok()?;
+    Some((prefix, number / run))
 }
 
 impl State {

@@ -38,9 +38,14 @@ impl Leaf {
         Self { path: Self::path_of(key), value_hash: Digest(Sha256::hash(value)) }
     }
 
-    /// Where a key's leaf is, or would be.
+    /// Where a key's leaf is, or would be: its hash, of which a
+    /// [neighbourhood](ledger::neighbourhood)'s hash replaces the first two bytes.
     pub fn path_of(key: &[u8]) -> Digest {
-        Digest(Sha256::hash(key))
+        let mut path = Sha256::hash(key);
+        if let Some(neighbourhood) = ledger::neighbourhood(key) {
+            path[..2].copy_from_slice(&Digest::of("quay/neighbourhood", &neighbourhood).0[..2]);
+        }
+        Digest(path)
     }
 }
 

@@ -74,7 +74,7 @@ impl Tree {
     /// Makes `changes`, copying only the parts that a clone shares. Of two changes to one key,
     /// the first counts.
     pub(crate) fn absorb(&mut self, mut changes: Vec<Row>) {
-        changes.sort_by_key(|row| row.path);
+        changes.sort_by_key(|row| Digest(row.path));
         changes.dedup_by_key(|row| row.path);
         self.size_bytes += total_bytes(&changes);
         self.top.absorb(0, &changes, &mut self.size_bytes);
@@ -173,7 +173,7 @@ impl Subtrie {
                 rows.extend(old.iter().filter(kept));
                 *size_bytes -= total_bytes(old) - total_bytes(&rows);
                 rows.extend(changes.iter().filter(|change| change.size_bytes > 0));
-                rows.sort_unstable_by_key(|row| row.path);
+                rows.sort_unstable_by_key(|row| Digest(row.path));
                 *self = Self::build(depth, &rows);
             }
         }
