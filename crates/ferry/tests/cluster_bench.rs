@@ -6,11 +6,11 @@ use std::process::Command;
 use serde_json::Value;
 
 /// The exit code, all that was printed, and the report if one was written.
-fn bench(scenario: &Path) -> (Option<i32>, String, Option<Value>) {
+fn bench(scenario: &Path, options: &[&str]) -> (Option<i32>, String, Option<Value>) {
     let out = tempfile::tempdir().expect("there is a temporary folder");
     let mut command = Command::new(env!("CARGO_BIN_EXE_ferry"));
-    let output = command.arg("bench").arg(scenario).arg("--out").arg(out.path()).output();
-    let output = output.expect("ferry runs");
+    command.arg("bench").arg(scenario).args(options).arg("--out").arg(out.path());
+    let output = command.output().expect("ferry runs");
     let report = std::fs::read(out.path().join("report.json")).ok();
     let report = report.map(|bytes| serde_json::from_slice(&bytes).expect("the report is JSON"));
     let printed = String::from_utf8_lossy(&[output.stderr, output.stdout].concat()).into_owned();
@@ -20,11 +20,15 @@ fn bench(scenario: &Path) -> (Option<i32>, String, Option<Value>) {
 fn bench_text(text: &str) -> (Option<i32>, String, Option<Value>) {
     let file = tempfile::NamedTempFile::new().expect("there is a temporary folder");
     std::fs::write(&file, text).expect("the file can be written");
-    bench(file.path())
+    bench(file.path(), &[])
 }
 
 fn assert_passes(file: &str) {
-    let (code, printed, report) = bench(&Path::new(env!("CARGO_MANIFEST_DIR")).join(file));
+    assert_passes_with(file, &[]);
+}
+
+fn assert_passes_with(file: &str, options: &[&str]) {
+    let (code, printed, report) = bench(&Path::new(env!("CARGO_MANIFEST_DIR")).join(file), options);
     assert_eq!(code, Some(0), "{printed}");
     let report = report.expect("a run writes a report");
     assert_eq!((&report["violations"], &report["unfinished"]), (&0.into(), &0.into()));
@@ -40,6 +44,11 @@ const TINY: &str = "
 #[test]
 fn smoke_passes() {
     assert_passes("../../scenarios/smoke.toml");
+}
+
+#[test]
+fn smoke_passes_with_a_graph_for_each_deposit() {
+    assert_passes_with("../../scenarios/smoke.toml", &["--set", "deposits_per_sweep=1"]);
 }
 
 #[test]

@@ -45,7 +45,7 @@ pub struct Bench {
     /// Search for the highest load, to within 10%, that keeps the promises and the upper limits
     #[arg(long)]
     capacity: bool,
-    /// Change `lanes` or one of the bridge's settings, such as deposits_per_sweep=250
+    /// Change `lanes` or one of the bridge's settings, such as deposits_per_sweep=1
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<Override>,
     /// Leave the nodes' data folders in place, as well as their logs

@@ -135,6 +135,20 @@ fn a_deposit_that_vanishes_in_a_reorg_is_not_minted_and_does_not_strand_its_neig
 }
 
 #[test]
+fn a_pool_that_is_half_full_closes_rather_than_start_another_lot() {
+    let pools = |deposits_per_sweep| {
+        let mut world = World::with(|settings| settings.deposits_per_sweep = deposits_per_sweep);
+        world.open().unwrap();
+        world.deposit([coins(200); 4]);
+        let size = |plan: &ledger::bridge::Plan| (plan.sweep.deposits.len(), plan.lots.len());
+        Vec::from_iter(world.state.plans.iter().map(|(_, plan)| size(plan)))
+    };
+    assert_eq!(pools(1), [(1, 1); 4]);
+    assert_eq!(pools(4), [(2, 1); 2]);
+    assert_eq!(pools(100), [(4, 2)]);
+}
+
+#[test]
 fn a_sweep_that_a_reorg_moves_is_counted_from_its_new_block() {
     let mut world = opened();
     let [deposit] = world.deposit([coins(2)]);
