@@ -47,7 +47,7 @@ fn a_deposit_is_minted_when_its_sweep_is_six_deep_and_no_sooner() {
 
 #[test]
 fn an_address_opened_late_finds_both_of_its_payments_and_a_large_one_makes_several_lots() {
-    let mut world = World::new();
+    let mut world = World::with(|settings| settings.deposits_per_sweep = 1);
     let deposits = world.deposit([coins(1), coins(1_200)]);
     world.mine(10);
     world.open().unwrap();
