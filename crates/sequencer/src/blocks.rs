@@ -4,7 +4,8 @@ use consensus::{BlockFormat, BlockId, Finality, Seat};
 use ledger::{Block, Digest, Header, MAX_BLOCK_BYTES, SequencerIndex, Signature, codec};
 use quay_proof::Certificate;
 
-pub(crate) const FORMAT: BlockFormat = BlockFormat { identify, bytes_max: MAX_BLOCK_BYTES };
+/// How the engine reads a block that a peer sent.
+pub const FORMAT: BlockFormat = BlockFormat { identify, bytes_max: MAX_BLOCK_BYTES };
 
 /// A block as the engine carries it.
 pub fn encode(block: &Block) -> consensus::Block {

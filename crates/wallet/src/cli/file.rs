@@ -42,7 +42,8 @@ impl WalletFile {
         Ok(Keys::from_mnemonic(mnemonic))
     }
 
-    pub(super) fn load(path: &Path) -> anyhow::Result<(Self, Keys)> {
+    /// Reads a wallet, and derives its keys.
+    pub fn load(path: &Path) -> anyhow::Result<(Self, Keys)> {
         let text = std::fs::read(path).with_context(|| {
             format!("can't read the wallet {}; make one with `ferry wallet new`", path.display())
         })?;

@@ -1,0 +1,158 @@
+//! Quay's state machine, from any point of an honest run onwards.
+
+use bitcoin::Amount;
+use ledger::{
+    Action, Blob, Body, Execution, Height, Nonce, Request, SequencerIndex, Slot, State,
+    bridge::{Facts, WithdrawalStatus},
+    codec,
+};
+
+use crate::{Tape, Target, history::History, world::By};
+
+const BLOCKS_MAX: usize = 24;
+const SENDERS: [By; 7] = [
+    By::User,
+    By::Stranger,
+    By::Operator(0),
+    By::Operator(1),
+    By::Operator(3),
+    By::Sequencer(0),
+    By::Sequencer(3),
+];
+
+/// Anyone sends anything, while the facts stay true. No request may create a coin.
+pub fn requests() -> Target {
+    let mut quay = Fork::new();
+    Box::new(move |tape| {
+        let (run, mut next) = quay.start(tape);
+        let blocks = quay.histories[run].blocks.len();
+        tape.repeat(BLOCKS_MAX, |tape| {
+            let honest = quay.histories[run].blocks[next % blocks].1.requests.first().cloned();
+            next += 1;
+            if let Some(request) = if tape.one_in(2) { quay.hostile(tape) } else { honest } {
+                quay.submit(request);
+            } else if let Ok(Some(facts)) = quay.histories[run].view.news(&quay.state) {
+                assert!(quay.learn(&facts), "true facts were refused");
+            }
+        });
+    })
+}
+
+/// A captured Quay certifies any facts. Operators execute its blocks, and must live to veto.
+pub fn facts() -> Target {
+    let mut quay = Fork::new();
+    Box::new(move |tape| {
+        let (run, mut next) = quay.start(tape);
+        let blocks = quay.histories[run].blocks.len();
+        tape.repeat(BLOCKS_MAX, |tape| {
+            let history = &quay.histories[run];
+            let Body { facts, mut requests } = history.blocks[next % blocks].1.clone();
+            next += 1;
+            let Some(facts) = facts else { return quay.submit(requests.remove(0)) };
+            let mut facts: Facts = codec::decode(&facts).unwrap();
+            if tape.one_in(2) {
+                let donor = tape.pick(&quay.eventful);
+                if tape.one_in(4) {
+                    facts = Facts { tip: facts.tip, buried: facts.buried, ..donor.clone() };
+                }
+                let watched = Vec::from_iter(quay.state.watches.iter().map(|(at, _)| at));
+                let Some(lie) = tape.crossed(&facts, &(&facts, donor, watched)) else { return };
+                if history.view.agrees(&quay.state, &lie) == Ok(true) {
+                    assert!(history.view.holds(lie.tip), "a voter agreed to an unknown block");
+                }
+                facts = lie;
+            }
+            quay.learn(&facts);
+        });
+    })
+}
+
+/// A state that has left the honest runs.
+struct Fork {
+    histories: Vec<History>,
+    requests: Vec<Request>,
+    /// The honest facts that said more than that a block came.
+    eventful: Vec<Facts>,
+    senders: Vec<ledger::AccountId>,
+    state: State,
+    nonce: u64,
+}
+
+impl Fork {
+    fn new() -> Self {
+        let histories = History::all();
+        let bodies = || histories.iter().flat_map(|it| &it.blocks).map(|(_, body)| body);
+        let mut requests = Vec::from_iter(bodies().flat_map(|body| body.requests.clone()));
+        let action = Action::Transfer { to: By::Operator(0).key().id(), amount: Amount::ONE_BTC };
+        requests.push(Request { action, fee: Amount::from_sat(10), ..requests[0].clone() });
+        let facts = bodies().filter_map(|body| codec::decode::<Facts>(body.facts.as_ref()?).ok());
+        let eventful =
+            facts.filter(|it| it.arrivals.len() + it.spends.len() + it.false_claims.len() > 0);
+        let (eventful, senders) = (eventful.collect(), SENDERS.map(|by| by.key().id()).into());
+        Self { requests, eventful, senders, histories, state: State::default(), nonce: 0 }
+    }
+
+    fn start(&mut self, tape: &mut Tape) -> (usize, usize) {
+        let run = tape.below(self.histories.len());
+        let block = tape.below(self.histories[run].blocks.len());
+        (self.state, self.nonce) = (self.histories[run].blocks[block].0.clone(), 1 << 20);
+        (run, block)
+    }
+
+    fn hostile(&mut self, tape: &mut Tape) -> Option<Request> {
+        self.nonce += 1;
+        let mut request = Request { nonce: Nonce(self.nonce), ..tape.pick(&self.requests).clone() };
+        if tape.one_in(4) {
+            request.account = *tape.pick(&self.senders);
+        }
+        if tape.one_in(8) {
+            return tape.mangled(&request);
+        }
+        let donor = &tape.pick(&self.requests).action;
+        Some(Request { action: tape.crossed(&request.action, donor)?, ..request })
+    }
+
+    fn begin(&self, facts: Option<&Blob>) -> Option<Execution> {
+        let time_ms = self.histories[0].world.time_ms;
+        let slot = Slot { height: Height(self.nonce), time_ms, proposer: SequencerIndex(0) };
+        Execution::begin(&self.state, slot, facts).ok()
+    }
+
+    fn learn(&mut self, facts: &Facts) -> bool {
+        let execution = self.begin(Some(&codec::encode(facts).into()));
+        execution.map(|execution| self.state = execution.finish().state).is_some()
+    }
+
+    fn submit(&mut self, request: Request) {
+        let _at_the_door = self.state.screen(&request);
+        let mut execution = self.begin(None).unwrap();
+        if execution.apply(&request).is_err() {
+            return;
+        }
+        let (effects, idle) = (execution.finish(), self.begin(None).unwrap().finish());
+        assert_eq!(owed_units(&effects.state), owed_units(&self.state), "{request:?}");
+        if !effects.outcomes[0].1.is_accepted() {
+            let accounts = ledger::keys::accounts(&request.account).bytes()[0];
+            let bridge = |writes: Vec<ledger::Write>| {
+                Vec::from_iter(writes.into_iter().filter(|write| write.key[0] != accounts))
+            };
+            assert_eq!(bridge(effects.writes), bridge(idle.writes), "refused: {request:?}");
+            let paid = self.state.balance(&request.account) - request.fee;
+            assert!(effects.state.balance(&request.account) >= paid, "refused: {request:?}");
+        }
+        self.state = effects.state;
+    }
+}
+
+/// Balances, escrow, bonds and credit.
+fn owed_units(state: &State) -> u128 {
+    let escrow = state.withdrawals.iter().filter(|(_, it)| {
+        !matches!(it.status, WithdrawalStatus::Paid(_) | WithdrawalStatus::Reclaimed(_))
+    });
+    (state.accounts.iter().map(|(_, it)| it.balance))
+        .chain(escrow.flat_map(|(_, it)| [it.amount, it.fee]))
+        .chain(state.operators.iter().map(|(_, it)| it.bond))
+        .chain(state.receipts.iter().map(|(_, it)| it.credit))
+        .map(|amount| u128::from(amount.to_sat()))
+        .sum()
+}

@@ -1,0 +1,42 @@
+//! One target for each door. Each function here sets its door up and returns what knocks on it.
+
+mod api;
+mod bridge;
+mod descriptions;
+mod files;
+mod json_rpc;
+mod proofs;
+mod signers;
+mod transactions;
+
+use crate::Tape;
+
+/// Tries one input, and panics if the code under test does, or answers wrongly.
+pub type Target = Box<dyn FnMut(&mut Tape)>;
+
+/// Each target's name, and what sets it up.
+#[allow(clippy::type_complexity, reason = "an alias would only hide it")]
+pub const TARGETS: &[(&str, fn() -> Target)] = &[
+    ("keelchain_script", transactions::script),
+    ("keelchain_mempool", transactions::mempool),
+    ("keelchain_calls", json_rpc::calls),
+    ("keelchain_replies", json_rpc::replies),
+    ("bridge_requests", bridge::requests),
+    ("bridge_facts", bridge::facts),
+    ("quay_blocks", proofs::blocks),
+    ("quay_proofs", proofs::answers),
+    ("quay_snapshots", proofs::snapshots),
+    ("quay_api", api::routes),
+    ("peer_messages", proofs::peer_messages),
+    ("cosigner_calls", signers::calls),
+    ("musig_messages", signers::sessions),
+    ("veto_shares", signers::veto_shares),
+    ("descriptions", descriptions::drafts),
+    ("scenario_files", files::scenarios),
+    ("node_files", files::node_files),
+    ("record_files", files::records),
+];
+
+fn runtime() -> tokio::runtime::Runtime {
+    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap()
+}
