@@ -34,6 +34,12 @@ impl Feed {
         Self { view: Arc::new(RwLock::new(view)), changes: watch::Sender::default() }
     }
 
+    /// Whether a feed that follows `state` can show the chain that ends at `tip`.
+    pub fn reaches(state: &State, tip: Height) -> bool {
+        tip.since(state.tip()) <= LEAD_BLOCKS_MAX
+            && state.tip().since(tip) <= state.params().burial_blocks.into()
+    }
+
     /// The view. It can't take a block while this is held, so hold it briefly, and never twice.
     pub fn view(&self) -> impl Deref<Target = View> {
         self.view.read()

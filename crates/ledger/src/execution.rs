@@ -15,7 +15,7 @@ pub enum InvalidBody {
     UnknownProposer(SequencerIndex),
     #[error("the body takes more than {MAX_BODY_BYTES} bytes")]
     TooLarge,
-    #[error("the facts are malformed, or this Quay has no bridge")]
+    #[error("the facts are malformed or impossible, or this Quay has no bridge")]
     BadFacts,
     #[error("request {id} may not be in the block: {reason}")]
     Inadmissible { id: RequestId, reason: Rejection },
@@ -60,7 +60,9 @@ impl Execution {
             events: Vec::new(),
         };
         if let Some(facts) = facts {
-            let facts = codec::decode::<Facts>(facts).ok().filter(|_| parent.has_bridge());
+            let facts = codec::decode::<Facts>(facts)
+                .ok()
+                .filter(|it| parent.has_bridge() && parent.could_learn(it));
             execution.new_tip = execution.bridge().learn(&facts.ok_or(InvalidBody::BadFacts)?);
         }
         Ok(execution)

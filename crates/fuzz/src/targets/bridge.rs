@@ -1,13 +1,20 @@
 //! Quay's state machine, from any point of an honest run onwards.
 
-use bitcoin::Amount;
+use bitcoin::{Amount, OutPoint};
+use graph::OperatorId;
 use ledger::{
     Action, Blob, Body, Execution, Height, Nonce, Request, SequencerIndex, Slot, State,
     bridge::{Facts, WithdrawalStatus},
     codec,
 };
+use operator::{Keys, Mempool, Operator, Policy, Sight, Spending};
 
-use crate::{Tape, Target, history::History, world::By};
+use crate::{
+    Tape, Target,
+    history::History,
+    moves::RATE,
+    world::{By, coins},
+};
 
 const BLOCKS_MAX: usize = 24;
 const SENDERS: [By; 7] = [
@@ -64,7 +71,34 @@ pub fn facts() -> Target {
             }
             quay.learn(&facts);
         });
+        operate(&quay.state, &quay.histories[run]);
     })
+}
+
+/// Has an operator decide, and a sequencer draft its own transactions, on whatever Quay now says.
+fn operate(state: &State, History { view, world, .. }: &History) {
+    let keys = Keys { id: OperatorId(0), keypair: world.cast.operators[0], veto: None };
+    let mut operator = Operator::new(keys, Policy::default(), state).unwrap();
+    let coin = (
+        OutPoint::null(),
+        world.cast.context.wallet(keys.id).unwrap().holding(coins(300)),
+        view.first(),
+    );
+    operator.wallet_mut().restore(view.tip().unwrap(), &[coin]);
+    let sight = Sight {
+        state,
+        checked: state,
+        view,
+        open_claims: &[],
+        pending: &[],
+        is_caught_up: true,
+        is_betrayed: false,
+        now_ms: 0,
+    };
+    let questions = operator.questions(&sight).unwrap_or_default();
+    let spendings = questions.into_iter().map(|it| (it, Spending::Unspent)).collect();
+    operator.step(&sight, Some(&Mempool { fee_rate: RATE, spendings }));
+    state.own_approvals().into_iter().for_each(|approval| drop(state.approved(approval)));
 }
 
 /// A state that has left the honest runs.

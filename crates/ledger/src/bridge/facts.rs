@@ -137,6 +137,25 @@ impl State {
         self.watches.get(outpoint)?.spender
     }
 
+    /// Whether some chain could give these facts. A captured Quay can certify any, and operators
+    /// must outlive its blocks to veto, so their heights and amounts are kept in range here.
+    pub(crate) fn could_learn(&self, facts: &Facts) -> bool {
+        let (tip, arrivals) = (facts.tip.height, facts.arrivals.iter());
+        let mut heights = (arrivals.clone().map(|it| it.height))
+            .chain(facts.spends.iter().map(|it| it.by.height))
+            .chain(facts.false_claims.iter().map(|it| it.height));
+        (self.tip()..=self.tip() + 1u32).contains(&tip)
+            && facts.buried.height == self.buried_by(tip)
+            && heights.all(|height| height <= tip)
+            && arrivals.clone().all(|it| it.value <= Amount::MAX_MONEY)
+    }
+
+    /// The height that Quay takes as buried once it has seen `tip`.
+    pub(super) fn buried_by(&self, tip: Height) -> Height {
+        let buried = Height((tip + 1u32).0.saturating_sub(self.params().burial_blocks.into()));
+        buried.max(self.keelchain().buried.height)
+    }
+
     pub(super) fn is_buried(&self, height: Height) -> bool {
         height <= self.keelchain().buried.height
     }

@@ -75,10 +75,7 @@ impl View {
 
     fn gather(&self, state: &State, tip: BlockId) -> Result<Facts, Unknown> {
         let known = state.keelchain();
-        let buried_height =
-            Height((tip.height.0 + 1).saturating_sub(state.params().burial_blocks.into()));
-        let buried =
-            self.block_id(buried_height.max(known.buried.height)).ok_or(Unknown::Behind)?;
+        let buried = self.block_id(state.buried_by(tip.height)).ok_or(Unknown::Behind)?;
         let survey = Survey { view: self, state, tip: tip.height, buried: buried.height };
         let is_reorg = self.block_id(known.tip.height) != Some(known.tip);
         let unseen = if is_reorg { known.buried.height } else { known.tip.height } + 1u32;

@@ -5,6 +5,7 @@
 mod attacks;
 mod claims;
 mod deposits;
+mod facts;
 mod moves;
 mod withdrawals;
 mod world;

@@ -30,7 +30,7 @@ use graph::{ClaimTag, Claimant, Merge, OperatorId};
 pub use lanes::{OpenBatch, open_batches};
 use ledger::{
     State,
-    bridge::{BlockId, BridgeAction, Member, Mined},
+    bridge::{BlockId, BridgeAction, LotId, Member, Mined, View},
 };
 pub use objection::VetoShare;
 use params::Height;
@@ -143,6 +143,21 @@ impl Operator {
         let claim = |gate: OutPoint| Mined { txid: gate.txid, height: Height::default() };
         self.vetoes.older = gates.into_iter().map(|(tag, gate)| (tag, claim(gate))).collect();
         self.guarded = Done::default();
+    }
+
+    /// The lots that Quay has open claims on. Quay's state can't be relied on for their graphs,
+    /// so look them up in the node's mirror and tell [`Operator::remember_lots`].
+    pub fn escaping_lots(view: &View) -> Vec<LotId> {
+        let is_open =
+            |claim: &Mined| view.spender(&OutPoint::new(claim.txid, vetoes::GATE_VOUT)).is_none();
+        let open =
+            view.claims().filter(|(tag, claim)| tag.claimant == Claimant::Quay && is_open(claim));
+        open.map(|(tag, _)| LotId(tag.lot)).collect()
+    }
+
+    /// Takes a state with the rows of [`Operator::escaping_lots`], as they were when signed.
+    pub fn remember_lots(&mut self, copies: State) {
+        self.vetoes.copies = vetoes::Copies(copies);
     }
 
     /// Its signatures on the Vetoes of the claims that it condemns, for the other operators.

@@ -3,16 +3,18 @@
 //! Executing a block shows that it follows from its facts, but not that they are true. Only buried
 //! facts move money, and those can be checked on any branch that Quay may have been looking at.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 
 use bitcoin::{OutPoint, Txid};
 use ledger::{
     State,
-    bridge::{Alarm, BlockId, Facts, Spend, View},
+    bridge::{Alarm, BlockId, Facts, Mined, Spend, View},
 };
 
 /// A week of ten-minute blocks, in which the operator's Keelchain node may be away.
 const UNCHECKED_MAX: usize = 1_024;
+/// Keeps one call to Keelchain short.
+const QUESTIONS_MAX: usize = 2_000;
 
 /// Why an operator no longer trusts Quay with its coins.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -22,6 +24,8 @@ pub enum Breach {
     FalseFact { outpoint: OutPoint, by: Txid },
     #[error("Quay has gone {UNCHECKED_MAX} Keelchain blocks beyond what this operator can check")]
     Unchecked,
+    #[error("Quay skipped blocks that this operator never checked; restart it to accept them")]
+    Skipped,
     #[error("{0} carries a seal that this operator's copy of Quay never approved")]
     RogueSeal(Txid),
     #[error(transparent)]
@@ -32,13 +36,15 @@ pub enum Breach {
 pub struct Scrutiny {
     checked: State,
     unchecked: VecDeque<(BlockId, Vec<Spend>)>,
+    /// What Keelchain says spent the outputs that are asked about in [`Scrutiny::questions`].
+    answers: HashMap<OutPoint, Option<Txid>>,
     breach: Option<Breach>,
 }
 
 impl Scrutiny {
     /// Starts from a state that is taken on trust, as a snapshot is.
     pub fn new(state: State) -> Self {
-        Self { checked: state, unchecked: VecDeque::new(), breach: None }
+        Self { checked: state, unchecked: VecDeque::new(), answers: HashMap::new(), breach: None }
     }
 
     /// Takes the facts of Quay's next block.
@@ -52,22 +58,65 @@ impl Scrutiny {
         }
     }
 
-    /// Checks what the view can. If nothing is left in doubt, `state` becomes the checked one, so
-    /// all the facts that led to it must have been heard.
+    /// Notes that some blocks' facts will never be heard. With the veto on, that would let Quay
+    /// slip in approvals that rest on lies.
+    pub fn miss_blocks(&mut self) {
+        if self.checked.params().veto_is_on() {
+            self.breach.get_or_insert(Breach::Skipped);
+        }
+    }
+
+    /// Outputs that Quay says were spent before the view begins. They stay in doubt until
+    /// [`Scrutiny::answer`] tells what Keelchain has.
+    pub fn questions(&self, view: &View) -> Vec<OutPoint> {
+        let spends = self.unchecked.iter().flat_map(|(_, spends)| spends);
+        let old = spends.filter(|spend| self.breach.is_none() && spend.by.height < view.first());
+        let open =
+            old.flat_map(|spend| &spend.outpoints).filter(|it| !self.answers.contains_key(it));
+        open.take(QUESTIONS_MAX).copied().collect()
+    }
+
+    /// Takes the mined transaction that spends `outpoint`, if there is one.
+    pub fn answer(&mut self, outpoint: OutPoint, spender: Option<Txid>) {
+        self.answers.insert(outpoint, spender);
+    }
+
+    /// Checks what it can. If nothing is left in doubt, `state` becomes the checked one, so all
+    /// the facts that led to it must have been heard.
     pub fn check(&mut self, view: &View, state: &State) {
         while self.breach.is_none()
             && let Some((buried, spends)) = self.unchecked.front()
-            && (view.holds(*buried) || buried.height < view.first())
+            && self.is_buried(view, *buried)
         {
-            let mut visible = spends.iter().filter(|spend| spend.by.height >= view.first());
-            self.breach = visible.find_map(|Spend { by, outpoints }| {
-                let outpoint = *outpoints.iter().find(|it| view.spender(it) != Some(*by))?;
-                Some(Breach::FalseFact { outpoint, by: by.txid })
-            });
+            for Spend { by, outpoints } in spends {
+                for &outpoint in outpoints {
+                    let Some(is_true) = self.is_spent_by(view, outpoint, *by) else { return };
+                    if !is_true {
+                        self.breach = Some(Breach::FalseFact { outpoint, by: by.txid });
+                        return;
+                    }
+                }
+            }
             self.unchecked.pop_front();
         }
         if self.breach.is_none() && self.unchecked.is_empty() {
             self.checked = state.clone();
+            self.answers.clear();
+        }
+    }
+
+    fn is_buried(&self, view: &View, block: BlockId) -> bool {
+        let depth = view.tip().map_or(0, |tip| block.height.depth_at(tip.height));
+        (view.holds(block) || block.height < view.first())
+            && depth >= self.checked.params().burial_blocks.into()
+    }
+
+    fn is_spent_by(&self, view: &View, outpoint: OutPoint, by: Mined) -> Option<bool> {
+        match view.spender(&outpoint) {
+            None if by.height < view.first() => {
+                Some(*self.answers.get(&outpoint)? == Some(by.txid))
+            }
+            seen => Some(seen == Some(by)),
         }
     }
 

@@ -20,6 +20,8 @@ const TICKET_VOUT: u32 = 1;
 /// What an operator remembers of the claims whose gates are unspent.
 #[derive(Debug, Default)]
 pub(super) struct Vetoes {
+    /// The operator's own copies of claimed lots' rows, which no word of Quay's can change.
+    pub(super) copies: Copies,
     /// Claims of Quay's that were mined before the view begins.
     pub(super) older: Vec<(ClaimTag, Mined)>,
     /// The oldest claims that it condemns.
@@ -38,6 +40,16 @@ struct Verdict {
     rogue: Option<Txid>,
 }
 
+/// A state that holds only a few lots, and what their graphs are derived from.
+#[derive(Clone, Default)]
+pub(super) struct Copies(pub(super) State);
+
+impl std::fmt::Debug for Copies {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "copies of {} lots", self.0.lots.len())
+    }
+}
+
 impl Vetoes {
     /// Judges every open claim again. Returns a breach if one has a Release that it shouldn't.
     pub(super) fn review(&mut self, keys: &Keys, sight: &Sight, doubt_ms: u64) -> Option<Breach> {
@@ -45,7 +57,7 @@ impl Vetoes {
         let buried = sight.checked.keelchain().buried.height;
         self.older.retain(|(_, claim)| gate_spend(claim).is_none_or(|it| it.height > buried));
         let mut last = std::mem::take(self);
-        self.older = last.older.clone();
+        (self.older, self.copies) = (last.older.clone(), last.copies.clone());
         let mut breach = None;
         for (tag, claim) in std::mem::take(&mut last.older).into_iter().chain(sight.view.claims()) {
             if gate_spend(&claim).is_some() {
@@ -121,16 +133,17 @@ impl Vetoes {
         (tag, claim): (ClaimTag, Mined),
         verdict: &mut Verdict,
     ) {
-        // A captured Quay may have dropped the lot's rows, by lying about Keelchain.
-        let mut states = [sight.state, sight.checked].into_iter();
-        let Some((state, lot)) = states.find_map(|it| Some((it, it.lots.get(&LotId(tag.lot))?)))
-        else {
+        // A captured Quay may have dropped or changed the lot's rows.
+        let states = [&self.copies.0, sight.checked, sight.state].into_iter();
+        let mut rows = states.filter_map(|it| Some((it, it.lots.get(&LotId(tag.lot))?))).peekable();
+        let is_known = rows.peek().is_some();
+        let genuine =
+            rows.find(|(state, lot)| claim_id(state, lot, tag.claimant) == Ok(claim.txid));
+        let Some((state, lot)) = genuine else {
+            self.impostors.extend(is_known.then_some(claim.txid));
             return *verdict = Verdict::default();
         };
-        if claim_id(state, lot, tag.claimant) != Ok(claim.txid) {
-            self.impostors.insert(claim.txid);
-            *verdict = Verdict::default();
-        } else if verdict.is_condemned {
+        if verdict.is_condemned {
             match Objection::new(keys, state, (lot, tag.claimant), claim) {
                 Ok(objection) => _ = self.objections.insert(claim.txid, objection),
                 Err(error) => tracing::warn!(claim = %claim.txid, %error, "can't veto"),

@@ -5,8 +5,9 @@ use std::{
     time::{Duration, Instant},
 };
 
+use cosigner::Feed;
 use ledger::{
-    Height,
+    Block, Height,
     bridge::{Facts, View},
     codec,
 };
@@ -14,13 +15,15 @@ use replica::{Applied, Head};
 use tokio::sync::{broadcast, watch};
 use watcher::OpenClaim;
 
-use super::{Node, gauges::Gauges, performer::Performer, probe};
+use super::{Node, gauges::Gauges, lookout, performer::Performer, probe};
 use crate::{Duty, Mempool, Operator, Scrutiny, Sight};
 
 /// The least time between two looks at the mempool. An eviction is noticed within this.
 const PROBE_PAUSE: Duration = Duration::from_millis(25);
 /// How long to sleep when neither ledger moves.
 const IDLE: Duration = Duration::from_millis(250);
+/// How much of the block log is read at a time, when blocks came too fast to be heard.
+const REREAD_BYTES: usize = 4 << 20;
 const BREACH_ALARM: &str = "quay_untrusted";
 
 /// Has the last word on what an operator does.
@@ -48,6 +51,8 @@ pub(super) struct Driver<'a, C> {
     gauges: Gauges,
     open_claims: watch::Receiver<Arc<[OpenClaim]>>,
     blocks: broadcast::Receiver<Arc<Applied>>,
+    /// The lookout's view, while the node's own can't reach Keelchain's tip.
+    spare_feed: watch::Receiver<Option<Feed>>,
     /// The newest block whose facts have been heard.
     heard: Height,
     is_caught_up: bool,
@@ -61,7 +66,10 @@ impl<'a, C: Conduct> Driver<'a, C> {
         open_claims: watch::Receiver<Arc<[OpenClaim]>>,
     ) -> anyhow::Result<Self> {
         let (blocks, head) = (node.replica.subscribe(), node.replica.head());
+        let (spare, spare_feed) = watch::channel(None);
+        tokio::spawn(lookout::run(node.keelchain.clone(), node.replica.clone(), spare));
         Ok(Self {
+            spare_feed,
             operator: Operator::new(node.keys, node.config.policy.clone(), head.state())?,
             scrutiny: Scrutiny::new(head.state().clone()),
             performer: Performer::new(node),
@@ -83,7 +91,7 @@ impl<'a, C: Conduct> Driver<'a, C> {
             if !self.is_caught_up {
                 let (is_ready, head) = (self.node.monitor.is_ready(), self.node.replica.head());
                 self.scrutiny = Scrutiny::new(head.state().clone());
-                self.is_caught_up = is_ready;
+                (self.heard, self.is_caught_up) = (head.height(), is_ready);
                 if is_ready {
                     search =
                         Some(tokio::spawn(probe::old_escapes(self.node.keelchain.clone(), head)));
@@ -98,7 +106,7 @@ impl<'a, C: Conduct> Driver<'a, C> {
                 continue;
             }
             tokio::select! {
-                Ok(applied) = self.blocks.recv() => self.hear(&applied),
+                Ok(applied) = self.blocks.recv() => self.hear(&applied.block),
                 _ = sightings.changed() => {}
                 () = self.performer.answered() => {}
                 () = tokio::time::sleep(IDLE) => {}
@@ -108,10 +116,13 @@ impl<'a, C: Conduct> Driver<'a, C> {
 
     /// Returns whether it had questions for Keelchain, and so should look again soon.
     async fn step(&mut self) -> bool {
-        self.level_wallet().await;
+        let feed = self.spare_feed.borrow().clone().unwrap_or_else(|| self.node.feed.clone());
+        self.level_wallet(&feed).await;
+        self.look_up_old_spends(&feed).await;
         // A request leaves the list only once the replica shows it, so in this order none is missed.
         let (pending, head) = (self.performer.pending(), self.node.replica.head());
-        self.scrutinise(&head);
+        self.scrutinise(&feed, &head);
+        self.recall_escaping_lots(&feed);
         for (peer, shares) in self.node.shares.take_heard() {
             self.operator.hear_veto_shares(head.state(), peer, &shares);
         }
@@ -129,7 +140,7 @@ impl<'a, C: Conduct> Driver<'a, C> {
         };
         // The view can't be held while Keelchain is asked.
         let (asked_at, questions) = {
-            let view = self.node.feed.view();
+            let view = feed.view();
             (view.tip(), self.operator.questions(&Sight { view: &view, ..moment }))
         };
         let mut mempool: Option<Mempool> = None;
@@ -137,7 +148,7 @@ impl<'a, C: Conduct> Driver<'a, C> {
             let answers = probe::mempool(&self.node.keelchain, questions).await;
             mempool = answers.inspect_err(|error| tracing::debug!(%error, "no mempool")).ok();
         }
-        let view = self.node.feed.view();
+        let view = feed.view();
         let sight = Sight { view: &view, ..moment };
         let duties =
             self.operator.step(&sight, mempool.as_ref().filter(|_| view.tip() == asked_at));
@@ -158,9 +169,9 @@ impl<'a, C: Conduct> Driver<'a, C> {
         questions.is_some()
     }
 
-    async fn level_wallet(&mut self) {
+    async fn level_wallet(&mut self, feed: &Feed) {
         let wallet = self.operator.wallet_mut();
-        if !wallet.follow(&self.node.feed.view()) {
+        if !wallet.follow(&feed.view()) {
             return;
         }
         if let Err(error) = probe::scan(&self.node.keelchain, wallet).await {
@@ -168,25 +179,55 @@ impl<'a, C: Conduct> Driver<'a, C> {
         }
     }
 
-    fn scrutinise(&mut self, head: &Head) {
+    async fn look_up_old_spends(&mut self, feed: &Feed) {
+        let questions = self.scrutiny.questions(&feed.view());
+        if !questions.is_empty()
+            && let Ok(spenders) = self.node.keelchain.spenders(&questions).await
+        {
+            for (outpoint, spender) in questions.into_iter().zip(spenders) {
+                let mined = spender.filter(|it| it.block.is_some());
+                self.scrutiny.answer(outpoint, mined.map(|it| it.txid));
+            }
+        }
+    }
+
+    fn recall_escaping_lots(&mut self, feed: &Feed) {
+        let (lots, mut copies) = (Operator::escaping_lots(&feed.view()), self.node.mirror.state());
+        for id in lots {
+            if let Ok(Some((lot, signatures))) = self.node.mirror.graph(id) {
+                copies.lots.insert(id, lot);
+                copies.graphs.insert(id, signatures);
+            }
+        }
+        self.operator.remember_lots(copies);
+    }
+
+    fn scrutinise(&mut self, feed: &Feed, head: &Head) {
         use broadcast::error::TryRecvError::Lagged;
         loop {
             match self.blocks.try_recv() {
-                Ok(applied) => self.hear(&applied),
+                Ok(applied) => self.hear(&applied.block),
                 Err(Lagged(_)) => {}
                 Err(_) => break,
             }
         }
-        if self.heard >= head.height() {
-            self.scrutiny.check(&self.node.feed.view(), head.state());
+        while self.is_caught_up && self.heard < head.height() {
+            let runs = self.node.replica.runs_after(self.heard, REREAD_BYTES).unwrap_or_default();
+            if runs.is_empty() {
+                self.scrutiny.miss_blocks();
+                self.heard = head.height();
+            }
+            runs.iter().flat_map(|run| &run.blocks).for_each(|block| self.hear(block));
         }
+        self.scrutiny.check(&feed.view(), head.state());
     }
 
-    fn hear(&mut self, applied: &Applied) {
-        self.heard = applied.block.header.height;
-        let facts = applied.block.body.facts.as_ref().map(|facts| codec::decode::<Facts>(facts));
-        if let Some(Ok(facts)) = facts.filter(|_| self.is_caught_up) {
-            self.scrutiny.hear(facts);
+    fn hear(&mut self, block: &Block) {
+        if self.is_caught_up && block.header.height == self.heard.next() {
+            self.heard = block.header.height;
+            if let Some(Ok(facts)) = block.body.facts.as_deref().map(codec::decode::<Facts>) {
+                self.scrutiny.hear(facts);
+            }
         }
     }
 }

@@ -2,6 +2,7 @@
 
 mod driver;
 mod gauges;
+mod lookout;
 mod performer;
 mod probe;
 mod shares;
@@ -40,7 +41,7 @@ pub fn main(config_file: &Path) -> anyhow::Result<()> {
 /// Runs an operator until `shutdown`.
 pub async fn run(config: Config, shutdown: Shutdown) -> anyhow::Result<()> {
     let node = Node::start(config, shutdown)?;
-    let (watching, open_claims) = node.watcher()?.start(&node.monitor);
+    let (watching, open_claims) = node.watcher().start(&node.monitor);
     node.serve(Arc::new(node.desk()))?;
     tokio::select! {
         stopped = tokio::spawn(watching) => stopped?.context("the watcher stopped"),
@@ -62,6 +63,7 @@ pub struct Node {
     pub sequencers: Peers,
     pub monitor: Monitor,
     pub shutdown: Shutdown,
+    mirror: Mirror,
     shares: shares::Exchange,
     following: tokio::task::JoinHandle<Option<relay::Stopped>>,
 }
@@ -98,6 +100,7 @@ impl Node {
         Ok(Self {
             following: tokio::spawn(until_shutdown.run_until_cancelled_owned(following)),
             signer: Arc::new(quay.signer(account_key(&secret))),
+            mirror: Mirror::open(&config.data_dir.join("watcher"), NonZero::<u32>::MIN)?,
             shares: shares::Exchange::default(),
             config,
             keys,
@@ -113,15 +116,15 @@ impl Node {
     }
 
     /// The watcher that challenges false claims, reading this node's own copy of Quay.
-    pub fn watcher(&self) -> anyhow::Result<Watcher> {
+    pub fn watcher(&self) -> Watcher {
         let replica = self.replica.clone();
-        Ok(Watcher {
+        Watcher {
             keelchain: self.keelchain.clone(),
             source: Source::Own(Arc::new(move || Arc::new(replica.head().state().clone()))),
-            mirror: Mirror::open(&self.config.data_dir.join("watcher"), NonZero::<u32>::MIN)?,
+            mirror: self.mirror.clone(),
             quay: self.quay.clone(),
             reporter: self.signer.clone(),
-        })
+        }
     }
 
     /// The signer of graphs and Sweeps.

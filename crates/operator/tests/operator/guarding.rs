@@ -14,17 +14,17 @@ use watcher::OpenClaim;
 
 use crate::{crew::Crew, moves::RATE, world::coins};
 
-const LOT: LotId = LotId(0);
+pub const LOT: LotId = LotId(0);
 
 impl Crew {
-    fn with_veto(veto_operators: u16, honest: u16) -> Self {
+    pub fn with_veto(veto_operators: u16, honest: u16) -> Self {
         let mut crew = Self::new(4, veto_operators, vec![coins(100); 4], coins(1_000));
         crew.keep_only(|id| id < honest);
         crew
     }
 
     /// Operator 3 claims a lot, and a captured Quay seals a Release that it never approved.
-    fn steal(&mut self, lot: LotId) -> ClaimGraph {
+    pub fn steal(&mut self, lot: LotId) -> ClaimGraph {
         let context = &self.world.cast.context;
         let script = context.receipt(OperatorId(3)).unwrap().script_pubkey().into();
         let forged = self.world.fund(script, DUST_VALUE * 100);
@@ -39,7 +39,7 @@ impl Crew {
     }
 
     /// Sequencers claim a lot for Quay, with no word of it in Quay's state. Returns the gate.
-    fn escape(&mut self) -> Coin {
+    pub fn escape(&mut self) -> Coin {
         let (state, cast) = (self.world.state.clone(), &self.world.cast);
         let lot = state.lots.get(&LOT).unwrap();
         let (graph, (tree, index)) =
@@ -53,7 +53,7 @@ impl Crew {
         graph.gate()
     }
 
-    fn is_spent(&self, gate: Coin) -> bool {
+    pub fn is_spent(&self, gate: Coin) -> bool {
         self.mined_spender(gate.outpoint).is_some()
     }
 }

@@ -12,3 +12,4 @@ mod claims;
 mod crew;
 mod guarding;
 mod payouts;
+mod trust;

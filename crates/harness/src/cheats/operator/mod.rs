@@ -40,7 +40,7 @@ pub(super) fn main(config_file: &Path, me: Conspirator) -> anyhow::Result<()> {
         let http = reqwest::Client::builder().no_proxy().build()?;
         let rogue = Arc::new(Rogue { node: Node::start(config, shutdown)?, me: me.clone(), http });
         let node = &rogue.node;
-        let open_claims = watch_while_honest(node.watcher()?, &me);
+        let open_claims = watch_while_honest(node.watcher(), &me);
         node.serve(Arc::new(signer::Signer { honest: node.desk(), me: me.clone() }))?;
         rogue.on_order(How::FalseClaims, claims::storm);
         rogue.on_order(How::Pin, payouts::keep_out);
