@@ -178,9 +178,13 @@ impl Captors {
         .await;
     }
 
-    pub async fn until_alarm(&self, alarm: &str) {
+    pub async fn until_alarm(&self, alarm: &str, words: &str) {
         until(alarm, async || {
-            self.bridge.cluster.health(GUARD).await.is_ok_and(|it| it.alarms.contains_key(alarm))
+            self.bridge
+                .cluster
+                .health(GUARD)
+                .await
+                .is_ok_and(|it| it.alarms.get(alarm).is_some_and(|why| why.contains(words)))
         })
         .await;
     }

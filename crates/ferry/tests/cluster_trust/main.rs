@@ -44,6 +44,7 @@ async fn twelve_sequencers_take_no_lot_by_saying_that_it_was_spent_long_ago() {
     let lie = captors.lie_about_the_lot().await;
     captors.tell(&lie).await;
     assert!(!captors.replica.head().state().graphs.contains(&LOT));
+    captors.until_alarm("quay_untrusted", "which Keelchain doesn't show").await;
     captors.assert_claim_is_vetoed().await;
 }
 
@@ -79,7 +80,7 @@ async fn twelve_sequencers_take_no_lot_by_handing_over_a_snapshot_that_lacks_it(
 async fn veto_on_an_operator_stops_trusting_a_quay_that_skips_blocks() {
     let mut captors = guarded(1).await;
     push_a_snapshot(&mut captors).await;
-    captors.until_alarm("quay_untrusted").await;
+    captors.until_alarm("quay_untrusted", "skipped blocks").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -95,5 +96,5 @@ async fn quay_forked_by_six_cheats_and_not_by_five_raises_the_operators_alarm() 
     captors.replica = open_replica(&captors.bridge, "fork", &Default::default());
     (0..=height.0).for_each(|_| captors.certify(None, 1));
     captors.serve();
-    captors.until_alarm("quay_forked").await;
+    captors.until_alarm("quay_forked", "").await;
 }

@@ -41,7 +41,11 @@ impl Claims {
                     self.0.insert(id, since);
                     report("claim", claim(turn, bumps, (lot, held), tip.since(since)));
                 }
-                LotStatus::Released { operator, gate } if *operator == me => {
+                // A mined Release is enough: Quay may halt before it sees that buried.
+                LotStatus::Reserved(Reservation { operator, gate, .. })
+                | LotStatus::Released { operator, gate }
+                    if *operator == me =>
+                {
                     report("take", take(turn, lot, *gate));
                 }
                 _ => {}
