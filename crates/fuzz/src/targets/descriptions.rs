@@ -71,8 +71,13 @@ pub fn drafts() -> Target {
             7 => {
                 let path = *tape.pick(&[SweepPath::Covenant, SweepPath::Rescue(operator)]);
                 let deposits = vec![SweptDeposit { roster, terms, coin: coin(7), path }];
-                let sweep =
-                    Sweep { roster, deposits, harbours: funding, lots: vec![Amount::ONE_BTC] };
+                let sweep = Sweep {
+                    plan: 0,
+                    roster,
+                    deposits,
+                    harbours: funding,
+                    lots: vec![Amount::ONE_BTC],
+                };
                 draft(tape, sweep, |it| {
                     it.txid(context.covenant());
                     it.vbytes(|_| Some(context))?;

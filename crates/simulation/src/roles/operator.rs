@@ -12,6 +12,7 @@ use operator::{Duty, Keys, Operator, Policy, Scrutiny, Sight, VetoShare};
 use params::Height;
 
 use super::Watch;
+use crate::faults::Trouble;
 use crate::{Violation, cheats::Schemer, keel::Parcel, quay::Ticket, stage::Stage};
 
 pub(crate) struct OperatorRole {
@@ -141,6 +142,12 @@ impl OperatorRole {
         let blocks = &stage.quay.log[heard + 1..=node.height];
         blocks.iter().filter_map(|it| it.facts.clone()).for_each(|facts| self.scrutiny.hear(facts));
         self.heard = Some(node.height);
+        if !node.has(Trouble::OffKeelchain) {
+            for outpoint in self.scrutiny.questions(&node.feed.view()) {
+                let spend = stage.keel.chain().spender(&outpoint);
+                self.scrutiny.answer(outpoint, spend.map(|it| it.transaction.txid));
+            }
+        }
         self.scrutiny.check(&node.feed.view(), &state);
     }
 
