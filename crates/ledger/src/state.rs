@@ -91,6 +91,8 @@ tables! {
     25 seed_trees: TreeId => SeedTree,
     /// Each claimant's unused seeds, by size.
     26 seed_stocks: (Claimant, Amount) => Vec<Stock>,
+    /// The seeds of the plans that each deposit has been first in, until the deposit ends.
+    27 allotments: OutPoint => Arc<[Allotment]>,
 
     /// Open deposit addresses.
     30 addresses: AddressId => Address,
@@ -98,7 +100,7 @@ tables! {
     31 address_keys: OutputKey => AddressId,
     /// The same, from the one unused for longest.
     32 address_order: u64 => AddressId; by 128,
-    /// Addresses opened since the last facts, which may have been paid already.
+    /// New addresses, which may have been paid before they were opened.
     33 unscanned: OutputKey => (); by u64::MAX,
     /// Deposits under way, and recent ones.
     34 deposits: OutPoint => Deposit,

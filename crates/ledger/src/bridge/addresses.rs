@@ -12,6 +12,9 @@ use crate::{AccountId, Digest, OutputKey, State};
 
 /// How many of its deposits an address lists.
 const DEPOSITS_LISTED: usize = 16;
+/// How many new addresses one set of facts looks up in the blocks before they were opened. Every
+/// proposal does that work, so a flood of addresses must not add to it.
+pub(super) const SCANNED_MAX: usize = 2_048;
 
 /// Names an address without the curve arithmetic that its script takes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -40,6 +43,11 @@ pub struct Address {
 }
 
 impl State {
+    /// The addresses whose earlier payments the next facts find.
+    pub(super) fn keys_to_scan(&self) -> Vec<OutputKey> {
+        self.unscanned.iter().map(|(key, _)| *key).take(SCANNED_MAX).collect()
+    }
+
     pub(super) fn may_open(
         &self,
         roster: RosterId,

@@ -174,7 +174,7 @@ impl Step<'_> {
     pub(crate) fn learn(&mut self, facts: &Facts) -> bool {
         let new_tip = facts.tip != self.keelchain().tip;
         self.keelchain.update(&(), |it| (it.tip, it.buried) = (facts.tip, facts.buried));
-        for key in self.unscanned.iter().map(|(key, _)| *key).collect::<Vec<_>>() {
+        for key in self.keys_to_scan() {
             self.unscanned.remove(&key);
         }
         facts.vanished.iter().for_each(|outpoint| self.lose_deposit(*outpoint));

@@ -9,6 +9,7 @@ use params::Height;
 
 use super::{
     Arrival, BlockId, Facts, FalseClaim, LotId, Mined, Spend, Subject, View,
+    addresses::SCANNED_MAX,
     view::{Output, Place, Summary},
 };
 use crate::State;
@@ -18,7 +19,7 @@ use crate::State;
 const ARRIVALS_MAX: usize = 16_384;
 /// Spends past this are left for the next facts, which will still find them.
 const SPENDS_MAX: usize = 12_000;
-/// Likewise for the inputs of those spends.
+/// Likewise for the inputs of those spends, together with the outputs that a reorg took or unspent.
 const SPENT_OUTPUTS_MAX: usize = 32_768;
 
 /// Why a view has no facts to give.
@@ -58,7 +59,10 @@ impl View {
         self.check(state)?;
         let tip = self.block_id(state.tip() + 1u32).or_else(|| self.block_id(state.tip()));
         let facts = self.gather(state, tip.ok_or(Unknown::Behind)?)?;
-        Ok((facts.tip != state.keelchain().tip || !facts.arrivals.is_empty()).then_some(facts))
+        let is_news = facts.tip != state.keelchain().tip
+            || !facts.arrivals.is_empty()
+            || state.unscanned.len() >= SCANNED_MAX;
+        Ok(is_news.then_some(facts))
     }
 
     /// Whether a voter should accept `facts` on top of `state`.
@@ -91,7 +95,7 @@ impl View {
             double_spenders: Vec::new(),
         };
         if tip != known.tip {
-            (facts.unspent, facts.spends) = survey.spends();
+            (facts.unspent, facts.spends) = survey.spends(facts.vanished.len());
             facts.false_claims = survey.false_claims();
             facts.double_spenders = survey.double_spenders();
         }
@@ -120,7 +124,7 @@ impl Survey<'_> {
 
     /// Deposits in the blocks from `unseen` on, and earlier ones to addresses just opened.
     fn payments(&self, unseen: Height) -> BTreeMap<OutPoint, Arrival> {
-        let mut found = BTreeMap::new();
+        let (mut found, keys) = (BTreeMap::new(), self.state.keys_to_scan());
         for (height, block) in self.blocks(self.state.first_needed_block()) {
             let arrival = |output: &Output| {
                 let outpoint = OutPoint::new(block.txid(output.transaction), output.vout);
@@ -133,8 +137,7 @@ impl Survey<'_> {
                         || self.state.deposits.contains(outpoint)
                 }));
             } else {
-                let keys = self.state.unscanned.iter().map(|(key, _)| *key);
-                found.extend(keys.flat_map(|key| block.paying(key)).map(arrival));
+                found.extend(keys.iter().flat_map(|key| block.paying(*key)).map(arrival));
             }
         }
         found
@@ -160,7 +163,7 @@ impl Survey<'_> {
         watched.map(|(outpoint, _)| *outpoint).filter(is_gone).take(ARRIVALS_MAX).collect()
     }
 
-    fn spends(&self) -> (Vec<OutPoint>, Vec<Spend>) {
+    fn spends(&self, vanished: usize) -> (Vec<OutPoint>, Vec<Spend>) {
         let (mut unspent, mut found) = (Vec::new(), BTreeMap::new());
         for (outpoint, watch) in self.state.watches.iter() {
             match self.spend_of(outpoint) {
@@ -173,7 +176,7 @@ impl Survey<'_> {
         }
         unspent.truncate(ARRIVALS_MAX);
         let mut spends: Vec<Spend> = Vec::new();
-        for (count, (by, outpoint)) in found.into_values().enumerate() {
+        for (count, (by, outpoint)) in (vanished + unspent.len()..).zip(found.into_values()) {
             if let Some(last) = spends.last_mut().filter(|last| last.by == by) {
                 last.outpoints.push(outpoint);
             } else if spends.len() < SPENDS_MAX && count < SPENT_OUTPUTS_MAX {

@@ -43,6 +43,7 @@ impl Step<'_> {
         if abandoned {
             self.deposits.remove(&outpoint);
             self.watches.remove(&outpoint);
+            self.allotments.remove(&outpoint);
         }
     }
 }

@@ -6,7 +6,9 @@ use bitcoin::{OutPoint, Txid};
 use graph::{ClaimGraph, Claimant, Coin, EscapeGraph, LotGraph, LotPlan, OperatorId, SeedTree};
 use serde::{Deserialize, Serialize};
 
-use super::{Alarm, BridgeEvent, LotId, Mined, PlanId, Reservation, Seed, Signers, Step, Subject};
+use super::{
+    Alarm, Allotment, BridgeEvent, LotId, Mined, PlanId, Reservation, Seed, Signers, Step, Subject,
+};
 use crate::State;
 
 /// A lot that is in the vault, or will be if its plan's Sweep is buried.
@@ -105,17 +107,12 @@ impl State {
         tree.seed(self.founding_context(), index)
     }
 
-    /// Benched operators get seeds too: not signing a graph doesn't forfeit a Take.
-    pub(super) fn make_lot(&mut self, coin: Coin, signers: &Signers, status: LotStatus) -> LotId {
-        let params = self.params();
-        let size = params.seed_size_for(coin.value).unwrap_or_default();
-        let operators = self.sitting_operators().map(|id| (Claimant::Operator(id), size));
-        let quay = (!params.veto_is_on()).then(|| (Claimant::Quay, params.quay_seed_size()));
-        let wanted: Vec<_> = operators.chain(quay).collect();
-        let seeds = wanted
-            .into_iter()
-            .filter_map(|(claimant, size)| Some((claimant, self.take_seed(claimant, size)?)))
-            .collect();
+    pub(super) fn make_lot(
+        &mut self,
+        (coin, Allotment { seeds, .. }): (Coin, Allotment),
+        signers: &Signers,
+        status: LotStatus,
+    ) -> LotId {
         let number = self.next_number(|counters| &mut counters.lots);
         let Coin { outpoint, value } = coin;
         let output = graph::Lot { number, outpoint, value, planned_at: self.keelchain().tip.hash };

@@ -64,7 +64,7 @@ pub use reclaims::ReclaimForm;
 pub use refusal::BridgeRefusal;
 pub use releases::Reservation;
 pub use rosters::{Signers, Sitting};
-pub use seeds::{Seed, Stock};
+pub use seeds::{Allotment, Seed, Stock};
 pub use settings::Settings;
 pub(crate) use step::Step;
 pub use view::View;

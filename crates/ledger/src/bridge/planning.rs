@@ -112,6 +112,7 @@ impl Step<'_> {
         pool: Pool,
     ) -> Option<()> {
         let (fee_rate, lot_max) = (pool.fee_rate?, self.params().lot_max);
+        let first = pool.deposits.first()?.coin.outpoint;
         let harbours = self.harbours_to_sweep();
         let gross = pool.value + harbours.iter().map(|coin| coin.value).sum();
         let lots = split(gross, lot_max).collect();
@@ -132,8 +133,9 @@ impl Step<'_> {
         let coins = (0..)
             .zip(&sweep.lots)
             .map(|(vout, value)| Coin { outpoint: OutPoint::new(txid, vout), value: *value });
+        let seeded = coins.zip(self.allot_to_plan(first, &sweep.lots));
         let lots: Vec<_> =
-            coins.map(|coin| self.make_lot(coin, signers, LotStatus::Planned(id))).collect();
+            seeded.map(|lot| self.make_lot(lot, signers, LotStatus::Planned(id))).collect();
         for outpoint in sweep.deposits.iter().map(|deposit| deposit.coin.outpoint) {
             let mined = self.deposits.update(&outpoint, |deposit| {
                 deposit.plans.push(id);

@@ -1,6 +1,8 @@
 //! Handing each new lot one unused seed from every claimant.
 
-use bitcoin::Amount;
+use std::collections::BTreeMap;
+
+use bitcoin::{Amount, OutPoint};
 use graph::{Claimant, OperatorId, SeedTree};
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +30,15 @@ pub struct Stock {
     pub next: Seed,
     /// How many are left, that one included.
     pub left: u32,
+}
+
+/// One lot's seeds.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Allotment {
+    /// The size of the operators' seeds.
+    pub size: Amount,
+    /// Each claimant's, if it had one left.
+    pub seeds: BTreeMap<Claimant, Seed>,
 }
 
 impl State {
@@ -61,8 +72,34 @@ impl State {
         Ok(())
     }
 
-    /// A seed is never handed out twice, even if its lot is never made.
-    pub(super) fn take_seed(&mut self, claimant: Claimant, size: Amount) -> Option<Seed> {
+    /// Seeds for the lots of a plan whose first deposit is `first`.
+    ///
+    /// Plans with a deposit in common can't both be mined, so they can have the same seeds. If each
+    /// took new ones, cheats could spoil plans until the honest operator had none left.
+    pub(super) fn allot_to_plan(&mut self, first: OutPoint, lots: &[Amount]) -> Vec<Allotment> {
+        let mut spare = self.allotments.get(&first).map(|it| it.to_vec()).unwrap_or_default();
+        let allotted: Vec<_> = lots.iter().map(|value| self.allot(*value, &mut spare)).collect();
+        self.allotments.insert(first, allotted.iter().cloned().chain(spare).collect());
+        allotted
+    }
+
+    /// Seeds for one lot, out of `spare` as far as that goes. Benched operators get one too: not
+    /// signing a graph doesn't forfeit a Take.
+    pub(super) fn allot(&mut self, lot_value: Amount, spare: &mut Vec<Allotment>) -> Allotment {
+        let params = self.params();
+        let size = params.seed_size_for(lot_value).unwrap_or_default();
+        let operators = self.sitting_operators().map(|id| (Claimant::Operator(id), size));
+        let quay = (!params.veto_is_on()).then(|| (Claimant::Quay, params.quay_seed_size()));
+        let wanted: Vec<_> = operators.chain(quay).collect();
+        let earlier = spare.iter().position(|it| it.size == size).map(|at| spare.remove(at).seeds);
+        let seeds = wanted.into_iter().filter_map(|(claimant, size)| {
+            let earlier = earlier.as_ref().and_then(|seeds| seeds.get(&claimant).copied());
+            Some((claimant, earlier.or_else(|| self.take_seed(claimant, size))?))
+        });
+        Allotment { size, seeds: seeds.collect() }
+    }
+
+    fn take_seed(&mut self, claimant: Claimant, size: Amount) -> Option<Seed> {
         self.seed_stocks.update(&(claimant, size), |stocks| {
             let stock = stocks.first_mut()?;
             let seed = stock.next;

@@ -1,18 +1,36 @@
 //! Attacks from `journal/security-review.md`. Each stays within the trust assumptions.
 
-use graph::{Claimant, OperatorId};
+use std::collections::BTreeSet;
+
+use bitcoin::{
+    Network, OutPoint, Transaction, TxIn, Txid, absolute::LockTime, constants::genesis_block,
+    hashes::Hash, transaction::Version,
+};
+use graph::{Claimant, OperatorId, output::DepositOutput};
+use ledger::{
+    MAX_BODY_BYTES,
+    bridge::{BridgeAction, Mined, Subject, Watch},
+    codec,
+};
 
 use crate::{
     moves::RATE,
-    world::{World, coins},
+    world::{By, World, coins},
 };
 
 const THIEF: OperatorId = OperatorId(2);
+const HONEST: Claimant = Claimant::Operator(OperatorId(0));
 
 impl World {
     fn let_plans_lapse(&mut self) {
         self.time_ms += 60_000;
         self.mine(1);
+    }
+
+    fn assert_no_seed_is_shared(&self) {
+        let mut seen = BTreeSet::new();
+        let mut seeds = self.state.lots.iter().flat_map(|(_, lot)| lot.seeds.values());
+        assert!(seeds.all(|seed| seen.insert((seed.tree, seed.index))));
     }
 }
 
@@ -53,4 +71,99 @@ fn the_graph_that_quay_keeps_is_that_of_the_plan_whose_sweep_was_signed() {
     world.sweep(deposit);
     world.mine(6);
     assert!(world.state.lots.get(&signed).is_some_and(|it| it.is_free_for(Claimant::Quay)));
+}
+
+/// Signers that fall silent, before or after the graph is stored, lose nothing by it.
+#[test]
+fn spoiling_plans_does_not_use_up_the_honest_operators_seeds() {
+    let mut world = World::new();
+    world.open().unwrap();
+    let [deposit] = world.deposit([coins(800)]);
+    for round in 0..20 {
+        if round % 2 == 0 {
+            world.sign_plan(world.plan_of(deposit));
+        }
+        world.let_plans_lapse();
+    }
+    let lots = world.state.plans.get(&world.plan_of(deposit)).unwrap().lots.clone();
+    world.sweep(deposit);
+    world.mine(6);
+    for lot in lots.iter().map(|lot| world.state.lots.get(lot).unwrap()) {
+        assert!(lot.is_free_for(HONEST) && lot.is_free_for(Claimant::Quay));
+    }
+    world.assert_no_seed_is_shared();
+}
+
+/// Two deposits of a pool that was given up can each be swept without the other.
+#[test]
+fn plans_that_can_both_be_mined_share_no_seed() {
+    let mut world = World::with(|settings| settings.deposits_per_sweep = 2);
+    world.open().unwrap();
+    let deposits = world.deposit([coins(400), coins(400)]);
+    assert_eq!(world.plan_of(deposits[0]), world.plan_of(deposits[1]));
+    world.sign_plan(world.plan_of(deposits[0]));
+    world.state.settings.update(&(), |settings| settings.deposits_per_sweep = 1);
+    world.let_plans_lapse();
+    deposits.into_iter().for_each(|deposit| world.sweep(deposit));
+    world.mine(6);
+    assert_eq!(world.state.lots.len(), 3 + 2);
+    world.assert_no_seed_is_shared();
+    assert!(world.state.allotments.is_empty());
+}
+
+/// Each proposal looks for earlier payments to the addresses just opened, and opening one is free.
+#[test]
+fn a_flood_of_addresses_is_looked_up_a_few_at_a_time_and_only_once() {
+    let mut world = World::new();
+    let [deposit] = world.deposit([coins(2)]);
+    for nth in 0..5_000 {
+        let refund_key = rehearsal::keypair(&nth.to_string()).x_only_public_key().0;
+        let open = BridgeAction::OpenAddress { roster: Default::default(), refund_key };
+        world.ask(By::Stranger, open).unwrap();
+    }
+    world.learn();
+    assert!(world.state.unscanned.len() < 2_500, "{} wait", world.state.unscanned.len());
+    world.open().unwrap();
+    world.mine(1);
+    assert!(world.state.unscanned.is_empty() && world.state.deposits.contains(&deposit.outpoint));
+}
+
+/// Quay can't skip a Keelchain block, so facts that fit in no block of its own would stop it for
+/// good. Here a reorg fills each of their lists at once, and one block stands for its new branch.
+#[test]
+fn the_largest_facts_fit_in_a_block() {
+    let mut world = World::new();
+    world.open().unwrap();
+    let [deposit] = world.deposit([coins(2)]);
+    let (row, mut state) = (world.row(deposit).clone(), world.state.clone());
+    let mut outpoints = (0..).map(|vout| OutPoint { vout: vout % 16_000 + 128, txid: txid(vout) });
+    let mut watch = |count, spender| {
+        let watched = Vec::from_iter(outpoints.by_ref().take(count));
+        for outpoint in &watched {
+            state.deposits.insert(*outpoint, row.clone());
+            state.watches.insert(*outpoint, Watch { subject: Subject::Deposit, spender });
+        }
+        watched
+    };
+    watch(17_000, row.mined.map(|height| Mined { txid: txid(0), height }));
+    let (small, large) = (watch(3 * 11_000 - 300, None), watch(11_000, None));
+    let paid = DepositOutput::new(&world.cast.context, &world.terms()).holding(coins(1) / 100);
+    let transaction = |inputs: &[OutPoint], output| Transaction {
+        version: Version::TWO,
+        lock_time: LockTime::ZERO,
+        input: inputs.iter().map(|it| TxIn { previous_output: *it, ..TxIn::default() }).collect(),
+        output,
+    };
+    let mut block = genesis_block(Network::Regtest);
+    block.txdata.extend(small.chunks(3).map(|inputs| transaction(inputs, Vec::new())));
+    block.txdata.push(transaction(&large, vec![paid; 17_000]));
+    world.view.disconnect();
+    world.view.connect(&block);
+
+    let facts = codec::encode(&world.view.news(&state).unwrap().unwrap());
+    assert!(facts.len() < MAX_BODY_BYTES, "{} bytes", facts.len());
+}
+
+fn txid(number: u32) -> Txid {
+    Txid::hash(&number.to_le_bytes())
 }
