@@ -99,7 +99,7 @@ fn spoiling_plans_does_not_use_up_the_honest_operators_seeds() {
 fn plans_that_can_both_be_mined_share_no_seed() {
     let mut world = World::with(|settings| settings.deposits_per_sweep = 2);
     world.open().unwrap();
-    let deposits = world.deposit([coins(400), coins(400)]);
+    let deposits = world.deposit([coins(200), coins(200)]);
     assert_eq!(world.plan_of(deposits[0]), world.plan_of(deposits[1]));
     world.sign_plan(world.plan_of(deposits[0]));
     world.state.settings.update(&(), |settings| settings.deposits_per_sweep = 1);
