@@ -53,3 +53,10 @@ lots there can be. Each size's tree is cut to that bound, which also keeps it sh
 A failing run of `peak.toml` takes 4 minutes of load and up to 7 of drain, and half of a capacity search's runs fail. The users count the waits that
 are already over a limit on a 99th percentile, and the search drops a run at 3%. That can't make a run pass. It could fail one whose late
 deposits would all have been refunded, and so left out of the waits, but a bridge that refunds 3% of its deposits isn't carrying its load.
+
+## What it costs
+
+`first-light.toml` with a graph for each deposit, three runs on an otherwise idle 32-core machine: the genesis (400,000 wallets, 4,008 lots) took
+2.4 to 2.9 s, and all 65 processes were ready after 6.8 to 8.2 s. The users, proxies and recorder took 11 to 12 CPU-seconds, against 2,350 to 2,530 for the
+nodes. Two runs passed. The third, in which the host held back 61 s of CPU, had a p99 deposit wait of 10 blocks against a limit of 9: at
+over 2 core-seconds a deposit, that form of the bridge needs nearly the whole machine for this scenario.

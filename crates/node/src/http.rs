@@ -84,6 +84,8 @@ fn protocols() -> Builder<TokioExecutor> {
         .keep_alive_interval(SILENCE_MAX)
         .keep_alive_timeout(SILENCE_MAX)
         .max_concurrent_streams(STREAMS_A_CONNECTION_MAX)
+        // Clients abandon a call once another node has answered it, which is no attack.
+        .max_pending_accept_reset_streams(STREAMS_A_CONNECTION_MAX as usize)
         .max_send_buf_size(BUFFER_BYTES);
     builder
 }

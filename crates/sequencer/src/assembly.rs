@@ -151,6 +151,7 @@ impl<E: Runtime> Sequencer<E> {
             chain: self.chain.clone(),
             intake: self.intake.clone(),
             witness,
+            unsent: Arc::default(),
         })
     }
 

@@ -7,14 +7,20 @@ use consensus::{Ancestry, Application, Chain, Opening, Runtime, Seat, Stage};
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt};
 use ledger::{Blob, Digest, MAX_BODY_BYTES, State};
+use parking_lot::Mutex;
 use replica::{Executed, Replica};
 
 use crate::pool::Budget;
 use crate::{Intake, Witness, blocks, offload};
 
-/// Small enough to be built well inside a leader's timeout on a busy machine. Half of the body is
-/// left for facts.
+/// Half of the body is left for facts.
 const BLOCK: Budget = Budget { requests: 4096, bytes: MAX_BODY_BYTES / 2 };
+/// A block takes no more requests once it has been this long in the making, which leaves most of
+/// the shortest leader's timeout for hashing and sending it. Otherwise a backlog would make every
+/// leader's block late, and never shrink.
+const FILLING_TIME: Duration = Duration::from_millis(100);
+/// But it takes this many, so that slow facts can't keep requests out.
+const REQUESTS_MIN: usize = 256;
 /// How far a block's time may be ahead of the voter's clock.
 const CLOCK_DRIFT_MAX: Duration = Duration::from_secs(2);
 /// A node with more confirmed blocks than this to execute leaves the work to the others.
@@ -26,6 +32,9 @@ pub(crate) struct Proposer<E> {
     pub chain: Chain,
     pub intake: Intake,
     pub witness: Arc<dyn Witness>,
+    /// A block that was finished after its view had ended. If Quay is no further at this node's
+    /// next turn, it is ready at once, so no block takes too long to make for Quay to go on.
+    pub unsent: Arc<Mutex<Option<consensus::Block>>>,
 }
 
 impl<E: Runtime> Application for Proposer<E> {
@@ -56,6 +65,10 @@ impl<E: Runtime> Application for Proposer<E> {
 impl<E: Runtime> Proposer<E> {
     async fn build(&self, parent: Ancestry, opening: Opening) -> Option<consensus::Block> {
         let parent = self.execute(parent).await?;
+        let unsent = self.unsent.lock().take();
+        if let Some(block) = unsent.filter(|block| block.id.parent == parent.digest().0) {
+            return Some(block);
+        }
         let (mut arrivals, mut sightings) = (self.intake.arrivals(), self.witness.changes());
         let (facts, requests) = loop {
             arrivals.mark_unchanged();
@@ -76,18 +89,27 @@ impl<E: Runtime> Proposer<E> {
                 Ok(()) = sightings.changed() => {}
             }
         };
-        let time_ms = unix_ms(self.context.current());
+        let (clock, began) = (self.context.child("filling"), self.context.current());
+        let (time_ms, unsent) = (unix_ms(began), self.unsent.clone());
         let (replica, me) = (self.replica.clone(), blocks::index(self.intake.seat()));
         let build = move || {
-            let with = |facts| replica.build(&parent, time_ms, me, facts, requests.iter().cloned());
+            let has_time =
+                |(nth, _): &_| *nth < REQUESTS_MIN || clock.current() < began + FILLING_TIME;
+            let timely =
+                || requests.iter().enumerate().take_while(has_time).map(|(_, it)| it.clone());
+            let with = |facts| replica.build(&parent, time_ms, me, facts, timely());
             // Every honest leader would be given the same facts, so failing here would halt Quay.
             let built = with(facts).or_else(|error| {
                 tracing::error!(%error, "the ledger refuses this node's own facts");
                 with(None)
             });
-            built.map(|built| blocks::encode(&built.block))
+            let block = built.ok().map(|built| blocks::encode(&built.block));
+            unsent.lock().clone_from(&block);
+            block
         };
-        offload(&self.context, build).await.ok()
+        let block = offload(&self.context, build).await;
+        self.unsent.lock().take();
+        block
     }
 
     /// `None` if this node is in no position to say.
