@@ -93,6 +93,8 @@ tables! {
     26 seed_stocks: (Claimant, Amount) => Vec<Stock>,
     /// The seeds of the plans that each deposit has been first in, until the deposit ends.
     27 allotments: OutPoint => Arc<[Allotment]>,
+    /// Seeds that were handed out and came back unused, by claimant and size.
+    28 returned_seeds: (Claimant, Amount, Seed) => (),
 
     /// Open deposit addresses.
     30 addresses: AddressId => Address,

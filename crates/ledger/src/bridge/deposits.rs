@@ -127,7 +127,7 @@ impl Step<'_> {
         });
         plans.into_iter().flatten().for_each(|plan| self.discard_plan(plan));
         self.watches.remove(&outpoint);
-        self.allotments.remove(&outpoint);
+        self.return_allotments(outpoint, &[]);
         self.keep_for_a_while(Record::Deposit(outpoint));
     }
 }

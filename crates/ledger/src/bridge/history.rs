@@ -43,7 +43,7 @@ impl Step<'_> {
         if abandoned {
             self.deposits.remove(&outpoint);
             self.watches.remove(&outpoint);
-            self.allotments.remove(&outpoint);
+            self.return_allotments(outpoint, &[]);
         }
     }
 }

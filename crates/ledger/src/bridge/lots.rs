@@ -170,6 +170,7 @@ impl Step<'_> {
         }
         self.unwatch_gate(&lot);
         self.escapes.remove(&id);
+        self.return_seeds_of(&lot);
         self.lots.remove(&id);
         self.graphs.remove(&id);
     }

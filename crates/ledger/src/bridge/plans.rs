@@ -178,6 +178,7 @@ impl Step<'_> {
             let (account, amount) =
                 (crate::AccountId(deposit.terms.account), deposit.coin.value - plan.fee_each);
             let deposit = deposit.coin.outpoint;
+            self.return_allotments(deposit, &plan.lots);
             self.end_deposit(deposit, DepositStatus::Minted { amount, sweep, at });
             self.credit(account, amount);
             self.emit(BridgeEvent::Minted { deposit, account, amount, sweep });

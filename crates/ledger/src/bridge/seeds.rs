@@ -1,12 +1,12 @@
-//! Handing each new lot one unused seed from every claimant.
+//! Handing each new lot one unused seed from every claimant, and taking back those never used.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{Amount, OutPoint};
 use graph::{Claimant, OperatorId, SeedTree};
 use serde::{Deserialize, Serialize};
 
-use super::{BridgeRefusal, Step, TreeId};
+use super::{BridgeRefusal, Lot, LotId, Step, TreeId};
 use crate::State;
 
 /// One tree in use and a few in reserve, for each size.
@@ -15,7 +15,7 @@ const STOCKS_MAX: usize = 4;
 const SEEDS_PER_TREE_MAX: u32 = 1 << 20;
 
 /// One seed.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Seed {
     /// Its tree.
     pub tree: TreeId,
@@ -45,7 +45,13 @@ impl State {
     /// How many unused seeds of this size a claimant has.
     pub fn seeds_left(&self, claimant: Claimant, size: Amount) -> u64 {
         let stocks = self.seed_stocks.get(&(claimant, size)).into_iter().flatten();
-        stocks.map(|stock| u64::from(stock.left)).sum()
+        let fresh: u64 = stocks.map(|stock| u64::from(stock.left)).sum();
+        fresh + self.returned(claimant, size).count() as u64
+    }
+
+    fn returned(&self, claimant: Claimant, size: Amount) -> impl Iterator<Item = Seed> {
+        let keys = self.returned_seeds.range((claimant, size, Seed::default())..).map(|row| *row.0);
+        keys.take_while(move |key| (key.0, key.1) == (claimant, size)).map(|key| key.2)
     }
 
     /// The root needs no proof: a tree that isn't on Keelchain only voids its owner's Takes.
@@ -99,7 +105,34 @@ impl State {
         Allotment { size, seeds: seeds.collect() }
     }
 
+    /// Takes back the seeds of a lot that has left the vault, but for those whose claim Quay
+    /// approved. Otherwise each lot that one operator takes would tie up a stake of every other's.
+    pub(super) fn return_seeds_of(&mut self, lot: &Lot) {
+        let unused = lot.seeds.iter().filter(|(claimant, _)| !lot.answered.contains(claimant));
+        unused.for_each(|(_, seed)| self.return_seed(*seed));
+    }
+
+    /// Takes back what a deposit that has ended was allotted, but for the seeds of `made`.
+    pub(super) fn return_allotments(&mut self, deposit: OutPoint, made: &[LotId]) {
+        let Some(allotments) = self.allotments.remove(&deposit) else { return };
+        let made = made.iter().filter_map(|id| self.lots.get(id));
+        let used: BTreeSet<_> = made.flat_map(|lot| lot.seeds.values().copied()).collect();
+        let seeds = allotments.iter().flat_map(|allotment| allotment.seeds.values());
+        seeds.filter(|seed| !used.contains(seed)).for_each(|seed| self.return_seed(*seed));
+    }
+
+    fn return_seed(&mut self, seed: Seed) {
+        if let Some(tree) = self.seed_trees.get(&seed.tree) {
+            self.returned_seeds.insert((tree.owner, tree.seed_size, seed), ());
+        }
+    }
+
     fn take_seed(&mut self, claimant: Claimant, size: Amount) -> Option<Seed> {
+        let returned = self.returned(claimant, size).next();
+        if let Some(seed) = returned {
+            self.returned_seeds.remove(&(claimant, size, seed));
+            return returned;
+        }
         self.seed_stocks.update(&(claimant, size), |stocks| {
             let stock = stocks.first_mut()?;
             let seed = stock.next;

@@ -6,10 +6,10 @@ use bitcoin::{
     Network, OutPoint, Transaction, TxIn, Txid, absolute::LockTime, constants::genesis_block,
     hashes::Hash, transaction::Version,
 };
-use graph::{Claimant, OperatorId, output::DepositOutput};
+use graph::{Claimant, OperatorId, SeedTree, output::DepositOutput};
 use ledger::{
     MAX_BODY_BYTES,
-    bridge::{BridgeAction, Mined, Subject, Watch},
+    bridge::{BridgeAction, LotId, Mined, Subject, Watch},
     codec,
 };
 
@@ -25,6 +25,17 @@ impl World {
     fn let_plans_lapse(&mut self) {
         self.time_ms += 60_000;
         self.mine(1);
+    }
+
+    fn earn_and_take(&mut self, operator: u16, lot: LotId) {
+        let receipt = self.earn(operator, coins(100));
+        let (graph, claim) = self.claim(operator, lot);
+        let release = self.release(operator, lot, &[receipt]).unwrap();
+        self.keelchain.submit_package(vec![claim, release]).unwrap();
+        self.mine(36);
+        self.take(lot, &graph);
+        self.mine(6);
+        assert!(!self.state.lots.contains(&lot));
     }
 
     fn assert_no_seed_is_shared(&self) {
@@ -166,4 +177,61 @@ fn the_largest_facts_fit_in_a_block() {
 
 fn txid(number: u32) -> Txid {
     Txid::hash(&number.to_le_bytes())
+}
+
+/// Cheats that deposit, pay themselves and take the lot lose next to nothing by it. Each round must
+/// not cost every other claimant a seed.
+#[test]
+fn coins_that_go_round_do_not_use_up_the_honest_operators_seeds() {
+    let mut world = World::new();
+    world.open().unwrap();
+    let size = world.state.params().seed_size_for(coins(100)).unwrap();
+    let quay_size = world.state.params().quay_seed_size();
+    let left = |world: &World| {
+        let left = |claimant, size| world.state.seeds_left(claimant, size);
+        (left(HONEST, size), left(Claimant::Quay, quay_size), left(Claimant::Operator(THIEF), size))
+    };
+    let (honest, quay, thief) = left(&world);
+    for _ in 0..3 {
+        let [deposit] = world.deposit([coins(100)]);
+        let lot = world.state.plans.get(&world.plan_of(deposit)).unwrap().lots[0];
+        world.sweep(deposit);
+        world.mine(6);
+        world.assert_no_seed_is_shared();
+        world.earn_and_take(THIEF.0, lot);
+    }
+    assert_eq!(left(&world), (honest, quay, thief - 3));
+
+    let [deposit] = world.deposit([coins(100)]);
+    let lot = world.state.plans.get(&world.plan_of(deposit)).unwrap().lots[0];
+    world.sweep(deposit);
+    world.mine(6);
+    world.earn_and_take(0, lot);
+}
+
+#[test]
+fn a_deposit_that_is_never_swept_gives_its_seeds_back() {
+    let mut world = World::new();
+    world.open().unwrap();
+    let size = world.state.params().seed_size_for(coins(100)).unwrap();
+    let before = world.state.seeds_left(HONEST, size);
+    world.deposit([coins(100)]);
+    (0..world.state.settings().history_blocks).for_each(|_| world.let_plans_lapse());
+    assert_eq!(world.state.seeds_left(HONEST, size), before);
+}
+
+/// An open finding: Quay doesn't wait for an operator that is short of seeds.
+#[test]
+fn a_burst_larger_than_an_operators_stock_makes_lots_that_it_can_not_claim() {
+    let mut world = World::new();
+    world.open().unwrap();
+    let seed_size = world.state.params().seed_size_for(coins(500)).unwrap();
+    let (owner, root) = (Claimant::Operator(THIEF), OutPoint::null());
+    let imaginary = SeedTree { owner, root, seed_size, count: 1_000 };
+    world.ask(By::Operator(THIEF.0), BridgeAction::AddSeeds(imaginary)).unwrap();
+    let stock = world.state.seeds_left(HONEST, seed_size);
+    let [deposit] = world.deposit([coins(500 * (stock + 2))]);
+    world.sweep(deposit);
+    world.mine(6);
+    assert_eq!(world.state.lots.iter().filter(|(_, lot)| !lot.is_free_for(HONEST)).count(), 2);
 }
