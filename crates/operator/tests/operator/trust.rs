@@ -87,6 +87,7 @@ fn quay_halted_mints_and_payouts_wait_while_refunds_challenges_and_released_clai
     let coveted = LotId((released.0 + 1) % 4);
     let (false_graph, false_claim) = crew.world.claim(THIEF, coveted);
     crew.world.open().unwrap();
+    crew.world.state.settings.update(&(), |settings| settings.deposits_per_sweep = 1);
     let [swept, unswept] = crew.world.deposit([coins(2), coins(3)]);
     crew.world.sweep(swept);
     crew.world.withdraw(coins(7));
