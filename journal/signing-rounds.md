@@ -80,6 +80,9 @@ Quay from that sequencer, and took up to 2 s to notice and move (derived from it
 The whole cluster spent about 2.2 core-seconds a deposit, twice the 1.06 that the sessions alone cost on an idle core. So a graph for each deposit has no margin even at a twentieth of the peak, and
 only pooling gives it any.
 
+With deposits pooled, the same scenario passed on the shared machine (load average 32 to 72, one run): every deposit waited the floor of 7 blocks, and nobody
+was accused. Its 42 plans took 468 ms at the median and 673 at most, from the coordinator seeing the plan to its holding the signed Sweep.
+
 ## What is still open
 
 - A coordinator that answers heartbeats and sits on its plans costs their deposits 12 s or more, and is then passed over for 12 blocks.
