@@ -29,6 +29,8 @@ pub struct Notes {
     pub endings: HashMap<WithdrawalId, WithdrawalStatus>,
     /// The requests that clients saw refused in a block.
     pub refused: HashSet<RequestId>,
+    /// Whether a client saw a fork. The record then follows one branch, and may end early.
+    pub is_forked: bool,
     /// For each Quay height, the first moment at which any client knew it to be confirmed.
     confirmed_ms: Vec<u64>,
 }
@@ -44,6 +46,7 @@ struct Draft {
     rosters: BTreeMap<RosterId, Roster>,
     endings: HashMap<WithdrawalId, WithdrawalStatus>,
     refused: HashSet<RequestId>,
+    is_forked: bool,
     blocks: usize,
     seen_ms: BTreeMap<Height, u64>,
 }
@@ -114,7 +117,8 @@ impl Draft {
                     self.note_row(Row::decode(&entry.key, Some(&entry.value))?);
                 }
             }
-            Entry::KeelchainBlock(_) | Entry::Snapshot(_) | Entry::Fork(_) => {}
+            Entry::Fork(_) => self.is_forked = true,
+            Entry::KeelchainBlock(_) | Entry::Snapshot(_) => {}
         }
         Ok(())
     }
@@ -167,6 +171,7 @@ impl Draft {
             contexts,
             endings: self.endings,
             refused: self.refused,
+            is_forked: self.is_forked,
             confirmed_ms,
         })
     }

@@ -44,6 +44,7 @@ pub struct Answers {
 impl Answers {
     pub fn check(folder: &Path, books: &Books, found: &mut Violations) -> anyhow::Result<Self> {
         let (mut answers, mut snapshot, mut closing) = (Self::default(), None, None);
+        let is_forked = books.notes.is_forked;
         for entry in record::entries(folder)? {
             match entry? {
                 Entry::Submission(sent) => answers.add_submission(books, &sent, found)?,
@@ -54,9 +55,10 @@ impl Answers {
                 Entry::Snapshot(head) => {
                     head.verify(&books.founding.network).context("a snapshot isn't certified")?;
                     let proof = Proof { height: head.header.height, header: head.header.digest() };
-                    is_in_history(books, proof, found)?;
-                    snapshot = Some(Snapshot::new(books, head.header));
+                    let is_judged = is_in_history(books, proof, found)? || !is_forked;
+                    snapshot = is_judged.then(|| Snapshot::new(books, head.header));
                 }
+                Entry::SnapshotChunk(_) if is_forked && snapshot.is_none() => {}
                 Entry::SnapshotChunk(chunk) => {
                     let open = snapshot.as_mut().context("the record has part of no snapshot")?;
                     chunk.entries.iter().try_for_each(|entry| open.add(entry))?;
@@ -67,9 +69,11 @@ impl Answers {
                 _ => {}
             }
         }
+        // A fork is a verdict already, and leaves no one last state to copy.
+        let closing = closing.or_else(|| is_forked.then(Closing::default));
         answers.closing = closing.context("the record has no whole snapshot of Quay")?;
         ensure!(
-            answers.newest_request <= answers.closing.height,
+            is_forked || answers.newest_request <= answers.closing.height,
             "the record's last snapshot is older than its last confirmed request"
         );
         answers.check_freshness(found);
@@ -170,7 +174,10 @@ impl Answers {
 }
 
 fn is_in_history(books: &Books, proof: Proof, found: &mut Violations) -> anyhow::Result<bool> {
-    let is_in = books.page(proof.height)?.digest == proof.header;
+    let is_in = match books.page(proof.height) {
+        Err(_) if books.notes.is_forked => return Ok(false),
+        page => page?.digest == proof.header,
+    };
     if !is_in {
         let text =
             format!("a client was shown a Quay block {} that was then replaced", proof.height);

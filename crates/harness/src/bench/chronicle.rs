@@ -73,8 +73,14 @@ impl Chronicle {
         controls.set_pace(Pace::OnDemand).await?;
         self.interim.shutdown().await;
         let seen = seen.max(*self.recorded.borrow());
-        let seen =
-            snapshot(bridge, &self.recorder, seen).await.context("can't copy Quay's last state")?;
+        // Without a last state the audit can judge a fork, and refuses any other record.
+        let seen = snapshot(bridge, &self.recorder, seen).await.unwrap_or_else(|error| {
+            eprintln!("can't copy Quay's last state: {error}");
+            if let Error::Fork(fork) = error {
+                self.recorder.write(&Entry::Fork(fork.to_string()));
+            }
+            seen
+        });
         // If the blocks never come, the audit finds answers that no recorded block bears out.
         drop(
             tokio::time::timeout(PATIENCE, self.recorded.wait_for(|height| *height >= seen)).await,

@@ -231,14 +231,15 @@ impl Users {
         let affordable = open.amount.to_sat() / REFUND_VBYTES_TWICE;
         let rate = going.to_sat_per_vb_ceil().min(affordable);
         if refunds.newest.as_ref().is_none_or(|(_, paid)| paid.to_sat_per_vb_ceil() < rate) {
-            // Paying a little more each time gives each Refund an id of its own.
-            let rate = FeeRate::from_sat_per_vb(rate + refunds.txids.len() as u64)?;
             let (coin, key) =
                 (Coin { outpoint: deposit, value: open.amount }, Wallets::refund_key(open.rank));
-            let refund = open
-                .address
-                .refund(context(&open.sitting), coin, (&key, self.script()), rate)
-                .ok()?;
+            let mut versions = (rate..).map_while(|rate| {
+                let (rate, owner) = (FeeRate::from_sat_per_vb(rate)?, (&key, self.script()));
+                Some((open.address.refund(context(&open.sitting), coin, owner, rate).ok()?, rate))
+            });
+            // A reorg may have ruled out an earlier one for good, so each needs an id of its own.
+            let (refund, rate) =
+                versions.find(|(it, _)| !refunds.txids.contains(&it.compute_txid()))?;
             let (due_ms, txid) = (refunds.due_ms, refund.compute_txid());
             self.recorder.write(&Entry::Refund { due_ms, deposit, txid });
             refunds.txids.push(txid);
