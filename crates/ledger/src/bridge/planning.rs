@@ -122,8 +122,12 @@ impl Step<'_> {
         let count = sweep.deposits.len() as u64;
         let cost = fee_at(fee_rate, self.sweep_vbytes(&sweep)?) + ANCHOR_VALUE;
         let fee_each = Amount::from_sat(cost.to_sat().div_ceil(count));
-        if sweep.deposits.iter().any(|deposit| deposit.coin.value <= fee_each) {
-            return None;
+        sweep.deposits.retain(|deposit| deposit.coin.value > fee_each);
+        if (sweep.deposits.len() as u64) < count {
+            // Those that can't pay a share stay queued, for a pool at a lower rate.
+            let value = sweep.deposits.iter().map(|deposit| deposit.coin.value).sum();
+            let rest = Pool { deposits: sweep.deposits, value, ..pool };
+            return self.order_sweep(coordinator, signers, rest);
         }
         sweep.lots = split(gross - fee_each * count, lot_max).collect();
         self.has_claimant(signers, &sweep.lots).then_some(())?;

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use bitcoin::{
-    Network, OutPoint, Transaction, TxIn, Txid, absolute::LockTime, constants::genesis_block,
-    hashes::Hash, transaction::Version,
+    FeeRate, Network, OutPoint, Transaction, TxIn, Txid, absolute::LockTime,
+    constants::genesis_block, hashes::Hash, transaction::Version,
 };
 use graph::{Claimant, OperatorId, SeedTree, output::DepositOutput};
 use ledger::{
@@ -234,4 +234,25 @@ fn a_burst_larger_than_an_operators_stock_makes_lots_that_it_can_not_claim() {
     world.sweep(deposit);
     world.mine(6);
     assert_eq!(world.state.lots.iter().filter(|(_, lot)| !lot.is_free_for(HONEST)).count(), 2);
+}
+
+/// A pool pays the highest rate that any of its deposits needs, which a small one may not afford.
+#[test]
+fn a_deposit_that_can_not_pay_its_share_does_not_hold_up_its_pool() {
+    let mut world = World::new();
+    world.open().unwrap();
+    for sequencer in 0..4 {
+        let spike = BridgeAction::ReportFeeRate(FeeRate::from_sat_per_vb_u32(400));
+        world.ask(By::Sequencer(sequencer), spike).unwrap();
+    }
+    let [victim] = world.deposit([coins(2)]);
+    for _ in 0..3 {
+        world.sign_plan(world.plan_of(victim));
+        world.let_plans_lapse();
+    }
+    let [small] = world.deposit([world.state.settings().deposit_min]);
+    world.let_plans_lapse();
+    assert!(world.row(victim).plans.last().is_some_and(|it| world.state.open_plans.contains(it)));
+    world.mine(1);
+    assert_ne!(world.plan_of(small), world.plan_of(victim));
 }

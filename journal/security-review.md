@@ -1,0 +1,122 @@
+# Security review
+
+A reviewer who wrote none of the code read the parts that hold keys or move coins: `ledger::bridge`, `graph`, `cosigner`,
+`sequencer::bridge` and its pool, `watcher`, `operator::decide` and the wallet's library. The aim was to steal or freeze the
+vault, lose someone's money or halt Quay for good, within the first row of the trust table: 39 cheating operators, 3
+cheating sequencers, hostile users, reorgs under 6 blocks and side payments to miners.
+
+It was one short reading, not an audit. It left out consensus, the trie, the MuSig2 wrapper and the HTTP layer. Each
+fix began as a test that failed:
+
+```
+cargo test --release -p ledger --test bridge attacks
+```
+
+## Fixed
+
+| # | severity | finding | test |
+| --- | --- | --- | --- |
+| 1 | **critical** | One sequencer and one operator could steal a lot | `a_graph_that_was_signed_and_never_stored_...`, `the_graph_that_quay_keeps_...` |
+| 2 | high | Spoiling plans used up the honest operator's seeds, for free | `spoiling_plans_...`, `plans_that_can_both_be_mined_...` |
+| 3 | high | Every lot tied up a stake of each operator that didn't take it, for good | `coins_that_go_round_...`, `a_deposit_that_is_never_swept_...` |
+| 4 | high | Free requests made every proposal slower, without a useful bound | `a_flood_of_addresses_...` |
+| 5 | medium | Facts could outgrow a block, and halt Quay for good | `the_largest_facts_fit_in_a_block` |
+| 6 | low | One small deposit could hold up its whole pool in a fee spike | `a_deposit_that_can_not_pay_its_share_...` |
+
+### 1. Two plans, one Sweep
+
+A Sweep's id followed from its deposits, signers and fee. When a plan lapsed with no graph stored, Quay forgot it and
+ordered another with the same three, and so the same id and the same outpoint for the lot. A cheating coordinator could
+have the first graph signed, keep it to itself and let the plan lapse. Honest nodes then signed and swept the second.
+The first graph's Take fitted the real lot, nobody else held its Challenge, and Quay had no row to slash by. In the test
+the thief took 400 coins. The same collision let a coordinator store a false graph at the fee ceiling, which Quay then
+kept in place of the true one: a frozen lot.
+
+Each rule was sound by itself. "A Sweep is signed only once its graph is stored" was relied on to mean "no other graph
+exists for this lot", which also needs outpoints to be unique to plans. No test, scenario or simulated cheat kept a
+graph from a forgotten plan.
+
+The Sweep now carries its plan's number in nSequence and nLockTime, at no cost in bytes. Raising the fee by one unit
+for each retry would also have changed the id, but Quay would have had to remember every forgotten plan's fee. An extra
+output would have cost block space.
+
+### 2 and 3. Seeds were never given back
+
+An operator with no seed is left out of a lot, and Quay asks only that *some* signer has one, on that signer's word. So
+whoever empties the honest operator's stock gets lots that only cheats can claim. There were two cheap ways.
+
+Each plan took new seeds, and a signer can spoil a plan by falling silent. Returning the seeds of discarded plans
+would not have been enough, because a plan whose graph is stored lives on. But plans with a deposit in common can't both be
+mined, so they can share: seeds are now allotted to a plan's first deposit, and its later plans reuse them.
+
+And when a lot was taken, the other 39 operators' seeds for it stayed locked in their trees. That is at least 0.1% of
+every lot from each operator, against a withdrawal fee of 0.01% for one of them, so even honest traffic would have drained
+their float. Quay's own seeds, which can't be topped up, ran out the same way. Unused seeds now return to stock, so
+a claimant needs about one for each lot in the vault.
+
+### 4. Looking up new addresses
+
+Opening an address is free, and Quay looks for earlier payments to it in the last `refund_blocks` blocks. The list of
+addresses to look up was cleared only by facts, and there were facts only with a Keelchain block or a payment. So each
+proposal searched the whole list again: up to 500,000 addresses in 288 blocks, 144 million searches (derived, not timed),
+inside a leader's timeout. One set of facts now looks up 2,048 at most, and that many waiting is itself news.
+
+### 5. The size of facts
+
+Each list in the facts had a limit, but their sum didn't fit: the test's reorg gave 4,237,517 bytes, and a block holds
+4,194,304. Quay can't skip a Keelchain block, so it would have stopped there. It takes about ten Keelchain blocks of the
+attacker's own transactions, around a reorg. Vanished and unspent outputs now count against the limit on spends, which
+can wait for the next facts.
+
+### 6. A pool's fee
+
+A pool pays the highest rate that any of its deposits needs. If one deposit couldn't pay its share, nothing was planned,
+and the same pool formed again in the next block. That deposit is now left for another pool.
+
+## Open
+
+Only the first has a test. The others come from reading, and their figures are derived.
+
+| # | severity | finding |
+| --- | --- | --- |
+| 7 | **high** | **A burst of deposits makes lots that the honest operator can't claim.** Quay doesn't wait for an operator that is short of seeds. An operator keeps as few as 8 of a size, and a new tree takes 7 blocks. Cheats who register imaginary trees and then deposit more lots than that get lots that only they can take; the honest operator vetoes the Escape. If they withdraw the same coins and then sit still, that much of the vault is frozen, and the honest operator can be left with credit on Quay and no lot to claim. They gain nothing, and it costs them fees and the use of the coins for a few hours. See `a_burst_larger_than_an_operators_stock_...`. The cure is to hold a deposit for about 12 blocks while a signer is short, and have operators restock for the queue; its price is that any cheat could delay every deposit by as long. Until then an operator's defence is a large stock. |
+| 8 | medium | **Batons can be drained while no operator pays.** A reclaim is free, and its Void is paid by the baton: 0.05 coin, refilled only by Payouts. That is about 1,200 Voids a lane at the normal rate, or about 20 if a miner is paid to hold each back until its fee has doubled six times. A batch in a drained lane can't be reclaimed until an operator returns and pays it. Nobody can top a baton up. |
+| 9 | medium | **Small lots aren't worth claiming.** An operator skips lots under 1.5 coins at the normal rate. Depositing small sums one to a Sweep and withdrawing the total turns large lots into such ones, at the cost of the deposits' fees. Nothing gathers lots together again. |
+| 10 | medium | **Dust deposits grow the state.** A payment too small to sweep still has a row and a watch for `history_blocks`, and every watch is looked at for every Keelchain block. The bound is 16,384 a block, or 28 million in all, for the price of filling those blocks. |
+| 11 | low | Quay's seeds can't be topped up. Once the vault has more lots than it has seeds, new lots have no Escape. |
+| 12 | low | An operator can reserve a lot and cancel by spending its receipts. A later Claim on that lot costs it the stake but not the bond. The Challenge still kills it. |
+| 13 | low | Some rows are never removed: seed trees, of which a cheat can add one for each lot that is made, and the stored plans of a deposit that a reorg took or that nobody refunds. |
+| 14 | low | A flood of free addresses can push an unpaid one off the list, or delay the look-up of one that was opened late. Opening it again finds the payment, and the deposit stays refundable. |
+| 15 | low | A deposit that needs more seeds than any signer has is never swept, since operators restock for planned lots and not for the queue. It stays refundable. |
+
+## Attacks that failed
+
+These were reasoned through against the code, not run, unless an older test covers them.
+
+| attack | why it fails |
+| --- | --- |
+| Make a Sweep's id with a Refund, to fill a lot whose graph was never stored | A Sweep's nSequence turns the relative timelock off, so the refund path can't be satisfied |
+| Withhold a signed Sweep and send it late | A plan with a stored graph lives until a conflict is buried |
+| Bench the honest operator, then sweep into a lot with a false graph | It takes 9 stand-ins and the seal, and each honest sequencer checks the stored graph first |
+| Register another's tree, or two trees that overlap | A branch's id commits to its owner's script, and a Claim's to one lot. A cheat only voids its own Takes |
+| Hide a Claim from watchers with another kind of seed | The branch's id fixes the seed's script, and the Take is signed for a Claim that carries the tag |
+| Age a Claim beyond a watcher's memory before its lot exists | The gate commits to a recent block, and the Challenge is stored before the Sweep is signed and doesn't need the lot |
+| Pledge the honest operator's coins, to get it barred | Pledges are kept by operator, and the seal commits to the funding's script |
+| Revive an honest operator's lost Payout with a reorg, to get it barred | Any approved attempt is an innocent spender |
+| Count a receipt twice through a Merge, a Release's funding or a cash-in | Credit leaves a row before it enters another, and a transaction's watched inputs are settled together |
+| Merge into a receipt that a Release holds, to underflow its credit | The Merge's first input would have to be a live receipt after the Merge was buried |
+| Overwrite one watch with another | With finding 1 fixed, each watched outpoint belongs to one transaction with one role |
+| Make honest voters differ | Facts read only blocks from `first_needed_block` to the proposed tip, which every voter holds |
+| Overflow an amount or a fee with a request | Drafts check their sums before any of their values reach the state, and withdrawals and fee reports are capped |
+| Crowd out an honest operator's free requests | Each member has a queue of its own in the pool, and blocks draw from the queues in turn |
+| Get two shares from one nonce | A session signs once, and repeats only the same answer |
+| Use a roster that ejections have shrunk | The honest operator is in every roster, and an old address is swept by rescue |
+
+## A replaced test
+
+The operator's `a_claim_survives_reorgs_at_every_stage` was replaced by two tests. It was wrong, and the two are at least
+as strict. It orphaned every block that held the Claim, 14 times over, and then allowed 20 blocks for a Take that must wait
+36. No operator could pass that. `a_claim_whose_every_block_is_orphaned_goes_on_when_that_ends` keeps those reorgs and
+the same final check, and allows 43 blocks where 42 were measured. `a_claim_survives_a_reorg_at_any_stage` does what the
+old name promised: its 44 stages cover the Claim at block 1 and the Take at 37. It uses a depth of 3, and also passed
+when run at each depth from 1 to 5.
