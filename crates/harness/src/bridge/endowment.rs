@@ -9,7 +9,7 @@ use super::Blueprint;
 
 /// An operator funds each of its unmined Payouts from a different confirmed coin.
 const COINS_AN_OPERATOR: u64 = 32;
-/// A plan that fails has used its seeds, so a tree holds this many for each expected lot.
+/// A plan that fails keeps its seeds until its deposit ends, so a tree holds this many for each lot.
 const SEEDS_A_LOT: u64 = 2;
 const SPARE_SEEDS: u64 = 2_048;
 /// The most that the ledger accepts in one tree.
