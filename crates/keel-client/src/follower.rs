@@ -82,12 +82,14 @@ pub struct Follower {
     mode: Mode,
     /// The blocks after the cursor that are already here.
     ahead: VecDeque<Connected>,
+    /// Whether the last event was a disconnect, after which reading ahead is likely wasted.
+    is_in_reorg: bool,
 }
 
 impl Follower {
     /// `cursor` is the last block that the caller has dealt with. It may since have been orphaned.
     pub fn new(client: Client, cursor: BlockId, mode: Mode) -> Self {
-        Self { client, cursor, mode, ahead: VecDeque::new() }
+        Self { client, cursor, mode, ahead: VecDeque::new(), is_in_reorg: false }
     }
 
     /// The last block given out and not taken back.
@@ -141,33 +143,40 @@ impl Follower {
                 if tip == self.cursor {
                     return Ok(None);
                 }
-                let event = self.step_towards(tip).await?;
-                if let (Event::Connected(block), Mode::Full) = (&event, &self.mode) {
-                    self.ahead = self.read_ahead(block.id, tip).await;
+                if self.mode == Mode::Full && !self.is_in_reorg {
+                    self.ahead = self.read_ahead(tip).await;
                 }
-                event
+                match self.ahead.pop_front() {
+                    Some(block) => Event::Connected(block),
+                    None => self.step_towards(tip).await?,
+                }
             }
         };
-        self.cursor = event.cursor();
+        (self.cursor, self.is_in_reorg) =
+            (event.cursor(), matches!(event, Event::Disconnected { .. }));
         Ok(Some(event))
     }
 
-    /// Blocks that follow on from `parent`, up to the first that fails to come or is of another
-    /// branch. The tip is left out, so that it is fetched when it is given.
-    async fn read_ahead(&self, mut parent: BlockId, tip: BlockId) -> VecDeque<Connected> {
+    /// The whole blocks after the cursor, up to the first that fails to come or is of another branch.
+    async fn read_ahead(&self, tip: BlockId) -> VecDeque<Connected> {
         let fetch = async |height| {
-            let id = self.client.block_at(height).await.ok()??;
+            let id = if height == tip.height {
+                tip
+            } else {
+                self.client.block_at(height).await.ok()??
+            };
             let bitcoin::Block { header, txdata } = self.client.block(id.hash).await.ok()?;
             Some(Connected {
                 id,
                 header,
                 transactions: txdata,
                 activity: Vec::new(),
-                is_tip: false,
+                is_tip: id == tip,
             })
         };
-        let heights = (parent.height + 1..tip.height).take(READ_AHEAD_BLOCKS);
+        let heights = (self.cursor.height..=tip.height).skip(1).take(READ_AHEAD_BLOCKS);
         let blocks = futures::future::join_all(heights.map(fetch)).await.into_iter();
+        let mut parent = self.cursor;
         let follows = |block: &Connected| {
             block.header.prev_blockhash == std::mem::replace(&mut parent, block.id).hash
         };
