@@ -121,7 +121,10 @@ impl Step<'_> {
         }
         let free =
             self.lanes.iter().filter(|(id, lane)| **id != HARBOUR_LANE && self.is_free(lane));
-        for lane in free.map(|(id, _)| *id).collect::<Vec<_>>() {
+        let mut free: Vec<_> = free.map(|(id, lane)| (lane.batches.len(), *id)).collect();
+        // After a reorg a lane redoes its unburied batches one a block, so the emptiest goes first.
+        free.sort_unstable();
+        for (_, lane) in free {
             if self.queued.len() < least {
                 return;
             }

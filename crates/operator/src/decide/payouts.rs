@@ -21,12 +21,13 @@ use super::{
     turn::{Outcome, Turn, report},
 };
 
-/// It reaches 17 times the going rate with three blocks of the 2 hours to spare.
-const LADDER: Ladder = Ladder { calm_blocks: 2, step_percent: 150, steps_max: 7 };
+/// The deepest reorg that is assumed costs a Payout 6 of its 12 blocks, so it must be mined in the
+/// first 6. By then this is at 8 times the going rate.
+const LADDER: Ladder = Ladder { calm_blocks: 1, step_percent: 200, steps_max: 5 };
 /// After this many blocks nobody waits for its rank.
 const STAGGER_BLOCKS: u32 = 4;
 /// A batch this old is late, however recently this operator started or a reorg reopened it.
-const LATE_BLOCKS: u32 = Params::PAYOUT_BLOCKS as u32 / 2;
+const LATE_BLOCKS: u32 = Params::PAYOUT_BLOCKS as u32 / 3;
 /// A Payout that was just sent needs a moment to show in the mempool.
 const RESEND_MS: u64 = 50;
 /// A greater [`Handicap`] is left to the ladder, so that one bribe can't make every Payout dear.
@@ -48,7 +49,7 @@ pub(super) struct Races {
 }
 
 /// How much less than their fees the miner counts this operator's Payouts for, because someone pays
-/// it to leave them out. The ladder would outbid that too, but only after four blocks each time.
+/// it to leave them out. The ladder would outbid that too, but only after three blocks each time.
 #[derive(Debug, Default, Clone, Copy)]
 struct Handicap {
     /// Of the going rate.
