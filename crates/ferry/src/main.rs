@@ -49,8 +49,15 @@ struct Role {
     config: PathBuf,
 }
 
-fn main() -> anyhow::Result<ExitCode> {
-    match Cli::parse() {
+fn main() -> ExitCode {
+    run(Cli::parse()).unwrap_or_else(|error| {
+        eprintln!("Error: {error:#}");
+        ExitCode::FAILURE
+    })
+}
+
+fn run(command: Cli) -> anyhow::Result<ExitCode> {
+    match command {
         Cli::Devnet(arguments) => {
             return tokio::runtime::Runtime::new()?.block_on(devnet::run(arguments));
         }

@@ -6,7 +6,7 @@ use bitcoin::{Address, Amount, FeeRate, OutPoint, ScriptBuf, Transaction, Txid, 
 use graph::{Coin, Context, DepositTerms, Refund, RosterId, output::DepositOutput};
 use ledger::{
     Refusal, Rejection, Request, Signer,
-    bridge::{AddressId, BridgeAction, BridgeRefusal, Deposit, DepositStatus},
+    bridge::{AddressId, BridgeAction, BridgeRefusal, DepositStatus},
     keys,
 };
 use params::Height;
@@ -64,6 +64,7 @@ pub enum DepositProgress {
     Signing { refund_height: Height },
     Swept { depth: u32, burial_blocks: u16 },
     Minted { amount: Amount, sweep: Txid },
+    Settled { sweep: Txid },
     Unsweepable { refund_height: Height },
     Refundable,
     Refunding { refund: Txid },
@@ -86,6 +87,7 @@ impl fmt::Display for DepositProgress {
             Self::Minted { amount, .. } => {
                 write!(out, "minted {} on Quay", crate::cli::coins(*amount))
             }
+            Self::Settled { sweep } => write!(out, "swept by {sweep} and minted, some time ago"),
             Self::Unsweepable { refund_height } => {
                 write!(out, "too small or too large to sweep; refundable at block {refund_height}")
             }
@@ -152,7 +154,7 @@ impl Bridge {
             _ => {}
         }
         let Some(coin) = self.keelchain.coin(outpoint, false).await? else {
-            return self.progress_of_spent(outpoint, row).await;
+            return self.progress_of_spent(outpoint, row.is_some()).await;
         };
         let settings = self.settings();
         let left_blocks =
@@ -168,24 +170,29 @@ impl Bridge {
     async fn progress_of_spent(
         &self,
         outpoint: OutPoint,
-        row: Option<Deposit>,
+        is_on_quay: bool,
     ) -> Result<DepositProgress, Error> {
         let spender = self.keelchain.spenders(&[outpoint]).await?.pop().flatten();
         let spend = match spender.filter(|spender| spender.block.is_some()) {
             Some(spender) => self.keelchain.transaction(spender.txid).await?,
             None => None,
         };
-        let Some((spend, _)) = spend.zip(row) else { return Ok(DepositProgress::Unconfirmed) };
+        let Some(spend) = spend else { return Ok(DepositProgress::Unconfirmed) };
         // Of the ways to spend a deposit, only the Refund has a timelock.
         let input = spend.transaction.input.iter().find(|input| input.previous_output == outpoint);
-        Ok(if input.is_some_and(|input| input.sequence.is_relative_lock_time()) {
-            DepositProgress::Refunding { refund: spend.transaction.compute_txid() }
-        } else {
-            let burial_blocks = self.settings().params.burial_blocks;
-            DepositProgress::Swept {
+        let is_refund = input.is_some_and(|input| input.sequence.is_relative_lock_time());
+        let (txid, burial_blocks) =
+            (spend.transaction.compute_txid(), self.settings().params.burial_blocks);
+        // Quay forgets a deposit some time after it has ended.
+        let is_forgotten = !is_on_quay && spend.confirmations >= burial_blocks.into();
+        Ok(match (is_refund, is_forgotten) {
+            (true, true) => DepositProgress::Refunded { refund: txid },
+            (true, false) => DepositProgress::Refunding { refund: txid },
+            (false, true) => DepositProgress::Settled { sweep: txid },
+            (false, false) => DepositProgress::Swept {
                 depth: spend.confirmations.min(burial_blocks.into()),
                 burial_blocks,
-            }
+            },
         })
     }
 }

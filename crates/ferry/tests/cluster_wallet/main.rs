@@ -46,6 +46,10 @@ async fn coins_go_in_move_and_come_out_and_a_restored_wallet_sees_it_all() {
     let restored = town.restore("bob again", &bob).await;
     assert_eq!(restored.run("balance").await, balance);
     restored.until("status", |status| states(&status["withdrawals"]) == ["paid"]).await;
+
+    // Long after Quay has forgotten both crossings, the deposit still doesn't look unfinished.
+    town.bridge.controls.mine(town.bridge.public.settings.history_blocks + 1).await.unwrap();
+    alice.until("status", |status| states(&status["deposits"]) == ["settled"]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
