@@ -36,14 +36,8 @@ use numbers::Numbers;
 
 /// Audits the record of the run in `folder`. A record that can't be judged is an error.
 pub fn check(folder: &Path) -> anyhow::Result<Findings> {
-    check_knowing(folder, Vec::new())
-}
-
-/// As [`check`], told of faults that were done from outside the run, to whole machines. Like those
-/// in the record, they can excuse a late payout and nothing else.
-pub fn check_knowing(folder: &Path, outside: Vec<record::Fault>) -> anyhow::Result<Findings> {
     let (founding, balances) = Founding::load(folder)?;
-    let notes = Notes::take(folder, &founding, outside)?;
+    let notes = Notes::take(folder, &founding)?;
     let chain = Chain::read(folder, &founding, &notes)?;
 
     let mut found = Violations::default();

@@ -52,12 +52,8 @@ struct Draft {
 }
 
 impl Notes {
-    pub fn take(
-        folder: &Path,
-        founding: &Founding,
-        faults: Vec<record::Fault>,
-    ) -> anyhow::Result<Self> {
-        let mut draft = Draft { faults, ..Draft::default() };
+    pub fn take(folder: &Path, founding: &Founding) -> anyhow::Result<Self> {
+        let mut draft = Draft::default();
         record::entries(folder)?.try_for_each(|entry| draft.note(entry?))?;
         draft.finish(founding)
     }

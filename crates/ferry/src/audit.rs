@@ -15,13 +15,10 @@ pub struct Arguments {
     /// Print the findings as JSON. A wait that never ended is null.
     #[arg(long)]
     json: bool,
-    /// A JSON list of faults that were done to the hosts from outside; see docs/hosts.md.
-    #[arg(long, value_name = "FILE")]
-    faults: Option<PathBuf>,
 }
 
 pub fn run(arguments: &Arguments) -> anyhow::Result<ExitCode> {
-    let findings = match check(arguments) {
+    let findings = match audit::check(&arguments.folder) {
         Ok(findings) => findings,
         Err(error) => {
             eprintln!("can't audit {}: {error:#}", arguments.folder.display());
@@ -34,12 +31,4 @@ pub fn run(arguments: &Arguments) -> anyhow::Result<ExitCode> {
         print!("{findings}");
     }
     Ok(if findings.is_clean() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
-}
-
-fn check(arguments: &Arguments) -> anyhow::Result<audit::Findings> {
-    let outside = match &arguments.faults {
-        Some(file) => serde_json::from_slice(&std::fs::read(file)?)?,
-        None => Vec::new(),
-    };
-    audit::check_knowing(&arguments.folder, outside)
 }
