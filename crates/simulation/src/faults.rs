@@ -19,7 +19,8 @@ pub enum Fault {
     /// A node has this trouble for a while.
     Node { seat: Seat, trouble: Trouble, ticks: u32 },
     /// Keelchain loses its newest blocks. The new branch may mine their transactions again, may
-    /// double-spend a deposit, and may hold a transaction that had lost to another.
+    /// double-spend a deposit, and may hold a transaction that had lost to another, or a Claim
+    /// without its Release.
     Reorg { depth: u32, remine: bool },
     /// Strangers fill every block at this multiple of the normal rate.
     Fees { times: u8, ticks: u32 },
@@ -57,7 +58,7 @@ pub(crate) fn draw(scenario: &Scenario, dice: &mut Rng) -> Vec<(u32, Fault)> {
     let (seats, stormy_ticks) = (scenario.seats(), scenario.stormy_blocks * TICKS_PER_BLOCK);
     let members = &seats[..seats.len() - 1];
     let mut faults = Vec::new();
-    for _ in 0..pick(dice, &[0, 2, 5, 10]) {
+    for _ in 0..pick(dice, &[0, 2, 6, 16]) {
         let ticks_max = pick(dice, &[2, 12, 8 * TICKS_PER_BLOCK]);
         let seat = pick(dice, members);
         faults.push(draw_trouble(dice, seat, ticks_max));
@@ -65,7 +66,7 @@ pub(crate) fn draw(scenario: &Scenario, dice: &mut Rng) -> Vec<(u32, Fault)> {
     for _ in 0..dice.u8(0..=2) {
         faults.push(draw_trouble(dice, Seat::Watcher, BLIND_TICKS_MAX));
     }
-    for _ in 0..pick(dice, &[0, 1, 3, 6]) {
+    for _ in 0..pick(dice, &[0, 1, 3, scenario.stormy_blocks / 5]) {
         faults.push(Fault::Reorg { depth: dice.u32(1..=REORG_DEPTH_MAX), remine: dice.bool() });
     }
     if dice.u8(0..3) == 0 {
@@ -75,14 +76,15 @@ pub(crate) fn draw(scenario: &Scenario, dice: &mut Rng) -> Vec<(u32, Fault)> {
         faults.push(Fault::Amnesia { ticks: dice.u32(1..=BLIND_TICKS_MAX) });
     }
     let mut faults: Vec<_> = faults.into_iter().map(|it| (dice.u32(0..stormy_ticks), it)).collect();
-    let (tick, is_operator) =
-        (dice.u32(0..stormy_ticks), |it: &&Seat| matches!(it, Seat::Member(Member::Operator(_))));
+    let tick = dice.u32(0..stormy_ticks.min(30 * TICKS_PER_BLOCK));
     match dice.u8(0..10) {
-        // Every operator leaves for long enough that users take the timeout paths.
-        0 | 1 => {
+        // The honest operators, or all, leave for long enough that users take the timeout paths.
+        0 | 1 | 4 => {
             let (trouble, ticks) = (draw_crash(dice), dice.u32(20..=80) * TICKS_PER_BLOCK);
+            let cheats_stay = dice.bool();
+            let leaves = |seat: &&Seat| matches!(seat, Seat::Member(it @ Member::Operator(_)) if !(cheats_stay && scenario.cheats.contains_key(it)));
             let leave = |seat: &Seat| (tick, Fault::Node { seat: *seat, trouble, ticks });
-            faults.extend(members.iter().filter(is_operator).map(leave));
+            faults.extend(members.iter().filter(leaves).map(leave));
         }
         2 => faults.extend(members.iter().map(|seat| {
             let (trouble, ticks) = (draw_crash(dice), dice.u32(1..=24));
@@ -144,6 +146,9 @@ fn reorg(stage: &mut Stage, users: &mut Users, (depth, remine): (u32, bool)) {
             paths[..count].iter().for_each(|path| stage.coverage.reach(path));
             break;
         }
+    }
+    if stage.dice.u8(0..4) == 0 {
+        stage.keel.ledger.clear_mempool();
     }
     stage.keel.calm_since = stage.keel.tip();
     stage.coverage.reach("reorg");

@@ -16,8 +16,7 @@ use crate::{Scenario, Seat, scenario::USERS, stage::START_MS};
 
 /// Small blocks fill up with few transactions, which keeps storms and fee spikes cheap to run.
 const BLOCK_VBYTES: u32 = 5_000;
-/// An operator can front all that users hold, so that the 2 hours always apply.
-const LOTS_PER_WALLET: u64 = 24;
+
 const LOT_PER_BOND: u64 = 50;
 
 /// Signatures on requests are the sequencer's to check, before the ledger sees them. So an account
@@ -54,7 +53,7 @@ pub(crate) fn found(scenario: &Scenario) -> anyhow::Result<Founded> {
     let lots = fund(&mut keelchain, lots.collect());
     let batons =
         fund(&mut keelchain, vec![context.baton().holding(settings.baton_value); scenario.lanes]);
-    let wallets = ids().map(|id| Ok(context.wallet(id)?.holding(params.lot_max * LOTS_PER_WALLET)));
+    let wallets = ids().map(|id| Ok(context.wallet(id)?.holding(scenario.wallet)));
     fund(&mut keelchain, wallets.collect::<Result<_, graph::Error>>()?);
     let depositors = KeyOutput::wallet(cast.user.x_only_public_key().0);
     let purses = scenario.deposits.iter().map(|it| depositors.holding(it.value + Amount::ONE_BTC));

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use bitcoin::{Amount, Block, FeeRate, OutPoint, SignedAmount, Transaction, Txid};
+use graph::ClaimTag;
 use keelchain::{
     Ledger, Strangers,
     chain::{Chain, Mined},
@@ -140,12 +141,15 @@ impl Keel {
         self.heard.insert(transaction.compute_txid(), (self.tip(), transaction.clone()));
     }
 
-    /// Transactions that lost an input to one that is mined above `fork`.
+    /// Transactions that lost an input to one that is mined above `fork`, and Claims mined there.
     pub(crate) fn losers(&self, fork: u32) -> Vec<Transaction> {
         let has_lost = |txid: &Txid, transaction: &Transaction| {
             let spenders =
                 transaction.input.iter().map(|it| self.chain().spender(&it.previous_output));
-            spenders.flatten().any(|by| by.height > fork && by.transaction.txid != *txid)
+            spenders.flatten().any(|by| {
+                by.height > fork
+                    && (by.transaction.txid != *txid || ClaimTag::read(transaction).is_some())
+            })
         };
         let losers = self.heard.iter().filter(|(txid, (_, it))| has_lost(txid, it));
         losers.map(|(_, (_, transaction))| transaction.clone()).collect()

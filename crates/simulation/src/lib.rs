@@ -8,7 +8,8 @@
 //! | --- | --- |
 //! | `scenario`, `founding` | what a seed draws, and the genesis for it |
 //! | `world`, `faults` | the order of one tick, and what goes wrong in it |
-//! | `stage`, `node`, `keel`, `quay`, `ordering` | the network and both ledgers |
+//! | `stage`, `node`, `network` | the nodes, and the messages between them |
+//! | `keel`, `quay`, `ordering` | both ledgers |
 //! | `roles` | each role's I/O, around its production decisions |
 //! | `cheats` | what dishonest members do instead |
 //! | `books` | the promises, checked from Keelchain's transactions and users' requests |
@@ -19,6 +20,7 @@ mod coverage;
 mod faults;
 mod founding;
 mod keel;
+mod network;
 mod node;
 mod ordering;
 mod quay;

@@ -109,3 +109,9 @@ impl Node {
         });
     }
 }
+
+impl From<Member> for Seat {
+    fn from(member: Member) -> Self {
+        Self::Member(member)
+    }
+}

@@ -20,6 +20,8 @@ pub const TICKS_PER_BLOCK: u32 = 8;
 /// A block then takes the 2 seconds that the test timeouts are made for.
 pub(crate) const TICK_MS: u64 = 250;
 pub(crate) const USERS: usize = 3;
+/// Three times what ten of the largest withdrawals come to, since lost races tie coins up too.
+const AMPLE_LOTS: u64 = 24;
 
 /// One run, apart from the luck of its network. A test may change any field.
 #[derive(Debug, Clone)]
@@ -40,6 +42,10 @@ pub struct Scenario {
     pub spare_seeds: u32,
     /// How many coins each operator splits its wallet into.
     pub wallet_coins: u64,
+    /// What each operator starts with. The 2 hours apply only if that is [ample](Self::is_liquid).
+    pub wallet: Amount,
+    /// How often a healthy node is a tick behind either ledger, or its message a tick late.
+    pub lag_percent: u8,
     /// How long one sequencer leads.
     pub turn_ticks: u32,
     /// For how many blocks faults begin and cheats start new claims. Other cheating never ends.
@@ -97,6 +103,11 @@ impl Scenario {
         sequencers.chain(operators).map(Seat::Member).chain([Seat::Watcher]).collect()
     }
 
+    /// Whether one operator could front every withdrawal alone.
+    pub fn is_liquid(&self) -> bool {
+        self.wallet >= self.settings.params.lot_max * AMPLE_LOTS
+    }
+
     fn calm(seed: u64, dice: &mut Rng) -> Self {
         let lot_max = Amount::from_int_btc(pick(dice, &[4, 4, 40, 500]));
         let veto_operators = pick(dice, &[0, 0, 0, 0, 0, 0, 1, 2]);
@@ -107,7 +118,8 @@ impl Scenario {
             history_blocks: pick(dice, &[49, 288]),
             ..Settings::new(Params { lot_max, veto_operators, ..Params::test() })
         };
-        let stormy_blocks = dice.u32(20..=40);
+        // A long storm also strikes Takes, Escapes and Refunds, which come 40 blocks and more in.
+        let stormy_blocks = pick(dice, &[15, 30, 30, 60, 100]);
         let ticks = stormy_blocks * TICKS_PER_BLOCK;
         let deposits = (0..dice.usize(2..=5)).map(|_| draw_deposit(dice, lot_max, 0..ticks));
         let mut deposits: Vec<_> = deposits.collect();
@@ -133,6 +145,8 @@ impl Scenario {
             spare_seeds: pick(dice, &[3, 40, 40]),
             wallet_coins: pick(dice, &[4, 8, 32]),
             turn_ticks: dice.u32(1..=4),
+            wallet: lot_max * pick(dice, &[2, AMPLE_LOTS, AMPLE_LOTS, AMPLE_LOTS]),
+            lag_percent: pick(dice, &[0, 20, 50]),
             cheats: BTreeMap::new(),
             faults: Vec::new(),
             seed,

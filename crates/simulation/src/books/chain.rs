@@ -20,7 +20,7 @@ use crate::{
 /// One branch of Keelchain, up to some block.
 #[derive(Clone)]
 pub(super) struct Reading {
-    payees: Rc<BTreeMap<ScriptBuf, usize>>,
+    pub(super) payees: Rc<BTreeMap<ScriptBuf, usize>>,
     next: Height,
     /// The unspent lots and harbour outputs.
     vault: BTreeMap<OutPoint, Amount>,
@@ -47,7 +47,7 @@ pub(super) struct Payment {
 
 /// A transaction that matters to the bridge.
 #[derive(Debug, Clone, Copy)]
-#[allow(dead_code, reason = "a trace prints every field")]
+
 pub(super) enum Move {
     Sweep {
         txid: Txid,
@@ -58,7 +58,7 @@ pub(super) enum Move {
     Void,
     Merge,
     Bump,
-    Claim(ClaimTag),
+    Claim,
     /// A gate was spent: with its lot by a Take or an Escape, with its ticket by a Challenge, or
     /// alone by a Veto.
     Gate {
@@ -150,7 +150,7 @@ impl Reading {
         }
         if let Some(tag) = ClaimTag::read(&it.body) {
             self.gates.insert(OutPoint::new(txid, 0), (tag, self.next));
-            return Some(Move::Claim(tag));
+            return Some(Move::Claim);
         }
         if let Some((tag, claimed)) = it.spent().find_map(|coin| self.gates.remove(&coin)) {
             if let Claimant::Operator(operator) = tag.claimant {

@@ -13,10 +13,12 @@ use super::{
     accounts::Accounts,
     chain::{End, Move, Reading},
 };
-use crate::{Scenario, Seat, node::Node, stage::Stage};
+use crate::{Scenario, Seat, node::Node, roles::Users, stage::Stage};
 
 /// How long an operator may need to come back, find an Escape's claim and get its Veto mined.
 const VETO_BLOCKS: u32 = 6;
+/// By this depth Quay has stopped planning a deposit, and its last Sweep has had time to be mined.
+const JAMMED_BLOCKS: u32 = 42;
 
 pub(super) struct Deadlines {
     /// What the lanes can pay in a third of the 2 hours. A longer queue is a matter of capacity.
@@ -27,13 +29,20 @@ pub(super) struct Deadlines {
     guarded: Height,
     /// Withdrawals whose users gave up on the operators.
     abandoned: BTreeSet<usize>,
+    is_liquid: bool,
 }
 
 impl Deadlines {
     pub(super) fn new(scenario: &Scenario) -> Self {
         let batches = (scenario.lanes as u64 - 1) * u64::from(Params::PAYOUT_BLOCKS) / 3;
         let (congested, guarded, abandoned) = Default::default();
-        Self { backlog_max: scenario.settings.batch_max * batches, congested, guarded, abandoned }
+        Self {
+            backlog_max: scenario.settings.batch_max * batches,
+            congested,
+            guarded,
+            abandoned,
+            is_liquid: scenario.is_liquid(),
+        }
     }
 
     /// `moves` are those of the blocks that aren't buried.
@@ -52,6 +61,27 @@ impl Deadlines {
             self.guarded = tip;
         }
         self.check_payouts(stage, books, operator.max(quay))
+    }
+
+    /// A deposit need not be minted, but one that is left to its Refund for no reason is a jam.
+    pub(super) fn check_deposits(&self, stage: &Stage, users: &Users) -> Result<(), Violation> {
+        let (state, keel) = (stage.quay.state(), &stage.keel);
+        // With the veto on, a few cheats may freeze deposits: that is its price.
+        let may_freeze = state.params().veto_is_on() && !stage.nodes.values().all(Node::is_honest);
+        let calm = stage.nodes.values().map(|it| it.calm_since).fold(keel.calm_since, Height::max);
+        let jammed = users.deposits.iter().find(|it| {
+            let depth = keel.chain().coin(&it.coin.outpoint).map(|(_, mined)| keel.depth(mined));
+            depth == Some(JAMMED_BLOCKS)
+                && keel.tip().since(calm) >= JAMMED_BLOCKS
+                && it.coin.value >= state.settings().deposit_min * 10
+        });
+        match jammed.filter(|_| !may_freeze) {
+            Some(it) => Err(Violation::Deposit {
+                deposit: it.coin.outpoint,
+                reason: "was not swept, with nothing amiss",
+            }),
+            None => Ok(()),
+        }
     }
 
     fn check_gate(&self, stage: &Stage, it: Move, quay_calm: Height) -> Result<(), Violation> {
@@ -90,7 +120,8 @@ impl Deadlines {
             let unpaid = asked.amount().checked_sub(chain.paid(withdrawal) + asked.reclaimed());
             backlog += unpaid.unwrap_or_default();
             let since = asked.at.max(calm).max(self.congested);
-            if unpaid > Some(Amount::ZERO)
+            if self.is_liquid
+                && unpaid > Some(Amount::ZERO)
                 && !self.abandoned.contains(&withdrawal)
                 && tip.since(since) >= Params::PAYOUT_BLOCKS.into()
             {

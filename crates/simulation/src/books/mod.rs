@@ -6,6 +6,7 @@
 
 mod accounts;
 mod chain;
+mod custody;
 mod deadlines;
 mod ending;
 mod paths;
@@ -16,7 +17,11 @@ use bitcoin::{Amount, BlockHash};
 pub(crate) use signed::Signed;
 pub use violation::Violation;
 
-use self::{accounts::Accounts, chain::Reading, deadlines::Deadlines};
+use self::{
+    accounts::Accounts,
+    chain::{Move, Reading},
+    deadlines::Deadlines,
+};
 use crate::{Scenario, roles::Users, stage::Stage};
 
 pub(crate) struct Books {
@@ -51,7 +56,14 @@ impl Books {
             let moves = self.buried.read_buried(stage, users);
             self.newest = self.buried.clone();
             let shallow = self.newest.read_shallow(stage, users);
-            moves.iter().for_each(|it| paths::note_move(stage, it));
+            for it in &moves {
+                paths::note_move(stage, it);
+                if let Move::Sweep { txid, .. } = *it {
+                    custody::check_lots(stage, txid)?;
+                }
+            }
+            custody::check_spending(stage, &self.newest)?;
+            self.deadlines.check_deposits(stage, users)?;
             self.deadlines.check(stage, (&self.accounts, &self.newest), &shallow)?;
             self.check_sums()?;
         }

@@ -21,7 +21,7 @@ pub(super) fn note_move(stage: &mut Stage, it: &Move) {
         Move::Void => "buried: Void",
         Move::Merge => "buried: Merge",
         Move::Bump => "buried: bump",
-        Move::Claim(_) => "buried: claim",
+        Move::Claim => "buried: claim",
         Move::Gate { tag, end, .. } => match (tag.claimant, end) {
             (Claimant::Quay, End::Taken) => "buried: Escape",
             (Claimant::Quay, _) => "buried: Veto of an Escape",

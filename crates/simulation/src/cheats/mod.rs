@@ -21,6 +21,8 @@ pub enum Cheat {
     NeverPay,
     /// Has a Payout sealed, and sends it much later with a bribe.
     PayLate,
+    /// Offers to pay a batch that is paid already, with the baton that its Payout made.
+    PayAgain,
     /// Parks a Payout at the lowest fee, under the largest child.
     Pin,
     /// Replaces the honest Payout just before each block, and then double-spends its own.
@@ -33,6 +35,8 @@ pub enum Cheat {
     ClaimStorm,
     /// Tries to cash, merge, spend and claim again with receipts that back a Release.
     ReuseReceipts,
+    /// Asks for a lot that is worth more than its receipts.
+    Overclaim,
     /// Answers with shares and signatures that don't verify.
     BadShares,
     /// Answers heartbeats and gives nonces, but signs nothing.
@@ -68,7 +72,8 @@ impl Cheat {
         Self::PreAgedClaims,
         Self::ClaimStorm,
         Self::ReuseReceipts,
-        Self::ReuseReceipts,
+        Self::Overclaim,
+        Self::PayAgain,
         Self::BadShares,
         Self::WithholdShares,
     ];
@@ -108,13 +113,17 @@ impl Schemer {
         requests: &mut Requests,
     ) {
         let node = stage.node(Member::Operator(self.id));
-        let reuses_receipts = node.does(Cheat::ReuseReceipts);
-        let ways = [Cheat::Cycle, Cheat::Pin, Cheat::PayLate, Cheat::NeverPay];
+        let (reuses_receipts, overclaims) =
+            (node.does(Cheat::ReuseReceipts), node.does(Cheat::Overclaim));
+        let ways = [Cheat::Cycle, Cheat::Pin, Cheat::PayLate, Cheat::PayAgain, Cheat::NeverPay];
         if let Some(cheat) = ways.into_iter().find(|it| node.does(*it)) {
             duties.retain(|duty| !is_paying(duty));
             if cheat != Cheat::NeverPay {
                 self.payouts.prepare(stage, (self.id, cheat), requests);
             }
+        }
+        if overclaims {
+            self.receipts.overclaim(stage, self.id, requests);
         }
         if reuses_receipts {
             self.receipts.reuse(stage, self.id, requests);

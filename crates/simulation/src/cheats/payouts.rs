@@ -45,7 +45,10 @@ impl Payouts {
     ) {
         let me = Member::Operator(id);
         let Some(state) = stage.fit_state(me) else { return };
-        let open = open_batches(&state, &stage.node(me).feed.view());
+        let open = match cheat {
+            Cheat::PayAgain => paid_batches(&state),
+            _ => open_batches(&state, &stage.node(me).feed.view()),
+        };
         for open in open {
             if self.held.contains_key(&open.baton.outpoint) {
                 continue;
@@ -76,6 +79,9 @@ impl Payouts {
                 && let Some(offer) = offer(stage, &state, (id, cheat), open)
             {
                 requests.add(BridgeAction::Pay { batch: open.id, offer });
+                if cheat == Cheat::PayAgain {
+                    stage.coverage.reach("cheat: offers to pay again");
+                }
             }
         }
     }
@@ -137,6 +143,14 @@ impl Held {
             change.value.checked_sub(stage.keel.fee_rate(1).fee_vb(PADDING_BYTES as u64)?)?;
         Draft::v3(vec![wallet.spend(change)], vec![padding, wallet.holding(rest)]).ok()
     }
+}
+
+fn paid_batches(state: &State) -> Vec<OpenBatch<'_>> {
+    let paid = state.batches.iter().filter_map(|(&id, batch)| {
+        let baton = state.attempts.get(&(id, batch.mined?.txid))?.next_baton;
+        Some(OpenBatch { id, batch, baton })
+    });
+    paid.collect()
 }
 
 fn offer(

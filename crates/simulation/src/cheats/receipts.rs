@@ -1,25 +1,49 @@
-//! Trying to be repaid twice for one payout.
+//! Trying to be repaid for more than was paid.
 
 use std::collections::BTreeSet;
 
-use graph::{Claimant, Merge, OperatorId, Release};
+use bitcoin::OutPoint;
+use graph::{Claimant, Coin, Merge, OperatorId, Release};
 use ledger::bridge::{BridgeAction, LotId, LotStatus, Member};
 
 use super::signed;
 use crate::{roles::Requests, stage::Stage};
 
-/// The reservations that it has tried this on.
+/// What it has tried already.
 #[derive(Default)]
-pub(super) struct Receipts(BTreeSet<LotId>);
+pub(super) struct Receipts {
+    reused: BTreeSet<LotId>,
+    overclaimed: BTreeSet<OutPoint>,
+}
 
 impl Receipts {
+    /// If Quay approved this, the honest code would carry the claim through.
+    pub(super) fn overclaim(&mut self, stage: &mut Stage, id: OperatorId, requests: &mut Requests) {
+        let state = stage.state_of(Member::Operator(id));
+        let free = state.lots.iter().filter(|(_, it)| it.is_free_for(Claimant::Operator(id)));
+        let Some((&lot, largest)) = free.max_by_key(|(_, it)| it.output.value) else { return };
+        let Ok(wallet) = state.founding_context().wallet(id) else { return };
+        for (receipt, _) in state.receipts_of(id).filter(|(_, it)| it.credit < largest.output.value)
+        {
+            if self.overclaimed.insert(receipt.outpoint) {
+                let coins = stage.keel.chain().coins_of(wallet.script_pubkey()).take(1);
+                let funding =
+                    coins.map(|(outpoint, it, _)| Coin { outpoint, value: it.value }).collect();
+                let release =
+                    Release { receipts: vec![receipt], funding, fee_rate: stage.keel.fee_rate(2) };
+                requests.add(BridgeAction::Release { lot, release });
+                stage.coverage.reach("cheat: overclaims");
+            }
+        }
+    }
+
     /// The honest code goes on with the claim meanwhile.
     pub(super) fn reuse(&mut self, stage: &mut Stage, id: OperatorId, requests: &mut Requests) {
         let state = stage.state_of(Member::Operator(id));
         for (&lot, row) in state.lots.iter() {
             let LotStatus::Reserved(held) = &row.status else { continue };
             let Some((_, release)) = held.releases.first() else { continue };
-            if held.operator != id || !self.0.insert(lot) {
+            if held.operator != id || !self.reused.insert(lot) {
                 continue;
             }
             let Release { receipts, funding, fee_rate } = release.clone();

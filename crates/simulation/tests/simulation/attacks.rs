@@ -1,4 +1,4 @@
-//! Attacks 3 and 5 to 8. Each checks that its attack was really made, and `scripts/plant-bugs`
+//! Attacks 3 and 5 to 8, and one on nonces. Each checks that its attack was really made, and `scripts/plant-bugs`
 //! shows that each succeeds once its defence is taken out.
 
 use bitcoin::Amount;
@@ -7,7 +7,7 @@ use ledger::{
     SequencerIndex,
     bridge::{Member, ReclaimForm},
 };
-use simulation::{Cheat, Scenario};
+use simulation::{Cheat, Disk, Fault, Scenario, Seat, TICKS_PER_BLOCK, Trouble};
 
 use crate::{assert_reached, run_all};
 
@@ -75,4 +75,18 @@ fn a_receipt_is_repaid_once() {
     let reuse = |seed| staged(seed, all_operators_but_one(), Cheat::ReuseReceipts);
     let coverage = run_all((0..8).map(reuse));
     assert_reached(&coverage, &["cheat: reuses receipts", "cheat: spends reserved receipts"]);
+}
+
+/// A signer that restarts in mid-session is asked for nonces again, for the very same messages.
+#[test]
+fn a_signer_that_keeps_restarting_never_reuses_a_nonce() {
+    let (seat, trouble) =
+        (Seat::Member(Member::Operator(OperatorId(0))), Trouble::Crashed(Disk::Kept));
+    let fishing = |seed| {
+        let scenario = staged(seed, sequencers(1), Cheat::FishForNonces);
+        let ticks = (0..scenario.stormy_blocks * TICKS_PER_BLOCK).step_by(3);
+        let faults = ticks.map(|tick| (tick, Fault::Node { seat, trouble, ticks: 0 })).collect();
+        Scenario { faults, ..scenario }
+    };
+    assert_reached(&run_all((0..8).map(fishing)), &["cheat: asks for a second share"]);
 }
