@@ -59,7 +59,12 @@ impl Stage {
         }
         let answer = self.answer(caller, callee, call).ok()?;
         if self.node(callee).is_honest() {
-            self.signed.note_answer((callee, self.node(callee).life), call, &answer);
+            self.signed.note_answer(
+                &self.state_of(callee),
+                (callee, self.node(callee).life),
+                call,
+                &answer,
+            );
         }
         cheats::spoil(self, (callee, call), answer)
             .filter(|_| is_local || self.reaches_quay(callee))

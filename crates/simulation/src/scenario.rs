@@ -91,8 +91,12 @@ impl Scenario {
     pub fn draw(seed: u64) -> Self {
         let dice = &mut Rng::with_seed(seed);
         let mut scenario = Self::calm(seed, dice);
-        scenario.draw_cheats(dice);
+        scenario.draw_cheats(dice, false);
         scenario.faults = faults::draw(&scenario, dice);
+        // Some jams need several cheats together, which even draws seldom give.
+        if dice.u8(0..4) == 0 {
+            scenario.draw_cheats(dice, true);
+        }
         scenario
     }
 
@@ -157,20 +161,26 @@ impl Scenario {
     }
 
     /// One operator stays honest, and so does a quorum of the sequencers.
-    fn draw_cheats(&mut self, dice: &mut Rng) {
+    fn draw_cheats(&mut self, dice: &mut Rng, is_worst: bool) {
         let mut operators: Vec<_> = (0..self.operators).map(OperatorId).collect();
         let mut sequencers: Vec<_> = (0..self.sequencers).map(SequencerIndex).collect();
         dice.shuffle(&mut operators);
         dice.shuffle(&mut sequencers);
         let cheats_max = sequencers.len() - params::quorum(sequencers.len());
-        operators.truncate(dice.usize(0..operators.len()));
-        sequencers.truncate(dice.usize(0..=cheats_max));
+        operators.truncate(if is_worst {
+            operators.len() - 1
+        } else {
+            dice.usize(0..operators.len())
+        });
+        sequencers.truncate(if is_worst { cheats_max } else { dice.usize(0..=cheats_max) });
         let operators = operators.into_iter().map(|it| (Member::Operator(it), Cheat::OF_OPERATORS));
         let sequencers =
             sequencers.into_iter().map(|it| (Member::Sequencer(it), Cheat::OF_SEQUENCERS));
-        for (member, choices) in operators.chain(sequencers) {
-            self.cheats.insert(member, (0..dice.u8(1..=3)).map(|_| pick(dice, choices)).collect());
-        }
+        let cheats = operators.chain(sequencers).map(|(member, choices)| {
+            let count = if is_worst { dice.u8(2..=6) } else { dice.u8(1..=3) };
+            (member, (0..count).map(|_| pick(dice, choices)).collect())
+        });
+        self.cheats = cheats.collect();
     }
 }
 

@@ -22,6 +22,7 @@ pub(super) fn check_lots(stage: &Stage, sweep: Txid) -> Result<(), Violation> {
                 let is_honest = |member: Member| stage.node(member).is_honest();
                 let graph = state.lot_graph(lot).ok().zip(state.graphs.get(id));
                 lot.signers.members().any(is_honest)
+                    && !stage.signed.has_other_graph(outpoint, *id)
                     && state
                         .covenant(&lot.signers)
                         .is_ok_and(|it| it.lot().holding(lot.output.value) == *output)

@@ -1,11 +1,11 @@
 //! The promises that have a time in them. Each runs only while its assumptions hold, so the books
 //! keep track of since when they have.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::Amount;
 use graph::Claimant;
-use ledger::bridge::Member;
+use ledger::bridge::{Member, ReclaimForm, WithdrawalId};
 use params::{Height, Params};
 
 use super::{
@@ -13,10 +13,12 @@ use super::{
     accounts::Accounts,
     chain::{End, Move, Reading},
 };
-use crate::{Scenario, Seat, node::Node, roles::Users, stage::Stage};
+use crate::{Scenario, Seat, keel::BURIED_DEPTH, node::Node, roles::Users, stage::Stage};
 
 /// How long an operator may need to come back, find an Escape's claim and get its Veto mined.
 const VETO_BLOCKS: u32 = 6;
+/// A Void has as long as a Payout to be mined, and is then buried.
+const VOID_BLOCKS: u32 = Params::PAYOUT_BLOCKS as u32 + BURIED_DEPTH;
 /// By this depth Quay has stopped planning a deposit, and its last Sweep has had time to be mined.
 const JAMMED_BLOCKS: u32 = 42;
 
@@ -29,18 +31,21 @@ pub(super) struct Deadlines {
     guarded: Height,
     /// Withdrawals whose users gave up on the operators.
     abandoned: BTreeSet<usize>,
+    /// When each user was first seen to want its coins back on Quay.
+    reclaims: BTreeMap<WithdrawalId, Height>,
     is_liquid: bool,
 }
 
 impl Deadlines {
     pub(super) fn new(scenario: &Scenario) -> Self {
         let batches = (scenario.lanes as u64 - 1) * u64::from(Params::PAYOUT_BLOCKS) / 3;
-        let (congested, guarded, abandoned) = Default::default();
+        let (congested, guarded, abandoned, reclaims) = Default::default();
         Self {
             backlog_max: scenario.settings.batch_max * batches,
             congested,
             guarded,
             abandoned,
+            reclaims,
             is_liquid: scenario.is_liquid(),
         }
     }
@@ -60,6 +65,7 @@ impl Deadlines {
         if tip.since(operator) >= VETO_BLOCKS {
             self.guarded = tip;
         }
+        self.check_reclaims(stage, books.0, quay.max(keelchain))?;
         self.check_payouts(stage, books, operator.max(quay))
     }
 
@@ -103,6 +109,31 @@ impl Deadlines {
             }
             _ => Ok(()),
         }
+    }
+
+    fn check_reclaims(
+        &mut self,
+        stage: &Stage,
+        accounts: &Accounts,
+        calm: Height,
+    ) -> Result<(), Violation> {
+        let (tip, state) = (stage.keel.tip(), stage.quay.state());
+        let parts = accounts.withdrawals.values().flat_map(|asked| &asked.parts);
+        for (&withdrawal, _) in parts.filter(|(_, part)| part.end.is_none()) {
+            if state
+                .withdrawals
+                .get(&withdrawal)
+                .is_some_and(|it| it.reclaim == Some(ReclaimForm::OnQuay))
+                && tip.since(calm.max(*self.reclaims.entry(withdrawal).or_insert(tip)))
+                    > VOID_BLOCKS
+            {
+                return Err(Violation::Withdrawal {
+                    withdrawal,
+                    reason: "is still not given back",
+                });
+            }
+        }
+        Ok(())
     }
 
     fn check_payouts(

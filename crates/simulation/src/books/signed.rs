@@ -1,13 +1,13 @@
 //! What honest signers gave out: every nonce, every share, and every seal on a payout.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::OutPoint;
 use cosigner::{Answer, Call, Part};
 use graph::Draft;
 use ledger::{
     State,
-    bridge::{Approval, Member, Payer, PlanId, WithdrawalId},
+    bridge::{Approval, LotId, Member, Payer, PlanId, WithdrawalId},
 };
 use signing::Nonces;
 
@@ -26,16 +26,29 @@ pub(crate) struct Signed {
     nonces: BTreeMap<Vec<u8>, (Session, Option<Vec<u8>>)>,
     latest: BTreeMap<Session, Nonces>,
     culprit: Option<Member>,
+    /// Every lot whose graph some honest signer gave shares of, by its output.
+    graphs: BTreeMap<OutPoint, BTreeSet<LotId>>,
     /// The batons of the sealed transactions that would pay each withdrawal.
     batons: BTreeMap<WithdrawalId, Vec<OutPoint>>,
 }
 
 impl Signed {
-    pub(crate) fn note_answer(&mut self, signer: (Member, u32), call: &Call, answer: &Answer) {
+    pub(crate) fn note_answer(
+        &mut self,
+        state: &State,
+        signer: (Member, u32),
+        call: &Call,
+        answer: &Answer,
+    ) {
         let (Call::Nonces { plan, part } | Call::Shares { plan, part, .. }) = call else { return };
         let session = (signer, *plan, *part);
         if let Answer::Nonces(nonces) = answer {
             self.latest.insert(session, nonces.clone());
+        }
+        if let (Answer::Shares(_), Part::Graph(id)) = (answer, part)
+            && let Some(lot) = state.lots.get(id)
+        {
+            self.graphs.entry(lot.output.outpoint).or_default().insert(*id);
         }
         let shares = if let Answer::Shares(shares) = answer { &shares.bytes[..] } else { &[] };
         let mut shares = shares.chunks(SHARE_BYTES);
@@ -61,6 +74,11 @@ impl Signed {
 
     pub(super) fn check(&self) -> Result<(), Violation> {
         self.culprit.map(Violation::NonceReused).map_or(Ok(()), Err)
+    }
+
+    /// Whether a graph other than this lot's was signed for its output. Watchers wouldn't have it.
+    pub(super) fn has_other_graph(&self, output: OutPoint, lot: LotId) -> bool {
+        self.graphs.get(&output).is_some_and(|lots| lots.iter().any(|other| *other != lot))
     }
 
     /// Whether a sealed payout of this withdrawal could be mined, given a reorg of under 6 blocks.

@@ -29,7 +29,7 @@ pub enum Violation {
     #[error("promise 4: operator {operator} earned {earned}, but was repaid {got}")]
     Overpaid { operator: OperatorId, earned: Amount, got: Amount },
     #[error(
-        "promise 4: lot {0} is in the vault without a valid graph that an honest member signed"
+        "promise 4: lot {0} is in the vault without one valid graph that an honest member signed"
     )]
     Unguarded(OutPoint),
     #[error("Escape {0} took a lot while an honest operator was live")]

@@ -19,7 +19,7 @@ use crate::{roles::Requests, stage::Stage};
 pub enum Cheat {
     /// Takes batches, and pays none.
     NeverPay,
-    /// Has a Payout sealed, and sends it much later with a bribe.
+    /// Has a Payout sealed, and sends it with a bribe: over the honest one, or much later.
     PayLate,
     /// Offers to pay a batch that is paid already, with the baton that its Payout made.
     PayAgain,

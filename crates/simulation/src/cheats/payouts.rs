@@ -64,7 +64,7 @@ impl Payouts {
                 let sealed =
                     state.approved(approval).ok().and_then(|it| stage.seal(me, approval, it));
                 if let Some(payout) = sealed.and_then(|mut it| signed(stage, id, it.pop()?)) {
-                    let wait = if cheat == Cheat::PayLate {
+                    let wait = if cheat == Cheat::PayLate && stage.dice.bool() {
                         stage.dice.u32(1..=LATE_BLOCKS_MAX)
                     } else {
                         0

@@ -21,7 +21,7 @@ const HEARTBEAT_TICKS: u32 = 2;
 /// How long a request or a Sweep is left before it is sent again.
 pub(super) const PATIENCE_TICKS: u32 = 4;
 /// A withheld Sweep may come out before its rival is mined, or long after, to race the Refund.
-const WITHHELD_BLOCKS: [u32; 6] = [2, 3, 4, 8, 30, 48];
+const WITHHELD_BLOCKS: [u32; 8] = [2, 2, 2, 2, 3, 8, 30, 48];
 
 pub(crate) struct SequencerRole {
     index: SequencerIndex,

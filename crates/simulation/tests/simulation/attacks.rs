@@ -1,4 +1,4 @@
-//! Attacks 3 and 5 to 8, and one on nonces. Each checks that its attack was really made, and `scripts/plant-bugs`
+//! Attacks 3 and 5 to 8, and two more. Each checks that its attack was really made, and `scripts/plant-bugs`
 //! shows that each succeeds once its defence is taken out.
 
 use bitcoin::Amount;
@@ -89,4 +89,20 @@ fn a_signer_that_keeps_restarting_never_reuses_a_nonce() {
         Scenario { faults, ..scenario }
     };
     assert_reached(&run_all((0..8).map(fishing)), &["cheat: asks for a second share"]);
+}
+
+/// The one honest operator is away, and blocks stay too dear for the pin ever to be mined.
+#[test]
+fn a_void_outbids_a_pin() {
+    let (seat, ticks) = (Seat::Member(Member::Operator(OperatorId(0))), 70 * TICKS_PER_BLOCK);
+    let pinned = |seed| {
+        let mut scenario = staged(seed, all_operators_but_one(), Cheat::Pin);
+        scenario.withdrawals.iter_mut().for_each(|it| it.reclaim = Some(ReclaimForm::OnQuay));
+        let faults = [
+            Fault::Node { seat, trouble: Trouble::Paused, ticks },
+            Fault::Fees { times: 10, ticks },
+        ];
+        Scenario { faults: faults.map(|fault| (0, fault)).into(), ..scenario }
+    };
+    assert_reached(&run_all((0..4).map(pinned)), &["cheat: pins a baton", "buried: Void"]);
 }

@@ -41,3 +41,14 @@ fn a_seed_replays_exactly() {
         assert_eq!(Scenario::draw(seed).run(), Scenario::draw(seed).run(), "seed {seed}");
     }
 }
+
+/// A seed's scenario under many runs of luck, so that it still finds its bug after a change that
+/// shifts the dice.
+fn variations(seed: u64) -> impl Iterator<Item = Scenario> {
+    (seed..seed + 16).map(move |luck| Scenario { seed: luck, ..Scenario::draw(seed) })
+}
+
+#[test]
+fn seed_3611_a_cheat_cannot_keep_an_honest_sequencer_on_the_bench() {
+    run_all(variations(3611));
+}
