@@ -73,11 +73,21 @@ impl State {
         absence.is_some_and(|it| !it.accusers.is_empty() && self.end_of_stay(it) <= self.tip())
     }
 
-    /// The bench is there to keep deposits moving. If it stops every plan, it lasts one block.
+    /// The bench is there to keep deposits moving. If it stops them, it lasts one block.
     fn end_of_stay(&self, absence: &Absence) -> Height {
-        let can_plan =
-            |index| !self.is_benched(Member::Sequencer(index)) && self.signers_for(index).is_some();
-        if self.sequencers().any(can_plan) { absence.until } else { absence.since + 1u32 }
+        if self.bench_stops_plans() {
+            absence.until.min(absence.since + 1u32)
+        } else {
+            absence.until
+        }
+    }
+
+    /// Whether those who could still coordinate a plan might all be cheats.
+    fn bench_stops_plans(&self) -> bool {
+        let can_plan = |index: &SequencerIndex| {
+            !self.is_benched(Member::Sequencer(*index)) && self.signers_for(*index).is_some()
+        };
+        self.sequencers().filter(can_plan).nth(self.cheats_max()).is_none()
     }
 
     /// The key with which `member` signs on Keelchain.
@@ -188,10 +198,21 @@ impl Step<'_> {
         self.wait_for(self.end_of_stay(absence))?;
         let is_confirmed = absence.past_accusers.len() > self.cheats_max();
         let strike = u8::from(is_confirmed || absence.strikes < UNCONFIRMED_DOUBLINGS_MAX);
+        if self.bench_stops_plans() {
+            self.end_every_stay();
+        }
         self.absences.update(&member, |absence| {
             absence.accusers.clear();
             absence.strikes = (absence.strikes + strike).min(DOUBLINGS_MAX);
         });
         Ok(())
+    }
+
+    /// Otherwise a cheat could be first to return, and so shut the door on the honest members whose
+    /// absence is the trouble.
+    fn end_every_stay(&mut self) {
+        for member in self.members().collect::<Vec<_>>() {
+            self.absences.update(&member, |it| it.until = it.until.min(it.since + 1u32));
+        }
     }
 }
