@@ -142,6 +142,8 @@ tables! {
     57 turn: () => Turn,
     /// Each account's newest withdrawal, from which a restored wallet finds the rest.
     58 newest_withdrawals: AccountId => WithdrawalId,
+    /// The coins that each operator last set aside for payments of its own, oldest first.
+    59 coins_aside: OperatorId => Arc<[OutPoint]>,
 }
 
 /// What a stored key has in common with the keys that tend to be written in the same block: its

@@ -54,6 +54,8 @@ pub enum BridgeAction {
     Accuse { members: Vec<Member> },
     /// A sequencer: the fee rate that gets into the next block. Quay goes by the median.
     ReportFeeRate(FeeRate),
+    /// An operator: note that it is about to sign a payment of its own with these coins.
+    SetAside(Vec<OutPoint>),
 }
 
 impl BridgeAction {
@@ -86,9 +88,13 @@ impl State {
             Reclaim { withdrawal, form } => self.may_reclaim(from, *withdrawal, *form),
             ReportClaim { operator } => self.may_report(*operator),
             Return => self.member(from).map(drop),
-            Pay { .. } | Pass { .. } | Release { .. } | Merge(_) | CashIn { .. } | AddSeeds(_) => {
-                self.operator_of(from).map(drop)
-            }
+            Pay { .. }
+            | Pass { .. }
+            | Release { .. }
+            | Merge(_)
+            | CashIn { .. }
+            | AddSeeds(_)
+            | SetAside(_) => self.operator_of(from).map(drop),
             StoreGraph { .. } | SweepSent { .. } | Accuse { .. } | ReportFeeRate(_) => {
                 self.sequencer_of(from).map(drop)
             }

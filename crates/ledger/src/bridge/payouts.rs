@@ -18,6 +18,9 @@ const ATTEMPTS_PER_BLOCK: u32 = 4;
 const ATTEMPT_BLOCKS_MAX: u32 = 32;
 /// What each Payout puts back into a baton that timeouts have drawn on, as a size at the normal rate.
 const REFILL_VBYTES: u64 = 100;
+/// An operator makes one payment of its own a block at most, from 64 coins of its float at most.
+/// This outlasts their burial.
+const COINS_ASIDE_MAX: usize = 512;
 
 /// What an operator chooses about its Payout. Quay fills in the users.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -124,6 +127,11 @@ impl State {
     pub fn may_fund(&self, operator: OperatorId, coin: OutPoint, batch: BatchId) -> bool {
         let pledge = self.pledges.get(&(operator, coin));
         pledge.is_none_or(|it| it.batch == batch || self.spender(&it.baton).is_some())
+    }
+
+    /// The coins that an operator may have signed away in payments of its own.
+    pub fn coins_aside_by(&self, operator: OperatorId) -> &[OutPoint] {
+        self.coins_aside.get(&operator).map_or(&[], |coins| coins)
     }
 
     /// Any attempt at the previous batch will do: the operator may see a newer branch than Quay.
@@ -241,6 +249,13 @@ impl Step<'_> {
                 }
             }
         }
+    }
+
+    /// Quay only remembers these, for an operator that restarts with no disk. Anyone may have kept
+    /// the payment, and could get its signer barred if one of its coins went on to fund a Payout.
+    pub(super) fn set_aside(&mut self, operator: OperatorId, coins: &[OutPoint]) {
+        let all = [self.coins_aside_by(operator), coins].concat();
+        self.coins_aside.insert(operator, all[all.len().saturating_sub(COINS_ASIDE_MAX)..].into());
     }
 
     /// Long enough to outlast the 2 hours of every batch that it could have been cycling.

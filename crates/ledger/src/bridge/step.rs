@@ -34,6 +34,7 @@ impl Step<'_> {
             Merge(merge) => self.merge(operator()?, merge),
             CashIn { receipt } => self.cash_in(operator()?, *receipt),
             AddSeeds(tree) => self.add_own_seeds(operator()?, *tree),
+            SetAside(coins) => operator().map(|operator| self.set_aside(operator, coins)),
             Return => self.leave_bench(self.member(from)?),
             StoreGraph { lot, signatures } => self.store_graph(sequencer()?, *lot, signatures),
             SweepSent { plan } => self.sweep_sent(sequencer()?, *plan),

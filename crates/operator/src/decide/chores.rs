@@ -3,7 +3,7 @@
 
 use bitcoin::{Amount, TxOut};
 use graph::{Coin, Payment};
-use ledger::bridge::BatchId;
+use ledger::bridge::{BatchId, BridgeAction};
 use params::Height;
 
 use super::{
@@ -45,7 +45,8 @@ impl Chores {
         let first_own = *self.first_own_batch.get_or_insert(next_batch);
         let is_busy = self.under_way.iter().any(|(it, _)| turn.wallet.has(&it.funding))
             || state.batches.range(..first_own).any(|(_, batch)| batch.mined.is_none());
-        if !is_busy && let Some(payment) = plan(turn, roots)? {
+        let payment = if is_busy { None } else { plan(turn, roots)? };
+        if let Some(payment) = payment.or_else(|| free_forgotten(turn)) {
             turn.funds.take(&payment.funding);
             self.under_way.push((payment, tip));
         }
@@ -56,12 +57,34 @@ impl Chores {
                     let bid = LEISURELY.bid(turn.patient_rate(0), 0);
                     payment.fee_rate = bid.max(replacing(payment.fee_rate));
                 }
-                turn.send(payment.draft(turn.context().wallet(turn.keys.id)?)?)?;
+                send(turn, payment)?;
             }
         }
         self.under_way.retain(|(_, at)| tip.since(*at) <= state.params().burial_blocks.into());
         Ok(())
     }
+}
+
+/// Signs a payment only once Quay has noted its float, so that no later run offers that for a Payout.
+fn send(turn: &mut Turn, payment: &Payment) -> Outcome {
+    let is_unnoted =
+        |it: &&Coin| !is_petty(turn.sight.state.params(), it) && !turn.funds.is_aside(it);
+    let unnoted: Vec<_> = payment.funding.iter().filter(is_unnoted).map(|it| it.outpoint).collect();
+    if unnoted.is_empty() {
+        return turn.send(payment.draft(turn.context().wallet(turn.keys.id)?)?);
+    }
+    if !turn.is_pending(|it| matches!(it, BridgeAction::SetAside(_))) {
+        turn.request(BridgeAction::SetAside(unnoted));
+    }
+    Ok(())
+}
+
+/// Coins that an earlier run set aside are of no use to Payouts until something has spent them.
+fn free_forgotten(turn: &Turn) -> Option<Payment> {
+    let forgotten = turn.funds.idle().filter(|coin| turn.funds.is_aside(coin));
+    let funding: Vec<_> = forgotten.take(*CRUMBS.end()).collect();
+    let fee_rate = LEISURELY.bid(turn.going_rate(), 0);
+    (!funding.is_empty()).then_some(Payment { funding, outputs: Vec::new(), fee_rate })
 }
 
 fn plan(turn: &Turn, mut outputs: Vec<TxOut>) -> Result<Option<Payment>, graph::Error> {

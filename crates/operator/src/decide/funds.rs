@@ -82,7 +82,8 @@ impl<'a> Funds<'a> {
     pub(super) fn for_payout(&self, batch: BatchId) -> [Vec<Coin>; 3] {
         let state = self.sight.state;
         let mut sets = [const { Vec::new() }; 3];
-        let float = self.untaken().filter(|coin| !is_petty(state.params(), coin));
+        let float =
+            self.untaken().filter(|coin| !is_petty(state.params(), coin) && !self.is_aside(coin));
         for coin in float.filter(|coin| self.is_clear_for(state, coin, batch)) {
             let first_set = match state.pledges.get(&(self.operator, coin.outpoint)) {
                 Some(pledge) if pledge.batch == batch => 0,
@@ -107,6 +108,11 @@ impl<'a> Funds<'a> {
             Some(Spending::Waiting(rival)) => state.attempts.contains(&(batch, rival.txid)),
             Some(Spending::Mined) | None => false,
         }
+    }
+
+    /// Whether this operator, in this run or an earlier one, may have signed a chore that spends it.
+    pub(super) fn is_aside(&self, coin: &Coin) -> bool {
+        self.sight.state.coins_aside_by(self.operator).contains(&coin.outpoint)
     }
 
     fn untaken(&self) -> impl Iterator<Item = Coin> {

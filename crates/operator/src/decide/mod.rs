@@ -300,6 +300,9 @@ impl Operator {
 fn is_of_a_round(action: &BridgeAction) -> bool {
     matches!(
         action,
-        BridgeAction::Release { .. } | BridgeAction::Merge(_) | BridgeAction::CashIn { .. }
+        BridgeAction::Release { .. }
+            | BridgeAction::Merge(_)
+            | BridgeAction::CashIn { .. }
+            | BridgeAction::SetAside(_)
     )
 }

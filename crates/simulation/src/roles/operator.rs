@@ -127,7 +127,14 @@ impl OperatorRole {
         }
     }
 
-    fn scrutinise(&mut self, stage: &Stage) {
+    fn scrutinise(&mut self, stage: &mut Stage) {
+        let old_spends = self.scrutiny.questions(&stage.node(self.me).feed.view());
+        for outpoint in old_spends {
+            if stage.reaches_keelchain(self.me) {
+                let spender = stage.keel.chain().spender(&outpoint);
+                self.scrutiny.answer(outpoint, spender.map(|by| by.transaction.txid));
+            }
+        }
         let (node, state) = (stage.node(self.me), stage.state_of(self.me));
         let Some(heard) = self.heard else {
             self.scrutiny = Scrutiny::new(State::clone(&state));

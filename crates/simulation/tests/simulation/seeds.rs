@@ -52,3 +52,8 @@ fn variations(seed: u64) -> impl Iterator<Item = Scenario> {
 fn seed_3611_a_cheat_cannot_keep_an_honest_sequencer_on_the_bench() {
     run_all(variations(3611));
 }
+
+#[test]
+fn seed_11987_a_chore_from_before_a_crash_does_not_get_an_operator_barred() {
+    run_all(variations(11987));
+}
