@@ -17,7 +17,8 @@ It is in `ledger::bridge::bench`. How a coordinator decides to accuse is in [sig
 - The first stay is 2 blocks and each is twice the last, up to 256. While its accusers could all be cheats, it stops at 16.
   A stay is rounded up to a multiple of its length, so it can last almost twice that.
 - 36 blocks with no accusation wipe the record.
-- If the bench leaves too few to sign any plan, every stay ends after one block.
+- If the bench leaves no more sequencers able to run a plan than can cheat, every stay ends after one block, and the first
+  to return ends it for all. [The simulation](simulation.md) found why both halves are needed.
 
 ## Measuring it
 

@@ -70,13 +70,14 @@ saw all 1,139 withdrawals paid within 7 blocks (one run, on a crowded machine):
 ## Never being barred
 
 Quay bars an operator that spends a Payout's funding elsewhere, because that is how a Payout is cycled. An honest one
-could stumble into that in four ways.
+could stumble into that in five ways.
 
 | how | what prevents it |
 | --- | --- |
 | A bump is evicted, its coin funds a Payout, and someone sends the bump again. | Small coins never fund Payouts, and large ones never fund bumps. Value alone tells them apart, so an empty disk does too. |
 | It restarts, and splits a coin that its last run had just offered. | No splitting until every batch from before the start is mined. |
 | It restarts, or a reorg comes, and it offers a coin that its own split is spending. | It asks the mempool about its own coins before each offer. |
+| Keelchain forgets its split, it restarts and offers the coin, and a stranger sends the split again. | Quay notes the coin before the split is signed; see [simulation](simulation.md). |
 | It loses a race, gives the coin to the next batch, and a reorg revives the first Payout. | A change to the ledger: any approved Payout is an innocent spender. |
 
 The last was a flaw in the ledger's rule, and a test fails without the change. The alternative was never to reuse such a
@@ -94,5 +95,3 @@ operator takes the smallest coin that is enough alone, or else the fewest, and u
 - The operator looks at the mempool every 25 ms. A cheat that knows when the next block comes can evict in the last of
   those, at the price of a real fee and 24 blocks barred. With 39 taking turns they could keep that up. Blocks at fixed
   intervals allow it, and random ones don't.
-- One case is left of a coin in two transactions: Keelchain restarts and forgets the operator's split, the operator
-  restarts too, and a stranger sends the split again after the coin is offered.

@@ -334,3 +334,25 @@ fn a_batch_that_a_reorg_has_made_late_does_not_wait_out_a_spike() {
     crew.run(14);
     assert_eq!(crew.wait_blocks(id), 8);
 }
+
+#[test]
+fn a_split_that_it_has_forgotten_does_not_get_an_operator_barred() {
+    let mut crew = Crew::small();
+    crew.keep_only(|id| id == 0);
+    let (chain, wallet) = (crew.world.keelchain.chain(), crew.operators[&0].wallet());
+    let split = chain.transaction(&wallet.coins().next().unwrap().outpoint.txid).unwrap();
+    let (depth, split) = (chain.tip().height + 1 - split.height, split.transaction.body.clone());
+    crew.world.reorg(Reorg { depth, ..Reorg::default() });
+    crew.world.keelchain.clear_mempool();
+    let id = crew.world.withdraw(coins(1));
+    crew.world.mine(1);
+    crew.restart(0);
+    crew.work();
+
+    crew.world.keelchain.clear_mempool();
+    crew.world.send(&split);
+    crew.world.mine(1);
+    crew.run(8);
+    crew.assert_in_good_standing();
+    assert!(crew.wait_blocks(id) <= 3);
+}
