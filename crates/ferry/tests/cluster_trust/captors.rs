@@ -193,11 +193,10 @@ impl Captors {
         self.genesis.lots.get(&LOT).unwrap()
     }
 
-    /// Facts that say that the lot was spent at height 1, which makes Quay drop its graph.
+    /// Facts that say that the lot was spent at height 0, which makes Quay drop its graph.
     pub async fn lie_about_the_lot(&mut self) -> Facts {
         let mut facts = self.mine_and_look().await;
-        let mut by = Mined { txid: Txid::all_zeros(), height: facts.tip.height };
-        by.height.0 = 1;
+        let by = Mined { txid: Txid::all_zeros(), height: Default::default() };
         facts.spends.push(Spend { by, outpoints: vec![self.lot().output.outpoint] });
         facts
     }

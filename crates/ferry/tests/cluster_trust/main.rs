@@ -24,6 +24,8 @@ async fn push_a_snapshot(captors: &mut Captors) {
     assert!(captors.replica.oldest() > heard.next());
     captors.serve();
     captors.until_heard().await;
+    let facts = captors.mine_and_look().await;
+    captors.tell(&facts).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
