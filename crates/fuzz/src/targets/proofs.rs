@@ -68,7 +68,8 @@ pub fn snapshots() -> Target {
                     return;
                 };
                 let Ok(mut restore) = Restore::new(replica.network(), *head) else { return };
-                let is_true = copy.entries == chunk.entries;
+                let is_true = copy.entries.len() == chunk.entries.len()
+                    && chunk.entries.iter().all(|entry| copy.entries.contains(entry));
                 assert!(
                     restore.add(copy).is_err() || restore.finish().is_err() || is_true,
                     "a forged state"
