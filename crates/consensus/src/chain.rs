@@ -25,6 +25,8 @@ pub struct Status {
     pub tip_height: u64,
     /// The view of that block.
     pub tip_view: u64,
+    /// How many times its timeouts have been doubled, and not yet halved again.
+    pub backoff: u32,
     /// Equivocation that it has seen.
     pub evidence: Arc<Vec<Evidence>>,
 }

@@ -25,6 +25,7 @@ use tokio::sync::watch;
 
 use crate::links::by_seat;
 use crate::observer::{Observer, Shared};
+use crate::pace::{Pace, Paced};
 use crate::rejoin::{Doubt, Exchange, Guard, Primed, Standing};
 use crate::stores::{BUFFER_BYTES, EPOCHS, MAILBOX_MESSAGES, Marshal, Stores, VIEWS_KEPT};
 use crate::turns::Turns;
@@ -130,8 +131,9 @@ where
         priority_requests: false,
         priority_responses: false,
     };
-    let repairer =
-        repair::init(context.child("repair"), repairing, links.take(Channel::BlockRepair));
+    let pace = Pace::new(context.current());
+    let paced = Paced::new(context.child("repair"), pace.clone());
+    let repairer = repair::init(paced, repairing, links.take(Channel::BlockRepair));
     let (verifier, genesis) = (Scheme::verifier(&committee), config.genesis.clone());
     let (store, marshal) =
         stores.marshal(context.child("store"), verifier, config.format, genesis).await?;
@@ -144,7 +146,7 @@ where
     let requests = by_seat(&committee, links.take(Channel::Requests));
     let snapshots = by_seat(&committee, links.take(Channel::Snapshots));
     let standing = Arc::new(Mutex::new(standing));
-    let voter = Voter { context, config, stores, marshal, standing, status, parts };
+    let voter = Voter { context, pace, config, stores, marshal, standing, status, parts };
     let run = Box::new(|application| voter.run(application, links).map(drop).boxed());
     Ok(Started { chain, requests, snapshots, taps, run })
 }
@@ -152,6 +154,7 @@ where
 /// The half of the engine that signs.
 struct Voter<E> {
     context: E,
+    pace: Pace,
     config: Config,
     stores: Stores,
     marshal: Marshal,
@@ -172,15 +175,16 @@ impl<E: Runtime> Voter<E> {
         B: Blocker<PublicKey = PublicKey>,
     {
         let (guard, proven) = self.rejoin(links.take(Channel::Rejoin)).await?;
-        let Self { context, config, stores, marshal, standing, status, mut parts } = self;
+        let Self { context, pace, config, stores, marshal, standing, status, mut parts } = self;
         let Config { member, timing, genesis, .. } = config;
         let committee = &member.committee;
 
-        let turns = Turns::new(application, committee.clone(), guard.clone(), timing);
+        let turns =
+            Turns::new(application, committee.clone(), guard.clone(), (timing, pace.clone()));
         let inline = Inline::new(context.child("blocks"), turns, marshal, EPOCHS);
         let observer = Observer::new(
-            context.child("observer"),
-            (committee.clone(), timing),
+            (context.child("observer"), pace.clone()),
+            (&member, timing),
             (guard.clone(), standing),
             status,
         );
@@ -218,7 +222,8 @@ impl<E: Runtime> Voter<E> {
             forward: ForwardPolicy::Disabled,
         };
         let (to_peers, from_peers) = links.take(Channel::Certificates);
-        parts.push(simplex::Engine::new(context.child("simplex"), voting).start(
+        let paced = Paced::new(context.child("simplex"), pace);
+        parts.push(simplex::Engine::new(paced, voting).start(
             links.take(Channel::Votes),
             (to_peers, Primed::new(&member.key.public_key(), &proven, from_peers)),
             links.take(Channel::CertificateRepair),

@@ -1,7 +1,7 @@
 //! Orders opaque blocks among Quay's sequencers, with commonware's simplex.
 //!
 //! The engine agrees on digests, and commonware's marshal turns them into a gapless [`Chain`] of
-//! blocks. This crate adds what Quay needs on top: turns measured in time, the [`rejoin`] rule for
+//! blocks. This crate adds what Quay needs on top: turns measured in time, timeouts that adapt, the [`rejoin`] rule for
 //! disks that may be old or empty, and [`Evidence`] of equivocation. It knows nothing of the ledger,
 //! so that its slow generic code is compiled once. The same code runs over [`tcp`] and in
 //! commonware's seeded simulator.
@@ -13,6 +13,7 @@ mod engine;
 mod evidence;
 mod links;
 mod observer;
+mod pace;
 pub mod rejoin;
 mod scheme;
 mod stores;

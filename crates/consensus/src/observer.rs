@@ -1,19 +1,22 @@
-//! Listens to the engine: for the rejoin rule, for evidence, and for `/health`.
+//! Listens to the engine: for the rejoin rule, for evidence, for the pace, and for `/health`.
 
 use std::sync::Arc;
 
 use commonware_actor::Feedback;
 use commonware_consensus::simplex::elector::{Config, Elector, RoundRobinElector};
+use commonware_consensus::simplex::types::Attributable;
 use commonware_consensus::types::{Epoch, Round};
 use commonware_consensus::{Reporter, Viewable};
 use commonware_parallel::Sequential;
+use commonware_runtime::Clock;
 use parking_lot::Mutex;
 use rand_core::CryptoRng;
 use tokio::sync::watch;
 
 use crate::evidence::CrossCheck;
+use crate::pace::{Pace, Pacer};
 use crate::rejoin::{Guard, Standing};
-use crate::{Activity, Certificate, Committee, Evidence, Scheme, Status, Timing};
+use crate::{Activity, Certificate, Committee, Evidence, Member, Scheme, Status, Timing};
 
 /// One piece is enough to convict, and a cheat could otherwise fill the disk with more.
 const EVIDENCE_A_SEQUENCER_MAX: usize = 4;
@@ -22,27 +25,37 @@ pub(crate) struct Observer<R> {
     committee: Committee,
     rotation: RoundRobinElector<Scheme>,
     cross_check: CrossCheck,
-    rng: R,
+    context: R,
+    pacer: Pacer,
+    pace: Pace,
     guard: Guard,
     standing: Arc<Mutex<Standing>>,
     status: watch::Sender<Status>,
 }
 
-impl<R: CryptoRng> Observer<R> {
+impl<R: Clock + CryptoRng> Observer<R> {
     pub fn new(
-        rng: R,
-        (committee, timing): (Committee, Timing),
+        (context, pace): (R, Pace),
+        (member, timing): (&Member, Timing),
         (guard, standing): (Guard, Arc<Mutex<Standing>>),
         status: watch::Sender<Status>,
     ) -> Self {
+        let committee = member.committee.clone();
         let rotation = Config::<Scheme>::build(timing.rotation(), committee.participants());
         let cross_check = CrossCheck::default();
-        Self { committee, rotation, cross_check, rng, guard, standing, status }
+        let pacer = Pacer::new(timing, member.seat, committee.seats().len(), committee.quorum());
+        Self { committee, rotation, cross_check, context, pacer, pace, guard, standing, status }
     }
 
     fn observe(&mut self, activity: Activity) {
         match activity {
-            Activity::Notarize(vote) => self.cross_check.remember(&vote),
+            Activity::Notarize(vote) => {
+                self.cross_check.remember(&vote);
+                let voter = self.committee.seat_of(vote.signer());
+                if voter.is_some_and(|voter| self.pacer.endorsed(voter, vote.view())) {
+                    self.pace.set_hurried(true);
+                }
+            }
             Activity::Notarization(notarization) => {
                 for conflict in self.cross_check.conflicts(&notarization) {
                     self.keep(&conflict);
@@ -52,9 +65,17 @@ impl<R: CryptoRng> Observer<R> {
             Activity::Nullification(skip) => self.advance(Certificate::Nullification(skip)),
             Activity::Finalization(finalization) => {
                 self.guard.update(|doubt| doubt.confirmed(finalization.view()));
+                self.pacer.confirmed();
                 self.advance(Certificate::Finalization(finalization));
             }
-            Activity::Nullify(_) | Activity::Finalize(_) => {}
+            // Its signature may be unchecked, but it came over the voter's own link.
+            Activity::Nullify(vote) => {
+                let voter = self.committee.seat_of(vote.signer());
+                if voter.is_some_and(|voter| self.pacer.skipped(voter, vote.view())) {
+                    self.pace.set_hurried(true);
+                }
+            }
+            Activity::Finalize(_) => {}
             Activity::ConflictingNotarize(_)
             | Activity::ConflictingFinalize(_)
             | Activity::NullifyFinalize(_) => self.keep(&activity),
@@ -62,13 +83,21 @@ impl<R: CryptoRng> Observer<R> {
     }
 
     fn advance(&mut self, certificate: Certificate) {
+        let by_block = !matches!(certificate, Certificate::Nullification(_));
         let mut standing = self.standing.lock();
         standing.learn(certificate);
         let view = standing.view();
         let leader = self.rotation.elect(Round::new(Epoch::zero(), view), ());
-        self.status.send_if_modified(|status| {
-            status.leader = self.committee.seat_of(leader);
-            std::mem::replace(&mut status.view, view.get()) != view.get()
+        let leader = self.committee.seat_of(leader).expect("leaders are in the committee");
+        if self.status.borrow().view == view.get() {
+            return;
+        }
+        let now = self.context.current();
+        self.pace.set_hurried(self.pacer.enter(view, leader, by_block, now));
+        self.pace.set_stretch(self.pacer.stretch(), now);
+        self.status.send_modify(|status| {
+            (status.view, status.leader) = (view.get(), Some(leader));
+            status.backoff = self.pacer.stretch().ilog2();
         });
     }
 
@@ -81,7 +110,8 @@ impl<R: CryptoRng> Observer<R> {
             same.clone().count() < EVIDENCE_A_SEQUENCER_MAX
                 && same.all(|kept| kept.view != new.view)
         };
-        if wanted && conflict.verify(&mut self.rng, &Scheme::verifier(&self.committee), &Sequential)
+        if wanted
+            && conflict.verify(&mut self.context, &Scheme::verifier(&self.committee), &Sequential)
         {
             self.status.send_modify(|status| Arc::make_mut(&mut status.evidence).push(new));
         }
@@ -97,7 +127,7 @@ impl<R> Clone for Shared<R> {
     }
 }
 
-impl<R: CryptoRng + Send + 'static> Reporter for Shared<R> {
+impl<R: Clock + CryptoRng> Reporter for Shared<R> {
     type Activity = Activity;
 
     fn report(&mut self, activity: Activity) -> Feedback {

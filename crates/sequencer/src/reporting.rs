@@ -63,10 +63,12 @@ pub(crate) async fn show(
 ) {
     let view = monitor.metrics().gauge("view", "The consensus view that the sequencer is in");
     let handoffs = monitor.metrics().counter("handoffs", "Times that the lead has passed");
+    let backoff = monitor.metrics().gauge("backoff", "Times that the timeouts stand doubled");
     let (mut leader, mut evidence_shown) = (None, 0);
     loop {
         let now = status.borrow_and_update().clone();
         view.set(now.view.cast_signed());
+        backoff.set(now.backoff.into());
         if std::mem::replace(&mut leader, now.leader) != now.leader {
             handoffs.inc();
             monitor.show("leader", leader.map(|seat| seat.0));

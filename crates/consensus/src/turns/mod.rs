@@ -22,6 +22,7 @@ use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use parking_lot::Mutex;
 
+use crate::pace::Pace;
 use crate::rejoin::Guard;
 use crate::{Block, Committee, Scheme, Seat, Timing};
 
@@ -94,8 +95,9 @@ impl TurnClock {
     }
 
     /// An honest leader's last block may be late by as long as any proposal may take.
-    fn is_overdue(&mut self, view: View, now: SystemTime) -> bool {
-        self.age(view, now).is_some_and(|age| age > self.timing.turn + self.timing.leader_timeout)
+    fn is_overdue(&mut self, view: View, now: SystemTime, stretch: u32) -> bool {
+        let allowed = self.timing.turn + self.timing.leader_timeout * stretch;
+        self.age(view, now).is_some_and(|age| age > allowed)
     }
 }
 
@@ -105,6 +107,7 @@ pub(crate) struct Turns {
     application: Arc<dyn Application>,
     committee: Committee,
     guard: Guard,
+    pace: Pace,
     clock: Arc<Mutex<TurnClock>>,
 }
 
@@ -113,11 +116,11 @@ impl Turns {
         application: Arc<dyn Application>,
         committee: Committee,
         guard: Guard,
-        timing: Timing,
+        (timing, pace): (Timing, Pace),
     ) -> Self {
         let never = SystemTime::UNIX_EPOCH;
         let clock = TurnClock { timing, turn: View::zero(), began: never, last_block: never };
-        Self { application, committee, guard, clock: Arc::new(Mutex::new(clock)) }
+        Self { application, committee, guard, pace, clock: Arc::new(Mutex::new(clock)) }
     }
 
     fn stage(&self, context: &Context<Digest, PublicKey>) -> Stage {
@@ -162,7 +165,7 @@ impl<E: Clock> commonware_consensus::Application<E> for Turns {
     ) -> bool {
         let now = runtime.current();
         self.clock.lock().last_block = now;
-        if self.clock.lock().is_overdue(context.round.view(), now) {
+        if self.clock.lock().is_overdue(context.round.view(), now, self.pace.stretch()) {
             return false;
         }
         self.application.verify(self.stage(&context), erase(ancestry)).await

@@ -27,7 +27,7 @@ fn a_leader_beats_until_its_turn_is_up_and_then_declines() {
 #[test]
 fn a_leader_that_overstays_is_refused_and_the_next_is_not() {
     let mut clock = clock();
-    let mut is_overdue = |view, ms| clock.is_overdue(View::new(view), at(ms));
+    let mut is_overdue = |view, ms| clock.is_overdue(View::new(view), at(ms), 1);
     assert!(!is_overdue(1, 0));
     assert!(!is_overdue(50, 31_200));
     assert!(is_overdue(51, 31_201));

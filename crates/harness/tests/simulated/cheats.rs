@@ -13,7 +13,7 @@ use rand::seq::SliceRandom;
 use crate::network::Machine;
 use crate::world::{Conduct, LONG_TURN_MS, SHORT_TURN_MS, World, honest, simulate};
 
-const CHEATS: [Machine; 3] = [0, 1, 2];
+pub const CHEATS: [Machine; 3] = [0, 1, 2];
 
 /// Whom `machine` holds evidence against.
 fn accused(world: &World, machine: Machine) -> BTreeSet<Machine> {
@@ -91,7 +91,7 @@ fn a_censor_delays_a_transfer_only_until_an_honest_turn() {
 }
 
 /// Votes like anyone else, so that it never looks dead, and sits on its own turns.
-struct Staller(Arc<dyn Application>);
+pub struct Staller(pub Arc<dyn Application>);
 
 impl Application for Staller {
     fn propose(&self, _: Stage, _: Ancestry, _: Opening) -> BoxFuture<'_, Option<Block>> {

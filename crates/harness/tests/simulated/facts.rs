@@ -102,6 +102,26 @@ fn facts_are_confirmed_only_once_a_quorum_has_seen_them() {
 }
 
 #[test]
+fn a_leader_with_facts_that_nobody_else_sees_costs_little() {
+    simulate_from(bridge(), 4, SHORT_TURN_MS, async |mut world| {
+        for machine in 0..4 {
+            let onlooker = Arc::new(Onlooker(Default::default(), (machine == 0).into()));
+            world
+                .conduct
+                .insert(machine, Arc::new(move |node, _, _| node.proposer(onlooker.clone())));
+        }
+        world.launch().await;
+        world.pass_ms(5_000).await;
+        let since = world.now();
+        world.pass_ms(20_000).await;
+        let blocks = world.record.blocks_since(since).len();
+        println!("{blocks} blocks in 20 s");
+        assert!(blocks >= 240, "{blocks} of at most 400 blocks");
+        world.settle(&[]).await;
+    });
+}
+
+#[test]
 fn facts_that_the_ledger_refuses_do_not_stop_transfers() {
     simulate_from(State::default(), 4, SHORT_TURN_MS, async |mut world| {
         for machine in 0..4 {

@@ -10,6 +10,7 @@ mod crashes;
 mod disks;
 mod facts;
 mod network;
+mod pace;
 mod record;
 mod storm;
 mod traffic;

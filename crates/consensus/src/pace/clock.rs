@@ -1,0 +1,82 @@
+//! A clock that can be slowed, with a timer that can be rung early.
+
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use commonware_runtime::Clock;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+/// The engine's time. Clones share it.
+#[derive(Clone)]
+pub(crate) struct Pace(Arc<(Mutex<Setting>, Notify)>);
+
+struct Setting {
+    /// How many real seconds each of the engine's takes.
+    stretch: u32,
+    /// The real time at which the stretch last changed, and the engine's time then.
+    since: (SystemTime, SystemTime),
+    is_hurried: bool,
+}
+
+impl Setting {
+    fn read(&self, now: SystemTime) -> SystemTime {
+        self.since.1 + now.duration_since(self.since.0).unwrap_or_default() / self.stretch
+    }
+
+    fn real(&self, deadline: SystemTime) -> SystemTime {
+        self.since.0 + deadline.duration_since(self.since.1).unwrap_or_default() * self.stretch
+    }
+}
+
+impl Pace {
+    pub fn new(now: SystemTime) -> Self {
+        let setting = Setting { stretch: 1, since: (now, now), is_hurried: false };
+        Self(Arc::new((Mutex::new(setting), Notify::new())))
+    }
+
+    /// The engine's time at the real time `now`.
+    pub fn read(&self, now: SystemTime) -> SystemTime {
+        self.0.0.lock().read(now)
+    }
+
+    /// How many times longer than configured the timeouts are.
+    pub fn stretch(&self) -> u32 {
+        self.0.0.lock().stretch
+    }
+
+    pub fn set_stretch(&self, stretch: u32, now: SystemTime) {
+        let (setting, changes) = &*self.0;
+        let mut setting = setting.lock();
+        if setting.stretch != stretch {
+            (setting.since, setting.stretch) = ((now, setting.read(now)), stretch);
+            changes.notify_waiters();
+        }
+    }
+
+    /// Rings the view's timer once, or takes that back if it has not been heard yet.
+    pub fn set_hurried(&self, is_hurried: bool) {
+        let (setting, changes) = &*self.0;
+        setting.lock().is_hurried = is_hurried;
+        if is_hurried {
+            changes.notify_waiters();
+        }
+    }
+
+    /// Waits until the engine's time is `deadline`, or less if this is the view's timer.
+    pub async fn wait(&self, clock: &impl Clock, deadline: SystemTime, is_view_timer: bool) {
+        let (setting, changes) = &*self.0;
+        loop {
+            let changed = changes.notified();
+            if is_view_timer && std::mem::take(&mut setting.lock().is_hurried) {
+                return;
+            }
+            let due = setting.lock().real(deadline);
+            tokio::select! {
+                biased;
+                () = clock.sleep_until(due) => return,
+                () = changed => {}
+            }
+        }
+    }
+}

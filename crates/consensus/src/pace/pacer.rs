@@ -1,0 +1,160 @@
+//! Decides how long timeouts are, and which views to give up at once.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, SystemTime};
+
+use commonware_consensus::types::View;
+
+use crate::{Seat, Timing};
+
+/// Enough for round trips of several seconds. It also bounds what a dead leader costs afterwards.
+const STRETCH_MAX: u32 = 16;
+/// A node that was behind gets a few views in a burst, which says nothing of the network.
+const QUICK_VIEWS_TO_SHRINK: u32 = 8;
+/// By its strikes, a leader is given one turn in so many. Each number divides the next, so nodes
+/// that count its strikes differently still have turns in which they all give it a chance.
+const ROUNDS_A_CHANCE: [u64; 4] = [1, 8, 32, 32];
+/// Nobody is passed over for longer than about this. So with long turns nobody is at all, and
+/// there a timeout is small beside a round.
+const PASSED_OVER_MAX: Duration = Duration::from_secs(60);
+
+/// The turn that this node is in.
+struct Turn {
+    leader: Seat,
+    began: SystemTime,
+    has_block: bool,
+    saw_confirmation: bool,
+}
+
+/// What a node has seen of recent turns, by its own clock.
+pub(crate) struct Pacer {
+    timing: Timing,
+    me: Seat,
+    /// How many sequencers a quorum can do without.
+    spare: usize,
+    view: View,
+    entered: SystemTime,
+    /// Whether this node leads the view and has yet to propose.
+    owes_block: bool,
+    turn: Option<Turn>,
+    /// For each seat: one more for a turn that it wasted, and one less for a good one.
+    strikes: Vec<usize>,
+    /// The furthest view that each sequencer has voted to skip.
+    skips: BTreeMap<Seat, View>,
+    stretch: u32,
+    /// Turns that outlasted the leader's timeout since a block was last confirmed.
+    failed_turns: usize,
+    quick_views: u32,
+}
+
+impl Pacer {
+    pub fn new(timing: Timing, me: Seat, sequencers: usize, quorum: usize) -> Self {
+        Self {
+            timing,
+            me,
+            spare: sequencers - quorum,
+            view: View::zero(),
+            entered: SystemTime::UNIX_EPOCH,
+            owes_block: false,
+            turn: None,
+            strikes: vec![0; sequencers],
+            skips: BTreeMap::new(),
+            stretch: 1,
+            failed_turns: 0,
+            quick_views: 0,
+        }
+    }
+
+    /// How many times longer than configured the timeouts should be.
+    pub fn stretch(&self) -> u32 {
+        self.stretch
+    }
+
+    /// A block was confirmed.
+    pub fn confirmed(&mut self) {
+        self.failed_turns = 0;
+        self.turn.iter_mut().for_each(|turn| turn.saw_confirmation = true);
+    }
+
+    /// The node has moved on to `view`, by a block or by a skip. Returns whether to give it up.
+    pub fn enter(&mut self, view: View, leader: Seat, by_block: bool, now: SystemTime) -> bool {
+        if by_block {
+            self.time_block(now.duration_since(self.entered).unwrap_or_default());
+        }
+        let turn_of = |view: View| view.term_index(self.timing.views_a_turn());
+        let turns_passed = turn_of(view) - turn_of(self.view);
+        (self.view, self.entered, self.owes_block) = (view, now, leader == self.me);
+        if turns_passed == 0 {
+            return self.is_lost();
+        }
+        let begun = Turn { leader, began: now, has_block: false, saw_confirmation: false };
+        // After a jump this node can't tell whose fault the wait was.
+        if let Some(ended) = self.turn.replace(begun).filter(|_| turns_passed == 1) {
+            self.judge(&ended, now.duration_since(ended.began).unwrap_or_default());
+        }
+        self.passes_over(leader) || self.is_lost()
+    }
+
+    /// `voter` has voted to skip `view`. Returns whether that is what loses the current view.
+    pub fn skipped(&mut self, voter: Seat, view: View) -> bool {
+        let was_lost = self.is_lost();
+        let furthest = self.skips.entry(voter).or_insert(view);
+        *furthest = view.max(*furthest);
+        !was_lost && self.is_lost()
+    }
+
+    /// `voter` has voted for a block in `view`. Returns whether to give the view up now.
+    pub fn endorsed(&mut self, voter: Seat, view: View) -> bool {
+        let is_own = (voter, view) == (self.me, self.view);
+        is_own && std::mem::take(&mut self.owes_block) && self.is_lost()
+    }
+
+    /// Whether too many have voted to skip the view for the rest to confirm a block in it. One of
+    /// them is honest, so cheats alone can't end a view this way. A leader proposes first.
+    fn is_lost(&self) -> bool {
+        let skips = self.skips.values().filter(|&&view| view == self.view).count();
+        skips > self.spare && !self.owes_block
+    }
+
+    fn leader_timeout(&self) -> Duration {
+        self.timing.leader_timeout * self.stretch
+    }
+
+    fn time_block(&mut self, took: Duration) {
+        self.turn.iter_mut().for_each(|turn| turn.has_block = true);
+        let fits_half = self.stretch > 1 && took < self.leader_timeout() / 2;
+        self.quick_views = if fits_half { self.quick_views + 1 } else { 0 };
+        if self.quick_views == QUICK_VIEWS_TO_SHRINK {
+            (self.stretch, self.quick_views) = (self.stretch / 2, 0);
+        }
+    }
+
+    fn judge(&mut self, turn: &Turn, lasted: Duration) {
+        let timeout = self.leader_timeout();
+        let earned = if turn.has_block { self.timing.turn } else { Duration::ZERO };
+        let strikes = &mut self.strikes[usize::from(turn.leader.0)];
+        if lasted >= earned + timeout {
+            *strikes = (*strikes + 1).min(ROUNDS_A_CHANCE.len() - 1);
+        } else if turn.has_block {
+            *strikes = strikes.saturating_sub(1);
+        }
+        let has_failed = lasted >= timeout && !turn.saw_confirmation;
+        self.failed_turns += usize::from(has_failed);
+        // One more than the faulty can account for, so an honest leader had too little time.
+        if has_failed && self.failed_turns > self.spare {
+            (self.stretch, self.quick_views) = ((self.stretch * 2).min(STRETCH_MAX), 0);
+        }
+    }
+
+    fn passes_over(&self, leader: Seat) -> bool {
+        let strikes = self.strikes[usize::from(leader.0)];
+        let sequencers = self.strikes.len() as u32;
+        let rounds = ROUNDS_A_CHANCE[strikes];
+        // If more do as badly than can be faulty, the network is to blame.
+        let stands_out = self.strikes.iter().filter(|&&its| its >= strikes).count() <= self.spare;
+        let is_brief = self.timing.turn * sequencers <= PASSED_OVER_MAX / rounds as u32;
+        let round = self.view.term_index(self.timing.views_a_turn()) / u64::from(sequencers);
+        // Adding the seat keeps the chances of several cheats apart.
+        stands_out && is_brief && !(round + u64::from(leader.0)).is_multiple_of(rounds)
+    }
+}

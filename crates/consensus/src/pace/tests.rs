@@ -1,0 +1,63 @@
+use std::time::{Duration, SystemTime};
+
+use commonware_consensus::types::View;
+
+use super::Pacer;
+use crate::{Seat, Timing};
+
+const SEQUENCERS: u64 = 12;
+
+/// Plays `rounds` of turns with one view each, in which the seats below `wasters` time out. Returns
+/// how many turns each seat was given.
+fn play(
+    (pacer, now): &mut (Pacer, SystemTime),
+    rounds: std::ops::Range<u64>,
+    wasters: u16,
+) -> Vec<u64> {
+    let (mut given, mut by_block) = (vec![0; SEQUENCERS as usize], true);
+    for view in rounds.start * SEQUENCERS + 1..=rounds.end * SEQUENCERS {
+        let leader = Seat((view % SEQUENCERS) as u16);
+        let is_given = !pacer.enter(View::new(view), leader, by_block, *now);
+        given[usize::from(leader.0)] += u64::from(is_given);
+        by_block = is_given && leader.0 >= wasters;
+        if by_block {
+            pacer.confirmed();
+        }
+        let is_wasted = is_given && !by_block;
+        *now +=
+            Duration::from_millis(if is_wasted { 400 * u64::from(pacer.stretch()) } else { 10 });
+    }
+    given
+}
+
+fn pacer() -> Pacer {
+    Pacer::new(Timing::new(Duration::from_millis(50)), Seat(11), SEQUENCERS as usize, 9)
+}
+
+#[test]
+fn leaders_that_waste_turns_get_few_until_they_mend() {
+    let mut node = (pacer(), SystemTime::UNIX_EPOCH);
+    let given = play(&mut node, 0..64, 3);
+    assert!(given[..3].iter().all(|turns| (2..=5).contains(turns)), "{given:?}");
+    assert_eq!((&given[3..], node.0.stretch()), (&[64; 9][..], 1));
+    play(&mut node, 64..160, 0);
+    assert_eq!(play(&mut node, 160..170, 0), [10; 12]);
+}
+
+#[test]
+fn when_all_fail_the_timeouts_grow_and_nobody_is_passed_over() {
+    let mut node = (pacer(), SystemTime::UNIX_EPOCH);
+    play(&mut node, 0..40, 12);
+    assert_eq!((play(&mut node, 40..50, 12), node.0.stretch()), (vec![10; 12], 16));
+    play(&mut node, 50..54, 0);
+    assert_eq!(node.0.stretch(), 1);
+}
+
+#[test]
+fn it_takes_one_more_than_the_cheats_to_end_a_view_early() {
+    let (mut pacer, view) = (pacer(), View::new(5));
+    assert!(!pacer.enter(view, Seat(5), true, SystemTime::UNIX_EPOCH));
+    assert!([0, 1, 2, 2].into_iter().all(|cheat| !pacer.skipped(Seat(cheat), view)));
+    assert!(!pacer.skipped(Seat(3), View::new(4)));
+    assert!(pacer.skipped(Seat(3), view));
+}
