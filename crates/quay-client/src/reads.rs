@@ -97,6 +97,15 @@ impl Client {
         }
         Ok(self.floor())
     }
+
+    /// The greatest height that any node proves when asked once, or the genesis' if none does.
+    pub async fn survey(&self) -> Height {
+        let (core, call) = (&self.core, &Read { min_height: Height::GENESIS, keys: Vec::new() });
+        let ask = |node| tokio::time::timeout(core.options.timeout, core.read_at(node, call));
+        let answers = futures::future::join_all((0..core.jury.nodes).map(ask)).await;
+        let heights = answers.into_iter().flatten().flatten();
+        heights.map(|read| read.evidence.head.header.height).max().unwrap_or(Height::GENESIS)
+    }
 }
 
 impl Core {

@@ -14,6 +14,7 @@ mod catch_up;
 mod config;
 mod confirming;
 mod forwarding;
+mod founding;
 mod intake;
 mod pool;
 mod process;
@@ -23,6 +24,7 @@ mod witness;
 
 pub use assembly::{Sequencer, Setup};
 pub use config::{Config, KEY_PURPOSE, Peer, Tuning, account_key};
+pub use founding::Founder;
 pub use intake::Intake;
 pub use process::{Extension, Node, main, run};
 pub use witness::{Blind, Witness};

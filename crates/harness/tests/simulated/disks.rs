@@ -1,7 +1,12 @@
 //! Machines that come back with an old disk or an empty one.
 
+use std::sync::Arc;
+
+use ledger::Height;
+use sequencer::Founder;
+
 use crate::network::Machine;
-use crate::world::{Disk, LONG_TURN_MS, SHORT_TURN_MS, World, simulate};
+use crate::world::{Conduct, Disk, LONG_TURN_MS, SHORT_TURN_MS, World, honest, simulate};
 
 /// Sets the disk of `machine` aside, and has it go on voting from another.
 async fn age_disk(world: &mut World, machine: Machine) -> Vec<(Machine, Disk)> {
@@ -38,6 +43,34 @@ fn all_twelve_come_back_though_one_disk_is_old_and_one_empty() {
         world.start(1, None).await;
         world.progress(20).await;
         world.settle(&[]).await;
+    });
+}
+
+#[test]
+fn with_every_disk_lost_no_second_chain_begins_and_backups_bring_the_first_back() {
+    simulate(4, SHORT_TURN_MS, async |mut world| {
+        let record = world.record.clone();
+        let conduct: Conduct = Arc::new(move |node, setup, _| {
+            let record = record.clone();
+            let held_by_operators = async move { Height(record.height()) };
+            Arc::new(Founder::new(honest(node), setup.monitor.clone(), held_by_operators))
+        });
+        world.conduct.extend((0..4).map(|machine| (machine, conduct.clone())));
+        world.launch().await;
+        let backups = world.kill(0..4).await;
+        for machine in 0..4 {
+            world.start(machine, None).await;
+        }
+        world.pass_ms(20_000).await;
+        for machine in world.running.values() {
+            let monitor = &machine.setup.monitor;
+            assert_eq!(machine.setup.replica.head().height(), Height::GENESIS);
+            assert!(!monitor.is_ready() && monitor.health().alarms.contains_key("history_lost"));
+        }
+        world.kill(0..4).await;
+        world.restart(backups).await;
+        world.progress(20).await;
+        world.all_ready().await;
     });
 }
 

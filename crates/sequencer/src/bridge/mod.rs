@@ -31,7 +31,7 @@ use parking_lot::Mutex;
 pub use config::{Config, Tuning};
 use lateness::Strain;
 
-use crate::{Extension, Intake, Node, account_key, blocks};
+use crate::{Extension, Founder, Intake, Node, account_key, blocks, founding};
 
 /// A healthy Keelchain node answers in milliseconds, and every call is made again.
 const KEELCHAIN_TIMEOUT: Duration = Duration::from_secs(5);
@@ -45,6 +45,7 @@ pub struct Bridge {
     /// Its seat and its Keelchain key.
     pub me: Identity,
     index: SequencerIndex,
+    operator_urls: Vec<String>,
     patience: Duration,
     strain: Mutex<Strain>,
     signer: Signer,
@@ -66,6 +67,9 @@ impl Bridge {
     /// The whole of an honest sequencer: it votes by its own view, and answers from its own desk.
     pub fn extend(&self, node: &Node) -> Extension {
         let proposer = node.sequencer.proposer(Arc::new(self.desk.feed.clone()));
+        let network = self.desk.replica.network().clone();
+        let certified = founding::certified_height(network, self.operator_urls.clone());
+        let proposer = Arc::new(Founder::new(proposer, self.desk.monitor.clone(), certified));
         Extension { proposer, routes: self.routes(node, self.desk.clone()) }
     }
 
@@ -101,6 +105,7 @@ impl Bridge {
             peers: Peers::new(me.clone(), config.urls())?,
             me,
             index,
+            operator_urls: config.operator_urls.clone(),
             patience: Duration::from_millis(config.tuning.patience_ms.get()),
             strain: Mutex::default(),
             signer: Signer::new(account_key(secret), network, now_micros),
