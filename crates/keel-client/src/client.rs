@@ -21,6 +21,11 @@ pub struct Client {
     pub(crate) transport: Transport,
 }
 
+#[derive(Deserialize)]
+struct FoundActivity {
+    activity: Vec<Activity>,
+}
+
 impl Client {
     /// Connects on first use. `url` may be just a host and a port.
     pub fn new(url: impl ToString) -> Self {
@@ -85,15 +90,50 @@ impl Client {
         found(self.transport.call("getrawtransaction", json!([txid, 1])).await)
     }
 
-    /// Some transactions of one block, which may be an orphan.
+    /// The best chain's blocks at these heights, in one round trip.
+    pub(crate) async fn blocks_at(&self, heights: &[u32]) -> Result<Vec<BlockId>, Error> {
+        let hashes = self
+            .transport
+            .batch("getblockhash", heights.iter().map(|it| json!([it])).collect::<Vec<_>>())
+            .await?;
+        heights
+            .iter()
+            .zip(hashes)
+            .map(|(&height, hash)| Ok(BlockId { height, hash: hash? }))
+            .collect()
+    }
+
+    /// `header` for many blocks, in one round trip.
+    pub(crate) async fn headers(&self, blocks: &[BlockHash]) -> Result<Vec<Header>, Error> {
+        let calls = Vec::from_iter(blocks.iter().map(|hash| json!([hash, false])));
+        let answers = self.transport.batch::<Hex<_>>("getblockheader", calls).await?;
+        answers.into_iter().map(|answer| Ok(answer?.0)).collect()
+    }
+
+    /// `activity` for each of many blocks, in one round trip.
+    pub(crate) async fn activity_by_block(
+        &self,
+        blocks: &[BlockHash],
+        scripts: &[ScriptBuf],
+    ) -> Result<Vec<Vec<Activity>>, Error> {
+        let descriptors = descriptors(scripts);
+        let calls = Vec::from_iter(blocks.iter().map(|hash| json!([[hash], descriptors, false])));
+        let answers = self.transport.batch::<FoundActivity>("getdescriptoractivity", calls).await?;
+        answers.into_iter().map(|answer| Ok(answer?.activity)).collect()
+    }
+
+    /// Some transactions of each of these blocks, which may be orphans.
     pub async fn transactions_in(
         &self,
-        block: BlockHash,
-        txids: &[Txid],
-    ) -> Result<Vec<Transaction>, Error> {
-        let calls = Vec::from_iter(txids.iter().map(|txid| json!([txid, 0, block])));
-        let answers = self.transport.batch::<Hex<_>>("getrawtransaction", calls).await?;
-        answers.into_iter().map(|answer| Ok(answer?.0)).collect()
+        blocks: &[(BlockHash, Vec<Txid>)],
+    ) -> Result<Vec<Vec<Transaction>>, Error> {
+        let calls = blocks
+            .iter()
+            .flat_map(|(block, txids)| txids.iter().map(move |txid| json!([txid, 0, block])));
+        let answers =
+            self.transport.batch::<Hex<_>>("getrawtransaction", Vec::from_iter(calls)).await?;
+        let mut answers = answers.into_iter().map(|answer| Ok(answer?.0));
+        blocks.iter().map(|(_, txids)| answers.by_ref().take(txids.len()).collect()).collect()
     }
 
     /// An unspent output. `with_mempool` counts what the mempool makes and spends.
@@ -153,12 +193,8 @@ impl Client {
         scripts: &[ScriptBuf],
         with_mempool: bool,
     ) -> Result<Vec<Activity>, Error> {
-        #[derive(Deserialize)]
-        struct Found {
-            activity: Vec<Activity>,
-        }
         let params = json!([blocks, descriptors(scripts), with_mempool]);
-        Ok(self.transport.call::<Found>("getdescriptoractivity", params).await?.activity)
+        Ok(self.transport.call::<FoundActivity>("getdescriptoractivity", params).await?.activity)
     }
 
     /// The ids of all waiting transactions.

@@ -7,7 +7,8 @@
 
 use crate::{Activity, BlockId, Client, Error};
 use bitcoin::block::Header;
-use bitcoin::{ScriptBuf, Transaction};
+use bitcoin::{BlockHash, ScriptBuf, Transaction};
+use futures::future::try_join_all;
 use futures::stream::BoxStream;
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -18,9 +19,11 @@ const LONG_POLL: Duration = Duration::from_secs(10);
 const FIRST_RETRY: Duration = Duration::from_millis(20);
 /// Well under a block even at a test's pace, so a restart costs followers no block.
 const LONGEST_RETRY: Duration = Duration::from_millis(500);
-/// How many whole blocks a follower that is behind fetches at once. One by one, each costs four
-/// round trips, and a restarted sequencer can't vote until it has some fifty of them.
-const READ_AHEAD_BLOCKS: usize = 16;
+/// How many blocks a follower that is behind takes at once. One by one, a follower on a slow link
+/// would fall behind for good.
+const BLOCKS_AHEAD: usize = 128;
+/// Fewer if they are whole, since each may be megabytes.
+const WHOLE_BLOCKS_AHEAD: usize = 16;
 
 /// How much of each block a follower takes.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -80,16 +83,14 @@ pub struct Follower {
     client: Client,
     cursor: BlockId,
     mode: Mode,
-    /// The blocks after the cursor that are already here.
-    ahead: VecDeque<Connected>,
-    /// Whether the last event was a disconnect, after which reading ahead is likely wasted.
-    is_in_reorg: bool,
+    /// The events after the cursor that are already known.
+    ahead: VecDeque<Event>,
 }
 
 impl Follower {
     /// `cursor` is the last block that the caller has dealt with. It may since have been orphaned.
     pub fn new(client: Client, cursor: BlockId, mode: Mode) -> Self {
-        Self { client, cursor, mode, ahead: VecDeque::new(), is_in_reorg: false }
+        Self { client, cursor, mode, ahead: VecDeque::new() }
     }
 
     /// The last block given out and not taken back.
@@ -136,90 +137,96 @@ impl Follower {
     /// One attempt, for a caller that wants to know of outages. `None` means that the cursor was
     /// still the tip after `wait`.
     pub async fn poll(&mut self, wait: Duration) -> Result<Option<Event>, Error> {
-        let event = match self.ahead.pop_front() {
-            Some(block) => Event::Connected(block),
-            None => {
-                let tip = self.client.wait_for_tip(self.cursor.hash, wait).await?;
-                if tip == self.cursor {
-                    return Ok(None);
+        while self.ahead.is_empty() {
+            let tip = self.client.wait_for_tip(self.cursor.hash, wait).await?;
+            if tip == self.cursor {
+                return Ok(None);
+            }
+            // A reorg can also make the reading fail, by taking a block that was asked about.
+            let read = self.read_ahead(tip).await;
+            if !read.as_ref().is_ok_and(|blocks| !blocks.is_empty()) {
+                self.ahead = self.find_lost().await?;
+            }
+            if self.ahead.is_empty() {
+                self.ahead = read?.into_iter().map(Event::Connected).collect();
+            }
+        }
+        let event = self.ahead.pop_front();
+        self.cursor = event.as_ref().map_or(self.cursor, Event::cursor);
+        Ok(event)
+    }
+
+    /// The next blocks towards `tip`, in a number of round trips that doesn't grow with how many
+    /// they are. There are none if the cursor is on another branch.
+    async fn read_ahead(&self, tip: BlockId) -> Result<VecDeque<Connected>, Error> {
+        let most = if self.mode == Mode::Full { WHOLE_BLOCKS_AHEAD } else { BLOCKS_AHEAD };
+        let heights = Vec::from_iter((self.cursor.height..=tip.height).skip(1).take(most));
+        let ids = if heights == [tip.height] {
+            vec![tip]
+        } else {
+            self.client.blocks_at(&heights).await?
+        };
+        let hashes = Vec::from_iter(ids.iter().map(|id| id.hash));
+        let contents = async {
+            match &self.mode {
+                Mode::Headers => Ok(vec![Default::default(); hashes.len()]),
+                Mode::Activity(scripts) | Mode::Transactions(scripts) => {
+                    self.filtered(&hashes, scripts).await
                 }
-                if self.mode == Mode::Full && !self.is_in_reorg {
-                    self.ahead = self.read_ahead(tip).await;
-                }
-                match self.ahead.pop_front() {
-                    Some(block) => Event::Connected(block),
-                    None => self.step_towards(tip).await?,
+                Mode::Full => {
+                    let whole =
+                        async |hash| Ok((self.client.block(hash).await?.txdata, Vec::new()));
+                    try_join_all(hashes.iter().copied().map(whole)).await
                 }
             }
         };
-        (self.cursor, self.is_in_reorg) =
-            (event.cursor(), matches!(event, Event::Disconnected { .. }));
-        Ok(Some(event))
-    }
-
-    /// The whole blocks after the cursor, up to the first that fails to come or is of another branch.
-    async fn read_ahead(&self, tip: BlockId) -> VecDeque<Connected> {
-        let fetch = async |height| {
-            let id = if height == tip.height {
-                tip
-            } else {
-                self.client.block_at(height).await.ok()??
-            };
-            let bitcoin::Block { header, txdata } = self.client.block(id.hash).await.ok()?;
-            Some(Connected {
+        let (headers, contents) = futures::try_join!(self.client.headers(&hashes), contents)?;
+        let blocks = ids.into_iter().zip(headers).zip(contents).map(
+            |((id, header), (transactions, activity))| Connected {
                 id,
                 header,
-                transactions: txdata,
-                activity: Vec::new(),
+                transactions,
+                activity,
                 is_tip: id == tip,
-            })
-        };
-        let heights = (self.cursor.height..=tip.height).skip(1).take(READ_AHEAD_BLOCKS);
-        let blocks = futures::future::join_all(heights.map(fetch)).await.into_iter();
+            },
+        );
         let mut parent = self.cursor;
         let follows = |block: &Connected| {
             block.header.prev_blockhash == std::mem::replace(&mut parent, block.id).hash
         };
-        blocks.map_while(|block| block).take_while(follows).collect()
+        Ok(blocks.take_while(follows).collect())
     }
 
-    async fn step_towards(&self, tip: BlockId) -> Result<Event, Error> {
-        let cursor = self.cursor;
-        // Nearly always the tip is the cursor's child, and its header shows it.
-        if tip.height.checked_sub(1) == Some(cursor.height) {
-            let header = self.client.header(tip.hash).await?;
-            if header.prev_blockhash == cursor.hash {
-                return self.connect(tip, header, true).await;
-            }
-        }
-        let info = self.client.header_info(cursor.hash).await?;
-        let info = info.filter(|info| info.id == cursor).ok_or(Error::UnknownCursor(cursor))?;
-        match (info.next, info.confirmations, info.parent.zip(cursor.height.checked_sub(1))) {
-            (Some(hash), ..) => {
-                let next = BlockId { height: cursor.height + 1, hash };
-                self.connect(next, self.client.header(hash).await?, next == tip).await
-            }
-            (None, None, Some((hash, height))) => {
-                Ok(Event::Disconnected { block: cursor, parent: BlockId { height, hash } })
-            }
-            _ => Err(Error::malformed("the cursor is and is not the tip")),
-        }
+    async fn filtered(
+        &self,
+        blocks: &[BlockHash],
+        scripts: &[ScriptBuf],
+    ) -> Result<Vec<(Vec<Transaction>, Vec<Activity>)>, Error> {
+        let activity = self.client.activity_by_block(blocks, scripts).await?;
+        let txids = |activity: &Vec<Activity>| {
+            let wanted = activity.iter().filter(|_| matches!(self.mode, Mode::Transactions(_)));
+            let mut txids = Vec::from_iter(wanted.map(Activity::txid));
+            txids.dedup();
+            txids
+        };
+        let wanted = Vec::from_iter(blocks.iter().copied().zip(activity.iter().map(txids)));
+        Ok(self.client.transactions_in(&wanted).await?.into_iter().zip(activity).collect())
     }
 
-    async fn connect(&self, id: BlockId, header: Header, is_tip: bool) -> Result<Event, Error> {
-        let (mut transactions, mut activity) = (Vec::new(), Vec::new());
-        if let Mode::Activity(scripts) | Mode::Transactions(scripts) = &self.mode {
-            activity = self.client.activity(&[id.hash], scripts, false).await?;
-        }
-        match self.mode {
-            Mode::Headers | Mode::Activity(_) => {}
-            Mode::Transactions(_) => {
-                let mut txids = Vec::from_iter(activity.iter().map(Activity::txid));
-                txids.dedup();
-                transactions = self.client.transactions_in(id.hash, &txids).await?;
+    /// Every block from the cursor back that a reorg has taken, newest first.
+    async fn find_lost(&self) -> Result<VecDeque<Event>, Error> {
+        let (mut lost, mut block) = (VecDeque::new(), self.cursor);
+        loop {
+            let info = self.client.header_info(block.hash).await?;
+            let info = info.filter(|info| info.id == block).ok_or(Error::UnknownCursor(block))?;
+            match (info.confirmations, info.parent.zip(block.height.checked_sub(1))) {
+                (None, Some((hash, height))) => {
+                    let parent = BlockId { height, hash };
+                    lost.push_back(Event::Disconnected { block, parent });
+                    block = parent;
+                }
+                _ => return Ok(lost),
             }
-            Mode::Full => transactions = self.client.block(id.hash).await?.txdata,
         }
-        Ok(Event::Connected(Connected { id, header, transactions, activity, is_tip }))
     }
 }

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use bitcoin::{OutPoint, Transaction, Txid};
+use bitcoin::{BlockHash, OutPoint, Transaction, Txid};
 use graph::{ClaimTag, Claimant, GraphSignatures, OperatorId};
 use keel_client::Spender;
 use ledger::{
@@ -38,8 +38,10 @@ enum Ticket {
     Unspent,
     /// By this transaction in the mempool.
     Wanted(Txid),
-    /// In a block, as first noticed at this tip.
-    Spent(Height),
+    /// In this block, as first noticed at this tip. The block may be one that the guard is never
+    /// given, and so never told has gone, so it is looked at again when it should be buried.
+    Spent(BlockHash, Height),
+    Buried,
 }
 
 #[derive(Debug, Clone)]
@@ -53,6 +55,8 @@ struct Tracked {
 pub struct Guard {
     params: Params,
     tip: Height,
+    /// Keelchain's height at the last look-up. On a slow link that is newer than `tip`.
+    heard: Height,
     claims: BTreeMap<Txid, Tracked>,
 }
 
@@ -71,7 +75,7 @@ pub fn challenge(
 impl Guard {
     /// A guard that has seen nothing. Feed it the last [`Guard::memory_blocks`] blocks.
     pub fn new(params: Params) -> Self {
-        Self { params, tip: Height::default(), claims: BTreeMap::new() }
+        Self { params, tip: Height::default(), heard: Height::default(), claims: BTreeMap::new() }
     }
 
     /// How old a Claim can be and still wait for its Take: it may be older than its lot, by as long
@@ -107,10 +111,17 @@ impl Guard {
         self.tip = Height(height.0.saturating_sub(1));
         self.claims.retain(|_, it| it.claim.mined < height);
         for tracked in self.claims.values_mut() {
-            if matches!(tracked.ticket, Ticket::Spent(noticed) if noticed >= height) {
+            if matches!(tracked.ticket, Ticket::Spent(..)) {
                 tracked.ticket = Ticket::Unchecked;
             }
         }
+    }
+
+    /// Notes Keelchain's height, so that Challenges aren't held back while blocks are on their way.
+    /// Returns whether the guard is so far behind that it may not see a claim in time.
+    pub fn hear_tip(&mut self, tip: Height) -> bool {
+        self.heard = tip;
+        tip.since(self.tip) > self.params.release_blocks.into()
     }
 
     /// The tickets that are new, or could be challenged.
@@ -118,7 +129,8 @@ impl Guard {
         let is_wanted = |it: &&Tracked| match it.ticket {
             Ticket::Unchecked => true,
             Ticket::Unspent | Ticket::Wanted(_) => self.is_ripe(&it.claim),
-            Ticket::Spent(_) => false,
+            Ticket::Spent(_, noticed) => self.tip >= noticed + self.params.burial_blocks,
+            Ticket::Buried => false,
         };
         self.claims
             .values()
@@ -127,17 +139,19 @@ impl Guard {
             .collect()
     }
 
-    /// Notes what spends a ticket. `tip` is Keelchain's height *after* the look-up, so that a
-    /// spend is never taken to be older than it is.
+    /// Notes what spends a ticket. `tip` is Keelchain's height at the look-up.
     pub fn saw(&mut self, ticket: OutPoint, spender: Option<Spender>, tip: Height) {
         if let Some(tracked) = self.claims.get_mut(&ticket.txid) {
             tracked.ticket = match spender {
                 None => Ticket::Unspent,
                 Some(Spender { txid, block: None }) => Ticket::Wanted(txid),
-                Some(_) => {
+                Some(Spender { block: Some(block), .. }) => {
                     // A storm leaves a great many of these, and a reorg that reopens one arms it again.
                     tracked.claim.challenge = None;
-                    Ticket::Spent(tip)
+                    match tracked.ticket {
+                        Ticket::Spent(before, _) if before == block => Ticket::Buried,
+                        _ => Ticket::Spent(block, tip),
+                    }
                 }
             };
         }
@@ -190,7 +204,7 @@ impl Guard {
     }
 
     fn is_ripe(&self, claim: &OpenClaim) -> bool {
-        claim.mined.depth_at(self.tip) >= self.params.release_blocks.into()
+        claim.mined.depth_at(self.tip.max(self.heard)) >= self.params.release_blocks.into()
     }
 }
 

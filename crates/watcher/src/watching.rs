@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::Context;
 use bitcoin::{Amount, Transaction};
-use futures::StreamExt;
+use futures::{StreamExt, TryStreamExt};
 use graph::{Claimant, OperatorId};
 use keel_client::{Event, Follower, Mode};
 use ledger::{
@@ -19,7 +19,7 @@ use ledger::{
 };
 use node::{Condition, Counter, Gauge, Monitor};
 use params::Height;
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 
 use crate::{Guard, Mirror, OpenClaim, Source, challenge, copying::Copier};
 
@@ -29,6 +29,9 @@ const RETRY: Duration = Duration::from_millis(250);
 const IDLE: Duration = Duration::from_secs(5);
 /// Keeps each call to Keelchain short, in a storm of tens of thousands of claims.
 const CALL_ITEMS: usize = 1_000;
+const CALLS_AT_ONCE: usize = 4;
+const EVENTS_MAX: usize = 128;
+const BEHIND_ALARM: &str = "watcher_behind";
 const PRUNE_EVERY_BLOCKS: u32 = 16;
 
 /// A watcher's parts.
@@ -57,6 +60,7 @@ struct Findings {
 struct Outputs {
     findings: watch::Sender<Findings>,
     open: watch::Sender<Arc<[OpenClaim]>>,
+    monitor: Monitor,
     following: Condition,
     open_claims: Gauge,
     challenges: Counter,
@@ -74,15 +78,16 @@ impl Watcher {
         let outputs = Outputs {
             findings: watch::Sender::default(),
             open: watch::Sender::default(),
+            monitor: monitor.clone(),
             following: monitor.condition("watching_claims"),
             open_claims: metrics.gauge("open_claims", "Mined claims that nothing has answered"),
             challenges: metrics.counter("challenges_sent", "Challenges that Keelchain accepted"),
         };
-        let (open, monitor) = (outputs.open.subscribe(), monitor.clone());
+        let open = outputs.open.subscribe();
         let work = async move {
             tokio::select! {
                 stopped = self.challenge(&outputs) => stopped,
-                stopped = self.copy(outputs.findings.subscribe(), &monitor) => stopped,
+                stopped = self.copy(outputs.findings.subscribe(), &outputs.monitor) => stopped,
                 stopped = self.report(outputs.findings.subscribe()) => stopped,
             }
         };
@@ -90,38 +95,46 @@ impl Watcher {
     }
 
     async fn challenge(&self, outputs: &Outputs) -> anyhow::Result<()> {
-        let (mut guard, follower) = loop {
+        let (mut guard, mut follower) = loop {
             match self.begin().await {
                 Ok(begun) => break begun,
                 Err(error) => tracing::debug!(%error, "not watching yet"),
             }
             tokio::time::sleep(RETRY).await;
         };
-        let (mut events, mut is_busy) = (follower.into_stream(), true);
-        let mut at_tip = false;
-        loop {
-            let pause = if is_busy { RETRY } else { IDLE };
-            if let Ok(event) = tokio::time::timeout(pause, events.next()).await {
-                at_tip = match event.context("the follower ended")?? {
+        // Blocks are fetched during a round too: on a slow link each takes several round trips.
+        let (sender, mut events) = mpsc::channel(EVENTS_MAX);
+        let fetch = async {
+            loop {
+                sender.send(follower.next().await?).await?;
+            }
+        };
+        let act = async {
+            let (mut is_busy, mut arrived) = (true, Vec::new());
+            loop {
+                let pause = if is_busy { RETRY } else { IDLE };
+                let _ =
+                    tokio::time::timeout(pause, events.recv_many(&mut arrived, EVENTS_MAX)).await;
+                let at_tip =
+                    matches!(arrived.last(), Some(Event::Connected(block)) if block.is_tip);
+                arrived.drain(..).for_each(|event| match event {
                     Event::Connected(block) => {
-                        guard.connect(Height(block.id.height), &block.transactions);
-                        block.is_tip
+                        guard.connect(Height(block.id.height), &block.transactions)
                     }
-                    Event::Disconnected { block, .. } => {
-                        guard.disconnect(Height(block.height));
-                        false
-                    }
-                };
-                if !at_tip {
-                    continue;
+                    Event::Disconnected { block, .. } => guard.disconnect(Height(block.height)),
+                });
+                let round = self.round(&mut guard, outputs).await;
+                is_busy = round
+                    .inspect_err(|error| tracing::warn!(%error, "a round failed"))
+                    .unwrap_or(true);
+                if at_tip {
+                    outputs.following.set(true);
                 }
             }
-            let round = self.round(&mut guard, outputs).await;
-            is_busy =
-                round.inspect_err(|error| tracing::warn!(%error, "a round failed")).unwrap_or(true);
-            if at_tip {
-                outputs.following.set(true);
-            }
+        };
+        tokio::select! {
+            stopped = fetch => stopped,
+            never = act => never,
         }
     }
 
@@ -142,14 +155,19 @@ impl Watcher {
 
     /// Returns whether to come back before the next block.
     async fn round(&self, guard: &mut Guard, outputs: &Outputs) -> anyhow::Result<bool> {
-        for tickets in guard.tickets_to_check().chunks(CALL_ITEMS) {
-            let spenders = self.keelchain.spenders(tickets).await?;
-            let tip = Height(self.keelchain.tip().await?.height);
-            tickets
-                .iter()
-                .zip(spenders)
-                .for_each(|(ticket, spender)| guard.saw(*ticket, spender, tip));
+        let tickets = guard.tickets_to_check();
+        let look_up = |tickets| self.keelchain.spenders(tickets);
+        let calls = Vec::from_iter(tickets.chunks(CALL_ITEMS).map(look_up));
+        let spenders = futures::stream::iter(calls).buffered(CALLS_AT_ONCE).try_concat();
+        let (spenders, tip) = tokio::try_join!(spenders, self.keelchain.tip())?;
+        let tip = Height(tip.height);
+        match guard.hear_tip(tip) && outputs.following.is_met() {
+            true => {
+                outputs.monitor.raise(BEHIND_ALARM, format!("at block {} of {tip}", guard.tip()))
+            }
+            false => outputs.monitor.clear(BEHIND_ALARM),
         }
+        tickets.iter().zip(spenders).for_each(|(ticket, spender)| guard.saw(*ticket, spender, tip));
         // What is armed already goes first: a storm of new claims must not delay it.
         let refused = self.send(guard.due(), outputs).await?;
         let (mirror, mut armed) = (self.mirror.clone(), guard.clone());
@@ -158,12 +176,14 @@ impl Watcher {
             (armed, lacking)
         })
         .await?;
-        let newly_due = armed.due().len() > guard.due().len();
+        let is_any_newly_due = armed.due().len() > guard.due().len();
         *guard = armed;
+        let refused =
+            if is_any_newly_due { self.send(guard.due(), outputs).await? } else { refused };
         let open = guard.open();
         outputs.open_claims.set(open.len() as i64);
         outputs.open.send_replace(open.into());
-        let is_busy = refused || newly_due || !lacking.is_empty();
+        let is_busy = refused || !lacking.is_empty();
         outputs.findings.send_replace(Findings {
             tip: guard.tip(),
             lacking,

@@ -224,7 +224,7 @@ impl Operator {
     }
 
     fn is_fronting(&self, sight: &Sight) -> bool {
-        sight.is_current() && !self.is_stopped(sight)
+        sight.is_near() && !self.is_stopped(sight)
     }
 
     fn is_round_due(&self, sight: &Sight) -> bool {
@@ -268,7 +268,7 @@ impl Operator {
             self.claims.run(turn, &mut self.bumps);
         }
         late::bump(turn, &mut self.bumps, self.vetoes.objections.values());
-        if is_fronting {
+        if is_fronting && sight.is_current() {
             report("merge", credit::finish_merge(turn, self.merge.as_ref()));
             credit::spend(turn);
             report("chores", self.chores.run(turn));

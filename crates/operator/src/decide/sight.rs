@@ -60,7 +60,13 @@ impl Sight<'_> {
     /// Whether the view is as new as Quay's picture of Keelchain. An older one could show coins
     /// that are already spent.
     pub(super) fn is_current(&self) -> bool {
-        self.is_caught_up && self.tip() >= self.state.tip() && self.view.check(self.state).is_ok()
+        self.is_near() && self.tip() >= self.state.tip()
+    }
+
+    /// Whether the view is new enough to pay by. On a slow link it is never quite level, and a
+    /// Payout doesn't need it to be: its coins are looked up afresh, and the baton decides the race.
+    pub(super) fn is_near(&self) -> bool {
+        self.is_caught_up && self.view.check(self.state).is_ok()
     }
 
     /// Whether `state` has seen this branch up to `height`. Whatever Quay approved for a

@@ -149,9 +149,13 @@ impl<'a, C: Conduct> Driver<'a, C> {
             mempool = answers.inspect_err(|error| tracing::debug!(%error, "no mempool")).ok();
         }
         let view = feed.view();
+        // On a slow link blocks come faster than answers. The answers still hold for whatever those
+        // blocks didn't touch, but not across a reorg.
+        let needs_scan = self.operator.wallet_mut().follow(&view);
+        let mempool =
+            mempool.filter(|_| !needs_scan && asked_at.is_some_and(|tip| view.holds(tip)));
         let sight = Sight { view: &view, ..moment };
-        let duties =
-            self.operator.step(&sight, mempool.as_ref().filter(|_| view.tip() == asked_at));
+        let duties = self.operator.step(&sight, mempool.as_ref());
         for duty in self.conduct.review(&self.operator, &sight, duties) {
             self.performer.perform(duty, &head);
         }
