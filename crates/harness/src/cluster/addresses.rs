@@ -32,8 +32,11 @@ impl Addresses {
         loop {
             let port = self.next_port.fetch_add(1, Ordering::Relaxed);
             anyhow::ensure!(PORTS.contains(&port), "the cluster has used all of its ports");
-            // Another program may listen on this port of every address.
-            if TcpListener::bind((self.host, port)).is_ok() {
+            // Another program may listen on this port of every address. The probe must not listen:
+            // a child being started holds a copy of it for a moment, and would keep the node out.
+            let probe = tokio::net::TcpSocket::new_v4()?;
+            probe.set_reuseaddr(true)?;
+            if probe.bind((self.host, port).into()).is_ok() {
                 return Ok((self.host, port).into());
             }
         }
