@@ -24,6 +24,9 @@ use super::{
 /// The deepest reorg that is assumed costs a Payout 6 of its 12 blocks, so it must be mined in the
 /// first 6. By then this is at 8 times the going rate.
 const LADDER: Ladder = Ladder { calm_blocks: 1, step_percent: 200, steps_max: 5 };
+/// The top of that ladder when fees are ten times normal, as a share of the normal rate.
+const CEILING_PERCENT: u64 = 32_000;
+
 /// After this many blocks nobody waits for its rank.
 const STAGGER_BLOCKS: u32 = 4;
 /// A batch this old is late, however recently this operator started or a reorg reopened it.
@@ -104,7 +107,9 @@ impl Race {
             tip.since(self.opened).max(tip.since(open.batch.made).saturating_sub(LATE_BLOCKS));
         // A reorg starts the race again, but not the 2 hours.
         let going = turn.patient_rate(tip.since(open.batch.made));
-        let needed = LADDER.needed(going, waited_blocks);
+        let climbed_blocks =
+            climbed(going, turn.sight.state.params().normal_fee_rate, waited_blocks);
+        let needed = LADDER.needed(going, climbed_blocks);
         let rival = match turn.mempool.spendings.get(&open.baton.outpoint) {
             Some(Spending::Unspent) => None,
             Some(Spending::Waiting(rival)) if rival.mining_rate() < needed => Some(*rival),
@@ -125,7 +130,7 @@ impl Race {
         if best
             .is_none_or(|(_, offer)| offer.fee_rate < handicap.over(needed.max(entry_rate), going))
         {
-            let fee_rate = handicap.over(LADDER.bid(going, waited_blocks).max(entry_rate), going);
+            let fee_rate = handicap.over(LADDER.bid(going, climbed_blocks).max(entry_rate), going);
             make_offer(turn, open, vbytes, fee_rate);
         }
         let Some((txid, offer)) = best else { return Ok(()) };
@@ -161,6 +166,15 @@ fn making_up(turn: &Turn, open: OpenBatch, rival: Rival, needed: FeeRate) -> Fee
     };
     let shortfall = needed.to_sat_per_kwu().saturating_sub(rival.mining_rate().to_sat_per_kwu());
     replacing(FeeRate::from_sat_per_kwu(own.fee_rate.to_sat_per_kwu().saturating_add(shortfall)))
+}
+
+/// How many of `waited_blocks` count on the ladder. A going rate far above normal is made of stakes
+/// and of other late Payouts, so multiplying it would feed on itself. It already outbids the
+/// middle of the next block.
+fn climbed(going: FeeRate, normal: FeeRate, waited_blocks: u32) -> u32 {
+    let ceiling = scale(normal, CEILING_PERCENT);
+    let top = waited_blocks.min(LADDER.calm_blocks + LADDER.steps_max);
+    (0..=top).rfind(|blocks| LADDER.needed(going, *blocks) <= ceiling).unwrap_or(0)
 }
 
 /// How long this operator leaves an unattended batch to others.

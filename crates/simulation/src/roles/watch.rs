@@ -55,6 +55,7 @@ impl Watch {
 
     fn round(&mut self, stage: &mut Stage) {
         let state = stage.state_of(self.seat);
+        self.guard.hear_tip(stage.keel.tip());
         for ticket in self.guard.tickets_to_check() {
             self.guard.saw(ticket, spender(&stage.keel, &ticket), stage.keel.tip());
         }

@@ -57,3 +57,8 @@ fn seed_3611_a_cheat_cannot_keep_an_honest_sequencer_on_the_bench() {
 fn seed_11987_a_chore_from_before_a_crash_does_not_get_an_operator_barred() {
     run_all(variations(11987));
 }
+
+#[test]
+fn seed_8691_a_late_payout_does_not_multiply_a_spike_in_full() {
+    run_all(variations(8691));
+}
