@@ -12,8 +12,8 @@ little with the noise; latencies move a lot.
 
 commonware's simplex, pinned at 2026.10.0. A trial with no execution confirmed in 20 ms with 12 processes.
 Malachite was the runner-up; we have no figures for it. What decided it was commonware's runtime: clock, disk
-and tasks sit behind traits, so the production sequencer runs unchanged in a seeded simulator. The 23
-simulated tests take about 10 s together.
+and tasks sit behind traits, so the production sequencer runs unchanged in a seeded simulator. Its timeouts are
+fixed, so [we adapt them from outside](pacing.md).
 
 Its `marshal` fetches missed blocks and flushes each before it is finalized. We use the `Inline` wrapper,
 which executes a block before voting for it. The other, `Deferred`, votes first, and a block whose Keelchain
@@ -106,8 +106,6 @@ them in memory. With 256 blocks kept, at 1,000 transfers a second, the engine's 
 
 ## Known limits
 
-- Timeouts are fixed; the engine has no backoff. If views keep taking longer than 1.6 s (2.4 s with long
-  turns), nothing is confirmed until the load falls or `leader_timeout_ms` is raised.
 - The links bound each channel's queue in messages, and share one size limit of 4 MiB. A cheating
   *sequencer* that sends only the largest messages could hold hundreds of MiB in a peer's queues, and more
   in the vote queues of one that is still waiting for its peers' answers. This was not tested.

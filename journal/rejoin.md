@@ -79,7 +79,7 @@ refuses leaves Quay halted for ever. So here the node falls back on its log:
 - If its log had reached the view that the newest certificate ended, as after a common power cut, it
   goes by the log at once.
 - If its log is further behind, it waits 2 to 3 s first. If the level nodes are a quorum, they have moved
-  on by then, and it never signs.
+  on by then, unless their timeouts have [backed off](pacing.md), and it never signs.
 
 For a conflict, all of this must hold together: the disk was rolled back or wiped; the node died between
 finalizing and any of 8 peers saving the notarization, which it broadcast *before* it finalized; and
