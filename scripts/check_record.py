@@ -83,7 +83,7 @@ class Run:
         for sent in self.confirmed.values():
             if "accepted" in sent["answer"]["Confirmed"]["outcome"]:
                 kind, fields = variant(sent["request"]["action"])
-                yield sent, *(variant(fields) if kind == "bridge" else (kind, fields))
+                yield (sent, *(variant(fields) if kind == "bridge" else (kind, fields)))
 
     def tip(self, at_ms):
         """The greatest height reached by then. A reorg always ends higher than it began."""
