@@ -77,6 +77,7 @@ fn repayment(world: &mut World) {
     let tree =
         SeedTree { owner, root: OutPoint { vout: 9, ..merged.outpoint }, seed_size, count: 8 };
     world.ask(by, BridgeAction::AddSeeds(tree)).unwrap();
+    world.ask(by, BridgeAction::SetAside(vec![tree.root])).unwrap();
     let (graph, claim) = world.claim(0, lot);
     let release = world.release(0, lot, &[merged]).unwrap();
     world.keelchain.submit_package(vec![claim, release]).unwrap();
