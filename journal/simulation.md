@@ -1,0 +1,74 @@
+# Simulating the whole bridge
+
+A run on real processes takes minutes, can't be replayed, and tries one ordering. The bugs that worried me need three or four
+mishaps in a row. [docs/testing.md](../docs/testing.md) says what the simulation draws and checks. This is why it has that shape, and what it found.
+
+## What to run for real
+
+| option | for | against |
+| --- | --- | --- |
+| Whole nodes, on a deterministic runtime | covers the drivers too | The drivers use tokio, HTTP and redb directly. All would need seams. Not tried. |
+| A model of the protocol, with no cryptography | fastest | It would share my misreadings, and know nothing of pinning or timelocks. Not tried. |
+| **The production decisions, real scripts and mempool, stand-ins for I/O** | 0.2 s of CPU a seed (*measured*) | The stand-ins can differ from the drivers. |
+
+I had budgeted a second a seed and expected to need fake signatures. Small rosters were enough, with two savings: each Quay
+block is executed once, and a replica is a height in that log; and Keelchain's blocks hold 5,000 vbytes, so 45 strangers fill one.
+
+The test worlds of the ledger and the operator overlap with this one in their genesis and in answering mempool questions. They
+stay: they script exact steps with one view and instant seals, and the simulation depends on both crates.
+
+## Replay needed one seam
+
+MuSig2 nonces are random. They reach a block's hash through its witness commitment, a lot's gate through `planned_at`, and from
+there every id, and so every tie in the mempool. So `Cosigner::with_entropy` takes the source of randomness. Nodes call
+`Cosigner::new`, and no setting changes that. The replay test compares the last block's hash and a hash of every Quay block.
+
+## What it found
+
+The first 2,000 seeds passed, which I didn't trust. Faults all came in the first 40 blocks, before any Take or Refund, and healthy
+nodes never lagged. With those changed, and the worst mix of cheats in a quarter of the seeds, 4 of the next 23,500 runs failed.
+
+**Seed 3611: first back shuts the door.** When the bench left too few to sign, anyone could return early. But a sequencer that
+gave bad shares got back first, which made a plan possible again, so the honest sequencer was told to serve its stay. The cheat
+spoiled the plan, was benched, and did it again, until deposits timed out. Its false accusations had lengthened that stay, too. Now the first early
+return ends every stay. And the bench counts as stopping plans when no more coordinators are left than can cheat, since a cheat doesn't accuse its friends.
+
+**Seed 11987: barred for a payment from an earlier life.** An operator signed a split of its coin and crashed. A reorg undid the
+split. Back with no memory, it offered the coin for a Payout, and a second reorg mined the split. That looks just like cycling.
+
+| repair | why not |
+| --- | --- |
+| Save the split to disk | The seed's disk was old, and an operator must need none. |
+| Forgive a first double-spend | Each cheat gets another free cycle, and two crashes still bar an honest operator. |
+| Spend every coin afresh after each start | Every restart costs a fee and a block with no Payouts. |
+| **Quay notes the coins before the split is signed** | One free request for each chore. |
+
+**Seed 8691: a fee that fed on itself.** A late Payout bid up to 32 times the going rate. After a reorg the going rate was that of
+stakes and other late Payouts, near 100 times normal, and one Payout paid over 0.1 coin. My first ceiling, four times the going rate,
+failed on the same scenario with other luck: a cheat had pushed that rate to 1,600 times normal, and the Payout paid 0.25 coin. Now the ladder
+stops at 320 times normal, its height under tenfold fees. Above that a Payout only outbids the middle of the next block.
+
+**Seed 11963 was my check's mistake.** A deposit went unswept with nothing amiss. The one honest operator had fronted all
+its coins and couldn't buy seeds, so no lot had a claimant. The promises allow that: the deposit is refunded. The check now pauses
+while operators are both poor and out of seeds. With rich operators it is unchanged.
+
+A seed stops reproducing when a change shifts its dice: with its repair undone, 11987 no longer fails. So each kept seed runs under
+16 variations, and that bug also has a scripted test.
+
+## What it missed
+
+A review found that a lapsed plan and its successor shared a Sweep id, so that a graph which was never stored could take the real lot.
+Thousands of seeds had been through that state. None of my cheats knew to use it, and no check looked. The books now refuse a lot
+with two signed graphs, and with the repair undone the fourth seed fails. A simulation tries only the thefts that its author thought of, so
+checks on what was *signed* are worth more than checks on what was stolen.
+
+Real runs also broke promises that it kept: a watcher whose calls take two blocks, and a payout squeezed by a reorg. Here a call is
+answered at once or lost, and a reorg restarts the 12 blocks.
+
+## Planting bugs
+
+Three of the first 23 got through.
+
+- *A Void that is never raised.* Nothing put a deadline on a Void, and random spikes ended in time. Now there is a check, and a staged pin.
+- *The withheld Sweep.* The cheat mostly waited until its rival was mined, so the attack never landed. Now it usually strikes as Quay gives up.
+- *Barring for a revived race.* The 200 seeds don't catch it. The operator's scripted test does.
