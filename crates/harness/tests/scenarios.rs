@@ -28,8 +28,9 @@ fn assert_refused(text: &str, naming: &str) {
 #[test]
 fn every_shipped_scenario_can_be_planned() {
     let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios");
-    for file in std::fs::read_dir(folder).unwrap() {
-        let scenario = Scenario::load(&file.unwrap().path()).unwrap();
+    let files = std::fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    for file in files.filter(|path| path.is_file()) {
+        let scenario = Scenario::load(&file).unwrap();
         scenario.blueprint(&[]).unwrap();
         Plan::draw(&scenario).unwrap();
     }

@@ -37,13 +37,10 @@ async fn a_follower_far_behind_syncs_the_state_and_then_follows_blocks() {
     reaches(&follower.replica, &leader.replica).await;
     leader.grow(vec![leader.pay(100, 1)]);
     reaches(&follower.replica, &leader.replica).await;
-    // The replica shows its new head a moment before the follower hears of it.
-    let ready = async {
-        while !monitor.is_ready() {
-            tokio::task::yield_now().await;
-        }
-    };
-    tokio::time::timeout(Duration::from_secs(30), ready).await.unwrap();
+    // The replica shows a head a moment before the follower hears of it, but never two.
+    leader.grow(vec![leader.pay(101, 1)]);
+    reaches(&follower.replica, &leader.replica).await;
+    assert!(monitor.is_ready());
     assert_eq!(follower.replica.oldest(), Height(51));
 }
 
