@@ -48,9 +48,10 @@ stakes and other late Payouts, near 100 times normal, and one Payout paid over 0
 failed on the same scenario with other luck: a cheat had pushed that rate to 1,600 times normal, and the Payout paid 0.25 coin. Now the ladder
 stops at 320 times normal, its height under tenfold fees. Above that a Payout only outbids the middle of the next block.
 
-**Seed 11963 was my check's mistake.** A deposit went unswept with nothing amiss. The one honest operator had fronted all
-its coins and couldn't buy seeds, so no lot had a claimant. The promises allow that: the deposit is refunded. The check now pauses
-while operators are both poor and out of seeds. With rich operators it is unchanged.
+**Seed 11963 is open.** A deposit went unswept because the one honest operator had fronted all its coins and couldn't buy
+seeds, so no lot had a claimant. The promises allow that, since the deposit is refunded, and the check was made to pause in that
+state. The independent check found the exception wider than its reason, so it was taken out again. Seeds 0 to 9,999 pass without
+it. So does 11963, but only because later changes moved its dice: an operator still keeps no coins back for seeds.
 
 A seed stops reproducing when a change shifts its dice: with its repair undone, 11987 no longer fails. So each kept seed runs under
 16 variations, and that bug also has a scripted test.

@@ -34,21 +34,18 @@ pub(super) struct Deadlines {
     /// When each user was first seen to want its coins back on Quay.
     reclaims: BTreeMap<WithdrawalId, Height>,
     is_liquid: bool,
-    /// The last block at which operators that are short of coins were also out of seeds.
-    seedless: Height,
 }
 
 impl Deadlines {
     pub(super) fn new(scenario: &Scenario) -> Self {
         let batches = (scenario.lanes as u64 - 1) * u64::from(Params::PAYOUT_BLOCKS) / 3;
-        let (congested, guarded, abandoned, reclaims, seedless) = Default::default();
+        let (congested, guarded, abandoned, reclaims) = Default::default();
         Self {
             backlog_max: scenario.settings.batch_max * batches,
             congested,
             guarded,
             abandoned,
             reclaims,
-            seedless,
             is_liquid: scenario.is_liquid(),
         }
     }
@@ -73,27 +70,11 @@ impl Deadlines {
     }
 
     /// A deposit need not be minted, but one that is left to its Refund for no reason is a jam.
-    pub(super) fn check_deposits(&mut self, stage: &Stage, users: &Users) -> Result<(), Violation> {
+    pub(super) fn check_deposits(&self, stage: &Stage, users: &Users) -> Result<(), Violation> {
         let (state, keel) = (stage.quay.state(), &stage.keel);
         // With the veto on, a few cheats may freeze deposits: that is its price.
         let may_freeze = state.params().veto_is_on() && !stage.nodes.values().all(Node::is_honest);
-        let has_seeds = |id| {
-            state
-                .params()
-                .seed_sizes()
-                .iter()
-                .all(|it| state.seeds_left(Claimant::Operator(id), *it) > 0)
-        };
-        if !self.is_liquid
-            && !state.sitting_operators().any(|id| stage.is_honest(id) && has_seeds(id))
-        {
-            self.seedless = keel.tip();
-        }
-        let calm = stage
-            .nodes
-            .values()
-            .map(|it| it.calm_since)
-            .fold(keel.calm_since.max(self.seedless), Height::max);
+        let calm = stage.nodes.values().map(|it| it.calm_since).fold(keel.calm_since, Height::max);
         let jammed = users.deposits.iter().find(|it| {
             let depth = keel.chain().coin(&it.coin.outpoint).map(|(_, mined)| keel.depth(mined));
             depth == Some(JAMMED_BLOCKS)
