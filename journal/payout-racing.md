@@ -95,3 +95,5 @@ operator takes the smallest coin that is enough alone, or else the fewest, and u
 - The operator looks at the mempool every 25 ms. A cheat that knows when the next block comes can evict in the last of
   those, at the price of a real fee and 24 blocks barred. With 39 taking turns they could keep that up. Blocks at fixed
   intervals allow it, and random ones don't.
+
+The figures above are from a slower ladder than today's. [slow-links.md](slow-links.md#the-same-lesson-for-fees) says why it changed.
