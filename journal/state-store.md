@@ -39,9 +39,10 @@ and (for the proof types) wallet would then link. And it is alpha. The 0.7 ms th
 
 So the parts are these:
 
-- **`nomt-core`** defines the trie: a binary Merkle trie whose root depends only on its entries. The library hashes the nodes, builds subtries and checks proofs. Ours
+- **`nomt-core`** defines the trie: a binary Merkle trie whose root depends only on its entries. The library hashes the nodes and checks proofs. Ours
   is `tree.rs`, about 200 lines, which caches inner hashes behind `Arc`s and reads sibling hashes out of that cache. A property test compares each version with the root that the library computes from nothing. A fork is a
   clone, and pruning is a drop. Subtries of up to 8 leaves are hashed afresh, not cached. The same trie holds each block's outcomes, so clients know one kind of proof.
+  Rows that are written together were later [given neighbouring paths](bottlenecks.md#2-scattered-writes-to-the-trie).
 - **The trie is never saved.** It is rebuilt at start in a third of a second. That removed stale nodes, versions and their crash cases.
 - **`redb`** holds two files: a log of blocks, and one checkpoint of the whole state. It starts no threads, which matters with 1,000 processes and in the simulator, and it accepts
   a simulated disk. `fjall` was not measured.
