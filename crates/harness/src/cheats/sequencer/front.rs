@@ -79,8 +79,11 @@ impl Front {
             stale.take_if(|(_, since)| since.elapsed() > STALE_FOR);
             stale.get_or_insert_with(|| (self.replica.head(), Instant::now())).0.clone()
         };
-        let read = head.read(&codec::decode::<Read>(body)?.keys).context("it is at the genesis")?;
-        self.me.tried(How::StaleReads, (head.height() < self.replica.head().height()).into());
+        let Read { keys, min_height } = codec::decode(body)?;
+        let read = head.read(&keys).context("it is at the genesis")?;
+        // A liar that lags is stale even with its newest block, and is shunned for that one answer.
+        let newest = self.replica.head().height().max(min_height);
+        self.me.tried(How::StaleReads, (head.height() < newest).into());
         Ok(wire::frames(&[read]))
     }
 
