@@ -3,6 +3,7 @@
 mod audit;
 mod devnet;
 mod keelchain;
+mod keys;
 
 use std::{path::PathBuf, process::ExitCode};
 
@@ -31,6 +32,9 @@ enum Cli {
     Watcher(Role),
     /// Deposit, send and withdraw coins.
     Wallet(wallet::cli::Arguments),
+    /// Make, check and copy a node's encrypted key file.
+    #[command(subcommand)]
+    Keys(keys::Command),
     Bench(harness::bench::Bench),
     Host(harness::cluster::Host),
     /// Check the five promises against the record of a run. Exits 1 if one broke or work is
@@ -69,6 +73,7 @@ fn run(command: Cli) -> anyhow::Result<ExitCode> {
         Cli::Wallet(arguments) => {
             tokio::runtime::Runtime::new()?.block_on(wallet::cli::run(arguments))
         }
+        Cli::Keys(command) => keys::run(command),
         Cli::Bench(bench) => return Ok(bench.main()),
         Cli::Audit(arguments) => return audit::run(&arguments),
         Cli::Host(host) => host.main(),

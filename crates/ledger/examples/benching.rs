@@ -103,7 +103,12 @@ fn found(cast: &Cast) -> Outcome<State> {
         settings: settings.clone(),
     })?;
     let sequencers = (0..SEQUENCERS).map(|it| key(Member::Sequencer(SequencerIndex(it))).id());
-    let rules = Rules { sequencers: sequencers.collect(), turn_ms: STEP_MS, fee: Amount::ZERO };
+    let rules = Rules {
+        sequencers: sequencers.collect(),
+        turn_ms: STEP_MS,
+        fee: Amount::ZERO,
+        devnet: true,
+    };
     Ok(Genesis::new(rules, &state).state()?)
 }
 

@@ -23,6 +23,8 @@ pub struct Rules {
     pub turn_ms: u64,
     /// The least fee for a transfer.
     pub fee: Amount,
+    /// Whether its coins are play money. Only then do test keys and test controls work.
+    pub devnet: bool,
 }
 
 impl State {
@@ -43,6 +45,8 @@ pub struct Network {
     pub turn_ms: u64,
     /// As in [`Rules`].
     pub fee: Amount,
+    /// As in [`Rules`].
+    pub devnet: bool,
 }
 
 impl Network {
@@ -107,10 +111,10 @@ impl Genesis {
 
     /// The network that starts here. This hashes the whole genesis, so keep the result.
     pub fn network(&self) -> Network {
-        let Rules { sequencers, turn_ms, fee } = self.rules.clone();
+        let Rules { sequencers, turn_ms, fee, devnet } = self.rules.clone();
         let entries = Digest(Sha256::digest(&*self.entries).into());
         let id = NetworkId(Digest::of("quay/genesis", &(&self.rules, entries)).0);
-        Network { id, sequencers, turn_ms, fee }
+        Network { id, sequencers, turn_ms, fee, devnet }
     }
 
     /// Its stored keys and values, for a reader that has no need of a whole state.

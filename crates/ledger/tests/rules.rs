@@ -15,7 +15,8 @@ fn key(number: u8) -> AccountKey {
 }
 
 fn genesis(units_each: u64) -> Genesis {
-    let rules = Rules { sequencers: vec![key(SEQUENCER).id()], turn_ms: 100, fee: FEE };
+    let rules =
+        Rules { sequencers: vec![key(SEQUENCER).id()], turn_ms: 100, fee: FEE, devnet: true };
     Genesis::funded(rules, (0..3).map(|number| (key(number).id(), Amount::from_sat(units_each))))
 }
 

@@ -15,4 +15,4 @@ pub use http::{listen, serve};
 pub use metrics::{Counter, Gauge, Histogram, Metrics};
 pub use monitor::{Condition, Health, Monitor};
 pub use runtime::{Shutdown, run, shutdown_on_signal};
-pub use secret::{Secret, SecretError};
+pub use secret::{Passphrase, Secret, SecretError};

@@ -6,7 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use node::logs::LogConfig;
-use node::{Monitor, Secret, Shutdown};
+use node::{Monitor, Passphrase, Secret, SecretError, Shutdown};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 #[derive(Debug, serde::Deserialize)]
@@ -39,13 +39,31 @@ fn the_environment_overrides_the_file_and_unknown_keys_are_named() {
 fn a_key_file_is_private_restores_its_keys_and_is_never_replaced() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("key");
-    let secret = Secret::generate();
-    secret.save(&path).unwrap();
+    let passphrase = |text: &str| {
+        std::fs::write(folder.path().join("passphrase"), text).unwrap();
+        Passphrase::read(&folder.path().join("passphrase")).unwrap()
+    };
+    let secret = Secret::from_bytes([0xab; 32]);
+    secret.save(&path, &passphrase("right\n")).unwrap();
 
-    assert!(Secret::generate().save(&path).is_err());
+    assert!(Secret::generate().save(&path, &passphrase("right")).is_err());
     assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
-    assert_eq!(Secret::load(&path).unwrap().derive("votes"), secret.derive("votes"));
+    assert!(!std::fs::read_to_string(&path).unwrap().contains("abababab"));
+    assert!(matches!(Secret::decrypt(&path, &passphrase("wrong")), Err(SecretError::Locked(_))));
+    let restored = Secret::decrypt(&path, &passphrase("right")).unwrap();
+    assert_eq!(restored.derive("votes"), secret.derive("votes"));
     assert_ne!(secret.derive("votes"), secret.derive("seals"));
+}
+
+#[test]
+fn only_a_devnet_accepts_a_test_key() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("key");
+    let secret = Secret::generate();
+    secret.save_as_test_key(&path).unwrap();
+
+    assert_eq!(Secret::unlock(&path, true).unwrap().derive("votes"), secret.derive("votes"));
+    assert!(matches!(Secret::unlock(&path, false), Err(SecretError::TestKey(_))));
 }
 
 async fn get(address: SocketAddr, path: &str) -> String {

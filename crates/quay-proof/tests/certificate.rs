@@ -8,7 +8,13 @@ const BLOCK: Digest = Digest([7; 32]);
 fn certified_by(votes: u8) -> (Network, Certificate) {
     let seeds: Vec<_> = (0..12).map(|seed| [seed; 32]).collect();
     let sequencers = seeds.iter().map(|&seed| AccountKey::from_seed(seed).id()).collect();
-    let network = Network { id: NetworkId([1; 32]), sequencers, turn_ms: 100, fee: Amount::ZERO };
+    let network = Network {
+        id: NetworkId([1; 32]),
+        sequencers,
+        turn_ms: 100,
+        fee: Amount::ZERO,
+        devnet: true,
+    };
     let certificate = Certificate::sign(&network, &BLOCK, 300, &seeds[..votes.into()]);
     (network, certificate)
 }

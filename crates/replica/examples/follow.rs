@@ -48,7 +48,12 @@ fn make_chain(folder: &Path, load: &Load) -> Result<()> {
     let seed = |number: usize| Digest::of("seed", &number).0;
     let key = |number| AccountKey::from_seed(seed(number));
     let accounts: Vec<_> = (0..load.wallets).into_par_iter().map(|at| key(at).id()).collect();
-    let rules = Rules { sequencers: accounts[..12].to_vec(), turn_ms: 1, fee: Amount::ONE_SAT };
+    let rules = Rules {
+        sequencers: accounts[..12].to_vec(),
+        turn_ms: 1,
+        fee: Amount::ONE_SAT,
+        devnet: true,
+    };
     let genesis = Genesis::funded(rules, accounts.iter().map(|&id| (id, Amount::ONE_BTC)));
     fs::write(folder.join("genesis"), codec::encode(&genesis))?;
 

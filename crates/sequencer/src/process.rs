@@ -101,7 +101,6 @@ pub fn run(
 }
 
 fn open(config: &Config) -> anyhow::Result<Setup> {
-    let secret = Secret::load(&config.key_file)?;
     let read = || anyhow::Ok(codec::decode::<Genesis>(&std::fs::read(&config.genesis_file)?)?);
     let genesis =
         read().with_context(|| format!("can't read {}", config.genesis_file.display()))?;
@@ -109,6 +108,7 @@ fn open(config: &Config) -> anyhow::Result<Setup> {
     let options = Options { flush: Flush::Lazily, ..Options::default() };
     let replica = Replica::open(&config.data_dir.join("replica"), &genesis, options)
         .with_context(|| format!("can't open the replica in {}", config.data_dir.display()))?;
+    let secret = Secret::unlock(&config.key_file, replica.network().devnet)?;
     let (monitor, data_dir) = (Monitor::new("sequencer"), config.data_dir.clone());
     Ok(Setup { secret, replica, monitor, tuning: config.tuning, data_dir })
 }

@@ -82,7 +82,12 @@ pub(crate) fn found(scenario: &Scenario) -> anyhow::Result<Founded> {
         state.graphs.insert(*id, Arc::new(state.lot_graph(lot)?.sign_alone(&joint)?));
     }
     let sequencers = scenario.seats().into_iter().take(scenario.sequencers.into()).map(account);
-    let rules = Rules { sequencers: sequencers.collect(), turn_ms: 1, fee: Amount::from_sat(10) };
+    let rules = Rules {
+        sequencers: sequencers.collect(),
+        turn_ms: 1,
+        fee: Amount::from_sat(10),
+        devnet: true,
+    };
     let state = Genesis::new(rules, &state).state()?;
     Ok(Founded { cast, keelchain, state, purses })
 }

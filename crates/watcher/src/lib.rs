@@ -36,8 +36,9 @@ pub async fn run(config: Config, shutdown: Shutdown) -> anyhow::Result<()> {
     let unusable = || format!("can't use the network file {}", config.network_file.display());
     let network = std::fs::read(&config.network_file).with_context(unusable)?;
     let network: config::NetworkFile = serde_json::from_slice(&network).with_context(unusable)?;
+    let secret = Secret::unlock(&config.key_file, network.network.devnet)?;
     let quay = quay_client::Client::new(network.network, &config.quay_urls)?;
-    let key = AccountKey::from_seed(Secret::load(&config.key_file)?.derive(KEY_PURPOSE));
+    let key = AccountKey::from_seed(secret.derive(KEY_PURPOSE));
     let monitor = Monitor::new("watcher");
     let watcher = Watcher {
         keelchain: keel_client::Client::new(&config.keelchain_url),

@@ -45,7 +45,7 @@ pub async fn found(folder: &TempDir, sequencers: usize, veto_operators: u16) -> 
 }
 
 pub fn secret(bridge: &Bridge, node: NodeId) -> Secret {
-    Secret::load(&bridge.cluster.folder_of(node).join(KEY_FILE)).unwrap()
+    Secret::unlock(&bridge.cluster.folder_of(node).join(KEY_FILE), true).unwrap()
 }
 
 pub fn open_replica(bridge: &Bridge, name: &str, options: &Options) -> Replica {

@@ -68,7 +68,7 @@ pub fn node_files() -> Target {
             2 => drop(relay::Config::load(&config())),
             3 => drop(sequencer::Config::load(&config())),
             4 => drop(watcher::Config::load(&config())),
-            5 => drop(node::Secret::load(&file(tape.bytes(&[b'a'; 64])))),
+            5 => drop(node::Secret::unlock(&file(tape.bytes(&[b'a'; 64])), true)),
             6 => drop(WalletFile::load(&file(tape.json_text(&wallet, &wallet)))),
             7 => drop(Public::load(&file(tape.json_text(&public, &public)))),
             8 => drop(codec::decode::<Genesis>(&tape.bytes(&genesis)).map(|it| it.state())),

@@ -135,7 +135,7 @@ impl<'a> Layout<'a> {
         };
         self.cluster.add(id, self.api[&id], secret, &config)?;
         let veto_key_file = self.cluster.folder_of(id).join(VETO_KEY_FILE);
-        Ok(veto.map_or(Ok(()), |veto| veto.save(&veto_key_file))?)
+        Ok(veto.map_or(Ok(()), |veto| veto.save_as_test_key(&veto_key_file))?)
     }
 
     fn add_watcher(&self, id: NodeId, mirror_one_in: NonZeroU32) -> anyhow::Result<()> {

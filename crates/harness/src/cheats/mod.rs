@@ -15,7 +15,8 @@ mod watcher;
 
 use std::path::PathBuf;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
+use node::Secret;
 pub use plot::{Order, Plot};
 pub use tally::attempts;
 
@@ -44,6 +45,11 @@ impl Corruptible {
     /// Runs the node until SIGINT or SIGTERM.
     pub fn main(self) -> anyhow::Result<()> {
         let folder = self.config.parent().context("the configuration is in no folder")?;
+        let config: toml::Table = toml::from_str(&std::fs::read_to_string(&self.config)?)?;
+        let key_file = config.get("key_file").and_then(|it| it.as_str()).unwrap_or_default();
+        // The node itself then refuses that key unless its network is a devnet.
+        let is_test_key = Secret::is_test_key(&folder.join(key_file));
+        ensure!(is_test_key, "a node cheats only with a test key, on a devnet");
         let me = Conspirator::join(folder, &self.role, self.index)?;
         match self.role.as_str() {
             SEQUENCER => sequencer::main(&self.config, me),

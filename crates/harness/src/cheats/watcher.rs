@@ -15,7 +15,8 @@ pub(super) fn main(config_file: &Path, me: Conspirator) -> anyhow::Result<()> {
     let config = Config::load(config_file)?;
     node::logs::init(&config.log)?;
     let public: Public = serde_json::from_slice(&std::fs::read(&config.network_file)?)?;
-    let key = AccountKey::from_seed(Secret::load(&config.key_file)?.derive(watcher::KEY_PURPOSE));
+    let key =
+        AccountKey::from_seed(Secret::unlock(&config.key_file, true)?.derive(watcher::KEY_PURPOSE));
     node::run(1, async |shutdown| {
         let quay = quay_client::Client::new(public.network, &config.quay_urls)?;
         let challenger = Challenger {

@@ -161,7 +161,7 @@ impl Cluster {
     ) -> anyhow::Result<()> {
         let folder = self.folder_of(id);
         std::fs::create_dir_all(folder.join(DATA_FOLDER))?;
-        secret.save(&folder.join(KEY_FILE))?;
+        secret.save_as_test_key(&folder.join(KEY_FILE))?;
         std::fs::write(folder.join(CONFIG_FILE), toml::to_string(config)?)?;
         self.adopt(id, http);
         self.depot.iter().for_each(|depot| depot.add(id, http));

@@ -35,7 +35,7 @@ impl Committee {
     /// The rules of a network that these sequencers run.
     pub fn rules(&self, turn_ms: u64, fee: Amount) -> Rules {
         let sequencers = self.0.iter().map(|secret| sequencer::account_key(secret).id()).collect();
-        Rules { sequencers, turn_ms, fee }
+        Rules { sequencers, turn_ms, fee, devnet: true }
     }
 }
 

@@ -88,7 +88,7 @@ fn secret(seat: usize) -> Secret {
 impl World {
     fn new(context: Context, mut state: State, sequencers: usize, turn_ms: u64) -> Self {
         let keys = (0..sequencers).map(|seat| sequencer::account_key(&secret(seat)).id());
-        let rules = Rules { sequencers: keys.collect(), turn_ms, fee: traffic::FEE };
+        let rules = Rules { sequencers: keys.collect(), turn_ms, fee: traffic::FEE, devnet: true };
         traffic::wallets().for_each(|key| state.credit(key.id(), Amount::ONE_BTC));
         let genesis = Genesis::new(rules, &state);
         let public = genesis.network();

@@ -156,7 +156,7 @@ impl World {
             state.graphs.insert(*id, Arc::new(signatures.unwrap()));
         }
         let sequencers = (0..4).map(|index| By::Sequencer(index).key().id()).collect();
-        let rules = Rules { sequencers, turn_ms: 100, fee: Amount::from_sat(10) };
+        let rules = Rules { sequencers, turn_ms: 100, fee: Amount::from_sat(10), devnet: true };
         let genesis = Genesis::new(rules, &state);
         let state = genesis.state().unwrap();
         let view = View::starting_at(state.first_needed_block());

@@ -71,8 +71,8 @@ pub struct Node {
 impl Node {
     /// Opens the disk, finds the operator's seat and starts following Quay and Keelchain.
     pub fn start(config: Config, shutdown: Shutdown) -> anyhow::Result<Self> {
-        let secret = Secret::load(&config.key_file)?;
         let replica = relay::open_replica(&config.genesis_file, &config.data_dir, &config.replica)?;
+        let secret = Secret::unlock(&config.key_file, replica.network().devnet)?;
         let head = replica.head();
         let state = head.state();
         anyhow::ensure!(state.has_bridge(), "the genesis has no bridge");
@@ -180,7 +180,7 @@ fn veto_key(config: &Config, state: &ledger::State) -> anyhow::Result<Option<sig
         return Ok(None);
     };
     let file = config.veto_key_file.as_ref().context("the veto is on, so set `veto_key_file`")?;
-    let keypair = cosigner::keypair(&Secret::load(file)?);
+    let keypair = cosigner::keypair(&Secret::unlock(file, state.rules().devnet)?);
     let is_shared = keypair.x_only_public_key().0 == shared;
     anyhow::ensure!(is_shared, "{} is not this genesis' veto key", file.display());
     Ok(Some(keypair))

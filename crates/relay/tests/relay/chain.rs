@@ -38,7 +38,7 @@ impl Chain {
     pub fn keeping(history_bytes: u64) -> Arc<Self> {
         let sequencers = SEEDS.map(|seed| AccountKey::from_seed(seed).id()).to_vec();
         let genesis = Genesis::funded(
-            Rules { sequencers, turn_ms: 100, fee: FEE },
+            Rules { sequencers, turn_ms: 100, fee: FEE, devnet: true },
             [(payer().id(), Amount::ONE_BTC)],
         );
         let options = Options {

@@ -35,7 +35,8 @@ impl Chain {
         let sequencers = SEQUENCER_SEEDS.map(|seed| AccountKey::from_seed(seed).id()).to_vec();
         let others = (0..accounts).map(|number| (account(number), Amount::from_sat(10)));
         let balances = others.chain([(payer.id(), Amount::ONE_BTC)]);
-        let genesis = Genesis::funded(Rules { sequencers, turn_ms: 100, fee: FEE }, balances);
+        let genesis =
+            Genesis::funded(Rules { sequencers, turn_ms: 100, fee: FEE, devnet: true }, balances);
         let leader = in_memory(&genesis, Options::default());
         Self { payer: Signer::new(payer, leader.network().id, 0), genesis, leader }
     }

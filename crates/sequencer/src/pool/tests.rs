@@ -16,7 +16,7 @@ fn transfer(wallet: u8, nonce: u64, units: u64) -> Request {
 
 fn state_funding(wallets: &[u8], balance: Amount) -> State {
     let id = |wallet| AccountKey::from_seed([wallet; 32]).id();
-    let rules = Rules { sequencers: vec![id(0)], turn_ms: 100, fee: FEE };
+    let rules = Rules { sequencers: vec![id(0)], turn_ms: 100, fee: FEE, devnet: true };
     Genesis::funded(rules, wallets.iter().map(|&wallet| (id(wallet), balance))).state().unwrap()
 }
 

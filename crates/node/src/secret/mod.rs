@@ -1,0 +1,132 @@
+//! The one secret that a node must never lose.
+//!
+//! A key file is an [age](https://age-encryption.org) file under a passphrase, so `age -d` can read
+//! a backup without this program. One that holds its secret in the clear is a *test key*, which
+//! only a devnet accepts.
+
+mod passphrase;
+
+use std::fmt;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+pub use passphrase::Passphrase;
+use zeroize::Zeroizing;
+
+const AGE_HEADER: &[u8] = b"-----BEGIN AGE ENCRYPTED FILE-----";
+/// Each guess at the passphrase costs 256 MiB and about a second. It is fixed, and not timed on the
+/// spot, so that a file made on a fast machine opens on a slow one.
+const SCRYPT_LOG_N: u8 = 18;
+/// What `age -p` may choose on a very fast machine.
+const SCRYPT_LOG_N_MAX: u8 = 22;
+
+/// 32 random bytes from which a node derives all of its keys, so that one backup restores them all.
+#[derive(Clone)]
+pub struct Secret(Zeroizing<[u8; 32]>);
+
+/// Why a key file can't be read or written.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message describes it")]
+pub enum SecretError {
+    #[error("can't use the key file {0}: {1}")]
+    Io(PathBuf, std::io::Error),
+    #[error("{} is not a key file", .0.display())]
+    Malformed(PathBuf),
+    #[error("{} is an unencrypted test key, which only a devnet accepts; make a key with `ferry keys new`", .0.display())]
+    TestKey(PathBuf),
+    #[error("can't open the key file {}: the passphrase is wrong, or the file is damaged", .0.display())]
+    Locked(PathBuf),
+    #[error("no passphrase: {0}")]
+    NoPassphrase(String),
+}
+
+impl Secret {
+    /// Draws a secret from the operating system.
+    pub fn generate() -> Self {
+        let mut bytes = Zeroizing::new([0; 32]);
+        getrandom::fill(bytes.as_mut()).expect("the operating system has a source of randomness");
+        Self(bytes)
+    }
+
+    /// Wraps given bytes, for networks that must be the same on every run.
+    pub fn from_bytes(bytes: [u8; 32]) -> Self {
+        Self(Zeroizing::new(bytes))
+    }
+
+    /// Reads a key file, [finding](Passphrase::find) its passphrase if it has one.
+    pub fn unlock(path: &Path, is_devnet: bool) -> Result<Self, SecretError> {
+        let file = read(path)?;
+        if file.starts_with(AGE_HEADER) {
+            return Self::decrypt(path, &Passphrase::find(path)?);
+        }
+        let secret = Self::parse(path, &file)?;
+        if is_devnet { Ok(secret) } else { Err(SecretError::TestKey(path.into())) }
+    }
+
+    /// Whether `path` holds a secret in the clear.
+    pub fn is_test_key(path: &Path) -> bool {
+        read(path).is_ok_and(|file| Self::parse(path, &file).is_ok())
+    }
+
+    /// Reads an encrypted key file.
+    pub fn decrypt(path: &Path, passphrase: &Passphrase) -> Result<Self, SecretError> {
+        let mut identity = age::scrypt::Identity::new(passphrase.0.clone());
+        identity.set_max_work_factor(SCRYPT_LOG_N_MAX);
+        let text = age::decrypt(&identity, &read(path)?);
+        Self::parse(path, &Zeroizing::new(text.map_err(|_| SecretError::Locked(path.into()))?))
+    }
+
+    /// Writes an encrypted key file. An existing file is never replaced: it may be the only copy of
+    /// another key.
+    pub fn save(&self, path: &Path, passphrase: &Passphrase) -> Result<(), SecretError> {
+        let mut recipient = age::scrypt::Recipient::new(passphrase.0.clone());
+        recipient.set_work_factor(SCRYPT_LOG_N);
+        let armored = age::encrypt_and_armor(&recipient, self.text().as_bytes());
+        create(path, armored.expect("it is encrypted in memory, to one recipient").as_bytes())
+    }
+
+    /// As [`Secret::save`], but in the clear.
+    pub fn save_as_test_key(&self, path: &Path) -> Result<(), SecretError> {
+        create(path, self.text().as_bytes())
+    }
+
+    /// The seed of the key for one `purpose`, such as `"quay account"`. Seeds for different
+    /// purposes reveal nothing about each other.
+    pub fn derive(&self, purpose: &str) -> [u8; 32] {
+        blake3::derive_key(&format!("ferrybridge key: {purpose}"), self.0.as_ref())
+    }
+
+    fn text(&self) -> Zeroizing<String> {
+        Zeroizing::new(hex::encode(self.0.as_ref()))
+    }
+
+    fn parse(path: &Path, text: &[u8]) -> Result<Self, SecretError> {
+        let mut bytes = Zeroizing::new([0; 32]);
+        hex::decode_to_slice(text.trim_ascii(), bytes.as_mut())
+            .map_err(|_| SecretError::Malformed(path.into()))?;
+        Ok(Self(bytes))
+    }
+}
+
+impl fmt::Debug for Secret {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("Secret(hidden)")
+    }
+}
+
+fn read(path: &Path) -> Result<Zeroizing<Vec<u8>>, SecretError> {
+    std::fs::read(path).map(Zeroizing::new).map_err(|error| SecretError::Io(path.into(), error))
+}
+
+/// The file appears whole or not at all, and only its owner can read it.
+fn create(path: &Path, contents: &[u8]) -> Result<(), SecretError> {
+    let folder = path.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(Path::new("."));
+    let write = || {
+        let mut file = tempfile::NamedTempFile::new_in(folder)?;
+        file.write_all(contents)?;
+        file.as_file().sync_all()?;
+        file.persist_noclobber(path)?;
+        std::fs::File::open(folder)?.sync_all()
+    };
+    write().map_err(|error| SecretError::Io(path.into(), error))
+}

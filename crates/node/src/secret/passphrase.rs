@@ -1,0 +1,61 @@
+//! Where a key file's passphrase comes from. It is never an argument or a variable's value, since
+//! those show in process lists and logs.
+
+use std::io::IsTerminal;
+use std::path::{Path, PathBuf};
+
+use age::secrecy::{ExposeSecret, SecretString};
+use zeroize::Zeroizing;
+
+use super::SecretError;
+
+const FILE_VARIABLE: &str = "FERRY_PASSPHRASE_FILE";
+const CHARACTERS_MIN: usize = 12;
+
+/// What a key file is encrypted under.
+pub struct Passphrase(pub(super) SecretString);
+
+impl Passphrase {
+    /// Reads the file that `FERRY_PASSPHRASE_FILE` names, or else asks on the terminal.
+    pub fn find(key_file: &Path) -> Result<Self, SecretError> {
+        match named_file() {
+            Some(file) => Self::read(&file),
+            None => Self::ask(&format!("Passphrase for {}: ", key_file.display())),
+        }
+    }
+
+    /// As [`Passphrase::find`], for a new key file: it asks twice, and refuses a short one.
+    pub fn choose(key_file: &Path) -> Result<Self, SecretError> {
+        let passphrase = Self::find(key_file)?;
+        let text = passphrase.0.expose_secret();
+        if text.chars().count() < CHARACTERS_MIN {
+            let reason = format!("it must have at least {CHARACTERS_MIN} characters");
+            return Err(SecretError::NoPassphrase(reason));
+        }
+        if named_file().is_none() && Self::ask("The same again: ")?.0.expose_secret() != text {
+            return Err(SecretError::NoPassphrase("the two differ".to_owned()));
+        }
+        Ok(passphrase)
+    }
+
+    /// The first line of a file.
+    pub fn read(file: &Path) -> Result<Self, SecretError> {
+        let text = std::fs::read_to_string(file).map(Zeroizing::new).map_err(|error| {
+            SecretError::NoPassphrase(format!("can't read {}: {error}", file.display()))
+        })?;
+        Ok(Self(text.lines().next().unwrap_or_default().into()))
+    }
+
+    fn ask(prompt: &str) -> Result<Self, SecretError> {
+        if !std::io::stdin().is_terminal() {
+            let reason = format!("there is no terminal to ask on, so set {FILE_VARIABLE}");
+            return Err(SecretError::NoPassphrase(reason));
+        }
+        let typed = rpassword::prompt_password(prompt);
+        Ok(Self(typed.map_err(|error| SecretError::NoPassphrase(error.to_string()))?.into()))
+    }
+}
+
+fn named_file() -> Option<PathBuf> {
+    std::env::var_os(FILE_VARIABLE).map(PathBuf::from)
+}
