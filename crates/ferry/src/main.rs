@@ -35,6 +35,9 @@ enum Cli {
     /// Make, check and copy a node's encrypted key file.
     #[command(subcommand)]
     Keys(keys::Command),
+    /// Found a bridge among parties who each keep their own keys.
+    #[command(subcommand)]
+    Ceremony(ceremony::cli::Command),
     Bench(harness::bench::Bench),
     Host(harness::cluster::Host),
     /// Check the five promises against the record of a run. Exits 1 if one broke or work is
@@ -74,6 +77,7 @@ fn run(command: Cli) -> anyhow::Result<ExitCode> {
             tokio::runtime::Runtime::new()?.block_on(wallet::cli::run(arguments))
         }
         Cli::Keys(command) => keys::run(command),
+        Cli::Ceremony(step) => tokio::runtime::Runtime::new()?.block_on(ceremony::cli::run(step)),
         Cli::Bench(bench) => return Ok(bench.main()),
         Cli::Audit(arguments) => return audit::run(&arguments),
         Cli::Host(host) => host.main(),

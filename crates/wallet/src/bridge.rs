@@ -1,9 +1,9 @@
 //! A client of both ledgers.
 
-use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
-use bitcoin::{Amount, Transaction, TxOut};
-use graph::{Coin, Payment, Roster, RosterId};
+use bitcoin::{Transaction, TxOut};
+use graph::{Coin, Roster, RosterId};
 use ledger::{
     Key, Outcome, Request,
     bridge::{Keelchain, Settings, Sitting},
@@ -12,7 +12,7 @@ use ledger::{
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
-use crate::{Error, Keys, Public};
+use crate::{Error, Keys, Public, paying};
 
 /// Clones share their connections and what they have learned.
 #[derive(Clone)]
@@ -96,32 +96,14 @@ impl Bridge {
 
     /// The user's confirmed Keelchain coins that no waiting transaction spends, largest first.
     pub async fn coins(&self, keys: &Keys) -> Result<Vec<Coin>, Error> {
-        let found = self.keelchain.scan(&[keys.script()]).await?.unspents;
-        let outpoints: Vec<_> = found.iter().map(|unspent| unspent.outpoint).collect();
-        let spenders = self.keelchain.spenders(&outpoints).await?;
-        let free = found.iter().zip(spenders).filter(|(_, spender)| spender.is_none());
-        let mut coins: Vec<_> =
-            free.map(|(it, _)| Coin { outpoint: it.outpoint, value: it.output.value }).collect();
-        coins.sort_by_key(|coin| Reverse(coin.value));
-        Ok(coins)
+        paying::coins(&self.keelchain, keys).await
     }
 
     /// Makes and sends an ordinary payment, as output 0, at the going fee rate.
     pub async fn pay(&self, keys: &Keys, output: TxOut) -> Result<Transaction, Error> {
-        let (coins, fee_rate) = (self.coins(keys).await?, self.keelchain.fee_rate().await?);
-        for count in 1..=coins.len() {
-            let (funding, outputs) = (coins[..count].to_vec(), vec![output.clone()]);
-            match (Payment { funding, outputs, fee_rate }).draft(&keys.output()) {
-                Err(graph::Error::InsufficientFunds { .. }) => {}
-                draft => {
-                    let payment = draft?.sign(&keys.keelchain)?.finish()?;
-                    self.keelchain.send(&payment).await?;
-                    return Ok(payment);
-                }
-            }
-        }
-        let held: Amount = coins.iter().map(|coin| coin.value).sum();
-        Err(Error::TooFewCoins { held, needed: output.value })
+        let payment = paying::payment(&self.keelchain, keys, vec![output]).await?;
+        self.keelchain.send(&payment).await?;
+        Ok(payment)
     }
 
     pub(crate) async fn row<V: DeserializeOwned>(

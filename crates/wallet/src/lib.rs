@@ -9,6 +9,7 @@ pub mod cli;
 mod deposits;
 mod error;
 mod keys;
+mod paying;
 mod public;
 mod withdrawals;
 
@@ -16,5 +17,6 @@ pub use bridge::Bridge;
 pub use deposits::{DepositAddress, DepositProgress};
 pub use error::Error;
 pub use keys::Keys;
+pub use paying::payment;
 pub use public::Public;
 pub use withdrawals::WithdrawalProgress;

@@ -1,13 +1,10 @@
 //! The size and settings of a bridge that is yet to be founded.
 
-use anyhow::{Context, bail, ensure};
 use bitcoin::Amount;
+use ceremony::Override;
 use keelchain::Spacing;
 use ledger::bridge::Settings;
 use params::Params;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
-use serde_json::Value;
 
 /// A turn is to a block as 30 seconds are to 10 minutes.
 const TURNS_A_BLOCK: u64 = 20;
@@ -45,23 +42,6 @@ pub struct Blueprint {
     pub inflow: Amount,
 }
 
-/// A change to a [`Blueprint`] from the command line, such as `deposits_per_sweep=250`.
-#[derive(Debug, Clone, PartialEq)]
-pub struct Override {
-    key: String,
-    value: Value,
-}
-
-impl std::str::FromStr for Override {
-    type Err = anyhow::Error;
-
-    fn from_str(text: &str) -> anyhow::Result<Self> {
-        let (key, value) = text.split_once('=').context("it must look like KEY=VALUE")?;
-        let value = serde_json::from_str(&value.replace('_', ""));
-        Ok(Self { key: key.to_owned(), value: value.context("the value must be a number")? })
-    }
-}
-
 impl Blueprint {
     /// A bridge with the tests' timeouts, a thousand wallets and a few lots.
     pub fn new(sequencers: usize, operators: usize, watchers: usize, block_ms: u64) -> Self {
@@ -87,28 +67,8 @@ impl Blueprint {
         }
     }
 
-    /// Sets `lanes`, or fields of [`Params`] and [`Settings`] by their names. Amounts are in units.
-    /// The settings start from the defaults that follow from the changed timeouts and lot size.
+    /// Changes the settings and the number of lanes.
     pub fn set(&mut self, overrides: &[Override]) -> anyhow::Result<()> {
-        let mut left = overrides.to_vec();
-        let params = patch(&self.settings.params, &mut left)?;
-        self.settings = patch(&Settings::new(params), &mut left)?;
-        for Override { key, value } in left {
-            if key != "lanes" {
-                bail!("`{key}` is not `lanes` or one of the bridge's settings");
-            }
-            self.lanes = serde_json::from_value(value).context("`lanes` must be a count")?;
-        }
-        ensure!(self.lanes >= 2, "`lanes` must be at least 2: the first is the harbour's");
-        Ok(self.settings.params.validate()?)
+        Override::apply(overrides, &mut self.settings, &mut self.lanes)
     }
-}
-
-/// Applies the overrides that name a field of `old`, and leaves the others in the list.
-fn patch<T: Serialize + DeserializeOwned>(old: &T, list: &mut Vec<Override>) -> anyhow::Result<T> {
-    let mut fields = serde_json::to_value(old)?;
-    list.retain(|Override { key, value }| {
-        fields.get_mut(key).map(|field| *field = value.clone()).is_none()
-    });
-    serde_json::from_value(fields).context("a setting can't have that value")
 }

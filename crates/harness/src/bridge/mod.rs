@@ -13,7 +13,8 @@ use std::time::Duration;
 
 use anyhow::Context as _;
 use bitcoin::TxOut;
-pub use blueprint::{Blueprint, Override};
+pub use blueprint::Blueprint;
+pub use ceremony::Override;
 use endowment::Endowment;
 use genesis::Makings;
 use graph::{Coin, Context};

@@ -1,0 +1,38 @@
+//! The ceremony's public files.
+
+use std::io::Write;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub(super) fn read<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
+    let read = || anyhow::Ok(serde_json::from_slice(&std::fs::read(path)?)?);
+    read().with_context(|| format!("can't read {}", path.display()))
+}
+
+pub(super) fn write_json(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
+    write(path, &serde_json::to_vec_pretty(value)?)
+}
+
+/// A step may be run again, but never replaces a file with something else.
+pub(super) fn write(path: &Path, contents: &[u8]) -> anyhow::Result<()> {
+    if let Ok(old) = std::fs::read(path) {
+        ensure!(old == contents, "{} exists and differs; move it away first", path.display());
+        return Ok(());
+    }
+    let write = || {
+        let path = std::path::absolute(path)?;
+        let folder = path.parent().context("it is in no folder")?;
+        std::fs::create_dir_all(folder)?;
+        let mut file = tempfile::NamedTempFile::new_in(folder)?;
+        file.write_all(contents)?;
+        file.as_file().set_permissions(PermissionsExt::from_mode(0o644))?;
+        file.as_file().sync_all()?;
+        file.persist_noclobber(&path)?;
+        anyhow::Ok(std::fs::File::open(folder)?.sync_all()?)
+    };
+    write().with_context(|| format!("can't write {}", path.display()))
+}

@@ -1,0 +1,38 @@
+//! Ordinary payments on Keelchain, which need no bridge.
+
+use std::cmp::Reverse;
+
+use bitcoin::{Transaction, TxOut};
+use graph::{Coin, Payment};
+use keel_client::Client;
+
+use crate::{Error, Keys};
+
+pub(crate) async fn coins(keelchain: &Client, keys: &Keys) -> Result<Vec<Coin>, Error> {
+    let found = keelchain.scan(&[keys.script()]).await?.unspents;
+    let outpoints: Vec<_> = found.iter().map(|unspent| unspent.outpoint).collect();
+    let spenders = keelchain.spenders(&outpoints).await?;
+    let free = found.iter().zip(spenders).filter(|(_, spender)| spender.is_none());
+    let mut coins: Vec<_> =
+        free.map(|(it, _)| Coin { outpoint: it.outpoint, value: it.output.value }).collect();
+    coins.sort_by_key(|coin| Reverse(coin.value));
+    Ok(coins)
+}
+
+/// Signs a payment whose first outputs are `outputs`, at the going fee rate, and doesn't send it.
+pub async fn payment(
+    keelchain: &Client,
+    keys: &Keys,
+    outputs: Vec<TxOut>,
+) -> Result<Transaction, Error> {
+    let (coins, fee_rate) = (coins(keelchain, keys).await?, keelchain.fee_rate().await?);
+    for count in 1..=coins.len() {
+        let (funding, outputs) = (coins[..count].to_vec(), outputs.clone());
+        match (Payment { funding, outputs, fee_rate }).draft(&keys.output()) {
+            Err(graph::Error::InsufficientFunds { .. }) => {}
+            draft => return Ok(draft?.sign(&keys.keelchain)?.finish()?),
+        }
+    }
+    let held = coins.iter().map(|coin| coin.value).sum();
+    Err(Error::TooFewCoins { held, needed: outputs.iter().map(|output| output.value).sum() })
+}
