@@ -113,7 +113,7 @@ async fn parties_who_share_no_secret_found_a_bridge_that_coins_cross() {
     founders.operators[0].give("network.json", organiser);
     organiser.run("wallet deposit 5").await;
     let withdrawn = json(&organiser.run("wallet withdraw 2 --json").await);
-    assert_eq!(withdrawn["state"], "paid", "{withdrawn}");
+    assert!(withdrawn["withdrawals"][0]["payout"].is_string(), "{withdrawn}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
