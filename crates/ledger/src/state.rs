@@ -95,6 +95,8 @@ tables! {
     27 allotments: OutPoint => Arc<[Allotment]>,
     /// Seeds that were handed out and came back unused, by claimant and size.
     28 returned_seeds: (Claimant, Amount, Seed) => (),
+    /// How many seeds of each size the operators have been asked to hold.
+    29 seed_notices: Amount => Notices,
 
     /// Open deposit addresses.
     30 addresses: AddressId => Address,
@@ -106,8 +108,9 @@ tables! {
     33 unscanned: OutputKey => (); by u64::MAX,
     /// Deposits under way, and recent ones.
     34 deposits: OutPoint => Deposit,
-    /// Deposits that may need a plan, oldest first.
-    35 unplanned: (Height, OutPoint) => (); by 1,
+    /// Deposits that may need a plan, oldest first, each with the last block that it sat out for
+    /// want of seeds.
+    35 unplanned: (Height, OutPoint) => Option<Height>; by 1,
     /// Every plan whose Sweep could still be buried.
     36 plans: PlanId => Arc<Plan>,
     /// The plans that Quay is counting on.

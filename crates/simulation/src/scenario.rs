@@ -97,6 +97,9 @@ impl Scenario {
         if dice.u8(0..4) == 0 {
             scenario.draw_cheats(dice, true);
         }
+        if dice.u8(0..6) == 0 {
+            scenario.draw_burst(dice);
+        }
         scenario
     }
 
@@ -157,6 +160,19 @@ impl Scenario {
             settings,
             stormy_blocks,
             deposits,
+        }
+    }
+
+    /// A deposit of more lots than an operator has seeds for, while the cheats run stocks down.
+    fn draw_burst(&mut self, dice: &mut Rng) {
+        (self.spare_seeds, self.settings.seed_stock_min) = (3, dice.u32(1..=4));
+        let lot_max = self.settings.params.lot_max;
+        let deposit = draw_deposit(dice, lot_max, 0..self.stormy_blocks * TICKS_PER_BLOCK);
+        self.deposits.push(Deposit { value: lot_max * dice.u64(6..=20), ..deposit });
+        let operators = self.cheats.iter_mut().filter(|it| matches!(it.0, Member::Operator(_)));
+        for (_, cheats) in operators {
+            cheats.extend([pick(dice, &[Cheat::ImagineSeeds, Cheat::StockNoSeeds])]);
+            cheats.extend(dice.bool().then_some(Cheat::DrainBatons));
         }
     }
 

@@ -19,7 +19,7 @@ pub struct Payout {
     pub receipt_value: Amount,
     /// Confirmed coins of the operator's wallet.
     pub funding: Vec<Coin>,
-    /// The batch.
+    /// The batch. With none, the Payout only refills the baton.
     pub users: Vec<TxOut>,
     /// The fee rate.
     pub fee_rate: FeeRate,
@@ -35,9 +35,6 @@ impl Payout {
 
     /// The seal and the operator sign it.
     pub fn draft(&self, context: &Context) -> Result<Draft, Error> {
-        if self.users.is_empty() {
-            return Err(Error::Empty("user"));
-        }
         let (operator, baton) = (context.operator(self.operator)?, context.baton());
         let mut inputs = vec![baton.spend(self.baton)];
         inputs.extend(operator.wallet.spend_all(&self.funding));

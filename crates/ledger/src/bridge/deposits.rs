@@ -104,8 +104,14 @@ impl Step<'_> {
     pub(super) fn queue_deposit(&mut self, outpoint: OutPoint) {
         let deposit = self.deposits.get(&outpoint).filter(|it| self.needs_plan(&outpoint, it));
         if let Some(mined) = deposit.and_then(|deposit| deposit.mined) {
-            self.unplanned.insert((mined, outpoint), ());
+            self.unplanned.insert((mined, outpoint), None);
         }
+    }
+
+    /// Leaves a queued deposit out of every pool until the next Keelchain block.
+    pub(super) fn hold_deposit(&mut self, outpoint: OutPoint) {
+        let (mined, tip) = (self.deposits.get(&outpoint).and_then(|it| it.mined), self.tip());
+        self.unplanned.update(&(mined.unwrap_or_default(), outpoint), |held| *held = Some(tip));
     }
 
     pub(super) fn bury_deposit_spend(&mut self, outpoint: OutPoint, by: Mined) {

@@ -173,7 +173,11 @@ impl Step<'_> {
     /// Returns whether the tip moved.
     pub(crate) fn learn(&mut self, facts: &Facts) -> bool {
         let new_tip = facts.tip != self.keelchain().tip;
+        let is_higher = facts.tip.height > self.tip();
         self.keelchain.update(&(), |it| (it.tip, it.buried) = (facts.tip, facts.buried));
+        if is_higher {
+            self.give_notice();
+        }
         for key in self.keys_to_scan() {
             self.unscanned.remove(&key);
         }

@@ -23,6 +23,12 @@ const USER_BYTES: usize = 43;
 /// Kept for harbour payouts, which must get through when every other lane is stuck.
 pub(super) const HARBOUR_LANE: LaneId = LaneId(0);
 
+/// A lane takes withdrawals only while its baton holds this share of a full one, so that it can pay
+/// for their Void. A withdrawal that is still queued needs no Void to be reclaimed.
+const FULL_PER_READY_BATON: u64 = 2;
+/// A reorg could undo a refill, so the buried baton must hold this share: some 70 ordinary Voids.
+const FULL_PER_BURIED_BATON: u64 = 16;
+
 /// A chain of batons.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lane {
@@ -32,7 +38,7 @@ pub struct Lane {
     pub batches: Vec<BatchId>,
 }
 
-/// Withdrawals that are paid together.
+/// Withdrawals that are paid together. A batch of none asks an operator to refill its lane's baton.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Batch {
     /// Its lane.
@@ -74,16 +80,33 @@ impl State {
     /// while an earlier batch of its lane is not mined.
     pub fn baton_for(&self, id: BatchId) -> Option<Coin> {
         let lane = self.lanes.get(&self.batches.get(&id)?.lane)?;
-        let mut earlier = lane.batches.iter().take_while(|batch| **batch != id);
-        earlier.try_fold(lane.baton, |_, batch| {
+        self.baton_after(lane, lane.batches.iter().take_while(|batch| **batch != id))
+    }
+
+    /// Whether a lane can take a batch: v3 allows it one unmined payout.
+    pub(super) fn is_free(&self, lane: &Lane) -> bool {
+        lane.baton.value >= self.settings().baton_value / FULL_PER_BURIED_BATON
+            && self.last_baton(lane).is_some_and(|baton| !self.is_low(baton))
+    }
+
+    /// The baton that a lane's batches leave, once they are all mined.
+    fn last_baton(&self, lane: &Lane) -> Option<Coin> {
+        self.baton_after(lane, lane.batches.iter())
+    }
+
+    fn baton_after<'a>(
+        &self,
+        lane: &Lane,
+        mut batches: impl Iterator<Item = &'a BatchId>,
+    ) -> Option<Coin> {
+        batches.try_fold(lane.baton, |_, batch| {
             let mined = self.batches.get(batch)?.mined?;
             Some(self.attempts.get(&(*batch, mined.txid))?.next_baton)
         })
     }
 
-    /// Whether a lane can take a batch: v3 allows it one unmined payout.
-    pub(super) fn is_free(&self, lane: &Lane) -> bool {
-        lane.batches.iter().all(|id| self.batches.get(id).is_some_and(|it| it.mined.is_some()))
+    fn is_low(&self, baton: Coin) -> bool {
+        baton.value < self.settings().baton_value / FULL_PER_READY_BATON
     }
 
     /// The longest start of `candidates` that fits in one payout.
@@ -131,6 +154,15 @@ impl Step<'_> {
             let queued = self.queued.iter().map(|(id, _)| *id);
             let withdrawals = self.fill(queued, self.settings().batch_max, USER_BYTES_MAX);
             self.make_batch(lane, withdrawals, Vec::new());
+        }
+    }
+
+    /// Gives each lane whose baton is low an empty batch. Nobody waits in it, so it needs no Void.
+    pub(super) fn order_refills(&mut self) {
+        let is_low = |lane| self.last_baton(lane).is_some_and(|baton| self.is_low(baton));
+        let low = self.lanes.iter().filter(|(_, lane)| is_low(lane)).map(|(id, _)| *id);
+        for lane in low.collect::<Vec<_>>() {
+            self.make_batch(lane, Vec::new(), Vec::new());
         }
     }
 

@@ -10,7 +10,7 @@
 //! | `receipts`, `lots`, `releases`, `bonds` | an operator's credit, from its payout to its Take |
 //! | `reclaims`, `escapes` | the timeout paths |
 //! | `view`, `gathering`, `facts` | Keelchain |
-//! | `rosters`, `bench`, `seeds` | who signs, and who can claim |
+//! | `rosters`, `bench`, `seeds`, `notices` | who signs, and who can claim |
 //! | `approvals` | what a sequencer may seal |
 
 mod action;
@@ -27,6 +27,7 @@ mod gathering;
 mod history;
 mod lanes;
 mod lots;
+mod notices;
 mod numbers;
 mod payouts;
 mod planning;
@@ -56,6 +57,7 @@ pub use gathering::Unknown;
 pub use history::Record;
 pub use lanes::{Batch, Lane, Turn};
 pub use lots::{Lot, LotStatus};
+pub use notices::Notices;
 pub use numbers::{BatchId, Counters, LaneId, LotId, PlanId, TreeId, WithdrawalId};
 pub use payouts::{Attempt, FUNDING_COINS_MAX, Offer, Payer, Pledge};
 pub use plans::{Plan, Stage};

@@ -91,7 +91,10 @@ impl State {
             }
             Payer::Operator(operator, Offer { baton, funding, receipt_value, fee_rate }) => {
                 let lacking = self.settings().baton_value.checked_sub(baton.value);
-                let refill = fee_at(self.params().normal_fee_rate, REFILL_VBYTES);
+                let refill = match batch.withdrawals.is_empty() {
+                    true => Amount::MAX_MONEY,
+                    false => fee_at(self.params().normal_fee_rate, REFILL_VBYTES),
+                };
                 let next_baton_value = baton.value + refill.min(lacking.unwrap_or_default());
                 Payout {
                     operator,
@@ -218,6 +221,7 @@ impl Step<'_> {
         let Some(batch) = self.batches.remove(&id) else { return };
         match winner.payer {
             Payer::Nobody(_) => return self.void_batch(&batch),
+            Payer::Operator(..) if batch.withdrawals.is_empty() => {}
             Payer::Harbour(..) => self.settle_harbour_batch(&batch, by.txid),
             Payer::Operator(operator, offer) => {
                 let (receipt, amount) =

@@ -39,18 +39,21 @@ struct Pool {
 impl Step<'_> {
     /// Plans the oldest deposits first, and never waits for a Sweep to fill.
     pub(super) fn plan_sweeps(&mut self) {
-        let signing = self.plans_being_signed();
-        let room = (self.settings().signing_plans_max as usize).saturating_sub(signing);
-        if self.unplanned.is_empty() || room == 0 {
+        let (signing, most) = (self.plans_being_signed(), self.settings().signing_plans_max);
+        if self.unplanned.is_empty() || signing >= most as usize {
             return;
         }
         let mut from = (Height(0), OutPoint { vout: 0, ..OutPoint::null() });
-        for (coordinator, signers) in self.coordinators().iter().cycle().take(room) {
+        let coordinators = self.coordinators();
+        while self.plans_being_signed() < most as usize
+            && let Some((coordinator, signers)) =
+                coordinators.iter().cycle().nth(self.plans_being_signed() - signing)
+        {
             let pool = self.next_pool(signers, &mut from);
             if pool.deposits.is_empty() {
                 break;
             }
-            // A pool that can't be planned yet stays queued, and may be once seeds are added.
+            // A pool that can't be planned yet stays queued, and holds up no other.
             self.order_sweep(*coordinator, signers, pool);
         }
     }
@@ -77,7 +80,8 @@ impl Step<'_> {
         let value_max = self.params().lot_max * POOLED_LOTS_MAX;
         let deposits_max = self.settings().deposits_per_sweep as usize;
         let lots = |value: Amount| value.to_sat().div_ceil(self.params().lot_max.to_sat());
-        for (key @ (height, outpoint), _) in self.unplanned.range(*from..) {
+        let due = self.unplanned.range(*from..).filter(|(_, held)| **held != Some(self.tip()));
+        for (key @ (height, outpoint), _) in due {
             let deposit = self.deposits.get(outpoint).filter(|deposit| {
                 deposit.mined == Some(*height) && self.needs_plan(outpoint, deposit)
             });
@@ -130,6 +134,10 @@ impl Step<'_> {
             return self.order_sweep(coordinator, signers, rest);
         }
         sweep.lots = split(gross - fee_each * count, lot_max).collect();
+        if self.await_seeds(first, &sweep.lots) {
+            sweep.deposits.iter().for_each(|deposit| self.hold_deposit(deposit.coin.outpoint));
+            return None;
+        }
         self.has_claimant(signers, &sweep.lots).then_some(())?;
         let txid = sweep.txid(&*self.covenant(signers).ok()?);
 
@@ -212,10 +220,8 @@ impl State {
     fn has_claimant(&self, signers: &Signers, lots: &[Amount]) -> bool {
         let size = |value: &Amount| self.params().seed_size_for(*value);
         signers.operators.iter().any(|id| {
-            let left = |size| self.seeds_left(Claimant::Operator(*id), size);
-            let ends = [lots.first(), lots.last()];
-            ends.iter()
-                .all(|end| end.and_then(size).is_some_and(|it| left(it) >= lots.len() as u64))
+            let has = |size| self.has_seeds(Claimant::Operator(*id), size, lots.len() as u64);
+            [lots.first(), lots.last()].iter().all(|end| end.and_then(size).is_some_and(has))
         })
     }
 }

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use super::{BridgeRefusal, Lot, LotId, Step, TreeId};
 use crate::State;
 
-/// One tree in use and a few in reserve, for each size.
-const STOCKS_MAX: usize = 4;
+/// Room to meet a large notice with several trees, for each size.
+const STOCKS_MAX: usize = 32;
 /// Ten levels of branches, which every signer derives for every lot.
 const SEEDS_PER_TREE_MAX: u32 = 1 << 20;
 
@@ -44,9 +44,18 @@ pub struct Allotment {
 impl State {
     /// How many unused seeds of this size a claimant has.
     pub fn seeds_left(&self, claimant: Claimant, size: Amount) -> u64 {
+        self.fresh_seeds(claimant, size) + self.returned(claimant, size).count() as u64
+    }
+
+    /// Whether it has `count` of them. This doesn't count past that.
+    pub fn has_seeds(&self, claimant: Claimant, size: Amount, count: u64) -> bool {
+        let lacking = count.saturating_sub(self.fresh_seeds(claimant, size)) as usize;
+        self.returned(claimant, size).take(lacking).count() == lacking
+    }
+
+    fn fresh_seeds(&self, claimant: Claimant, size: Amount) -> u64 {
         let stocks = self.seed_stocks.get(&(claimant, size)).into_iter().flatten();
-        let fresh: u64 = stocks.map(|stock| u64::from(stock.left)).sum();
-        fresh + self.returned(claimant, size).count() as u64
+        stocks.map(|stock| u64::from(stock.left)).sum()
     }
 
     fn returned(&self, claimant: Claimant, size: Amount) -> impl Iterator<Item = Seed> {
@@ -98,6 +107,9 @@ impl State {
         let quay = (!params.veto_is_on()).then(|| (Claimant::Quay, params.quay_seed_size()));
         let wanted: Vec<_> = operators.chain(quay).collect();
         let earlier = spare.iter().position(|it| it.size == size).map(|at| spare.remove(at).seeds);
+        if earlier.is_none() {
+            self.note_seed_given(size);
+        }
         let seeds = wanted.into_iter().filter_map(|(claimant, size)| {
             let earlier = earlier.as_ref().and_then(|seeds| seeds.get(&claimant).copied());
             Some((claimant, earlier.or_else(|| self.take_seed(claimant, size))?))

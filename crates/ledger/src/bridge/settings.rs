@@ -40,6 +40,9 @@ pub struct Settings {
     pub history_blocks: u32,
     /// How many deposit addresses Quay watches. The one unused for longest makes room.
     pub addresses_max: u64,
+    /// The fewest seeds of each size that operators are asked to hold. Traffic that makes no more
+    /// lots than this in a notice period can start from nothing and never wait for seeds.
+    pub seed_stock_min: u32,
 }
 
 impl Settings {
@@ -56,6 +59,7 @@ impl Settings {
             baton_value: Amount::from_sat(5_000_000),
             history_blocks: 6 * u32::from(params.refund_blocks),
             addresses_max: 500_000,
+            seed_stock_min: 48,
             params,
         }
     }

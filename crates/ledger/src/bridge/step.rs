@@ -48,6 +48,7 @@ impl Step<'_> {
     pub(crate) fn close(&mut self, new_tip: bool) {
         if new_tip {
             self.forget_history();
+            self.order_refills();
             self.start_escapes();
             self.cut_harbour_batch();
         }

@@ -6,7 +6,7 @@ use bitcoin::{
     FeeRate, Network, OutPoint, Transaction, TxIn, Txid, absolute::LockTime,
     constants::genesis_block, hashes::Hash, transaction::Version,
 };
-use graph::{Claimant, OperatorId, SeedTree, output::DepositOutput};
+use graph::{Claimant, OperatorId, output::DepositOutput};
 use ledger::{
     MAX_BODY_BYTES,
     bridge::{BridgeAction, LotId, Mined, Subject, Watch},
@@ -218,22 +218,6 @@ fn a_deposit_that_is_never_swept_gives_its_seeds_back() {
     world.deposit([coins(100)]);
     (0..world.state.settings().history_blocks).for_each(|_| world.let_plans_lapse());
     assert_eq!(world.state.seeds_left(HONEST, size), before);
-}
-
-/// An open finding: Quay doesn't wait for an operator that is short of seeds.
-#[test]
-fn a_burst_larger_than_an_operators_stock_makes_lots_that_it_can_not_claim() {
-    let mut world = World::new();
-    world.open().unwrap();
-    let seed_size = world.state.params().seed_size_for(coins(500)).unwrap();
-    let (owner, root) = (Claimant::Operator(THIEF), OutPoint::null());
-    let imaginary = SeedTree { owner, root, seed_size, count: 1_000 };
-    world.ask(By::Operator(THIEF.0), BridgeAction::AddSeeds(imaginary)).unwrap();
-    let stock = world.state.seeds_left(HONEST, seed_size);
-    let [deposit] = world.deposit([coins(500 * (stock + 2))]);
-    world.sweep(deposit);
-    world.mine(6);
-    assert_eq!(world.state.lots.iter().filter(|(_, lot)| !lot.is_free_for(HONEST)).count(), 2);
 }
 
 /// A pool pays the highest rate that any of its deposits needs, which a small one may not afford.

@@ -3,6 +3,8 @@
 #![allow(clippy::unwrap_used, reason = "a test's helpers may panic too")]
 
 mod attacks;
+mod batons;
+mod bursts;
 mod claims;
 mod deposits;
 mod facts;

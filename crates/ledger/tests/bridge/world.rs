@@ -98,6 +98,7 @@ impl World {
         let (seats, cast) = (cast.operators.len() as u16, cast.without_sessions());
         let (context, mut keelchain) = (&cast.context, Ledger::new(keelchain::Rules::default()));
         let mut settings = Settings::new(context.params().clone());
+        settings.seed_stock_min = 8;
         adjust(&mut settings);
         let mut fund = |script: &bitcoin::Script, value| {
             let outpoint =

@@ -7,6 +7,7 @@ use ledger::bridge::{BatchId, BridgeAction};
 use params::Height;
 
 use super::{
+    Spending,
     fees::{LEISURELY, replacing},
     funds::{is_petty, petty_value},
     seeds,
@@ -22,6 +23,8 @@ const PETTY_PER_WORN: u64 = 4;
 const BATCH_PER_CRUMB: u64 = 8;
 const CRUMBS: std::ops::RangeInclusive<usize> = 8..=64;
 const OUTPUT_VBYTES: u64 = 43;
+/// Nobody raises a forgotten payment's fee, so new seeds wait for it no longer than this.
+const FORGOTTEN_BLOCKS: u32 = 2;
 
 /// Payments that are not buried yet. Their coins are kept out of Payouts until they are.
 #[derive(Debug, Default)]
@@ -31,6 +34,8 @@ pub(super) struct Chores {
     /// The first batch made since this operator started. An earlier run may have offered any coin
     /// for an earlier one, in a request that has yet to land.
     first_own_batch: Option<BatchId>,
+    /// Since when a payment of an earlier run's has been in the mempool.
+    forgotten_since: Option<Height>,
 }
 
 impl Chores {
@@ -40,7 +45,10 @@ impl Chores {
 
     pub(super) fn run(&mut self, turn: &mut Turn) -> Outcome {
         let (state, tip) = (turn.sight.state, turn.sight.tip());
-        let roots = seeds::restock(turn)?;
+        let mut roots = seeds::restock(turn)?;
+        if self.awaits_forgotten(turn) {
+            roots.clear();
+        }
         let next_batch = BatchId(state.counters.get(&()).map_or(0, |it| it.batches));
         let first_own = *self.first_own_batch.get_or_insert(next_batch);
         let is_busy = self.under_way.iter().any(|(it, _)| turn.wallet.has(&it.funding))
@@ -62,6 +70,19 @@ impl Chores {
         }
         self.under_way.retain(|(_, at)| tip.since(*at) <= state.params().burial_blocks.into());
         Ok(())
+    }
+
+    /// Whether a payment that an earlier run made may be about to buy the same seeds.
+    fn awaits_forgotten(&mut self, turn: &Turn) -> bool {
+        let is_forgotten = |coin: Coin| {
+            turn.funds.is_aside(&coin)
+                && matches!(turn.mempool.spendings.get(&coin.outpoint), Some(Spending::Waiting(_)))
+                && !self.under_way.iter().any(|(it, _)| it.funding.contains(&coin))
+        };
+        let tip = turn.sight.tip();
+        let is_waiting = turn.wallet.coins().any(is_forgotten);
+        self.forgotten_since = is_waiting.then(|| self.forgotten_since.unwrap_or(tip));
+        self.forgotten_since.is_some_and(|since| tip.since(since) < FORGOTTEN_BLOCKS)
     }
 }
 

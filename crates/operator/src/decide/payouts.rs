@@ -17,6 +17,7 @@ use params::{DUST_VALUE, Height, Params};
 use super::{
     Duty, OpenBatch, Rival, Sight, Spending,
     fees::{Ladder, rate_of, replacing, scale},
+    seeds,
     selection::Need,
     turn::{Outcome, Turn, report},
 };
@@ -250,7 +251,8 @@ fn make_offer(turn: &mut Turn, open: OpenBatch, vbytes: u64, fee_rate: FeeRate) 
     // A whole baton's worth is more than a Payout ever has to put back into one.
     let amount = open.batch.amount + DUST_VALUE + turn.sight.state.settings().baton_value;
     let need = Need { amount, vbytes, fee_rate, coins_max: FUNDING_COINS_MAX };
-    match turn.funds.for_payout(open.id).iter().find_map(|coins| need.select(coins)) {
+    let funding = turn.funds.for_payout(open.id).iter().find_map(|coins| need.select(coins));
+    match funding.filter(|funding| leaves_enough(turn, open, funding, amount)) {
         Some(funding) => {
             turn.request(BridgeAction::Pay {
                 batch: open.id,
@@ -259,6 +261,15 @@ fn make_offer(turn: &mut Turn, open: OpenBatch, vbytes: u64, fee_rate: FeeRate) 
         }
         None => turn.duties.extend(pass(turn.sight, turn.keys.id, open.id, open.batch)),
     }
+}
+
+/// Whether seeds can still be bought after `amount` is paid. A race that is begun is seen through.
+fn leaves_enough(turn: &Turn, open: OpenBatch, funding: &[Coin], amount: Amount) -> bool {
+    let others = turn.funds.idle().filter(|coin| !funding.contains(coin));
+    let held: Amount = others.chain(funding.iter().copied()).map(|coin| coin.value).sum();
+    let mut attempts = turn.sight.state.attempts_at(open.id);
+    held >= amount + seeds::kept_back(turn)
+        || attempts.any(|(_, it)| offer_by(turn.keys.id, &it.payer).is_some())
 }
 
 /// Hands a batch on, if it is this operator's alone and so would otherwise lose a block.

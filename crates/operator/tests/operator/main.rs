@@ -12,4 +12,5 @@ mod claims;
 mod crew;
 mod guarding;
 mod payouts;
+mod seeds;
 mod trust;

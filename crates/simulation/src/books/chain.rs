@@ -56,6 +56,7 @@ pub(super) enum Move {
     Refund,
     Payout(Option<OperatorId>),
     Void,
+    Refill,
     Merge,
     Bump,
     Claim,
@@ -190,7 +191,7 @@ impl Reading {
         if self.payments.len() > before {
             Some(Move::Payout(operator))
         } else if spends(context.baton().script_pubkey()) {
-            Some(Move::Void)
+            Some(operator.map_or(Move::Void, |_| Move::Refill))
         } else if operators()
             .any(|id| context.receipt(id).is_ok_and(|it| starts_with(it.script_pubkey())))
         {

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::Amount;
-use graph::Claimant;
+use graph::{Claimant, OperatorId};
 use ledger::bridge::{Member, ReclaimForm, WithdrawalId};
 use params::{Height, Params};
 
@@ -21,6 +21,8 @@ const VETO_BLOCKS: u32 = 6;
 const VOID_BLOCKS: u32 = Params::PAYOUT_BLOCKS as u32 + BURIED_DEPTH;
 /// By this depth Quay has stopped planning a deposit, and its last Sweep has had time to be mined.
 const JAMMED_BLOCKS: u32 = 42;
+/// A notice of 18 blocks, and time to have heard it.
+const SEED_BLOCKS: u32 = 20;
 
 pub(super) struct Deadlines {
     /// What the lanes can pay in a third of the 2 hours. A longer queue is a matter of capacity.
@@ -86,6 +88,23 @@ impl Deadlines {
                 deposit: it.coin.outpoint,
                 reason: "was not swept, with nothing amiss",
             }),
+            None => Ok(()),
+        }
+    }
+
+    /// An honest operator with the coins, and time to have bought seeds, is in every new lot.
+    pub(super) fn check_seeds(&self, stage: &Stage, height: usize) -> Result<(), Violation> {
+        let (parent, state) = (&stage.quay.log[height - 1].state, &stage.quay.log[height].state);
+        let quay = calm_since(stage, |it| matches!(it, Member::Sequencer(_)), state.quorum());
+        let is_due = |id: &OperatorId| {
+            let calm = stage.node(Member::Operator(*id)).calm_since.max(quay);
+            stage.is_honest(*id)
+                && state.tip().since(calm.max(stage.keel.calm_since)) >= SEED_BLOCKS
+        };
+        let new = || state.lots.iter().rev().take_while(|(id, _)| !parent.lots.contains(id));
+        let lacks = |id| new().any(|(_, lot)| !lot.seeds.contains_key(&Claimant::Operator(id)));
+        match state.sitting_operators().filter(is_due).find(|id| self.is_liquid && lacks(*id)) {
+            Some(operator) => Err(Violation::Wronged { operator, reason: "was left out of a lot" }),
             None => Ok(()),
         }
     }

@@ -70,6 +70,7 @@ impl Books {
         while self.entered < stage.quay.height() {
             self.entered += 1;
             paths::note_block(stage, self.entered);
+            self.deadlines.check_seeds(stage, self.entered)?;
             self.accounts.enter(stage, &stage.quay.log[self.entered], (&self.buried, users))?;
             self.check_sums()?;
         }

@@ -19,6 +19,7 @@ pub(super) fn note_move(stage: &mut Stage, it: &Move) {
         Move::Payout(Some(_)) => "buried: Payout",
         Move::Payout(None) => "buried: harbour payout",
         Move::Void => "buried: Void",
+        Move::Refill => "buried: refill of a baton",
         Move::Merge => "buried: Merge",
         Move::Bump => "buried: bump",
         Move::Claim => "buried: claim",
@@ -43,6 +44,9 @@ pub(super) fn note_block(stage: &mut Stage, height: usize) {
         paths.extend(facts.vanished.iter().map(|_| "quay: a reorg takes a deposit"));
         paths.extend(facts.unspent.iter().map(|_| "quay: a reorg takes a spend"));
         paths.extend(facts.double_spenders.iter().map(|_| "quay: bars an operator"));
+    }
+    if block.state.unplanned.iter().any(|(_, held)| held.is_some()) {
+        paths.push("quay: holds a deposit for seeds");
     }
     for (request, outcome) in &block.requests {
         let Action::Bridge(action) = &request.action else { continue };

@@ -4,6 +4,7 @@ mod claims;
 mod payouts;
 mod receipts;
 mod sequencers;
+mod stocks;
 
 use bitcoin::Transaction;
 use cosigner::{Answer, Call, checks};
@@ -37,6 +38,12 @@ pub enum Cheat {
     ReuseReceipts,
     /// Asks for a lot that is worth more than its receipts.
     Overclaim,
+    /// Registers seeds that don't exist, so that a burst of deposits makes lots for it alone.
+    ImagineSeeds,
+    /// Never restocks, so that a Quay which waited for every operator's seeds would wait for ever.
+    StockNoSeeds,
+    /// Pays the miner to hold each Void back until it takes the most from its baton.
+    DrainBatons,
     /// Answers with shares and signatures that don't verify.
     BadShares,
     /// Answers heartbeats and gives nonces, but signs nothing.
@@ -98,12 +105,13 @@ pub(crate) struct Schemer {
     payouts: payouts::Payouts,
     claims: claims::Claims,
     receipts: receipts::Receipts,
+    voids: stocks::HeldVoids,
 }
 
 impl Schemer {
     pub(crate) fn new(id: OperatorId) -> Self {
-        let (payouts, claims, receipts) = Default::default();
-        Self { id, payouts, claims, receipts }
+        let (payouts, claims, receipts, voids) = Default::default();
+        Self { id, payouts, claims, receipts, voids }
     }
 
     pub(crate) fn step(
@@ -115,12 +123,19 @@ impl Schemer {
         let node = stage.node(Member::Operator(self.id));
         let (reuses_receipts, overclaims) =
             (node.does(Cheat::ReuseReceipts), node.does(Cheat::Overclaim));
+        let imagines_seeds = node.does(Cheat::ImagineSeeds);
+        if node.does(Cheat::StockNoSeeds) {
+            duties.retain(|duty| !matches!(duty, Duty::Request(BridgeAction::AddSeeds(_))));
+        }
         let ways = [Cheat::Cycle, Cheat::Pin, Cheat::PayLate, Cheat::PayAgain, Cheat::NeverPay];
         if let Some(cheat) = ways.into_iter().find(|it| node.does(*it)) {
             duties.retain(|duty| !is_paying(duty));
             if cheat != Cheat::NeverPay {
                 self.payouts.prepare(stage, (self.id, cheat), requests);
             }
+        }
+        if imagines_seeds {
+            stocks::imagine_seeds(stage, self.id, requests);
         }
         if overclaims {
             self.receipts.overclaim(stage, self.id, requests);
@@ -133,6 +148,9 @@ impl Schemer {
     pub(crate) fn before_block(&mut self, stage: &mut Stage) {
         self.payouts.strike(stage, self.id);
         self.claims.press(stage, self.id);
+        if stage.node(Member::Operator(self.id)).does(Cheat::DrainBatons) {
+            self.voids.hold(stage);
+        }
     }
 }
 

@@ -1,4 +1,4 @@
-//! Attacks 3 and 5 to 8, and two more. Each checks that its attack was really made, and `scripts/plant-bugs`
+//! Attacks 3 and 5 to 8, and some more. Each checks that its attack was really made, and `scripts/plant-bugs`
 //! shows that each succeeds once its defence is taken out.
 
 use bitcoin::Amount;
@@ -7,7 +7,9 @@ use ledger::{
     SequencerIndex,
     bridge::{Member, ReclaimForm},
 };
-use simulation::{Cheat, Disk, Fault, Scenario, Seat, TICKS_PER_BLOCK, Trouble};
+use simulation::{
+    Cheat, Deposit, Disk, Fault, Scenario, Seat, TICKS_PER_BLOCK, Trouble, Withdrawal,
+};
 
 use crate::{assert_reached, run_all};
 
@@ -105,4 +107,43 @@ fn a_void_outbids_a_pin() {
         Scenario { faults: faults.map(|fault| (0, fault)).into(), ..scenario }
     };
     assert_reached(&run_all((0..4).map(pinned)), &["cheat: pins a baton", "buried: Void"]);
+}
+
+/// One cheat has imaginary seeds, and the others never restock.
+#[test]
+fn a_burst_of_deposits_leaves_the_honest_operator_out_of_no_lot() {
+    let burst = |seed| {
+        let mut scenario = staged(seed, all_operators_but_one(), Cheat::StockNoSeeds);
+        scenario.cheats.insert(Member::Operator(OperatorId(1)), [Cheat::ImagineSeeds].into());
+        let (lot_max, tick) = (scenario.settings.params.lot_max, 25 * TICKS_PER_BLOCK);
+        scenario.settings.seed_stock_min = 4;
+        let value = lot_max * 24;
+        scenario.deposits.push(Deposit { user: 0, value, pay_tick: tick, open_tick: tick });
+        Scenario { spare_seeds: 3, wallet: lot_max * 24, ..scenario }
+    };
+    let coverage = run_all((0..8).map(burst));
+    assert_reached(&coverage, &["cheat: imagines seeds", "quay: holds a deposit for seeds"]);
+}
+
+/// The honest operator is away for eight reclaims in one lane, and must then pay in time.
+#[test]
+fn a_drained_baton_blocks_no_reclaim_and_is_refilled() {
+    let (seat, round_ticks) = (Seat::Member(Member::Operator(OperatorId(0))), 34 * TICKS_PER_BLOCK);
+    let drained = |seed| {
+        let mut scenario = staged(seed, all_operators_but_one(), Cheat::NeverPay);
+        scenario.cheats.values_mut().for_each(|cheats| cheats.extend([Cheat::DrainBatons]));
+        scenario.settings.baton_value = Amount::from_sat(400_000);
+        let amount = scenario.settings.withdrawal_min;
+        let withdraw = |round| Withdrawal {
+            user: 0,
+            amount,
+            tick: round * round_ticks,
+            reclaim: Some(ReclaimForm::OnQuay),
+        };
+        let away = Fault::Node { seat, trouble: Trouble::Paused, ticks: 8 * round_ticks };
+        let withdrawals = (0..=8).map(withdraw).collect();
+        Scenario { lanes: 2, withdrawals, faults: vec![(0, away)], ..scenario }
+    };
+    let coverage = run_all((0..4).map(drained));
+    assert_reached(&coverage, &["cheat: holds a Void back", "buried: refill of a baton"]);
 }
