@@ -2,8 +2,10 @@
 
 use std::{
     fs::File,
+    net::SocketAddr,
     path::{Path, PathBuf},
     process::ExitCode,
+    sync::Arc,
     time::Duration,
 };
 
@@ -13,7 +15,9 @@ use clap::Args;
 use harness::{
     bridge::{Blueprint, Bridge, Override, PUBLIC_FILE},
     cluster::Cluster,
+    playground::Playground,
 };
+use node::Shutdown;
 use wallet::{
     Keys,
     cli::{self, Command, WalletFile, Withdraw},
@@ -45,8 +49,12 @@ pub struct Arguments {
     /// Where keys, disks and logs go. An earlier devnet's are removed.
     #[arg(long, default_value = ".ferry/devnet")]
     dir: PathBuf,
+    /// Where the web app is served. If the port is taken, a free one is used.
+    #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:7829")]
+    web: SocketAddr,
     /// Run this shell command against the bridge instead of the tour, and exit with its status. It
-    /// finds `ferry` on its PATH, and a funded wallet in FERRY_WALLET.
+    /// finds `ferry` on its PATH, a funded wallet in FERRY_WALLET, the web app at FERRY_WEB_URL and
+    /// a relay at FERRY_RELAY_URL.
     #[arg(long, value_name = "CMD")]
     exec: Option<String>,
 }
@@ -54,17 +62,18 @@ pub struct Arguments {
 /// Dropping the bridge stops its nodes, so every way out of this function does.
 pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let interrupted = node::shutdown_on_signal()?;
-    let Some(status) = interrupted.run_until_cancelled(serve(&arguments)).await else {
+    let serving = serve(&arguments, interrupted.clone());
+    let Some(status) = interrupted.run_until_cancelled(serving).await else {
         eprintln!("\nStopped every node.");
         return Ok(if arguments.exec.is_some() { ExitCode::FAILURE } else { ExitCode::SUCCESS });
     };
     status
 }
 
-async fn serve(arguments: &Arguments) -> anyhow::Result<ExitCode> {
+async fn serve(arguments: &Arguments, shutdown: Shutdown) -> anyhow::Result<ExitCode> {
     let folder = std::path::absolute(&arguments.dir)?;
     let _lock = claim_folder(&folder)?;
-    let devnet = Devnet::start(arguments, folder).await?;
+    let devnet = Devnet::start(arguments, folder, shutdown).await?;
     let work = async {
         match &arguments.exec {
             Some(command) => devnet.exec(command).await,
@@ -108,14 +117,19 @@ fn claim_folder(folder: &Path) -> anyhow::Result<File> {
 }
 
 struct Devnet {
-    bridge: Bridge,
+    bridge: Arc<Bridge>,
+    playground: Playground,
     network_file: PathBuf,
     alice_file: PathBuf,
     bob: Keys,
 }
 
 impl Devnet {
-    async fn start(arguments: &Arguments, folder: PathBuf) -> anyhow::Result<Self> {
+    async fn start(
+        arguments: &Arguments,
+        folder: PathBuf,
+        shutdown: Shutdown,
+    ) -> anyhow::Result<Self> {
         let Arguments { sequencers, operators, watchers, block_ms, .. } = *arguments;
         let mut blueprint = Blueprint::new(sequencers, operators, watchers, block_ms);
         blueprint.set(&arguments.set)?;
@@ -129,8 +143,10 @@ impl Devnet {
         let cluster = Cluster::new(std::env::current_exe()?, &folder)?;
         let (bridge, _) = Bridge::found(cluster, blueprint, gifts.as_flattened()).await?;
         bridge.start_nodes().await?;
+        let bridge = Arc::new(bridge);
+        let playground = Playground::open(bridge.clone(), arguments.web, shutdown).await?;
         bridge.start_mining().await?;
-        Ok(Self { bridge, network_file: folder.join(PUBLIC_FILE), alice_file, bob })
+        Ok(Self { bridge, playground, network_file: folder.join(PUBLIC_FILE), alice_file, bob })
     }
 
     async fn exec(&self, command: &str) -> anyhow::Result<ExitCode> {
@@ -144,6 +160,8 @@ impl Devnet {
             )
             .env("FERRY_NETWORK", &self.network_file)
             .env("FERRY_WALLET", &self.alice_file)
+            .env("FERRY_WEB_URL", &self.playground.web_url)
+            .env("FERRY_RELAY_URL", &self.playground.relay_url)
             .kill_on_drop(true)
             .status()
             .await
@@ -156,25 +174,27 @@ impl Devnet {
 
     async fn tour(&self, shown_folder: &Path) -> anyhow::Result<()> {
         let public = &self.bridge.public;
-        println!("\nKeelchain  {}\nQuay       {}", public.keelchain_url, public.quay_urls[0]);
+        let Playground { web_url, relay_url } = &self.playground;
+        println!("\nWeb app    {web_url}\nQuay       {relay_url}");
+        println!("Keelchain  {}", public.keelchain_url);
         println!("\nAlice has 100 coins on Keelchain. She deposits 2:\n\n$ ferry wallet deposit 2");
         self.as_alice(Command::Deposit { amount: Some(Amount::from_int_btc(2)) }).await?;
         println!("\nAnd takes 1 out again:\n\n$ ferry wallet withdraw 1");
         let withdraw = Withdraw { amount: Amount::ONE_BTC, to: None, max_fee: None, quote: false };
         self.as_alice(Command::Withdraw(withdraw)).await?;
         println!(
-            "\nThe bridge runs until Ctrl-C. In another terminal, in this folder, try:\n\n  \
+            "\nThe bridge runs until Ctrl-C. Open {web_url} in a browser.\n\
+             Or in another terminal, in this folder, try:\n\n  \
              alias ferry={ferry}\n  \
              export FERRY_NETWORK={folder}/{PUBLIC_FILE} FERRY_WALLET={folder}/alice.json\n  \
              ferry wallet status\n  \
              ferry wallet send 0.5 {bob}\n  \
              ferry wallet balance --wallet {folder}/bob.json\n  \
-             curl {quay}/health\n\n\
+             curl {relay_url}/health\n\n\
              Each node's configuration and log are in {folder}.",
             ferry = std::env::current_exe()?.display(),
             folder = shown_folder.display(),
             bob = self.bob.account.id(),
-            quay = public.quay_urls[0],
         );
         Ok(())
     }

@@ -38,6 +38,8 @@ enum Cli {
     /// Found a bridge among parties who each keep their own keys.
     #[command(subcommand)]
     Ceremony(ceremony::cli::Command),
+    /// Serve the web app on this machine, against the Keelchain node of your choice.
+    Web(web::Arguments),
     Bench(harness::bench::Bench),
     Host(harness::cluster::Host),
     /// Check the five promises against the record of a run. Exits 1 if one broke or work is
@@ -78,6 +80,7 @@ fn run(command: Cli) -> anyhow::Result<ExitCode> {
         }
         Cli::Keys(command) => keys::run(command),
         Cli::Ceremony(step) => tokio::runtime::Runtime::new()?.block_on(ceremony::cli::run(step)),
+        Cli::Web(arguments) => arguments.main(),
         Cli::Bench(bench) => return Ok(bench.main()),
         Cli::Audit(arguments) => return audit::run(&arguments),
         Cli::Host(host) => host.main(),

@@ -4,5 +4,6 @@ pub mod bench;
 pub mod bridge;
 pub mod cheats;
 pub mod cluster;
+pub mod playground;
 pub mod quay;
 pub mod scenario;

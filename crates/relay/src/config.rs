@@ -19,6 +19,8 @@ pub struct Config {
     pub api_listen: SocketAddr,
     /// The URLs of the sequencers, or of other relays.
     pub upstream: Vec<String>,
+    /// A Keelchain node. With one, the relay also serves the web app.
+    pub keelchain_url: Option<String>,
     /// Threads that serve calls.
     #[serde(default = "Config::default_threads")]
     pub threads: usize,

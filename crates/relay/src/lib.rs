@@ -18,6 +18,7 @@ use ledger::{Genesis, codec};
 use node::{Monitor, Shutdown};
 use quay_client::Client;
 use replica::Replica;
+use wallet::Public;
 
 /// The relay as a process, until SIGINT or SIGTERM.
 pub fn main(config_file: &Path) -> anyhow::Result<()> {
@@ -39,7 +40,16 @@ pub async fn run(config: Config, shutdown: Shutdown) -> anyhow::Result<()> {
     let sink = Arc::new(Forwarder::new(replica.clone(), upstream));
     let listener = node::listen(config.api_listen)?;
     tracing::info!(listen = %config.api_listen, height = %replica.head().height(), "relay started");
-    node::serve(listener, quay_api::router(replica, sink, &monitor), shutdown).await;
+    let mut routes = quay_api::router(replica.clone(), sink, &monitor);
+    if let Some(url) = config.keelchain_url {
+        let (network, head) = (replica.network().clone(), replica.head());
+        anyhow::ensure!(head.state().has_bridge(), "this Quay has no bridge: drop `keelchain_url`");
+        let (overview, refreshing) = web::overview::start(replica, &url, monitor);
+        let _refresher = tokio::spawn(shutdown.clone().run_until_cancelled_owned(refreshing));
+        let public = Public::new(network, head.state(), Vec::new(), url);
+        routes = routes.merge(overview).merge(web::site(public));
+    }
+    node::serve(listener, routes, shutdown).await;
     Ok(())
 }
 

@@ -96,6 +96,7 @@ impl Quay {
             data_dir: DATA_FOLDER.into(),
             api_listen: cluster.new_address()?,
             upstream: cluster.routed_urls(id, upstream)?,
+            keelchain_url: None,
             threads: relay::Config::default_threads(),
             replica: replica::Options { flush: Flush::Lazily, ..replica::Options::default() },
             log: LogConfig::default(),

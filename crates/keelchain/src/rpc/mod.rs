@@ -13,6 +13,7 @@ use crate::node::Service;
 use axum::Router;
 use axum::extract::{DefaultBodyLimit, State};
 use axum::http::{StatusCode, header};
+use axum::middleware::map_response;
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use bytes::Bytes;
@@ -49,10 +50,23 @@ struct Request {
 
 pub(crate) fn router(service: Arc<Service>, port: Port) -> Router {
     let server = Server { service, port, requests: Arc::new(Semaphore::new(MAX_REQUESTS_AT_ONCE)) };
+    let calls = match port {
+        Port::Core => post(handle).options(async || ()).layer(map_response(open_to_pages)),
+        Port::Controls => post(handle),
+    };
     Router::new()
-        .route("/", post(handle))
+        .route("/", calls)
         .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
         .with_state(Arc::new(server))
+}
+
+/// Lets a wallet in a browser use this node. Core needs a proxy in front of it for that.
+async fn open_to_pages(response: Response) -> impl IntoResponse {
+    let allowed = [
+        (header::ACCESS_CONTROL_ALLOW_ORIGIN, "*"),
+        (header::ACCESS_CONTROL_ALLOW_HEADERS, "content-type"),
+    ];
+    (allowed, response)
 }
 
 async fn handle(State(server): State<Arc<Server>>, body: Bytes) -> Response {

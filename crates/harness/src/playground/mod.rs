@@ -1,0 +1,66 @@
+//! A devnet's web app: a relay, and in front of it the controls that let a newcomer attack the
+//! bridge.
+//!
+//! The controls live in the devnet's own process. A relay has none, and no setting that adds them.
+
+mod controls;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::ensure;
+use node::logs::LogConfig;
+use node::{Secret, Shutdown};
+
+use crate::bridge::{Bridge, GENESIS_FILE, SEQUENCER};
+use crate::cluster::{DATA_FOLDER, Disk, NodeId};
+use crate::quay::RELAY;
+
+const RELAY_NODE: NodeId = NodeId { role: RELAY, index: 0 };
+const START_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// A running relay, and the app's server.
+pub struct Playground {
+    /// The app with the devnet's controls.
+    pub web_url: String,
+    /// The relay, which serves Quay's API, and the app without them.
+    pub relay_url: String,
+}
+
+impl Playground {
+    /// Serves the app at `listen`, or on a free port if that one is taken, until `shutdown`.
+    pub async fn open(
+        bridge: Arc<Bridge>,
+        listen: SocketAddr,
+        shutdown: Shutdown,
+    ) -> anyhow::Result<Self> {
+        ensure!(bridge.public.network.devnet, "only a devnet has test controls");
+        let relay_url = start_relay(&bridge).await?;
+        let listener = node::listen(listen).or_else(|_| node::listen((listen.ip(), 0).into()))?;
+        let web_url = format!("http://{}", listener.local_addr()?);
+        let routes = web::site(bridge.public.clone())
+            .merge(web::gateway(vec![relay_url.clone()]))
+            .merge(controls::router(&bridge));
+        tokio::spawn(node::serve(listener, routes, shutdown));
+        Ok(Self { web_url, relay_url })
+    }
+}
+
+async fn start_relay(bridge: &Bridge) -> anyhow::Result<String> {
+    let cluster = &bridge.cluster;
+    let config = relay::Config {
+        genesis_file: cluster.folder().join(GENESIS_FILE),
+        data_dir: DATA_FOLDER.into(),
+        api_listen: cluster.new_address()?,
+        upstream: cluster.nodes_of(SEQUENCER).into_iter().map(|id| cluster.url(id)).collect(),
+        keelchain_url: Some(bridge.public.keelchain_url.clone()),
+        threads: relay::Config::default_threads(),
+        replica: replica::Options { flush: replica::Flush::Lazily, ..Default::default() },
+        log: LogConfig::default(),
+    };
+    cluster.add(RELAY_NODE, config.api_listen, &Secret::generate(), &config)?;
+    cluster.start(&[RELAY_NODE], Disk::Kept)?;
+    cluster.wait_ready(&[RELAY_NODE], START_TIMEOUT).await?;
+    Ok(cluster.url(RELAY_NODE))
+}

@@ -1,0 +1,65 @@
+//! Passing a page's calls to Quay's nodes, for a server that has no copy of Quay.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use axum::Router;
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::{Method, StatusCode, Uri, header};
+use axum::response::{IntoResponse, Response};
+use axum::routing::any;
+use bytes::Bytes;
+
+use crate::{overview, problem};
+
+/// Longer than a node holds a request for its outcome.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(15);
+
+struct Nodes {
+    http: reqwest::Client,
+    urls: Vec<String>,
+    /// The node that answered last.
+    favourite: AtomicUsize,
+}
+
+/// Quay's API and the overview, from the first of `urls` that answers. The page checks the proofs,
+/// and sending a signed request twice is safe.
+pub fn gateway(urls: Vec<String>) -> Router {
+    let nodes = Nodes { http: crate::http_client(), urls, favourite: AtomicUsize::new(0) };
+    let paths = ["/v1/{*rest}", "/openapi.json", overview::PATH];
+    let routes =
+        paths.into_iter().fold(Router::new(), |routes, path| routes.route(path, any(pass)));
+    routes.with_state(Arc::new(nodes))
+}
+
+async fn pass(State(nodes): State<Arc<Nodes>>, method: Method, uri: Uri, body: Bytes) -> Response {
+    let first = nodes.favourite.load(Ordering::Relaxed);
+    for (index, url) in nodes.urls.iter().enumerate().cycle().skip(first).take(nodes.urls.len()) {
+        let path = uri.path_and_query().map_or("/", |path| path.as_str());
+        let request = nodes.http.request(method.clone(), format!("{url}{path}"));
+        let request = request.header(header::CONTENT_TYPE, "application/json").body(body.clone());
+        if let Ok(Ok(answer)) = tokio::time::timeout(ANSWER_TIMEOUT, request.send()).await
+            && !answer.status().is_server_error()
+            && answer.status() != StatusCode::TOO_MANY_REQUESTS
+        {
+            nodes.favourite.store(index, Ordering::Relaxed);
+            return as_data(answer);
+        }
+    }
+    problem(StatusCode::SERVICE_UNAVAILABLE, "behind", "no node of Quay answers")
+}
+
+/// The node is not trusted, and this origin holds keys: whatever it sends must never run as a page
+/// or a script here.
+fn as_data(answer: reqwest::Response) -> Response {
+    const STREAM: &str = "text/event-stream";
+    let is_stream = answer.headers().get(header::CONTENT_TYPE).is_some_and(|it| it == STREAM);
+    let headers = [
+        (header::CONTENT_TYPE, if is_stream { STREAM } else { "application/json" }),
+        (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+        (header::CACHE_CONTROL, "no-store"),
+    ];
+    (answer.status(), headers, Body::from_stream(answer.bytes_stream())).into_response()
+}
