@@ -1,11 +1,14 @@
 //! A signer's side of a session.
 
 use secp256k1::{
-    musig::{AggregatedNonce, SecretNonce, Session, SessionSecretRand, new_nonce_pair},
+    musig::{AggregatedNonce, SecretNonce, Session},
     rand,
 };
 
 use crate::{AggregatedNonces, Batch, Error, Keypair, Nonces, Shares, key_set::even_secret, wire};
+
+/// The curve library advises a new blinding every few secret multiplications, against side channels.
+const NONCES_A_BLINDING: usize = 8;
 
 /// A signer's secret nonces for one batch.
 ///
@@ -40,21 +43,15 @@ impl Batch {
         self.signers().position(&keypair.x_only_public_key().0)?;
         let keypair = secp256k1::Keypair::from_secret_bytes(even_secret(keypair).secret_bytes())
             .expect("both versions of the library encode secrets alike");
-        let (secret_key, public_key) = (keypair.secret_key(), keypair.public_key());
         let mut bytes = Vec::new();
         let mut secrets = Vec::with_capacity(self.messages().len());
-        for (sighash, cache) in self.entries() {
-            let random = SessionSecretRand::assume_uniformly_random(entropy());
-            let (secret, public) = new_nonce_pair(
-                random,
-                Some(cache),
-                Some(secret_key),
-                public_key,
-                Some(sighash),
-                None,
-            );
+        for (position, (sighash, cache)) in self.entries().enumerate() {
+            if position % NONCES_A_BLINDING == 0 {
+                musig::blind_afresh();
+            }
+            let (secret, public) = musig::draw_nonce(entropy(), &keypair, cache, sighash);
             secrets.push(secret);
-            bytes.extend(public.serialize());
+            bytes.extend(public);
         }
         let public = Nonces { batch: self.id(), bytes: bytes.into() };
         Ok((SecretNonces { batch: self.clone(), keypair, secrets, public: public.clone() }, public))
@@ -85,9 +82,8 @@ impl SecretNonces {
         .ok_or(Error::BadAggregatedNonces)?;
         let mut bytes = Vec::new();
         for (((sighash, cache), sum), secret) in self.batch.entries().zip(sums).zip(self.secrets) {
-            let share =
-                Session::new(cache, sum, sighash).partial_sign(secret, &self.keypair, cache);
-            bytes.extend(share.serialize());
+            let session = Session::new(cache, sum, sighash);
+            bytes.extend(musig::share(&session, secret, &self.keypair, cache).serialize());
         }
         let answers = wire::answers(&self.public, aggregated);
         Ok(Shares { batch: self.batch.id(), answers, bytes: bytes.into() })
