@@ -7,7 +7,7 @@ use params::Params;
 
 use crate::{
     Claimant, Coin, Condition, Covenant, Error, Input, Leaf, OperatorId, Roster, Sealer,
-    output::{KeyOutput, RescueTree, SealedOutput},
+    output::{DepositKeys, KeyOutput, RescueTree, SealedOutput},
 };
 
 /// The scripts that one operator alone can spend.
@@ -28,6 +28,7 @@ pub struct Context {
     covenant: Covenant,
     operators: BTreeMap<OperatorId, Operator>,
     rescue: RescueTree,
+    pub(crate) deposit_keys: DepositKeys,
     baton: SealedOutput,
     harbour: SealedOutput,
     quay_seed: SealedOutput,
@@ -52,6 +53,7 @@ impl Context {
             covenant: Covenant::derive(&roster, &params, &sealer, roster.operator_keys())?,
             operators: roster.operators.iter().map(|(id, key)| (*id, operator(*key))).collect(),
             rescue: RescueTree::new(&roster, &params, &sealer)?,
+            deposit_keys: DepositKeys::default(),
             baton: SealedOutput::baton(&sealer),
             harbour: SealedOutput::harbour(&sealer),
             quay_seed: SealedOutput::quay_seed(&sealer),

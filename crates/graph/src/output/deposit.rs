@@ -28,13 +28,14 @@ pub struct DepositOutput<'a> {
 }
 
 impl<'a> DepositOutput<'a> {
-    /// Costs one tweak and a few hashes.
+    /// Costs a few hashes, and one tweak unless `context` derived it lately.
     pub fn new(context: &'a Context, terms: &DepositTerms) -> Self {
         let timeout = Condition::Older(context.params().refund_blocks);
         let refund_leaf = Leaf::new(vec![Condition::Key(terms.refund_key), timeout], None);
         let account_node = commitment("account", &terms.account);
         let tree = join(context.rescue().root, join(refund_leaf.node(), account_node));
-        let taproot = Taproot::new(context.covenant().key(), Some(tree));
+        let derive = || Taproot::new(context.covenant().key(), Some(tree));
+        let taproot = context.deposit_keys.get_or(tree, derive);
         Self { taproot, context, refund_leaf, account_node }
     }
 

@@ -2,6 +2,7 @@
 
 pub mod anchor;
 mod deposit;
+mod deposit_keys;
 mod escape_gate;
 mod gate;
 mod key;
@@ -11,6 +12,7 @@ mod ticket;
 
 pub(crate) use deposit::RescueTree;
 pub use deposit::{DepositOutput, DepositTerms};
+pub(crate) use deposit_keys::DepositKeys;
 pub use escape_gate::EscapeGateOutput;
 pub use gate::GateOutput;
 pub use key::KeyOutput;
