@@ -4,7 +4,7 @@
 //! counts upwards has one run, however much it has sent; each request that is late or lost leaves
 //! a gap. See `journal/replay-protection.md`.
 
-use std::sync::Arc;
+use std::{ops::Deref, sync::Arc};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error as _};
 
@@ -26,7 +26,39 @@ struct Run {
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Nonces {
     /// Ascending, with a gap between neighbours. Shared, because tables clone their values.
-    runs: Arc<[Run]>,
+    runs: Runs,
+}
+
+/// A write to one account clones its neighbours too. Nearly all have one run or none, and those
+/// are copied without touching other memory.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+enum Runs {
+    #[default]
+    None,
+    One(Run),
+    Many(Arc<[Run]>),
+}
+
+impl From<Vec<Run>> for Runs {
+    fn from(runs: Vec<Run>) -> Self {
+        match *runs {
+            [] => Self::None,
+            [run] => Self::One(run),
+            _ => Self::Many(runs.into()),
+        }
+    }
+}
+
+impl Deref for Runs {
+    type Target = [Run];
+
+    fn deref(&self) -> &[Run] {
+        match self {
+            Self::None => &[],
+            Self::One(run) => std::slice::from_ref(run),
+            Self::Many(runs) => runs,
+        }
+    }
 }
 
 impl Nonces {
@@ -86,16 +118,14 @@ impl Serialize for Nonces {
 impl<'de> Deserialize<'de> for Nonces {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let steps = Vec::<(u64, u64)>::deserialize(deserializer)?;
-        if steps.is_empty() {
-            return Ok(Self::default());
-        }
         let mut last = 0u64;
         let runs = steps.into_iter().map(|(distance, extent)| {
             let first = last.checked_add(distance)?;
             last = first.checked_add(extent)?;
             Some(Run { first, last })
         });
-        let runs = runs.collect::<Option<_>>();
-        runs.map(|runs| Self { runs }).ok_or_else(|| D::Error::custom("a nonce overflows"))
+        let runs = runs.collect::<Option<Vec<_>>>();
+        runs.map(|runs| Self { runs: runs.into() })
+            .ok_or_else(|| D::Error::custom("a nonce overflows"))
     }
 }
