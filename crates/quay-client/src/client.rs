@@ -15,7 +15,7 @@ use crate::tally::Jury;
 use crate::transport::Transport;
 use crate::{Error, Evidence};
 
-/// How long a client waits. The defaults suit nodes up to about 100 ms away.
+/// Whom a client asks, and how long it waits. The defaults suit nodes up to about 100 ms away.
 #[derive(Debug, Clone, Copy)]
 pub struct Options {
     /// How long one node has to answer a read before another is asked as well.
@@ -24,6 +24,8 @@ pub struct Options {
     pub submit_patience: Duration,
     /// When a call gives up with [`Error::Unavailable`].
     pub timeout: Duration,
+    /// How many of the URLs, from the first, share the calls. The rest are asked when those fail.
+    pub first_choices: usize,
 }
 
 impl Default for Options {
@@ -32,6 +34,7 @@ impl Default for Options {
             read_patience: Duration::from_millis(250),
             submit_patience: Duration::from_millis(750),
             timeout: Duration::from_secs(30),
+            first_choices: usize::MAX,
         }
     }
 }
@@ -75,7 +78,7 @@ impl Client {
             nodes: transport.urls().len(),
             cheats: network.sequencers.len().saturating_sub(1) / 3,
         };
-        let (nodes, heads) = (Nodes::new(jury.nodes), Heads::default());
+        let (nodes, heads) = (Nodes::new(jury.nodes, options.first_choices), Heads::default());
         let core = Arc::new(Core { network, options, transport, nodes, jury, heads });
         Ok(Self { outbox: submit::spawn_courier(core.clone()), core })
     }

@@ -11,6 +11,7 @@ const LIAR_SHUNNING: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy)]
 struct Standing {
+    is_reserve: bool,
     lapses: u32,
     shunned_until: Instant,
 }
@@ -18,17 +19,21 @@ struct Standing {
 pub(crate) struct Nodes(Mutex<Vec<Standing>>);
 
 impl Nodes {
-    pub(crate) fn new(count: usize) -> Self {
-        Self(Mutex::new(vec![Standing { lapses: 0, shunned_until: Instant::now() }; count]))
+    pub(crate) fn new(count: usize, first_choices: usize) -> Self {
+        let shunned_until = Instant::now();
+        let standing =
+            |node| Standing { is_reserve: node >= first_choices, lapses: 0, shunned_until };
+        Self(Mutex::new((0..count).map(standing).collect()))
     }
 
-    /// Draws a node that is `eligible` and in good standing, which spreads the load. Failing that
-    /// it takes the one to be forgiven soonest: a shunned node is better than none.
+    /// Draws a node that is `eligible` and in good standing, a first choice if it can. Failing
+    /// that it takes the one to be forgiven soonest: a shunned node is better than none.
     pub(crate) fn pick(&self, eligible: impl Fn(usize) -> bool) -> Option<usize> {
         let (standings, now) = (self.0.lock(), Instant::now());
-        (0..standings.len())
-            .filter(|&node| eligible(node))
-            .min_by_key(|&node| (standings[node].shunned_until.max(now), fastrand::u32(..)))
+        (0..standings.len()).filter(|&node| eligible(node)).min_by_key(|&node| {
+            let Standing { shunned_until, is_reserve, .. } = standings[node];
+            (shunned_until.max(now), is_reserve, fastrand::u32(..))
+        })
     }
 
     pub(crate) fn answered(&self, node: usize) {

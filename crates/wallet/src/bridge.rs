@@ -28,7 +28,11 @@ pub struct Bridge {
 impl Bridge {
     /// Connects on first use.
     pub fn new(public: Public) -> Result<Self, Error> {
-        let quay = quay_client::Client::new(public.network.clone(), &public.quay_urls)?;
+        // Sequencers are listed first. Any other node has to pass a request on to one of them.
+        let first_choices = public.network.sequencers.len();
+        let options = quay_client::Options { first_choices, ..Default::default() };
+        let quay =
+            quay_client::Client::with_options(public.network.clone(), &public.quay_urls, options)?;
         Ok(Self::with_client(public, quay))
     }
 

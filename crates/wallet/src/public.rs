@@ -18,7 +18,8 @@ pub struct Public {
     pub settings: Settings,
     /// The founding operators' and sequencers' Keelchain keys.
     pub roster: Roster,
-    /// Sequencers, operators or relays. None of them is trusted.
+    /// Sequencers, operators or relays, none of them trusted. As many as there are sequencers, from
+    /// the first, are asked before the rest.
     pub quay_urls: Vec<String>,
     /// A Keelchain node, which is.
     pub keelchain_url: String,

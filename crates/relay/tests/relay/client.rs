@@ -93,3 +93,21 @@ async fn two_certificates_for_one_height_stop_the_client() {
     while client.head().await.is_ok() {}
     assert!(matches!(client.account(&SHOP).await, Err(Error::Fork(_))));
 }
+
+#[tokio::test]
+async fn first_choices_take_the_calls_and_the_rest_serve_when_they_fail() {
+    let chain = Chain::started();
+    let node_asked = async |urls: [String; 3]| {
+        let read_patience = std::time::Duration::from_secs(20);
+        let options =
+            quay_client::Options { first_choices: 1, read_patience, ..Default::default() };
+        let client =
+            quay_client::Client::with_options(chain.replica.network().clone(), urls, options);
+        client.unwrap().head().await.unwrap().evidence.node
+    };
+    for _ in 0..10 {
+        assert_eq!(node_asked([chain.serve(), chain.serve(), chain.serve()]).await, 0);
+    }
+    let broken = crate::chain::serve(axum::Router::new());
+    assert_ne!(node_asked([broken, chain.serve(), chain.serve()]).await, 0);
+}
