@@ -7,7 +7,7 @@ use ledger::{Blob, Height, RequestId};
 use node::{Counter, Metrics};
 use quay_client::wire::{Code, MAX_BATCH, MAX_READ_BYTES};
 use quay_proof::{ProvenOutcomes, ProvenRead, Run};
-use replica::Replica;
+use replica::{Head, Replica};
 use tokio::sync::Semaphore;
 
 use crate::Sink;
@@ -68,10 +68,11 @@ impl Service {
         check_batch(keys.len())?;
         self.reach(min_height).await?;
         self.rows_read.inc_by(keys.len() as u64);
-        let is_quick = keys.len() <= MAX_QUICK_KEYS;
-        let read =
-            move |replica: &Replica| check_size(replica, &keys).map(|()| replica.read(&keys));
-        let read = if is_quick { read(&self.replica)? } else { self.slowly(read).await?? };
+        let head = self.replica.head();
+        let is_quick =
+            keys.is_empty() || (keys.len() <= MAX_QUICK_KEYS && head.executed.is_hashed());
+        let read = move || check_size(&head, &keys).map(|()| head.read(&keys));
+        let read = if is_quick { read()? } else { self.slowly(move |_| read()).await?? };
         read.ok_or_else(|| self.behind(min_height))
     }
 
@@ -130,8 +131,8 @@ pub(crate) fn check_batch(count: usize) -> Result<(), ApiError> {
     Ok(())
 }
 
-fn check_size(replica: &Replica, keys: &[Blob]) -> Result<(), ApiError> {
-    let (head, mut size_bytes) = (replica.head(), 0);
+fn check_size(head: &Head, keys: &[Blob]) -> Result<(), ApiError> {
+    let mut size_bytes = 0;
     for value in keys.iter().filter_map(|key| head.state().read(key)) {
         size_bytes += value.len();
         if size_bytes > MAX_READ_BYTES {

@@ -1,6 +1,6 @@
 //! Keeping a replica up to date from nodes that may be down, behind or lying.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use ledger::Height;
 use node::{Condition, Gauge, Monitor};
@@ -11,7 +11,9 @@ use replica::{ConfirmError, Replica, Restore, SnapshotError};
 /// The most runs that are confirmed with one write to the disk.
 const MAX_RUNS_AT_ONCE: usize = 64;
 /// The pause after trouble that no single node caused.
-const RETRY_PAUSE: std::time::Duration = std::time::Duration::from_millis(200);
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// The time between calls of [`Replica::settle`].
+const SETTLING_GAP_MS: Range<u64> = 5_000..10_000;
 
 /// Why a follower has stopped. Each is also raised as an alarm, and none mends itself.
 #[derive(Debug, thiserror::Error)]
@@ -97,7 +99,8 @@ impl Follower {
     async fn run(self) -> Stopped {
         let mut needs_snapshot = false;
         loop {
-            let spell = if needs_snapshot { self.jump().await } else { self.follow_blocks().await };
+            let spell =
+                if needs_snapshot { self.jump().await } else { self.follow_and_settle().await };
             needs_snapshot = matches!(spell, Err(Trouble::Pruned));
             match spell {
                 Ok(()) => {}
@@ -112,6 +115,20 @@ impl Follower {
                     return stopped;
                 }
             }
+        }
+    }
+
+    async fn follow_and_settle(&self) -> Result<(), Trouble> {
+        tokio::try_join!(self.follow_blocks(), self.keep_settling()).map(drop)
+    }
+
+    /// The moments are random, so that nobody knows which blocks' roots a replica that flushes rarely
+    /// will check, and so that nodes don't all pause together.
+    async fn keep_settling(&self) -> Result<(), Trouble> {
+        loop {
+            tokio::time::sleep(Duration::from_millis(fastrand::u64(SETTLING_GAP_MS))).await;
+            let replica = self.replica.clone();
+            blocking(move || replica.settle()).await??;
         }
     }
 

@@ -9,12 +9,16 @@ use ledger::{Block, Digest, Header, Height};
 use quay_proof::Run;
 
 use crate::{
-    ConfirmError, Executed, Flush, Head, Replica, Snapshot, StoreError, checkpoints::Checkpoints,
+    ConfirmError, Executed, Flush, Head, Replica, Snapshot, checkpoints::Checkpoints,
     handle::Shared, history::History, log::Record,
 };
 
 /// A lazy replica flushes when this much waits: some 80 blocks at rest, a few under full load.
 const MAX_UNFLUSHED_BYTES: u64 = 64 << 10;
+/// One that flushes rarely does so at this size, unless [`Replica::settle`] is called sooner.
+const MAX_UNSETTLED_BYTES: u64 = 16 << 20;
+/// And it hashes at least this often, which bounds the chain of tries that wait.
+const MAX_UNHASHED_BLOCKS: u64 = 256;
 
 pub(crate) struct Writer {
     checkpoints: Checkpoints,
@@ -25,6 +29,14 @@ pub(crate) struct Writer {
 impl Writer {
     pub(crate) fn new(checkpoints: Checkpoints) -> Self {
         Self { checkpoints, unflushed: Vec::new(), unflushed_bytes: 0 }
+    }
+
+    fn is_flush_due(&self, flush: Flush) -> bool {
+        match flush {
+            Flush::EveryBlock => true,
+            Flush::Lazily => self.unflushed_bytes >= MAX_UNFLUSHED_BYTES,
+            Flush::Rarely => self.unflushed_bytes >= MAX_UNSETTLED_BYTES,
+        }
     }
 }
 
@@ -48,6 +60,16 @@ impl Replica {
         })
     }
 
+    /// Checks the head's root, and flushes the blocks that wait.
+    pub fn settle(&self) -> Result<(), ConfirmError> {
+        // Most of the hashing is done before the lock is taken, so that blocks go on meanwhile.
+        self.head().executed.tree.hashed();
+        self.write(|writer| match writer.unflushed.is_empty() {
+            true => Ok(()),
+            false => self.0.prune_and_flush(writer, &self.head()),
+        })
+    }
+
     /// Jumps to a snapshot, forgetting all older blocks. One that isn't ahead changes nothing.
     pub fn install(&self, Snapshot(head): Snapshot) -> Result<(), ConfirmError> {
         self.write(|writer| {
@@ -59,7 +81,7 @@ impl Replica {
             writer.checkpoints.save(&head, false)?;
             *self.0.history.lock() = History::starting_at(head.height().next());
             (writer.unflushed, writer.unflushed_bytes) = (Vec::new(), 0);
-            self.0.flush(writer, head.height())?;
+            self.0.flush(writer, &head)?;
             self.0.publish(head);
             Ok(())
         })
@@ -114,7 +136,11 @@ impl Replica {
             return Ok(fork);
         }
         let executed = parent.execute(self.network().id, block, |_| false);
-        executed.map(Arc::new).map_err(|reason| ConfirmError::Invalid { height, reason })
+        let executed = executed.map_err(|reason| ConfirmError::Invalid { height, reason })?;
+        if self.0.options.flush != Flush::Rarely || height.0.is_multiple_of(MAX_UNHASHED_BLOCKS) {
+            check_root(&executed)?;
+        }
+        Ok(Arc::new(executed))
     }
 
     /// Compares a certified header, and the parent that it names, with what is confirmed here.
@@ -139,8 +165,13 @@ impl Replica {
     }
 }
 
+fn check_root(executed: &Executed) -> Result<(), ConfirmError> {
+    let height = executed.height();
+    executed.tree().map(drop).map_err(|reason| ConfirmError::Invalid { height, reason })
+}
+
 impl Shared {
-    fn commit(&self, writer: &mut Writer, advance: Advance) -> Result<(), StoreError> {
+    fn commit(&self, writer: &mut Writer, advance: Advance) -> Result<(), ConfirmError> {
         let Advance { head, records } = advance;
         let sizes: Vec<u64> = records.iter().map(Record::size_bytes).collect();
         let added_bytes: u64 = sizes.iter().sum();
@@ -148,14 +179,10 @@ impl Shared {
         writer.unflushed_bytes += added_bytes;
         writer.checkpoints.logged_bytes += added_bytes;
 
-        let checkpoint = writer.checkpoints.saved()?;
+        writer.checkpoints.saved()?;
         let is_checkpoint_due = writer.checkpoints.is_due(&head, &self.options);
-        if self.options.flush == Flush::EveryBlock
-            || writer.unflushed_bytes >= MAX_UNFLUSHED_BYTES
-            || is_checkpoint_due
-        {
-            self.history.lock().prune(self.options.history_bytes, checkpoint);
-            self.flush(writer, head.height())?;
+        if writer.is_flush_due(self.options.flush) || is_checkpoint_due {
+            self.prune_and_flush(writer, &head)?;
         }
 
         let durable = Height(self.durable_height.load(Ordering::Acquire));
@@ -175,12 +202,20 @@ impl Shared {
         Ok(())
     }
 
-    /// Makes the disk hold all up to `head`, and nothing that the history has forgotten.
-    fn flush(&self, writer: &mut Writer, head: Height) -> Result<(), StoreError> {
+    fn prune_and_flush(&self, writer: &mut Writer, head: &Head) -> Result<(), ConfirmError> {
+        let checkpoint = writer.checkpoints.saved()?;
+        self.history.lock().prune(self.options.history_bytes, checkpoint);
+        self.flush(writer, head)
+    }
+
+    /// Makes the disk hold all up to `head`, and nothing that the history has forgotten. A log that
+    /// ended in a false root could not be started from, so that is never written.
+    fn flush(&self, writer: &mut Writer, head: &Head) -> Result<(), ConfirmError> {
+        check_root(&head.executed)?;
         let oldest = self.history.lock().oldest();
         self.log.write(&writer.unflushed, oldest)?;
         (writer.unflushed, writer.unflushed_bytes) = (Vec::new(), 0);
-        self.durable_height.store(head.0, Ordering::Release);
+        self.durable_height.store(head.height().0, Ordering::Release);
         Ok(())
     }
 
@@ -196,7 +231,7 @@ impl Drop for Shared {
     fn drop(&mut self) {
         let mut writer = self.writer.lock();
         if !writer.unflushed.is_empty()
-            && let Err(error) = self.flush(&mut writer, self.head.borrow().height())
+            && let Err(error) = self.flush(&mut writer, &self.head.borrow())
         {
             tracing::warn!(%error, "the last blocks were not flushed, and will be fetched again");
         }

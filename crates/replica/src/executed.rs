@@ -10,6 +10,7 @@ use quay_proof::{Certificate, CertifiedHeader};
 
 use crate::{
     InvalidBlock,
+    lazy_tree::LazyTree,
     tree::{Row, Tree},
 };
 
@@ -46,7 +47,7 @@ pub struct Executed {
     header: Header,
     digest: Digest,
     state: State,
-    pub(crate) tree: Tree,
+    pub(crate) tree: LazyTree,
     /// Missing where the state was loaded rather than reached by executing the block.
     pub(crate) applied: Option<Arc<Applied>>,
 }
@@ -63,7 +64,7 @@ pub struct Built {
 
 impl Executed {
     pub(crate) fn loaded(header: Header, state: State, tree: Tree) -> Self {
-        Self { digest: header.digest(), header, state, tree, applied: None }
+        Self { digest: header.digest(), header, state, tree: tree.into(), applied: None }
     }
 
     /// The block's header.
@@ -86,6 +87,23 @@ impl Executed {
         &self.state
     }
 
+    /// How many requests the block held, or none if its state was loaded.
+    pub fn requests(&self) -> usize {
+        self.applied.as_ref().map_or(0, |applied| applied.outcomes.len())
+    }
+
+    /// The state's trie, if it is the one that the header names. It may have to be hashed first.
+    pub(crate) fn tree(&self) -> Result<Tree, InvalidBlock> {
+        let (tree, header) = (self.tree.hashed(), &self.header);
+        let is_named = (tree.root(), tree.size_bytes()) == (header.state_root, header.state_bytes);
+        is_named.then_some(tree).ok_or(InvalidBlock::WrongResult)
+    }
+
+    /// Whether a proof can be made without first hashing the writes of earlier blocks.
+    pub fn is_hashed(&self) -> bool {
+        self.tree.is_hashed()
+    }
+
     pub(crate) fn build(
         &self,
         time_ms: u64,
@@ -106,11 +124,12 @@ impl Executed {
             }
         }
         let body = Body { facts, requests };
-        let executed = self.child(slot, body.digest(), body.clone(), execution.finish());
+        let executed = self.child(slot, None, body.clone(), execution.finish());
         let block = Block { header: executed.header.clone(), body };
         Ok(Built { block, executed: Arc::new(executed), rejected })
     }
 
+    /// Checks all but the state's root and size, which are left to [`Executed::tree`].
     pub(crate) fn execute(
         &self,
         network: NetworkId,
@@ -132,14 +151,22 @@ impl Executed {
             return Err(InvalidBlock::BadSignature);
         }
         let effects = Execution::run(&self.state, header.slot(), &body)?;
-        let executed = self.child(header.slot(), header.body, body, effects);
+        let executed = self.child(header.slot(), Some(&header), body, effects);
         if executed.header == header { Ok(executed) } else { Err(InvalidBlock::WrongResult) }
     }
 
-    fn child(&self, slot: Slot, body_digest: Digest, body: Body, effects: Effects) -> Self {
+    /// A `claimed` header is taken at its word for whatever is slow to hash.
+    fn child(&self, slot: Slot, claimed: Option<&Header>, body: Body, effects: Effects) -> Self {
         let Effects { state, writes, outcomes, events } = effects;
         let rows = writes.iter().map(|write| Row::new(&write.key, write.value.as_deref()));
         let tree = self.tree.with(rows.collect());
+        let (body_digest, state_root, state_bytes) = match claimed {
+            Some(header) => (header.body, header.state_root, header.state_bytes),
+            None => {
+                let hashed = tree.hashed();
+                (body.digest(), hashed.root(), hashed.size_bytes())
+            }
+        };
         let outcome_tree = outcome_tree(&outcomes);
         let header = Header {
             height: slot.height,
@@ -147,13 +174,13 @@ impl Executed {
             time_ms: slot.time_ms,
             proposer: slot.proposer,
             body: body_digest,
-            state_root: tree.root(),
-            state_bytes: tree.size_bytes(),
+            state_root,
+            state_bytes,
             outcomes_root: outcome_tree.root(),
         };
         let block = Block { header: header.clone(), body };
         let applied = Applied { block, outcomes, events, outcome_tree: outcome_tree.into() };
-        Self { applied: Some(Arc::new(applied)), ..Self::loaded(header, state, tree) }
+        Self { digest: header.digest(), header, state, tree, applied: Some(Arc::new(applied)) }
     }
 }
 

@@ -101,6 +101,7 @@ impl Replica {
         already_checked: impl Fn(&Request) -> bool,
     ) -> Result<Arc<Executed>, InvalidBlock> {
         let executed = Arc::new(parent.execute(self.0.network.id, block, already_checked)?);
+        executed.tree()?;
         self.0.forks.lock().insert(&executed);
         Ok(executed)
     }

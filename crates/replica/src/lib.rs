@@ -15,6 +15,7 @@ mod executed;
 mod forks;
 mod handle;
 mod history;
+mod lazy_tree;
 mod log;
 mod open;
 mod options;

@@ -119,7 +119,7 @@ impl Replay {
         Self {
             header: base.header().clone(),
             state: base.state().clone(),
-            tree: base.executed.tree.clone(),
+            tree: base.executed.tree.hashed(),
             certificate: base.certificate,
             changes: HashMap::new(),
             history: None,

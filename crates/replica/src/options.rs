@@ -11,6 +11,10 @@ pub enum Flush {
     /// In groups. A crash loses those above [`crate::Replica::durable_height`], so this is for a
     /// node that can get them again: from its consensus engine's store, or from the sequencers.
     Lazily,
+    /// In groups of some seconds, for a follower that is seldom asked for proofs. Every block is
+    /// executed and its signatures and outcomes are checked, but the state's root is checked only
+    /// before a flush or a proof. So a false root that a later block corrects can pass unseen.
+    Rarely,
 }
 
 /// A replica's trade between disk space, disk traffic and time to start.

@@ -7,15 +7,17 @@ use quay_proof::{
     CertifiedHeader, ProvenOutcome, ProvenOutcomes, ProvenRead, ProvenValue, Run, SnapshotChunk,
 };
 
-use crate::{Head, HistoryError, Replica, SnapshotError, log::Record, snapshot::next_chunk};
+use crate::{
+    Head, HistoryError, Replica, SnapshotError, log::Record, snapshot::next_chunk, tree::Tree,
+};
 
 impl Head {
-    /// The values under stored keys in this block. Nothing can be proved at the genesis.
+    /// The values under stored keys in this block. Nothing can be proved at the genesis, or under
+    /// a false root.
     pub fn read(&self, keys: &[Blob]) -> Option<ProvenRead> {
-        let prove = |key: &Blob| ProvenValue {
-            value: self.state().read(key),
-            proof: self.executed.tree.prove(key),
-        };
+        let tree = if keys.is_empty() { Tree::default() } else { self.executed.tree().ok()? };
+        let prove =
+            |key: &Blob| ProvenValue { value: self.state().read(key), proof: tree.prove(key) };
         Some(ProvenRead { head: self.certified()?, values: keys.iter().map(prove).collect() })
     }
 }

@@ -130,7 +130,7 @@ impl<'a> Layout<'a> {
             operators: self.urls(id, if needs_peers { &self.operators } else { &[] })?,
             threads: operator::Config::default_threads(),
             policy: operator::Policy::default(),
-            replica: replica::Options { flush: replica::Flush::Lazily, ..Default::default() },
+            replica: replica::Options { flush: replica::Flush::Rarely, ..Default::default() },
             log: LogConfig::default(),
         };
         self.cluster.add(id, self.api[&id], secret, &config)?;

@@ -36,17 +36,20 @@ pub fn serve(router: Router) -> String {
 impl Chain {
     /// A copy at the genesis, which keeps about as many bytes of blocks as given.
     pub fn keeping(history_bytes: u64) -> Arc<Self> {
+        Self::with_options(Options {
+            history_bytes,
+            checkpoint_bytes: history_bytes,
+            background_checkpoints: false,
+            ..Options::default()
+        })
+    }
+
+    pub fn with_options(options: Options) -> Arc<Self> {
         let sequencers = SEEDS.map(|seed| AccountKey::from_seed(seed).id()).to_vec();
         let genesis = Genesis::funded(
             Rules { sequencers, turn_ms: 100, fee: FEE, devnet: true },
             [(payer().id(), Amount::ONE_BTC)],
         );
-        let options = Options {
-            history_bytes,
-            checkpoint_bytes: history_bytes,
-            background_checkpoints: false,
-            ..Options::default()
-        };
         let folder = tempfile::tempdir().unwrap();
         Arc::new(Self {
             replica: Replica::open(folder.path(), &genesis, options).unwrap(),

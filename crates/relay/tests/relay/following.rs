@@ -88,6 +88,20 @@ async fn a_certified_invalid_block_stops_the_follower_with_an_alarm() {
 }
 
 #[tokio::test]
+async fn a_follower_that_hashes_rarely_alarms_at_a_false_root_though_no_block_follows() {
+    let options = replica::Options { flush: replica::Flush::Rarely, ..Default::default() };
+    let (leader, follower) = (Chain::started(), Chain::with_options(options));
+    follower.grow(Vec::new());
+    let mut block = leader.propose(Vec::new());
+    block.header.state_root = Digest([1; 32]);
+    follower.replica.confirm(vec![leader.certify(block)]).unwrap();
+
+    let monitor = Monitor::new("test");
+    relay::follow(follower.replica.clone(), leader.client(&[leader.serve()]), &monitor).await;
+    assert!(monitor.health().alarms.contains_key("quay_invalid_block") && !monitor.is_ready());
+}
+
+#[tokio::test]
 async fn a_fork_between_two_nodes_stops_the_follower_with_an_alarm() {
     let (one, other, follower) = (Chain::started(), Chain::started(), Chain::started());
     one.grow(vec![one.pay(1, 50)]);

@@ -7,4 +7,5 @@ mod chain;
 mod crashes;
 mod proofs;
 mod pruning;
+mod rarely;
 mod snapshots;
