@@ -21,6 +21,10 @@ const BLOCK: Budget = Budget { requests: 4096, bytes: MAX_BODY_BYTES / 2 };
 const FILLING_TIME: Duration = Duration::from_millis(100);
 /// But it takes this many, so that slow facts can't keep requests out.
 const REQUESTS_MIN: usize = 256;
+/// A block with this many requests shows that Quay is busy, and the next one gathers for longer:
+/// every node pays for a block's votes, flushes and copying however little it holds.
+const BUSY_REQUESTS: usize = 64;
+const BUSY_GAP: Duration = Duration::from_millis(150);
 /// How far a block's time may be ahead of the voter's clock.
 const CLOCK_DRIFT_MAX: Duration = Duration::from_secs(2);
 /// A node with more confirmed blocks than this to execute leaves the work to the others.
@@ -68,6 +72,11 @@ impl<E: Runtime> Proposer<E> {
         let unsent = self.unsent.lock().take();
         if let Some(block) = unsent.filter(|block| block.id.parent == parent.digest().0) {
             return Some(block);
+        }
+        if parent.requests() >= BUSY_REQUESTS {
+            let gathered =
+                SystemTime::UNIX_EPOCH + Duration::from_millis(parent.header().time_ms) + BUSY_GAP;
+            self.context.sleep_until(gathered.min(opening.until)).await;
         }
         let (mut arrivals, mut sightings) = (self.intake.arrivals(), self.witness.changes());
         let (facts, requests) = loop {
