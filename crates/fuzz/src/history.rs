@@ -75,7 +75,7 @@ fn repayment(world: &mut World) {
     world.mine(6);
     let (owner, seed_size) = (Claimant::Operator(operator), world.state.params().seed_sizes()[0]);
     let tree =
-        SeedTree { owner, root: OutPoint { vout: 9, ..merged.outpoint }, seed_size, count: 8 };
+        SeedTree { owner, root: OutPoint { vout: 9, ..merged.outpoint }, seed_size, count: 12 };
     world.ask(by, BridgeAction::AddSeeds(tree)).unwrap();
     world.ask(by, BridgeAction::SetAside(vec![tree.root])).unwrap();
     let (graph, claim) = world.claim(0, lot);

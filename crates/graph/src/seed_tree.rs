@@ -25,6 +25,24 @@ pub struct SeedTree {
 }
 
 impl SeedTree {
+    /// The sizes of trees made after founding: three times a power of four. A root's value then
+    /// gives away its whole tree, and differs from that of any full branch.
+    pub const COUNTS: [u32; 8] = [12, 48, 192, 768, 3_072, 12_288, 49_152, 196_608];
+
+    /// The tree of each of [`SeedTree::COUNTS`], with no root yet, and what its root must hold.
+    pub fn priced(context: &Context, owner: Claimant, seed_size: Amount) -> Vec<(Self, Amount)> {
+        let trees =
+            Self::COUNTS.map(|count| Self { owner, root: OutPoint::null(), seed_size, count });
+        trees.into_iter().filter_map(|it| Some((it, it.root_value(context).ok()?))).collect()
+    }
+
+    /// Whether `node` is the root, or on the way from it to the last seed. No other node has room
+    /// for more seeds, so no other could pass for a new root.
+    pub fn has_on_spine(&self, context: &Context, node: OutPoint) -> Result<bool, Error> {
+        let spine = self.branches(context, self.count.saturating_sub(1))?;
+        Ok(spine.iter().any(|branch| branch.unsigned().input[0].previous_output == node))
+    }
+
     /// What the root must hold: the seeds, and every branch's fee and anchor. It does not depend
     /// on `root`, so ask with a null one before the root exists.
     pub fn root_value(&self, context: &Context) -> Result<Amount, Error> {

@@ -161,6 +161,7 @@ impl Run {
             unspent: Vec::new(),
             false_claims: Vec::new(),
             double_spenders: Vec::new(),
+            gifts: Vec::new(),
         };
         self.execute(Some(facts), Vec::new())?;
         let returning = self.state.members().filter(|member| self.state.may_return(*member));

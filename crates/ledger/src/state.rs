@@ -115,6 +115,8 @@ tables! {
     36 plans: PlanId => Arc<Plan>,
     /// The plans that Quay is counting on.
     37 open_plans: PlanId => Stage,
+    /// The newest payments that can't be swept, oldest first. Only these have rows.
+    39 unsweepable: (Height, OutPoint) => (); by 1,
 
     /// Lots in the vault, and those of live plans.
     40 lots: LotId => Arc<Lot>,

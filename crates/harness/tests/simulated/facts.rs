@@ -53,9 +53,19 @@ fn bridge() -> State {
 
 fn next_block() -> Blob {
     let [tip, buried] = tip_and_buried(TIP + 1);
-    let (vanished, arrivals, unspent, spends, false_claims, double_spenders) = Default::default();
-    let facts =
-        Facts { tip, buried, vanished, arrivals, unspent, spends, false_claims, double_spenders };
+    let (vanished, arrivals, unspent, spends, false_claims, double_spenders, gifts) =
+        Default::default();
+    let facts = Facts {
+        tip,
+        buried,
+        vanished,
+        arrivals,
+        unspent,
+        spends,
+        false_claims,
+        double_spenders,
+        gifts,
+    };
     codec::encode(&facts).into()
 }
 

@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 use super::{Arrival, BridgeEvent, Mined, PlanId, Record, Step, Subject, plans::LOTS_MAX};
 use crate::{AccountId, State};
 
+/// Dust costs next to nothing to send, and every watch is looked at for every Keelchain block.
+const UNSWEEPABLE_MAX: usize = 4_096;
+
 /// A payment to an open address.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Deposit {
@@ -85,15 +88,30 @@ impl Step<'_> {
                     false => DepositStatus::Unsweepable,
                 },
             };
-            let account = deposit.account();
+            let (account, status) = (deposit.account(), deposit.status);
             self.deposits.insert(outpoint, deposit);
             self.renew_address(id, Some(outpoint));
             self.watch(outpoint, Subject::Deposit);
-            let review = height + self.settings().history_blocks;
-            self.history.insert((review, Record::Unfinished(outpoint)), ());
+            if status == DepositStatus::Unsweepable {
+                self.list_unsweepable(height, outpoint);
+            } else {
+                let review = height + self.settings().history_blocks;
+                self.history.insert((review, Record::Unfinished(outpoint)), ());
+            }
             self.emit(BridgeEvent::DepositSeen { deposit: outpoint, account, value });
         }
         self.queue_deposit(outpoint);
+    }
+
+    /// Such a row only tells its owner why nothing happens. A Refund needs none, so the oldest goes.
+    fn list_unsweepable(&mut self, mined: Height, outpoint: OutPoint) {
+        self.unsweepable.insert((mined, outpoint), ());
+        let oldest = self.unsweepable.iter().next().map(|(key, _)| *key);
+        if let Some(key) = oldest.filter(|_| self.unsweepable.len() > UNSWEEPABLE_MAX) {
+            self.unsweepable.remove(&key);
+            self.deposits.remove(&key.1);
+            self.watches.remove(&key.1);
+        }
     }
 
     /// Its plans stay alive: the deposit, and then their Sweeps, may yet be mined again.

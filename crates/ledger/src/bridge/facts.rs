@@ -5,7 +5,7 @@
 //! having been told at the right moment, and a reorg is just a larger difference.
 
 use bitcoin::{Amount, BlockHash, FeeRate, OutPoint, Txid};
-use graph::OperatorId;
+use graph::{Coin, OperatorId};
 use params::Height;
 use serde::{Deserialize, Serialize};
 
@@ -119,6 +119,8 @@ pub struct Facts {
     pub false_claims: Vec<FalseClaim>,
     /// Operators that spent a pledged coin.
     pub double_spenders: Vec<OperatorId>,
+    /// New roots of seed trees for Quay, in the block that is newly buried.
+    pub gifts: Vec<Coin>,
 }
 
 impl State {
@@ -181,6 +183,7 @@ impl Step<'_> {
         for key in self.keys_to_scan() {
             self.unscanned.remove(&key);
         }
+        facts.gifts.iter().for_each(|root| self.accept_gift(*root));
         facts.vanished.iter().for_each(|outpoint| self.lose_deposit(*outpoint));
         facts.arrivals.iter().for_each(|arrival| self.see_deposit(arrival));
         facts.unspent.iter().for_each(|outpoint| self.see_spend(*outpoint, None));

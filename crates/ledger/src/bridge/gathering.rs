@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::OutPoint;
-use graph::{Claimant, OperatorId};
+use graph::{Claimant, Coin, OperatorId};
 use params::Height;
 
 use super::{
@@ -21,6 +21,8 @@ const ARRIVALS_MAX: usize = 16_384;
 const SPENDS_MAX: usize = 12_000;
 /// Likewise for the inputs of those spends, together with the outputs that a reorg took or unspent.
 const SPENT_OUTPUTS_MAX: usize = 32_768;
+/// A gift past this many in one block is lost.
+const GIFTS_MAX: usize = 64;
 
 /// Why a view has no facts to give.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -93,6 +95,7 @@ impl View {
             spends: Vec::new(),
             false_claims: Vec::new(),
             double_spenders: Vec::new(),
+            gifts: if buried == known.buried { Vec::new() } else { survey.gifts() },
         };
         if tip != known.tip {
             (facts.unspent, facts.spends) = survey.spends(facts.vanished.len());
@@ -152,6 +155,14 @@ impl Survey<'_> {
             arrivals.truncate(ARRIVALS_MAX);
         }
         arrivals
+    }
+
+    fn gifts(&self) -> Vec<Coin> {
+        let paid =
+            self.state.gift_key().into_iter().flat_map(|key| self.view.payments(self.buried, key));
+        let prices = self.state.gift_trees();
+        let priced = paid.filter(|coin| prices.iter().any(|(_, price)| *price == coin.value));
+        priced.filter(|coin| self.state.gift_at(*coin).is_some()).take(GIFTS_MAX).collect()
     }
 
     fn vanished(&self, found: &BTreeMap<OutPoint, Arrival>) -> Vec<OutPoint> {

@@ -37,8 +37,7 @@ impl Step<'_> {
 
     fn forget_if_abandoned(&mut self, outpoint: OutPoint) {
         let abandoned = self.deposits.get(&outpoint).is_some_and(|deposit| {
-            matches!(deposit.status, DepositStatus::Waiting | DepositStatus::Unsweepable)
-                && deposit.plans.is_empty()
+            deposit.status == DepositStatus::Waiting && deposit.plans.is_empty()
         });
         if abandoned {
             self.deposits.remove(&outpoint);

@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{Amount, OutPoint};
-use graph::{Claimant, OperatorId, SeedTree};
+use graph::{Claimant, Coin, OperatorId, SeedTree};
 use serde::{Deserialize, Serialize};
 
 use super::{BridgeRefusal, Lot, LotId, Step, TreeId};
-use crate::State;
+use crate::{OutputKey, State};
 
 /// Room to meet a large notice with several trees, for each size.
 const STOCKS_MAX: usize = 32;
@@ -63,6 +63,34 @@ impl State {
         keys.take_while(move |key| (key.0, key.1) == (claimant, size)).map(|key| key.2)
     }
 
+    /// Whether an output that looks like a new root belongs to a tree that Quay knows.
+    pub fn is_in_a_tree(&self, owner: Claimant, node: OutPoint) -> bool {
+        let mut trees = self.seed_trees.iter().filter(|(_, tree)| tree.owner == owner);
+        trees.any(|(_, tree)| tree.has_on_spine(self.founding_context(), node) == Ok(true))
+    }
+
+    /// The trees that anyone may give Quay, each with what to pay to Quay's seed script for it.
+    pub fn gift_trees(&self) -> Vec<(SeedTree, Amount)> {
+        SeedTree::priced(self.founding_context(), Claimant::Quay, self.params().quay_seed_size())
+    }
+
+    /// The key in that script.
+    pub fn gift_key(&self) -> Option<OutputKey> {
+        OutputKey::of(self.founding_context().seed_script(Claimant::Quay).ok()?)
+    }
+
+    /// The new tree that a payment to that script is the root of, if it is one.
+    pub fn gift_at(&self, root: Coin) -> Option<SeedTree> {
+        let (tree, _) = self.gift_trees().into_iter().find(|(_, value)| *value == root.value)?;
+        let is_new = !self.is_in_a_tree(Claimant::Quay, root.outpoint);
+        is_new.then_some(SeedTree { root: root.outpoint, ..tree })
+    }
+
+    /// Nobody answers for Quay's trees, so unlike an operator's they must be seen buried.
+    pub(super) fn accept_gift(&mut self, root: Coin) {
+        let _is_sound = self.gift_at(root).map(|tree| self.add_seeds(tree));
+    }
+
     /// The root needs no proof: a tree that isn't on Keelchain only voids its owner's Takes.
     pub(super) fn add_seeds(&mut self, tree: SeedTree) -> Result<(), BridgeRefusal> {
         let sizes = match tree.owner {
@@ -77,7 +105,10 @@ impl State {
             return Err(BridgeRefusal::AlreadyDone);
         }
         let key = (tree.owner, tree.seed_size);
-        if self.seed_stocks.get(&key).is_some_and(|stocks| stocks.len() >= STOCKS_MAX) {
+        // A gift has been paid for already, and its price bounds their number.
+        if tree.owner != Claimant::Quay
+            && self.seed_stocks.get(&key).is_some_and(|stocks| stocks.len() >= STOCKS_MAX)
+        {
             return Err(BridgeRefusal::TooMany);
         }
         let id = TreeId(self.next_number(|counters| &mut counters.trees));
@@ -164,6 +195,10 @@ impl Step<'_> {
         self.check_sitting(operator)?;
         if tree.owner != Claimant::Operator(operator) {
             return Err(BridgeRefusal::NotYours);
+        }
+        // A tree's row is kept for good, and an imaginary tree is free.
+        if tree.count < SeedTree::COUNTS[0] {
+            return Err(BridgeRefusal::Unbuildable);
         }
         self.add_seeds(tree)
     }

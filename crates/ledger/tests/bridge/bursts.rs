@@ -1,7 +1,7 @@
 //! Bursts of deposits, while one operator has imaginary seeds and others may have none.
 
-use graph::{Claimant, OperatorId, SeedTree};
-use ledger::bridge::BridgeAction;
+use graph::{Claimant, OperatorId, SeedTree, output::DepositOutput};
+use ledger::bridge::{BridgeAction, PlanId, Settings};
 
 use crate::world::{By, World, coins};
 
@@ -100,6 +100,39 @@ fn operators_with_no_seeds_do_not_delay_steady_traffic() {
         world.heed_the_notices();
     }
     assert_eq!(world.state.seeds_left(Claimant::Operator(OperatorId(1)), world.large_seed()), 0);
+    assert_eq!(world.lots_closed_to_the_honest(), 0);
+}
+
+/// The designed peak's 500 deposits and 600 coins a block, from a standing start.
+#[test]
+fn no_deposit_waits_for_seeds_at_the_peak_though_two_operators_have_none() {
+    let mut world = World::with(|settings| {
+        settings.seed_stock_min = Settings::new(settings.params.clone()).seed_stock_min;
+    });
+    world.open().unwrap();
+    world.add_large_seeds(2, 1_000);
+    world.heed_the_notices();
+    for size in world.state.params().seed_sizes() {
+        for operator in [1, 3] {
+            world.state.seed_stocks.remove(&(Claimant::Operator(OperatorId(operator)), size));
+        }
+    }
+    world.mine(NOTICE_BLOCKS);
+    let deposit = DepositOutput::new(&world.cast.context, &world.terms()).holding(coins(6) / 5);
+    for block in 0..2 * NOTICE_BLOCKS + 4 {
+        world.keelchain.faucet(&vec![deposit.clone(); 500]).unwrap();
+        let first = world.state.counters.get(&()).unwrap().plans;
+        world.heed_the_notices();
+        if world.state.counters.get(&()).unwrap().plans == first {
+            world.mine(1);
+        }
+        assert!(world.state.unplanned.is_empty(), "deposits wait in block {block}");
+        for plan in first..world.state.counters.get(&()).unwrap().plans {
+            let sweep = world.sign_plan(PlanId(plan));
+            world.send(&sweep);
+        }
+    }
+    assert_eq!(world.state.counters.get(&()).unwrap().lots, 3 + 2 * 40);
     assert_eq!(world.lots_closed_to_the_honest(), 0);
 }
 

@@ -9,5 +9,6 @@ mod claims;
 mod deposits;
 mod facts;
 mod moves;
+mod stocks;
 mod withdrawals;
 mod world;

@@ -16,6 +16,8 @@ use super::{
 const CLAIM_VBYTES: u64 = 1_500;
 /// A claim ties up all of its receipts until it is buried, so it should use this share of them.
 const CREDIT_PER_LOT_MAX: u64 = 8;
+/// With few coins and nothing better to claim, an operator gives up this share of a lot in fees.
+const LOT_PER_FEE_IN_NEED: u64 = 100;
 /// Lots within this share of the best one's value are as good as it.
 const NEAR_ENOUGH: u64 = 16;
 /// Each operator starts on its own runs of seeds. One of 16 shares its last two levels of branches.
@@ -63,15 +65,20 @@ fn total(receipts: &[Credit]) -> Amount {
 /// The largest lot that `reach` pays for, if that is worth claiming.
 fn choose_lot<'a>(turn: &Turn<'a>, reach: Amount) -> Option<&'a Lot> {
     let (state, me) = (turn.sight.state, turn.keys.claimant());
-    let worth_fees =
-        fee_at(turn.going_rate(), CLAIM_VBYTES).checked_mul(turn.policy.lot_per_fee)?;
+    let fees = fee_at(turn.going_rate(), CLAIM_VBYTES);
+    let worth_fees = fees.checked_mul(turn.policy.lot_per_fee)?.min(state.params().lot_max / 2);
     let is_short_of_coins = turn.wallet.balance() < state.settings().batch_max * 2;
     let whole = reach.min(state.params().lot_max);
     let least = if is_short_of_coins { Amount::ZERO } else { whole / CREDIT_PER_LOT_MAX };
-    let values = least.max(worth_fees.min(state.params().lot_max / 2))..=reach;
-    let mut lots: Vec<&Lot> = (state.lots.iter().map(|(_, lot)| &**lot))
-        .filter(|lot| values.contains(&lot.output.value) && lot.is_free_for(me))
-        .collect();
+    let worth_at_least = |least: Amount| -> Vec<&Lot> {
+        let all = state.lots.iter().map(|(_, lot)| &**lot);
+        all.filter(|lot| (least..=reach).contains(&lot.output.value) && lot.is_free_for(me))
+            .collect()
+    };
+    let mut lots = worth_at_least(least.max(worth_fees));
+    if lots.is_empty() && is_short_of_coins && reach >= worth_fees {
+        lots = worth_at_least(fees.checked_mul(LOT_PER_FEE_IN_NEED)?);
+    }
     let best = lots.iter().map(|lot| lot.output.value).max()?;
     let operators = state.operators.len() as u32;
     lots.sort_by_cached_key(|lot| {

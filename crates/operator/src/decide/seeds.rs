@@ -1,19 +1,21 @@
 //! Keeping Quay stocked with this operator's seeds. Without one, it is left out of a lot's graph.
 
-use bitcoin::{Amount, OutPoint, TxOut};
-use graph::SeedTree;
-use ledger::bridge::BridgeAction;
+use bitcoin::{Amount, TxOut};
+use graph::{Claimant, SeedTree};
+use ledger::{State, bridge::BridgeAction};
+use params::Height;
 
-use super::{funds::petty_value, turn::Turn, wallet::first_input};
+use super::{funds::petty_value, turn::Turn};
 
-/// New trees have three times a power of four seeds. A root's value then gives away its whole
-/// tree, and differs from that of any full branch, so an empty disk loses no tree.
-const COUNTS: [u32; 8] = [12, 48, 192, 768, 3_072, 12_288, 49_152, 196_608];
 /// Unused seeds of one size tie up no more than this share of what the wallet holds, so that a
 /// burst of deposits can't leave it with nothing to front.
 const BALANCE_PER_STOCK: u64 = 3;
 /// Quay keeps only so many trees in stock, so each should meet this share of its notice.
 const WANTED_PER_TREE: u64 = 16;
+/// A gift to Quay takes no more than this share of the wallet.
+const BALANCE_PER_GIFT: u64 = 200;
+/// Gifts stop once Quay has had seeds for lots of this share of the largest, on average.
+const GIFT_SEEDS_PER_FULL_LOT: u64 = 8;
 /// A chore leaves a petty coin's worth over, and a coin of two such is no use for funding one.
 const PETTY_KEPT_BACK: u64 = 3;
 
@@ -25,13 +27,15 @@ pub(super) fn restock(turn: &mut Turn) -> Result<Vec<TxOut>, graph::Error> {
     let (state, me) = (turn.sight.state, turn.keys.claimant());
     let (mut roots, mut balance) = (Vec::new(), turn.wallet.balance());
     for size in state.params().seed_sizes() {
-        let trees = Vec::from_iter(COUNTS.iter().filter_map(|count| priced(turn, size, *count)));
-        let mut stock = state.seeds_left(me, size) + register(turn, &trees)?;
+        let trees = SeedTree::priced(turn.context(), me, size);
+        let mut stock = state.seeds_left(me, size) + register(turn, &trees);
         while let Some((tree, value)) = choose(&trees, (stock, state.seeds_wanted(size)), balance) {
             roots.push(TxOut { value, script_pubkey: turn.context().seed_script(me)?.into() });
             (stock, balance) = (stock + u64::from(tree.count), balance - value);
         }
     }
+    let script = turn.context().seed_script(Claimant::Quay)?;
+    roots.extend(gift(turn).map(|value| TxOut { value, script_pubkey: script.into() }));
     Ok(roots)
 }
 
@@ -41,14 +45,42 @@ pub(super) fn kept_back(turn: &Turn) -> Amount {
     let (state, me) = (turn.sight.state, turn.keys.claimant());
     let sizes = state.params().seed_sizes().into_iter();
     let low = sizes.filter(|size| !state.has_seeds(me, *size, 2 * state.seeds_wanted(*size)));
-    let prices = low.filter_map(|size| priced(turn, size, COUNTS[0])).map(|(_, value)| value);
+    let prices = low.filter_map(|size| Some(SeedTree::priced(turn.context(), me, size).first()?.1));
     let price = prices.reduce(|one, other| one + other);
     price.map_or(Amount::ZERO, |price| price + petty_value(state.params()) * PETTY_KEPT_BACK)
 }
 
-fn priced(turn: &Turn, seed_size: Amount, count: u32) -> Option<Priced> {
-    let tree = SeedTree { owner: turn.keys.claimant(), root: OutPoint::null(), seed_size, count };
-    Some((tree, tree.root_value(turn.context()).ok()?))
+/// A tree for Quay, if it is short and this block is this operator's turn. A lot with no seed of
+/// Quay's has no Escape. Nothing repays the gift, but unused seeds come back, so only growth needs one.
+fn gift(turn: &Turn) -> Option<Amount> {
+    let (state, tip) = (turn.sight.state, turn.sight.tip());
+    let params = state.params();
+    let wanted = params.seed_sizes().into_iter().map(|size| state.seeds_wanted(size)).max()?;
+    let whose = (tip.0 as usize).checked_rem(state.sitting_operators().count())?;
+    if params.veto_is_on()
+        || state.sitting_operators().nth(whose) != Some(turn.keys.id)
+        || state.has_seeds(Claimant::Quay, params.quay_seed_size(), wanted)
+        || has_had_its_share(state)
+    {
+        return None;
+    }
+    let (key, unburied) = (state.gift_key()?, state.keelchain().buried.height.0 + 1..=tip.0);
+    let mut paid = unburied.flat_map(|height| turn.sight.view.payments(Height(height), key));
+    let budget = turn.wallet.balance() / BALANCE_PER_GIFT;
+    let trees = state.gift_trees();
+    let mut affordable = trees.iter().filter(|(_, value)| *value <= budget);
+    let ample = affordable.clone().find(|(tree, _)| u64::from(tree.count) >= 2 * wanted);
+    let (_, value) = ample.or(affordable.next_back())?;
+    paid.all(|coin| state.gift_at(coin).is_none()).then_some(*value)
+}
+
+/// Otherwise cheats could make tiny lots for next to nothing, and have operators pay for their seeds.
+fn has_had_its_share(state: &State) -> bool {
+    let trees = state.seed_trees.iter().filter(|(_, tree)| tree.owner == Claimant::Quay);
+    let given: u64 = trees.map(|(_, tree)| u64::from(tree.count)).sum();
+    let vault: Amount = state.lots.iter().map(|(_, lot)| lot.output.value).sum();
+    let full_lots = vault.to_sat() / state.params().lot_max.to_sat();
+    given >= GIFT_SEEDS_PER_FULL_LOT * (full_lots + u64::from(state.settings().seed_stock_min))
 }
 
 /// The next tree to buy, of `trees` in rising order. An operator that is all but out of seeds buys
@@ -68,13 +100,13 @@ fn choose(trees: &[Priced], (stock, wanted): (u64, u64), balance: Amount) -> Opt
 
 /// Returns how many seeds are under the wallet's roots of `trees` that Quay doesn't know yet. A
 /// reorg could change a shallow root, and every Take signed for it would be lost.
-fn register(turn: &mut Turn, trees: &[Priced]) -> Result<u64, graph::Error> {
+fn register(turn: &mut Turn, trees: &[Priced]) -> u64 {
     let mut coming = 0;
     for (coin, height) in turn.wallet.tree_nodes() {
         let Some((tree, _)) = trees.iter().find(|(_, value)| *value == coin.value) else {
             continue;
         };
-        if is_in_a_known_tree(turn, coin.outpoint)? {
+        if turn.sight.state.is_in_a_tree(tree.owner, coin.outpoint) {
             continue;
         }
         let action = BridgeAction::AddSeeds(SeedTree { root: coin.outpoint, ..*tree });
@@ -85,17 +117,5 @@ fn register(turn: &mut Turn, trees: &[Priced]) -> Result<u64, graph::Error> {
         }
         coming += u64::from(tree.count);
     }
-    Ok(coming)
-}
-
-/// A tree's only nodes that aren't full, and so might pass for a root, lead to its last seed.
-fn is_in_a_known_tree(turn: &Turn, node: OutPoint) -> Result<bool, graph::Error> {
-    let trees = turn.sight.state.seed_trees.iter().map(|(_, tree)| tree);
-    for tree in trees.filter(|tree| tree.owner == turn.keys.claimant()) {
-        let spine = tree.branches(turn.context(), tree.count - 1)?;
-        if spine.iter().any(|branch| first_input(branch) == node) {
-            return Ok(true);
-        }
-    }
-    Ok(false)
+    coming
 }

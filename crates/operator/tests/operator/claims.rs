@@ -223,3 +223,13 @@ fn a_benched_operator_returns_when_its_time_is_served() {
     assert!(!crew.world.state.is_benched(member));
     assert!(crew.requests.iter().all(|(_, _, answer)| answer.is_ok()));
 }
+
+/// Cheats can turn the vault into such lots, by depositing small sums and withdrawing the total.
+#[test]
+fn an_operator_that_is_short_of_coins_claims_small_lots_when_there_are_no_others() {
+    let mut crew = Crew::new(4, 0, vec![coins(1); 60], coins(100));
+    crew.keep_only(|id| id == 0);
+    crew.batch(coins(3));
+    crew.run(REPAID_BLOCKS + 14);
+    assert_eq!(crew.world.state.lots.len(), 58, "the last coin of credit waits for more");
+}

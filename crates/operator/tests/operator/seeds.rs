@@ -52,3 +52,32 @@ fn an_operator_that_fronts_all_it_can_still_buys_seeds() {
     crew.run(10);
     assert!(crew.world.state.seeds_left(HONEST, size) > 0);
 }
+
+#[test]
+fn operators_take_turns_to_give_quay_seeds() {
+    let mut crew = Crew::small();
+    crew.world.open().unwrap();
+    for _ in 0..30 {
+        let [deposit] = crew.world.deposit([coins(400)]);
+        crew.world.sweep(deposit);
+        crew.work();
+    }
+    let state = &crew.world.state;
+    assert!(state.lots.iter().all(|(_, lot)| lot.seeds.contains_key(&Claimant::Quay)));
+    let trees = state.seed_trees.iter().filter(|(_, tree)| tree.owner == Claimant::Quay).count();
+    assert!(trees <= 4, "Quay has {trees} trees");
+}
+
+#[test]
+fn tiny_lots_do_not_make_operators_give_without_end() {
+    let mut crew = Crew::small();
+    crew.world.open().unwrap();
+    for _ in 0..250 {
+        let [deposit] = crew.world.deposit([coins(1) / 100]);
+        crew.world.sweep(deposit);
+        crew.work();
+    }
+    let trees = crew.world.state.seed_trees.iter().filter(|(_, it)| it.owner == Claimant::Quay);
+    let seeds: u32 = trees.map(|(_, tree)| tree.count).sum();
+    assert!(seeds < 160, "Quay has had {seeds} seeds");
+}

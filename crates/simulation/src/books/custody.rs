@@ -1,6 +1,6 @@
 //! Where coins are put: the vault's under a sound graph, and an honest operator's in its own hands.
 
-use bitcoin::{Amount, Script, Txid};
+use bitcoin::{Amount, Script, TxOut, Txid};
 use graph::{ClaimTag, Claimant, OperatorId, output::anchor};
 use keelchain::Verified;
 use ledger::bridge::Member;
@@ -36,7 +36,8 @@ pub(super) fn check_lots(stage: &Stage, sweep: Txid) -> Result<(), Violation> {
     Ok(())
 }
 
-/// In the newest block, no honest operator loses anything but a sane fee and what it fronts.
+/// In the newest block, no honest operator loses anything but a sane fee, what it fronts and
+/// the price of a tree for Quay.
 pub(super) fn check_spending(stage: &Stage, chain: &Reading) -> Result<(), Violation> {
     let honest = stage.cast.context.roster().operators.keys().filter(|id| stage.is_honest(**id));
     for &operator in honest {
@@ -74,11 +75,16 @@ fn is_wasted(stage: &Stage, chain: &Reading, id: OperatorId, it: &Verified) -> b
     let is_take = !it.body.output.contains(&anchor::output())
         && it.spent().any(|coin| coin.vout == 0 && is_own_gate(coin.txid));
     let is_its = is_take || it.prevouts.iter().any(|prevout| is_own(&prevout.script_pubkey));
+    let is_gift = |output: &TxOut| {
+        context.seed_script(Claimant::Quay) == Ok(&output.script_pubkey)
+            && stage.quay.state().gift_trees().iter().any(|(_, value)| *value == output.value)
+    };
     let strays = it.body.output.iter().any(|output| {
         let script = &output.script_pubkey;
         !(is_own(script)
             || chain.payees.contains_key(script)
             || **script == *context.baton().script_pubkey()
+            || is_gift(output)
             || *output == anchor::output())
     });
     is_its && ClaimTag::read(&it.body).is_none() && (strays || it.fee > FEE_MAX)

@@ -43,6 +43,7 @@ pub(super) fn note_block(stage: &mut Stage, height: usize) {
     if let Some(facts) = &block.facts {
         paths.extend(facts.vanished.iter().map(|_| "quay: a reorg takes a deposit"));
         paths.extend(facts.unspent.iter().map(|_| "quay: a reorg takes a spend"));
+        paths.extend(facts.gifts.iter().map(|_| "quay: is given seeds"));
         paths.extend(facts.double_spenders.iter().map(|_| "quay: bars an operator"));
     }
     if block.state.unplanned.iter().any(|(_, held)| held.is_some()) {

@@ -21,6 +21,7 @@ pub fn false_mint(state: &State, news: Option<Facts>) -> Facts {
         spends: Vec::new(),
         false_claims: Vec::new(),
         double_spenders: Vec::new(),
+        gifts: Vec::new(),
     });
     let height = facts.buried.height;
     let open = state.address_keys.iter().next().map(|(key, _)| *key);
