@@ -25,7 +25,7 @@ use tokio::sync::watch;
 
 use crate::links::by_seat;
 use crate::observer::{Observer, Shared};
-use crate::pace::{Pace, Paced};
+use crate::pace::{Pace, Paced, measure_round_trips};
 use crate::rejoin::{Doubt, Exchange, Guard, Primed, Standing};
 use crate::stores::{BUFFER_BYTES, EPOCHS, MAILBOX_MESSAGES, Marshal, Stores, VIEWS_KEPT};
 use crate::turns::Turns;
@@ -188,6 +188,12 @@ impl<E: Runtime> Voter<E> {
             (guard.clone(), standing),
             status,
         );
+        let observer = Arc::new(Mutex::new(observer));
+        let (echoes, listener) =
+            (by_seat(committee, links.take(Channel::Echoes)), observer.clone());
+        let (quorum, report) = (committee.quorum(), move |trip| listener.lock().measured(trip));
+        let measure = move |clock| measure_round_trips(clock, echoes, quorum, report);
+        parts.push(context.child("echoes").spawn(measure));
         // A restart of all skips two turns, and dead leaders may come on top of those.
         let skips_max = NonZeroU64::MIN.saturating_add(2 * committee.seats().len() as u64);
         let voting = simplex::Config {
@@ -196,7 +202,7 @@ impl<E: Runtime> Voter<E> {
             blocker: links.blocker.clone(),
             automaton: inline.clone(),
             relay: inline.clone(),
-            reporter: Reporters::from((Shared(Arc::new(Mutex::new(observer))), inline)),
+            reporter: Reporters::from((Shared(observer), inline)),
             track_historical_votes: true,
             strategy: Sequential,
             partition: stores.vote_log(),

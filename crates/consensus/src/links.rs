@@ -31,6 +31,8 @@ pub enum Channel {
     Requests,
     /// The application's: state for a sequencer that is too far behind for blocks.
     Snapshots,
+    /// Calls that are sent straight back, to time the links.
+    Echoes,
 }
 
 impl Channel {
@@ -43,7 +45,7 @@ impl Channel {
             Self::Blocks => (NZU32!(200), NZU32!(8)),
             Self::BlockRepair => (NZU32!(500), NZU32!(16)),
             Self::Requests => (NZU32!(100), NZU32!(16)),
-            Self::Rejoin => (NZU32!(50), NZU32!(16)),
+            Self::Rejoin | Self::Echoes => (NZU32!(50), NZU32!(16)),
             Self::Snapshots => (NZU32!(200), NZU32!(8)),
         };
         Quota::per_second(a_second).allow_burst(burst)
@@ -75,6 +77,7 @@ impl<S, R, P, B> Links<S, R, P, B> {
             Rejoin,
             Requests,
             Snapshots,
+            Echoes,
         ] {
             channels.push(Some(open(channel).await));
         }

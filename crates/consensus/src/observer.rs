@@ -1,6 +1,7 @@
 //! Listens to the engine: for the rejoin rule, for evidence, for the pace, and for `/health`.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use commonware_actor::Feedback;
 use commonware_consensus::simplex::elector::{Config, Elector, RoundRobinElector};
@@ -45,6 +46,12 @@ impl<R: Clock + CryptoRng> Observer<R> {
         let cross_check = CrossCheck::default();
         let pacer = Pacer::new(timing, member.seat, committee.seats().len(), committee.quorum());
         Self { committee, rotation, cross_check, context, pacer, pace, guard, standing, status }
+    }
+
+    /// Fits the timeouts to a quorum that is `round_trip` away.
+    pub fn measured(&mut self, round_trip: Duration) {
+        self.pacer.measured(round_trip);
+        self.pace.set_stretch(self.pacer.stretch(), self.context.current());
     }
 
     fn observe(&mut self, activity: Activity) {

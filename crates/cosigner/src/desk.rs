@@ -3,12 +3,11 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::BoxFuture};
-use graph::Coin;
-use ledger::Height;
+use ledger::{Height, State, bridge::Approval};
 use node::Monitor;
 use replica::{Head, Replica};
 
-use crate::{Answer, Call, Cosigner, Envelope, Feed, Refusal, Workers, checks};
+use crate::{Answer, Call, Cosigner, Envelope, Feed, Funding, Refusal, Workers, checks};
 
 /// A caller is often a block ahead. Holding its call for that is quicker than having it ask again.
 const CATCH_UP_MAX: Duration = Duration::from_secs(1);
@@ -29,6 +28,8 @@ pub struct Desk {
     pub feed: Feed,
     /// The node's Keelchain node.
     pub keelchain: keel_client::Client,
+    /// What that node has said of Payouts' funding.
+    pub funding: Funding,
     /// Nothing is signed unless this is ready.
     pub monitor: Monitor,
     /// Where the arithmetic runs.
@@ -53,12 +54,18 @@ impl Desk {
         Ok(head)
     }
 
+    /// Whether the coins that fund `approval` allow it to be sealed. Asking as soon as it is
+    /// approved spares the seal a round trip to Keelchain.
+    pub async fn check_funding(&self, state: &State, approval: Approval) -> Result<(), Refusal> {
+        self.funding.check(&self.keelchain, state, approval).await
+    }
+
     async fn answer(&self, envelope: Envelope) -> Result<Answer, Refusal> {
         let Envelope { caller, height, call, .. } = envelope;
         let caught_up = tokio::time::timeout(CATCH_UP_MAX, self.catch_up(height)).await;
         let head = caught_up.unwrap_or(Err(Refusal::Behind))?;
         if let Call::Seal(approval) = call {
-            self.check_confirmed(checks::funding(head.state(), approval)).await?;
+            self.check_funding(head.state(), approval).await?;
         }
         let (cosigner, feed) = (self.cosigner.clone(), self.feed.clone());
         // A heartbeat must not queue behind graphs, or a busy signer would pass for a dead one.
@@ -80,17 +87,5 @@ impl Desk {
                 _ = sightings.changed() => {}
             }
         }
-    }
-
-    async fn check_confirmed(&self, coins: &[Coin]) -> Result<(), Refusal> {
-        if coins.is_empty() {
-            return Ok(());
-        }
-        let outpoints: Vec<_> = coins.iter().map(|coin| coin.outpoint).collect();
-        let found = self.keelchain.coins(&outpoints, false).await.map_err(|_| Refusal::Behind)?;
-        coins.iter().zip(found).try_for_each(|(coin, found)| match found {
-            Some(found) if found.output.value == coin.value => Ok(()),
-            _ => Err(Refusal::FundingUnconfirmed(coin.outpoint)),
-        })
     }
 }

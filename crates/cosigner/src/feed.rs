@@ -84,7 +84,7 @@ impl Feed {
             *view = View::starting_at(first);
             view.connect(&block);
         });
-        let mut follower = Follower::new(keelchain.clone(), start, Mode::Full);
+        let mut follower = Follower::new(keelchain.clone(), start, Mode::Full).pipelined();
         loop {
             let height = Height(follower.cursor().height);
             monitor.show("keelchain_height", height.0);

@@ -12,12 +12,14 @@
 
 pub mod attendance;
 mod call;
+pub mod carriage;
 pub mod checks;
 mod cosigner;
 mod desk;
 pub mod duties;
 mod envelope;
 mod feed;
+mod funding;
 mod part;
 mod peers;
 mod refusal;
@@ -31,6 +33,7 @@ pub use cosigner::Cosigner;
 pub use desk::{Desk, Respond};
 pub use envelope::{Envelope, Identity, keypair};
 pub use feed::Feed;
+pub use funding::Funding;
 pub use part::Part;
 pub use peers::{CallError, Peers};
 pub use refusal::Refusal;

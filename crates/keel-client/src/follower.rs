@@ -12,6 +12,7 @@ use futures::future::try_join_all;
 use futures::stream::BoxStream;
 use std::collections::VecDeque;
 use std::time::Duration;
+use tokio::sync::watch;
 
 /// How long Keelchain holds a request when nothing happens. A dead link is noticed after this and
 /// the client's timeout.
@@ -85,12 +86,23 @@ pub struct Follower {
     mode: Mode,
     /// The events after the cursor that are already known.
     ahead: VecDeque<Event>,
+    /// Keelchain's tip, if a task of its own waits for that.
+    tips: Option<watch::Receiver<BlockId>>,
 }
 
 impl Follower {
     /// `cursor` is the last block that the caller has dealt with. It may since have been orphaned.
     pub fn new(client: Client, cursor: BlockId, mode: Mode) -> Self {
-        Self { client, cursor, mode, ahead: VecDeque::new() }
+        Self { client, cursor, mode, ahead: VecDeque::new(), tips: None }
+    }
+
+    /// Waits for the next block while it fetches the last, over a second connection. That halves
+    /// the round trips a block, so it keeps level where one takes as long as a block. An outage
+    /// then shows in the log, and to `poll` as no news.
+    pub fn pipelined(self) -> Self {
+        let (sender, tips) = watch::channel(self.cursor);
+        tokio::spawn(watch_tip(self.client.clone(), sender));
+        Self { tips: Some(tips), ..self }
     }
 
     /// The last block given out and not taken back.
@@ -116,13 +128,7 @@ impl Follower {
                 Ok(Some(event)) => return Ok(event),
                 Ok(None) => pause = FIRST_RETRY,
                 Err(error @ Error::UnknownCursor(_)) => return Err(error),
-                Err(error) => {
-                    if pause == FIRST_RETRY {
-                        tracing::warn!(%error, height = self.cursor.height, "retrying Keelchain");
-                    }
-                    tokio::time::sleep(pause).await;
-                    pause = LONGEST_RETRY.min(pause * 2);
-                }
+                Err(error) => pause = back_off(pause, &error, self.cursor).await,
             }
         }
     }
@@ -138,7 +144,7 @@ impl Follower {
     /// still the tip after `wait`.
     pub async fn poll(&mut self, wait: Duration) -> Result<Option<Event>, Error> {
         while self.ahead.is_empty() {
-            let tip = self.client.wait_for_tip(self.cursor.hash, wait).await?;
+            let tip = self.next_tip(wait).await?;
             if tip == self.cursor {
                 return Ok(None);
             }
@@ -154,6 +160,15 @@ impl Follower {
         let event = self.ahead.pop_front();
         self.cursor = event.as_ref().map_or(self.cursor, Event::cursor);
         Ok(event)
+    }
+
+    async fn next_tip(&mut self, wait: Duration) -> Result<BlockId, Error> {
+        let cursor = self.cursor;
+        let Some(tips) = &mut self.tips else {
+            return self.client.wait_for_tip(cursor.hash, wait).await;
+        };
+        let news = tokio::time::timeout(wait, tips.wait_for(|tip| *tip != cursor)).await;
+        Ok(news.ok().and_then(Result::ok).map_or(cursor, |tip| *tip))
     }
 
     /// The next blocks towards `tip`, in a number of round trips that doesn't grow with how many
@@ -229,4 +244,28 @@ impl Follower {
             }
         }
     }
+}
+
+/// Keeps `tips` at Keelchain's tip, until no follower is left to look.
+async fn watch_tip(client: Client, tips: watch::Sender<BlockId>) {
+    let mut pause = FIRST_RETRY;
+    while !tips.is_closed() {
+        let known = *tips.borrow();
+        match client.wait_for_tip(known.hash, LONG_POLL).await {
+            Ok(tip) => {
+                tips.send_replace(tip);
+                pause = FIRST_RETRY;
+            }
+            Err(error) => pause = back_off(pause, &error, known).await,
+        }
+    }
+}
+
+/// Waits out `pause`, and returns the next one.
+async fn back_off(pause: Duration, error: &Error, at: BlockId) -> Duration {
+    if pause == FIRST_RETRY {
+        tracing::warn!(%error, height = at.height, "retrying Keelchain");
+    }
+    tokio::time::sleep(pause).await;
+    LONGEST_RETRY.min(pause * 2)
 }

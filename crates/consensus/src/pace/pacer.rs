@@ -41,7 +41,10 @@ pub(crate) struct Pacer {
     strikes: Vec<usize>,
     /// The furthest view that each sequencer has voted to skip.
     skips: BTreeMap<Seat, View>,
+    /// The stretch that failed turns have led to.
     stretch: u32,
+    /// The stretch that the round trip to a quorum calls for.
+    stretch_for_distance: u32,
     /// Turns that outlasted the leader's timeout since a block was last confirmed.
     failed_turns: usize,
     quick_views: u32,
@@ -60,6 +63,7 @@ impl Pacer {
             strikes: vec![0; sequencers],
             skips: BTreeMap::new(),
             stretch: 1,
+            stretch_for_distance: 1,
             failed_turns: 0,
             quick_views: 0,
         }
@@ -67,7 +71,14 @@ impl Pacer {
 
     /// How many times longer than configured the timeouts should be.
     pub fn stretch(&self) -> u32 {
-        self.stretch
+        self.stretch.max(self.stretch_for_distance)
+    }
+
+    /// A quorum is `round_trip` away. The farthest voter waits that long for each proposal.
+    pub fn measured(&mut self, round_trip: Duration) {
+        let needed =
+            (round_trip.saturating_mul(3) / 2).div_duration_f64(self.timing.leader_timeout);
+        self.stretch_for_distance = (needed.ceil() as u32).clamp(1, STRETCH_MAX);
     }
 
     /// A block was confirmed.
@@ -117,7 +128,7 @@ impl Pacer {
     }
 
     fn leader_timeout(&self) -> Duration {
-        self.timing.leader_timeout * self.stretch
+        self.timing.leader_timeout * self.stretch()
     }
 
     fn time_block(&mut self, took: Duration) {
@@ -131,7 +142,9 @@ impl Pacer {
 
     fn judge(&mut self, turn: &Turn, lasted: Duration) {
         let timeout = self.leader_timeout();
-        let earned = if turn.has_block { self.timing.turn } else { Duration::ZERO };
+        // On slow links the last view of a turn runs past its end.
+        let overrun = timeout - self.timing.leader_timeout;
+        let earned = if turn.has_block { self.timing.turn + overrun } else { Duration::ZERO };
         let strikes = &mut self.strikes[usize::from(turn.leader.0)];
         if lasted >= earned + timeout {
             *strikes = (*strikes + 1).min(ROUNDS_A_CHANCE.len() - 1);
@@ -142,7 +155,7 @@ impl Pacer {
         self.failed_turns += usize::from(has_failed);
         // One more than the faulty can account for, so an honest leader had too little time.
         if has_failed && self.failed_turns > self.spare {
-            (self.stretch, self.quick_views) = ((self.stretch * 2).min(STRETCH_MAX), 0);
+            (self.stretch, self.quick_views) = ((self.stretch() * 2).min(STRETCH_MAX), 0);
         }
     }
 

@@ -3,6 +3,7 @@ use std::time::{Duration, SystemTime};
 use commonware_consensus::types::View;
 
 use super::Pacer;
+use super::echoes::Echoes;
 use crate::{Seat, Timing};
 
 const SEQUENCERS: u64 = 12;
@@ -60,4 +61,19 @@ fn it_takes_one_more_than_the_cheats_to_end_a_view_early() {
     assert!([0, 1, 2, 2].into_iter().all(|cheat| !pacer.skipped(Seat(cheat), view)));
     assert!(!pacer.skipped(Seat(3), View::new(4)));
     assert!(pacer.skipped(Seat(3), view));
+}
+
+#[test]
+fn timeouts_fit_a_far_quorum_at_once_but_not_a_far_minority() {
+    let (mut pacer, mut echoes, now) = (pacer(), Echoes::default(), SystemTime::UNIX_EPOCH);
+    let mut stretch_with = |far_peers, at| {
+        for peer in 0..11 {
+            let took_ms = if peer < far_peers { 2_000 } else { 1 };
+            echoes.hear(Seat(peer), Duration::from_millis(took_ms), now);
+        }
+        pacer.measured(echoes.to_quorum(9, at));
+        pacer.stretch()
+    };
+    assert_eq!([3, 4, 0].map(|far_peers| stretch_with(far_peers, now)), [1, 8, 1]);
+    assert_eq!(stretch_with(11, now + Duration::from_secs(1)), 1, "silence is not distance");
 }

@@ -3,6 +3,7 @@
 //! A turn has a view for each slot. If blocks come more slowly, the leader ends its turn on time by
 //! declining to propose, and the others skip the views that are left. If it doesn't, they refuse its
 //! blocks. The first block of a turn is always allowed, so a turn shorter than a view still makes one.
+//! On slow links the last is allowed too, since skipping a view takes as long as filling it.
 
 #[cfg(test)]
 mod tests;
@@ -81,11 +82,18 @@ impl TurnClock {
         (view != turn).then(|| now.duration_since(self.began).unwrap_or_default())
     }
 
-    fn opening(&mut self, view: View, now: SystemTime) -> Option<Opening> {
+    fn is_worth_filling(&self, view: View, stretch: u32) -> bool {
+        let next = view.next();
+        stretch > 1 && next.term_start(self.timing.views_a_turn()) == next
+    }
+
+    fn opening(&mut self, view: View, now: SystemTime, stretch: u32) -> Option<Opening> {
         let heartbeat = self.timing.heartbeat();
         let left = match self.age(view, now) {
-            Some(age) => self.timing.turn.checked_sub(age)?,
-            None => heartbeat,
+            Some(age) if !self.is_worth_filling(view, stretch) => {
+                self.timing.turn.checked_sub(age)?
+            }
+            _ => heartbeat,
         };
         Some(Opening { until: now + left.min(heartbeat), heartbeat: left >= heartbeat })
     }
@@ -98,6 +106,7 @@ impl TurnClock {
     fn is_overdue(&mut self, view: View, now: SystemTime, stretch: u32) -> bool {
         let allowed = self.timing.turn + self.timing.leader_timeout * stretch;
         self.age(view, now).is_some_and(|age| age > allowed)
+            && !self.is_worth_filling(view, stretch)
     }
 }
 
@@ -148,7 +157,7 @@ impl<E: Clock> commonware_consensus::Application<E> for Turns {
         if !self.guard.may_endorse(view) {
             return None;
         }
-        let opening = self.clock.lock().opening(view, now)?;
+        let opening = self.clock.lock().opening(view, now, self.pace.stretch())?;
         let next_slot = self.clock.lock().next_slot(now);
         runtime.sleep_until(next_slot).await;
         let block =

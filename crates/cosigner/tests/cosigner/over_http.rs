@@ -72,6 +72,7 @@ impl Network {
                 feed: feed_of(&world),
                 keelchain: keel_client::Client::new(keelchain.rpc_url()),
                 monitor: monitor.clone(),
+                funding: Default::default(),
                 workers: Workers::new(NonZeroUsize::MIN),
             };
             let responder: Arc<dyn Respond> =

@@ -46,6 +46,7 @@ async fn deep_reorg_stops_the_sealing_of_a_payout_that_quay_approved() {
         funding: vec![Coin { outpoint, value: Amount::ONE_BTC }],
         receipt_value: Amount::from_sat(20_000),
         fee_rate: FeeRate::from_sat_per_vb_u32(10),
+        signatures: Vec::new(),
     };
     let pay = BridgeAction::Pay { batch, offer }.into();
     quay.submit(quay.signer(operator::account_key(&secret)).sign(Amount::ZERO, pay)).await.unwrap();

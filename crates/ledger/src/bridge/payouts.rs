@@ -1,6 +1,6 @@
 //! Rival attempts to settle a batch, and what follows when one of them is buried.
 
-use bitcoin::{Amount, FeeRate, OutPoint, Txid, hashes::Hash};
+use bitcoin::{Amount, FeeRate, OutPoint, Txid, hashes::Hash, secp256k1::schnorr::Signature};
 use graph::{Coin, Draft, HarbourPayout, OperatorId, Payout, Void};
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +33,9 @@ pub struct Offer {
     pub receipt_value: Amount,
     /// The fee rate.
     pub fee_rate: FeeRate,
+    /// The operator's on each funding coin, or none. With them anyone can send the sealed Payout.
+    /// Quay keeps them without checking.
+    pub signatures: Vec<Signature>,
 }
 
 /// Who settles a batch, and how.
@@ -89,7 +92,7 @@ impl State {
                 HarbourPayout { baton, harbours: batch.harbours.clone(), users, fee_rate }
                     .draft(context)
             }
-            Payer::Operator(operator, Offer { baton, funding, receipt_value, fee_rate }) => {
+            Payer::Operator(operator, Offer { baton, funding, receipt_value, fee_rate, .. }) => {
                 let lacking = self.settings().baton_value.checked_sub(baton.value);
                 let refill = match batch.withdrawals.is_empty() {
                     true => Amount::MAX_MONEY,
@@ -169,7 +172,9 @@ impl Step<'_> {
         let made = self.attempts_at(id).filter(|(_, attempt)| is_own(attempt)).count();
         let allowed =
             ATTEMPTS_PER_BLOCK * (1 + self.tip().since(batch.made).min(ATTEMPT_BLOCKS_MAX));
-        if offer.funding.len() > FUNDING_COINS_MAX || made >= allowed as usize {
+        if offer.funding.len().max(offer.signatures.len()) > FUNDING_COINS_MAX
+            || made >= allowed as usize
+        {
             return Err(BridgeRefusal::TooMany);
         }
         self.approve_attempt(id, Payer::Operator(operator, offer.clone()))?;

@@ -131,6 +131,7 @@ impl World {
             funding: vec![funding],
             receipt_value: Amount::from_sat(20_000),
             fee_rate: RATE,
+            signatures: Vec::new(),
         };
         self.ask(By::Operator(operator), BridgeAction::Pay { batch, offer: offer.clone() })?;
         let payer = Payer::Operator(OperatorId(operator), offer);

@@ -194,7 +194,7 @@ impl Operator {
         } else {
             Vec::new()
         };
-        let payable = open.iter().filter(|it| sight.state.may_pay(self.keys.id, it.batch).is_ok());
+        let payable = open.iter().filter(|it| sight.may_pay(self.keys.id, it.batch));
         let mut questions: Vec<_> = payable.map(|it| it.baton.outpoint).collect();
         if questions.is_empty() && !self.is_round_due(sight) {
             return None;
@@ -217,6 +217,24 @@ impl Operator {
             duties.extend(self.spend(sight, mempool));
         }
         duties
+    }
+
+    /// What to do while Keelchain is slow to answer, going by its `last` answers. A baton that those
+    /// don't cover is taken to be unspent: a wrong guess costs an offer, and a wait costs blocks.
+    pub fn step_ahead(&mut self, sight: &Sight, last: &Mempool) -> Vec<Duty> {
+        if !self.is_fronting(sight) || !self.wallet.is_level_with(sight.view) {
+            return Vec::new();
+        }
+        let (open, mut guess) = (open_batches(sight.state, sight.view), last.clone());
+        for batch in &open {
+            guess.spendings.entry(batch.baton.outpoint).or_insert(Spending::Unspent);
+        }
+        let (keys, policy, wallet, mempool) = (&self.keys, &self.policy, &self.wallet, &guess);
+        let funds = Funds::new(keys.id, sight, (wallet, mempool));
+        let mut turn = Turn { keys, policy, sight, wallet, mempool, funds, duties: Vec::new() };
+        self.chores.hold_coins(&mut turn);
+        self.races.enter(&mut turn, open);
+        turn.duties
     }
 
     fn is_stopped(&self, sight: &Sight) -> bool {

@@ -88,12 +88,22 @@ impl Handicap {
 impl Races {
     pub(super) fn run(&mut self, turn: &mut Turn, open: &[OpenBatch]) {
         self.races.retain(|baton, _| open.iter().any(|it| it.baton.outpoint == *baton));
-        let mut oldest_first = open.to_vec();
+        self.run_each(turn, open.to_vec());
+    }
+
+    /// Runs only the races in which it has sent nothing yet. Whether to send again, or to bid more,
+    /// takes a fresh look at the mempool.
+    pub(super) fn enter(&mut self, turn: &mut Turn, mut open: Vec<OpenBatch>) {
+        open.retain(|it| self.races.get(&it.baton.outpoint).is_none_or(|race| race.sent.is_none()));
+        self.run_each(turn, open);
+    }
+
+    fn run_each(&mut self, turn: &mut Turn, mut oldest_first: Vec<OpenBatch>) {
         oldest_first.sort_by_key(|it| it.id);
         for open in oldest_first {
             let fresh = Race { opened: turn.sight.tip(), unattended_since_ms: None, sent: None };
             let race = self.races.entry(open.baton.outpoint).or_insert(fresh);
-            if turn.sight.state.may_pay(turn.keys.id, open.batch).is_ok() {
+            if turn.sight.may_pay(turn.keys.id, open.batch) {
                 self.handicap.measure(turn, open);
                 report("payout", race.run(turn, open, self.handicap));
             }
@@ -132,7 +142,7 @@ impl Race {
             .is_none_or(|(_, offer)| offer.fee_rate < handicap.over(needed.max(entry_rate), going))
         {
             let fee_rate = handicap.over(LADDER.bid(going, climbed_blocks).max(entry_rate), going);
-            make_offer(turn, open, vbytes, fee_rate);
+            make_offer(turn, open, vbytes, fee_rate)?;
         }
         let Some((txid, offer)) = best else { return Ok(()) };
         if self.sent.is_some_and(|(sent, at_ms)| sent == txid && now_ms < at_ms + RESEND_MS) {
@@ -187,7 +197,7 @@ fn delay_ms(turn: &Turn, open: OpenBatch, waited_blocks: u32) -> u64 {
         return 0;
     }
     let haste = u64::from(waited_blocks.max(1).pow(2));
-    rank(state, me, open).saturating_mul(turn.policy.stagger_ms) / haste
+    rank(turn.sight, me, open).saturating_mul(turn.policy.stagger_ms) / haste
 }
 
 /// An operator that has had to pay for others goes first, so that a lone honest one doesn't wait
@@ -201,11 +211,12 @@ fn has_just_stood_in(state: &State, me: OperatorId) -> bool {
 
 /// This operator's place in line for a batch. The line starts somewhere else for each batch, and
 /// leaves out those who are known to be unable.
-fn rank(state: &State, me: OperatorId, open: OpenBatch) -> u64 {
+fn rank(sight: &Sight, me: OperatorId, open: OpenBatch) -> u64 {
+    let state = sight.state;
     let is_able = |id: &OperatorId| {
         Some(*id) != open.batch.assigned
             && !state.is_benched(Member::Operator(*id))
-            && state.may_pay(*id, open.batch).is_ok()
+            && sight.may_pay(*id, open.batch)
     };
     let line: Vec<_> = state.sitting_operators().filter(is_able).collect();
     let length = line.len() as u64;
@@ -241,12 +252,18 @@ fn least_vbytes(turn: &Turn, open: OpenBatch) -> Result<u64, graph::Error> {
 }
 
 fn offer(open: OpenBatch, funding: Vec<Coin>, fee_rate: FeeRate) -> Offer {
-    Offer { baton: open.baton, funding, receipt_value: DUST_VALUE, fee_rate }
+    Offer {
+        baton: open.baton,
+        funding,
+        receipt_value: DUST_VALUE,
+        fee_rate,
+        signatures: Vec::new(),
+    }
 }
 
-fn make_offer(turn: &mut Turn, open: OpenBatch, vbytes: u64, fee_rate: FeeRate) {
+fn make_offer(turn: &mut Turn, open: OpenBatch, vbytes: u64, fee_rate: FeeRate) -> Outcome {
     if turn.is_pending(|it| matches!(it, BridgeAction::Pay { batch, .. } if *batch == open.id)) {
-        return;
+        return Ok(());
     }
     // A whole baton's worth is more than a Payout ever has to put back into one.
     let amount = open.batch.amount + DUST_VALUE + turn.sight.state.settings().baton_value;
@@ -254,13 +271,20 @@ fn make_offer(turn: &mut Turn, open: OpenBatch, vbytes: u64, fee_rate: FeeRate) 
     let funding = turn.funds.for_payout(open.id).iter().find_map(|coins| need.select(coins));
     match funding.filter(|funding| leaves_enough(turn, open, funding, amount)) {
         Some(funding) => {
-            turn.request(BridgeAction::Pay {
-                batch: open.id,
-                offer: offer(open, funding, fee_rate),
-            });
+            let offer = signed(turn, open, offer(open, funding, fee_rate))?;
+            turn.request(BridgeAction::Pay { batch: open.id, offer });
         }
         None => turn.duties.extend(pass(turn.sight, turn.keys.id, open.id, open.batch)),
     }
+    Ok(())
+}
+
+/// The signatures are of no use without the seal, and Quay gives that only with its approval.
+fn signed(turn: &Turn, open: OpenBatch, offer: Offer) -> Result<Offer, graph::Error> {
+    let (payer, keypair) = (Payer::Operator(turn.keys.id, offer.clone()), &turn.keys.keypair);
+    let draft = turn.sight.state.attempt_draft(open.batch, &payer)?;
+    let signatures = signing::sign(keypair, &draft.messages(&keypair.x_only_public_key().0))?;
+    Ok(Offer { signatures, ..offer })
 }
 
 /// Whether seeds can still be bought after `amount` is paid. A race that is begun is seen through.

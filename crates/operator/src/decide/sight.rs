@@ -6,7 +6,7 @@ use bitcoin::{Amount, FeeRate, OutPoint, Transaction, Txid};
 use graph::{Claimant, Draft, OperatorId};
 use ledger::{
     State,
-    bridge::{Approval, BridgeAction, View},
+    bridge::{Approval, Batch, BridgeAction, View},
 };
 use params::Height;
 use signing::Keypair;
@@ -67,6 +67,13 @@ impl Sight<'_> {
     /// Payout doesn't need it to be: its coins are looked up afresh, and the baton decides the race.
     pub(super) fn is_near(&self) -> bool {
         self.is_caught_up && self.view.check(self.state).is_ok()
+    }
+
+    /// Whether Quay will take an offer by `operator` for `batch`. A block in the view ends the
+    /// assigned operator's head start, and reaches Quay no later than a request that is made now.
+    pub(super) fn may_pay(&self, operator: OperatorId, batch: &Batch) -> bool {
+        let assigned = batch.assigned.filter(|_| self.tip() <= batch.made);
+        self.state.may_pay(operator, &Batch { assigned, ..batch.clone() }).is_ok()
     }
 
     /// Whether `state` has seen this branch up to `height`. Whatever Quay approved for a

@@ -1,14 +1,16 @@
 //! The loop that shows the [`Operator`] both ledgers and has its duties performed.
 
 use std::{
+    pin::pin,
     sync::Arc,
     time::{Duration, Instant},
 };
 
+use bitcoin::OutPoint;
 use cosigner::Feed;
 use ledger::{
     Block, Height,
-    bridge::{Facts, View},
+    bridge::{BlockId, Facts, View},
     codec,
 };
 use replica::{Applied, Head};
@@ -20,6 +22,8 @@ use crate::{Duty, Mempool, Operator, Scrutiny, Sight};
 
 /// The least time between two looks at the mempool. An eviction is noticed within this.
 const PROBE_PAUSE: Duration = Duration::from_millis(25);
+/// A healthy Keelchain node answers in a few milliseconds.
+const SLOW_PROBE: Duration = Duration::from_millis(200);
 /// How long to sleep when neither ledger moves.
 const IDLE: Duration = Duration::from_millis(250);
 /// How much of the block log is read at a time, when blocks came too fast to be heard.
@@ -42,6 +46,21 @@ impl Conduct for Honest {
     }
 }
 
+/// What Keelchain answered, and the view's tip when it was asked.
+struct Look {
+    tip: BlockId,
+    mempool: Mempool,
+}
+
+impl Look {
+    /// Brings the wallet level with `view`. On a slow link blocks come faster than answers, which
+    /// still hold for whatever those blocks didn't touch, but not across a reorg.
+    fn answers(&self, operator: &mut Operator, view: &View) -> Option<&Mempool> {
+        let needs_scan = operator.wallet_mut().follow(view);
+        (!needs_scan && view.holds(self.tip)).then_some(&self.mempool)
+    }
+}
+
 pub(super) struct Driver<'a, C> {
     node: &'a Node,
     conduct: C,
@@ -53,6 +72,7 @@ pub(super) struct Driver<'a, C> {
     blocks: broadcast::Receiver<Arc<Applied>>,
     /// The lookout's view, while the node's own can't reach Keelchain's tip.
     spare_feed: watch::Receiver<Option<Feed>>,
+    last_look: Option<Look>,
     /// The newest block whose facts have been heard.
     heard: Height,
     is_caught_up: bool,
@@ -70,6 +90,7 @@ impl<'a, C: Conduct> Driver<'a, C> {
         tokio::spawn(lookout::run(node.keelchain.clone(), node.replica.clone(), spare));
         Ok(Self {
             spare_feed,
+            last_look: None,
             operator: Operator::new(node.keys, node.config.policy.clone(), head.state())?,
             scrutiny: Scrutiny::new(head.state().clone()),
             performer: Performer::new(node),
@@ -119,58 +140,84 @@ impl<'a, C: Conduct> Driver<'a, C> {
         let feed = self.spare_feed.borrow().clone().unwrap_or_else(|| self.node.feed.clone());
         self.level_wallet(&feed).await;
         self.look_up_old_spends(&feed).await;
-        // A request leaves the list only once the replica shows it, so in this order none is missed.
-        let (pending, head) = (self.performer.pending(), self.node.replica.head());
-        self.scrutinise(&feed, &head);
+        let head = self.node.replica.head();
         self.recall_escaping_lots(&feed);
         for (peer, shares) in self.node.shares.take_heard() {
             self.operator.hear_veto_shares(head.state(), peer, &shares);
         }
+        let mut asked = None;
+        self.act(&feed, |operator, sight| {
+            asked = sight.view.tip().zip(operator.questions(sight));
+            Vec::new()
+        });
+        let mut look = None;
+        if let Some((tip, questions)) = &asked {
+            look = self.look_at_mempool(&feed, *tip, questions).await;
+        }
+        self.act(&feed, |operator, sight| {
+            let mempool = look.as_ref().and_then(|look| look.answers(operator, sight.view));
+            operator.step(sight, mempool)
+        });
+        if head.state().params().veto_operators > 1 {
+            self.node
+                .shares
+                .publish(&self.operator.veto_shares(), self.operator.lacks_veto_shares());
+        }
+        if look.is_some() {
+            self.gauges.show(&self.operator, head.state());
+            self.last_look = look;
+        }
+        if let Some(breach) = self.scrutiny.breach().or(self.operator.breach()) {
+            self.node.monitor.raise(BREACH_ALARM, breach);
+        }
+        asked.is_some()
+    }
+
+    /// Asks Keelchain. If that is slow, new batches don't wait for the answer.
+    async fn look_at_mempool(
+        &mut self,
+        feed: &Feed,
+        tip: BlockId,
+        questions: &[OutPoint],
+    ) -> Option<Look> {
+        let node = self.node;
+        let mut asking = pin!(probe::mempool(&node.keelchain, questions));
+        let mut patience = SLOW_PROBE;
+        loop {
+            if let Ok(answers) = tokio::time::timeout(patience, &mut asking).await {
+                let answers = answers.inspect_err(|error| tracing::debug!(%error, "no mempool"));
+                return answers.ok().map(|mempool| Look { tip, mempool });
+            }
+            patience = PROBE_PAUSE;
+            let Some(last) = self.last_look.take() else { continue };
+            self.act(feed, |operator, sight| {
+                let mempool = last.answers(operator, sight.view);
+                mempool.map(|mempool| operator.step_ahead(sight, mempool)).unwrap_or_default()
+            });
+            self.last_look = Some(last);
+        }
+    }
+
+    /// Shows `decide` both ledgers as they are now, and has its duties performed.
+    fn act(&mut self, feed: &Feed, decide: impl FnOnce(&mut Operator, &Sight) -> Vec<Duty>) {
+        // A request leaves the list only once the replica shows it, so in this order none is missed.
+        let (pending, head) = (self.performer.pending(), self.node.replica.head());
+        self.scrutinise(feed, &head);
         let open_claims = self.open_claims.borrow().clone();
-        let no_view = View::starting_at(Default::default());
-        let moment = Sight {
+        let sight = Sight {
             state: head.state(),
             checked: self.scrutiny.checked(),
-            view: &no_view,
+            view: &feed.view(),
             open_claims: &open_claims,
             pending: &pending,
             is_caught_up: self.is_caught_up,
             is_betrayed: self.scrutiny.breach().is_some() || self.node.following.is_finished(),
             now_ms: self.started.elapsed().as_millis() as u64,
         };
-        // The view can't be held while Keelchain is asked.
-        let (asked_at, questions) = {
-            let view = feed.view();
-            (view.tip(), self.operator.questions(&Sight { view: &view, ..moment }))
-        };
-        let mut mempool: Option<Mempool> = None;
-        if let Some(questions) = &questions {
-            let answers = probe::mempool(&self.node.keelchain, questions).await;
-            mempool = answers.inspect_err(|error| tracing::debug!(%error, "no mempool")).ok();
-        }
-        let view = feed.view();
-        // On a slow link blocks come faster than answers. The answers still hold for whatever those
-        // blocks didn't touch, but not across a reorg.
-        let needs_scan = self.operator.wallet_mut().follow(&view);
-        let mempool =
-            mempool.filter(|_| !needs_scan && asked_at.is_some_and(|tip| view.holds(tip)));
-        let sight = Sight { view: &view, ..moment };
-        let duties = self.operator.step(&sight, mempool.as_ref());
+        let duties = decide(&mut self.operator, &sight);
         for duty in self.conduct.review(&self.operator, &sight, duties) {
             self.performer.perform(duty, &head);
         }
-        if head.state().params().veto_operators > 1 {
-            self.node
-                .shares
-                .publish(&self.operator.veto_shares(), self.operator.lacks_veto_shares());
-        }
-        if mempool.is_some() {
-            self.gauges.show(&self.operator, head.state());
-        }
-        if let Some(breach) = self.scrutiny.breach().or(self.operator.breach()) {
-            self.node.monitor.raise(BREACH_ALARM, breach);
-        }
-        questions.is_some()
     }
 
     async fn level_wallet(&mut self, feed: &Feed) {

@@ -135,6 +135,7 @@ impl Node {
             feed: self.feed.clone(),
             keelchain: self.keelchain.clone(),
             monitor: self.monitor.clone(),
+            funding: Default::default(),
             workers: Workers::new(
                 NonZero::new(self.config.threads).unwrap_or(NonZero::<usize>::MIN),
             ),

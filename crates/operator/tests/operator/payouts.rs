@@ -46,6 +46,7 @@ impl Crew {
             funding: vec![funding],
             receipt_value: DUST_VALUE,
             fee_rate: FeeRate::from_sat_per_vb_u32(rate),
+            signatures: Vec::new(),
         };
         let payer = Payer::Operator(id, offer.clone());
         let txid = state.attempt_draft(state.batches.get(&batch)?, &payer).unwrap().txid();

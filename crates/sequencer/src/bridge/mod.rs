@@ -8,10 +8,12 @@
 //! | [`duties`], [`lateness`] | `coordinator`, `plan`, `round` | gets its plans signed and mined |
 //! | [`attendance`] | `heartbeats` | accuses members that are down before a plan needs them |
 //! | [`duties`] | `chores` | reports fees, leaves the bench, sends Quay's own transactions |
+//! | `cosigner::carriage` | `courier` | sends approved Payouts that their operators haven't |
 
 mod chores;
 mod config;
 mod coordinator;
+mod courier;
 mod heartbeats;
 pub mod lateness;
 mod plan;
@@ -61,6 +63,7 @@ impl Bridge {
         tokio::spawn(coordinator::run(bridge.clone()));
         tokio::spawn(heartbeats::run(bridge.clone()));
         tokio::spawn(chores::run(bridge.clone()));
+        tokio::spawn(courier::run(bridge.clone()));
         Ok(bridge)
     }
 
@@ -97,6 +100,7 @@ impl Bridge {
             keelchain: keel_client::Client::new(&config.keelchain_url)
                 .with_timeout(KEELCHAIN_TIMEOUT),
             monitor: node.setup.monitor.clone(),
+            funding: Default::default(),
             workers: Workers::new(config.tuning.threads),
         };
         let now_micros = SystemTime::UNIX_EPOCH.elapsed()?.as_micros().try_into()?;

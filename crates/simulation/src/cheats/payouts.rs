@@ -172,5 +172,11 @@ fn offer(
         _ => stage.keel.fee_rate(1),
     };
     let funding = vec![Coin { outpoint, value: output.value }];
-    Some(Offer { baton: open.baton, funding, receipt_value: DUST_VALUE, fee_rate })
+    Some(Offer {
+        baton: open.baton,
+        funding,
+        receipt_value: DUST_VALUE,
+        fee_rate,
+        signatures: Vec::new(),
+    })
 }

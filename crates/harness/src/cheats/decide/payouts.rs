@@ -86,7 +86,13 @@ impl Purse {
 fn offer(open: OpenBatch, funding: Vec<Coin>, fee_rate: FeeRate) -> Option<Offer> {
     let is_enough =
         funding.iter().map(|coin| coin.value).sum::<Amount>() >= open.batch.amount + MARGIN;
-    is_enough.then_some(Offer { baton: open.baton, funding, receipt_value: DUST_VALUE, fee_rate })
+    is_enough.then_some(Offer {
+        baton: open.baton,
+        funding,
+        receipt_value: DUST_VALUE,
+        fee_rate,
+        signatures: Vec::new(),
+    })
 }
 
 fn replacing(fee: Amount, vbytes: u64) -> FeeRate {

@@ -30,10 +30,20 @@ impl Conduct for Shirker {
             own.for_each(|(batch, _)| self.count(*batch, How::NeverPay));
         }
         duties.retain(|duty| self.allows_payout(sight, id, duty));
+        if self.me.does(How::NeverPay) || self.me.does(How::PayLate) {
+            duties.iter_mut().for_each(withhold_signatures);
+        }
         if duties.iter().any(|duty| matches!(duty, Duty::Send(_) | Duty::SendPackage(_))) {
             self.spare_accomplices(sight, &mut duties);
         }
         duties
+    }
+}
+
+/// With an offer's signatures, the sequencers would make the Payout that its cheat means to hold back.
+fn withhold_signatures(duty: &mut Duty) {
+    if let Duty::Request(BridgeAction::Pay { offer, .. }) = duty {
+        offer.signatures.clear();
     }
 }
 
