@@ -5,7 +5,7 @@
 
 The audit replays Quay's blocks. This starts from the other end: it takes what clients were told
 and holds it against Keelchain's raw inputs and outputs. With --doctor it also spoils the record
-once for each promise, and fails unless that promise then breaks.
+once for each check, and fails unless that check then does.
 """
 
 import bisect
@@ -14,7 +14,10 @@ import sys
 from collections import Counter, defaultdict
 
 PAYOUT_BLOCKS = 12
+STALL_MS_MAX = 20_000
+WAIT_MS_MAX = 30_000
 ANCHOR = "51024e73"
+OUTAGES = ("Kill", "Pause", "Cut", "Cheat")
 ENDINGS = ("minted", "refunded", "paid", "reclaimed")
 
 
@@ -228,7 +231,7 @@ def wallets(run):
 def is_excused(run, from_ms, until_ms, funded):
     """Whether Quay lacked a quorum at some moment, or no funded operator was sound throughout."""
     faults = [it for it in run.lines["fault"]
-              if variant(it["kind"])[0] in ("Kill", "Pause", "Cut", "Cheat")
+              if variant(it["kind"])[0] in OUTAGES
               and it["from_ms"] <= until_ms and (it["until_ms"] or until_ms) >= from_ms]
 
     def victims(role, at_ms=None):
@@ -263,6 +266,41 @@ def never_lost(run):
             excused = is_excused(run, sent["ended_ms"], run.final[deadline]["connected_ms"], funded)
             run.counts["late, excused"] += excused
             run.expect(3, excused, f"{script} wasn't paid by block {deadline}")
+
+
+def has_quorum_for(run, from_ms, until_ms, limit_ms):
+    """Whether, for over `limit_ms` on end in this span, a quorum of sequencers had no fault."""
+    faults = [it for it in run.lines["fault"]
+              if it["role"] == "sequencer" and variant(it["kind"])[0] in OUTAGES]
+
+    def is_short(at_ms):
+        down = {victim for it in faults for victim in it["victims"]
+                if it["from_ms"] <= at_ms <= (it["until_ms"] or at_ms)}
+        return len(down) > (run.founding["sequencers"] - 1) // 3
+
+    starts = [from_ms] + [it["until_ms"] + 1 for it in faults if it["until_ms"]]
+    return any(
+        not is_short(start) and not any(
+            is_short(it["from_ms"]) for it in faults if start <= it["from_ms"] <= start + limit_ms)
+        for start in starts if from_ms <= start < until_ms - limit_ms)
+
+
+def live(run):
+    """3: the 2 hours start at a confirmation, so a quorum must not keep clients waiting for one."""
+    sent = [it["sent"] for it in run.lines["submission"]]
+    told = sorted(it["ended_ms"] for it in sent if "Confirmed" in it["answer"])
+    for it in sent:
+        if it["hostile"] or "Rejected" in it["answer"]:
+            continue
+        due_ms, ended_ms = it["due_ms"], it["ended_ms"]
+        is_left_out = has_quorum_for(run, due_ms, ended_ms, WAIT_MS_MAX)
+        run.expect(3, not is_left_out, f"a request stayed unconfirmed for {ended_ms - due_ms} ms")
+        if ended_ms - due_ms > STALL_MS_MAX:
+            others = told[bisect.bisect_right(told, due_ms):bisect.bisect_left(told, ended_ms)]
+            gaps = zip([due_ms] + others, others + [ended_ms])
+            is_stalled = any(has_quorum_for(run, *gap, STALL_MS_MAX)
+                             for gap in gaps if gap[1] - gap[0] > STALL_MS_MAX)
+            run.expect(3, not is_stalled, f"Quay confirmed nothing for long after {due_ms}")
 
 
 def earned(run):
@@ -332,20 +370,26 @@ def is_spent(steps, nonce):
     return False
 
 
-CHECKS = {1: backed, 2: minted_once, 3: never_lost, 4: earned, 5: final}
+CHECKS = (backed, minted_once, never_lost, live, earned, final)
 
 
-def doctor(run, promise):
-    """Spoils the record so that it breaks one promise."""
-    if promise == 1:
+def doctor(run, check):
+    """Spoils the record so that it fails one check."""
+    if check is backed:
         rows = filter(None, run.lines["state"][-1][1])
         next(value for table, _, value in rows if table == "account")["balance"] += 1 << 50
-    elif promise == 2:
+    elif check is minted_once:
         run.refunds.add(next(run.spender[it]["txid"] for it in run.deposits if it in run.spender))
-    elif promise == 3:
+    elif check is never_lost:
         script = next(it["script"] for _, it in run.withdrawals if it["script"] in run.paid)
         run.paid[script] *= 2
-    elif promise == 4:
+    elif check is live:
+        # After the run, when no fault can excuse it, one more request gets no answer.
+        due_ms = max(it["sent"]["ended_ms"] for it in run.lines["submission"])
+        sent = {"hostile": False, "answer": {"Failed": ""}, "due_ms": due_ms,
+                "ended_ms": due_ms + STALL_MS_MAX + 1}
+        run.lines = {**run.lines, "fault": [], "submission": [{"sent": sent}]}
+    elif check is earned:
         run.withdrawals = run.withdrawals[:1]
     else:
         next(it for blocks in run.lines["quay"] for it in blocks
@@ -371,7 +415,7 @@ def load(stream):
 def main():
     lines = load(sys.stdin)
     run = Run(lines)
-    for check in CHECKS.values():
+    for check in CHECKS:
         check(run)
     print("checks:", dict(run.counts))
     for promise, texts in run.broken.items():
@@ -379,12 +423,12 @@ def main():
     if run.broken:
         sys.exit(1)
     if "--doctor" in sys.argv:
-        for promise, check in CHECKS.items():
+        for check in CHECKS:
             spoiled = Run(lines)
-            doctor(spoiled, promise)
+            doctor(spoiled, check)
             check(spoiled)
-            if not spoiled.broken[promise]:
-                sys.exit(f"a record that breaks promise {promise} passed")
+            if not spoiled.broken:
+                sys.exit(f"a record that should fail `{check.__name__}` passed")
         print("each doctored record was caught")
     print("all five promises held")
 

@@ -1,5 +1,6 @@
 //! Who could be counted on, and when.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use graph::OperatorId;
@@ -45,14 +46,33 @@ impl Faults {
     /// need not be the same ones throughout.
     pub fn has_quorum(&self, sequencers: usize, span_ms: RangeInclusive<u64>) -> bool {
         let onsets = self.during(SEQUENCER, span_ms.clone()).map(|fault| fault.from_ms);
-        let is_enough = |at_ms: u64| {
-            let is_sound = |index: &usize| {
-                !self.during(SEQUENCER, at_ms..=at_ms).any(|it| it.victims.contains(index))
-            };
-            (0..sequencers).filter(is_sound).count() >= params::quorum(sequencers)
-        };
+        let is_enough = |at_ms| self.has_quorum_at(sequencers, at_ms);
         let is_cut = |fault: &Fault| matches!(fault.kind, FaultKind::Cut { .. });
         onsets.map(|at_ms| at_ms.max(*span_ms.start())).all(is_enough)
             && !self.during(KEELCHAIN, span_ms).any(is_cut)
+    }
+
+    /// The longest part of the span with a quorum of sound sequencers throughout. What becomes of
+    /// Keelchain is no reason for Quay to stop.
+    pub fn longest_quorum_ms(&self, sequencers: usize, span_ms: RangeInclusive<u64>) -> u64 {
+        let faults = self.during(SEQUENCER, span_ms.clone());
+        let changes =
+            faults.flat_map(|it| [Some(it.from_ms), it.until_ms.map(|ms| ms.saturating_add(1))]);
+        let changes = changes.flatten().filter(|at_ms| span_ms.contains(at_ms));
+        let moments = BTreeSet::from_iter(changes.chain([*span_ms.start(), *span_ms.end()]));
+        let (mut since_ms, mut longest_ms) = (None, 0);
+        for at_ms in moments {
+            let began_ms = since_ms.unwrap_or(at_ms);
+            longest_ms = longest_ms.max(at_ms - began_ms);
+            since_ms = self.has_quorum_at(sequencers, at_ms).then_some(began_ms);
+        }
+        longest_ms
+    }
+
+    fn has_quorum_at(&self, sequencers: usize, at_ms: u64) -> bool {
+        let is_sound = |index: &usize| {
+            !self.during(SEQUENCER, at_ms..=at_ms).any(|it| it.victims.contains(index))
+        };
+        (0..sequencers).filter(is_sound).count() >= params::quorum(sequencers)
     }
 }

@@ -47,6 +47,7 @@ pub fn check(folder: &Path) -> anyhow::Result<Findings> {
     checks::check_deposits(&books, &mut found);
     let excused = checks::check_withdrawals(&books, &vault, &mut found);
     let answers = Answers::check(folder, &books, &mut found)?;
+    checks::check_liveness(&books, &answers.waiting_ms, &mut found);
     let mut numbers = Numbers::measure(&books, &vault, answers);
     numbers.set_count("withdrawals_late_excused", excused);
     Ok(found.conclude(numbers))

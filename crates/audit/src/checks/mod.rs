@@ -2,6 +2,7 @@
 
 mod answers;
 mod deposits;
+mod liveness;
 mod rows;
 mod snapshots;
 mod vault;
@@ -9,6 +10,7 @@ mod withdrawals;
 
 pub use answers::{Answers, Crossing};
 pub use deposits::check_deposits;
+pub use liveness::{check_liveness, stalls_ms};
 pub use snapshots::Closing;
 pub use vault::Vault;
 pub use withdrawals::check_withdrawals;

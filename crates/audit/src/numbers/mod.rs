@@ -6,7 +6,7 @@ mod crossings;
 use std::collections::BTreeMap;
 
 use crate::books::Books;
-use crate::checks::{Answers, Vault};
+use crate::checks::{Answers, Vault, stalls_ms};
 use crate::findings::TEXTS_MAX;
 
 /// The numbers so far, and the work that had no outcome.
@@ -18,13 +18,14 @@ pub struct Numbers {
 }
 
 impl Numbers {
-    pub fn measure(books: &Books, vault: &Vault, mut answers: Answers) -> Self {
+    pub fn measure(books: &Books, vault: &Vault, answers: Answers) -> Self {
         let mut numbers = Self::default();
         numbers.add_crossings(books, &answers);
         numbers.add_claims(books, vault, &answers.closing);
         numbers.set_count("unfinished", numbers.unfinished_count);
         numbers.set_count("honest_requests_refused", answers.refused);
-        let stall_ms = longest_stall_ms(&mut answers.waiting_ms, books.notes.confirmations_ms());
+        let stalls = stalls_ms(&answers.waiting_ms, books.notes.confirmations_ms());
+        let stall_ms = stalls.iter().map(|(from, until)| until - from).max().unwrap_or_default();
         numbers.set("quay_stall_ms_max", stall_ms as f64);
         numbers.set_waits("quay_confirm_ms", answers.confirm_waits_ms, &[50, 99, 100]);
         numbers.set_waits("quay_read_ms", answers.read_waits_ms, &[99]);
@@ -60,22 +61,4 @@ impl Numbers {
 /// Work that never finished waits for ever.
 fn wait_blocks(from: u32, until: Option<u32>) -> f64 {
     until.map_or(f64::INFINITY, |until| until.saturating_sub(from).max(1).into())
-}
-
-/// The longest time in which some request was always waiting and no block was confirmed.
-fn longest_stall_ms(waiting_ms: &mut [(u64, u64)], confirmations_ms: &[u64]) -> u64 {
-    waiting_ms.sort_unstable();
-    let mut spells: Vec<(u64, u64)> = Vec::new();
-    for &(from_ms, until_ms) in waiting_ms.iter().filter(|(from_ms, until_ms)| from_ms < until_ms) {
-        match spells.last_mut() {
-            Some(spell) if from_ms <= spell.1 => spell.1 = spell.1.max(until_ms),
-            _ => spells.push((from_ms, until_ms)),
-        }
-    }
-    let longest = |(mut from_ms, until_ms): (u64, u64)| {
-        let later = &confirmations_ms[confirmations_ms.partition_point(|it| *it <= from_ms)..];
-        let ends = later.iter().copied().take_while(|it| *it < until_ms).chain([until_ms]);
-        ends.map(|end_ms| end_ms - std::mem::replace(&mut from_ms, end_ms)).max()
-    };
-    spells.into_iter().filter_map(longest).max().unwrap_or_default()
 }

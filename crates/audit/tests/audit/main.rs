@@ -4,6 +4,7 @@
 
 mod doctored_answers;
 mod doctored_ledgers;
+mod doctored_waits;
 mod honest;
 #[allow(dead_code, reason = "shared with the ledger's tests")]
 #[path = "../../../ledger/tests/bridge/moves.rs"]
