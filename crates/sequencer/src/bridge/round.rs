@@ -55,8 +55,7 @@ impl Signing {
                 },
                 _ = ticks.tick() => {
                     waited += TICK;
-                    let patience = bridge.strain.lock().stretch(bridge.patience);
-                    let limit = lateness::limit(patience, &answered_at);
+                    let limit = lateness::limit(bridge.patience, &bridge.strain.lock(), &answered_at);
                     let is_late = limit.is_some_and(|limit| waited > limit);
                     let culprits = missing.iter().filter(|(it, _)| is_late || broken.contains(*it));
                     if waited >= next_blame && let Some(reason) = describe(culprits.clone(), waited) {

@@ -11,9 +11,11 @@ mod tests;
 
 /// While answers keep coming, signers are busy and not silent.
 const TIMES_THE_LATEST: u32 = 2;
-/// Cheats can trickle their answers, but can't slow the first. Three rounds of this many patiences
-/// must fit in a plan's time, or they could make every plan lapse with nobody to blame.
-const PATIENCES_MAX: u32 = 3;
+/// Cheats can trickle their answers, but can't slow the first. So a trickle earns more than one
+/// patience only from a coordinator that is itself short of CPU.
+const PATIENCES_WHEN_BUSY: u32 = 3;
+/// The strain from which a node counts as short of CPU.
+const BUSY: f64 = 1.25;
 /// Heavy work shows in the first answer too.
 const TIMES_THE_FIRST: u32 = 8;
 /// The weight that earlier jobs keep with each new one.
@@ -21,9 +23,11 @@ const MEMORY: f64 = 0.9;
 
 /// How long a round waits, given when each answer so far came, earliest first. With no answer at
 /// all, the fault may be the coordinator's own, and nobody is late.
-pub fn limit(patience: Duration, answered: &[Duration]) -> Option<Duration> {
+pub fn limit(patience: Duration, strain: &Strain, answered: &[Duration]) -> Option<Duration> {
+    let patience = strain.stretch(patience);
+    let patiences = if strain.ratio() < BUSY { 1 } else { PATIENCES_WHEN_BUSY };
     let by_latest = patience + *answered.last()? * TIMES_THE_LATEST;
-    Some(by_latest.min(patience * PATIENCES_MAX + *answered.first()? * TIMES_THE_FIRST))
+    Some(by_latest.min(patience * patiences + *answered.first()? * TIMES_THE_FIRST))
 }
 
 /// How much longer this node's own arithmetic has lately taken than the CPU time that it needed.
@@ -43,9 +47,10 @@ impl Strain {
 
     /// `patience`, for signers that are as short of CPU as this node.
     pub fn stretch(&self, patience: Duration) -> Duration {
-        if self.cpu.is_zero() {
-            return patience;
-        }
-        patience.mul_f64(self.wall.div_duration_f64(self.cpu).max(1.0))
+        patience.mul_f64(self.ratio())
+    }
+
+    fn ratio(&self) -> f64 {
+        if self.cpu.is_zero() { 1.0 } else { self.wall.div_duration_f64(self.cpu).max(1.0) }
     }
 }

@@ -2,28 +2,38 @@ use super::*;
 
 const PATIENCE: Duration = Duration::from_secs(1);
 
-fn limit_ms(answered_ms: &[u64]) -> Option<u128> {
+/// For a coordinator whose own work takes `strain_percent` of the CPU time that it needs.
+fn limit_ms(strain_percent: u64, answered_ms: &[u64]) -> Option<u128> {
     let answered: Vec<_> = answered_ms.iter().copied().map(Duration::from_millis).collect();
-    limit(PATIENCE, &answered).map(|limit| limit.as_millis())
+    let mut strain = Strain::default();
+    strain.record(Duration::from_secs(strain_percent), Duration::from_secs(100));
+    limit(PATIENCE, &strain, &answered).map(|limit| limit.as_millis())
 }
 
 #[test]
 fn nobody_is_late_until_somebody_answers() {
-    assert_eq!(limit_ms(&[]), None);
+    assert_eq!(limit_ms(100, &[]), None);
 }
 
 #[test]
-fn a_round_waits_longer_while_answers_keep_coming() {
-    assert_eq!(limit_ms(&[20, 25, 30]), Some(1_060));
-    assert_eq!(limit_ms(&[20, 400, 900]), Some(2_800));
-    assert_eq!(limit_ms(&[900, 1_400, 2_500]), Some(6_000));
+fn a_round_that_is_slow_for_everyone_waits_longer() {
+    assert_eq!(limit_ms(100, &[20, 25, 30]), Some(1_060));
+    assert_eq!(limit_ms(100, &[900, 1_400, 2_500]), Some(6_000));
 }
 
 #[test]
-fn cheats_that_trickle_cannot_stretch_three_rounds_past_a_plans_time() {
-    assert_eq!(limit_ms(&[20, 1_000, 2_900]), Some(3_160));
+fn a_majority_that_is_silent_or_trickles_cannot_stretch_the_round() {
+    assert_eq!(limit_ms(100, &[20]), Some(1_040));
+    assert_eq!(limit_ms(100, &[20, 1_000, 1_100]), Some(1_160));
+    assert_eq!(limit_ms(100, &[20, 1_000, 2_900]), Some(1_160));
+}
+
+#[test]
+fn only_a_coordinator_that_is_short_of_cpu_waits_while_answers_keep_coming() {
+    assert_eq!(limit_ms(125, &[20, 400, 900]), Some(3_050));
+    assert_eq!(limit_ms(125, &[20, 1_000, 2_900]), Some(3_910));
     let settings = ledger::bridge::Settings::new(params::Params::test());
-    assert!(3 * 3_160 < settings.signing_ms);
+    assert!(3 * 3_910 < settings.signing_ms);
 }
 
 #[test]
