@@ -7,6 +7,7 @@ use ledger::{
     SequencerIndex,
     bridge::{Member, ReclaimForm},
 };
+use rayon::prelude::*;
 use simulation::{
     Cheat, Deposit, Disk, Fault, Scenario, Seat, TICKS_PER_BLOCK, Trouble, Withdrawal,
 };
@@ -41,6 +42,21 @@ fn sequencers(count: u8) -> impl Iterator<Item = Member> {
 fn a_withheld_sweep_is_minted_when_it_comes_out() {
     let coverage = run_all((0..24).map(|seed| staged(seed, sequencers(1), Cheat::WithholdSweep)));
     assert_reached(&coverage, &["quay: mints for a plan that it had given up"]);
+}
+
+/// A lie that gets through breaks whichever promise it happens to touch, so every seed's is shown.
+#[test]
+fn a_leaders_false_facts_are_voted_down() {
+    let verdicts = Vec::from_par_iter(
+        (0..48).into_par_iter().map(|seed| staged(seed, sequencers(1), Cheat::FalseFacts).run()),
+    );
+    let broken = verdicts.iter().zip(0..).filter_map(|(verdict, seed)| {
+        verdict.as_ref().err().map(|violation| format!("seed {seed}: {violation}\n"))
+    });
+    let broken = String::from_iter(broken);
+    assert!(broken.is_empty(), "{broken}");
+    let coverage = verdicts.into_iter().flatten().map(|report| report.coverage).sum();
+    assert_reached(&coverage, &["cheat: proposes false facts", "quay: facts voted down"]);
 }
 
 /// Four cheats claim 120 lots each, which fills about 20 blocks.
