@@ -1,5 +1,8 @@
 //! Makes this node's blocks, and decides its vote on the others'.
 
+#[cfg(test)]
+mod tests;
+
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -102,10 +105,7 @@ impl<E: Runtime> Proposer<E> {
         let (time_ms, unsent) = (unix_ms(began), self.unsent.clone());
         let (replica, me) = (self.replica.clone(), blocks::index(self.intake.seat()));
         let build = move || {
-            let has_time =
-                |(nth, _): &_| *nth < REQUESTS_MIN || clock.current() < began + FILLING_TIME;
-            let timely =
-                || requests.iter().enumerate().take_while(has_time).map(|(_, it)| it.clone());
+            let timely = || timely(&requests, began, || clock.current());
             let with = |facts| replica.build(&parent, time_ms, me, facts, timely());
             // Every honest leader would be given the same facts, so failing here would halt Quay.
             let built = with(facts).or_else(|error| {
@@ -185,6 +185,16 @@ impl<E: Runtime> Proposer<E> {
         }
         Some(executed)
     }
+}
+
+/// The requests that there is time for, if each is executed before the next is taken.
+fn timely<T: Clone>(
+    requests: &[T],
+    began: SystemTime,
+    now: impl Fn() -> SystemTime,
+) -> impl Iterator<Item = T> {
+    let has_time = move |(nth, _): &_| *nth < REQUESTS_MIN || now() < began + FILLING_TIME;
+    requests.iter().enumerate().take_while(has_time).map(|(_, request)| request.clone())
 }
 
 fn unix_ms(time: SystemTime) -> u64 {

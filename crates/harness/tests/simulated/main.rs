@@ -10,6 +10,7 @@ mod crashes;
 mod disks;
 mod facts;
 mod network;
+mod overload;
 mod pace;
 mod record;
 mod storm;
