@@ -6,7 +6,7 @@ use bitcoin::Amount;
 use bitcoin::secp256k1::rand::rngs::StdRng;
 use bitcoin::secp256k1::rand::{Rng, SeedableRng};
 use futures::StreamExt;
-use keel_client::{BlockId, Client, Connected, Error, Event, Follower, Mode, Reorg};
+use keel_client::{BlockId, Connected, Error, Event, Follower, Mode, Reorg};
 use keelchain::{Config, Purse};
 use std::time::Duration;
 use tokio::sync::watch;
@@ -77,14 +77,9 @@ async fn a_cursor_of_another_chain_is_an_error() {
 }
 
 /// Keeps a chain from a follower's events, checking that each fits, until it ends at `goal`.
-async fn mirror(
-    client: Client,
-    genesis: BlockId,
-    mode: Mode,
-    mut goal: watch::Receiver<Option<BlockId>>,
-) -> usize {
-    let mut chain = vec![genesis];
-    let mut events = Follower::new(client, genesis, mode).into_stream();
+async fn mirror(follower: Follower, mut goal: watch::Receiver<Option<BlockId>>) -> usize {
+    let mut chain = vec![follower.cursor()];
+    let mut events = follower.into_stream();
     while chain.last() != goal.borrow().as_ref() {
         let event = tokio::select! {
             Some(event) = events.next() => event.expect("the cursor is known"),
@@ -117,8 +112,9 @@ async fn live_followers_keep_order_through_racing_reorgs_and_restarts() {
     let modes =
         [Mode::Headers, Mode::Full, Mode::Activity(scripts.clone()), Mode::Transactions(scripts)];
     let genesis = world.client.genesis().await.unwrap();
-    let mirrors = modes
-        .map(|mode| tokio::spawn(mirror(world.client.clone(), genesis, mode, watched.clone())));
+    let follower = |mode| Follower::new(world.client.clone(), genesis, mode);
+    let followers = modes.map(follower).into_iter().chain([follower(Mode::Full).pipelined()]);
+    let mirrors = Vec::from_iter(followers.map(|it| tokio::spawn(mirror(it, watched.clone()))));
 
     let mut random = StdRng::seed_from_u64(1);
     world.controls.mine(5).await.unwrap();

@@ -9,6 +9,7 @@ mod moves;
 #[path = "../../../ledger/tests/bridge/world.rs"]
 mod world;
 
+mod carriage;
 mod over_http;
 mod refusals;
 mod table;

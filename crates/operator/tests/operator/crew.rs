@@ -32,6 +32,9 @@ pub struct Crew {
     pub requests: Vec<(u16, BridgeAction, Result<(), BridgeRefusal>)>,
     /// Turned off to hold back what needs a seal.
     pub is_sealing: bool,
+    /// Turned off to leave them with Keelchain's last answers, as a slow link does.
+    pub is_answering: bool,
+    answers: BTreeMap<u16, Mempool>,
     decided: Vec<(u16, Duty)>,
     now_ms: u64,
 }
@@ -57,6 +60,8 @@ impl Crew {
             open_claims: Vec::new(),
             requests: Vec::new(),
             is_sealing: true,
+            is_answering: true,
+            answers: BTreeMap::new(),
             decided: Vec::new(),
             now_ms: 0,
         };
@@ -130,8 +135,14 @@ impl Crew {
                     .iter()
                     .for_each(|(from, shares)| operator.hear_veto_shares(state, *from, shares));
             }
-            let mempool = operator.questions(&sight).map(|questions| answer(keelchain, &questions));
-            let duties = operator.step(&sight, mempool.as_ref());
+            let duties = if self.is_answering {
+                let mempool = operator.questions(&sight).map(|asked| answer(keelchain, &asked));
+                let duties = operator.step(&sight, mempool.as_ref());
+                self.answers.extend(mempool.map(|it| (*id, it)));
+                duties
+            } else {
+                operator.step_ahead(&sight, &self.answers[id])
+            };
             self.decided.extend(duties.into_iter().map(|duty| (*id, duty)));
         }
     }

@@ -94,6 +94,28 @@ fn on_a_quiet_day_each_batch_is_offered_once_and_mined_in_the_next_block() {
 }
 
 #[test]
+fn a_batch_is_paid_without_waiting_for_keelchain_to_answer() {
+    let mut crew = Crew::small();
+    crew.run(8);
+    crew.is_answering = false;
+    assert_eq!(longest(&crew.stream(8, |_| {})), 2);
+    assert_eq!(crew.offers(), 8);
+}
+
+#[test]
+fn an_operator_that_sees_the_next_block_first_offers_before_quay_has_it() {
+    let mut crew = Crew::small();
+    let id = crew.batch(coins(1));
+    let assigned = crew.world.state.batches.get(&crew.world.batch_of(id)).unwrap().assigned;
+    crew.keep_only(|id| Some(OperatorId(id)) != assigned);
+    crew.stale = Some(crew.world.state.clone());
+    crew.run(1);
+    assert_eq!(crew.offers(), 0);
+    crew.ticks(2);
+    assert_eq!(crew.offers(), 1);
+}
+
+#[test]
 fn a_dead_operators_batch_loses_one_block_and_draws_no_stampede() {
     let mut crew = forty();
     crew.keep_only(|id| id % 4 != 0);
