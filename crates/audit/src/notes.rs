@@ -2,11 +2,12 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context as _, ensure};
 use bitcoin::{OutPoint, ScriptBuf};
-use graph::{Context, DepositTerms, Roster, RosterId, output::DepositOutput};
-use ledger::bridge::{BridgeAction, WithdrawalId, WithdrawalStatus};
+use graph::{Context, DepositTerms, RosterId, output::DepositOutput};
+use ledger::bridge::{BridgeAction, Change, Lineage, Sitting, WithdrawalId, WithdrawalStatus};
 use ledger::{Action, Height, RequestId};
 use rayon::prelude::*;
 
@@ -24,7 +25,12 @@ pub struct Notes {
     pub refunds_due_ms: HashMap<OutPoint, u64>,
     /// Every deposit address that a user paid or opened.
     pub addresses: HashMap<ScriptBuf, DepositTerms>,
-    pub contexts: BTreeMap<RosterId, Context>,
+    /// The rosters, as far as they follow from the founders by their operators' signatures.
+    pub lineage: Lineage,
+    /// The scripts of those that have any.
+    pub contexts: BTreeMap<RosterId, Arc<Context>>,
+    /// The last of those.
+    pub latest: Arc<Sitting>,
     /// How Quay says that each withdrawal ended. It only tells twins apart and dates a return.
     pub endings: HashMap<WithdrawalId, WithdrawalStatus>,
     /// The requests that clients saw refused in a block.
@@ -43,7 +49,7 @@ struct Draft {
     deposits: Vec<Deposit>,
     refunds_due_ms: HashMap<OutPoint, u64>,
     addresses: HashSet<(RosterId, DepositTerms)>,
-    rosters: BTreeMap<RosterId, Roster>,
+    changes: BTreeMap<RosterId, Change>,
     endings: HashMap<WithdrawalId, WithdrawalStatus>,
     refused: HashSet<RequestId>,
     is_forked: bool,
@@ -122,7 +128,9 @@ impl Draft {
     fn note_row(&mut self, row: Row) {
         use WithdrawalStatus::{Paid, Reclaimed};
         match row {
-            Row::Roster(id, Some(sitting)) => _ = self.rosters.insert(id, sitting.roster().clone()),
+            Row::Roster(id, Some(sitting)) => {
+                self.changes.extend(sitting.change().map(|it| (id, it.clone())))
+            }
             Row::Withdrawal(id, Some(row)) if matches!(row.status, Paid(_) | Reclaimed(_)) => {
                 self.endings.insert(id, row.status);
             }
@@ -145,15 +153,16 @@ impl Draft {
             confirmed_ms[height] = confirmed_ms[height].min(confirmed_ms[height + 1]);
         }
 
-        let first = founding.context.roster();
-        self.rosters.insert(RosterId(0), first.clone());
-        // A roster may only ever lose operators. One that lost too many has no scripts.
-        let derive = |(id, roster): (RosterId, Roster)| {
-            let mut own = first.clone();
-            own.operators.retain(|operator, _| roster.operators.contains_key(operator));
-            Some((id, Context::new(own, founding.settings.params.clone()).ok()?))
-        };
-        let contexts: BTreeMap<_, _> = self.rosters.into_iter().filter_map(derive).collect();
+        let (roster, params) = (founding.context.roster(), &founding.settings.params);
+        let mut lineage = Lineage::new(Arc::new(Sitting::new(roster.clone(), params.clone())));
+        while let Some(change) = self.changes.remove(&lineage.next_id())
+            && lineage.extend(change).is_ok()
+        {}
+        // A roster that lost too many operators has no scripts.
+        let ids = (0..lineage.next_id().0).map(RosterId);
+        let contexts: BTreeMap<_, _> =
+            ids.filter_map(|id| Some((id, lineage.get(id)?.context().ok()?.clone()))).collect();
+        let latest = contexts.keys().next_back().and_then(|id| lineage.get(*id)).cloned();
         let address = |(roster, terms): (RosterId, DepositTerms)| {
             Some((DepositOutput::new(contexts.get(&roster)?, &terms).script_pubkey().into(), terms))
         };
@@ -164,6 +173,8 @@ impl Draft {
             deposits: self.deposits,
             refunds_due_ms: self.refunds_due_ms,
             addresses: self.addresses.into_par_iter().filter_map(address).collect(),
+            latest: latest.context("the founders have no scripts")?,
+            lineage,
             contexts,
             endings: self.endings,
             refused: self.refused,

@@ -6,7 +6,8 @@
 use graph::{Claimant, Coin, Draft};
 use ledger::{
     OutputKey, State,
-    bridge::{Approval, LotId, Payer, Plan, Signers, View},
+    bridge::{Approval, Lineage, LotId, Payer, Plan, Signers, View},
+    codec,
 };
 use signing::Batch;
 
@@ -19,16 +20,29 @@ pub fn view_is_current(state: &State, view: &View) -> Result<(), Refusal> {
 }
 
 /// Either a whole roster signs, or a quorum of sequencers stands in. With the veto on, those left
-/// out of the founders, by the bench or by ejection, are too few to veto.
+/// out, by the bench or by ejection, are too few to veto.
 pub fn signers_suffice(state: &State, signers: &Signers) -> Result<(), Refusal> {
-    let roster = state.sitting(signers.roster)?.roster();
-    let is_whole = signers.operators.iter().eq(roster.operators.keys());
-    let founders = state.founding_context().roster().operators.len();
+    let sitting = state.sitting(signers.roster)?;
+    let is_whole = signers.operators.iter().eq(sitting.roster().operators.keys());
     let suffice = signers.operators.is_sorted_by(|one, next| one < next)
         && signers.stand_ins.is_sorted_by(|one, next| one < next)
-        && signers.operators.len() >= state.params().assisting_operators(founders)
+        && signers.operators.len() >= sitting.params().assisting_operators(sitting.seats())
         && (is_whole || signers.stand_ins.len() >= state.quorum());
     suffice.then_some(()).ok_or(Refusal::WrongSigners)
+}
+
+/// The roster of the plan's new lots is the one that follows from the founders, and is no older
+/// than that of the lots that it rolls. A captured Quay can write any roster into a snapshot, and
+/// could take the new lots with claimants of its own.
+pub fn roster_is_lawful(state: &State, lineage: &mut Lineage, plan: &Plan) -> Result<(), Refusal> {
+    let id = plan.signers.roster;
+    while lineage.next_id() <= id {
+        let change = state.sitting(lineage.next_id())?.change().ok_or(Refusal::ForeignRoster)?;
+        lineage.extend(change.clone()).map_err(|_| Refusal::ForeignRoster)?;
+    }
+    let is_lawful = lineage.get(id).map(codec::encode) == Some(codec::encode(state.sitting(id)?))
+        && plan.roll.as_ref().is_none_or(|roll| roll.signers.roster <= id);
+    is_lawful.then_some(()).ok_or(Refusal::ForeignRoster)
 }
 
 /// Every output of the Sweep is one of the plan's lots, so none goes without a graph.

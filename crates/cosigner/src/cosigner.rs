@@ -5,10 +5,10 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use graph::Draft;
+use graph::{Draft, RosterId};
 use ledger::{
     State,
-    bridge::{Approval, Member, Plan, PlanId, Stage},
+    bridge::{Approval, Lineage, Member, Plan, PlanId, Signers, Sitting, Stage},
 };
 use parking_lot::Mutex;
 use signing::Batch;
@@ -18,12 +18,18 @@ use crate::{Answer, Call, Feed, Identity, Part, Refusal, checks, session::Sessio
 /// Worked out by the first call that needs it.
 type Derived<T> = OnceLock<Result<T, Refusal>>;
 
+/// Saves the graphs of a plan's new lots where no word of Quay's can remove them.
+type Keeper = dyn Fn(&State, &Plan) -> Result<(), Refusal> + Send + Sync;
+
 /// Answers calls, several at once. It remembers only the plans that Quay has open for signing,
 /// which bounds its memory.
 pub struct Cosigner {
     me: Identity,
     entropy: Box<dyn Fn() -> [u8; 32] + Send + Sync>,
     plans: Mutex<BTreeMap<PlanId, Arc<Derived<Arc<Work>>>>>,
+    /// Unless it is told the founders, it takes those of the first state that it sees.
+    lineage: Mutex<Option<Lineage>>,
+    keeper: Option<Box<Keeper>>,
 }
 
 /// What this signer has derived of one plan.
@@ -33,6 +39,7 @@ struct Work {
     parts: BTreeMap<Part, Progress>,
     /// Stored graphs never change, so one verdict on them serves every call.
     graphs_valid: Derived<()>,
+    graphs_kept: Derived<()>,
 }
 
 #[derive(Default)]
@@ -52,7 +59,19 @@ impl Cosigner {
         me: Identity,
         entropy: impl Fn() -> [u8; 32] + Send + Sync + 'static,
     ) -> Self {
-        Self { me, entropy: Box::new(entropy), plans: Mutex::default() }
+        let (plans, lineage) = Default::default();
+        Self { me, entropy: Box::new(entropy), plans, lineage, keeper: None }
+    }
+
+    /// Readies it to outlast a captured Quay: it checks rosters against `founders`, and has `keeper`
+    /// save a roll's graphs before it signs the old lots away.
+    pub fn guarding(
+        self,
+        founders: Arc<Sitting>,
+        keeper: impl Fn(&State, &Plan) -> Result<(), Refusal> + Send + Sync + 'static,
+    ) -> Self {
+        let lineage = Mutex::new(Some(Lineage::new(founders)));
+        Self { lineage, keeper: Some(Box::new(keeper)), ..self }
     }
 
     /// `state` must be confirmed, `caller` authenticated, and the [funding](checks::funding) of a
@@ -68,15 +87,18 @@ impl Cosigner {
         match call {
             Call::Heartbeat => Ok(Answer::Heartbeat),
             Call::Nonces { plan, part } => {
-                let work = self.work_as_signer(state, caller, *plan)?;
+                let work = self.work_on(state, caller, *plan, *part)?;
                 let batch = work.batch(state, *part)?;
                 let mut session = work.progress(*part)?.session.lock();
                 Ok(Answer::Nonces(session.nonces(batch, &self.me.keypair, &self.entropy)?))
             }
             Call::Shares { plan, part, nonces } => {
-                let work = self.work_as_signer(state, caller, *plan)?;
-                if let Part::Sweep(_) = part {
+                let work = self.work_on(state, caller, *plan, *part)?;
+                if !matches!(part, Part::Graph(_)) {
                     work.check_sweep(state, feed)?;
+                    if let Some(keep) = self.keeper.as_ref().filter(|_| work.plan.roll.is_some()) {
+                        work.graphs_kept.get_or_init(|| keep(state, &work.plan)).clone()?;
+                    }
                 }
                 Ok(Answer::Shares(work.progress(*part)?.session.lock().shares(nonces)?))
             }
@@ -99,9 +121,32 @@ impl Cosigner {
     }
 
     fn seal(&self, state: &State, drafts: &[Draft]) -> Result<Answer, Refusal> {
-        let sealer = state.founding_context().sealer();
+        let sealer = state.latest_context().sealer();
         let share = |draft: &Draft| sealer.share(&self.me.keypair, &draft.seal_sighashes());
         Ok(Answer::Seal(drafts.iter().map(share).collect::<Result<_, _>>()?))
+    }
+
+    /// An operator signs its old lots over to others only once it has itself given up its seat.
+    fn work_on(
+        &self,
+        state: &State,
+        caller: Member,
+        id: PlanId,
+        part: Part,
+    ) -> Result<Arc<Work>, Refusal> {
+        if part != Part::Roll(id) {
+            return self.work_as_signer(state, caller, id);
+        }
+        let work = self.work(state, caller, id)?;
+        let Signers { roster, operators, .. } = &work.plan.signers;
+        let is_content = match self.me.member {
+            Member::Sequencer(_) => true,
+            Member::Operator(me) => {
+                operators.contains(&me)
+                    || self.lineage.lock().as_ref().is_some_and(|it| it.has_resigned(me, *roster))
+            }
+        };
+        if is_content { Ok(work) } else { Err(Refusal::NotMine) }
     }
 
     /// An operator helps to move deposits only into lots that it guards itself.
@@ -130,7 +175,15 @@ impl Cosigner {
             plans.retain(|id, _| *id >= next || is_signing(*id));
             plans.entry(id).or_default().clone()
         };
-        slot.get_or_init(|| Work::new(state, plan).map(Arc::new)).clone()
+        let derive = || self.check_roster(state, plan).and_then(|()| Work::new(state, plan));
+        slot.get_or_init(|| derive().map(Arc::new)).clone()
+    }
+
+    fn check_roster(&self, state: &State, plan: &Plan) -> Result<(), Refusal> {
+        let founders = state.rosters.get(&RosterId::default()).ok_or(Refusal::ForeignRoster)?;
+        let mut lineage = self.lineage.lock();
+        let lineage = lineage.get_or_insert_with(|| Lineage::new(founders.clone()));
+        checks::roster_is_lawful(state, lineage, plan)
     }
 }
 
@@ -139,9 +192,10 @@ impl Work {
         checks::signers_suffice(state, &plan.signers)?;
         let sweep = state.sweep_draft(plan)?;
         checks::lots_match(state, plan, &sweep)?;
-        let parts = plan.lots.iter().copied().map(Part::Graph).chain(Part::of_sweep(plan));
+        let parts = plan.lots.iter().copied().map(Part::Graph).chain(Part::of_sweep(state, plan));
         let parts = parts.map(|part| (part, Progress::default())).collect();
-        Ok(Self { plan: plan.clone(), sweep, parts, graphs_valid: OnceLock::new() })
+        let (graphs_valid, graphs_kept) = Default::default();
+        Ok(Self { plan: plan.clone(), sweep, parts, graphs_valid, graphs_kept })
     }
 
     fn progress(&self, part: Part) -> Result<&Progress, Refusal> {

@@ -44,7 +44,7 @@ pub struct Envelope {
 }
 
 impl Identity {
-    /// The seat of this key, if the founding roster has it.
+    /// The seat of this key, if it has ever had one.
     pub fn find(network: NetworkId, state: &State, keypair: Keypair) -> Option<Self> {
         let operators = state.operators.iter().map(|(id, _)| Member::Operator(*id));
         let member = operators

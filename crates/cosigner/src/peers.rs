@@ -2,7 +2,8 @@
 
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
-use ledger::{Height, bridge::Member, codec};
+use ledger::{Height, State, bridge::Member, codec};
+use parking_lot::RwLock;
 use reqwest::{RequestBuilder, Url};
 
 use crate::{
@@ -34,7 +35,7 @@ pub enum CallError {
 pub struct Peers {
     me: Identity,
     http: reqwest::Client,
-    urls: Arc<BTreeMap<Member, Url>>,
+    urls: Arc<RwLock<BTreeMap<Member, Url>>>,
 }
 
 impl Peers {
@@ -58,13 +59,23 @@ impl Peers {
             .no_proxy()
             .build()
             .map_err(io::Error::other)?;
-        Ok(Self { me, http, urls: Arc::new(urls.collect::<io::Result<_>>()?) })
+        Ok(Self { me, http, urls: Arc::new(RwLock::new(urls.collect::<io::Result<_>>()?)) })
+    }
+
+    /// Takes the addresses that operators have given Quay, in place of any configured ones.
+    pub fn learn(&self, state: &State) {
+        for (id, operator) in state.operators.iter() {
+            let url = operator.url.as_deref().and_then(|url| Url::parse(url).ok()?.join(PATH).ok());
+            if let Some(url) = url {
+                self.urls.write().insert(Member::Operator(*id), url);
+            }
+        }
     }
 
     /// Makes one call, for an answer as of `height` on Quay or later.
     pub async fn call(&self, to: Member, height: Height, call: Call) -> Result<Answer, CallError> {
         let unlisted = || CallError::Unreachable("no address is configured".to_owned());
-        let url = self.urls.get(&to).ok_or_else(unlisted)?.clone();
+        let url = self.urls.read().get(&to).cloned().ok_or_else(unlisted)?;
         let request = self.http.post(url).body(codec::encode(&self.me.address(to, height, call)));
         // Dropping a call resets its stream, and a server takes many resets for an attack and
         // hangs up on all the other calls. So a call runs to its end even if nobody waits.

@@ -44,6 +44,10 @@ pub enum Refusal {
     FundingUnconfirmed(OutPoint),
     #[error("it can't be built or signed: {0}")]
     Unsignable(String),
+    #[error("the plan's roster doesn't follow from the founders by the operators' own signatures")]
+    ForeignRoster,
+    #[error("this node can't keep the new lots' graphs: {0}")]
+    Unkept(String),
 }
 
 impl From<Unknown> for Refusal {

@@ -40,7 +40,7 @@ impl Peers {
         drafts: Vec<Draft>,
     ) -> Result<Vec<Draft>, SealError> {
         let state = head.state();
-        let sealer = state.founding_context().sealer();
+        let sealer = state.latest_context().sealer();
         let sighashes: Arc<[_]> = drafts.iter().map(Draft::seal_sighashes).collect();
         let ask = |index| async move {
             (index, self.call(Member::Sequencer(index), head.height(), Call::Seal(approval)).await)

@@ -53,6 +53,9 @@ impl ClaimGraph {
         operator: OperatorId,
         seed: OutPoint,
     ) -> Result<Self, Error> {
+        if !context.roster().operators.contains_key(&operator) {
+            return Err(Error::UnknownOperator(operator));
+        }
         let (params, ticket_output) = (context.params(), covenant.ticket());
         let gate_output = GateOutput::new(context, covenant, lot, operator)?;
         let claim = claim::draft(context, covenant, lot, (operator, seed), &gate_output)?;

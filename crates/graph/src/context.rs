@@ -19,6 +19,18 @@ pub(crate) struct Operator {
     pub(crate) take_leaf: Arc<Leaf>,
 }
 
+impl Operator {
+    fn new(key: XOnlyPublicKey, params: &Params) -> Self {
+        let conditions = vec![Condition::Key(key), Condition::Older(params.take_blocks)];
+        Self {
+            wallet: KeyOutput::wallet(key),
+            seed: KeyOutput::seed(key),
+            receipt: KeyOutput::receipt(key),
+            take_leaf: Leaf::new(conditions, None),
+        }
+    }
+}
+
 /// A roster's keys and scripts. Building one takes milliseconds, so keep it, in an `Arc`.
 #[derive(Debug)]
 pub struct Context {
@@ -40,18 +52,13 @@ impl Context {
         params.validate()?;
         roster.validate(&params)?;
         let sealer = Sealer::new(&roster.sequencers);
-        let operator = |key: XOnlyPublicKey| Operator {
-            wallet: KeyOutput::wallet(key),
-            seed: KeyOutput::seed(key),
-            receipt: KeyOutput::receipt(key),
-            take_leaf: Leaf::new(
-                vec![Condition::Key(key), Condition::Older(params.take_blocks)],
-                None,
-            ),
-        };
         Ok(Self {
             covenant: Covenant::derive(&roster, &params, &sealer, roster.operator_keys())?,
-            operators: roster.operators.iter().map(|(id, key)| (*id, operator(*key))).collect(),
+            operators: roster
+                .operators
+                .iter()
+                .map(|(id, key)| (*id, Operator::new(*key, &params)))
+                .collect(),
             rescue: RescueTree::new(&roster, &params, &sealer)?,
             deposit_keys: DepositKeys::default(),
             baton: SealedOutput::baton(&sealer),
@@ -61,6 +68,15 @@ impl Context {
             roster,
             sealer,
         })
+    }
+
+    /// Adds the wallets, receipts and seeds of operators that have left the roster. They get no part
+    /// in its graphs.
+    pub fn with_former(mut self, former: &BTreeMap<OperatorId, XOnlyPublicKey>) -> Self {
+        for (id, key) in former {
+            self.operators.entry(*id).or_insert_with(|| Operator::new(*key, &self.params));
+        }
+        self
     }
 
     /// The settings.

@@ -50,6 +50,6 @@ pub use seal::{Seal, SealShare, Sealer};
 pub use seed_tree::SeedTree;
 pub use taproot::{Taproot, commitment};
 pub use transaction::{
-    Bump, ClaimTag, HarbourPayout, Merge, Payment, Payout, Refund, Release, Sweep, SweepPath,
-    SweptDeposit, Void,
+    Bump, ClaimTag, HarbourPayout, Merge, Payment, Payout, Refund, Release, RolledLots, Sweep,
+    SweepPath, SweptDeposit, Void,
 };

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use bitcoin::{Amount, OutPoint, Txid};
+use bitcoin::{Amount, OutPoint, Txid, XOnlyPublicKey, secp256k1::schnorr::Signature};
 use graph::{Claimant, GraphSignatures, OperatorId, RosterId, SeedTree};
 use params::Height;
 
@@ -149,6 +149,11 @@ tables! {
     58 newest_withdrawals: AccountId => WithdrawalId,
     /// The coins that each operator last set aside for payments of its own, oldest first.
     59 coins_aside: OperatorId => Arc<[OutPoint]>,
+
+    /// The keys that each sitting operator last consented to, oldest first.
+    60 consents: OperatorId => Vec<(XOnlyPublicKey, Signature)>,
+    /// Operators' deposits that wait to pay for a roll.
+    61 fares: OutPoint => (),
 }
 
 /// What a stored key has in common with the keys that tend to be written in the same block: its

@@ -66,8 +66,14 @@ fn deposit(cast: &Cast, number: u64) -> Result<Meter, Error> {
     let deposits =
         vec![SweptDeposit { roster: RosterId(0), terms, coin, path: SweepPath::Covenant }];
     let value = coin.value - Amount::from_sat(1_480);
-    let sweep =
-        Sweep { plan: 0, roster: RosterId(0), deposits, harbours: Vec::new(), lots: vec![value] };
+    let sweep = Sweep {
+        plan: 0,
+        rolled: None,
+        roster: RosterId(0),
+        deposits,
+        harbours: Vec::new(),
+        lots: vec![value],
+    };
     let outpoint = bitcoin::OutPoint::new(sweep.txid(covenant), 0);
     let plan = LotPlan {
         lot: Lot { number, outpoint, value, planned_at: BlockHash::all_zeros() },

@@ -170,6 +170,7 @@ fn a_sweep_takes_deposits_of_a_roster_that_has_since_lost_a_member() {
     let deposits = paths.into_iter().zip(coins([50_000; 3])).map(deposit).collect();
     let sweep = Sweep {
         plan: 7,
+        rolled: None,
         roster: RosterId(1),
         deposits,
         harbours: Vec::new(),
@@ -230,6 +231,7 @@ fn fees_never_come_out_of_the_harbour() {
     }];
     let sweep = Sweep {
         plan: 7,
+        rolled: None,
         roster: RosterId(0),
         deposits,
         harbours: vec![harbour],
@@ -343,6 +345,7 @@ fn no_description_makes_a_builder_panic() {
         });
         let sweep = Sweep {
             plan: 7,
+            rolled: None,
             roster: RosterId(0),
             deposits,
             harbours: funding.clone(),

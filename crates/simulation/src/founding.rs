@@ -17,8 +17,6 @@ use crate::{Scenario, Seat, scenario::USERS, stage::START_MS};
 /// Small blocks fill up with few transactions, which keeps storms and fee spikes cheap to run.
 const BLOCK_VBYTES: u32 = 5_000;
 
-const LOT_PER_BOND: u64 = 50;
-
 /// Signatures on requests are the sequencer's to check, before the ledger sees them. So an account
 /// here needs no key.
 pub(crate) fn account(seat: Seat) -> AccountId {
@@ -61,7 +59,7 @@ pub(crate) fn found(scenario: &Scenario) -> anyhow::Result<Founded> {
     let seed_trees = plant_trees(scenario, context, &mut keelchain)?;
     (1..params.burial_blocks).for_each(|_| drop(keelchain.mine(START_MS)));
 
-    let bond = params.lot_max / LOT_PER_BOND;
+    let bond = settings.bond;
     let mut state = State::default();
     let free = scenario.lots.iter().copied().sum::<Amount>() - bond * scenario.operators.into();
     (0..USERS).for_each(|user| state.credit(user_account(user), free / USERS as u64));

@@ -99,7 +99,7 @@ impl Stage {
         drafts: Vec<Draft>,
     ) -> Option<Vec<Draft>> {
         let state = self.state_of(caller);
-        let (sealer, mut given) = (state.founding_context().sealer(), Vec::new());
+        let (sealer, mut given) = (state.latest_context().sealer(), Vec::new());
         for sequencer in state.sequencers().map(Member::Sequencer) {
             if given.len() < sealer.quorum()
                 && let Some(Answer::Seal(shares)) =

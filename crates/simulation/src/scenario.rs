@@ -22,6 +22,7 @@ pub(crate) const TICK_MS: u64 = 250;
 pub(crate) const USERS: usize = 3;
 /// Three times what ten of the largest withdrawals come to, since lost races tie coins up too.
 const AMPLE_LOTS: u64 = 24;
+const LOT_PER_BOND: u64 = 50;
 
 /// One run, apart from the luck of its network. A test may change any field.
 #[derive(Debug, Clone)]
@@ -123,6 +124,7 @@ impl Scenario {
             signing_plans_max: pick(dice, &[1, 2, 48]),
             signing_ms: pick(dice, &[3_000, 6_000, 12_000]),
             history_blocks: pick(dice, &[49, 288]),
+            bond: lot_max / LOT_PER_BOND,
             ..Settings::new(Params { lot_max, veto_operators, ..Params::test() })
         };
         // A long storm also strikes Takes, Escapes and Refunds, which come 40 blocks and more in.

@@ -1,12 +1,12 @@
 //! A client of both ledgers.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use bitcoin::{Transaction, TxOut};
-use graph::{Coin, Roster, RosterId};
+use graph::{Coin, RosterId};
 use ledger::{
     Key, Outcome, Request,
-    bridge::{Keelchain, Settings, Sitting},
+    bridge::{Change, Keelchain, Lineage, Settings, Sitting},
     keys,
 };
 use parking_lot::Mutex;
@@ -22,7 +22,7 @@ pub struct Bridge {
     /// Keelchain.
     pub keelchain: keel_client::Client,
     public: Arc<Public>,
-    rosters: Arc<Mutex<BTreeMap<RosterId, Arc<Sitting>>>>,
+    lineage: Arc<Mutex<Lineage>>,
 }
 
 impl Bridge {
@@ -42,7 +42,7 @@ impl Bridge {
         Self {
             quay,
             keelchain: keel_client::Client::new(&public.keelchain_url),
-            rosters: Arc::new(Mutex::new([(RosterId::default(), Arc::new(founders))].into())),
+            lineage: Arc::new(Mutex::new(Lineage::new(Arc::new(founders)))),
             public: Arc::new(public),
         }
     }
@@ -62,32 +62,31 @@ impl Bridge {
         self.row(&keys::roster_id(&()), "bridge").await
     }
 
-    /// A roster, fetched once.
+    /// A roster, worked out from the founders. Quay only says what the changes were, and can't
+    /// forge the operators' signatures on any that brings in a key.
     pub async fn roster(&self, id: RosterId) -> Result<Arc<Sitting>, Error> {
-        if let Some(known) = self.rosters.lock().get(&id) {
-            return Ok(known.clone());
+        loop {
+            if let Some(known) = self.lineage.lock().get(id) {
+                return Ok(known.clone());
+            }
+            let next = self.lineage.lock().next_id().min(id);
+            let sitting = self.row(&keys::rosters(&next), "such roster").await?;
+            self.remember(next, sitting.change().ok_or(Error::ForeignRoster)?.clone())?;
         }
-        let sitting = self.row(&keys::rosters(&id), "such roster").await?;
-        self.remember(id, sitting.roster().clone())
     }
 
-    /// Takes a roster from an earlier run. Quay can't admit operators, so one with a key that the
-    /// founders didn't have is refused.
-    pub fn remember(&self, id: RosterId, roster: Roster) -> Result<Arc<Sitting>, Error> {
-        let founders = &self.public.roster;
-        let is_known = (&roster.sequencers, roster.veto_key)
-            == (&founders.sequencers, founders.veto_key)
-            && roster.operators.iter().all(|(id, key)| founders.operators.get(id) == Some(key));
-        if !is_known {
-            return Err(Error::ForeignRoster);
+    /// Takes the change that began roster `id`, if that is the first one that it doesn't know.
+    pub fn remember(&self, id: RosterId, change: Change) -> Result<(), Error> {
+        let mut lineage = self.lineage.lock();
+        if lineage.next_id() == id {
+            lineage.extend(change).map_err(|_| Error::ForeignRoster)?;
         }
-        let sitting = Arc::new(Sitting::new(roster, self.settings().params.clone()));
-        Ok(self.rosters.lock().entry(id).or_insert(sitting).clone())
+        Ok(())
     }
 
-    /// Every roster fetched or remembered so far.
-    pub fn known_rosters(&self) -> BTreeMap<RosterId, Roster> {
-        self.rosters.lock().iter().map(|(id, sitting)| (*id, sitting.roster().clone())).collect()
+    /// Every roster worked out so far.
+    pub fn lineage(&self) -> Lineage {
+        self.lineage.lock().clone()
     }
 
     /// Sends a request until it is confirmed, and returns the number of what it made, if anything.

@@ -19,7 +19,7 @@ pub enum Error {
     Graph(#[from] graph::Error),
     #[error("Quay has no {0}; check that the network file is this bridge's")]
     Missing(&'static str),
-    #[error("Quay names operators or timeouts that the network file doesn't; don't deposit")]
+    #[error("Quay names a roster that the operators never agreed to; don't deposit")]
     ForeignRoster,
     #[error("the wallet has {} confirmed on Keelchain, too little for {} and the fee", coins(*held), coins(*needed))]
     TooFewCoins { held: Amount, needed: Amount },

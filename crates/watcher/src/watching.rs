@@ -143,7 +143,7 @@ impl Watcher {
     async fn begin(&self) -> anyhow::Result<(Guard, Follower)> {
         let state = self.mirror.state();
         anyhow::ensure!(state.has_bridge(), "the mirror is still empty");
-        let (guard, context) = (Guard::new(state.params().clone()), state.founding_context());
+        let (guard, context) = (Guard::new(state.params().clone()), state.latest_context());
         let seed_script =
             |id: &OperatorId| context.seed_script(Claimant::Operator(*id)).map(Into::into);
         let scripts =

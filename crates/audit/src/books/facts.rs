@@ -62,7 +62,7 @@ impl Books<'_> {
             Kind::Sweep { ref deposits, lost } => self.mint(index, deposits, lost, found),
             Kind::Payout(_) | Kind::HarbourPayout => self.settle_payout(index, found),
             Kind::Take { operator, lot, value } if self.is_backed(operator, lot, value) => {
-                let account = self.accounts.index(self.founding.operators[&operator].account);
+                let Some(account) = self.creditor(operator) else { return };
                 self.accounts.change(account).due -= signed(value);
                 self.page.redeemed += signed(value);
             }
@@ -97,9 +97,11 @@ impl Books<'_> {
 
     fn slash(&mut self, claim: &FalseClaim, tip: BlockIndex, found: &mut Violations) {
         let (chain, operator, lot) = (self.chain, claim.operator, claim.lot.0);
-        let bond = self.founding.operators.get(&operator).map(|operator| operator.bond);
-        let Some(bond) = bond.filter(|_| !self.slashings.contains_key(&operator)) else { return };
-        self.slashings.insert(operator, Slashing { at: self.height, lot });
+        if self.slashings.contains_key(&operator) {
+            return;
+        }
+        let Some(bond) = self.forfeit_bond(operator) else { return };
+        self.slashings.insert(operator, Slashing { lot, bond });
         self.page.issued -= signed(bond);
         if let Some(reporter) = self.reporters.remove(&operator) {
             self.accounts.credit(reporter, signed(bond / BOND_PER_BOUNTY));

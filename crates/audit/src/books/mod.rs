@@ -6,6 +6,7 @@
 mod accounts;
 mod facts;
 mod requests;
+mod seats;
 mod withdrawals;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -20,6 +21,7 @@ use ledger::{AccountId, Block, Digest, Height, RequestId};
 use quay_proof::Run;
 use rayon::prelude::*;
 pub use requests::{Landed, Verdict};
+pub use seats::Seat;
 pub use withdrawals::{Part, Withdrawals};
 
 use crate::chain::{Chain, TransactionIndex};
@@ -54,8 +56,8 @@ pub struct Mint {
 /// A bond that was forfeited.
 #[derive(Debug, Clone, Copy)]
 pub struct Slashing {
-    pub at: Height,
     pub lot: u64,
+    pub bond: Amount,
 }
 
 pub struct Books<'a> {
@@ -67,6 +69,7 @@ pub struct Books<'a> {
     pub accounts: Accounts,
     pub mints: HashMap<OutPoint, Mint>,
     pub withdrawals: Withdrawals,
+    pub seats: BTreeMap<OperatorId, Seat>,
     pub slashings: BTreeMap<OperatorId, Slashing>,
     pub requests: HashMap<RequestId, Landed>,
     /// The most credit that an operator had at any time when it asked for a lot.
@@ -90,6 +93,8 @@ impl<'a> Books<'a> {
     ) -> Self {
         let accounts = Accounts::new(balances);
         let bonds = founding.operators.values().map(|operator| operator.bond).sum();
+        let seats = founding.operators.iter();
+        let seats = seats.map(|(id, it)| (*id, Seat::new(it.account, Height::GENESIS, it.bond)));
         let page = Page {
             digest: founding.network.genesis_block().digest(),
             issued: accounts.opening_total() + signed(bonds),
@@ -105,6 +110,7 @@ impl<'a> Books<'a> {
             accounts,
             mints: HashMap::new(),
             withdrawals: Withdrawals::default(),
+            seats: seats.collect(),
             slashings: BTreeMap::new(),
             requests: HashMap::new(),
             credit_shown: HashMap::new(),

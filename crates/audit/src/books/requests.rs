@@ -30,7 +30,7 @@ pub enum Verdict {
         parts: u32,
     },
     Refused,
-    /// It moves no money, so the books have no opinion. It may be in several blocks.
+    /// The books have no opinion of its outcome. It may be in several blocks.
     Unjudged,
 }
 
@@ -67,6 +67,10 @@ impl Books<'_> {
                     Verdict::Refused
                 }
             }
+            Action::Bridge(BridgeAction::Seat(action)) => {
+                self.enter_seat_action((id, request.account), action);
+                Verdict::Unjudged
+            }
             Action::Bridge(action) => {
                 self.note_action(request.account, payer, action);
                 Verdict::Unjudged
@@ -80,7 +84,12 @@ impl Books<'_> {
     }
 
     /// Where it depends on whether Quay has paid out what is due, the certified outcome decides.
-    fn debit(&mut self, request: RequestId, payer: AccountIndex, amount: Amount) -> bool {
+    pub(super) fn debit(
+        &mut self,
+        request: RequestId,
+        payer: AccountIndex,
+        amount: Amount,
+    ) -> bool {
         let (holding, amount) = (self.accounts.now(payer), signed(amount));
         let is_covered = amount <= holding.balance
             || (amount <= holding.balance + holding.due && !self.notes.refused.contains(&request));
@@ -127,9 +136,8 @@ impl Books<'_> {
             BridgeAction::Reclaim { withdrawal, .. } => self.ask_back(index, withdrawal),
             BridgeAction::ReportClaim { operator } => _ = self.reporters.insert(operator, from),
             BridgeAction::Release { lot, .. } => {
-                let operator = founding.operators.iter().find(|(_, it)| it.account == from);
-                if let Some((operator, _)) = operator {
-                    let shown = self.credit_shown.entry((*operator, lot.0));
+                if let Some(operator) = self.seat_of(from) {
+                    let shown = self.credit_shown.entry((operator, lot.0));
                     let shown = shown.or_insert(SignedAmount::ZERO);
                     *shown = self.accounts.now(index).due.max(*shown);
                 }

@@ -121,7 +121,7 @@ impl Books<'_> {
     /// Escrow becomes the operator's credit. Out of the harbour nobody earns the fee.
     pub(super) fn settle_payout(&mut self, payout: TransactionIndex, found: &mut Violations) {
         let operator = match self.chain[payout].kind {
-            Kind::Payout(id) => Some(self.accounts.index(self.founding.operators[&id].account)),
+            Kind::Payout(id) => self.creditor(id),
             _ => None,
         };
         for id in self.match_outputs(payout, found) {

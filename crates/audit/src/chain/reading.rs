@@ -48,10 +48,10 @@ impl Chain {
 
 impl<'a> Reader<'a> {
     fn new(founding: &'a Founding, notes: &'a Notes) -> anyhow::Result<Self> {
-        let context = &founding.context;
         let mut roles = HashMap::new();
-        roles.insert(context.seed_script(Claimant::Quay)?.into(), Role::Fitting);
-        for &id in founding.operators.keys() {
+        roles.insert(founding.context.seed_script(Claimant::Quay)?.into(), Role::Fitting);
+        let context = notes.latest.context()?;
+        for (id, _) in notes.latest.operators_so_far() {
             roles.insert(context.wallet(id)?.script_pubkey().into(), Role::Wallet(id));
             roles.insert(context.receipt(id)?.script_pubkey().into(), Role::Receipt(id));
             roles.insert(context.seed_script(Claimant::Operator(id))?.into(), Role::Fitting);
@@ -193,9 +193,9 @@ impl<'a> Reader<'a> {
         }
         // Anyone can write a tag, but only its claimant can spend one of that claimant's seeds.
         let spends_own_seed = |tag: &ClaimTag| {
-            let seed = self.founding.context.seed_script(tag.claimant).ok();
-            let seed = seed.and_then(|script| self.chain.script(script));
-            spent.iter().any(|(_, output)| Some(output.script) == seed)
+            let seeds = self.notes.contexts.values().flat_map(|it| it.seed_script(tag.claimant));
+            let mut seeds = seeds.filter_map(|script| self.chain.script(script));
+            seeds.any(|seed| spent.iter().any(|(_, output)| output.script == seed))
         };
         ClaimTag::read(transaction).filter(spends_own_seed).map_or(Kind::Other, Kind::Claim)
     }

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, HashMap};
 
 use anyhow::ensure;
 use bitcoin::{Amount, OutPoint, SignedAmount};
-use graph::{Covenant, OperatorId};
-use ledger::bridge::{Lot, LotStatus, Signers, WithdrawalId, WithdrawalStatus};
+use graph::{Claimant, Covenant, OperatorId};
+use ledger::bridge::{Lot, LotStatus, Signers, Tenure, WithdrawalId, WithdrawalStatus};
 use ledger::{AccountId, Entry, Header, Height};
 use quay_proof::{Hasher, Leaf};
 use rayon::slice::ParallelSliceMut;
@@ -37,7 +37,9 @@ pub struct Snapshot<'a> {
     found: Violations,
     closing: Closing,
     operators: HashMap<AccountId, OperatorId>,
-    /// Each operator's balance, receipts and released lots.
+    /// The operators that are gone with their bonds.
+    gone: Vec<OperatorId>,
+    /// Each operator's balance, receipts and released lots, and a leaver's bond.
     worth: HashMap<OperatorId, Amount>,
     owed: Amount,
     vault: Amount,
@@ -54,7 +56,8 @@ impl<'a> Snapshot<'a> {
             found: Violations::default(),
             closing: Closing { height: header.height, ..Closing::default() },
             header,
-            operators: books.founding.operators.iter().map(|(id, it)| (it.account, *id)).collect(),
+            operators: books.seats.iter().map(|(id, seat)| (seat.account, *id)).collect(),
+            gone: Vec::new(),
             worth: HashMap::new(),
             owed: Amount::ZERO,
             vault: Amount::ZERO,
@@ -87,14 +90,15 @@ impl<'a> Snapshot<'a> {
             }
             Row::Receipt((operator, _), Some(receipt)) => {
                 self.closing.credit += receipt.credit;
-                self.owe(Some(operator), receipt.credit);
+                self.owe(Some(books.heir_at(operator, at)), receipt.credit);
             }
             Row::Operator(id, Some(operator)) => {
-                self.owe(None, operator.bond);
-                let is_slashed = books.slashings.get(&id).is_some_and(|it| it.at <= at);
-                let bond = books.founding.operators.get(&id).filter(|_| !is_slashed);
-                let lacking =
-                    signed(bond.map_or(Amount::ZERO, |it| it.bond)) - signed(operator.bond);
+                let seat = books.seats.get(&id);
+                let has_left = seat.and_then(|it| it.left).is_some_and(|(left, _)| left <= at);
+                self.owe(has_left.then_some(id), operator.bond);
+                self.gone.extend((operator.tenure == Tenure::Gone).then_some(id));
+                let bond = seat.map(|seat| seat.bond_at(at));
+                let lacking = signed(bond.unwrap_or_default()) - signed(operator.bond);
                 *self.closing.underpaid.entry(id).or_default() += lacking.max(SignedAmount::ZERO);
             }
             Row::Lot(_, Some(lot)) => self.add_lot(&lot),
@@ -117,14 +121,18 @@ impl<'a> Snapshot<'a> {
     fn add_lot(&mut self, lot: &Lot) {
         let graph::Lot { number, outpoint, value, .. } = lot.output;
         self.closing.lot_values.insert(number, value);
+        for id in self.gone.iter().filter(|id| lot.seeds.contains_key(&Claimant::Operator(**id))) {
+            let text = format!("operator {id} has its bond back, and can still claim lot {number}");
+            self.found.add(Promise::Earned, text);
+        }
         match &lot.status {
             LotStatus::Planned(_) => return,
             LotStatus::Reserved(held) => self.closing.promised.push((held.operator, number)),
             LotStatus::Released { operator, .. } => {
                 self.closing.promised.push((*operator, number));
-                self.owe(Some(*operator), value);
+                self.owe(Some(self.books.heir_at(*operator, self.header.height)), value);
             }
-            LotStatus::Free | LotStatus::Escaping { .. } => {}
+            LotStatus::Free | LotStatus::Escaping { .. } | LotStatus::Rolling(_) => {}
         }
         let (books, signers) = (self.books, &lot.signers);
         let script = self.covenants.entry(signers.clone());
@@ -177,7 +185,7 @@ impl<'a> Snapshot<'a> {
                 format!("Quay's vault has {said} units, and Keelchain's {real}"),
             );
         }
-        for (id, operator) in &books.founding.operators {
+        for (id, operator) in &books.seats {
             let holding = books.accounts.at(&operator.account, at);
             let worth = signed(self.worth.get(id).copied().unwrap_or_default());
             let excess = worth - (holding.balance + holding.due);

@@ -75,11 +75,16 @@ fn was_promised(
     let blocks = || (deadline - PAYOUT_BLOCKS..=deadline).filter_map(|height| chain.at(height));
     let span_ms = from_ms..=blocks().next_back().map_or(from_ms, |last| chain[last].connected_ms);
     faults.has_quorum(founding.network.sequencers.len(), span_ms.clone())
-        && founding.operators.keys().any(|operator| {
+        && books.seats.iter().any(|(operator, seat)| {
+            let at_ms = |height| books.notes.confirmed_ms(height);
+            let sat = (seat.seated() == ledger::Height::GENESIS || at_ms(seat.seated()) <= from_ms)
+                && seat.left.is_none_or(|(left, _)| at_ms(left) > *span_ms.end());
             let is_ejected = books.slashings.contains_key(operator) && !faults.is_honest(*operator);
             let has_coins = |block| {
                 vault.after(block).wallets.get(operator).is_some_and(|coins| *coins > signed(batch))
             };
-            !is_ejected && faults.is_sound(*operator, span_ms.clone()) && blocks().all(has_coins)
+            sat && !is_ejected
+                && faults.is_sound(*operator, span_ms.clone())
+                && blocks().all(has_coins)
         })
 }

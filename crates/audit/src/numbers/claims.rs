@@ -23,8 +23,8 @@ impl Numbers {
         let taken = self.add_takes(books, vault);
         let stakes_lost = self.add_gates(books, closing, &taken);
         let is_honest = |id: &OperatorId| books.notes.faults.is_honest(*id);
-        let slashed = books.slashings.keys().filter(|id| is_honest(id));
-        let bonds = slashed.map(|id| signed(books.founding.operators[id].bond));
+        let slashed = books.slashings.iter().filter(|(id, _)| is_honest(id));
+        let bonds = slashed.map(|(_, slashing)| signed(slashing.bond));
         let underpaid = closing.underpaid.iter().filter(|(id, _)| is_honest(id)).map(|it| *it.1);
         let loss = bonds.chain(underpaid).sum::<SignedAmount>() + signed(stakes_lost);
         self.set("honest_operator_loss_coins", loss.to_btc());

@@ -195,7 +195,7 @@ fn a_rescue_waits_for_the_stand_ins_graph_with_the_veto_on_or_off() {
             Ok(Answer::Seal(shares)) => shares,
             other => panic!("{other:?}"),
         });
-        let seal = state.founding_context().sealer().combine(shares).unwrap();
+        let seal = state.latest_context().sealer().combine(shares).unwrap();
         assert_mints(table, sweep.attach_seal(&seal).unwrap());
     }
 }

@@ -73,6 +73,7 @@ pub fn drafts() -> Target {
                 let deposits = vec![SweptDeposit { roster, terms, coin: coin(7), path }];
                 let sweep = Sweep {
                     plan: 0,
+                    rolled: None,
                     roster,
                     deposits,
                     harbours: funding,

@@ -47,7 +47,8 @@ pub fn node_files() -> Target {
     let roles = ["keelchain", "operator", "relay", "sequencer", "watcher"];
     let configs = roles.map(|role| read_toml(&in_repository(&format!("config/{role}.toml"))));
     let (network, head) = (chain.replica.network().clone(), chain.replica.head());
-    let memory = json!({ "floor": 1, "pending": chain.requests[0], "rosters": { "0": head.state().founding_context().roster() } });
+    let memory =
+        json!({ "floor": 1, "pending": chain.requests[0], "changes": [{ "ejected": [0] }] });
     let wallet = json!({ "mnemonic": Keys::new_mnemonic().to_string(), "networks": { network.id.to_string(): memory } });
     let url = "http://127.0.0.1:1".to_owned();
     let public = json!(Public::new(network, head.state(), vec![url.clone()], url));

@@ -29,5 +29,5 @@ pub use payment::Payment;
 pub use payout::Payout;
 pub use refund::Refund;
 pub use release::Release;
-pub use sweep::{Sweep, SweepPath, SweptDeposit};
+pub use sweep::{RolledLots, Sweep, SweepPath, SweptDeposit};
 pub use void::Void;

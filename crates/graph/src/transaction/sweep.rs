@@ -1,12 +1,13 @@
 use bitcoin::{
-    Amount, Sequence, Transaction, TxIn, TxOut, Txid, absolute::LockTime, transaction::Version,
+    Amount, Sequence, Transaction, TxIn, TxOut, Txid, XOnlyPublicKey, absolute::LockTime,
+    transaction::Version,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Coin, Context, Covenant, DepositTerms, Draft, Error, Input, OperatorId, RosterId, fee,
     input::KEY_WITNESS_BYTES,
-    output::{DepositOutput, anchor},
+    output::{DepositOutput, LotOutput, anchor},
 };
 
 /// How many bits of the plan's number fit in nSequence.
@@ -37,7 +38,16 @@ pub struct SweptDeposit {
     pub path: SweepPath,
 }
 
-/// Sweep: deposits, harbour outputs → lots, anchor. What is left over is the fee.
+/// Old lots that a Sweep moves into its new ones.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RolledLots {
+    /// The joint key of their signers.
+    pub covenant: XOnlyPublicKey,
+    /// The lots.
+    pub coins: Vec<Coin>,
+}
+
+/// Sweep: deposits, harbour outputs, old lots → lots, anchor. What is left over is the fee.
 ///
 /// Sign it last, and only with every lot's whole graph in hand. It is version 2 because a v3
 /// transaction could hold only 170 deposits.
@@ -54,6 +64,8 @@ pub struct Sweep {
     pub harbours: Vec<Coin>,
     /// The value of each lot. Lot `n` is output `n`.
     pub lots: Vec<Amount>,
+    /// Old lots that it spends too. Like harbour outputs, they pay none of the fee.
+    pub rolled: Option<RolledLots>,
 }
 
 impl Sweep {
@@ -76,6 +88,10 @@ impl Sweep {
         };
         let mut inputs = self.deposits.iter().map(spend).collect::<Result<Vec<Input>, _>>()?;
         inputs.extend(self.harbours.iter().map(|coin| current.harbour().spend(*coin)));
+        if let Some(RolledLots { covenant, coins }) = &self.rolled {
+            let output = LotOutput::new(*covenant);
+            inputs.extend(coins.iter().map(|coin| output.spend(*coin)));
+        }
         let (sequence, lock_time) = self.stamp();
         let inputs = inputs.into_iter().map(|input| input.with_sequence(sequence)).collect();
         Draft::new(Version::TWO, lock_time, inputs, self.outputs(covenant))
@@ -83,7 +99,7 @@ impl Sweep {
 
     /// The draft's id, without its checks or its curve arithmetic.
     pub fn txid(&self, covenant: &Covenant) -> Txid {
-        let coins = self.deposits.iter().map(|deposit| &deposit.coin).chain(&self.harbours);
+        let coins = self.deposits.iter().map(|deposit| &deposit.coin).chain(self.vault_coins());
         let (sequence, lock_time) = self.stamp();
         let input =
             coins.map(|coin| TxIn { previous_output: coin.outpoint, sequence, ..TxIn::default() });
@@ -110,7 +126,18 @@ impl Sweep {
         witnesses.extend(
             self.harbours.iter().map(|coin| current.harbour().spend(*coin).witness_bytes()),
         );
+        witnesses.extend(self.rolled_coins().iter().map(|_| KEY_WITNESS_BYTES));
         Ok(fee::vbytes_of(&witnesses, &self.outputs(current.covenant())))
+    }
+
+    /// The old lots that it spends.
+    pub fn rolled_coins(&self) -> &[Coin] {
+        self.rolled.as_ref().map_or(&[], |rolled| &rolled.coins)
+    }
+
+    /// Its inputs that are in the vault already.
+    pub fn vault_coins(&self) -> impl Iterator<Item = &Coin> {
+        self.harbours.iter().chain(self.rolled_coins())
     }
 
     /// The plan's number, at no cost in bytes. The lock time is a block that is long past: it
@@ -133,7 +160,7 @@ impl Sweep {
             return Err(Error::LotValue(*value));
         }
         if fee::sum(self.lots.iter().copied())?
-            < fee::sum(self.harbours.iter().map(|coin| coin.value))?
+            < fee::sum(self.vault_coins().map(|coin| coin.value))?
         {
             return Err(Error::FeeFromVault);
         }

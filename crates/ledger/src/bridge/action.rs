@@ -6,7 +6,9 @@ use bitcoin::{Amount, FeeRate, OutPoint, ScriptBuf, XOnlyPublicKey};
 use graph::{GraphSignatures, Merge, OperatorId, Release, RosterId, SeedTree};
 use serde::{Deserialize, Serialize};
 
-use super::{BatchId, BridgeRefusal, LotId, Member, Offer, PlanId, ReclaimForm, WithdrawalId};
+use super::{
+    BatchId, BridgeRefusal, LotId, Member, Offer, PlanId, ReclaimForm, SeatAction, WithdrawalId,
+};
 use crate::{AccountId, State, codec};
 
 /// Room for a graph of 160 operators with vetoes, in a request that pays no fee.
@@ -56,6 +58,8 @@ pub enum BridgeAction {
     ReportFeeRate(FeeRate),
     /// An operator: note that it is about to sign a payment of its own with these coins.
     SetAside(Vec<OutPoint>),
+    /// An operator, or one to be: join, leave, and the like. A new seat's id is the outcome's number.
+    Seat(SeatAction),
 }
 
 impl BridgeAction {
@@ -84,6 +88,7 @@ impl State {
         }
         match action {
             Withdraw { .. } => return Ok(self.rules().fee),
+            Seat(action) => return self.seat_fee(from, action),
             OpenAddress { roster, refund_key } => self.may_open(*roster, from, *refund_key),
             Reclaim { withdrawal, form } => self.may_reclaim(from, *withdrawal, *form),
             ReportClaim { operator } => self.may_report(*operator),

@@ -92,16 +92,12 @@ impl State {
 
     /// The key with which `member` signs on Keelchain.
     pub fn key_of(&self, member: Member) -> Option<XOnlyPublicKey> {
-        let roster = self.founding_context().roster();
-        match member {
-            Member::Operator(id) => roster.operators.get(&id).copied(),
-            Member::Sequencer(index) => roster.sequencers.get(usize::from(index.0)).copied(),
-        }
+        self.latest_sitting().key_of(member)
     }
 
-    /// Every sitting operator, and every sequencer.
+    /// Every operator that sits or is leaving, and every sequencer.
     pub fn members(&self) -> impl Iterator<Item = Member> {
-        let operators = self.sitting_operators().map(Member::Operator);
+        let operators = self.serving_operators().map(Member::Operator);
         operators.chain(self.sequencers().map(Member::Sequencer))
     }
 
@@ -119,8 +115,7 @@ impl State {
         let wanted = if operators.len() == sitting { 0 } else { self.quorum() };
         let stand_ins = self.sequencers().filter(|index| present(Member::Sequencer(*index)));
         let stand_ins: Vec<_> = stand_ins.take(wanted).collect();
-        // Counted against the founders: ejections are Quay's word, which the veto doesn't trust.
-        let needed = self.params().assisting_operators(self.operators.len());
+        let needed = self.params().assisting_operators(self.latest_sitting().seats());
         (operators.len() >= needed && stand_ins.len() == wanted).then(|| Signers {
             roster: self.roster_id(),
             operators,

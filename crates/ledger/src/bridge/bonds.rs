@@ -5,7 +5,7 @@ use graph::OperatorId;
 use params::Height;
 use serde::{Deserialize, Serialize};
 
-use super::{BridgeEvent, BridgeRefusal, FalseClaim, LotId, Step};
+use super::{BridgeEvent, BridgeRefusal, Change, FalseClaim, LotId, Step, Tenure};
 use crate::{AccountId, State};
 
 /// The reporter gets a tenth. A cheat that reports itself still loses the rest.
@@ -24,6 +24,37 @@ pub struct Operator {
     pub barred_until: Height,
     /// A Claim of its that is mined with no Release approved, and not yet buried.
     pub suspicion: Option<Suspicion>,
+    /// Whether it has given up its seat.
+    pub tenure: Tenure,
+    /// The id of its next key, if it has rotated. That one's bond answers for both.
+    pub heir: Option<OperatorId>,
+    /// Where the other members reach it, if it has said.
+    pub url: Option<String>,
+}
+
+impl Operator {
+    pub(super) fn new(account: AccountId, bond: Amount) -> Self {
+        Self {
+            account,
+            bond,
+            ejected: false,
+            barred_until: Height::default(),
+            suspicion: None,
+            tenure: Tenure::Sitting,
+            heir: None,
+            url: None,
+        }
+    }
+
+    /// Whether it is in the roster.
+    pub fn is_sitting(&self) -> bool {
+        !self.ejected && self.tenure == Tenure::Sitting
+    }
+
+    /// Whether it sits or is leaving.
+    pub fn is_serving(&self) -> bool {
+        !self.ejected && self.tenure != Tenure::Gone
+    }
 }
 
 /// A false claim that will cost a bond if it is buried.
@@ -44,7 +75,11 @@ impl State {
 
     pub(super) fn check_sitting(&self, id: OperatorId) -> Result<&Operator, BridgeRefusal> {
         let operator = self.operators.get(&id).ok_or(BridgeRefusal::NotAnOperator)?;
-        if operator.ejected { Err(BridgeRefusal::Ejected) } else { Ok(operator) }
+        match operator.tenure {
+            _ if operator.ejected => Err(BridgeRefusal::Ejected),
+            Tenure::Sitting => Ok(operator),
+            Tenure::Leaving | Tenure::Gone => Err(BridgeRefusal::NotSitting),
+        }
     }
 
     /// A report counts only once Quay has seen the Claim, so guessing ahead wins nothing.
@@ -69,34 +104,41 @@ impl Step<'_> {
         suspicion.flatten().ok_or(BridgeRefusal::Unknown)
     }
 
-    /// `claims` has each sitting operator's oldest false claim, if it has one.
+    /// `claims` has each serving operator's oldest false claim, if it has one.
     pub(super) fn judge(&mut self, claims: &[FalseClaim]) {
-        let mut ejected_any = false;
-        for id in self.sitting_operators().collect::<Vec<_>>() {
+        let sat: Vec<_> = self.sitting_operators().collect();
+        for id in self.serving_operators().collect::<Vec<_>>() {
+            if self.operators.get(&id).is_none_or(|operator| operator.ejected) {
+                continue;
+            }
             let claim = claims.iter().find(|claim| claim.operator == id);
             let old = self.operators.get(&id).and_then(|operator| operator.suspicion.clone());
             let reporter = old.as_ref().and_then(|suspicion| suspicion.reporter);
             let new = claim.map(|claim| Suspicion { lot: claim.lot, reporter });
             if claim.is_some_and(|claim| self.is_buried(claim.height)) {
                 self.slash(id, reporter);
-                ejected_any = true;
             } else if new != old {
                 self.operators.update(&id, |operator| operator.suspicion = new);
             }
         }
-        if ejected_any {
-            self.reseat();
+        let ejected: Vec<_> =
+            sat.into_iter().filter(|id| self.check_sitting(*id).is_err()).collect();
+        if !ejected.is_empty() {
+            let _they_sat_until_now = self.amend_roster(Change::Ejected(ejected));
         }
     }
 
     /// What the reporter doesn't get is owed to nobody: it stays in the vault as a margin, and no
-    /// sequencer gains from an ejection.
+    /// sequencer gains from an ejection. An operator's later keys fall with it, or it could rotate
+    /// and then cheat with the old one.
     fn slash(&mut self, id: OperatorId, reporter: Option<AccountId>) {
-        let bond = self.operators.update(&id, |operator| {
-            (operator.ejected, operator.suspicion) = (true, None);
-            std::mem::take(&mut operator.bond)
-        });
-        let bond = bond.unwrap_or_default();
+        let mut bond = Amount::ZERO;
+        for id in self.succession(id).collect::<Vec<_>>() {
+            self.operators.update(&id, |operator| {
+                (operator.ejected, operator.suspicion) = (true, None);
+                bond += std::mem::take(&mut operator.bond);
+            });
+        }
         let bounty = reporter.map_or(Amount::ZERO, |_| bond / BOND_PER_BOUNTY);
         if let Some(reporter) = reporter {
             self.credit(reporter, bounty);

@@ -44,6 +44,16 @@ pub enum BridgeEvent {
     Slashed { operator: OperatorId, bond: Amount, reporter: Option<AccountId>, bounty: Amount },
     /// Something happened that can't while the trust assumptions hold.
     Alarm(Alarm),
+    /// The operator has a seat, and `bond` left its account.
+    Joined { operator: OperatorId, account: AccountId, bond: Amount },
+    /// This much left the operator's account for its bond.
+    Bonded { operator: OperatorId, amount: Amount },
+    /// The operator's seat, bond and balance went to `heir`, which is paid its credit from now on.
+    Rotated { operator: OperatorId, heir: OperatorId, account: AccountId },
+    /// The operator is gone, and has its bond back in its account.
+    Retired { operator: OperatorId, bond: Amount },
+    /// The lot's coins are in the new lots of a buried Sweep.
+    Rolled { lot: LotId, value: Amount, sweep: Txid },
 }
 
 /// Proof that a trust assumption failed. Quay keeps each for good.

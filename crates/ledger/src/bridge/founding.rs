@@ -4,7 +4,6 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bitcoin::Amount;
 use graph::{Coin, OperatorId, Roster, RosterId, SeedTree};
-use params::Height;
 
 use super::{
     BlockId, BridgeRefusal, Keelchain, Lane, LaneId, LotStatus, Operator, Settings, Signers,
@@ -58,10 +57,7 @@ impl State {
         let founded = buried.height;
         self.keelchain.insert((), Keelchain { tip, buried, founded, fee_rate, fee_reports });
         for (id, (account, bond)) in operators {
-            let barred_until = Height::default();
-            let operator =
-                Operator { account, bond, ejected: false, barred_until, suspicion: None };
-            self.operators.insert(id, operator);
+            self.operators.insert(id, Operator::new(account, bond));
         }
         for (id, baton) in (0..).map(LaneId).zip(founding.batons) {
             self.lanes.insert(id, Lane { baton, batches: Vec::new() });

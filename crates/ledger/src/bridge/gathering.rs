@@ -201,7 +201,7 @@ impl Survey<'_> {
 
     /// A tag is anyone's to write, so only a transaction with the derived Claim's id counts.
     fn false_claims(&self) -> Vec<FalseClaim> {
-        let mut unaccused: BTreeSet<_> = self.state.sitting_operators().collect();
+        let mut unaccused: BTreeSet<_> = self.state.serving_operators().collect();
         let mut claims = Vec::new();
         for (height, block) in self.blocks(self.state.keelchain().buried.height + 1u32) {
             for (tag, txid) in &block.claims {

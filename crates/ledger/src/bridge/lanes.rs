@@ -129,7 +129,9 @@ impl State {
     fn next_payer(&self, after: Option<OperatorId>) -> Option<OperatorId> {
         let able = self.sitting_operators().filter(|id| {
             !self.is_benched(Member::Operator(*id))
-                && self.operators.get(id).is_some_and(|it| it.barred_until <= self.tip())
+                && self.operators.get(id).is_some_and(|it| {
+                    it.barred_until <= self.tip() && it.bond >= self.settings().bond
+                })
         });
         able.min_by_key(|id| (Some(*id) <= after, *id))
     }

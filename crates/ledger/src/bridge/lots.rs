@@ -25,6 +25,8 @@ pub struct Lot {
     pub answered: Vec<Claimant>,
     /// Who it is promised to.
     pub status: LotStatus,
+    /// Every plan whose Sweep could still spend it.
+    pub rolls: Vec<PlanId>,
 }
 
 /// The state of a lot.
@@ -42,6 +44,8 @@ pub enum LotStatus {
     Released { operator: OperatorId, gate: OutPoint },
     /// Quay has claimed it for users, and `escape` will move it to the harbour unless vetoed.
     Escaping { gate: OutPoint, escape: Txid },
+    /// Quay is counting on this plan to move it into new lots.
+    Rolling(PlanId),
 }
 
 impl Lot {
@@ -59,7 +63,7 @@ impl Lot {
 
     pub(super) fn gate(&self) -> Option<OutPoint> {
         match &self.status {
-            LotStatus::Planned(_) | LotStatus::Free => None,
+            LotStatus::Planned(_) | LotStatus::Free | LotStatus::Rolling(_) => None,
             LotStatus::Reserved(Reservation { gate, .. })
             | LotStatus::Released { gate, .. }
             | LotStatus::Escaping { gate, .. } => Some(*gate),
@@ -104,7 +108,7 @@ impl State {
 
     fn seed_outpoint(&self, lot: &Lot, claimant: Claimant) -> Result<OutPoint, graph::Error> {
         let (tree, index) = self.seed_of(lot, claimant)?;
-        tree.seed(self.founding_context(), index)
+        tree.seed(self.seed_context(claimant), index)
     }
 
     pub(super) fn make_lot(
@@ -116,7 +120,8 @@ impl State {
         let number = self.next_number(|counters| &mut counters.lots);
         let Coin { outpoint, value } = coin;
         let output = graph::Lot { number, outpoint, value, planned_at: self.keelchain().tip.hash };
-        let lot = Lot { output, signers: signers.clone(), seeds, answered: Vec::new(), status };
+        let (answered, rolls) = (Vec::new(), Vec::new());
+        let lot = Lot { output, signers: signers.clone(), seeds, answered, status, rolls };
         self.lots.insert(LotId(number), Arc::new(lot));
         LotId(number)
     }
@@ -168,11 +173,19 @@ impl Step<'_> {
                 self.raise(lot.output.outpoint, Alarm::LotStolen { lot: id, value, by: by.txid });
             }
         }
+        self.remove_lot(id);
+    }
+
+    /// Forgets a lot whose spend is buried, and the rolls that can now never be mined.
+    pub(super) fn remove_lot(&mut self, id: LotId) -> Option<Arc<Lot>> {
+        let lot = self.lots.remove(&id)?;
+        self.watches.remove(&lot.output.outpoint);
         self.unwatch_gate(&lot);
         self.escapes.remove(&id);
         self.return_seeds_of(&lot);
-        self.lots.remove(&id);
         self.graphs.remove(&id);
+        lot.rolls.iter().for_each(|plan| self.discard_plan(*plan));
+        Some(lot)
     }
 
     /// A gate that is spent without its lot was challenged or vetoed.
@@ -190,7 +203,7 @@ impl Step<'_> {
     pub(super) fn cancel_claim(&mut self, id: LotId) {
         let Some(lot) = self.lots.get(&id).cloned() else { return };
         match &lot.status {
-            LotStatus::Planned(_) | LotStatus::Free => return,
+            LotStatus::Planned(_) | LotStatus::Free | LotStatus::Rolling(_) => return,
             LotStatus::Reserved(reservation) => self.unreserve(reservation),
             LotStatus::Released { operator, .. } => self.pay_on_quay(*operator, lot.output.value),
             LotStatus::Escaping { .. } => {

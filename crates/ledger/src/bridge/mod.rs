@@ -11,6 +11,7 @@
 //! | `reclaims`, `escapes` | the timeout paths |
 //! | `view`, `gathering`, `facts` | Keelchain |
 //! | `rosters`, `bench`, `seeds`, `notices` | who signs, and who can claim |
+//! | `charter`, `membership`, `rolls` | operators that come and go, and the lots that follow them |
 //! | `approvals` | what a sequencer may seal |
 
 mod action;
@@ -18,6 +19,7 @@ mod addresses;
 mod approvals;
 mod bench;
 mod bonds;
+mod charter;
 mod deposits;
 mod escapes;
 mod event;
@@ -27,6 +29,7 @@ mod gathering;
 mod history;
 mod lanes;
 mod lots;
+mod membership;
 mod notices;
 mod numbers;
 mod payouts;
@@ -36,6 +39,7 @@ mod receipts;
 mod reclaims;
 mod refusal;
 mod releases;
+mod rolls;
 mod rosters;
 mod seeds;
 mod settings;
@@ -48,6 +52,7 @@ pub use addresses::{Address, AddressId};
 pub use approvals::Approval;
 pub use bench::{Absence, Member};
 pub use bonds::{Operator, Suspicion};
+pub use charter::{Change, Lineage, Statement};
 pub use deposits::{Deposit, DepositStatus};
 pub use escapes::Harbour;
 pub use event::{Alarm, BridgeEvent};
@@ -57,6 +62,7 @@ pub use gathering::Unknown;
 pub use history::Record;
 pub use lanes::{Batch, Lane, Turn};
 pub use lots::{Lot, LotStatus};
+pub use membership::{Newcomer, SeatAction, Tenure, Ties};
 pub use notices::Notices;
 pub use numbers::{BatchId, Counters, LaneId, LotId, PlanId, TreeId, WithdrawalId};
 pub use payouts::{Attempt, FUNDING_COINS_MAX, Offer, Payer, Pledge};
@@ -65,6 +71,7 @@ pub use receipts::{Hold, Receipt};
 pub use reclaims::ReclaimForm;
 pub use refusal::BridgeRefusal;
 pub use releases::Reservation;
+pub use rolls::Roll;
 pub use rosters::{Signers, Sitting};
 pub use seeds::{Allotment, Seed, Stock};
 pub use settings::Settings;

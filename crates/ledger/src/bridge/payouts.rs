@@ -83,7 +83,7 @@ impl Payer {
 impl State {
     /// The transaction with which `payer` would settle `batch`.
     pub fn attempt_draft(&self, batch: &Batch, payer: &Payer) -> Result<Draft, graph::Error> {
-        let context = self.founding_context();
+        let context = self.latest_context();
         let rows = batch.withdrawals.iter().filter_map(|id| self.withdrawals.get(id));
         let users = rows.map(|withdrawal| withdrawal.output()).collect();
         match payer.clone() {
@@ -121,7 +121,11 @@ impl State {
 
     /// Whether `operator` may have a Payout of `batch` approved now.
     pub fn may_pay(&self, operator: OperatorId, batch: &Batch) -> Result<(), BridgeRefusal> {
-        self.wait_for(self.check_sitting(operator)?.barred_until)?;
+        let row = self.check_sitting(operator)?;
+        if row.bond < self.settings().bond {
+            return Err(BridgeRefusal::BondShort { short: self.settings().bond - row.bond });
+        }
+        self.wait_for(row.barred_until)?;
         match batch.assigned {
             _ if !batch.harbours.is_empty() => Err(BridgeRefusal::NotYours),
             Some(assigned) if assigned != operator => self.wait_for(batch.made + 1u32),

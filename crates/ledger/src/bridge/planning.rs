@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use bitcoin::{Amount, FeeRate, OutPoint};
-use graph::{Claimant, Coin, Sweep, SweepPath, SweptDeposit};
+use graph::{Claimant, Coin, RolledLots, Sweep, SweepPath, SweptDeposit};
 use params::{ANCHOR_VALUE, Height};
 
 use super::{
-    BridgeEvent, Deposit, LotStatus, Member, Plan, PlanId, Signers, Stage, Step,
+    BridgeEvent, Deposit, LotStatus, Member, Plan, PlanId, Roll, Signers, Stage, Step,
     settings::{fee_at, scale, split},
 };
 use crate::{SequencerIndex, State};
@@ -29,11 +29,20 @@ const PLANS_PER_DEADLINE: u64 = 32;
 
 /// Deposits chosen for one Sweep.
 #[derive(Default)]
-struct Pool {
+pub(super) struct Pool {
     deposits: Vec<SweptDeposit>,
     fee_rate: Option<FeeRate>,
     value: Amount,
     vbytes: u64,
+    roll: Option<(Roll, RolledLots)>,
+}
+
+impl Pool {
+    /// A fare, and the old lots that it pays for.
+    pub(super) fn rolling(fare: SweptDeposit, fee_rate: FeeRate, roll: (Roll, RolledLots)) -> Self {
+        let (deposits, fee_rate, value) = (vec![fare], Some(fee_rate), fare.coin.value);
+        Self { deposits, fee_rate, value, roll: Some(roll), ..Self::default() }
+    }
 }
 
 impl Step<'_> {
@@ -59,7 +68,7 @@ impl Step<'_> {
     }
 
     /// Sequencers that can run a plan, from the proposer on: it alone is known to be up.
-    fn coordinators(&self) -> Vec<(SequencerIndex, Signers)> {
+    pub(super) fn coordinators(&self) -> Vec<(SequencerIndex, Signers)> {
         let from_proposer = self.sequencers().cycle().skip(self.slot.proposer.0.into());
         let able: Vec<_> = from_proposer
             .take(self.rules().sequencers.len())
@@ -109,7 +118,7 @@ impl Step<'_> {
         pool
     }
 
-    fn order_sweep(
+    pub(super) fn order_sweep(
         &mut self,
         coordinator: SequencerIndex,
         signers: &Signers,
@@ -118,11 +127,13 @@ impl Step<'_> {
         let (fee_rate, lot_max) = (pool.fee_rate?, self.params().lot_max);
         let first = pool.deposits.first()?.coin.outpoint;
         let harbours = self.harbours_to_sweep();
-        let gross = pool.value + harbours.iter().map(|coin| coin.value).sum();
+        let (roll, rolled) = pool.roll.clone().unzip();
+        let from_vault = harbours.iter().chain(rolled.iter().flat_map(|rolled| &rolled.coins));
+        let gross = pool.value + from_vault.map(|coin| coin.value).sum();
         let lots = split(gross, lot_max).collect();
         let plan = self.counters.get(&()).map_or(0, |next| next.plans);
         let mut sweep =
-            Sweep { plan, roster: signers.roster, deposits: pool.deposits, harbours, lots };
+            Sweep { plan, roster: signers.roster, deposits: pool.deposits, harbours, lots, rolled };
         let count = sweep.deposits.len() as u64;
         let cost = fee_at(fee_rate, self.sweep_vbytes(&sweep)?) + ANCHOR_VALUE;
         let fee_each = Amount::from_sat(cost.to_sat().div_ceil(count));
@@ -164,7 +175,8 @@ impl Step<'_> {
         let until_ms = self.slot.time_ms.saturating_add(signing_ms + extra_ms);
         self.open_plans.insert(id, Stage::Signing { until_ms });
         let signers = signers.clone();
-        let plan = Plan { coordinator, signers, sweep, txid, lots, fee_rate, fee_each };
+        let plan = Plan { coordinator, signers, sweep, txid, lots, fee_rate, fee_each, roll };
+        self.hold_rolled(id, &plan);
         self.plans.insert(id, Arc::new(plan));
         self.emit(BridgeEvent::Planned { plan: id });
         Some(())
@@ -178,7 +190,7 @@ impl State {
 
     /// How these signers would sweep a deposit, the rate that it needs and the size of its input;
     /// nothing if they can't, or if fees are too high for it just now.
-    fn sweepable(
+    pub(super) fn sweepable(
         &self,
         outpoint: OutPoint,
         deposit: &Deposit,
@@ -204,8 +216,14 @@ impl State {
         let fee_rate = retry.clamp(scale(going, FIRST_FEE_PERCENT), ceiling);
 
         let (roster, deposits) = (signers.roster, vec![swept]);
-        let alone =
-            Sweep { plan: 0, roster, deposits, harbours: Vec::new(), lots: vec![deposit.value] };
+        let alone = Sweep {
+            plan: 0,
+            roster,
+            deposits,
+            harbours: Vec::new(),
+            lots: vec![deposit.value],
+            rolled: None,
+        };
         let vbytes = self.sweep_vbytes(&alone)?;
         let is_worth_it = fee_at(fee_rate, vbytes) + ANCHOR_VALUE <= deposit.value * 3 / 4;
         let frame_vbytes = self.sweep_vbytes(&Sweep { deposits: Vec::new(), ..alone })?;

@@ -11,7 +11,9 @@ use graph::{Draft, GraphSignatures, Sweep};
 use params::Height;
 use serde::{Deserialize, Serialize};
 
-use super::{BridgeEvent, BridgeRefusal, DepositStatus, LotId, Member, PlanId, Signers, Step};
+use super::{
+    BridgeEvent, BridgeRefusal, DepositStatus, LotId, Member, PlanId, Roll, Signers, Step,
+};
 use crate::{SequencerIndex, State};
 
 /// The most lots in one Sweep, which bounds a single deposit: their outputs fill 44 kvB.
@@ -38,6 +40,8 @@ pub struct Plan {
     pub fee_rate: FeeRate,
     /// What each deposit pays towards that.
     pub fee_each: Amount,
+    /// The old lots that it spends, if any.
+    pub roll: Option<Roll>,
 }
 
 /// What Quay is waiting for, of a plan that it still counts on.
@@ -132,8 +136,13 @@ impl Step<'_> {
     }
 
     fn lacks_signer(&self, plan: &Plan) -> bool {
+        let of_old_lots = plan.roll.iter().flat_map(|roll| roll.signers.members());
         self.is_benched(Member::Sequencer(plan.coordinator))
-            || plan.signers.members().any(|member| self.is_benched_by(member, plan.coordinator))
+            || plan
+                .signers
+                .members()
+                .chain(of_old_lots)
+                .any(|member| self.is_benched_by(member, plan.coordinator))
     }
 
     /// No honest signer would sign its Sweep, so its other deposits needn't wait for the deadline.
@@ -149,12 +158,14 @@ impl Step<'_> {
             return self.discard_plan(id);
         }
         self.open_plans.remove(&id);
+        self.free_rolled(id, plan, false);
         plan.sweep.deposits.iter().for_each(|deposit| self.queue_deposit(deposit.coin.outpoint));
     }
 
     /// Forgets a plan whose Sweep can never be mined, and frees what else was in it.
     pub(super) fn discard_plan(&mut self, id: PlanId) {
         let Some(plan) = self.remove_plan(id) else { return };
+        self.free_rolled(id, &plan, true);
         for lot in &plan.lots {
             self.lots.remove(lot);
             self.graphs.remove(lot);
@@ -173,6 +184,7 @@ impl Step<'_> {
         let Some(plan) = self.remove_plan(id) else { return };
         plan.lots.iter().for_each(|lot| self.admit_lot(*lot));
         plan.sweep.harbours.iter().for_each(|coin| self.remove_harbour(coin.outpoint));
+        self.bury_rolled(&plan);
         let (sweep, at) = (plan.txid, self.tip());
         for deposit in &plan.sweep.deposits {
             let (account, amount) =

@@ -91,7 +91,7 @@ impl Step<'_> {
         if merge.operator != operator {
             return Err(BridgeRefusal::NotYours);
         }
-        let draft = merge.draft(self.founding_context())?;
+        let draft = merge.draft(self.latest_context())?;
         let merged = draft.coin(Merge::RECEIPT_VOUT).ok_or(BridgeRefusal::Unbuildable)?;
         self.credit_of(operator, &merge.receipts, |hold| !matches!(hold, Hold::Release(_)))?;
         self.hold(operator, &merge.receipts, Hold::Merge(merged));
@@ -134,7 +134,7 @@ impl Step<'_> {
     }
 
     pub(super) fn pay_on_quay(&mut self, operator: OperatorId, amount: Amount) {
-        let account = self.operators.get(&operator).map(|operator| operator.account);
+        let account = self.operators.get(&self.heir_of(operator)).map(|heir| heir.account);
         if let Some(account) = account.filter(|_| amount > Amount::ZERO) {
             self.credit(account, amount);
             self.emit(BridgeEvent::CashedIn { operator, amount });

@@ -47,6 +47,18 @@ pub enum BridgeRefusal {
     LotUnavailable,
     #[error("describes a transaction that can't be built")]
     Unbuildable,
+    #[error("is for an operator that has given up its seat")]
+    NotSitting,
+    #[error("has the consent of {got} sitting operators, and needs {needed}")]
+    TooFewConsents { got: u32, needed: u32 },
+    #[error("carries a signature that is not that key's, or is for another bridge")]
+    BadStatement,
+    #[error("names a key or an account that has had a seat already")]
+    KeyUsed,
+    #[error("needs an http:// address of at most 200 characters")]
+    BadUrl,
+    #[error("comes from an operator whose bond is {} units short", short.to_sat())]
+    BondShort { short: Amount },
 }
 
 /// Outcomes are hashed, so they carry no library's wording. A sender that wants the reason can

@@ -1,16 +1,18 @@
 //! Who sits on the bridge, and the scripts that follow from their keys.
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeMap, HashMap},
     sync::{Arc, OnceLock},
 };
 
-use graph::{Context, Covenant, OperatorId, Roster, RosterId};
+use bitcoin::XOnlyPublicKey;
+use graph::{Claimant, Context, Covenant, OperatorId, Roster, RosterId};
 use params::Params;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::{SequencerIndex, State};
+use super::{BridgeRefusal, Change, Member};
+use crate::{Digest, SequencerIndex, State};
 
 /// Each pattern of absences has a covenant of its own, so the ones remembered need a bound.
 const COVENANTS_KEPT: usize = 256;
@@ -29,8 +31,14 @@ pub struct Signers {
 /// One roster. The row alone is enough to derive its addresses and graphs.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Sitting {
-    roster: Roster,
+    pub(super) roster: Roster,
     params: Params,
+    /// The digest of the founders and their settings, which operators' statements are signed for.
+    pub(super) origin: Digest,
+    /// The keys of the operators that sat before and don't now.
+    pub(super) former: BTreeMap<OperatorId, XOnlyPublicKey>,
+    pub(super) seats: u32,
+    change: Option<Change>,
     #[serde(skip)]
     context: OnceLock<Result<Arc<Context>, graph::Error>>,
     #[serde(skip)]
@@ -38,9 +46,63 @@ pub struct Sitting {
 }
 
 impl Sitting {
-    /// A roster under these settings.
+    /// The founders, under these settings.
     pub fn new(roster: Roster, params: Params) -> Self {
-        Self { roster, params, context: OnceLock::new(), covenants: Mutex::default() }
+        Self {
+            origin: Digest::of("bridge/founders", &(&roster, &params)),
+            seats: roster.operators.len() as u32,
+            roster,
+            params,
+            former: BTreeMap::new(),
+            change: None,
+            context: OnceLock::new(),
+            covenants: Mutex::default(),
+        }
+    }
+
+    /// A copy to which `change` has yet to be applied.
+    pub(super) fn successor(&self, change: Change) -> Self {
+        Self {
+            origin: self.origin,
+            former: self.former.clone(),
+            seats: self.seats,
+            change: Some(change),
+            ..Self::new(self.roster.clone(), self.params.clone())
+        }
+    }
+
+    /// The settings in its scripts.
+    pub fn params(&self) -> &Params {
+        &self.params
+    }
+
+    /// What made it of the last roster. The founders have none.
+    pub fn change(&self) -> Option<&Change> {
+        self.change.as_ref()
+    }
+
+    /// Its operators and the ejected ones. Ejections are Quay's word, which the veto doesn't trust.
+    pub fn seats(&self) -> usize {
+        self.seats as usize
+    }
+
+    /// Every operator that had sat by then, with its key.
+    pub fn operators_so_far(&self) -> impl Iterator<Item = (OperatorId, XOnlyPublicKey)> {
+        self.roster.operators.iter().chain(&self.former).map(|(id, key)| (*id, *key))
+    }
+
+    /// The one of those that has this key.
+    pub fn operator_with(&self, key: XOnlyPublicKey) -> Option<OperatorId> {
+        self.operators_so_far().find(|(_, other)| *other == key).map(|(id, _)| id)
+    }
+
+    /// The key of one of those, or of one of its sequencers.
+    pub fn key_of(&self, member: Member) -> Option<XOnlyPublicKey> {
+        match member {
+            Member::Operator(id) => self.roster.operators.get(&id).or(self.former.get(&id)),
+            Member::Sequencer(index) => self.roster.sequencers.get(usize::from(index.0)),
+        }
+        .copied()
     }
 
     /// The keys.
@@ -50,7 +112,10 @@ impl Sitting {
 
     /// The roster's scripts, derived once. It fails if too few operators are left to run a bridge.
     pub fn context(&self) -> Result<&Arc<Context>, graph::Error> {
-        let derive = || Context::new(self.roster.clone(), self.params.clone()).map(Arc::new);
+        let derive = || {
+            let context = Context::new(self.roster.clone(), self.params.clone())?;
+            Ok(Arc::new(context.with_former(&self.former)))
+        };
         self.context.get_or_init(derive).as_ref().map_err(Clone::clone)
     }
 
@@ -95,10 +160,33 @@ impl State {
         self.sitting(roster)?.context()
     }
 
-    /// The first roster's scripts. Every operator that ever sat is in it, so it serves for all that
-    /// doesn't depend on a covenant: batons, seals, wallets, receipts and seeds.
+    /// The founders' scripts.
     pub fn founding_context(&self) -> &Arc<Context> {
         self.context(RosterId::default()).expect("founding checks the first roster")
+    }
+
+    /// The newest roster.
+    pub fn latest_sitting(&self) -> &Sitting {
+        self.sittings_from_newest().next().expect("a bridge is founded with a roster")
+    }
+
+    /// The scripts of the newest roster that has any. It knows every operator that ever sat, so it
+    /// serves for all that doesn't depend on a covenant: wallets, receipts, seeds and seals.
+    pub fn latest_context(&self) -> &Arc<Context> {
+        let latest = self.sittings_from_newest().find_map(|sitting| sitting.context().ok());
+        latest.expect("founding checks the first roster")
+    }
+
+    /// The scripts that a claimant's seed trees are derived from.
+    pub fn seed_context(&self, owner: Claimant) -> &Arc<Context> {
+        match owner {
+            Claimant::Operator(_) => self.latest_context(),
+            Claimant::Quay => self.founding_context(),
+        }
+    }
+
+    fn sittings_from_newest(&self) -> impl Iterator<Item = &Sitting> {
+        (0..self.rosters.len() as u32).rev().filter_map(|id| self.sitting(RosterId(id)).ok())
     }
 
     /// The covenant of these signers.
@@ -106,18 +194,21 @@ impl State {
         self.sitting(signers.roster)?.covenant(signers)
     }
 
-    /// The operators that have not been ejected.
+    /// The operators of the newest roster.
     pub fn sitting_operators(&self) -> impl Iterator<Item = OperatorId> {
-        self.operators.iter().filter(|(_, operator)| !operator.ejected).map(|(id, _)| *id)
+        self.operators.iter().filter(|(_, operator)| operator.is_sitting()).map(|(id, _)| *id)
     }
 
-    /// Starts a roster without the ejected operators.
-    pub(super) fn reseat(&mut self) {
-        let mut roster = self.founding_context().roster().clone();
-        roster.operators.retain(|id, _| self.sitting_operators().any(|sitting| sitting == *id));
-        let (id, sitting) =
-            (RosterId(self.roster_id().0 + 1), Sitting::new(roster, self.params().clone()));
-        self.rosters.insert(id, Arc::new(sitting));
+    /// Starts the next roster, if `change` is duly signed.
+    pub(super) fn amend_roster(&mut self, change: Change) -> Result<(), BridgeRefusal> {
+        let next = self.latest_sitting().amend(change)?;
+        self.begin_sitting(next);
+        Ok(())
+    }
+
+    pub(super) fn begin_sitting(&mut self, next: Sitting) {
+        let id = RosterId(self.roster_id().0 + 1);
+        self.rosters.insert(id, Arc::new(next));
         self.roster_id.insert((), id);
     }
 }

@@ -100,7 +100,7 @@ impl State {
         if !sizes.contains(&tree.seed_size) || tree.count > SEEDS_PER_TREE_MAX {
             return Err(BridgeRefusal::Unbuildable);
         }
-        tree.seed(self.founding_context(), 0)?;
+        tree.seed(self.seed_context(tree.owner), 0)?;
         if self.seed_trees.iter().any(|(_, old)| (old.owner, old.root) == (tree.owner, tree.root)) {
             return Err(BridgeRefusal::AlreadyDone);
         }

@@ -43,6 +43,8 @@ pub struct Settings {
     /// The fewest seeds of each size that operators are asked to hold. Traffic that makes no more
     /// lots than this in a notice period can start from nothing and never wait for seeds.
     pub seed_stock_min: u32,
+    /// What an operator must have at stake before it may front withdrawals.
+    pub bond: Amount,
 }
 
 impl Settings {
@@ -60,6 +62,7 @@ impl Settings {
             history_blocks: 6 * u32::from(params.refund_blocks),
             addresses_max: 500_000,
             seed_stock_min: 48,
+            bond: Amount::from_int_btc(10),
             params,
         }
     }

@@ -25,6 +25,7 @@ impl Step<'_> {
             Withdraw { script, amount, fee_max } => {
                 return Ok(Some(self.withdraw(from, script, *amount, *fee_max)?.0));
             }
+            Seat(action) => return Ok(self.act_on_seat(from, action)?.map(|id| id.0.into())),
             OpenAddress { roster, refund_key } => self.open_address(*roster, from, *refund_key),
             Reclaim { withdrawal, form } => self.reclaim(*withdrawal, *form),
             ReportClaim { operator } => self.report_claim(*operator, from),
@@ -53,6 +54,10 @@ impl Step<'_> {
             self.cut_harbour_batch();
         }
         self.review_plans(new_tip);
+        if new_tip {
+            self.retire_leavers();
+            self.plan_rolls();
+        }
         self.plan_sweeps();
         self.cut_batches(new_tip);
         if new_tip {

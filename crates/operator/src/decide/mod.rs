@@ -91,7 +91,7 @@ impl Operator {
     /// An operator that knows nothing but who it is.
     pub fn new(keys: Keys, policy: Policy, state: &State) -> Result<Self, graph::Error> {
         Ok(Self {
-            wallet: Wallet::new(state.founding_context(), keys.id)?,
+            wallet: Wallet::new(state.latest_context(), keys.id)?,
             keys,
             policy,
             races: Default::default(),

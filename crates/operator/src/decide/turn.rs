@@ -27,7 +27,7 @@ pub(super) struct Turn<'a> {
 
 impl<'a> Turn<'a> {
     pub(super) fn context(&self) -> &'a Context {
-        self.sight.state.founding_context()
+        self.sight.state.latest_context()
     }
 
     pub(super) fn going_rate(&self) -> FeeRate {

@@ -176,7 +176,7 @@ fn veto_key(config: &Config, state: &ledger::State) -> anyhow::Result<Option<sig
         "a Veto takes {veto_operators} operators, so `operators` must list all {}, by id",
         state.operators.len()
     );
-    let Some(shared) = state.founding_context().roster().veto_key.filter(|_| veto_operators == 1)
+    let Some(shared) = state.latest_context().roster().veto_key.filter(|_| veto_operators == 1)
     else {
         return Ok(None);
     };

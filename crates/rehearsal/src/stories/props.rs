@@ -45,8 +45,14 @@ pub(super) fn sweep(
     let contexts = |_| Some(&cast.context);
     let held: Amount =
         deposits.iter().map(|deposit| &deposit.coin).chain(&harbours).map(|coin| coin.value).sum();
-    let mut sweep =
-        Sweep { plan: 0, roster: RosterId(0), deposits, harbours, lots: vec![Amount::ZERO; lots] };
+    let mut sweep = Sweep {
+        plan: 0,
+        rolled: None,
+        roster: RosterId(0),
+        deposits,
+        harbours,
+        lots: vec![Amount::ZERO; lots],
+    };
     let vbytes = sweep.vbytes(contexts)?;
     let fee = FEE_RATE.fee_vb(vbytes).ok_or(Error::Overflow)?;
     sweep.lots.fill((held - fee - params::ANCHOR_VALUE) / lots as u64);

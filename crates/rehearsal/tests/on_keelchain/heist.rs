@@ -77,6 +77,7 @@ impl Heist {
             vec![SweptDeposit { roster: RosterId(0), terms, coin, path: SweepPath::Covenant }];
         let sweep = Sweep {
             plan: 0,
+            rolled: None,
             roster: RosterId(0),
             deposits,
             harbours: Vec::new(),

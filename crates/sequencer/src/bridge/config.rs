@@ -14,7 +14,7 @@ pub struct Config {
     pub keelchain_url: String,
     /// Each sequencer's API, in the order of the genesis, its own included.
     pub sequencer_urls: Vec<String>,
-    /// Each operator's API, by id.
+    /// Each founding operator's API, by id. An address that an operator gives Quay overrides it.
     pub operator_urls: Vec<String>,
     /// What sequencers may set differently.
     #[serde(default)]

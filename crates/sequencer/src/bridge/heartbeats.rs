@@ -20,6 +20,7 @@ pub(super) async fn run(bridge: Arc<Bridge>) {
         sleep(bridge.patience / 2).await;
         let Ok(head) = bridge.desk.fit_head() else { continue };
         let state = head.state();
+        bridge.peers.learn(state);
         // A benched operator speaks up by itself. A benched sequencer still counts to a quorum.
         let is_expected = |member: &Member| !state.is_benched_by(*member, bridge.index);
         let is_asked =

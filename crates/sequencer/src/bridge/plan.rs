@@ -54,6 +54,7 @@ pub(super) async fn sign(
     head: Head,
 ) -> anyhow::Result<Transaction> {
     let plan = head.state().plans.get(&id).cloned().ok_or(cosigner::Refusal::NotBeingSigned)?;
+    bridge.peers.learn(head.state());
     let (state, drafted) = (head.clone(), plan.clone());
     let sweep =
         bridge.desk.workers.run(Some(id), move || state.state().sweep_draft(&drafted)).await?;
@@ -64,7 +65,9 @@ impl Signing {
     async fn run(&self) -> anyhow::Result<Transaction> {
         let graphs = stream::iter(self.plan.lots.clone()).map(|lot| self.store_graph(lot));
         let graphs = graphs.buffer_unordered(LOTS_AT_ONCE).try_collect::<()>();
-        let begun = try_join_all(Part::of_sweep(&self.plan).map(|part| self.begin(part)));
+        let begun = try_join_all(
+            Part::of_sweep(self.head.state(), &self.plan).map(|part| self.begin(part)),
+        );
         let ((), begun) = tokio::try_join!(graphs, begun)?;
 
         let covenants = try_join_all(begun.into_iter().map(|begun| self.finish(begun)));

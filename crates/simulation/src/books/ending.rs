@@ -29,7 +29,7 @@ impl Books {
             LotStatus::Free | LotStatus::Planned(_) => false,
             LotStatus::Reserved(held) => stage.is_honest(held.operator),
             LotStatus::Released { operator, .. } => stage.is_honest(*operator),
-            LotStatus::Escaping { .. } => true,
+            LotStatus::Escaping { .. } | LotStatus::Rolling(_) => true,
         });
         let claim =
             self.newest.gates.values().chain(self.buried.gates.values()).find(|(tag, _)| {

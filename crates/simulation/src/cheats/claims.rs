@@ -67,7 +67,7 @@ impl Raid {
     fn new(stage: &Stage, state: &State, lot: &Lot, id: OperatorId) -> Option<Self> {
         let graph = state.claim_graph(lot, id).ok()?;
         let (tree, index) = state.seed_of(lot, Claimant::Operator(id)).ok()?;
-        let drafts = tree.branches(state.founding_context(), index).ok()?;
+        let drafts = tree.branches(state.latest_context(), index).ok()?;
         let drafts = drafts.into_iter().chain([graph.claim().clone()]);
         Some(Self { steps: drafts.map(|it| signed(stage, id, it)).collect::<Option<_>>()?, graph })
     }

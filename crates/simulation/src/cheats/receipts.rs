@@ -22,7 +22,7 @@ impl Receipts {
         let state = stage.state_of(Member::Operator(id));
         let free = state.lots.iter().filter(|(_, it)| it.is_free_for(Claimant::Operator(id)));
         let Some((&lot, largest)) = free.max_by_key(|(_, it)| it.output.value) else { return };
-        let Ok(wallet) = state.founding_context().wallet(id) else { return };
+        let Ok(wallet) = state.latest_context().wallet(id) else { return };
         for (receipt, _) in state.receipts_of(id).filter(|(_, it)| it.credit < largest.output.value)
         {
             if self.overclaimed.insert(receipt.outpoint) {
@@ -58,7 +58,7 @@ impl Receipts {
             }
             if stage.dice.u8(0..3) == 0
                 && let Some(spend) =
-                    merge.draft(state.founding_context()).ok().and_then(|it| signed(stage, id, it))
+                    merge.draft(state.latest_context()).ok().and_then(|it| signed(stage, id, it))
                 && stage.keel.submit(spend)
             {
                 stage.coverage.reach("cheat: spends reserved receipts");

@@ -51,7 +51,7 @@ impl Signing {
         let plan = state.plans.get(&id).expect("a plan to sign is in the state").clone();
         let sweep = state.sweep_draft(&plan).expect("Quay orders only Sweeps that can be built");
         let unsigned = plan.lots.iter().filter(|lot| !state.graphs.contains(lot));
-        let parts = unsigned.copied().map(Part::Graph).chain(Part::of_sweep(&plan));
+        let parts = unsigned.copied().map(Part::Graph).chain(Part::of_sweep(state, &plan));
         let session = |part: Part| {
             let members = part.members(state, &plan).expect("the plan's rosters exist");
             let batch = part.batch(state, &sweep).expect("Quay orders only lots that have a graph");
@@ -115,7 +115,7 @@ impl Signing {
                 is_valid
             });
         let mut signed = Some(rescued.clone()).filter(|_| is_rescued)?;
-        for session in Part::of_sweep(&self.plan).map(|part| &self.sessions[&part]) {
+        for session in Part::of_sweep(state, &self.plan).map(|part| &self.sessions[&part]) {
             signed.push((
                 session.aggregator.batch().signers().joint_key(),
                 session.signatures.clone()?,

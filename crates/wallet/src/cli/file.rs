@@ -4,8 +4,7 @@ use std::{collections::BTreeMap, io::Write, path::Path};
 
 use anyhow::{Context, bail};
 use bip39::Mnemonic;
-use graph::{Roster, RosterId};
-use ledger::{Height, NetworkId, Request};
+use ledger::{Height, NetworkId, Request, bridge::Change};
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
@@ -26,8 +25,9 @@ pub(super) struct Memory {
     pub(super) floor: Height,
     /// A request that was sent with no answer yet. It is sent again, never signed again.
     pub(super) pending: Option<Request>,
-    /// Rosters that addresses may have been made under, for refunds while Quay is down.
-    pub(super) rosters: BTreeMap<RosterId, Roster>,
+    /// What made each roster after the founders', so that they are fetched once.
+    #[serde(default)]
+    pub(super) changes: Vec<Change>,
 }
 
 impl WalletFile {

@@ -32,8 +32,8 @@ impl Session {
         let ((file, keys), bridge) = (WalletFile::load(path)?, Bridge::new(public)?);
         if let Some(memory) = file.networks.get(&bridge.quay.network().id) {
             bridge.quay.raise_floor(memory.floor);
-            for (id, roster) in &memory.rosters {
-                bridge.remember(*id, roster.clone())?;
+            for (id, change) in (1..).zip(&memory.changes) {
+                bridge.remember(RosterId(id), change.clone())?;
             }
         }
         let signer = bridge.quay.signer(keys.account.clone());
@@ -64,7 +64,7 @@ impl Session {
     /// This wallet's address under each roster that it knows.
     pub(super) async fn addresses(&self) -> Result<Vec<DepositAddress>, Error> {
         let mut addresses = Vec::new();
-        for roster in self.bridge.known_rosters().into_keys() {
+        for roster in (0..self.bridge.lineage().next_id().0).map(RosterId) {
             // A roster with too few operators left has no addresses.
             addresses.extend(self.bridge.address(roster, self.keys.terms()).await.ok());
         }
@@ -143,9 +143,9 @@ impl Session {
     }
 
     fn save(&mut self) -> anyhow::Result<()> {
-        let (floor, rosters) = (self.bridge.quay.floor(), self.bridge.known_rosters());
+        let (floor, lineage) = (self.bridge.quay.floor(), self.bridge.lineage());
         let memory = self.memory();
-        (memory.floor, memory.rosters) = (floor, rosters);
+        (memory.floor, memory.changes) = (floor, lineage.changes().cloned().collect());
         self.file.save(&self.path)
     }
 }

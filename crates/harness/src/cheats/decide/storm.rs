@@ -210,7 +210,7 @@ impl Target {
 
     /// It pays twice the stake, out of the lot, so it replaces a Challenge that is still waiting.
     fn take(&self, state: &State) -> Result<Draft, graph::Error> {
-        let own = state.founding_context().wallet(self.graph.operator())?.script_pubkey();
+        let own = state.latest_context().wallet(self.graph.operator())?.script_pubkey();
         let vbytes = self.graph.take(&self.signatures, own, FeeRate::ZERO)?.vbytes();
         let fee = (self.graph.gate().value * 2).min(self.lot.output.value);
         let rate = FeeRate::from_sat_per_kwu(fee.to_sat() * 250 / vbytes);
@@ -224,7 +224,7 @@ fn seed_status(
     lot: &Lot,
     keys: &Keys,
 ) -> Result<SeedStatus, graph::Error> {
-    wallet.seed_status(state.founding_context(), state.seed_of(lot, Claimant::Operator(keys.id))?)
+    wallet.seed_status(state.latest_context(), state.seed_of(lot, Claimant::Operator(keys.id))?)
 }
 
 fn sign(keys: &Keys, draft: Draft) -> Result<Transaction, graph::Error> {

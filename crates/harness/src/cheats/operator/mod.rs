@@ -90,7 +90,7 @@ impl Rogue {
     }
 
     fn new_wallet(&self) -> Result<Wallet, graph::Error> {
-        Wallet::new(self.node.replica.head().state().founding_context(), self.node.keys.id)
+        Wallet::new(self.node.replica.head().state().latest_context(), self.node.keys.id)
     }
 
     async fn level(&self, wallet: &mut Wallet) -> Result<(), keel_client::Error> {
@@ -107,7 +107,7 @@ impl Rogue {
     /// Has the sequencers that are in the plot seal what Quay never approved. While they are too
     /// few, it only tries them with the first.
     async fn seal_falsely(&self, state: &State, drafts: Vec<Draft>) -> anyhow::Result<Vec<Draft>> {
-        let sealer = state.founding_context().sealer();
+        let sealer = state.latest_context().sealer();
         let willing = self.me.plot().nodes(SEQUENCER, |it| it.how.contains(&How::FalseSeals));
         let asked = if willing.len() < sealer.quorum() { 1 } else { drafts.len() };
         let sighashes: Vec<_> = drafts.iter().take(asked).map(Draft::seal_sighashes).collect();

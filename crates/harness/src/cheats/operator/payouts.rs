@@ -106,7 +106,7 @@ impl Attack<'_> {
         let (rate, me) = (self.gang.parking_rate(), self.gang.me);
         let offer = self.purse().await?.bulky_offer((self.state, me), self.open, rate);
         let (payout, _) = self.sealed(&offer.context("too few coins")?).await?;
-        let own = self.state.founding_context().wallet(me)?;
+        let own = self.state.latest_context().wallet(me)?;
         let change = payout.coin(payout.unsigned().output.len() as u32 - 1).context("no change")?;
         let child = self.sign(ballast(own.spend(change), &[own.holding(change.value)])?)?;
         self.rogue.node.keelchain.send(&self.sign(payout)?).await?;
@@ -127,7 +127,7 @@ impl Attack<'_> {
         let offer = self.purse().await?.offer_to_replace((self.state, me), self.open, &rival);
         let offer = offer.context("too few coins")?;
         let (payout, _) = self.sealed(&offer).await?;
-        let undoing = double_spend((self.state.founding_context(), me), &offer, &payout)?;
+        let undoing = double_spend((self.state.latest_context(), me), &offer, &payout)?;
         let both = [self.sign(payout)?, self.sign(undoing)?];
         // Sending the second alone would get it barred for nothing.
         keelchain.dry_run(&both[0]).await?;
@@ -142,7 +142,7 @@ impl Attack<'_> {
         let offer = self.purse().await?.offer((self.state, me), self.open, self.gang.bribe_rate());
         let offer = offer.context("too few coins")?;
         let (right, head) = self.sealed(&offer).await?;
-        let wrong = crooked_payout((self.state.founding_context(), me), &offer, &right)?;
+        let wrong = crooked_payout((self.state.latest_context(), me), &offer, &right)?;
 
         let mut forged = self.sign(right)?;
         forged.output.clone_from(&wrong.unsigned().output);

@@ -89,7 +89,7 @@ impl Front {
 
     fn seal(&self, body: &[u8]) -> anyhow::Result<Bytes> {
         let (head, asked) = (self.replica.head(), codec::decode::<Vec<Vec<TapSighash>>>(body)?);
-        let sealer = head.state().founding_context().sealer();
+        let sealer = head.state().latest_context().sealer();
         let shares = asked.iter().map(|sighashes| sealer.share(&self.keypair, sighashes));
         let shares = shares.collect::<Result<Vec<_>, _>>()?;
         self.me.tried(How::FalseSeals, shares.len());

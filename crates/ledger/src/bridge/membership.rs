@@ -1,0 +1,270 @@
+//! Operators that join, leave and change their keys. See `journal/changing-the-roster.md`.
+//!
+//! An id names one key for good. To rotate is to leave, with a new id as heir to seat and bond.
+
+use bitcoin::{Amount, XOnlyPublicKey, secp256k1::schnorr::Signature};
+use graph::{Claimant, OperatorId};
+use serde::{Deserialize, Serialize};
+
+use super::{BridgeEvent, BridgeRefusal, Change, Hold, Operator, Payer, Statement, Step};
+use crate::{AccountId, Refusal, State};
+
+/// How many of each operator's consents Quay keeps. A new one pushes out the oldest.
+const CONSENTS_MAX: usize = 8;
+const URL_BYTES_MAX: usize = 200;
+
+/// How far an operator is through its time on the bridge, ejection aside.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Tenure {
+    /// It is in the roster.
+    Sitting,
+    /// It is in no new roster, but still signs the rolls of its lots and answers for its claims.
+    Leaving,
+    /// Nothing more depends on it.
+    Gone,
+}
+
+/// A key that asks for a seat.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Newcomer {
+    /// Its Keelchain key.
+    pub key: XOnlyPublicKey,
+    /// Its account on Quay.
+    pub account: AccountId,
+    /// The key's [`Statement::Account`].
+    pub proof: Signature,
+    /// Where the other members reach it.
+    pub url: String,
+}
+
+/// A request about a seat.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "each variant's comment describes its fields")]
+pub enum SeatAction {
+    /// A sitting operator: its [`Statement::Admit`] of `key`.
+    Admit { key: XOnlyPublicKey, consent: Signature },
+    /// The newcomer, with enough consents: take a seat, and the bond from this account.
+    Join(Newcomer),
+    /// A sitting operator: its [`Statement::Leave`].
+    Leave(Signature),
+    /// A sitting operator: its [`Statement::Rotate`] to `heir`.
+    Rotate { heir: Box<Newcomer>, signature: Signature },
+    /// A sitting operator: move this much from its account into its bond.
+    Bond(Amount),
+    /// An operator: the other members reach it here from now on.
+    Announce(String),
+}
+
+/// What keeps a leaving operator from being gone.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize)]
+pub struct Ties {
+    /// Lots, planned ones too, that it could claim or that can't be rolled without it.
+    pub lots: usize,
+    /// Its approved Payouts that could still be mined.
+    pub payouts: usize,
+    /// Its earlier keys that are still leaving, and for which its bond answers.
+    pub earlier_keys: usize,
+}
+
+impl State {
+    /// The operators that sit or are leaving: they sign, and a false claim costs them a bond.
+    pub fn serving_operators(&self) -> impl Iterator<Item = OperatorId> {
+        self.operators.iter().filter(|(_, operator)| operator.is_serving()).map(|(id, _)| *id)
+    }
+
+    /// The id that holds this one's bond and is paid its credit: itself, unless it has rotated.
+    pub fn heir_of(&self, id: OperatorId) -> OperatorId {
+        self.succession(id).last().unwrap_or(id)
+    }
+
+    /// `id`, and each later key of the same operator.
+    pub(super) fn succession(&self, id: OperatorId) -> impl Iterator<Item = OperatorId> {
+        std::iter::successors(Some(id), |id| self.operators.get(id)?.heir.filter(|heir| heir > id))
+    }
+
+    /// The sitting operators that consent to `key`.
+    pub fn consents_to(
+        &self,
+        key: XOnlyPublicKey,
+    ) -> impl Iterator<Item = (OperatorId, Signature)> {
+        self.sitting_operators().filter_map(move |id| {
+            let (_, consent) = self.consents.get(&id)?.iter().find(|(other, _)| *other == key)?;
+            Some((id, *consent))
+        })
+    }
+
+    /// What still depends on an operator.
+    pub fn ties_of(&self, id: OperatorId) -> Ties {
+        let lots = self.lots.iter().filter(|(_, lot)| {
+            lot.seeds.contains_key(&Claimant::Operator(id)) || lot.signers.operators.contains(&id)
+        });
+        let attempts = self.attempts.iter().map(|(_, attempt)| &attempt.payer);
+        let payouts = attempts.filter(|it| matches!(it, Payer::Operator(by, _) if *by == id));
+        let earlier = self.serving_operators().filter(|it| *it != id && self.heir_of(*it) == id);
+        Ties { lots: lots.count(), payouts: payouts.count(), earlier_keys: earlier.count() }
+    }
+
+    /// The least fee for `action`, or why `from` may not send it. Only a stranger pays one.
+    pub(super) fn seat_fee(
+        &self,
+        from: AccountId,
+        action: &SeatAction,
+    ) -> Result<Amount, BridgeRefusal> {
+        match action {
+            SeatAction::Join(newcomer) => {
+                let got = self.consents_to(newcomer.key).count() as u32;
+                let needed = self.latest_sitting().consents_needed() as u32;
+                let refusal = BridgeRefusal::TooFewConsents { got, needed };
+                if got < needed { Err(refusal) } else { Ok(self.rules().fee) }
+            }
+            _ => self.operator_of(from).map(|_| Amount::ZERO),
+        }
+    }
+
+    fn check_newcomer(&self, newcomer: &Newcomer) -> Result<(), BridgeRefusal> {
+        let Newcomer { key, account, proof, url } = newcomer;
+        check_url(url)?;
+        if self.member(*account).is_ok() {
+            return Err(BridgeRefusal::KeyUsed);
+        }
+        self.latest_sitting().check_signed(key, Statement::Account(*account), proof)
+    }
+}
+
+fn check_url(url: &str) -> Result<(), BridgeRefusal> {
+    let is_sound = url.len() <= URL_BYTES_MAX
+        && url.strip_prefix("http://").is_some_and(|rest| !rest.is_empty())
+        && url.bytes().all(|byte| byte.is_ascii_graphic());
+    is_sound.then_some(()).ok_or(BridgeRefusal::BadUrl)
+}
+
+impl Step<'_> {
+    /// Returns the id of the seat that it made, if any.
+    pub(super) fn act_on_seat(
+        &mut self,
+        from: AccountId,
+        action: &SeatAction,
+    ) -> Result<Option<OperatorId>, Refusal> {
+        let sender = self.operator_of(from);
+        match action {
+            SeatAction::Join(newcomer) => return self.join(from, newcomer).map(Some),
+            SeatAction::Rotate { heir, signature } => {
+                return Ok(Some(self.rotate(sender?, heir, *signature)?));
+            }
+            SeatAction::Admit { key, consent } => self.consent(sender?, *key, *consent)?,
+            SeatAction::Leave(signature) => {
+                let operator = sender?;
+                self.amend_roster(Change::Left { operator, signature: *signature })?;
+                self.begin_leaving(operator, None);
+            }
+            SeatAction::Bond(amount) => self.add_to_bond(sender?, *amount)?,
+            SeatAction::Announce(url) => {
+                check_url(url)?;
+                self.operators.update(&sender?, |operator| operator.url = Some(url.clone()));
+            }
+        }
+        Ok(None)
+    }
+
+    fn consent(
+        &mut self,
+        operator: OperatorId,
+        key: XOnlyPublicKey,
+        consent: Signature,
+    ) -> Result<(), BridgeRefusal> {
+        self.latest_sitting().check_said(operator, Statement::Admit(key), &consent)?;
+        if self.latest_sitting().operator_with(key).is_some() {
+            return Err(BridgeRefusal::KeyUsed);
+        }
+        self.consents.upsert(operator, |consents| {
+            consents.retain(|(other, _)| *other != key);
+            consents.push((key, consent));
+            consents.drain(..consents.len().saturating_sub(CONSENTS_MAX));
+        });
+        Ok(())
+    }
+
+    fn join(&mut self, from: AccountId, newcomer: &Newcomer) -> Result<OperatorId, Refusal> {
+        if from != newcomer.account {
+            return Err(BridgeRefusal::NotYours.into());
+        }
+        self.check_newcomer(newcomer)?;
+        let (key, bond) = (newcomer.key, self.settings().bond);
+        let consents = self.consents_to(key).collect();
+        let id = self.latest_sitting().next_operator();
+        let next = self.latest_sitting().amend(Change::Admitted { key, consents })?;
+        self.debit(from, bond)?;
+        self.begin_sitting(next);
+        let url = Some(newcomer.url.clone());
+        self.operators.insert(id, Operator { url, ..Operator::new(from, bond) });
+        self.emit(BridgeEvent::Joined { operator: id, account: from, bond });
+        Ok(id)
+    }
+
+    fn rotate(
+        &mut self,
+        operator: OperatorId,
+        heir: &Newcomer,
+        signature: Signature,
+    ) -> Result<OperatorId, BridgeRefusal> {
+        let Operator { account: old_account, bond, barred_until, .. } =
+            *self.check_sitting(operator)?;
+        self.check_newcomer(heir)?;
+        let (id, account) = (self.latest_sitting().next_operator(), heir.account);
+        self.amend_roster(Change::Rotated { operator, key: heir.key, signature })?;
+        self.begin_leaving(operator, Some(id));
+        self.operators.update(&operator, |old| old.bond = Amount::ZERO);
+        let url = Some(heir.url.clone());
+        self.operators.insert(id, Operator { url, barred_until, ..Operator::new(account, bond) });
+        let balance = self.accounts.update(&old_account, |old| std::mem::take(&mut old.balance));
+        self.credit(account, balance.unwrap_or_default());
+        self.emit(BridgeEvent::Rotated { operator, heir: id, account });
+        Ok(id)
+    }
+
+    fn begin_leaving(&mut self, id: OperatorId, heir: Option<OperatorId>) {
+        self.consents.remove(&id);
+        self.operators.update(&id, |it| (it.tenure, it.heir) = (Tenure::Leaving, heir));
+    }
+
+    fn add_to_bond(&mut self, id: OperatorId, amount: Amount) -> Result<(), Refusal> {
+        let Operator { account, bond, .. } = *self.check_sitting(id)?;
+        let (least, most) = (Amount::ONE_SAT, self.settings().bond.checked_sub(bond));
+        let most = most.filter(|most| *most >= least).ok_or(BridgeRefusal::AlreadyDone)?;
+        if !(least..=most).contains(&amount) {
+            return Err(BridgeRefusal::AmountOutOfRange { least, most }.into());
+        }
+        self.debit(account, amount)?;
+        self.operators.update(&id, |operator| operator.bond += amount);
+        self.emit(BridgeEvent::Bonded { operator: id, amount });
+        Ok(())
+    }
+
+    /// Pays off each leaving operator on which nothing depends any more. A lot's row lasts until
+    /// its spend is buried, so no reorg can bring back a lot that the operator could claim.
+    pub(super) fn retire_leavers(&mut self) {
+        let is_leaving = |id: &OperatorId| self.check_sitting(*id).is_err();
+        for id in self.serving_operators().filter(is_leaving).collect::<Vec<_>>() {
+            if self.ties_of(id) != Ties::default() {
+                continue;
+            }
+            let receipts =
+                self.receipts_of(id).filter(|(_, it)| !matches!(it.hold, Hold::Release(_)));
+            for receipt in receipts.map(|(coin, _)| coin.outpoint).collect::<Vec<_>>() {
+                let credit = self.remove_receipt(id, receipt);
+                self.pay_on_quay(id, credit);
+            }
+            let paid = self.operators.update(&id, |operator| {
+                operator.tenure = Tenure::Gone;
+                (operator.account, std::mem::take(&mut operator.bond))
+            });
+            let Some((account, bond)) = paid else { continue };
+            self.credit(account, bond);
+            self.absences.remove(&super::Member::Operator(id));
+            self.coins_aside.remove(&id);
+            self.emit(BridgeEvent::Retired { operator: id, bond });
+        }
+    }
+}

@@ -1,0 +1,221 @@
+//! Moving lots under the present roster, and gathering small ones.
+//!
+//! A roll is a plan whose Sweep also spends old lots, by their signers' joint key. Its fee is paid
+//! by a *fare*: a deposit that an operator makes to its own account. Like any stored plan it may be
+//! signed and withheld, so it lives until a conflict is buried. Its lots don't wait for that: once
+//! Quay stops counting on it they can be claimed again, and whichever spend is buried stands.
+
+use std::{collections::HashMap, sync::Arc};
+
+use bitcoin::{Amount, OutPoint};
+use graph::{Claimant, RolledLots};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    BridgeEvent, Deposit, Lot, LotId, LotStatus, Member, Plan, PlanId, Signers, Step,
+    planning::Pool, settings::split,
+};
+use crate::{SequencerIndex, State};
+
+/// With the fare, this many full lots make no more graphs than a pool of deposits does.
+const FULL_LOTS_MAX: u64 = 7;
+/// The most lots that one roll spends.
+const ROLLED_MAX: usize = 64;
+/// Bounds both the signers' extra work and the share of the vault that can't be claimed just now.
+const OPEN_ROLLS_MAX: usize = 16;
+/// A lot under this share of the largest is not worth a claim's fees.
+const LOT_PER_SMALL: u64 = 256;
+/// Gathering fewer would leave a lot that is still small.
+const GATHERED_MIN: usize = 16;
+/// A roll takes at most this share of a claimant's seeds, and leaves the rest for deposits.
+const STOCK_PER_ROLL: u64 = 2;
+/// A fare that no roll has used by then is swept like any deposit.
+const FARE_BLOCKS: u32 = 12;
+
+/// The old lots that a plan spends.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Roll {
+    /// The signers of every one of them.
+    pub signers: Signers,
+    /// In the order of the Sweep's inputs.
+    pub lots: Vec<LotId>,
+}
+
+impl State {
+    /// About how many rolls could be planned now, if there were fares for them.
+    pub fn rolls_due(&self) -> usize {
+        let able = self.sequencers().find_map(|index| Some((index, self.signers_for(index)?)));
+        let Some((coordinator, signers)) = able else { return 0 };
+        let due = self.lots_due(coordinator, &signers);
+        let Some((roll, _)) = self.next_roll(&due, &signers, Amount::ONE_SAT) else { return 0 };
+        let wanted = due.iter().map(Vec::len).sum::<usize>().div_ceil(roll.lots.len());
+        wanted.min(OPEN_ROLLS_MAX.saturating_sub(self.open_rolls()))
+    }
+
+    /// Whether a deposit is an operator's, to its own account and refundable to its own key.
+    pub(super) fn is_fare(&self, deposit: &Deposit) -> bool {
+        self.operator_of(deposit.account())
+            .is_ok_and(|id| self.key_of(Member::Operator(id)) == Some(deposit.terms.refund_key))
+    }
+
+    fn open_rolls(&self) -> usize {
+        let open = self.open_plans.iter().filter_map(|(id, _)| self.plans.get(id));
+        open.filter(|plan| plan.roll.is_some()).count()
+    }
+
+    /// The lots that should move under `signers` and can, grouped by their own signers.
+    fn lots_due(&self, coordinator: SequencerIndex, signers: &Signers) -> Vec<Vec<&Lot>> {
+        let mut groups: HashMap<&Signers, Vec<&Lot>> = HashMap::new();
+        for (_, lot) in self.lots.iter() {
+            if lot.status == LotStatus::Free && self.spender(&lot.output.outpoint).is_none() {
+                groups.entry(&lot.signers).or_default().push(lot);
+            }
+        }
+        groups.retain(|old, _| self.can_still_sign(old, coordinator));
+        let is_small = |lot: &Lot| lot.output.value < self.params().lot_max / LOT_PER_SMALL;
+        let lacks_seed = |lot: &Lot| {
+            signers.operators.iter().any(|id| !lot.seeds.contains_key(&Claimant::Operator(*id)))
+        };
+        let members = |roster| {
+            let roster = self.sitting(roster).ok()?.roster();
+            Some((&roster.operators, &roster.sequencers))
+        };
+        let mut due: Vec<_> = groups.into_values().collect();
+        for lots in &mut due {
+            let is_stale = members(lots[0].signers.roster) != members(signers.roster);
+            let gathers = lots.iter().filter(|lot| is_small(lot)).count() >= GATHERED_MIN;
+            lots.retain(|lot| is_stale || lacks_seed(lot) || (gathers && is_small(lot)));
+        }
+        due.retain(|lots| !lots.is_empty());
+        due.sort_by_key(|lots| lots[0].output.number);
+        due
+    }
+
+    /// A key path needs every one of its signers.
+    fn can_still_sign(&self, old: &Signers, coordinator: SequencerIndex) -> bool {
+        let Ok(sitting) = self.sitting(old.roster) else { return false };
+        old.members().all(|member| {
+            let is_here = match member {
+                Member::Operator(id) => self.operators.get(&id).is_some_and(|it| it.is_serving()),
+                Member::Sequencer(_) => sitting.key_of(member) == self.key_of(member),
+            };
+            is_here && !self.is_benched_by(member, coordinator)
+        })
+    }
+
+    /// The most lots of one group that there are seeds for.
+    fn next_roll(
+        &self,
+        due: &[Vec<&Lot>],
+        signers: &Signers,
+        fare: Amount,
+    ) -> Option<(Roll, RolledLots)> {
+        let value_max = self.params().lot_max * FULL_LOTS_MAX;
+        let lots = due.iter().find_map(|lots| {
+            (1..=lots.len().min(ROLLED_MAX)).rev().map(|count| &lots[..count]).find(|lots| {
+                let value = lots.iter().map(|lot| lot.output.value).sum::<Amount>();
+                value <= value_max && self.seeds_suffice(lots, signers, value + fare)
+            })
+        })?;
+        let signers = lots[0].signers.clone();
+        let covenant = self.covenant(&signers).ok()?.key();
+        let rolled =
+            RolledLots { covenant, coins: lots.iter().map(|it| it.output.coin()).collect() };
+        let lots = lots.iter().map(|lot| LotId(lot.output.number)).collect();
+        Some((Roll { signers, lots }, rolled))
+    }
+
+    /// A roll must leave out no signer, and must not cost its coins their Escape.
+    fn seeds_suffice(&self, old: &[&Lot], signers: &Signers, value: Amount) -> bool {
+        let params = self.params();
+        let new: Vec<_> = split(value, params.lot_max).collect();
+        let Some(size) = new.first().and_then(|value| params.seed_size_for(*value)) else {
+            return false;
+        };
+        let operators = signers.operators.iter().map(|id| (Claimant::Operator(*id), size));
+        let had_escape = old.iter().any(|lot| lot.seeds.contains_key(&Claimant::Quay));
+        let quay = had_escape.then(|| (Claimant::Quay, params.quay_seed_size()));
+        let wanted = STOCK_PER_ROLL * new.len() as u64;
+        operators.chain(quay).all(|(claimant, size)| self.seeds_left(claimant, size) >= wanted)
+    }
+}
+
+impl Step<'_> {
+    /// Gives each waiting fare some lots to carry. Looking at every lot is too much for each of
+    /// Quay's blocks, so this runs once for each of Keelchain's.
+    pub(super) fn plan_rolls(&mut self) {
+        if self.fares.is_empty() {
+            return;
+        }
+        let coordinators = self.coordinators();
+        let (mut coordinators, mut may_be_due) = (coordinators.iter().cycle(), true);
+        for fare in self.fares.iter().map(|(outpoint, _)| *outpoint).collect::<Vec<_>>() {
+            let deposit = self.deposits.get(&fare).filter(|it| self.needs_plan(&fare, it));
+            let Some(mined) = deposit.and_then(|deposit| deposit.mined) else {
+                self.fares.remove(&fare);
+                continue;
+            };
+            if self.tip() >= mined + FARE_BLOCKS {
+                self.fares.remove(&fare);
+                self.unplanned.insert((mined, fare), None);
+            } else if may_be_due && let Some((coordinator, signers)) = coordinators.next() {
+                may_be_due = self.order_roll(*coordinator, signers, fare).is_some();
+            }
+        }
+    }
+
+    /// Returns nothing if there is no roll for any fare to carry.
+    fn order_roll(
+        &mut self,
+        coordinator: SequencerIndex,
+        signers: &Signers,
+        fare: OutPoint,
+    ) -> Option<()> {
+        (self.open_rolls() < OPEN_ROLLS_MAX).then_some(())?;
+        let deposit = self.deposits.get(&fare)?;
+        let Some((swept, fee_rate, _)) = self.sweepable(fare, deposit, signers) else {
+            return Some(());
+        };
+        let roll = self.next_roll(&self.lots_due(coordinator, signers), signers, deposit.value)?;
+        if self.order_sweep(coordinator, signers, Pool::rolling(swept, fee_rate, roll)).is_some() {
+            self.fares.remove(&fare);
+        }
+        Some(())
+    }
+
+    /// Keeps a new plan's old lots from being claimed while Quay counts on it.
+    pub(super) fn hold_rolled(&mut self, id: PlanId, plan: &Plan) {
+        self.update_rolled(plan, |lot| {
+            lot.status = LotStatus::Rolling(id);
+            lot.rolls.push(id);
+        });
+    }
+
+    /// Lets them be claimed again. `is_void` says that its Sweep can never be mined.
+    pub(super) fn free_rolled(&mut self, id: PlanId, plan: &Plan, is_void: bool) {
+        self.update_rolled(plan, |lot| {
+            if lot.status == LotStatus::Rolling(id) {
+                lot.status = LotStatus::Free;
+            }
+            lot.rolls.retain(|roll| !is_void || *roll != id);
+        });
+    }
+
+    /// Removes the old lots of a buried Sweep. One that was claimed meanwhile costs its claimant no
+    /// credit: the new lots hold what it was promised.
+    pub(super) fn bury_rolled(&mut self, plan: &Plan) {
+        for id in plan.roll.iter().flat_map(|roll| &roll.lots).copied() {
+            self.cancel_claim(id);
+            if let Some(lot) = self.remove_lot(id) {
+                let (value, sweep) = (lot.output.value, plan.txid);
+                self.emit(BridgeEvent::Rolled { lot: id, value, sweep });
+            }
+        }
+    }
+
+    fn update_rolled(&mut self, plan: &Plan, update: impl Fn(&mut Lot)) {
+        for id in plan.roll.iter().flat_map(|roll| &roll.lots) {
+            self.lots.update(id, |lot| update(Arc::make_mut(lot)));
+        }
+    }
+}
