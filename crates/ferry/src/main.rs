@@ -27,7 +27,7 @@ enum Cli {
     /// Follow Quay and serve its API, so that readers add no load to the sequencers.
     Relay(Role),
     /// Front withdrawals, sign graphs and guard the vault, as one of the bridge's operators.
-    Operator(Role),
+    Operator(Operator),
     /// Challenge false claims. It needs no coins.
     Watcher(Role),
     /// Deposit, send and withdraw coins.
@@ -58,6 +58,16 @@ struct Role {
     config: PathBuf,
 }
 
+/// With no command, it runs the operator's node.
+#[derive(Args)]
+struct Operator {
+    /// The operator's TOML file. `config/operator.toml` is a commented example.
+    #[arg(long, value_name = "FILE", global = true, default_value = "operator.toml")]
+    config: PathBuf,
+    #[command(subcommand)]
+    command: Option<operator::cli::Command>,
+}
+
 fn main() -> ExitCode {
     run(Cli::parse()).unwrap_or_else(|error| {
         eprintln!("Error: {error:#}");
@@ -73,7 +83,10 @@ fn run(command: Cli) -> anyhow::Result<ExitCode> {
         Cli::Keelchain(arguments) => keelchain::run(arguments),
         Cli::Sequencer(role) => sequencer::main(&role.config),
         Cli::Relay(role) => relay::main(&role.config),
-        Cli::Operator(role) => operator::main(&role.config),
+        Cli::Operator(Operator { config, command: None }) => operator::main(&config),
+        Cli::Operator(Operator { config, command: Some(command) }) => {
+            tokio::runtime::Runtime::new()?.block_on(operator::cli::run(&config, command))
+        }
         Cli::Watcher(role) => watcher::main(&role.config),
         Cli::Wallet(arguments) => {
             tokio::runtime::Runtime::new()?.block_on(wallet::cli::run(arguments))

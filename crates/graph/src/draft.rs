@@ -1,7 +1,8 @@
 //! The one shape that every transaction has between being derived and being sent.
 
 use bitcoin::{
-    Amount, OutPoint, TapSighash, TapSighashType, Transaction, TxIn, TxOut, Txid, XOnlyPublicKey,
+    Amount, FeeRate, OutPoint, Script, TapSighash, TapSighashType, Transaction, TxIn, TxOut, Txid,
+    XOnlyPublicKey,
     absolute::LockTime,
     sighash::{Prevouts, SighashCache},
     transaction::Version,
@@ -64,6 +65,12 @@ impl Draft {
     /// A version 3 transaction with no absolute timelock.
     pub fn v3(inputs: Vec<Input>, outputs: Vec<TxOut>) -> Result<Self, Error> {
         Self::new(V3, LockTime::ZERO, inputs, outputs)
+    }
+
+    /// Sends all that `inputs` hold, less the fee, to one script.
+    pub fn emptying(inputs: Vec<Input>, to: &Script, fee_rate: FeeRate) -> Result<Self, Error> {
+        let outputs = fee::Fee::at(fee_rate).rest_to(to, 0, &inputs, Vec::new())?;
+        Self::v2(inputs, outputs)
     }
 
     pub(crate) fn within(self, limit: u64) -> Result<Self, Error> {

@@ -5,8 +5,10 @@
 //! come out. It works them out afresh each time, so its key and its configuration are all that it
 //! needs to come back. [`run`] joins it to the network.
 
+pub mod cli;
 mod config;
 mod decide;
+mod founders;
 mod policy;
 mod process;
 

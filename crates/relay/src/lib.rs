@@ -59,9 +59,12 @@ pub fn open_replica(
     data_dir: &Path,
     options: &replica::Options,
 ) -> anyhow::Result<Replica> {
-    let unusable = || format!("can't use the genesis {}", genesis_file.display());
-    let genesis = std::fs::read(genesis_file).with_context(unusable)?;
-    let genesis: Genesis = codec::decode(&genesis).with_context(unusable)?;
-    Replica::open(data_dir, &genesis, options.clone())
+    Replica::open(data_dir, &read_genesis(genesis_file)?, options.clone())
         .with_context(|| format!("can't open {}", data_dir.display()))
+}
+
+/// Reads a genesis file.
+pub fn read_genesis(file: &Path) -> anyhow::Result<Genesis> {
+    let unusable = || format!("can't use the genesis {}", file.display());
+    codec::decode(&std::fs::read(file).with_context(unusable)?).with_context(unusable)
 }

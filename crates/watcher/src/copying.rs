@@ -6,7 +6,7 @@ use anyhow::Context;
 use graph::RosterId;
 use ledger::{
     Blob, Entry, Key, State,
-    bridge::{LotId, TreeId},
+    bridge::{Lot, LotId},
     codec, keys,
 };
 use serde::de::DeserializeOwned;
@@ -105,6 +105,7 @@ impl Copier {
         let held = self.mirror.lots_from(self.pruned, LOTS_PER_PRUNING)?;
         let last = held.last().filter(|_| held.len() == LOTS_PER_PRUNING);
         self.pruned = LotId(last.map_or(0, |lot| lot.output.number + 1));
+        let held = self.not_awaiting_a_roll(keelchain, held).await?;
         let outpoints: Vec<_> = held.iter().map(|lot| lot.output.outpoint).collect();
         let coins = keelchain.coins(&outpoints, false).await?;
         let spent = held.iter().zip(coins).filter(|(_, coin)| coin.is_none());
@@ -119,6 +120,33 @@ impl Copier {
         if gone.is_empty() { Ok(()) } else { self.store(Vec::new(), gone).await }
     }
 
+    /// Leaves out the lots of signed rolls that can still be mined.
+    async fn not_awaiting_a_roll(
+        &self,
+        keelchain: &keel_client::Client,
+        mut lots: Vec<Arc<Lot>>,
+    ) -> anyhow::Result<Vec<Arc<Lot>>> {
+        let (mut numbers, mut old) = (Vec::new(), Vec::new());
+        for number in lots.iter().map(|lot| lot.output.number) {
+            if let Some(outpoint) = self.mirror.rolled_from(LotId(number))? {
+                numbers.push(number);
+                old.push(outpoint);
+            }
+        }
+        if !old.is_empty() {
+            let burial_blocks = u32::from(self.mirror.state().params().burial_blocks);
+            let tip = keelchain.tip().await?.height;
+            for (number, spender) in numbers.into_iter().zip(keelchain.spenders(&old).await?) {
+                let block = spender.and_then(|spender| spender.block);
+                let depth = block.map(|block| (tip + 1).saturating_sub(block.height));
+                if depth.is_none_or(|depth| depth < burial_blocks) {
+                    lots.retain(|lot| lot.output.number != number);
+                }
+            }
+        }
+        Ok(lots)
+    }
+
     /// Copies new rosters and trees, and returns the number of the next lot. Every earlier lot
     /// needs only rows that the mirror then has.
     async fn copy_rows(&self) -> anyhow::Result<LotId> {
@@ -126,14 +154,7 @@ impl Copier {
         let rows = self.source.rows(asked).await?;
         let counters: ledger::bridge::Counters = decode(&rows[0])?.context("Quay has no bridge")?;
         let roster: RosterId = decode(&rows[1])?.context("Quay has no bridge")?;
-        let known = self.mirror.state();
-        let rosters = (known.rosters.len() as u32..=roster.0)
-            .map(|id| keys::rosters(&RosterId(id)).bytes().clone());
-        let trees = (known.seed_trees.len() as u64..counters.trees)
-            .map(|id| keys::seed_trees(&TreeId(id)).bytes().clone());
-        // The settings come last: once they are there, so is the founding roster.
-        let settings = (!known.has_bridge()).then(|| keys::settings(&()).bytes().clone());
-        for keys in rosters.chain(trees).chain(settings).collect::<Vec<_>>().chunks(ROWS_PER_READ) {
+        for keys in self.mirror.lacking_rows(roster, counters.trees).chunks(ROWS_PER_READ) {
             let values = self.source.rows(keys.to_vec()).await?;
             let entry = |(key, value): (&Blob, Option<Blob>)| {
                 Some(Entry { key: key.clone(), value: value? })

@@ -94,10 +94,23 @@ impl Watcher {
         (work, open)
     }
 
+    /// It hears only of the seeds of the operators that it knows, so it begins again for a new one.
     async fn challenge(&self, outputs: &Outputs) -> anyhow::Result<()> {
-        let (mut guard, mut follower) = loop {
+        loop {
+            self.challenge_known_operators(outputs).await?;
+        }
+    }
+
+    fn known_operators(&self) -> Option<OperatorId> {
+        let state = self.mirror.state();
+        state.has_bridge().then(|| state.latest_sitting().next_operator())
+    }
+
+    async fn challenge_known_operators(&self, outputs: &Outputs) -> anyhow::Result<()> {
+        let (known, (mut guard, mut follower)) = loop {
+            let known = self.known_operators();
             match self.begin().await {
-                Ok(begun) => break begun,
+                Ok(begun) => break (known, begun),
                 Err(error) => tracing::debug!(%error, "not watching yet"),
             }
             tokio::time::sleep(RETRY).await;
@@ -111,7 +124,7 @@ impl Watcher {
         };
         let act = async {
             let (mut is_busy, mut arrived) = (true, Vec::new());
-            loop {
+            while self.known_operators() == known {
                 let pause = if is_busy { RETRY } else { IDLE };
                 let _ =
                     tokio::time::timeout(pause, events.recv_many(&mut arrived, EVENTS_MAX)).await;
@@ -131,10 +144,11 @@ impl Watcher {
                     outputs.following.set(true);
                 }
             }
+            Ok(())
         };
         tokio::select! {
             stopped = fetch => stopped,
-            never = act => never,
+            outdated = act => outdated,
         }
     }
 
@@ -144,10 +158,9 @@ impl Watcher {
         let state = self.mirror.state();
         anyhow::ensure!(state.has_bridge(), "the mirror is still empty");
         let (guard, context) = (Guard::new(state.params().clone()), state.latest_context());
-        let seed_script =
-            |id: &OperatorId| context.seed_script(Claimant::Operator(*id)).map(Into::into);
-        let scripts =
-            context.roster().operators.keys().map(seed_script).collect::<Result<_, _>>()?;
+        let operators = state.latest_sitting().operators_so_far();
+        let seed_script = |(id, _)| context.seed_script(Claimant::Operator(id)).map(Into::into);
+        let scripts = operators.map(seed_script).collect::<Result<_, _>>()?;
         let from = self.keelchain.tip().await?.height.saturating_sub(guard.memory_blocks());
         let cursor = self.keelchain.block_at(from).await?.context("Keelchain has shrunk")?;
         Ok((guard, Follower::new(self.keelchain.clone(), cursor, Mode::Transactions(scripts))))

@@ -14,7 +14,8 @@ use party::{FERRY, Party, field};
 use serde_json::Value;
 use tempfile::TempDir;
 
-const TERMS: &str = "--turn-ms 100 --quay-seeds 16 --set lanes=3 --set take_blocks=36";
+const TERMS: &str =
+    "--turn-ms 100 --quay-seeds 16 --set lanes=3 --set take_blocks=36 --set bond=100000000";
 
 struct Founders {
     sequencers: Vec<Party>,
@@ -112,6 +113,11 @@ async fn parties_who_share_no_secret_found_a_bridge_that_coins_cross() {
 
     founders.operators[0].give("network.json", organiser);
     organiser.run("wallet deposit 5").await;
+    for operator in &founders.operators {
+        let refusal = operator.fail("operator bond").await;
+        organiser.run(&format!("wallet send 1 {}", field(&refusal, "Error: first send 1"))).await;
+        operator.run("operator bond").await;
+    }
     let withdrawn = json(&organiser.run("wallet withdraw 2 --json").await);
     assert!(withdrawn["withdrawals"][0]["payout"].is_string(), "{withdrawn}");
 }

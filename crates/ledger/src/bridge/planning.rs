@@ -146,7 +146,9 @@ impl Step<'_> {
         }
         sweep.lots = split(gross - fee_each * count, lot_max).collect();
         if self.await_seeds(first, &sweep.lots) {
-            sweep.deposits.iter().for_each(|deposit| self.hold_deposit(deposit.coin.outpoint));
+            // A fare waits in a queue of its own.
+            let held = sweep.deposits.iter().filter(|_| roll.is_none());
+            held.for_each(|deposit| self.hold_deposit(deposit.coin.outpoint));
             return None;
         }
         self.has_claimant(signers, &sweep.lots).then_some(())?;

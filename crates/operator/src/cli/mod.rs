@@ -1,0 +1,80 @@
+//! The commands with which an operator looks after its seat. Each is a request signed with its key,
+//! so none needs its node, and each can be run again after a crash.
+
+mod clerk;
+mod coins;
+mod seat;
+
+use std::path::{Path, PathBuf};
+
+use bitcoin::{Address, Amount, Denomination, XOnlyPublicKey, address::NetworkUnchecked};
+use clerk::Clerk;
+
+/// What an operator can do besides running.
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// List every operator, with its standing and its bond.
+    Seats,
+    /// Consent to a newcomer's taking a seat. A consent can't be taken back.
+    Admit {
+        /// The newcomer's Keelchain key, which its `ferry operator join` prints.
+        key: XOnlyPublicKey,
+    },
+    /// Take a seat, as soon as enough operators consent and this one's account holds the bond.
+    Join {
+        /// Where the other members reach this operator [default: its api_listen]
+        #[arg(long)]
+        url: Option<String>,
+    },
+    /// Fill this operator's bond from its account on Quay.
+    Bond,
+    /// Tell the other members of a new address.
+    Announce {
+        /// Where they reach this operator from now on.
+        url: String,
+    },
+    /// Give up the seat. Keep the node running until `seats` shows it gone with its bond.
+    Leave,
+    /// Hand seat, bond and credit to a new key. Keep both nodes running until the old one is gone.
+    Rotate {
+        /// The configuration of the node with the new key.
+        #[arg(long, value_name = "FILE")]
+        to: PathBuf,
+        /// Where the other members reach that node [default: its api_listen]
+        #[arg(long)]
+        url: Option<String>,
+    },
+    /// Withdraw from this operator's account on Quay.
+    Withdraw {
+        /// How many coins.
+        #[arg(value_parser = parse_coins)]
+        coins: Amount,
+        /// Where to [default: this operator's wallet]
+        address: Option<Address<NetworkUnchecked>>,
+    },
+    /// Send away the coins, seeds and receipts of a key that has given up its seat.
+    Drain {
+        /// Where to.
+        address: Address<NetworkUnchecked>,
+    },
+}
+
+fn parse_coins(text: &str) -> Result<Amount, bitcoin::amount::ParseAmountError> {
+    Amount::from_str_in(text, Denomination::Bitcoin)
+}
+
+/// Runs one command as the operator that `config_file` describes.
+pub async fn run(config_file: &Path, command: Command) -> anyhow::Result<()> {
+    let clerk = Clerk::open(config_file).await?;
+    match command {
+        Command::Seats => clerk.show_seats().await,
+        Command::Admit { key } => clerk.admit(key).await,
+        Command::Join { url } => clerk.join(url).await,
+        Command::Bond => clerk.fill_bond().await,
+        Command::Announce { url } => clerk.announce(url).await,
+        Command::Leave => clerk.leave().await,
+        Command::Rotate { to, url } => clerk.rotate(&Clerk::open(&to).await?, url).await,
+        Command::Withdraw { coins, address } => clerk.withdraw(coins, address).await,
+        Command::Drain { address } => clerk.drain(address).await,
+    }
+}

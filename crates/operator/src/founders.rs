@@ -1,0 +1,29 @@
+//! What an operator takes from its own genesis file, and never from Quay.
+
+use std::sync::Arc;
+
+use anyhow::Context;
+use graph::RosterId;
+use ledger::{
+    Genesis, Key,
+    bridge::{Settings, Sitting},
+    codec, keys,
+};
+use serde::de::DeserializeOwned;
+
+pub(crate) struct Founders {
+    pub(crate) settings: Settings,
+    pub(crate) sitting: Arc<Sitting>,
+}
+
+impl Founders {
+    pub(crate) fn of(genesis: &Genesis) -> anyhow::Result<Self> {
+        let settings = row(genesis, &keys::settings(&()))?;
+        Ok(Self { settings, sitting: row(genesis, &keys::rosters(&RosterId::default()))? })
+    }
+}
+
+fn row<V: DeserializeOwned>(genesis: &Genesis, key: &Key<V>) -> anyhow::Result<V> {
+    let found = genesis.rows().find(|(other, _)| **other == **key.bytes());
+    Ok(codec::decode(found.context("the genesis has no bridge")?.1)?)
+}
