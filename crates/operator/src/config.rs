@@ -29,7 +29,7 @@ pub struct Config {
     pub keelchain: String,
     /// Each sequencer's API URL, in the order of the genesis.
     pub sequencers: Vec<String>,
-    /// Each operator's API URL, by id and its own included. Needed only where a Veto takes several.
+    /// Each founding operator's API URL, by id. Needed only where a Veto takes several.
     #[serde(default)]
     pub operators: Vec<String>,
     /// Threads that serve calls, and as many again that sign.

@@ -4,11 +4,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use anyhow::Context;
 use graph::RosterId;
-use ledger::{
-    Blob, Entry, Key, State,
-    bridge::{Lot, LotId},
-    codec, keys,
-};
+use ledger::{Blob, Entry, Key, State, bridge::LotId, codec, keys};
 use serde::de::DeserializeOwned;
 
 use crate::{Mirror, mirror::Graph};
@@ -105,46 +101,35 @@ impl Copier {
         let held = self.mirror.lots_from(self.pruned, LOTS_PER_PRUNING)?;
         let last = held.last().filter(|_| held.len() == LOTS_PER_PRUNING);
         self.pruned = LotId(last.map_or(0, |lot| lot.output.number + 1));
-        let held = self.not_awaiting_a_roll(keelchain, held).await?;
         let outpoints: Vec<_> = held.iter().map(|lot| lot.output.outpoint).collect();
         let coins = keelchain.coins(&outpoints, false).await?;
         let spent = held.iter().zip(coins).filter(|(_, coin)| coin.is_none());
         let spent: Vec<_> = spent.map(|(lot, _)| LotId(lot.output.number)).collect();
         let rows = self.source.read(&spent.iter().map(keys::lots).collect::<Vec<_>>()).await?;
-        let gone: Vec<_> = spent
-            .into_iter()
-            .zip(rows)
-            .filter(|(_, row)| row.is_none())
-            .map(|(id, _)| id)
-            .collect();
+        let mut gone = Vec::new();
+        for (id, row) in spent.into_iter().zip(rows) {
+            if row.is_none() && !self.awaits_roll(keelchain, id).await? {
+                gone.push(id);
+            }
+        }
         if gone.is_empty() { Ok(()) } else { self.store(Vec::new(), gone).await }
     }
 
-    /// Leaves out the lots of signed rolls that can still be mined.
-    async fn not_awaiting_a_roll(
+    /// Whether this is a lot of a roll that this node signed, and that could still be mined.
+    async fn awaits_roll(
         &self,
         keelchain: &keel_client::Client,
-        mut lots: Vec<Arc<Lot>>,
-    ) -> anyhow::Result<Vec<Arc<Lot>>> {
-        let (mut numbers, mut old) = (Vec::new(), Vec::new());
-        for number in lots.iter().map(|lot| lot.output.number) {
-            if let Some(outpoint) = self.mirror.rolled_from(LotId(number))? {
-                numbers.push(number);
-                old.push(outpoint);
-            }
-        }
-        if !old.is_empty() {
-            let burial_blocks = u32::from(self.mirror.state().params().burial_blocks);
-            let tip = keelchain.tip().await?.height;
-            for (number, spender) in numbers.into_iter().zip(keelchain.spenders(&old).await?) {
-                let block = spender.and_then(|spender| spender.block);
-                let depth = block.map(|block| (tip + 1).saturating_sub(block.height));
-                if depth.is_none_or(|depth| depth < burial_blocks) {
-                    lots.retain(|lot| lot.output.number != number);
-                }
-            }
-        }
-        Ok(lots)
+        id: LotId,
+    ) -> anyhow::Result<bool> {
+        let Some(old) = self.mirror.rolled_from(id)? else { return Ok(false) };
+        let Some(spender) = keelchain.spenders(&[old]).await?.pop().flatten() else {
+            return Ok(true);
+        };
+        let burial_blocks = u32::from(self.mirror.state().params().burial_blocks);
+        Ok(keelchain
+            .transaction(spender.txid)
+            .await?
+            .is_none_or(|it| it.confirmations < burial_blocks))
     }
 
     /// Copies new rosters and trees, and returns the number of the next lot. Every earlier lot

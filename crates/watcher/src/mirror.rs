@@ -103,7 +103,8 @@ impl Mirror {
 
     /// The old lot that must be spent before this one's graph is dropped, if there is one.
     pub(crate) fn rolled_from(&self, id: LotId) -> anyhow::Result<Option<OutPoint>> {
-        let row = self.database.begin_read()?.open_table(ROLLED)?.get(id.0)?;
+        let table = self.database.begin_read()?.open_table(ROLLED)?;
+        let row = table.get(id.0)?;
         Ok(row.map(|row| codec::decode(row.value())).transpose()?)
     }
 

@@ -114,6 +114,9 @@ impl State {
     ) -> Result<Amount, BridgeRefusal> {
         match action {
             SeatAction::Join(newcomer) => {
+                if self.latest_sitting().operator_with(newcomer.key).is_some() {
+                    return Err(BridgeRefusal::KeyUsed);
+                }
                 let got = self.consents_to(newcomer.key).count() as u32;
                 let needed = self.latest_sitting().consents_needed() as u32;
                 let refusal = BridgeRefusal::TooFewConsents { got, needed };

@@ -10,5 +10,8 @@ mod deposits;
 mod facts;
 mod moves;
 mod stocks;
+mod rolls;
+mod seating;
+mod seats;
 mod withdrawals;
 mod world;

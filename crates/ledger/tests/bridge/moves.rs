@@ -80,10 +80,14 @@ impl World {
             )
             .unwrap();
         }
-        let mut draft = self
-            .cast
-            .sign_by_covenant(self.sealed(Approval::Sweep { plan: id }).remove(0))
-            .unwrap();
+        let mut draft = self.sealed(Approval::Sweep { plan: id }).remove(0);
+        let of_deposits = plan.sweep.deposits.iter();
+        let of_deposits = of_deposits.map(|it| self.state.context(it.roster).unwrap().covenant());
+        let of_lots = plan.roll.as_ref().map(|roll| self.state.covenant(&roll.signers).unwrap());
+        for covenant in of_deposits.chain(of_lots.as_deref()) {
+            let signatures = self.cast.session(covenant, draft.messages(&covenant.key())).unwrap();
+            draft = draft.attach(&covenant.key(), &signatures).unwrap();
+        }
         for operator in &plan.signers.operators {
             draft = self.signed(draft, operator.0);
         }
@@ -113,7 +117,12 @@ impl World {
 
     pub fn operator_coin(&mut self, operator: u16) -> Coin {
         self.fund(
-            self.cast.context.wallet(OperatorId(operator)).unwrap().script_pubkey().into(),
+            self.state
+                .latest_context()
+                .wallet(OperatorId(operator))
+                .unwrap()
+                .script_pubkey()
+                .into(),
             coins(300),
         )
     }
@@ -160,7 +169,7 @@ impl World {
     pub fn claim(&mut self, operator: u16, lot: LotId) -> (ClaimGraph, Transaction) {
         let (row, id) = (self.state.lots.get(&lot).unwrap().clone(), OperatorId(operator));
         let (tree, index) = self.state.seed_of(&row, Claimant::Operator(id)).unwrap();
-        for branch in tree.branches(&self.cast.context, index).unwrap() {
+        for branch in tree.branches(self.state.latest_context(), index).unwrap() {
             let _mined_already =
                 self.keelchain.submit(self.signed(branch, operator).finish().unwrap());
         }
@@ -190,7 +199,7 @@ impl World {
         self.ask(By::Operator(operator), BridgeAction::Release { lot, release: release.clone() })?;
         let claim =
             self.state.claim_graph(self.state.lots.get(&lot).unwrap(), OperatorId(operator))?;
-        let txid = release.draft(&self.cast.context, &claim)?.txid();
+        let txid = release.draft(self.state.latest_context(), &claim)?.txid();
         let draft = self.sealed(Approval::Release { lot, txid }).remove(0);
         Ok(self.signed(draft, operator).finish().unwrap())
     }

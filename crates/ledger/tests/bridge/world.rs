@@ -9,7 +9,8 @@ use ledger::{
     AccountKey, Body, Effects, Execution, Genesis, NetworkId, Nonce, Outcome, Refusal, Rejection,
     Rules, SequencerIndex, Slot, State,
     bridge::{
-        BlockId, BridgeAction, BridgeRefusal, Founding, LotStatus, Settings, View, WithdrawalStatus,
+        BlockId, BridgeAction, BridgeRefusal, Founding, LotStatus, SeatAction, Settings, View,
+        WithdrawalStatus,
     },
     codec,
 };
@@ -180,7 +181,9 @@ impl World {
 
     /// Makes a Quay block of one request. A rejection at the door reads like a refusal.
     pub fn ask(&mut self, by: By, action: BridgeAction) -> Result<Option<u64>, BridgeRefusal> {
-        let fee = if let BridgeAction::Withdraw { .. } = action {
+        let fee = if let BridgeAction::Withdraw { .. } | BridgeAction::Seat(SeatAction::Join(_)) =
+            action
+        {
             self.state.rules().fee
         } else {
             Amount::ZERO

@@ -5,26 +5,34 @@ mod gauges;
 mod lookout;
 mod performer;
 mod probe;
+mod seating;
 mod shares;
 
-use std::{num::NonZero, path::Path, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, num::NonZero, path::Path, sync::Arc, time::Duration};
 
 use anyhow::Context;
-use cosigner::{Cosigner, Desk, Feed, Identity, Peers, Respond, Workers};
+use cosigner::{Cosigner, Desk, Feed, Identity, Peers, Refusal, Respond, Workers};
 pub use driver::{Conduct, Honest};
 use graph::OperatorId;
-use ledger::{AccountKey, Signer, bridge::Member};
+use ledger::{
+    AccountKey, Signer, State,
+    bridge::{Member, Plan, Sitting},
+};
 use node::{Monitor, Secret, Shutdown};
 use replica::Replica;
 use tokio::sync::watch;
 use watcher::{Mirror, OpenClaim, Source, Watcher};
 
+use self::seating::Unseated;
 use crate::{Config, Keys};
 
 /// Names the key of the account that signs an operator's requests.
 pub const KEY_PURPOSE: &str = "quay operator";
 /// A call that takes longer is given up and made afresh, from newer facts.
 const KEELCHAIN_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// How often to look for operators' new addresses.
+const ADDRESS_PAUSE: Duration = Duration::from_secs(1);
 
 /// The key of an operator's account on Quay.
 pub fn account_key(secret: &Secret) -> AccountKey {
@@ -40,7 +48,11 @@ pub fn main(config_file: &Path) -> anyhow::Result<()> {
 
 /// Runs an operator until `shutdown`.
 pub async fn run(config: Config, shutdown: Shutdown) -> anyhow::Result<()> {
-    let node = Node::start(config, shutdown)?;
+    let unseated = Unseated::open(config)?;
+    let Some(waited) = shutdown.run_until_cancelled(unseated.await_seat()).await else {
+        return Ok(());
+    };
+    let node = waited.and_then(|()| Node::seat(unseated, shutdown))?;
     let (watching, open_claims) = node.watcher().start(&node.monitor);
     node.serve(Arc::new(node.desk()))?;
     tokio::select! {
@@ -63,6 +75,7 @@ pub struct Node {
     pub sequencers: Peers,
     pub monitor: Monitor,
     pub shutdown: Shutdown,
+    founders: Arc<Sitting>,
     mirror: Mirror,
     shares: shares::Exchange,
     following: tokio::task::JoinHandle<Option<relay::Stopped>>,
@@ -71,15 +84,17 @@ pub struct Node {
 impl Node {
     /// Opens the disk, finds the operator's seat and starts following Quay and Keelchain.
     pub fn start(config: Config, shutdown: Shutdown) -> anyhow::Result<Self> {
-        let replica = relay::open_replica(&config.genesis_file, &config.data_dir, &config.replica)?;
-        let secret = Secret::unlock(&config.key_file, replica.network().devnet)?;
+        Self::seat(Unseated::open(config)?, shutdown)
+    }
+
+    fn seat(unseated: Unseated, shutdown: Shutdown) -> anyhow::Result<Self> {
+        let Unseated { config, secret, replica, founders } = unseated;
         let head = replica.head();
         let state = head.state();
-        anyhow::ensure!(state.has_bridge(), "the genesis has no bridge");
         let identity = Identity::find(replica.network().id, state, cosigner::keypair(&secret));
         let Some(identity @ Identity { member: Member::Operator(id), keypair, .. }) = identity
         else {
-            anyhow::bail!("{} is not an operator's key in this genesis", config.key_file.display());
+            anyhow::bail!("{} is not an operator's key on this bridge", config.key_file.display());
         };
         let keys = Keys { id, keypair, veto: veto_key(&config, state)? };
         anyhow::ensure!(
@@ -102,6 +117,7 @@ impl Node {
             signer: Arc::new(quay.signer(account_key(&secret))),
             mirror: Mirror::open(&config.data_dir.join("watcher"), NonZero::<u32>::MIN)?,
             shares: shares::Exchange::default(),
+            founders,
             config,
             keys,
             identity,
@@ -129,8 +145,13 @@ impl Node {
 
     /// The signer of graphs and Sweeps.
     pub fn desk(&self) -> Desk {
+        let mirror = self.mirror.clone();
+        let keep = move |state: &State, plan: &Plan| {
+            mirror.keep_roll(state, plan).map_err(|error| Refusal::Unkept(error.to_string()))
+        };
+        let cosigner = Cosigner::new(self.identity.clone()).guarding(self.founders.clone(), keep);
         Desk {
-            cosigner: Arc::new(Cosigner::new(self.identity.clone())),
+            cosigner: Arc::new(cosigner),
             replica: self.replica.clone(),
             feed: self.feed.clone(),
             keelchain: self.keelchain.clone(),
@@ -161,20 +182,41 @@ impl Node {
         conduct: impl Conduct,
         open_claims: watch::Receiver<Arc<[OpenClaim]>>,
     ) -> anyhow::Result<()> {
-        let peers = (0..).map(OperatorId).zip(&self.config.operators);
-        let _readers = self.shares.read(peers.filter(|(id, _)| *id != self.keys.id))?;
         let driver = driver::Driver::new(self, conduct, open_claims)?;
-        self.shutdown.run_until_cancelled(driver.run()).await;
-        Ok(())
+        tokio::select! {
+            _ = self.shutdown.run_until_cancelled(driver.run()) => Ok(()),
+            stopped = self.read_shares() => stopped,
+        }
+    }
+
+    /// Reads the other operators' shares of Vetoes, at the addresses that they last gave.
+    async fn read_shares(&self) -> anyhow::Result<()> {
+        let (mut known, mut _readers) = (BTreeMap::new(), None);
+        loop {
+            let head = self.replica.head();
+            let mut peers: BTreeMap<_, _> =
+                (0..).map(OperatorId).zip(self.config.operators.iter().cloned()).collect();
+            for (id, operator) in head.state().operators.iter() {
+                let url = operator.url.clone().filter(|url| reqwest::Url::parse(url).is_ok());
+                peers.extend(url.map(|url| (*id, url)));
+            }
+            peers.retain(|id, _| *id != self.keys.id && head.state().params().veto_operators > 1);
+            drop(head);
+            if peers != known {
+                _readers = Some(self.shares.read(peers.iter().map(|(id, url)| (*id, url)))?);
+                known = peers;
+            }
+            tokio::time::sleep(ADDRESS_PAUSE).await;
+        }
     }
 }
 
-fn veto_key(config: &Config, state: &ledger::State) -> anyhow::Result<Option<signing::Keypair>> {
+fn veto_key(config: &Config, state: &State) -> anyhow::Result<Option<signing::Keypair>> {
     let veto_operators = state.params().veto_operators;
+    let founders = state.founding_context().roster().operators.len();
     anyhow::ensure!(
-        veto_operators <= 1 || config.operators.len() == state.operators.len(),
-        "a Veto takes {veto_operators} operators, so `operators` must list all {}, by id",
-        state.operators.len()
+        veto_operators <= 1 || config.operators.len() >= founders,
+        "a Veto takes {veto_operators} operators, so `operators` must list all {founders} founders"
     );
     let Some(shared) = state.latest_context().roster().veto_key.filter(|_| veto_operators == 1)
     else {
