@@ -75,7 +75,8 @@ pub(super) fn operators(state: &State) -> Vec<OperatorHealth> {
         bond: operator.bond,
         credit: state.receipts_of(id).map(|(_, receipt)| receipt.credit).sum(),
     };
-    state.operators.iter().map(health).collect()
+    let present = state.operators.iter().filter(|(_, it)| it.ejected || it.is_serving());
+    present.map(health).collect()
 }
 
 fn standing(state: &State, id: OperatorId, operator: &Operator) -> Standing {
