@@ -5,7 +5,7 @@ use std::{
     ops::{Bound, RangeBounds},
 };
 
-use imbl::OrdMap;
+use imbl::{OrdMap, ordmap::DiffItem};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::codec::{self, Blob, DecodeError};
@@ -107,6 +107,22 @@ impl<K: Ord + Clone, V: Clone> Table<K, V> {
     /// The rows whose keys are in `range`, in order.
     pub fn range(&self, range: impl RangeBounds<K>) -> impl DoubleEndedIterator<Item = (&K, &V)> {
         self.rows.range(range)
+    }
+
+    /// Each key whose value differs in `earlier`, with its old value and its new. Rows that the two
+    /// tables share are skipped in bulk.
+    pub fn changes_since<'a>(
+        &'a self,
+        earlier: &'a Self,
+    ) -> impl Iterator<Item = (&'a K, Option<&'a V>, Option<&'a V>)>
+    where
+        V: PartialEq,
+    {
+        earlier.rows.diff(&self.rows).map(|change| match change {
+            DiffItem::Add(key, new) => (key, None, Some(new)),
+            DiffItem::Update { old, new } => (new.0, Some(old.1), Some(new.1)),
+            DiffItem::Remove(key, old) => (key, Some(old), None),
+        })
     }
 
     /// Sets the value under `key`, and returns the one it replaces.

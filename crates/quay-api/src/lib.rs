@@ -4,34 +4,58 @@
 //! the Rust client, described in [`quay_client::wire`]. Both ask the same [`service`].
 
 mod binary;
+mod bridge;
 mod error;
 mod gate;
 mod json;
+mod schema;
 mod service;
 mod sink;
 mod submission;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::routing::get;
 use axum::{Json, Router, middleware};
+pub use bridge::{DepositState, DepositView, WithdrawalState, WithdrawalView};
 pub use json::openapi;
 use node::Monitor;
 use quay_client::wire::Code;
 use replica::Replica;
 pub use sink::{Sink, TurnedAway};
+use tower_http::cors::CorsLayer;
+use utoipa_axum::router::OpenApiRouter;
 
 use crate::error::ApiError;
 use crate::gate::Gate;
 use crate::service::Service;
 
+/// How long a browser may remember that it is allowed to call.
+const PREFLIGHT_AGE: Duration = Duration::from_secs(3_600);
+
 /// All routes, `/health` and `/metrics` included. The others answer 503 until `monitor` is ready.
 pub fn router(replica: Replica, sink: Arc<dyn Sink>, monitor: &Monitor) -> Router {
-    let (json, document) = json::routes().split_for_parts();
-    json.merge(binary::routes())
-        .with_state(Arc::new(Service::new(replica, sink, monitor.metrics())))
-        .layer(middleware::from_fn_with_state(Arc::new(Gate::new(monitor)), gate::guard))
-        .route("/openapi.json", get(async move || Json(document)))
+    router_with(replica, sink, monitor, OpenApiRouter::new())
+}
+
+/// As [`router`], with `more` routes that only this kind of node has. They are in its OpenAPI
+/// document, and they answer whether or not it is ready.
+pub fn router_with(
+    replica: Replica,
+    sink: Arc<dyn Sink>,
+    monitor: &Monitor,
+    more: OpenApiRouter,
+) -> Router {
+    let service = Arc::new(Service::new(replica, sink, monitor.metrics()));
+    let gate = middleware::from_fn_with_state(Arc::new(Gate::new(monitor)), gate::guard);
+    let binary = binary::routes().with_state(service.clone()).layer(gate.clone());
+    let (json, document) =
+        json::routes().with_state(service).layer(gate).merge(more).split_for_parts();
+    json.route("/openapi.json", get(async move || Json(document)))
+        // No call carries a cookie or a password, so a page can do nothing that its author can't.
+        .layer(CorsLayer::permissive().max_age(PREFLIGHT_AGE))
+        .merge(binary)
         .merge(monitor.router())
         .fallback(async || ApiError::new(Code::NotFound, "no such route: see /openapi.json"))
 }

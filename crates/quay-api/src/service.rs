@@ -11,6 +11,7 @@ use replica::{Head, Replica};
 use tokio::sync::Semaphore;
 
 use crate::Sink;
+use crate::bridge::Desk;
 use crate::error::ApiError;
 
 /// A healthy node is a block or two behind the fastest. One that needs longer says so.
@@ -27,6 +28,7 @@ pub(crate) struct Service {
     pub(crate) sink: Arc<dyn Sink>,
     pub(crate) submitted: Counter,
     pub(crate) rejected: Counter,
+    pub(crate) desk: Desk,
     rows_read: Counter,
     slow_jobs: Arc<Semaphore>,
 }
@@ -38,6 +40,7 @@ impl Service {
             sink,
             submitted: metrics.counter("api_requests", "Signed requests sent to this node"),
             rejected: metrics.counter("api_requests_rejected", "Signed requests that it rejected"),
+            desk: Desk::new(),
             rows_read: metrics.counter("api_rows_read", "Rows read with a proof"),
             slow_jobs: Arc::new(Semaphore::new(MAX_SLOW_JOBS)),
         }

@@ -5,12 +5,13 @@ use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use axum::routing::get;
-use axum::{Json, Router};
+use axum::Json;
+use axum::extract::State;
 use consensus::{Chain, Evidence, Status};
 use node::{Condition, Monitor};
 use replica::Replica;
 use tokio::sync::watch;
+use utoipa_axum::{router::OpenApiRouter, routes};
 
 /// Says that the node has caught up, once it has executed a block that was confirmed after it
 /// started, and takes that back whenever it falls `gap_blocks` behind.
@@ -90,9 +91,22 @@ pub(crate) async fn show(
 const ROUTE: &str = "/v1/evidence";
 
 /// The route that lists the evidence.
-pub(crate) fn router(chain: &Chain) -> Router {
-    let status = chain.status();
-    Router::new().route(ROUTE, get(async move || Json(status.borrow().evidence.clone())))
+pub(crate) fn router(chain: &Chain) -> OpenApiRouter {
+    OpenApiRouter::new().routes(routes!(evidence)).with_state(chain.status())
+}
+
+/// Proof of sequencers that signed conflicting votes. Only sequencers serve this.
+#[utoipa::path(
+    get,
+    path = ROUTE,
+    responses((
+        status = 200,
+        body = Vec<Object>,
+        description = "Each has the `sequencer`, the `view` and its two signed `votes`",
+    )),
+)]
+async fn evidence(status: State<watch::Receiver<Status>>) -> Json<Vec<Evidence>> {
+    Json(status.borrow().evidence.to_vec())
 }
 
 /// Keeps evidence across restarts, in the form that the route shows.

@@ -148,7 +148,7 @@ impl Bridge {
             Some(DepositStatus::Minted { amount, sweep, .. }) => {
                 return Ok(DepositProgress::Minted { amount, sweep });
             }
-            Some(DepositStatus::Refunded { refund }) => {
+            Some(DepositStatus::Refunded { refund, .. }) => {
                 return Ok(DepositProgress::Refunded { refund });
             }
             _ => {}

@@ -89,7 +89,8 @@ fn promise_2_a_deposit_credited_twice() {
 
 #[test]
 fn promise_2_a_swept_deposit_written_off_as_refunded() {
-    let refunded = DepositStatus::Refunded { refund: bitcoin::OutPoint::null().txid };
+    let refunded =
+        DepositStatus::Refunded { refund: bitcoin::OutPoint::null().txid, at: Default::default() };
     let story = both_ways().falsify(has_minted, |state| set_deposit_status(state, refunded));
     assert_broke(&story.audit(), &[MintedOnce], "has a buried Sweep, and is not minted");
 }

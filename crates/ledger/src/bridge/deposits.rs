@@ -8,7 +8,7 @@ use graph::{DepositTerms, RosterId};
 use params::Height;
 use serde::{Deserialize, Serialize};
 
-use super::{Arrival, BridgeEvent, Mined, PlanId, Record, Step, Subject, plans::LOTS_MAX};
+use super::{Arrival, BridgeEvent, Mined, PlanId, Record, Step, Subject};
 use crate::{AccountId, State};
 
 /// Dust costs next to nothing to send, and every watch is looked at for every Keelchain block.
@@ -42,8 +42,8 @@ pub enum DepositStatus {
     Unsweepable,
     /// The account was credited `amount` when Quay reached Keelchain block `at`.
     Minted { amount: Amount, sweep: Txid, at: Height },
-    /// Its depositor took it back.
-    Refunded { refund: Txid },
+    /// Its depositor took it back, by a Refund that Keelchain block `at` buried.
+    Refunded { refund: Txid, at: Height },
 }
 
 impl Deposit {
@@ -76,7 +76,7 @@ impl Step<'_> {
         if self.deposits.update(&outpoint, |deposit| deposit.mined = Some(height)).is_none() {
             let Some(id) = self.address_keys.get(&key).copied() else { return };
             let Some(address) = self.addresses.get(&id) else { return };
-            let sweepable = self.settings().deposit_min..=self.params().lot_max * LOTS_MAX;
+            let sweepable = self.settings().deposit_min..=self.settings().deposit_max();
             let deposit = Deposit {
                 roster: address.roster,
                 terms: address.terms,
@@ -141,7 +141,7 @@ impl Step<'_> {
             return self.bury_sweep(*plan);
         }
         let account = deposit.account();
-        self.end_deposit(outpoint, DepositStatus::Refunded { refund: by.txid });
+        self.end_deposit(outpoint, DepositStatus::Refunded { refund: by.txid, at: self.tip() });
         self.emit(BridgeEvent::Refunded { deposit: outpoint, account });
     }
 

@@ -11,7 +11,7 @@ use params::Height;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    BatchId, BridgeEvent, BridgeRefusal, LaneId, Member, Mined, Step, WithdrawalId,
+    BatchId, BridgeEvent, BridgeRefusal, LaneId, Member, Mined, Payer, Step, WithdrawalId,
     WithdrawalStatus,
 };
 use crate::State;
@@ -103,6 +103,13 @@ impl State {
             let mined = self.batches.get(batch)?.mined?;
             Some(self.attempts.get(&(*batch, mined.txid))?.next_baton)
         })
+    }
+
+    /// The transaction that pays a batch and is mined, though not yet buried. A Void is none.
+    pub fn mined_payout(&self, id: BatchId) -> Option<Mined> {
+        let mined = self.batches.get(&id)?.mined?;
+        let payer = &self.attempts.get(&(id, mined.txid))?.payer;
+        (!matches!(payer, Payer::Nobody(_))).then_some(mined)
     }
 
     fn is_low(&self, baton: Coin) -> bool {

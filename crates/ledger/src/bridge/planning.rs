@@ -232,6 +232,25 @@ impl State {
         is_worth_it.then_some((swept, fee_rate, vbytes - frame_vbytes))
     }
 
+    /// What a deposit would pay at the going rate, alone in a Sweep that every operator signs.
+    pub fn deposit_fee(&self, value: Amount) -> Result<Amount, super::BridgeRefusal> {
+        let (roster, settings) = (self.roster_id(), self.settings());
+        // A Sweep's size depends on neither the terms nor the coin.
+        let refund_key = self.context(roster)?.covenant().key();
+        let terms = graph::DepositTerms { account: [0; 32], refund_key };
+        let coin = Coin { outpoint: OutPoint::null(), value };
+        let deposits = vec![SweptDeposit { roster, terms, coin, path: SweepPath::Covenant }];
+        let most = settings.deposit_max();
+        let lots = split(value.clamp(settings.deposit_min, most), self.params().lot_max).collect();
+        let alone = Sweep { plan: 0, roster, deposits, harbours: Vec::new(), lots };
+        let vbytes = self.sweep_vbytes(&alone).ok_or(super::BridgeRefusal::Unbuildable)?;
+        let fee =
+            fee_at(scale(self.keelchain().fee_rate, FIRST_FEE_PERCENT), vbytes) + ANCHOR_VALUE;
+        let least = settings.deposit_min.max(fee * 4 / 3 + Amount::ONE_SAT);
+        let in_range = (least..=most).contains(&value).then_some(fee);
+        in_range.ok_or(super::BridgeRefusal::AmountOutOfRange { least, most })
+    }
+
     fn sweep_vbytes(&self, sweep: &Sweep) -> Option<u64> {
         sweep.vbytes(|roster| self.context(roster).ok().map(Arc::as_ref)).ok()
     }

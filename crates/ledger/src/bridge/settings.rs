@@ -4,7 +4,7 @@ use bitcoin::{Amount, FeeRate, Script, TxOut};
 use params::Params;
 use serde::{Deserialize, Serialize};
 
-use super::BridgeRefusal;
+use super::{BridgeRefusal, plans::LOTS_MAX};
 use crate::State;
 
 /// A Payout without its users: the baton and its seal, one funding coin, the receipt, change.
@@ -67,6 +67,16 @@ impl Settings {
         }
     }
 
+    /// A larger deposit is never swept, and stays refundable.
+    pub fn deposit_max(&self) -> Amount {
+        self.params.lot_max * LOTS_MAX
+    }
+
+    /// The most that one request can withdraw.
+    pub fn withdrawal_max(&self) -> Amount {
+        self.batch_max * PARTS_MAX
+    }
+
     /// The whole fee for withdrawing `amount` to `script` while the going rate is `fee_rate`.
     pub fn quote(
         &self,
@@ -87,7 +97,7 @@ impl Settings {
         if !is_payable(script) {
             return Err(BridgeRefusal::UnpayableScript);
         }
-        let (least, most) = (self.withdrawal_min, self.batch_max * PARTS_MAX);
+        let (least, most) = (self.withdrawal_min, self.withdrawal_max());
         if !(least..=most).contains(&amount) {
             return Err(BridgeRefusal::AmountOutOfRange { least, most });
         }

@@ -1,6 +1,7 @@
 //! The JSON routes. Their OpenAPI document is made from the handlers themselves.
 
 mod blocks;
+mod bridge;
 mod requests;
 mod state;
 
@@ -9,12 +10,13 @@ use std::sync::Arc;
 use axum::extract::{FromRequest, FromRequestParts};
 use ledger::Height;
 use serde::Deserialize;
+use utoipa::IntoParams;
 use utoipa::openapi::{InfoBuilder, OpenApi, OpenApiBuilder};
-use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use crate::error::ApiError;
+use crate::schema::Problem;
 use crate::service::Service;
 
 const DESCRIPTION: &str = "Every sequencer and relay serves this API. Amounts are integers, in \
@@ -37,6 +39,7 @@ pub(crate) fn routes() -> OpenApiRouter<Arc<Service>> {
         .routes(routes!(blocks::head))
         .routes(routes!(blocks::blocks))
         .routes(routes!(blocks::updates))
+        .merge(bridge::routes())
 }
 
 /// The document served at `/openapi.json`.
@@ -65,14 +68,4 @@ struct Floor {
     #[serde(default)]
     #[param(value_type = Option<u64>)]
     min_height: Height,
-}
-
-/// Why the node gave no answer.
-#[derive(ToSchema)]
-#[expect(dead_code, reason = "it describes the wire's `Problem`, whose crate knows no OpenAPI")]
-struct Problem {
-    /// `malformed`, `too_large`, `rejected`, `not_found`, `pruned`, `behind`, `busy` or `internal`.
-    code: String,
-    /// The reason, for people.
-    message: String,
 }

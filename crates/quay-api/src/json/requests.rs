@@ -2,13 +2,16 @@
 
 use axum::Json;
 use axum::http::StatusCode;
-use ledger::{AccountId, Action, Amount, Height, Nonce, Outcome, Request, RequestId, Signature};
+use ledger::{
+    AccountId, Action, Amount, Blob, Height, Nonce, Outcome, Request, RequestId, Signature, codec,
+};
 use quay_proof::ProvenOutcomes;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::{Answer, Body, Floor, Path, Problem, Query, Shared};
 use crate::error::ApiError;
+use crate::schema::{self, Hex, Hex32, Hex64};
 use crate::submission::Submission;
 
 /// An action, signed by the account that pays for it.
@@ -16,7 +19,7 @@ use crate::submission::Submission;
 #[serde(deny_unknown_fields)]
 pub(super) struct SignedRequest {
     /// The signer's ed25519 public key.
-    #[schema(value_type = String)]
+    #[schema(value_type = Hex32)]
     account: AccountId,
     /// Any number that the account hasn't used.
     #[schema(value_type = u64)]
@@ -25,10 +28,10 @@ pub(super) struct SignedRequest {
     #[schema(value_type = u64)]
     fee: Amount,
     /// What to do.
-    #[schema(value_type = Object, example = json!({"transfer": {"to": "9f…", "amount": 5000}}))]
+    #[schema(value_type = schema::Action)]
     action: Action,
     /// Over `ferrybridge/quay/request`, the network's id and the request's id.
-    #[schema(value_type = String)]
+    #[schema(value_type = Hex64)]
     signature: Signature,
 }
 
@@ -37,16 +40,21 @@ pub(super) struct SignedRequest {
 pub(super) enum Status {
     /// The node took the request, but it has not landed yet. Sending it again is safe.
     Pending {
-        #[schema(value_type = String)]
+        #[schema(value_type = Hex32)]
         id: RequestId,
     },
     /// A confirmed block holds the request.
     Confirmed {
-        #[schema(value_type = String)]
+        #[schema(value_type = Hex32)]
         id: RequestId,
         /// `accepted`, or `refused` with the reason. Either way the fee was paid.
-        #[schema(value_type = Object)]
+        #[schema(value_type = schema::Outcome)]
         outcome: Outcome,
+        /// The outcome in its binary encoding, which is what the proof covers.
+        #[schema(value_type = Hex)]
+        encoded_outcome: Blob,
+        /// Why it was refused, for people.
+        reason: Option<String>,
         /// The block that holds it.
         #[schema(value_type = u64)]
         height: Height,
@@ -61,7 +69,12 @@ impl Status {
         let confirmed = proof.and_then(|proof| {
             let outcome = proof.outcomes.first()?.outcome.clone();
             let height = proof.ancestors.first().unwrap_or(&proof.head.header).height;
-            Some(Self::Confirmed { id, outcome, height, proof: Box::new(proof) })
+            let reason = match &outcome {
+                Outcome::Accepted { .. } => None,
+                Outcome::Refused(refusal) => Some(format!("the request {refusal}")),
+            };
+            let (encoded_outcome, proof) = (codec::encode(&outcome).into(), Box::new(proof));
+            Some(Self::Confirmed { id, outcome, encoded_outcome, reason, height, proof })
         });
         confirmed.unwrap_or(Self::Pending { id })
     }
@@ -106,7 +119,7 @@ pub(super) async fn submit(
 #[utoipa::path(
     get,
     path = "/v1/requests/{id}",
-    params(("id" = String, Path, description = "The request's id"), Floor),
+    params(("id" = Hex32, Path, description = "The request's id"), Floor),
     responses(
         (status = 200, body = Status),
         (status = 404, body = Problem, description = "It hasn't landed, or its block is pruned"),

@@ -14,6 +14,7 @@ use utoipa::ToSchema;
 
 use super::{Answer, Body, Floor, Path, Problem, Query, Shared};
 use crate::error::ApiError;
+use crate::schema::{Hex, Hex32};
 use crate::service::Service;
 
 #[derive(Serialize, ToSchema)]
@@ -78,7 +79,7 @@ async fn view_account(
 #[utoipa::path(
     get,
     path = "/v1/accounts/{id}",
-    params(("id" = String, Path, description = "The account's public key"), Floor),
+    params(("id" = Hex32, Path, description = "The account's public key"), Floor),
     responses((status = 200, body = AccountView), (status = "default", body = Problem)),
 )]
 pub(super) async fn account(
@@ -95,7 +96,7 @@ pub(super) async fn account(
 #[utoipa::path(
     get,
     path = "/v1/accounts/{id}/updates",
-    params(("id" = String, Path, description = "The account's public key"), Floor),
+    params(("id" = Hex32, Path, description = "The account's public key"), Floor),
     responses(
         (status = 200, content_type = "text/event-stream", body = AccountView),
         (status = "default", body = Problem),
@@ -127,7 +128,7 @@ pub(super) async fn account_updates(
     post,
     path = "/v1/rows",
     params(Floor),
-    request_body(content = Vec<String>, description = "Stored keys: a table's prefix, then the encoded key"),
+    request_body(content = Vec<Hex>, description = "Stored keys: a table's prefix, then the encoded key"),
     responses(
         (status = 200, body = Object, description = "The certified `head`, and `values` in the keys' order"),
         (status = "default", body = Problem),

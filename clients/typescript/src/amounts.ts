@@ -1,0 +1,25 @@
+// Amounts are whole numbers of units. All 21 million coins fit in a JavaScript number exactly.
+
+import { Decimal } from "@scure/btc-signer";
+import { FerryError } from "./errors.ts";
+
+export const UNITS_PER_COIN = 100_000_000;
+
+/** "1.5" is 150,000,000. It never rounds. */
+export function parseCoins(text: string): number {
+  if (!/^\d{1,8}(\.\d{1,8})?$/.test(text)) {
+    throw new FerryError(`"${text}" is not a number of coins, with at most 8 decimal places`);
+  }
+  const [whole = "", fraction = ""] = text.split(".");
+  return checkUnits(Number(whole + fraction.padEnd(8, "0")));
+}
+
+/** 150,000,000 is "1.5". */
+export function formatCoins(units: number): string {
+  return Decimal.encode(BigInt(units));
+}
+
+export function checkUnits(units: number): number {
+  if (Number.isSafeInteger(units) && units >= 0) return units;
+  throw new FerryError(`${units} is not a whole number of units`);
+}

@@ -1,0 +1,152 @@
+import { hex } from "@scure/base";
+import { checkDeposit, checkNoneLeftOut, checkWithdrawal, tipOf } from "./crossings.ts";
+import { demand } from "./errors.ts";
+import { Keelchain } from "./keelchain/client.ts";
+import type { Keys } from "./keys.ts";
+import { Quay } from "./quay/client.ts";
+import { raw32 } from "./quay/codec.ts";
+import { NoAnswer, type Node } from "./quay/nodes.ts";
+import * as rows from "./quay/rows.ts";
+import { Rosters } from "./rosters.ts";
+import { memoryStorage, type Storage } from "./storage.ts";
+import type * as api from "./types.ts";
+import { Wallet } from "./wallet.ts";
+
+export interface Options {
+  /** Keeps the floor, the rosters and unanswered requests across runs. Memory, unless given. */
+  storage?: Storage;
+  /** How long a call goes on trying. 30 seconds, unless given. */
+  timeoutMs?: number;
+}
+
+export interface Paging {
+  cursor?: string | null;
+  limit?: number;
+}
+
+/** A client of both ledgers, for any number of users. */
+export class Bridge {
+  readonly quay: Quay;
+  readonly keelchain: Keelchain;
+  readonly rosters: Rosters;
+  readonly storage: Storage;
+  readonly network: api.Network;
+  readonly params: api.Params;
+
+  /** Connects on first use. `published` is the network file, and the root of all trust. */
+  constructor(published: api.Public, options: Options = {}) {
+    const { storage = memoryStorage(), timeoutMs = 30_000 } = options;
+    this.quay = new Quay(published.network, published.quay_urls, { storage, timeoutMs });
+    this.keelchain = new Keelchain(published.keelchain_url, timeoutMs);
+    this.rosters = new Rosters(published, storage);
+    this.storage = storage;
+    this.network = published.network;
+    this.params = published.settings.params;
+  }
+
+  wallet(keys: Keys): Wallet {
+    return new Wallet(this, keys);
+  }
+
+  /** The network file as far as this client has learned. Keep it: a refund needs it. */
+  parameters(): api.Public {
+    return this.rosters.parameters;
+  }
+
+  /** On one node's word. */
+  limits(): Promise<api.Limits> {
+    return this.#advice("limits", {});
+  }
+
+  /** On one node's word. */
+  quoteDeposit(amount: number): Promise<api.DepositQuote> {
+    return this.#advice("quotes/deposit", { amount });
+  }
+
+  /** On one node's word. Quay sets the fee by its own rule, so a false quote can't raise it. */
+  quoteWithdrawal(amount: number, address: string): Promise<api.WithdrawalQuote> {
+    return this.#advice("quotes/withdrawal", { amount, address });
+  }
+
+  async balance(account: api.Hex): Promise<number> {
+    return (await this.quay.get(rows.account(account)))?.balance ?? 0;
+  }
+
+  /** Null if Quay has not seen it mined, or has forgotten it. */
+  async deposit(outpoint: string): Promise<api.Deposit | null> {
+    const check = (told: api.Deposit, proven: rows.Rows) =>
+      checkDeposit({ ...told, outpoint }, proven, this.params);
+    return this.#find(`deposits/${outpoint}`, rows.deposit(outpoint), check);
+  }
+
+  /** Null if there is none yet, or Quay has forgotten it. */
+  async withdrawal(id: number): Promise<api.Withdrawal | null> {
+    const check = (told: api.Withdrawal, proven: rows.Rows) =>
+      checkWithdrawal({ ...told, id }, proven, this.params);
+    return this.#find(`withdrawals/${id}`, rows.withdrawal(id), check);
+  }
+
+  /** Each is proven, but a node could leave one out. The balance is proven either way. */
+  deposits(account: api.Hex, paging: Paging = {}): Promise<api.Page<api.Deposit>> {
+    return this.#list(account, "deposits", paging, (page: api.Page<api.Deposit>, proven) => {
+      const distinct = new Set(page.items.map((item) => rows.deposit(item.outpoint).key));
+      demand(distinct.size === page.items.length, "the page lists a deposit twice");
+      return page.items.map((told) => checkDeposit(told, proven, this.params));
+    });
+  }
+
+  /** Each is proven, and so is that none is left out. */
+  withdrawals(account: api.Hex, paging: Paging = {}): Promise<api.Page<api.Withdrawal>> {
+    return this.#list(account, "withdrawals", paging, (page: api.Page<api.Withdrawal>, proven) => {
+      checkNoneLeftOut(page, proven, { account, cursor: paging.cursor });
+      return page.items.map((told) => checkWithdrawal(told, proven, this.params));
+    });
+  }
+
+  #advice<T>(path: string, query: Record<string, unknown>): Promise<T> {
+    return this.quay.nodes.ask("read", async (node) => {
+      const answer = await node.call(`/v1/bridge/${path}`, query);
+      if (answer === null) throw new NoAnswer("it serves no bridge");
+      return answer;
+    });
+  }
+
+  async #proven(node: Node, path: string, query: Paging = {}) {
+    const floor = this.quay.floor;
+    const answer = await node.call(`/v1/bridge/${path}`, {
+      ...query,
+      min_height: floor,
+      proof: true,
+    });
+    if (answer === null) return null;
+    return { answer, proven: await this.quay.check(node, floor, answer.proof.keys, answer.proof) };
+  }
+
+  #find<T>(path: string, row: rows.Row<unknown>, check: (told: T, proven: rows.Rows) => T) {
+    return this.quay.nodes.ask("read", async (node) => {
+      const found = await this.#proven(node, path);
+      if (found) return check(found.answer.item, found.proven);
+      if ((await this.quay.readFrom(node, [row])).get(row) === null) return null;
+      throw new NoAnswer("it denies a row that it can prove");
+    });
+  }
+
+  async #list<T extends { account: api.Hex }>(
+    account: api.Hex,
+    kind: string,
+    { cursor, limit }: Paging,
+    check: (page: api.Page<T>, proven: rows.Rows) => T[],
+  ): Promise<api.Page<T>> {
+    const owner = hex.encode(raw32(account));
+    return this.quay.nodes.ask("read", async (node) => {
+      const found = await this.#proven(node, `accounts/${owner}/${kind}`, { cursor, limit });
+      if (!found) throw new NoAnswer("it serves no bridge");
+      const { answer, proven } = found;
+      const items = check(answer, proven);
+      const areOwn = items.every((item) => item.account === owner);
+      demand(areOwn, "the page lists another account's crossing");
+      const [height, keelchain_height] = [proven.header.height, tipOf(proven)];
+      return { items, next_cursor: answer.next_cursor, height, keelchain_height };
+    });
+  }
+}

@@ -1,0 +1,110 @@
+// Checking what a node says of a crossing, by working it out again from the rows that it proved.
+
+import { demand } from "./errors.ts";
+import { addressOf } from "./keelchain/scripts.ts";
+import * as rows from "./quay/rows.ts";
+import type { Deposit, DepositState, Hex, Params, Withdrawal, WithdrawalState } from "./types.ts";
+
+export function tipOf(proven: rows.Rows): number {
+  const tip = proven.get(rows.keelchainHeight);
+  demand(tip !== null, "this Quay has no bridge");
+  return tip;
+}
+
+function agree<T extends object>(told: T, derived: T): T {
+  for (const field of Object.keys(derived) as (keyof T & string)[]) {
+    const [said, shown] = [told[field], derived[field]];
+    demand(said === shown, `the node gives ${field} as ${said}, and its proof shows ${shown}`);
+  }
+  return derived;
+}
+
+/** `swept` and `refunding` are told apart on the node's word. Neither is final. */
+export function checkDeposit(told: Deposit, proven: rows.Rows, params: Params): Deposit {
+  const [row, tip] = [proven.get(rows.deposit(told.outpoint)), tipOf(proven)];
+  demand(row, `there is no deposit ${told.outpoint}`);
+  const { status, mined } = row;
+  const spender = proven.get(rows.depositSpender(told.outpoint));
+  const progress = (): [DepositState, number] => {
+    if ("at" in status) return [status.is, status.at];
+    if (spender) return [told.state === "refunding" ? "refunding" : "swept", spender.height];
+    if (mined === null) return ["reorged", tip];
+    const due = mined + params.refund_blocks - 1;
+    const tooLate = mined + Math.max(0, params.refund_blocks - 2 * params.burial_blocks) + 1;
+    if (tip >= due) return ["refundable", due];
+    if (status.is === "unsweepable") return ["unsweepable", mined];
+    return tip >= tooLate ? ["expiring", tooLate] : ["signing", mined];
+  };
+  const [state, updated_height] = progress();
+  const ending = "at" in status ? status : null;
+  return agree(told, {
+    outpoint: told.outpoint,
+    account: row.account,
+    value: row.value,
+    state,
+    reason: String(told.reason),
+    updated_height,
+    mined_height: mined,
+    refund_height: mined === null ? null : mined + params.refund_blocks - 1,
+    txid: (ending ?? spender)?.txid ?? null,
+    confirmations: ending ? params.burial_blocks : spender ? tip - spender.height + 1 : 0,
+    minted: ending?.amount ?? null,
+  });
+}
+
+export function checkWithdrawal(told: Withdrawal, proven: rows.Rows, params: Params): Withdrawal {
+  const [row, tip] = [proven.get(rows.withdrawal(told.id)), tipOf(proven)];
+  demand(row, `there is no withdrawal ${told.id}`);
+  const { status } = row;
+  const due = row.requested + params.reclaim_blocks;
+  let [batch, payout] = [null as { made: number } | null, status.is === "paid" ? status.by : null];
+  if (status.is === "batched") {
+    const found = proven.get(rows.batch(status.batch));
+    const pays = found?.mined && proven.get(rows.attemptPays(status.batch, found.mined.txid));
+    [batch, payout] = [found, pays ? found.mined : null];
+  }
+  const progress = (): [WithdrawalState, number] => {
+    if (status.is === "paid") return ["paid", status.by.height + params.burial_blocks - 1];
+    if (status.is === "reclaimed") return ["reclaimed", status.at];
+    if (payout) return ["mined", payout.height];
+    if (row.reclaim) return ["reclaiming", tip];
+    if (tip >= due) return ["reclaimable", due];
+    return batch ? ["batched", batch.made] : ["queued", row.requested];
+  };
+  const [state, updated_height] = progress();
+  return agree(told, {
+    id: told.id,
+    account: row.account,
+    address: addressOf(row.script),
+    amount: row.amount,
+    fee: row.fee,
+    parts_after: row.partsAfter,
+    state,
+    reason: String(told.reason),
+    updated_height,
+    requested_height: row.requested,
+    reclaim_height: due,
+    reclaim_form: row.reclaim,
+    txid: payout?.txid ?? null,
+    confirmations: payout ? Math.min(tip - payout.height + 1, params.burial_blocks) : 0,
+  });
+}
+
+/** Each withdrawal names the one before it, so a page that leaves one out shows it. */
+export function checkNoneLeftOut(
+  page: { items: Withdrawal[]; next_cursor: string | null },
+  proven: rows.Rows,
+  asked: { account: Hex; cursor?: string | null },
+): void {
+  let next = asked.cursor ? Number(asked.cursor) : proven.get(rows.newestWithdrawal(asked.account));
+  // If Quay has forgotten the cursor's row since, the page starts at some older one.
+  if (asked.cursor && proven.get(rows.withdrawal(Number(asked.cursor))) === null) {
+    next = page.items.find((item) => item.id < Number(asked.cursor))?.id ?? null;
+  }
+  for (const item of page.items) {
+    demand(item.id === next, `the page skips withdrawal ${next}`);
+    next = proven.get(rows.withdrawal(item.id))?.earlier ?? null;
+  }
+  demand(String(page.next_cursor) === String(next), `the page skips withdrawal ${next}`);
+  demand(page.items.length > 0 || next === null, "the page is empty before the end");
+}

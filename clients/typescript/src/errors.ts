@@ -1,0 +1,44 @@
+/** Every error that this client throws on purpose. */
+export class FerryError extends Error {}
+
+/** A node's answer failed its checks, and no other node gave one that passed. */
+export class ProofError extends FerryError {
+  override name = "ProofError";
+}
+
+/** Two rival blocks both have certificates, so Quay itself is unsafe. The client stops for good. */
+export class ForkError extends FerryError {
+  override name = "ForkError";
+}
+
+/**
+ * Nodes kept a request out of blocks, at no cost. Nothing proves that, and its signature stays
+ * good: it could still land if the reason passes.
+ */
+export class RejectedError extends FerryError {
+  override name = "RejectedError";
+}
+
+/** A block holds the request, and it changed nothing but for its fee. This is proven and final. */
+export class RefusedError extends FerryError {
+  override name = "RefusedError";
+}
+
+/** No node answered in time. A request may yet land: send the same one again, never a new one. */
+export class UnreachableError extends FerryError {
+  override name = "UnreachableError";
+}
+
+/** The Keelchain node is down, or refused a call. */
+export class KeelchainError extends FerryError {
+  override name = "KeelchainError";
+}
+
+export function messageOf(error: unknown): string {
+  return error instanceof Error ? error.message : String(error);
+}
+
+/** Throws a {@link ProofError} unless `holds`. */
+export function demand(holds: unknown, otherwise: string): asserts holds {
+  if (!holds) throw new ProofError(otherwise);
+}

@@ -1,0 +1,97 @@
+// Keelchain, through Bitcoin Core's JSON-RPC. The node is trusted to say what is mined.
+
+import { hex } from "@scure/base";
+import type { Transaction } from "@scure/btc-signer";
+import { UNITS_PER_COIN } from "../amounts.ts";
+import { KeelchainError, messageOf } from "../errors.ts";
+import type { Hex } from "../types.ts";
+import type { Coin } from "./transactions.ts";
+
+/** An output that no block has spent. */
+export interface Unspent extends Coin {
+  script: Hex;
+  /** Null while it is in the mempool. */
+  height: number | null;
+  /** What spends it in the mempool. */
+  spender: Hex | null;
+}
+
+const units = (coins: number) => Math.round(coins * UNITS_PER_COIN);
+const descriptors = (scripts: Uint8Array[]) => scripts.map((it) => `raw(${hex.encode(it)})`);
+
+export class Keelchain {
+  readonly #url: string;
+
+  /** `url` may be just a host and a port. */
+  constructor(
+    url: string,
+    private readonly timeoutMs = 30_000,
+  ) {
+    this.#url = /^(https?:\/)?\//.test(url) ? url : `http://${url}`;
+  }
+
+  async call<T>(method: string, params: unknown[] = []): Promise<T> {
+    let answer;
+    try {
+      const response = await fetch(this.#url, {
+        method: "POST",
+        headers: { "content-type": "application/json" },
+        body: JSON.stringify({ jsonrpc: "2.0", id: 0, method, params }),
+        signal: AbortSignal.timeout(this.timeoutMs),
+      });
+      answer = await response.json();
+    } catch (error) {
+      throw new KeelchainError(`Keelchain gave no answer at ${this.#url}: ${messageOf(error)}`);
+    }
+    if ("result" in answer && !answer.error) return answer.result;
+    throw new KeelchainError(`Keelchain refused ${method}: ${(answer.error ?? answer).message}`);
+  }
+
+  height(): Promise<number> {
+    return this.call("getblockcount");
+  }
+
+  /** What gets into the next block, in units for 1,000 vbytes. */
+  async feeRate(): Promise<number> {
+    return units((await this.call<{ feerate: number }>("estimatesmartfee", [1])).feerate);
+  }
+
+  send(transaction: Transaction): Promise<Hex> {
+    return this.call("sendrawtransaction", [hex.encode(transaction.extract())]);
+  }
+
+  /** The mined outputs of these scripts, and the height at which that holds. */
+  async scan(scripts: Uint8Array[]): Promise<{ height: number; unspents: Unspent[] }> {
+    type Found = { txid: Hex; vout: number; amount: number; height: number; scriptPubKey: Hex };
+    const scan = await this.call<{ height: number; unspents: Found[] }>("scantxoutset", [
+      "start",
+      descriptors(scripts),
+    ]);
+    const outpoints = scan.unspents.map(({ txid, vout }) => ({ txid, vout }));
+    const spends = outpoints.length
+      ? await this.call<{ spendingtxid?: Hex }[]>("gettxspendingprevout", [outpoints])
+      : [];
+    const unspents = scan.unspents.map(({ txid, vout, amount, height, scriptPubKey }, position) => {
+      const spender = spends[position]?.spendingtxid ?? null;
+      return { txid, vout, value: units(amount), script: scriptPubKey, height, spender };
+    });
+    return { height: scan.height, unspents };
+  }
+
+  /** Payments to these scripts that wait in the mempool. */
+  async unconfirmed(scripts: Uint8Array[]): Promise<Unspent[]> {
+    type Entry = {
+      type: string;
+      txid: Hex;
+      vout: number;
+      amount: number;
+      output_spk: { hex: Hex };
+    };
+    const params = [[], descriptors(scripts), true];
+    const { activity } = await this.call<{ activity: Entry[] }>("getdescriptoractivity", params);
+    const received = activity.filter((entry) => entry.type === "receive");
+    return received.map(({ txid, vout, amount, output_spk: { hex: script } }) => {
+      return { txid, vout, value: units(amount), script, height: null, spender: null };
+    });
+  }
+}

@@ -1,0 +1,95 @@
+// Addresses, and the scripts of a deposit: the same as crates/graph builds.
+
+import { sha256 } from "@noble/hashes/sha2.js";
+import { concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { hex } from "@scure/base";
+import { Address, OutScript, Script, type ScriptType, TEST_NETWORK } from "@scure/btc-signer";
+import { keyAggExport, keyAggregate, sortKeys } from "@scure/btc-signer/musig2.js";
+import { tapLeafHash } from "@scure/btc-signer/payment.js";
+import { compareBytes, tagSchnorr, taprootTweakPubkey } from "@scure/btc-signer/utils.js";
+import { FerryError } from "../errors.ts";
+import { quorum } from "../quay/committees.ts";
+import type { Hex, Params, Roster } from "../types.ts";
+
+/** Keelchain's addresses are regtest's. */
+const ADDRESSES = Address({ ...TEST_NETWORK, bech32: "bcrt" });
+const TAPSCRIPT = 0xc0;
+
+export function addressOf(script: Uint8Array): string {
+  return ADDRESSES.encode(OutScript.decode(script));
+}
+
+export function scriptOf(address: string): Uint8Array {
+  try {
+    return OutScript.encode(ADDRESSES.decode(address));
+  } catch {
+    throw new FerryError(`"${address}" is not a Keelchain address`);
+  }
+}
+
+function leaf(...script: ScriptType): Uint8Array {
+  return tapLeafHash(Script.encode(script));
+}
+
+function branch(left: Uint8Array, right: Uint8Array): Uint8Array {
+  return tagSchnorr("TapBranch", ...[left, right].sort(compareBytes));
+}
+
+function balanced(nodes: Uint8Array[]): Uint8Array {
+  if (nodes.length <= 1) return nodes[0]!;
+  const half = nodes.length >> 1;
+  return branch(balanced(nodes.slice(0, half)), balanced(nodes.slice(half)));
+}
+
+/** Leaves the number of these keys that have signed on the stack. */
+function count(keys: Uint8Array[]): ScriptType {
+  return keys.flatMap((key, position) => [key, position === 0 ? "CHECKSIG" : "CHECKSIGADD"]);
+}
+
+/** The paths by which the seal and some operators sweep a deposit when others are away. */
+function rescueRoot(roster: Roster, operators: Uint8Array[], params: Params): Uint8Array {
+  const sequencers = roster.sequencers.map((key) => hex.decode(key));
+  const seal: ScriptType = [...count(sequencers), quorum(sequencers.length), "NUMEQUAL"];
+  if (params.veto_operators > 0) {
+    const needed = Math.max(0, operators.length - params.veto_operators) + 1;
+    return leaf(...count(operators), needed, "NUMEQUALVERIFY", ...seal);
+  }
+  return balanced(operators.map((key) => leaf(key, "CHECKSIGVERIFY", ...seal)));
+}
+
+/** A leaf that ties an output to an account, and can never be spent. */
+function commitment(account: Hex): Uint8Array {
+  const hash = sha256(concatBytes(utf8ToBytes("ferrybridge/account\0"), hex.decode(account)));
+  return leaf("SIZE", 32, "EQUALVERIFY", "SHA256", hash, "EQUALVERIFY", 0);
+}
+
+/** Where one user deposits under one roster, and what a Refund from there shows. */
+export interface DepositOutput {
+  address: string;
+  script: Uint8Array;
+  refundLeaf: Uint8Array;
+  controlBlock: Uint8Array;
+}
+
+export function depositOutput(
+  roster: Roster,
+  params: Params,
+  terms: { account: Hex; refundKey: Hex },
+): DepositOutput {
+  // An object lists keys that are numbers in their order, which is the order of the leaves.
+  const operators = Object.values(roster.operators).map((key) => hex.decode(key));
+  const points = operators.map((key) => concatBytes(Uint8Array.of(2), key));
+  const jointKey = keyAggExport(keyAggregate(sortKeys(points)));
+  const refundLeaf = Script.encode([
+    hex.decode(terms.refundKey),
+    "CHECKSIGVERIFY",
+    params.refund_blocks,
+    "CHECKSEQUENCEVERIFY",
+  ]);
+  const siblings = [commitment(terms.account), rescueRoot(roster, operators, params)];
+  const root = siblings.reduce((below, it) => branch(below, it), tapLeafHash(refundLeaf));
+  const [pubkey, parity] = taprootTweakPubkey(jointKey, root);
+  const script = OutScript.encode({ type: "tr", pubkey });
+  const controlBlock = concatBytes(Uint8Array.of(TAPSCRIPT | parity), jointKey, ...siblings);
+  return { address: addressOf(script), script, refundLeaf, controlBlock };
+}

@@ -1,0 +1,169 @@
+// Quay, believed only as far as it proves itself.
+
+import { hex } from "@scure/base";
+import { demand, ForkError, RefusedError } from "../errors.ts";
+import { Kept, type Storage } from "../storage.ts";
+import type { CertifiedHeader, Header, Hex, Network } from "../types.ts";
+import { raw32, Reader } from "./codec.ts";
+import { Committees, headerDigest, quorum } from "./committees.ts";
+import { NoAnswer, type Node, Nodes } from "./nodes.ts";
+import { requestId, type SignedRequest } from "./requests.ts";
+import * as rows from "./rows.ts";
+import { type Proof, shows } from "./trie.ts";
+
+/** How many blocks are remembered, to notice a rival to one of them. */
+const DIGESTS_KEPT = 1_024;
+
+/** A request that took effect, for good. */
+export interface Confirmed {
+  id: Hex;
+  height: number;
+  /** For a withdrawal, the id of its first part. */
+  number: number | null;
+}
+
+interface ProvenRead {
+  head: CertifiedHeader;
+  values: rows.ProvenValue[];
+}
+
+interface Status {
+  encoded_outcome: Hex;
+  reason: string | null;
+  proof: { ancestors: Header[]; head: CertifiedHeader; outcomes: { proof: Proof }[] };
+}
+
+export class Quay {
+  readonly nodes: Nodes;
+  readonly #committees: Committees;
+  readonly #handovers: Kept<CertifiedHeader[]>;
+  readonly #floor: Kept<number>;
+  readonly #digests = new Map<number, Hex>();
+  #fork?: ForkError;
+
+  constructor(network: Network, urls: string[], options: { storage: Storage; timeoutMs: number }) {
+    const seats = network.sequencers.length;
+    this.nodes = new Nodes(urls, seats - quorum(seats) + 1, options.timeoutMs);
+    this.#floor = new Kept(options.storage, `${network.id}/floor`, 0);
+    this.#handovers = new Kept(options.storage, `${network.id}/handovers`, []);
+    this.#committees = new Committees(network);
+    this.#handovers.get().forEach((handover) => this.#committees.extend(handover));
+  }
+
+  /** The highest block that this client has checked. It takes no read from below it. */
+  get floor(): number {
+    return this.#floor.get();
+  }
+
+  /** A header no lower than the floor. */
+  async head(): Promise<Header> {
+    return (await this.read([])).header;
+  }
+
+  /**
+   * Raises the floor to the highest block that any node can show. A proof doesn't say that it is
+   * recent, so a client with no floor yet could be shown the past by the one node that it asks.
+   */
+  async refresh(): Promise<Header> {
+    await this.nodes.askAll(async (node) => this.#accept(node, await node.call("/v1/head")));
+    return this.head();
+  }
+
+  /** Rows, all at one height. */
+  read(wanted: rows.Row<unknown>[]): Promise<rows.Rows> {
+    return this.nodes.ask("read", (node) => this.readFrom(node, wanted));
+  }
+
+  async get<T>(row: rows.Row<T>): Promise<T | null> {
+    return (await this.read([row])).get(row);
+  }
+
+  async readFrom(node: Node, wanted: rows.Row<unknown>[]): Promise<rows.Rows> {
+    const [floor, keys] = [this.floor, wanted.map((row) => row.key)];
+    return this.check(node, floor, keys, await node.call("/v1/rows", { min_height: floor }, keys));
+  }
+
+  /** Checks a read that was asked for when the floor was at `floor`. */
+  async check(node: Node, floor: number, keys: Hex[], read: ProvenRead): Promise<rows.Rows> {
+    const header = await this.#accept(node, read.head);
+    demand(header.height >= floor, `the answer is from block ${header.height}, before ${floor}`);
+    return new rows.Rows(header, keys, read.values);
+  }
+
+  /** Whether a request of this account with this nonce has landed, or now never can. */
+  async isSpent(account: Hex, nonce: number): Promise<boolean> {
+    const spent = (await this.get(rows.account(account)))?.spentNonces ?? [];
+    return spent.some(({ first, last }) => first <= nonce && nonce <= last);
+  }
+
+  /** Sends a request until a block holds it. Sending it again gives its first outcome. */
+  async submit(request: SignedRequest): Promise<Confirmed> {
+    const id = requestId(request);
+    const outcome = await this.nodes.ask("request", async (node) => {
+      const status = await node.call("/v1/requests", { min_height: this.floor }, request);
+      return this.#outcome(node, id, status);
+    });
+    if (outcome instanceof RefusedError) throw outcome;
+    return outcome;
+  }
+
+  /** An earlier request's outcome. Null proves nothing: nodes forget old blocks. */
+  async outcome(id: Hex): Promise<Confirmed | RefusedError | null> {
+    const answers = await this.nodes.askAll(async (node) => {
+      const status = await node.call(`/v1/requests/${id}`, { min_height: this.floor });
+      if (status === null) throw new NoAnswer("it keeps no block with that request");
+      return this.#outcome(node, id, status);
+    });
+    return answers.find((answer) => answer.status === "fulfilled")?.value ?? null;
+  }
+
+  async #outcome(node: Node, id: Hex, status: Status): Promise<Confirmed | RefusedError> {
+    const { ancestors, head, outcomes } = status.proof;
+    let header = await this.#accept(node, head);
+    for (const parent of ancestors.toReversed()) {
+      demand(header.parent === headerDigest(parent), "a header is not the parent of the next");
+      header = parent;
+    }
+    const [encoded, proof] = [hex.decode(status.encoded_outcome), outcomes[0]?.proof];
+    const isShown = proof && shows(proof, header.outcomes_root, raw32(id), encoded);
+    demand(isShown, `the outcome given for request ${id} is not under the outcomes root`);
+    const from = new Reader(encoded);
+    if (from.number() !== 0) return new RefusedError(String(status.reason));
+    return { id, height: header.height, number: from.option(() => from.number()) };
+  }
+
+  async #accept(node: Node, head: CertifiedHeader): Promise<Header> {
+    if (this.#fork) throw this.#fork;
+    const { header } = head;
+    const digest = headerDigest(header);
+    if (this.#digests.get(header.height) !== digest) {
+      await this.#learnHandovers(node, head.certificate.epoch ?? 0);
+      this.#committees.verify(head);
+      this.#remember(header.height - 1, header.parent);
+      this.#remember(header.height, digest);
+    }
+    if (header.height > this.floor) this.#floor.set(header.height);
+    return header;
+  }
+
+  async #learnHandovers(node: Node, epoch: number): Promise<void> {
+    const { handovers } = this.#committees;
+    while (handovers.length < epoch) {
+      const from = handovers.length;
+      const page: CertifiedHeader[] = await node.call("/v1/handovers", { from });
+      page.forEach((handover) => this.#committees.extend(handover));
+      demand(handovers.length > from, `no handover leads to epoch ${epoch}`);
+      this.#handovers.set(handovers);
+    }
+  }
+
+  #remember(height: number, digest: Hex): void {
+    const known = this.#digests.get(height) ?? digest;
+    if (known !== digest) {
+      this.#fork = new ForkError(`blocks ${known} and ${digest} are both confirmed at ${height}`);
+      throw this.#fork;
+    }
+    this.#digests.set(height, digest);
+    if (this.#digests.size > DIGESTS_KEPT) this.#digests.delete(this.#digests.keys().next().value!);
+  }
+}

@@ -1,0 +1,75 @@
+// Who may confirm which blocks: the founders, and then whoever each committee handed over to.
+
+import { ed25519 } from "@noble/curves/ed25519.js";
+import { utf8ToBytes } from "@noble/hashes/utils.js";
+import { hex } from "@scure/base";
+import { demand } from "../errors.ts";
+import type { CertifiedHeader, Header, Hex, Network } from "../types.ts";
+import { blob, byte, digest, id32, join, raw32, text, varint } from "./codec.ts";
+
+/** All but the under one third that may cheat. */
+export function quorum(sequencers: number): number {
+  return sequencers - Math.floor((sequencers - 1) / 3);
+}
+
+export function headerDigest(header: Header): Hex {
+  const next = header.successor;
+  const successor = next
+    ? join(byte(1), byte(next.seat), id32(next.key), text(next.peer_address), text(next.url))
+    : next === null
+      ? byte(0)
+      : join();
+  const fields = [
+    ...[varint(header.height), id32(header.parent), varint(header.time_ms)],
+    ...[byte(header.proposer), id32(header.body), id32(header.state_root)],
+    ...[varint(header.state_bytes), id32(header.outcomes_root), successor],
+  ];
+  return hex.encode(digest("quay/header", ...fields));
+}
+
+export class Committees {
+  /** The last block of each epoch but the newest. */
+  readonly handovers: CertifiedHeader[] = [];
+  readonly #keys: Hex[][];
+
+  constructor(private readonly network: Network) {
+    this.#keys = [network.sequencers];
+  }
+
+  /** Takes the next handover. One that is known already is passed over. */
+  extend(handover: CertifiedHeader): void {
+    const [epoch, next] = [handover.certificate.epoch ?? 0, handover.header.successor];
+    if (epoch < this.handovers.length) return;
+    this.verify(handover);
+    demand(next, "a handover names no successor");
+    this.#keys.push(this.#keys[epoch]!.with(next.seat, next.key));
+    this.handovers.push(handover);
+  }
+
+  /** Checks that a quorum of those who sat at its height confirmed the header. */
+  verify({ header, certificate }: CertifiedHeader): void {
+    const { epoch = 0, view, parent_view, signatures } = certificate;
+    const keys = this.#keys[epoch];
+    demand(keys, `no handover leads to epoch ${epoch}`);
+    const after = this.handovers[epoch - 1]?.header.height ?? 0;
+    const last = this.handovers[epoch]?.header.height ?? Infinity;
+    demand(after < header.height && header.height <= last, "the voters didn't sit at that height");
+    demand(signatures.length >= quorum(keys.length), "the certificate has too few votes");
+
+    const namespace = join(
+      utf8ToBytes("ferrybridge/quay/vote"),
+      raw32(this.network.id),
+      utf8ToBytes("_FINALIZE"),
+    );
+    const numbers = [epoch, view, parent_view].map((number) => varint(number));
+    const message = join(blob(namespace), ...numbers, raw32(headerDigest(header)));
+    let earlier = -1;
+    for (const [seat, signature] of signatures) {
+      const key = Number.isInteger(seat) && seat > earlier ? keys[seat] : undefined;
+      demand(key, "the certificate's votes are repeated, out of order or nobody's");
+      const isSigned = ed25519.verify(hex.decode(signature), message, raw32(key), { zip215: true });
+      demand(isSigned, "a vote is forged, or is for another block or network");
+      earlier = seat;
+    }
+  }
+}

@@ -1,0 +1,100 @@
+// Asking nodes in turn, until one gives an answer that passes its checks.
+
+import { ForkError, messageOf, ProofError, RejectedError, UnreachableError } from "../errors.ts";
+
+/** A node holds a request for up to ten seconds, and answers anything else in about one. */
+const PATIENCE_MS = { read: 5_000, request: 12_000 };
+const RETRY_MS = 250;
+
+/** The node is down, busy or behind. It may do better soon. */
+export class NoAnswer extends Error {}
+
+/** One node, for one attempt. */
+export class Node {
+  constructor(
+    readonly url: string,
+    private readonly signal: AbortSignal,
+  ) {}
+
+  /** The node's JSON, which is anything at all until it is checked. Null means "not found". */
+  async call(path: string, query: Record<string, unknown> = {}, body?: unknown): Promise<any> {
+    const given = Object.entries(query).filter(([, value]) => value != null);
+    const search = new URLSearchParams(given.map(([name, value]) => [name, String(value)]));
+    const headers = { "content-type": "application/json" };
+    const post = body === undefined ? {} : { method: "POST", headers, body: JSON.stringify(body) };
+    let status, answer;
+    try {
+      const response = await fetch(`${this.url}${path}?${search}`, {
+        ...post,
+        signal: this.signal,
+      });
+      [status, answer] = [response.status, await response.json()];
+    } catch (error) {
+      throw new NoAnswer(messageOf(error));
+    }
+    if (status === 200) return answer;
+    if (status === 404) return null;
+    if ([400, 413, 422].includes(status)) throw new RejectedError(String(answer?.message));
+    throw new NoAnswer(status === 202 ? "the request has not landed yet" : answer?.message);
+  }
+}
+
+export class Nodes {
+  readonly #urls: string[];
+  #preferred: number;
+
+  /** Nothing proves a "no", so it is believed from `believable` nodes, or from all if fewer. */
+  constructor(
+    urls: string[],
+    private readonly believable: number,
+    private readonly timeoutMs: number,
+  ) {
+    this.#urls = [...new Set(urls.map((url) => url.replace(/\/+$/, "")))];
+    this.#preferred = Math.floor(Math.random() * this.#urls.length);
+  }
+
+  /** All of them, starting with the one that last answered well. */
+  get urls(): string[] {
+    return [...this.#urls.slice(this.#preferred), ...this.#urls.slice(0, this.#preferred)];
+  }
+
+  async ask<T>(kind: keyof typeof PATIENCE_MS, question: (node: Node) => Promise<T>): Promise<T> {
+    const deadline = Date.now() + this.timeoutMs;
+    const [liars, deniers] = [new Set<string>(), new Set<string>()];
+    let [lie, denial, silence] = ["", "", "no Quay node is known"];
+    while (Date.now() < deadline && liars.size < this.#urls.length) {
+      for (const url of this.urls.filter((url) => !liars.has(url))) {
+        const patienceMs = Math.min(PATIENCE_MS[kind], deadline - Date.now());
+        if (patienceMs <= 0) break;
+        try {
+          const answer = await question(new Node(url, AbortSignal.timeout(patienceMs)));
+          this.#preferred = this.#urls.indexOf(url);
+          return answer;
+        } catch (error) {
+          if (error instanceof ForkError) throw error;
+          if (error instanceof NoAnswer) {
+            silence = `${url}: ${error.message}`;
+          } else if (error instanceof RejectedError) {
+            denial = error.message;
+            deniers.add(url);
+          } else {
+            // An answer so misshapen that its check threw is a lie like any other.
+            lie = `${url}: ${messageOf(error)}`;
+            liars.add(url);
+          }
+        }
+        if (deniers.size >= Math.min(this.believable, this.#urls.length)) {
+          throw new RejectedError(denial);
+        }
+      }
+      await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
+    }
+    throw lie ? new ProofError(lie) : new UnreachableError(`Quay gave no answer: ${silence}`);
+  }
+
+  /** Asks every node at once, and waits for them all. */
+  askAll<T>(question: (node: Node) => Promise<T>): Promise<PromiseSettledResult<T>[]> {
+    const signal = AbortSignal.timeout(Math.min(PATIENCE_MS.read, this.timeoutMs));
+    return Promise.allSettled(this.#urls.map((url) => question(new Node(url, signal))));
+  }
+}

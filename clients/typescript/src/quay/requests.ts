@@ -1,0 +1,62 @@
+// Signing requests. Their JSON is what is sent; their binary form is what is hashed.
+
+import { randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { hex } from "@scure/base";
+import type { Keys } from "../keys.ts";
+import type { Hex, ReclaimForm } from "../types.ts";
+import { blob, byte, digest, id32, join, raw32, varint } from "./codec.ts";
+
+export type Action =
+  | { transfer: { to: Hex; amount: number } }
+  | { bridge: { open_address: { roster: number; refund_key: Hex } } }
+  | { bridge: { withdraw: { script: Hex; amount: number; fee_max: number } } }
+  | { bridge: { reclaim: { withdrawal: number; form: ReclaimForm } } };
+
+/** Plain JSON, so it can be stored. However often it is sent, it lands once at most. */
+export interface SignedRequest {
+  account: Hex;
+  nonce: number;
+  fee: number;
+  action: Action;
+  signature: Hex;
+}
+
+function encode(action: Action): Uint8Array {
+  if ("transfer" in action) {
+    return join(byte(0), id32(action.transfer.to), varint(action.transfer.amount));
+  }
+  if ("open_address" in action.bridge) {
+    const { roster, refund_key } = action.bridge.open_address;
+    return join(byte(1), byte(0), varint(roster), raw32(refund_key));
+  }
+  if ("withdraw" in action.bridge) {
+    const { script, amount, fee_max } = action.bridge.withdraw;
+    return join(byte(1), byte(1), blob(hex.decode(script)), varint(amount), varint(fee_max));
+  }
+  const { withdrawal, form } = action.bridge.reclaim;
+  return join(byte(1), byte(2), varint(withdrawal), byte(["on_quay", "from_vault"].indexOf(form)));
+}
+
+export function requestId({ account, nonce, fee, action }: Omit<SignedRequest, "signature">): Hex {
+  const fields = [id32(account), varint(nonce), varint(fee), encode(action)];
+  return hex.encode(digest("quay/request", ...fields));
+}
+
+export function signRequest(
+  keys: Keys,
+  network: Hex,
+  terms: { nonce: number; fee: number; action: Action },
+): SignedRequest {
+  const request = { account: keys.account, ...terms };
+  const namespace = utf8ToBytes("ferrybridge/quay/request");
+  const message = join(namespace, raw32(network), raw32(requestId(request)));
+  return { ...request, signature: hex.encode(keys.signForQuay(message)) };
+}
+
+/**
+ * The time in microseconds, which no earlier run can have counted up to. The clock shows only
+ * milliseconds, so chance picks the rest, and two programs that start together seldom collide.
+ */
+export function firstNonce(): number {
+  return Date.now() * 1000 + (new DataView(randomBytes(2).buffer).getUint16(0) % 1000);
+}

@@ -1,0 +1,153 @@
+// The rows of Quay's state that a user needs, as crates/ledger stores them.
+
+import { hex } from "@scure/base";
+import { demand } from "../errors.ts";
+import type { Header, Hex, ReclaimForm } from "../types.ts";
+import { byte, digest, id32, join, outpoint, raw32, Reader, txid, varint } from "./codec.ts";
+import { type Proof, shows } from "./trie.ts";
+
+/** Where a row is, and how to read it. */
+export interface Row<T> {
+  key: Hex;
+  decode(from: Reader): T;
+}
+
+export function row<T>(table: number, key: Uint8Array[], decode: (from: Reader) => T): Row<T> {
+  return { key: hex.encode(join(byte(table), ...key)), decode };
+}
+
+export interface ProvenValue {
+  value: Hex | null;
+  proof: Proof;
+}
+
+/** Rows that are all under one header's state root. */
+export class Rows {
+  readonly #values = new Map<Hex, Uint8Array | null>();
+
+  constructor(
+    readonly header: Header,
+    keys: Hex[],
+    values: ProvenValue[],
+  ) {
+    demand(keys.length === values.length, "the values don't match the keys");
+    keys.forEach((key, position) => {
+      const { value, proof } = values[position]!;
+      const bytes = value === null ? null : hex.decode(value);
+      const isShown = shows(proof, header.state_root, hex.decode(key), bytes);
+      demand(isShown, `the value given for key ${key} is not under the state root`);
+      this.#values.set(key, bytes);
+    });
+  }
+
+  /** Null if the row is proven absent. Leaving it out of the proof is a lie. */
+  get<T>({ key, decode }: Row<T>): T | null {
+    const bytes = this.#values.get(key);
+    demand(bytes !== undefined, `the proof leaves out key ${key}`);
+    return bytes && decode(new Reader(bytes));
+  }
+}
+
+export interface Mined {
+  txid: Hex;
+  height: number;
+}
+
+const mined = (from: Reader): Mined => ({ txid: from.txid(), height: from.number() });
+const skipCoin = (from: Reader) => [from.txid(), from.number(), from.number()];
+
+export const account = (id: Hex) =>
+  row(1, [id32(id)], (from) => {
+    const balance = from.number();
+    let last = 0n;
+    const spentNonces = from.list(() => {
+      const first = last + from.bigint();
+      last = first + from.bigint();
+      return { first, last };
+    });
+    return { balance, spentNonces };
+  });
+
+/** The newest Keelchain block that Quay has seen. */
+export const keelchainHeight = row(11, [], (from) => from.number());
+
+/** What spends a deposit, in a block that isn't buried yet. */
+export const depositSpender = (deposit: string) =>
+  row(13, [outpoint(deposit)], (from) => {
+    demand(from.number() === 0, "the output is not watched as a deposit");
+    return from.option(() => mined(from));
+  });
+
+export const rosterId = row(20, [], (from) => from.number());
+
+/** Present while Quay looks out for the address. */
+export const openAddress = (roster: number, account: Hex, refundKey: Hex) => {
+  const id = digest("bridge/address", varint(roster), raw32(account), raw32(refundKey));
+  return row(30, [id32(hex.encode(id))], () => true);
+};
+
+type DepositStatus =
+  | { is: "waiting" | "unsweepable" }
+  | { is: "minted" | "refunded"; amount: number | null; txid: Hex; at: number };
+
+export const deposit = (id: string) =>
+  row(34, [outpoint(id)], (from) => ({
+    roster: from.number(),
+    account: from.raw32(),
+    refundKey: from.raw32(),
+    value: from.number(),
+    mined: from.option(() => from.number()),
+    plans: from.list(() => from.number()),
+    status: from.variant<DepositStatus>(
+      () => ({ is: "waiting" }),
+      () => ({ is: "unsweepable" }),
+      () => ({ is: "minted", amount: from.number(), txid: from.txid(), at: from.number() }),
+      () => ({ is: "refunded", amount: null, txid: from.txid(), at: from.number() }),
+    ),
+  }));
+
+type WithdrawalStatus =
+  | { is: "queued" | "escaping" }
+  | { is: "batched"; batch: number }
+  | { is: "paid"; by: Mined }
+  | { is: "reclaimed"; at: number };
+
+export const withdrawal = (id: number) =>
+  row(50, [varint(id)], (from) => ({
+    account: from.id32(),
+    script: from.blob(),
+    amount: from.number(),
+    fee: from.number(),
+    requested: from.number(),
+    partsAfter: from.number(),
+    earlier: from.option(() => from.number()),
+    later: from.option(() => from.number()),
+    reclaim: from.option((): ReclaimForm => (from.number() === 0 ? "on_quay" : "from_vault")),
+    status: from.variant<WithdrawalStatus>(
+      () => ({ is: "queued" }),
+      () => ({ is: "batched", batch: from.number() }),
+      () => ({ is: "escaping" }),
+      () => ({ is: "paid", by: mined(from) }),
+      () => ({ is: "reclaimed", at: from.number() }),
+    ),
+  }));
+
+export const batch = (id: number) =>
+  row(54, [varint(id)], (from) => ({
+    lane: from.number(),
+    withdrawals: from.list(() => from.number()),
+    amount: from.number(),
+    fees: from.number(),
+    made: from.number(),
+    assigned: from.option(() => from.number()),
+    passes: from.number(),
+    harbours: from.list(() => skipCoin(from)),
+    isReclaimed: from.byte(),
+    mined: from.option(() => mined(from)),
+  }));
+
+/** Whether an attempt at a batch pays its users. The third kind, a Void, pays nobody. */
+export const attemptPays = (batch: number, id: Hex) =>
+  row(55, [varint(batch), txid(id)], (from) => from.number() !== 2);
+
+export const newestWithdrawal = (account: Hex) => row(58, [id32(account)], (from) => from.number());

@@ -1,0 +1,155 @@
+// The API's own shapes, under its own names: /openapi.json describes each field. Amounts are in
+// units, bytes are hexadecimal, and a height is Keelchain's unless it is just called `height`.
+
+export type Hex = string;
+
+export interface Network {
+  id: Hex;
+  sequencers: Hex[];
+  turn_ms: number;
+  fee: number;
+  devnet: boolean;
+}
+
+export interface Params {
+  burial_blocks: number;
+  refund_blocks: number;
+  reclaim_blocks: number;
+  lot_max: number;
+  veto_operators: number;
+}
+
+/** The Keelchain keys of the operators, by id, and of the sequencers. */
+export interface Roster {
+  operators: Record<string, Hex>;
+  sequencers: Hex[];
+  veto_key: Hex | null;
+}
+
+/** The network file: what identifies a bridge, and where to reach it. */
+export interface Public {
+  network: Network;
+  settings: { params: Params; deposit_min: number };
+  /** The founders. */
+  roster: Roster;
+  /** Sequencers, operators or relays. None of them is trusted. */
+  quay_urls: string[];
+  /** A Keelchain node, which is. */
+  keelchain_url: string;
+}
+
+export interface Limits {
+  deposit_min: number;
+  deposit_max: number;
+  withdrawal_min: number;
+  withdrawal_max: number;
+  part_max: number;
+  request_fee: number;
+  burial_blocks: number;
+  refund_blocks: number;
+  reclaim_blocks: number;
+  history_blocks: number;
+  page_max: number;
+  streams_max: number;
+}
+
+export interface DepositQuote {
+  amount: number;
+  fee: number;
+  minted: number;
+  fee_rate: number;
+  expected_blocks: number;
+  refund_blocks: number;
+}
+
+export interface WithdrawalQuote {
+  amount: number;
+  fee: number;
+  request_fee: number;
+  total: number;
+  parts: number;
+  fee_rate: number;
+  expected_blocks: number;
+  final_blocks: number;
+  promised_blocks: number;
+  reclaim_blocks: number;
+}
+
+/** Only `minted` and `refunded` are final. */
+export type DepositState =
+  | "signing"
+  | "swept"
+  | "minted"
+  | "reorged"
+  | "unsweepable"
+  | "expiring"
+  | "refundable"
+  | "refunding"
+  | "refunded";
+
+export interface Deposit {
+  outpoint: string;
+  account: Hex;
+  value: number;
+  state: DepositState;
+  /** The node's words, which nothing checks. */
+  reason: string;
+  updated_height: number;
+  mined_height: number | null;
+  refund_height: number | null;
+  /** Its Sweep or its Refund. */
+  txid: Hex | null;
+  confirmations: number;
+  minted: number | null;
+}
+
+/** Only `paid` and `reclaimed` are final. */
+export type WithdrawalState =
+  "queued" | "batched" | "mined" | "paid" | "reclaimable" | "reclaiming" | "reclaimed";
+
+export type ReclaimForm = "on_quay" | "from_vault";
+
+export interface Withdrawal {
+  id: number;
+  account: Hex;
+  address: string;
+  amount: number;
+  fee: number;
+  parts_after: number;
+  state: WithdrawalState;
+  /** The node's words, which nothing checks. */
+  reason: string;
+  updated_height: number;
+  requested_height: number;
+  reclaim_height: number;
+  reclaim_form: ReclaimForm | null;
+  /** Its payout. */
+  txid: Hex | null;
+  confirmations: number;
+}
+
+export interface Page<T> {
+  /** Newest first. */
+  items: T[];
+  next_cursor: string | null;
+  height: number;
+  keelchain_height: number;
+}
+
+export interface Header {
+  height: number;
+  parent: Hex;
+  time_ms: number;
+  proposer: number;
+  body: Hex;
+  state_root: Hex;
+  state_bytes: number;
+  outcomes_root: Hex;
+  /** Who takes a seat after this block, which is then the last of its epoch. */
+  successor?: { seat: number; key: Hex; peer_address: string; url: string } | null;
+}
+
+export interface CertifiedHeader {
+  header: Header;
+  certificate: { epoch?: number; view: number; parent_view: number; signatures: [number, Hex][] };
+}

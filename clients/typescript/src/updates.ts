@@ -1,0 +1,84 @@
+// Following an account's crossings. Pushed events carry no proofs, so each is only a bell that says
+// when to read again, and a node that rings no bell delays the news by a few seconds at most.
+
+import { createParser } from "eventsource-parser";
+import type { Bridge } from "./bridge.ts";
+import { UnreachableError } from "./errors.ts";
+import type { Deposit, Hex, Withdrawal } from "./types.ts";
+
+const UNPROMPTED_MS = 5_000;
+const RECONNECT_MS = 1_000;
+/** However often the bell rings. */
+const BETWEEN_READS_MS = 100;
+
+export type Update = { kind: "deposit"; item: Deposit } | { kind: "withdrawal"; item: Withdrawal };
+
+function sleep(durationMs: number, ...signals: AbortSignal[]): Promise<void> {
+  return new Promise((resolve) => {
+    const wake = () => {
+      clearTimeout(timer);
+      signals.forEach((signal) => signal.removeEventListener("abort", wake));
+      resolve();
+    };
+    const timer = setTimeout(wake, signals.some((signal) => signal.aborted) ? 0 : durationMs);
+    signals.forEach((signal) => signal.addEventListener("abort", wake));
+  });
+}
+
+async function listen(url: () => string, ring: () => void, signal: AbortSignal): Promise<void> {
+  while (!signal.aborted) {
+    try {
+      const reader = (await fetch(url(), { signal })).body?.getReader();
+      const [parser, decoder] = [createParser({ onEvent: ring }), new TextDecoder()];
+      for (let read; reader && !(read = await reader.read()).done;) {
+        parser.feed(decoder.decode(read.value, { stream: true }));
+      }
+    } catch {
+      // Reading goes on without the bell.
+    }
+    await sleep(RECONNECT_MS, signal);
+  }
+}
+
+/** The newest `limit` crossings of each kind as they are now, and then each that changes. */
+export async function* updates(
+  bridge: Bridge,
+  { account, limit }: { account: Hex; limit: number },
+  signal: AbortSignal,
+): AsyncGenerator<Update> {
+  const ended = new AbortController();
+  let [bell, shown] = [new AbortController(), new Set<string>()];
+  const url = () => `${bridge.quay.nodes.urls[0]}/v1/bridge/accounts/${account}/updates`;
+  void listen(
+    () => `${url()}?limit=${limit}`,
+    () => bell.abort(),
+    ended.signal,
+  );
+  try {
+    while (!signal.aborted) {
+      bell = new AbortController();
+      const now = await read(bridge, account, limit);
+      yield* now?.filter((update) => !shown.has(JSON.stringify(update))) ?? [];
+      if (now) shown = new Set(now.map((update) => JSON.stringify(update)));
+      await sleep(BETWEEN_READS_MS, signal);
+      await sleep(UNPROMPTED_MS, bell.signal, signal);
+    }
+  } finally {
+    ended.abort();
+  }
+}
+
+/** Oldest first, or null while Quay is down. */
+async function read(bridge: Bridge, account: Hex, limit: number): Promise<Update[] | null> {
+  try {
+    const deposits = (await bridge.deposits(account, { limit })).items.reverse();
+    const withdrawals = (await bridge.withdrawals(account, { limit })).items.reverse();
+    return [
+      ...deposits.map((item) => ({ kind: "deposit" as const, item })),
+      ...withdrawals.map((item) => ({ kind: "withdrawal" as const, item })),
+    ];
+  } catch (error) {
+    if (error instanceof UnreachableError) return null;
+    throw error;
+  }
+}

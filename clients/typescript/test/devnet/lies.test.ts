@@ -1,0 +1,85 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Bridge, parseCoins, ProofError, UnreachableError, type Wallet } from "../../src/index.ts";
+import { depositor, published, stranger } from "../devnet.ts";
+import { type Answer, type Call, forward, serve } from "../liar.ts";
+
+const honest = published.quay_urls[0]!;
+const { wallet: victim } = await depositor(parseCoins("1"));
+const withdrawing = { address: victim.keys.address, amount: 50_000, feeMax: 100_000 };
+for (let count = 0; count < 3; count++) await victim.withdraw(withdrawing);
+
+const through = (urls: string[], timeoutMs = 60_000) =>
+  new Bridge({ ...published, quay_urls: urls }, { timeoutMs });
+const balance = (wallet: Wallet) => wallet.balance();
+const deposits = (wallet: Wallet) => wallet.deposits();
+const withdrawals = (wallet: Wallet) => wallet.withdrawals();
+const send = (wallet: Wallet) => wallet.send(wallet.keys.account, 1);
+const votes = (json: any) => json.head.certificate.signatures;
+const ZEROS = "0".repeat(64);
+
+const lies: [string, (wallet: Wallet) => Promise<unknown>, (json: any) => unknown][] = [
+  ["a larger balance", balance, (json) => (json.values[0].value = "ffffffff7f00")],
+  ["no account at all", balance, (json) => (json.values[0].value = null)],
+  ["a root of its own", balance, (json) => (json.head.header.state_root = ZEROS)],
+  ["a later height", balance, (json) => (json.head.header.height += 1_000_000)],
+  ["too few votes", balance, (json) => votes(json).splice(2)],
+  ["one vote many times", balance, (json) => votes(json).fill(votes(json)[0])],
+  ["a vote under another's name", balance, (json) => (votes(json)[0][1] = votes(json)[1][1])],
+  ["nonsense", balance, (json) => (json.head = 7)],
+  ["a larger mint", deposits, (json) => (json.items[0].minted += 1)],
+  ["one deposit twice", deposits, (json) => json.items.push(json.items[0])],
+  ["another address", withdrawals, (json) => (json.items[0].address = stranger().address)],
+  ["a withdrawal that came back", withdrawals, (json) => (json.items[0].state = "reclaimed")],
+  ["the newest withdrawal left out", withdrawals, (json) => json.items.shift()],
+  ["a middle withdrawal left out", withdrawals, (json) => json.items.splice(1, 1)],
+  ["the oldest withdrawal left out", withdrawals, (json) => json.items.pop()],
+  ["another outcome", send, (json) => (json.encoded_outcome = "01000000")],
+];
+
+for (const [lie, ask, tell] of lies) {
+  test(`a node that gives ${lie} is caught, and an honest one is asked`, async (context) => {
+    let isLying = false;
+    const liar = await serve(context, async (call) => {
+      const answer = await forward(honest, call);
+      if (isLying && answer.status === 200) tell(answer.json);
+      return answer;
+    });
+    await ask(through([liar]).wallet(victim.keys));
+    isLying = true;
+    await assert.rejects(ask(through([liar]).wallet(victim.keys)), ProofError);
+    await ask(through([liar, `${liar}/.`, honest]).wallet(victim.keys));
+  });
+}
+
+test("a read never goes back, even for a later run of the program", async (context) => {
+  let old: Answer | undefined;
+  const replay = async (call: Call) =>
+    call.url.pathname === "/v1/rows"
+      ? (old ??= await forward(honest, call))
+      : forward(honest, call);
+  const bridge = through([await serve(context, replay)]);
+  await bridge.wallet(victim.keys).balance();
+  await send(bridge.wallet(victim.keys));
+  const again = new Bridge(bridge.parameters(), { storage: bridge.storage });
+  await assert.rejects(again.wallet(victim.keys).balance(), /before \d+/);
+});
+
+test("a node that denies a withdrawal is not believed", async (context) => {
+  const { id } = (await victim.withdrawals()).items[0]!;
+  const denier = await serve(context, async (call) =>
+    call.url.pathname.includes("withdrawals") ? { status: 404, json: {} } : forward(honest, call),
+  );
+  await assert.rejects(through([denier], 2_000).withdrawal(id), UnreachableError);
+});
+
+test("a request whose answer is lost is kept, and resuming pays it once", async (context) => {
+  const swallower = await serve(context, (call) => forward(honest, call).then(() => null));
+  const [cut, shop] = [through([swallower], 2_000), stranger().account];
+  await assert.rejects(cut.wallet(victim.keys).send(shop, 7), UnreachableError);
+
+  const bridge = new Bridge(published, { storage: cut.storage });
+  const wallet = bridge.wallet(victim.keys);
+  assert.equal((await wallet.resume()).length, 1);
+  assert.deepEqual([await bridge.balance(shop), wallet.pending], [7, []]);
+});

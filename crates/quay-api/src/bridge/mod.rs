@@ -1,0 +1,53 @@
+//! The bridge's rows, put in a user's terms. Nothing here runs unless somebody asks, so a node
+//! that nobody asks pays nothing for it.
+
+mod deposits;
+mod index;
+mod withdrawals;
+
+use std::sync::Arc;
+
+pub use deposits::{DepositState, DepositView};
+pub(crate) use index::DepositIndex;
+use quay_client::wire::Code;
+use replica::{Head, Replica};
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
+pub(crate) use withdrawals::withdrawals_of;
+pub use withdrawals::{WithdrawalState, WithdrawalView};
+
+use crate::error::ApiError;
+
+/// The network whose addresses Keelchain uses.
+pub(crate) const ADDRESSES: bitcoin::Network = bitcoin::Network::Regtest;
+/// Each stream makes two pages twice a second, so their number bounds that work.
+pub(crate) const STREAMS_MAX: usize = 256;
+
+/// Where pages of history are made, one at a time. Readers can keep one core busy and no more,
+/// and they never queue ahead of the followers that a node feeds.
+pub(crate) struct Desk {
+    index: Arc<Mutex<DepositIndex>>,
+    streams: Arc<Semaphore>,
+}
+
+impl Desk {
+    pub(crate) fn new() -> Self {
+        Self { index: Arc::default(), streams: Arc::new(Semaphore::new(STREAMS_MAX)) }
+    }
+
+    /// Runs `job` on the newest block.
+    pub(crate) async fn work<T: Send + 'static>(
+        &self,
+        replica: &Replica,
+        job: impl FnOnce(&Head, &mut DepositIndex) -> T + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let mut index = self.index.clone().lock_owned().await;
+        let head = replica.head();
+        let done = tokio::task::spawn_blocking(move || job(&head, &mut index));
+        done.await.map_err(|error| ApiError::new(Code::Internal, error))
+    }
+
+    pub(crate) fn open_stream(&self) -> Result<OwnedSemaphorePermit, ApiError> {
+        let place = self.streams.clone().try_acquire_owned();
+        place.map_err(|_| ApiError::new(Code::Busy, "the node has too many streams open"))
+    }
+}

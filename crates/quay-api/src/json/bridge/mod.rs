@@ -1,0 +1,37 @@
+//! The bridge's routes.
+
+mod crossings;
+mod terms;
+mod updates;
+
+use std::sync::Arc;
+
+use ledger::Height;
+use quay_client::wire::Code;
+use replica::Head;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use crate::error::ApiError;
+use crate::service::Service;
+
+pub(super) fn routes() -> OpenApiRouter<Arc<Service>> {
+    OpenApiRouter::new()
+        .routes(routes!(terms::parameters))
+        .routes(routes!(terms::limits))
+        .routes(routes!(terms::address))
+        .routes(routes!(terms::deposit_quote))
+        .routes(routes!(terms::withdrawal_quote))
+        .routes(routes!(crossings::deposit))
+        .routes(routes!(crossings::withdrawal))
+        .routes(routes!(crossings::deposits))
+        .routes(routes!(crossings::withdrawals))
+        .routes(routes!(updates::updates))
+}
+
+/// The newest block, which is no lower than `min_height` and has a bridge.
+async fn head_from(service: &Service, min_height: Height) -> Result<Head, ApiError> {
+    service.reach(min_height).await?;
+    let head = Some(service.replica.head()).filter(|head| head.state().has_bridge());
+    head.ok_or_else(|| ApiError::new(Code::NotFound, "this Quay has no bridge"))
+}

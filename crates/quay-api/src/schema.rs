@@ -1,0 +1,88 @@
+//! What the OpenAPI document says of types whose own crates know no OpenAPI. A fuzzer that reads
+//! the document keeps the two in step.
+#![allow(dead_code, reason = "these types are described and never made")]
+
+use utoipa::ToSchema;
+
+/// 32 bytes, in hexadecimal.
+#[derive(ToSchema)]
+#[schema(pattern = "^[0-9a-fA-F]{64}$")]
+pub(crate) struct Hex32(String);
+
+/// 64 bytes, in hexadecimal.
+#[derive(ToSchema)]
+#[schema(pattern = "^[0-9a-fA-F]{128}$")]
+pub(crate) struct Hex64(String);
+
+/// Bytes, in hexadecimal.
+#[derive(ToSchema)]
+#[schema(pattern = "^([0-9a-fA-F]{2})*$")]
+pub(crate) struct Hex(String);
+
+/// A transaction's id, a colon, and the number of one of its outputs.
+#[derive(ToSchema)]
+#[schema(as = OutPoint, pattern = "^[0-9a-fA-F]{64}:(0|[1-9][0-9]{0,8})$")]
+pub(crate) struct OutPointText(String);
+
+/// Why the node gave no answer.
+#[derive(ToSchema)]
+pub(crate) struct Problem {
+    #[schema(inline)]
+    code: Code,
+    /// The reason, for people.
+    message: String,
+}
+
+#[derive(ToSchema)]
+#[schema(rename_all = "snake_case")]
+enum Code {
+    Malformed,
+    TooLarge,
+    Rejected,
+    NotFound,
+    Pruned,
+    Behind,
+    Busy,
+    Internal,
+}
+
+/// What a user can ask for. Operators and sequencers have more, for their duties.
+#[derive(ToSchema)]
+#[schema(rename_all = "snake_case")]
+pub(crate) enum Action {
+    /// Pays another account.
+    Transfer {
+        to: Hex32,
+        amount: u64,
+    },
+    Bridge(BridgeAction),
+}
+
+#[derive(ToSchema)]
+#[schema(rename_all = "snake_case")]
+pub(crate) enum BridgeAction {
+    /// Free: makes Quay look out for the signer's deposit address.
+    OpenAddress { roster: u32, refund_key: Hex32 },
+    /// Pays `amount` to `script` on Keelchain, for at most `fee_max` on top.
+    Withdraw { script: Hex, amount: u64, fee_max: u64 },
+    /// Free: takes the timeout path.
+    Reclaim { withdrawal: u64, form: ReclaimForm },
+}
+
+/// Back in the account, or paid on Keelchain out of the vault.
+#[derive(ToSchema)]
+#[schema(rename_all = "snake_case")]
+pub(crate) enum ReclaimForm {
+    OnQuay,
+    FromVault,
+}
+
+/// What came of a request. Either way its fee is paid and its nonce spent.
+#[derive(ToSchema)]
+#[schema(rename_all = "snake_case")]
+pub(crate) enum Outcome {
+    /// It took effect. For a withdrawal, `number` is the id of its first part.
+    Accepted { number: Option<u64> },
+    /// It changed nothing, for this reason.
+    Refused(serde_json::Value),
+}
