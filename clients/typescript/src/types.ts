@@ -15,6 +15,7 @@ export interface Params {
   burial_blocks: number;
   refund_blocks: number;
   reclaim_blocks: number;
+  escape_blocks: number;
   lot_max: number;
   veto_operators: number;
 }
@@ -29,7 +30,7 @@ export interface Roster {
 /** The network file: what identifies a bridge, and where to reach it. */
 export interface Public {
   network: Network;
-  settings: { params: Params; deposit_min: number };
+  settings: { params: Params; deposit_min: number; withdrawal_min: number };
   /** The founders. */
   roster: Roster;
   /** Sequencers, operators or relays. None of them is trusted. */
