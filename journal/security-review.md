@@ -51,7 +51,7 @@ mined, so they can share: seeds are now allotted to a plan's first deposit, and 
 
 And when a lot was taken, the other 39 operators' seeds for it stayed locked in their trees. That is at least 0.1% of
 every lot from each operator, against a withdrawal fee of 0.01% for one of them, so even honest traffic would have drained
-their float. Quay's own seeds, which can't be topped up, ran out the same way. Unused seeds now return to stock, so
+their float. Quay's own seeds, which could not then be topped up, ran out the same way. Unused seeds now return to stock, so
 a claimant needs about one for each lot in the vault.
 
 ### 4. Looking up new addresses
@@ -73,21 +73,72 @@ can wait for the next facts.
 A pool pays the highest rate that any of its deposits needs. If one deposit couldn't pay its share, nothing was planned,
 and the same pool formed again in the next block. That deposit is now left for another pool.
 
+## Fixed later
+
+The review left nine findings open. These have since been fixed or narrowed. Each has a test that fails without its fix.
+
+| # | severity | finding | test |
+| --- | --- | --- | --- |
+| 7 | **high** | A burst of deposits made lots that the honest operator couldn't claim | the ledger's `bursts::*`, the operator's `seeds::*` |
+| 8 | medium | Free reclaims could drain a baton, and block reclaims in its lane | `batons::*` |
+| 9 | medium | Small lots weren't worth claiming | `an_operator_that_is_short_of_coins_claims_small_lots_...` |
+| 10 | medium | Dust deposits grew the state | `a_flood_of_dust_...` |
+| 11 | low | Quay's seeds couldn't be topped up | `anyone_can_give_quay_seeds_...`, `operators_take_turns_...` |
+| 13 | low | A cheat could add a tree's row for each lot | `a_tree_of_one_seed_is_refused` |
+| 15 | low | A deposit that needed more seeds than anyone had was never swept | `a_deposit_that_needs_more_seeds_...` |
+
+The simulation's cheats now make attacks 7 and 8, in two staged tests and in a sixth of its seeds.
+
+### 7 and 15. Bursts
+
+Quay now tells operators 18 blocks ahead how many seeds to hold, waiting deposits included, and makes no lot beyond that
+until all have a seed. [Notice of seeds](seed-notices.md) has the options and the numbers.
+
+### 8. Drained batons
+
+A Void's fee comes out of its baton. With a miner paid to hold each Void back until its fee had doubled six times, a test's
+baton of 0.004 coin couldn't pay for its sixth, and that withdrawal was stuck.
+
+| option | why, or why not |
+| --- | --- |
+| Charge the user who reclaims | The charge is on Quay and the baton is on Keelchain, so it fills nothing. |
+| Let anyone add a coin to a Void | A user with no Keelchain coins would depend on charity, and the timeout path promises otherwise. |
+| Let anyone pay in a new baton | It must be buried first, which takes 7 of a returning operator's 12 blocks. |
+| **Put no withdrawal behind a baton that is under half full** | A withdrawal that is still queued is reclaimed with no Void, so there is nothing left to block. |
+
+Such a lane gets an empty batch. Operators race to pay it like any other, and its Payout fills the baton, so a lane is back
+one block after an operator is. If the buried baton is under a sixteenth, the lane also waits for that Payout to be buried: a reorg could
+otherwise leave a batch behind an empty baton.
+
+### 9. Small lots
+
+An operator that is short of coins, and finds no lot that is worth its usual 10,000 times the fees, now takes one that is worth 100 times.
+So coins in lots of 0.015 or more, at the normal rate, still repay operators, at a cost of 1% at most.
+
+### 10. Dust
+
+A payment that can't be swept needs no row, since its Refund needs nothing from Quay. The row only tells its owner why nothing happens. Quay now
+keeps the newest 4,096. The test's 12,000 payments used to leave 12,000 rows in each of three tables.
+
+### 11. Quay's seeds
+
+A payment of just the right value to Quay's seed script becomes a tree once it is buried. An operator's tree is taken on its word, but this one
+can't be: an imaginary one would hold a lot in an Escape that never comes. Operators take turns to pay when Quay is short. That opened a new attack,
+since a lot of 0.001 coin would cost them a seed of 0.006. So they stop once Quay has had 8 seeds for each 500 coins in the vault, and 384 more.
+
 ## Open
 
-Only the first has a test. The others come from reading, and their figures are derived.
+What is left, and why. The figures are derived.
 
-| # | severity | finding |
-| --- | --- | --- |
-| 7 | **high** | **A burst of deposits makes lots that the honest operator can't claim.** Quay doesn't wait for an operator that is short of seeds. An operator keeps as few as 8 of a size, and a new tree takes 7 blocks. Cheats who register imaginary trees and then deposit more lots than that get lots that only they can take; the honest operator vetoes the Escape. If they withdraw the same coins and then sit still, that much of the vault is frozen, and the honest operator can be left with credit on Quay and no lot to claim. They gain nothing, and it costs them fees and the use of the coins for a few hours. See `a_burst_larger_than_an_operators_stock_...`. The cure is to hold a deposit for about 12 blocks while a signer is short, and have operators restock for the queue; its price is that any cheat could delay every deposit by as long. Until then an operator's defence is a large stock. |
-| 8 | medium | **Batons can be drained while no operator pays.** A reclaim is free, and its Void is paid by the baton: 0.05 coin, refilled only by Payouts. That is about 1,200 Voids a lane at the normal rate, or about 20 if a miner is paid to hold each back until its fee has doubled six times. A batch in a drained lane can't be reclaimed until an operator returns and pays it. Nobody can top a baton up. |
-| 9 | medium | **Small lots aren't worth claiming.** An operator skips lots under 1.5 coins at the normal rate. Depositing small sums one to a Sweep and withdrawing the total turns large lots into such ones, at the cost of the deposits' fees. Nothing gathers lots together again. |
-| 10 | medium | **Dust deposits grow the state.** A payment too small to sweep still has a row and a watch for `history_blocks`, and every watch is looked at for every Keelchain block. The bound is 16,384 a block, or 28 million in all, for the price of filling those blocks. |
-| 11 | low | Quay's seeds can't be topped up. Once the vault has more lots than it has seeds, new lots have no Escape. |
-| 12 | low | An operator can reserve a lot and cancel by spending its receipts. A later Claim on that lot costs it the stake but not the bond. The Challenge still kills it. |
-| 13 | low | Some rows are never removed: seed trees, of which a cheat can add one for each lot that is made, and the stored plans of a deposit that a reorg took or that nobody refunds. |
-| 14 | low | A flood of free addresses can push an unpaid one off the list, or delay the look-up of one that was opened late. Opening it again finds the payment, and the deposit stays refundable. |
-| 15 | low | A deposit that needs more seeds than any signer has is never swept, since operators restock for planned lots and not for the queue. It stays refundable. |
+| # | severity | what is still possible | what bounds it, and why it stays |
+| --- | --- | --- | --- |
+| 7 | medium | An honest operator that can't meet a notice, for want of coins or time, is left out of lots. A burst can delay other deposits by 18 blocks. | [The exact conditions](seed-notices.md#what-remains-possible). Quay can't wait for ever for an operator that may be a cheat. |
+| 8 | low | While no operator pays, lanes can be closed one by one. A closed harbour lane pays nobody out of the vault. Whoever refills a baton isn't repaid. | Every withdrawal can still be reclaimed on Quay. A refill costs 0.05 coin at most. A half-full baton pays for one Void at 700 times the normal rate, and past that its Void must wait for fees to fall. |
+| 9 | low | Lots under 0.015 coin repay nobody until they are gathered, and one signer can refuse that. | Each takes a pool of its own, and holds under 0.015 coin. |
+| 11 | low | Cheats who fill the vault with small lots can use up Quay's seeds, and new lots then have no Escape. | An Escape matters only once every operator has gone, and the user then has the coins on Quay. Anyone may give more seeds. |
+| 12 | low | An operator can reserve a lot and cancel by spending its receipts. A later Claim on that lot costs it the stake but not the bond. | The Challenge still kills it, and the stake pays for that. It takes a lot's worth of real credit, once a lot. An honest operator's cancelled Claim is signed too, and anyone who kept it could send it, so the cure would let a stranger take an honest bond. |
+| 13 | low | Trees' rows are kept for good. So are the stored plans of a deposit that a reorg took, or that nobody refunds. | A tree now has 12 seeds or more, so 39 cheats add about 3 rows of 50 bytes for each lot. Watchers copy trees by number, and removing one would cost more than that. A stored plan's Sweep may be signed, and if Quay forgot it and it was mined, its deposits would be lost. Each such deposit takes a reorg, or gives up 0.001 coin or more. |
+| 14 | low | A flood of free addresses can push an unpaid one off the list, or delay the look-up of one that was paid before it was opened. | It takes 500,000 requests, or 2,048 in every Quay block. Opening the address again finds the payment, and the deposit stays refundable. Only a fee would stop it, and a new user has nothing to pay one with. |
 
 ## Attacks that failed
 

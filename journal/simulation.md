@@ -48,10 +48,11 @@ stakes and other late Payouts, near 100 times normal, and one Payout paid over 0
 failed on the same scenario with other luck: a cheat had pushed that rate to 1,600 times normal, and the Payout paid 0.25 coin. Now the ladder
 stops at 320 times normal, its height under tenfold fees. Above that a Payout only outbids the middle of the next block.
 
-**Seed 11963 is open.** A deposit went unswept because the one honest operator had fronted all its coins and couldn't buy
+**Seed 11963: no coins left for seeds.** A deposit went unswept because the one honest operator had fronted all its coins and couldn't buy
 seeds, so no lot had a claimant. The promises allow that, since the deposit is refunded, and the check was made to pause in that
 state. The independent check found the exception wider than its reason, so it was taken out again. Seeds 0 to 9,999 pass without
-it. So does 11963, but only because later changes moved its dice: an operator still keeps no coins back for seeds.
+it. So does 11963, but only because later changes moved its dice. So the cause has a scripted test,
+`an_operator_that_fronts_all_it_can_still_buys_seeds`: an operator now leaves a batch to others rather than front the price of its next small trees.
 
 A seed stops reproducing when a change shifts its dice: with its repair undone, 11987 no longer fails. So each kept seed runs under
 16 variations, and that bug also has a scripted test.
