@@ -242,7 +242,7 @@ impl State {
         let deposits = vec![SweptDeposit { roster, terms, coin, path: SweepPath::Covenant }];
         let most = settings.deposit_max();
         let lots = split(value.clamp(settings.deposit_min, most), self.params().lot_max).collect();
-        let alone = Sweep { plan: 0, roster, deposits, harbours: Vec::new(), lots };
+        let alone = Sweep { plan: 0, roster, deposits, harbours: Vec::new(), lots, rolled: None };
         let vbytes = self.sweep_vbytes(&alone).ok_or(super::BridgeRefusal::Unbuildable)?;
         let fee =
             fee_at(scale(self.keelchain().fee_rate, FIRST_FEE_PERCENT), vbytes) + ANCHOR_VALUE;
