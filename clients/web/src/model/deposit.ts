@@ -1,0 +1,102 @@
+// A deposit's timeline. Quay's word settles a mint; for all before that, Keelchain's is fresher,
+// and it is there when Quay isn't.
+
+import type { Deposit, Payment } from "@ferrybridge/client";
+import type { Clock, Crossing, Step } from "./crossing.ts";
+import { coins } from "./format.ts";
+
+interface Spend {
+  txid: string;
+  is_refund: boolean;
+  confirmations: number;
+}
+
+export function depositCrossings(rows: Deposit[], payments: Payment[], clock: Clock): Crossing[] {
+  const paid = new Map(payments.map((payment) => [payment.outpoint, payment]));
+  const known = new Set(rows.map((row) => row.outpoint));
+  // One that a reorg took and the mempool doesn't hold was replaced, and its successor is listed.
+  const live = rows.filter((row) => row.state !== "reorged" || paid.has(row.outpoint));
+  return [
+    ...live.map((row) => crossing(paid.get(row.outpoint) ?? paymentOf(row), row, clock)),
+    ...payments.filter((it) => !known.has(it.outpoint)).map((it) => crossing(it, null, clock)),
+  ];
+}
+
+function paymentOf(row: Deposit): Payment {
+  const { outpoint, value, mined_height, refund_height, txid, state } = row;
+  const is_refund = state === "refunding" || state === "refunded";
+  const spender = txid ? { txid, is_refund, confirmations: row.confirmations } : null;
+  const refundable = state === "refundable";
+  return { outpoint, value, mined_height, refund_height, refundable, spender };
+}
+
+function crossing(payment: Payment, row: Deposit | null, clock: Clock): Crossing {
+  const { outpoint, value, mined_height, refund_height, spender } = payment;
+  const facts: Crossing["facts"] = [["Payment", outpoint]];
+  if (spender) facts.push([spender.is_refund ? "Refund" : "Sweep", spender.txid]);
+  const height = mined_height ?? clock.height + 1;
+  const base = { id: outpoint, kind: "deposit" as const, value, height, facts, exit: null };
+  const carrier = spender
+    ? {
+        name: spender.is_refund ? "Refund" : "Sweep",
+        txid: spender.txid,
+        isMined: spender.confirmations > 0,
+      }
+    : { name: "Payment", txid: outpoint, isMined: mined_height !== null };
+  const common = { ...base, carrier };
+
+  if (row?.state === "minted") {
+    facts.push(["Minted", coins(row.minted ?? 0)], ["Fee", coins(value - (row.minted ?? 0))]);
+    return { ...common, status: "Minted", tone: "good", steps: minting(null, clock), done: 4 };
+  }
+  if (spender?.is_refund) {
+    const isBuried = row?.state === "refunded" || spender.confirmations >= clock.burialBlocks;
+    const steps = refunding(spender, clock);
+    return isBuried
+      ? { ...common, status: "Refunded", tone: "neutral", steps, done: 4 }
+      : { ...common, status: "Refunding", tone: "busy", steps, done: 3 };
+  }
+  const steps = minting(spender, clock);
+  if (mined_height === null && !spender?.confirmations) {
+    return { ...common, status: "Waiting for a block", tone: "busy", steps, done: 0 };
+  }
+  if (spender && spender.confirmations > 0) {
+    const done = spender.confirmations >= clock.burialBlocks ? 3 : 2;
+    return { ...common, status: "In the vault", tone: "busy", steps, done };
+  }
+  if (payment.refundable) {
+    const exit = { open: true as const };
+    const steps = refunding(null, clock);
+    return { ...common, status: "Refundable", tone: "attention", steps, done: 2, exit };
+  }
+  const exit = { open: false as const, inBlocks: Math.max(1, (refund_height ?? 0) - clock.height) };
+  if (row?.state === "unsweepable" || row?.state === "expiring") {
+    const detail =
+      row.state === "expiring"
+        ? "It is too near its timeout to be swept safely."
+        : "It is too small or too large to be swept.";
+    const steps = refunding(null, clock).with(1, { title: "Waiting for its timeout", detail });
+    return { ...common, status: "Not swept", tone: "attention", steps, done: 1, exit };
+  }
+  return { ...common, status: "Being signed", tone: "busy", steps, done: 1, exit };
+}
+
+const PAID: Step = { title: "Paid on Keelchain", detail: "Waiting for the next block." };
+
+function minting(sweep: Spend | null, { burialBlocks }: Clock): Step[] {
+  return [
+    PAID,
+    { title: "Swept into the vault", detail: "Operators first sign every way out of the vault." },
+    { title: "Buried", depth: [sweep?.confirmations ?? 0, burialBlocks] },
+    { title: "Minted on Quay", detail: "Waiting for Quay to see the last block." },
+  ];
+}
+
+function refunding(refund: Spend | null, { burialBlocks }: Clock): Step[] {
+  return [
+    PAID,
+    { title: "Timed out" },
+    { title: "Refund sent", detail: "It wasn't swept in time. Only your key can take it back." },
+    { title: "Back on Keelchain", depth: [refund?.confirmations ?? 0, burialBlocks] },
+  ];
+}

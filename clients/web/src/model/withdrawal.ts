@@ -1,0 +1,72 @@
+// A withdrawal's timeline. It goes by the withdrawal's number, whoever pays it and at what fee.
+
+import type { Withdrawal } from "@ferrybridge/client";
+import type { Clock, Crossing, Step } from "./crossing.ts";
+import { coins } from "./format.ts";
+
+const REQUESTED: Step = { title: "Confirmed on Quay" };
+
+export function withdrawalCrossing(row: Withdrawal, clock: Clock): Crossing {
+  const facts: Crossing["facts"] = [
+    ["To", row.address],
+    ["Fee", coins(row.fee)],
+  ];
+  if (row.txid) facts.push(["Payout", row.txid]);
+  const { confirmations } = row;
+  const common = {
+    id: String(row.id),
+    kind: "withdrawal" as const,
+    value: row.amount,
+    height: row.requested_height,
+    carrier: row.txid ? { name: "Payout", txid: row.txid, isMined: confirmations > 0 } : null,
+    exit: null,
+    facts,
+    steps: [
+      REQUESTED,
+      { title: "Put in a batch", detail: "A batch is cut with each Keelchain block." },
+      { title: "Paid on Keelchain", detail: "Any operator may pay it, from its own coins." },
+      { title: "Buried", depth: [confirmations, clock.burialBlocks] },
+    ] satisfies Step[],
+  };
+  switch (row.state) {
+    case "queued":
+    case "batched": {
+      const exit = { open: false, inBlocks: Math.max(1, row.reclaim_height - clock.height) };
+      const done = row.state === "queued" ? 1 : 2;
+      return { ...common, status: "Waiting for an operator", tone: "busy", done, exit };
+    }
+    case "mined":
+      return { ...common, status: "Paid, settling", tone: "busy", done: 3 };
+    case "paid":
+      return { ...common, status: "Paid", tone: "good", done: 4 };
+    case "reclaimable": {
+      const [steps, exit] = [reclaiming(row), { open: true as const }];
+      return { ...common, status: "Reclaimable", tone: "attention", steps, done: 2, exit };
+    }
+    case "reclaiming":
+      return { ...common, status: "Reclaiming", tone: "busy", steps: reclaiming(row), done: 3 };
+    case "reclaimed":
+      return { ...common, status: "Reclaimed", tone: "neutral", steps: reclaiming(row), done: 4 };
+  }
+}
+
+function reclaiming(row: Withdrawal): Step[] {
+  const isFromVault = row.reclaim_form === "from_vault" && row.state !== "reclaimed";
+  return [
+    REQUESTED,
+    { title: "Nobody paid in time" },
+    {
+      title: "Reclaim sent",
+      detail: "Your coins are safe in escrow. You need no operator for this.",
+    },
+    isFromVault
+      ? {
+          title: "Paid out of the vault",
+          detail: "If an operator returns, they come back on Quay.",
+        }
+      : {
+          title: "Back on Quay, with the fee",
+          detail: "Quay first makes sure that nobody can still pay it.",
+        },
+  ];
+}

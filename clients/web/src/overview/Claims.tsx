@@ -1,0 +1,85 @@
+import { coins, count, shorten, wait } from "../model/format.ts";
+import type { Claim, Overview } from "../model/server.ts";
+import { useSite } from "../site.ts";
+import { Badge, Card, type Tone } from "../ui/parts.tsx";
+
+interface Standing {
+  status: string;
+  tone: Tone;
+  story: string;
+  /** The height of the block that it is counting down to. */
+  due?: number;
+}
+
+export function Claims({ claims, height }: { claims: Overview["claims"]; height: number }) {
+  const { blockMs } = useSite();
+  const hidden = claims.open - claims.shown.length;
+  return (
+    <Card title="Claims">
+      {claims.shown.length === 0 && (
+        <p class="empty">
+          <strong>Nobody is claiming from the vault</strong>
+          An operator claims a lot once it has fronted as much. Anyone can kill a false claim.
+        </p>
+      )}
+      <ul class="claims">
+        {claims.shown.map((claim) => {
+          const { status, tone, story, due } = standing(claim, height, blockMs);
+          return (
+            <li key={claim.txid}>
+              <strong>
+                {claim.operator === null ? "Quay" : `Operator ${claim.operator}`} claims{" "}
+                {coins(claim.value)}
+              </strong>
+              <span aria-live="polite">
+                <Badge tone={tone}>{status}</Badge>
+              </span>
+              {due !== undefined && (
+                <progress
+                  value={height - claim.mined}
+                  max={due - claim.mined}
+                  aria-label="Countdown"
+                />
+              )}
+              <p class="hint">
+                Lot {claim.lot}, at block {claim.mined}. {story}
+              </p>
+            </li>
+          );
+        })}
+      </ul>
+      {hidden > 0 && <p class="hint">And {count(hidden, "newer claim")}.</p>}
+    </Card>
+  );
+}
+
+function standing(claim: Claim, height: number, blockMs: number | null): Standing {
+  const when = (due: number) => (due > height + 1 ? `in ${wait(due - height, blockMs)}` : "now");
+  switch (claim.state) {
+    case "unanswered": {
+      const due = claim.challenge_height;
+      const story = claim.is_approved
+        ? `Quay approved it. Unless its Release is mined, it can be challenged ${when(due)}.`
+        : `Quay never approved it. Anyone can challenge it ${when(due)}. Left alone, it could take the lot ${when(claim.take_height)}.`;
+      return claim.is_approved
+        ? { status: "Awaiting its Release", tone: "busy", story, due }
+        : { status: "False claim", tone: "bad", story, due };
+    }
+    case "released": {
+      const story = `It can take the lot ${when(claim.take_height)}.`;
+      return claim.is_approved
+        ? { status: "Released", tone: "busy", story, due: claim.take_height }
+        : { status: "Released without approval", tone: "bad", story, due: claim.take_height };
+    }
+    case "killed": {
+      const story = `Killed at block ${claim.height} by ${shorten(claim.by)}, whose fee was the claimant's own stake. The lot stays in the vault.`;
+      return { status: "Killed", tone: "good", story };
+    }
+    case "taken": {
+      const story = `Taken at block ${claim.height} by ${shorten(claim.by)}.`;
+      return claim.is_approved
+        ? { status: "Repaid", tone: "neutral", story }
+        : { status: "Stolen", tone: "bad", story };
+    }
+  }
+}

@@ -1,0 +1,46 @@
+// The bridge that this page belongs to, as every component sees it.
+
+import { Bridge, type Public } from "@ferrybridge/client";
+import { createContext } from "preact";
+import { useContext } from "preact/hooks";
+import { chosenNode } from "./model/saved.ts";
+import { ask, type Devnet } from "./model/server.ts";
+
+const REAL_BLOCK_MS = 600_000;
+/** A read that takes longer counts as an outage. A request goes on being sent again after it. */
+const PATIENCE_MS = 12_000;
+
+export interface Site {
+  bridge: Bridge;
+  parameters: Public;
+  /** Whether this server has a devnet's controls. */
+  hasControls: boolean;
+  /** Unknown on a devnet's plain relay. */
+  blockMs: number | null;
+  /** How often to ask for news that isn't pushed. */
+  pollMs: number;
+}
+
+export async function loadSite(): Promise<Site> {
+  const served = await ask<Public>("network.json");
+  if (!served) throw new Error("this server has no network file");
+  const keelchain_url = chosenNode() ?? new URL(served.keelchain_url, location.href).href;
+  const parameters = { ...served, quay_urls: [location.origin], keelchain_url };
+  const isDevnet = parameters.network.devnet;
+  const devnet = isDevnet ? await ask<Devnet>("devnet") : null;
+  return {
+    bridge: new Bridge(parameters, { storage: localStorage, timeoutMs: PATIENCE_MS }),
+    parameters,
+    hasControls: devnet !== null,
+    blockMs: isDevnet ? (devnet?.block_ms ?? null) : REAL_BLOCK_MS,
+    pollMs: isDevnet ? 500 : 5_000,
+  };
+}
+
+export const SiteContext = createContext<Site | null>(null);
+
+export function useSite(): Site {
+  const site = useContext(SiteContext);
+  if (!site) throw new Error("no component is drawn before the site has loaded");
+  return site;
+}

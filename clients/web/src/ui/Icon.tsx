@@ -1,0 +1,17 @@
+const PATHS = {
+  check: "M4 10.5l4 4 8-9",
+  down: "M10 3v13M5 11l5 5 5-5",
+  up: "M10 17V4M5 9l5-5 5 5",
+  copy: "M7 7h10v10H7zM13 4V3H3v10h1",
+  shield: "M10 2l6 2.5V10c0 4-3 6.5-6 8-3-1.5-6-4-6-8V4.5zM7.5 10l2 2 3-4",
+  alert: "M10 3l8 14H2zM10 8.5v3.5M10 14.5v.01",
+  chevron: "M6 8l4 4 4-4",
+};
+
+export function Icon({ name }: { name: keyof typeof PATHS }) {
+  return (
+    <svg class={`icon icon-${name}`} viewBox="0 0 20 20" aria-hidden="true">
+      <path d={PATHS[name]} />
+    </svg>
+  );
+}

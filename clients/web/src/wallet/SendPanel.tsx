@@ -1,0 +1,48 @@
+import { coins, shorten } from "../model/format.ts";
+import { useSite } from "../site.ts";
+import { Field, useInput } from "../ui/Form.tsx";
+import type { Account } from "./account.ts";
+import { checkAffordable, useAmount } from "./inputs.ts";
+import { type Proposal, Review } from "./Review.tsx";
+
+export function SendPanel({ account }: { account: Account }) {
+  const { fee } = useSite().parameters.network;
+  const amount = useAmount(1);
+  const recipient = useInput((text) => {
+    if (/^[0-9a-f]{64}$/i.test(text)) return text.toLowerCase();
+    throw new Error(
+      "a Quay account is 64 hexadecimal digits. To pay a Keelchain address, withdraw",
+    );
+  });
+  const propose = async (): Promise<Proposal | null> => {
+    const to = recipient.take();
+    const units = to === null ? null : amount.take();
+    if (to === null || units === null) return null;
+    checkAffordable(units + fee, account.quay.value?.balance, "Quay");
+    const carryOut = async () => {
+      await account.wallet.send(to, units);
+      return `Sent ${coins(units)} to ${shorten(to)}. The sequencers' certificate was checked.`;
+    };
+    const rows: Proposal["rows"] = [
+      ["To", <code>{to}</code>],
+      ["They get", coins(units)],
+      ["Fee", coins(fee)],
+      ["Wait", "about a second, and it can't be undone"],
+    ];
+    return { rows, carryOut };
+  };
+  const onDone = () => {
+    [amount, recipient].forEach((input) => input.setText(""));
+    account.refresh();
+  };
+  return (
+    <Review noun="payment" propose={propose} onDone={onDone}>
+      <Field
+        label="To Quay account"
+        input={recipient}
+        hint="Its owner finds it under their Quay balance."
+      />
+      <Field label="Amount to send" kind="coins" input={amount} />
+    </Review>
+  );
+}

@@ -1,0 +1,123 @@
+import { useRef, useState } from "preact/hooks";
+import { type Crossing, isFinished, setback, type Step } from "../model/crossing.ts";
+import { coins, wait } from "../model/format.ts";
+import { useSite } from "../site.ts";
+import { useTask } from "../ui/hooks.ts";
+import { Icon } from "../ui/Icon.tsx";
+import { Badge, Button, Facts, Notice, Outcome } from "../ui/parts.tsx";
+import type { Account } from "./account.ts";
+
+export function Timeline({ crossing, account }: { crossing: Crossing; account: Account }) {
+  const [wasUnderWay] = useState(!isFinished(crossing));
+  const seen = useRef({ crossing, note: null as string | null });
+  seen.current = { crossing, note: setback(seen.current.crossing, crossing) ?? seen.current.note };
+  const summary = useRef<HTMLElement>(null);
+  const name = crossing.kind === "deposit" ? "Deposit" : "Withdrawal";
+  return (
+    <li aria-label={`${name} of ${coins(crossing.value)}`}>
+      <details open={wasUnderWay}>
+        <summary ref={summary}>
+          <span class={`direction ${crossing.kind}`}>
+            <Icon name={crossing.kind === "deposit" ? "down" : "up"} />
+          </span>
+          <span class="what">
+            <strong>{coins(crossing.value)}</strong>
+            <span class="hint">{name}</span>
+          </span>
+          <span aria-live="polite">
+            <Badge tone={crossing.tone}>{crossing.status}</Badge>
+          </span>
+          <Icon name="chevron" />
+        </summary>
+        <div class="stack">
+          <ol class="steps">
+            {crossing.steps.map((step, index) => (
+              <StepItem key={index} step={step} place={index - crossing.done} />
+            ))}
+          </ol>
+          {seen.current.note && <Notice tone="neutral">{seen.current.note}</Notice>}
+          {crossing.exit && (
+            <Exit {...{ crossing, account }} onTaken={() => summary.current?.focus()} />
+          )}
+          <Facts
+            rows={crossing.facts.map(([name, text]) => [
+              name,
+              text.includes(" ") ? text : <code>{text}</code>,
+            ])}
+          />
+        </div>
+      </details>
+    </li>
+  );
+}
+
+/** `place` is negative for a step that is done, and zero for the one under way. */
+function StepItem({ step, place }: { step: Step; place: number }) {
+  const [depth, needed] = step.depth ?? [];
+  return (
+    <li class={place < 0 ? "done" : ""} aria-current={place === 0 ? "step" : undefined}>
+      <span class="marker">{place < 0 && <Icon name="check" />}</span>
+      <span>
+        {step.title}
+        <span class="visually-hidden">{place < 0 ? ": done" : ": not yet"}</span>
+      </span>
+      {place === 0 && (
+        <span class="hint">
+          {step.depth && <progress value={depth} max={needed} aria-label="Depth" />}
+          {step.depth ? `${depth} of ${needed} blocks deep` : step.detail}
+        </span>
+      )}
+    </li>
+  );
+}
+
+function Exit(props: { crossing: Crossing; account: Account; onTaken: () => void }) {
+  const { crossing, account } = props;
+  const { blockMs, parameters } = useSite();
+  const task = useTask();
+  const isDeposit = crossing.kind === "deposit";
+  if (crossing.exit?.open === false) {
+    const verbs = isDeposit ? "minted, you can refund" : "paid, you can reclaim";
+    return (
+      <p class="hint">
+        If it isn't {verbs} it in {wait(crossing.exit.inBlocks, blockMs)}.
+      </p>
+    );
+  }
+  const take = (work: () => Promise<unknown>) => () =>
+    task.run(async () => {
+      await work();
+      props.onTaken();
+      account.refresh();
+    });
+  const refund = async () => {
+    const own = (await account.wallet.refund()).find((it) => it.outpoint === crossing.id);
+    if (!own)
+      throw new Error("Keelchain doesn't let it be refunded just now. Try after the next block");
+    if ("error" in own) throw new Error(own.error);
+  };
+  const reclaim = (form: "on_quay" | "from_vault") =>
+    take(() => account.wallet.reclaim(Number(crossing.id), form));
+  const { escape_blocks, veto_operators } = parameters.settings.params;
+  const mayEscape = !isDeposit && veto_operators === 0;
+  return (
+    <>
+      <div class="row">
+        <Button
+          isPrimary
+          isBusy={task.isBusy}
+          onClick={isDeposit ? take(refund) : reclaim("on_quay")}
+        >
+          {isDeposit ? "Refund to my Keelchain address" : "Reclaim on Quay"}
+        </Button>
+        {mayEscape && (
+          <Button isOff={task.isBusy} onClick={reclaim("from_vault")}>
+            Pay it from the vault
+          </Button>
+        )}
+      </div>
+      {mayEscape && <p class="hint">The vault pays only after {wait(escape_blocks, blockMs)}.</p>}
+      <Outcome task={task} />
+    </>
+  );
+}

@@ -1,0 +1,39 @@
+import { explain, isLie } from "../model/errors.ts";
+import { Notice } from "../ui/parts.tsx";
+import type { Account } from "./account.ts";
+
+/** What is wrong with the ways to the two ledgers, and what still works. */
+export function Troubles({
+  account: { quay, keelchain, address, isQuayDown },
+}: {
+  account: Account;
+}) {
+  const lie = [quay.error, address.error].find(isLie);
+  if (lie) {
+    return (
+      <Notice tone="bad" title="This node is lying.">
+        {explain(lie)}
+      </Notice>
+    );
+  }
+  if (isQuayDown && keelchain.error) {
+    return (
+      <Notice tone="attention" title="Neither ledger can be reached.">
+        You may be offline. What you see may be out of date, and this page keeps trying.
+      </Notice>
+    );
+  }
+  if (isQuayDown) {
+    return (
+      <Notice tone="attention" title="Quay is down, or this node is cut off from it.">
+        Sending, withdrawing and minting wait for it. Refunds need only Keelchain, and still work.
+      </Notice>
+    );
+  }
+  return keelchain.error ? (
+    <Notice tone="attention" title="Keelchain can't be reached.">
+      Sending and withdrawing still work. For a deposit or a refund, choose another node under
+      Settings.
+    </Notice>
+  ) : null;
+}

@@ -1,0 +1,141 @@
+import { Keys, newMnemonic } from "@ferrybridge/client";
+import type { ComponentChildren } from "preact";
+import { useState } from "preact/hooks";
+import { Field, Form, useInput } from "../ui/Form.tsx";
+import { useFocus } from "../ui/hooks.ts";
+import { Icon } from "../ui/Icon.tsx";
+import { Button } from "../ui/parts.tsx";
+
+type OnOpen = (words: string, isForGood: boolean) => void;
+
+export function Welcome({ onOpen }: { onOpen: OnOpen }) {
+  const [stage, setStage] = useState<"first" | "back" | "create" | "restore">("first");
+  const onBack = () => setStage("back");
+  const heading = useFocus<HTMLHeadingElement>(stage === "back");
+  if (stage === "create") return <Create onOpen={onOpen} onBack={onBack} />;
+  if (stage === "restore") return <Restore onOpen={onOpen} onBack={onBack} />;
+  return (
+    <div class="welcome">
+      <h1 tabIndex={-1} ref={heading}>
+        Carry your coins from Keelchain to Quay, and back
+      </h1>
+      <p class="lead">
+        On Quay they are spent in under a second. The vault that holds them meanwhile opens only in
+        ways that were signed before they went in.
+      </p>
+      <div class="row">
+        <Button isPrimary onClick={() => setStage("create")}>
+          Create a wallet
+        </Button>
+        <Button onClick={() => setStage("restore")}>Restore from twelve words</Button>
+      </div>
+      <ul class="promises">
+        <Point title="Your keys stay here">
+          They are made in this browser and never sent. The same words work in the command line.
+        </Point>
+        <Point title="Quay's answers are checked">
+          This page works out your address itself, and checks the proof of every balance.
+        </Point>
+        <Point title="There is always a way back">
+          A deposit that isn't minted is refunded. A withdrawal that isn't paid is reclaimed.
+        </Point>
+      </ul>
+    </div>
+  );
+}
+
+function Point({ title, children }: { title: string; children: ComponentChildren }) {
+  return (
+    <li>
+      <Icon name="shield" />
+      <h2>{title}</h2>
+      <p>{children}</p>
+    </li>
+  );
+}
+
+function Create({ onOpen, onBack }: { onOpen: OnOpen; onBack: () => void }) {
+  const [words] = useState(newMnemonic);
+  const take = () => words;
+  return (
+    <Opening
+      title="Write down these twelve words"
+      action="I have written them down"
+      {...{ take, onOpen, onBack }}
+    >
+      <p>They are the only way back to your coins, and whoever has them can spend them.</p>
+      <Words words={words} />
+    </Opening>
+  );
+}
+
+function Restore({ onOpen, onBack }: { onOpen: OnOpen; onBack: () => void }) {
+  const input = useInput((text) => {
+    const words = text.toLowerCase().split(/\s+/).join(" ");
+    try {
+      Keys.fromMnemonic(words);
+    } catch {
+      throw new Error("those are not a wallet's words. Check the spelling and order of each");
+    }
+    return words;
+  });
+  return (
+    <Opening title="Restore a wallet" action="Restore" take={input.take} {...{ onOpen, onBack }}>
+      <p>This brings back both balances, your recent crossings, and any refund that is due.</p>
+      <Field
+        label="Twelve words"
+        kind="words"
+        input={input}
+        hint="In order, with spaces between."
+      />
+    </Opening>
+  );
+}
+
+interface OpeningProps {
+  title: string;
+  action: string;
+  take: () => string | null;
+  onOpen: OnOpen;
+  onBack: () => void;
+  children: ComponentChildren;
+}
+
+function Opening({ title, action, take, onOpen, onBack, children }: OpeningProps) {
+  const [isForGood, setForGood] = useState(true);
+  const submit = () => {
+    const words = take();
+    if (words !== null) onOpen(words, isForGood);
+  };
+  return (
+    <div class="card narrow">
+      <Form onSubmit={submit}>
+        <h1 tabIndex={-1} ref={useFocus()}>
+          {title}
+        </h1>
+        {children}
+        <label class="tick">
+          <input type="checkbox" checked={isForGood} onChange={() => setForGood(!isForGood)} />
+          <span>
+            Keep the wallet after this tab closes
+            <span class="hint">The words are stored unencrypted. Don't on a shared computer.</span>
+          </span>
+        </label>
+        <div class="row">
+          <Button isPrimary>{action}</Button>
+          <Button onClick={onBack}>Back</Button>
+        </div>
+      </Form>
+    </div>
+  );
+}
+
+export function Words({ words }: { words: string }) {
+  return (
+    <ol class="word-list" aria-label="Twelve words" translate={false}>
+      {words.split(" ").map((word, index) => (
+        <li key={index}>{word}</li>
+      ))}
+    </ol>
+  );
+}

@@ -1,0 +1,62 @@
+import { scriptOf } from "@ferrybridge/client";
+import { coins, wait } from "../model/format.ts";
+import { useSite } from "../site.ts";
+import { Field, useInput } from "../ui/Form.tsx";
+import type { Account } from "./account.ts";
+import { checkAffordable, useAmount } from "./inputs.ts";
+import { type Proposal, Review } from "./Review.tsx";
+
+export function WithdrawPanel({ account }: { account: Account }) {
+  const { bridge, parameters, blockMs } = useSite();
+  const amount = useAmount(parameters.settings.withdrawal_min);
+  const recipient = useInput((text) => {
+    try {
+      if (text) scriptOf(text);
+    } catch {
+      throw new Error("that is not a Keelchain address. Check it for a wrong character");
+    }
+    return text || account.keys.address;
+  });
+  const propose = async (): Promise<Proposal | null> => {
+    const units = amount.take();
+    const address = units === null ? null : recipient.take();
+    if (units === null || address === null) return null;
+    const quote = await bridge.quoteWithdrawal(units, address);
+    checkAffordable(quote.total, account.quay.value?.balance, "Quay");
+    // The same room for a rise in fees as the command line leaves.
+    const feeMax = quote.fee + Math.floor(quote.fee / 4);
+    const carryOut = async () => {
+      await account.wallet.withdraw({ address, amount: units, feeMax });
+      return `Quay has confirmed your withdrawal of ${coins(units)}.`;
+    };
+    const rows: Proposal["rows"] = [
+      ["To", <code>{address}</code>],
+      ["It gets", coins(units) + (quote.parts > 1 ? `, in ${quote.parts} parts` : "")],
+      ["Fee", coins(quote.fee + quote.request_fee)],
+      ["Fee at most, if rates rise", coins(feeMax + quote.request_fee)],
+      ["Expected wait", wait(quote.expected_blocks, blockMs)],
+      ["Promised within", wait(quote.promised_blocks, blockMs)],
+      ["Else reclaimable after", wait(quote.reclaim_blocks, blockMs)],
+    ];
+    return { rows, carryOut };
+  };
+  const onDone = () => {
+    amount.setText("");
+    account.refresh();
+  };
+  return (
+    <Review noun="withdrawal" propose={propose} onDone={onDone}>
+      <Field
+        label="Amount to withdraw"
+        kind="coins"
+        input={amount}
+        hint="The fee comes on top. You see it next."
+      />
+      <Field
+        label="To Keelchain address"
+        input={recipient}
+        hint="Leave it empty for this wallet's own."
+      />
+    </Review>
+  );
+}

@@ -1,0 +1,128 @@
+// One user's view of both ledgers. Each is read on its own, so that neither's outage hides the other.
+
+import {
+  type Bridge,
+  type Deposit,
+  type Keys,
+  type Page,
+  type Payment,
+  scriptOf,
+  type Wallet,
+  type Withdrawal,
+} from "@ferrybridge/client";
+import { useEffect, useMemo, useRef } from "preact/hooks";
+import { followPayments } from "../model/payments.ts";
+import { useSite } from "../site.ts";
+import { type Live, sleep, useLive } from "../ui/hooks.ts";
+
+const PAGE_SIZE = 20;
+
+export interface Account {
+  keys: Keys;
+  wallet: Wallet;
+  quay: Live<OnQuay>;
+  keelchain: Live<{ height: number; balance: number; arriving: number; payments: Payment[] }>;
+  /** The deposit address, once Quay is looking out for it. */
+  address: Live<string>;
+  /** Whether Quay has stopped answering, or has stopped following Keelchain. */
+  isQuayDown: boolean;
+  refresh: () => void;
+  showOlder: () => void;
+}
+
+interface OnQuay {
+  balance: number;
+  deposits: Deposit[];
+  withdrawals: Withdrawal[];
+  hasOlder: boolean;
+  keelchainHeight: number;
+}
+
+export function useAccount(keys: Keys): Account {
+  const { bridge, pollMs, parameters } = useSite();
+  const wallet = useMemo(() => bridge.wallet(keys), [keys]);
+  const [pages, settled] = [useRef(1), useRef(new Set<string>())];
+  const quay = useLive(() => readQuay(wallet, pages.current), pollMs, [wallet]);
+  const keelchain = useLive(() => readKeelchain(bridge, wallet, settled.current), pollMs, [wallet]);
+  const address = useLive(
+    useMemo(() => addressKeeper(bridge, wallet), [wallet]),
+    4 * pollMs,
+    [wallet],
+  );
+  useLive(() => wallet.resume(), 4 * pollMs, [wallet]);
+
+  const ended = quay.value?.deposits.filter((it) => ["minted", "refunded"].includes(it.state));
+  settled.current = new Set(ended?.map((deposit) => deposit.outpoint));
+  const refresh = () => [quay, keelchain].forEach((live) => live.refresh());
+  useEffect(() => {
+    const closing = new AbortController();
+    void listen(wallet, closing.signal, refresh, pollMs);
+    return () => closing.abort();
+  }, [wallet]);
+
+  const lagBlocks = (keelchain.value?.height ?? 0) - (quay.value?.keelchainHeight ?? Infinity);
+  const isQuayDown =
+    quay.error !== undefined || lagBlocks >= parameters.settings.params.burial_blocks;
+  const showOlder = () => {
+    pages.current += 1;
+    quay.refresh();
+  };
+  return { keys, wallet, quay, keelchain, address, isQuayDown, refresh, showOlder };
+}
+
+/** Opens the address once, and again whenever the operators change, which changes the address. */
+function addressKeeper(bridge: Bridge, wallet: Wallet): () => Promise<string> {
+  let opened: { roster: number; address: string } | undefined;
+  return async () => {
+    const roster = await bridge.rosters.learn(bridge.quay);
+    if (opened?.roster !== roster) opened = { roster, address: await wallet.depositAddress() };
+    return opened.address;
+  };
+}
+
+async function readKeelchain(bridge: Bridge, wallet: Wallet, settled: Set<string>) {
+  const [height, balance, unconfirmed, payments] = await Promise.all([
+    bridge.keelchain.height(),
+    wallet.keelchainBalance(),
+    bridge.keelchain.unconfirmed([scriptOf(wallet.keys.address)]).catch(() => []),
+    followPayments(bridge, wallet, settled),
+  ]);
+  const arriving = unconfirmed.reduce((sum, coin) => sum + coin.value, 0);
+  return { height, balance, arriving, payments };
+}
+
+async function readQuay(wallet: Wallet, pages: number): Promise<OnQuay> {
+  const [balance, deposits, withdrawals] = await Promise.all([
+    wallet.balance(),
+    readPages((cursor) => wallet.deposits({ cursor, limit: PAGE_SIZE }), pages),
+    readPages((cursor) => wallet.withdrawals({ cursor, limit: PAGE_SIZE }), pages),
+  ]);
+  return {
+    balance,
+    deposits: deposits.items,
+    withdrawals: withdrawals.items,
+    hasOlder: deposits.next_cursor !== null || withdrawals.next_cursor !== null,
+    keelchainHeight: deposits.keelchain_height,
+  };
+}
+
+async function readPages<T>(read: (cursor?: string) => Promise<Page<T>>, pages: number) {
+  let all = await read();
+  for (let left = pages - 1; left > 0 && all.next_cursor !== null; left--) {
+    const page = await read(all.next_cursor);
+    all = { ...page, items: [...all.items, ...page.items] };
+  }
+  return all;
+}
+
+/** Pushed news only hurries the next read, so a broken stream costs nothing but time. */
+async function listen(wallet: Wallet, signal: AbortSignal, onNews: () => void, pauseMs: number) {
+  while (!signal.aborted) {
+    try {
+      for await (const _news of wallet.updates(signal)) onNews();
+    } catch {
+      // The reads report any outage.
+    }
+    await sleep(4 * pauseMs);
+  }
+}

@@ -1,0 +1,25 @@
+// Checks that are made before anything is signed.
+
+import { parseCoins } from "@ferrybridge/client";
+import { coins } from "../model/format.ts";
+import { type Input, useInput } from "../ui/Form.tsx";
+
+/** An amount of at least `least` units. */
+export function useAmount(least: number): Input<number> {
+  return useInput((text) => {
+    if (!/^\d*\.?\d{1,8}$/.test(text)) {
+      throw new Error("give a number of coins with at most 8 decimals, such as 0.25");
+    }
+    const units = parseCoins(text.replace(/^\./, "0."));
+    if (units < least) throw new Error(`the least is ${coins(least)}`);
+    return units;
+  });
+}
+
+export function checkAffordable(total: number, balance: number | undefined, ledger: string): void {
+  if (balance !== undefined && total > balance) {
+    throw new Error(
+      `that takes ${coins(total)} in all, and you have ${coins(balance)} on ${ledger}`,
+    );
+  }
+}

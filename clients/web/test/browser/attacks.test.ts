@@ -1,0 +1,106 @@
+// Reorgs, fee bumps and a false claim, as a user sees them.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { Bridge, Keys, parseCoins, scriptOf } from "@ferrybridge/client";
+import type { Locator } from "playwright-core";
+import { payment } from "../../../typescript/src/keelchain/transactions.ts";
+import type { Overview } from "../../src/model/server.ts";
+import { checkAccessible } from "../support/browser.ts";
+import { BLOCK_MS, inWorld } from "../support/world.ts";
+
+test("a false claim is killed in public view, and the vault stays whole", (t) =>
+  inWorld(t, async ({ devnet, arrive }) => {
+    const [user, onlooker] = [
+      await arrive(devnet.webUrl),
+      await arrive(`${devnet.webUrl}/#bridge`),
+    ];
+    await user.createWallet();
+    const oldAddress = await user.read("Deposit address");
+    await onlooker.sees("Nobody is claiming from the vault");
+    await onlooker.press("Make a false claim");
+    const claims = onlooker.region("Claims");
+    await onlooker.sees(/Quay never approved it\. Anyone can challenge it in \d+ blocks/, claims);
+    await checkAccessible(onlooker.page);
+    await onlooker.sees("Ejected", onlooker.region("Operators"));
+    await onlooker.sees("Killed", claims);
+    await onlooker.press("Inject a reorg");
+    await onlooker.sees(/^A reorg replaced 3 blocks/);
+    await onlooker.sees("Killed", claims);
+    await onlooker.sees("Fully backed");
+    await onlooker.page
+      .getByRole("img", { name: /^led [1-9]/ })
+      .first()
+      .waitFor();
+
+    // The operators have changed, and so has the address. The bridge goes on.
+    await user.page.getByText(oldAddress).waitFor({ state: "detached" });
+    await user.getTestCoins();
+    await user.deposit("2");
+    await user.balance("Quay", (units) => units > parseCoins("1.99"));
+
+    // The vault gains the cheat's bond of 100 coins, less a tenth if a watcher reported it in time.
+    const { vault }: Overview = await (await fetch(`${devnet.webUrl}/overview.json`)).json();
+    const margins = new Set(
+      vault.map((sample) => (sample.buried - sample.minted) / parseCoins("1")),
+    );
+    assert.match([...margins].join(), /^0,(90|100)$/);
+  }));
+
+test("a timeline follows its crossing through a fee bump and a reorg", (t) =>
+  inWorld(t, async ({ devnet, arrive }) => {
+    const user = await arrive(devnet.webUrl);
+    const keys = Keys.fromMnemonic(await user.createWallet());
+    await user.getTestCoins();
+    const { keelchain } = new Bridge(JSON.parse(readFileSync(devnet.networkFile, "utf8")));
+    const { unspents } = await keelchain.scan([scriptOf(keys.address)]);
+    const output = { script: scriptOf(await user.read("Deposit address")), value: parseCoins("2") };
+
+    // From here on the test is the miner, so that the page can't miss a step.
+    const control = keelchainControls(devnet.folder);
+    const mineUntil = async (status: string, within: Locator) => {
+      while ((await within.locator("summary").getByText(status, { exact: true }).count()) === 0) {
+        await control("mine", 1);
+        await user.sees(`Keelchain block ${await keelchain.height()}`);
+        await user.page.waitForTimeout(BLOCK_MS);
+      }
+    };
+    await control("setpace", "on_demand", 0);
+    await user.deposit("2");
+    const deposit = user.crossing("Deposit of 2 coins");
+    await user.sees("Waiting for a block", deposit);
+
+    // Paying again from the same coin, at a higher fee, is what a wallet's "bump" does.
+    const first = await deposit.locator("dt:text-is('Payment') + dd").innerText();
+    const bumped = payment(keys, unspents, output, 3 * (await keelchain.feeRate()));
+    const second = `${await keelchain.send(bumped)}:0`;
+    await deposit.getByText(first).waitFor({ state: "detached" });
+    await user.sees(second, deposit);
+
+    await control("mine", 1);
+    await user.sees("Being signed", deposit);
+    await user.press("Inject a reorg");
+    await user.sees("Waiting for a block", deposit);
+    await user.sees(/^A reorg undid its block/, deposit);
+    await mineUntil("Minted", deposit);
+    await user.balance("Quay", (units) => units > parseCoins("1.99") && units < parseCoins("2"));
+
+    await user.reviewWithdrawal("1");
+    await user.press("Confirm withdrawal");
+    const withdrawal = user.crossing("Withdrawal of 1 coin");
+    await mineUntil("Paid, settling", withdrawal);
+    await control("reorg", { depth: 5 });
+    await user.sees(/^A reorg undid its block/, withdrawal);
+    await mineUntil("Paid", withdrawal);
+    assert.equal(await user.region("Crossings").locator("summary").count(), 2);
+  }));
+
+function keelchainControls(folder: string) {
+  const config = readFileSync(`${folder}/devnet/keelchain-0/config.toml`, "utf8");
+  const url = `http://${config.match(/^control = "(.*)"/m)?.[1]}`;
+  return async (method: string, ...params: unknown[]) => {
+    const answer = await fetch(url, { method: "POST", body: JSON.stringify({ method, params }) });
+    assert.equal((await answer.json()).error, null);
+  };
+}

@@ -1,0 +1,104 @@
+// The everyday path, and one mnemonic in two places.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { parseCoins } from "@ferrybridge/client";
+import jsQR from "jsqr";
+import type { Page } from "playwright-core";
+import { checkAccessible } from "../support/browser.ts";
+import { inWorld } from "../support/world.ts";
+
+const QR_PIXELS = 400;
+
+test("a browser deposits, sends and withdraws, and its words restore it elsewhere", (t) =>
+  inWorld(t, async ({ devnet, arrive, sent }) => {
+    const alice = await arrive(devnet.webUrl);
+    await alice.sees("Your keys stay here");
+    await checkAccessible(alice.page);
+    const words = await alice.createWallet();
+    await alice.sees("Nothing has crossed lately");
+
+    // The command line derives the same account and addresses from the words.
+    const twin = await devnet.wallet("twin", ["restore"], words);
+    assert.equal(await alice.read("Quay account"), twin.account);
+    assert.equal(await alice.read("Keelchain address"), twin.keelchain_address);
+    const { address } = await devnet.wallet("twin", ["deposit"]);
+    assert.equal(await alice.read("Deposit address"), address);
+    assert.equal(await scanQrCode(alice.page), address);
+
+    await alice.getTestCoins();
+    await alice.type("Or deposit from this wallet", "0.00001");
+    await alice.press("Review deposit");
+    await alice.sees("The least is 0.001 coins.");
+    await alice.deposit("2");
+    await checkAccessible(alice.page);
+    await alice.sees("Minted", alice.crossing("Deposit of 2 coins").locator("summary"));
+    const minted = await alice.balance("Quay", (units) => units > parseCoins("1.99"));
+
+    const bob = await devnet.wallet("bob", ["new"]);
+    await alice.send("0.5", bob.account);
+    assert.equal((await devnet.wallet("bob", ["balance"])).quay, parseCoins("0.5"));
+    const left = await alice.balance("Quay", (units) => units < minted);
+
+    await alice.openTab("Withdraw");
+    await alice.type("Amount to withdraw", "5");
+    await alice.press("Review withdrawal");
+    await alice.sees(/^That takes 5\.\d+ coins in all, and you have 1\.\d+ coins on Quay/);
+    await alice.type("To Keelchain address", bob.keelchain_address);
+    await alice.reviewWithdrawal("1");
+    await checkAccessible(alice.page);
+    const shownFee = await alice.page
+      .getByRole("tabpanel")
+      .locator("dt:text-is('Fee') + dd")
+      .innerText();
+    await alice.press("Confirm withdrawal");
+    await alice.sees("Paid", alice.crossing("Withdrawal of 1 coin"));
+    assert.equal((await devnet.wallet("bob", ["balance"])).keelchain, parseCoins("1"));
+    const last = left - parseCoins("1") - parseCoins(shownFee.replace(" coins", ""));
+    await alice.balance("Quay", (units) => units === last);
+    assert.equal((await devnet.wallet("twin", ["balance"])).quay, last);
+
+    // A plain relay serves the same app, with none of the devnet's controls.
+    const again = await arrive(devnet.relayUrl);
+    await again.restore(words.replace(/\w+$/, "ferrybridge"));
+    await again.sees(/^Those are not a wallet's words/);
+    await checkAccessible(again.page);
+    await again.type("Twelve words", ` ${words.toUpperCase()}\n`);
+    await again.press("Restore");
+    await again.balance("Quay", (units) => units === last);
+    await again.sees("Minted", again.crossing("Deposit of 2 coins"));
+    await again.sees("Paid", again.crossing("Withdrawal of 1 coin"));
+    assert.equal(await again.page.getByText(/test coins|Try to break it/).count(), 0);
+    const control = await again.page.request.post(`${devnet.relayUrl}/devnet`, {
+      data: { act: "false_claim" },
+    });
+    assert.equal(control.status(), 404);
+
+    const isAtHome = (request: string) =>
+      [devnet.webUrl, devnet.relayUrl].some((url) => request.startsWith(`${url}/`));
+    const firstWords = new RegExp(words.split(" ").slice(0, 2).join(".{1,3}"));
+    assert.deepEqual(
+      sent().filter((it) => !isAtHome(it) || firstWords.test(it)),
+      [],
+    );
+  }));
+
+/** Reads the pixels of the code as it is drawn, with a decoder that isn't the encoder's. */
+async function scanQrCode(page: Page): Promise<string | undefined> {
+  const picture = await page.getByRole("img", { name: /QR code/ }).screenshot();
+  const pixels = await page.evaluate(
+    async ([bytes, side]) => {
+      const canvas = new OffscreenCanvas(side, side).getContext("2d")!;
+      canvas.drawImage(
+        await createImageBitmap(new Blob([new Uint8Array(bytes)])),
+        0,
+        0,
+        side,
+        side,
+      );
+      return canvas.getImageData(0, 0, side, side).data;
+    },
+    [[...picture], QR_PIXELS] as const,
+  );
+  return jsQR(pixels, QR_PIXELS, QR_PIXELS)?.data;
+}

@@ -1,0 +1,69 @@
+// A node that lies, and a script that tries to carry the keys away.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { parseCoins } from "@ferrybridge/client";
+import { checkAccessible } from "../support/browser.ts";
+import { inWorld } from "../support/world.ts";
+
+const [ROWS, DEPOSITS] = [/\/v1\/rows/, /\/v1\/bridge\/accounts\/\w+\/deposits/];
+
+/** Each doctors the true answers of one route. */
+const LIES: Record<string, [RegExp, (answer: any) => void]> = {
+  "rows that the state doesn't hold": [
+    ROWS,
+    (answer) => {
+      for (const row of answer.values)
+        row.value &&= (row.value[0] === "f" ? "e" : "f") + row.value.slice(1);
+    },
+  ],
+  "a header that the sequencers never signed": [
+    DEPOSITS,
+    (answer) => {
+      answer.proof.head.header.height += 1_000_000;
+    },
+  ],
+  "a deposit that minted more than it did": [
+    DEPOSITS,
+    (answer) => {
+      answer.items[0].minted = parseCoins("50");
+    },
+  ],
+};
+
+test("the browser catches a lying node, and keeps what was proven", (t) =>
+  inWorld(t, async ({ devnet, arrive }) => {
+    const user = await arrive(devnet.webUrl);
+    await user.createWallet();
+    await user.getTestCoins();
+    await user.deposit("2");
+    const proven = await user.balance("Quay", (units) => units > 0);
+    await user.sees("Minted", user.crossing("Deposit of 2 coins").locator("summary"));
+
+    for (const [name, [path, doctor]] of Object.entries(LIES)) {
+      await user.page.route(path, async (route) => {
+        const answer = await (await route.fetch()).json();
+        doctor(answer);
+        await route.fulfill({ json: answer });
+      });
+      await user.sees("This node is lying.");
+      await user.sees("Last proven balance");
+      assert.equal(await user.balance("Quay", () => true), proven, name);
+      assert.equal(await user.page.getByText("50 coins").count(), 0, name);
+      await checkAccessible(user.page);
+      await user.page.unrouteAll({ behavior: "ignoreErrors" });
+      await user.page.getByText("This node is lying.").waitFor({ state: "detached" });
+      await user.sees("Proof checked");
+    }
+
+    // The relay would answer anyone, so it is the page's policy that stops this.
+    const thief = await user.page.context().newPage();
+    await thief.goto(devnet.webUrl);
+    const leak = (url: string) =>
+      fetch(`${url}/health`, { mode: "no-cors" }).then(
+        () => "sent",
+        () => "stopped",
+      );
+    assert.equal(await thief.evaluate(leak, devnet.relayUrl), "stopped");
+    assert.equal(await thief.evaluate(leak, devnet.webUrl), "sent");
+  }));

@@ -1,0 +1,92 @@
+// What a timeline says for each thing that the two ledgers can say.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import type { Deposit, Payment, Withdrawal } from "@ferrybridge/client";
+import { ticks } from "../../src/model/chart.ts";
+import { setback } from "../../src/model/crossing.ts";
+import { depositCrossings } from "../../src/model/deposit.ts";
+import { amount, wait } from "../../src/model/format.ts";
+import { withdrawalCrossing } from "../../src/model/withdrawal.ts";
+
+const CLOCK = { height: 100, burialBlocks: 6 };
+const COMMON = { account: "a", reason: "", updated_height: 99, txid: null, confirmations: 0 };
+const MINED = { outpoint: "p:0", value: 5, mined_height: 60, refund_height: 107 };
+const PAYMENT: Payment = { ...MINED, refundable: false, spender: null };
+const ROW: Deposit = { ...COMMON, ...MINED, state: "signing", minted: null };
+const WITHDRAWAL: Withdrawal = {
+  ...COMMON,
+  id: 7,
+  address: "b",
+  amount: 5,
+  fee: 1,
+  parts_after: 0,
+  state: "batched",
+  requested_height: 95,
+  reclaim_height: 113,
+  reclaim_form: null,
+};
+
+function statuses(rows: Deposit[], payments: Payment[]): string[] {
+  return depositCrossings(rows, payments, CLOCK).map((crossing) => crossing.status);
+}
+
+test("Keelchain's word overrides a Quay that has stood still", () => {
+  const spender = { txid: "r", is_refund: true, confirmations: 6 };
+  assert.deepEqual(statuses([ROW], [{ ...PAYMENT, refundable: true }]), ["Refundable"]);
+  assert.deepEqual(statuses([ROW], [{ ...PAYMENT, spender }]), ["Refunded"]);
+});
+
+test("only Quay can say that a deposit is minted", () => {
+  const swept = { ...PAYMENT, spender: { txid: "s", is_refund: false, confirmations: 20 } };
+  assert.deepEqual(statuses([], [swept]), ["In the vault"]);
+  assert.deepEqual(statuses([{ ...ROW, state: "minted", minted: 4 }], [swept]), ["Minted"]);
+});
+
+test("a deposit that was reorged out and then replaced has one timeline", () => {
+  const successor = { ...PAYMENT, outpoint: "q:0", mined_height: null };
+  assert.deepEqual(statuses([{ ...ROW, state: "reorged" }], [successor]), ["Waiting for a block"]);
+});
+
+test("a reorg is noticed even while the Sweep only waits in the mempool", () => {
+  const signed = { ...PAYMENT, spender: { txid: "s", is_refund: false, confirmations: 0 } };
+  const [before, after] = depositCrossings([], [signed, { ...signed, mined_height: null }], CLOCK);
+  assert.match(setback(before!, after!) ?? "", /reorg/);
+});
+
+test("the way out counts down, and opens only when it is due", () => {
+  assert.deepEqual(depositCrossings([ROW], [], CLOCK)[0]?.exit, { open: false, inBlocks: 7 });
+  assert.deepEqual(withdrawalCrossing(WITHDRAWAL, CLOCK).exit, { open: false, inBlocks: 13 });
+  const due = withdrawalCrossing({ ...WITHDRAWAL, state: "reclaimable" }, CLOCK);
+  assert.deepEqual(due.exit, { open: true });
+});
+
+test("a withdrawal keeps its timeline when its payout is lost or replaced", () => {
+  const waiting = withdrawalCrossing(WITHDRAWAL, CLOCK);
+  const paidBy = (txid: string, confirmations: number) =>
+    withdrawalCrossing({ ...WITHDRAWAL, state: "mined", txid, confirmations }, CLOCK);
+  assert.equal(setback(waiting, paidBy("x", 1)), null);
+  assert.equal(setback(paidBy("x", 1), paidBy("x", 2)), null);
+  assert.match(setback(paidBy("x", 2), waiting) ?? "", /reorg/);
+  assert.match(setback(paidBy("x", 2), paidBy("y", 1)) ?? "", /replaced its payout/);
+  assert.equal(paidBy("y", 1).id, waiting.id);
+});
+
+test("amounts are exact, and waits are in blocks and in time", () => {
+  assert.equal(amount(2_099_999_999_999_999), "20,999,999.99999999");
+  assert.match(wait(12, 600_000), /^12 blocks \(about\s2\shours\)$/);
+  assert.equal(wait(1, null), "1 block");
+});
+
+test("the chart's scale holds its values, even if they never change", () => {
+  for (const [least, most] of [
+    [0, 0],
+    [24e10, 24e10],
+    [231e9, 2402e8],
+    [1, 2e14],
+  ] as const) {
+    const levels = ticks(least, most);
+    assert(levels.length >= 2 && levels.length <= 7, `${levels}`);
+    assert(Math.min(...levels) <= least && Math.max(...levels) > most, `${levels}`);
+  }
+});

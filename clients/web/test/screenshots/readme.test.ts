@@ -1,0 +1,55 @@
+// Makes the pictures in docs/images from a running devnet: `npm run screenshots -w clients/web`.
+
+import { test } from "node:test";
+import type { Page } from "playwright-core";
+import { PHONE } from "../support/browser.ts";
+import { inWorld } from "../support/world.ts";
+
+const FOLDER = process.env.SCREENSHOTS ?? "../../docs/images";
+const BLOCK_MS = 2_000;
+
+async function shoot(page: Page, name: string, height?: number): Promise<void> {
+  await page.mouse.move(0, 0);
+  const clip = height ? { x: 0, y: 0, width: page.viewportSize()!.width, height } : undefined;
+  await page.screenshot({
+    path: `${FOLDER}/${name}.png`,
+    fullPage: true,
+    clip,
+    animations: "disabled",
+  });
+}
+
+test("screenshots", (t) =>
+  inWorld(
+    t,
+    async ({ devnet, arrive }) => {
+      const user = await arrive(devnet.webUrl);
+      const words = await user.createWallet();
+      const phone = await arrive(devnet.webUrl, "mouse", { ...PHONE, colorScheme: "dark" });
+      await phone.restore(words);
+      await user.press("Get 10 test coins");
+      await user.press("Make a false claim");
+      await devnet.wallet("devnet/alice", ["deposit", "60", "--no-wait"]);
+      await user.balance("Keelchain", (units) => units > 0);
+      await user.deposit("4");
+      await user.balance("Quay", (units) => units > 0);
+      await user.deposit("2.5");
+      await user.page.reload();
+      await user.sees("3 of 6 blocks deep");
+      await shoot(user.page, "wallet");
+      await phone.reviewWithdrawal("1.5");
+      await shoot(phone.page, "phone", 1060);
+      await phone.press("Confirm withdrawal");
+
+      await user.goTo("Bridge");
+      await user.sees("Killed");
+      await user.press("Make a false claim");
+      await user.sees(/challenge it in 8 blocks/);
+      await user.press("Inject a reorg");
+      await user.sees(/^A reorg replaced/);
+      await user.page.reload();
+      await user.sees(/^A reorg replaced/);
+      await shoot(user.page, "bridge");
+    },
+    BLOCK_MS,
+  ));

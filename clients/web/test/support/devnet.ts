@@ -1,0 +1,65 @@
+// A devnet of a test's own, and the `ferry` command pointed at it.
+
+import { type ChildProcess, execFile, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join, resolve } from "node:path";
+import { createInterface } from "node:readline";
+import { text } from "node:stream/consumers";
+import { promisify } from "node:util";
+
+const FERRY = process.env.FERRY ?? resolve("../../target/release/ferry");
+/** It waits on its standard input, so the devnet ends with the test, however that ends. */
+const SCRIPT = 'echo "$FERRY_WEB_URL $FERRY_RELAY_URL"; cat';
+
+export class Devnet {
+  readonly folder = mkdtempSync(join(tmpdir(), "ferry-web-"));
+  readonly networkFile = join(this.folder, "devnet/network.json");
+  readonly #children: ChildProcess[] = [];
+  webUrl = "";
+  relayUrl = "";
+
+  async start(blockMs: number): Promise<void> {
+    const place = ["--dir", join(this.folder, "devnet"), "--web", "127.0.0.1:0"];
+    const line = await this.#firstLineOf([
+      "devnet",
+      ...place,
+      `--block-ms=${blockMs}`,
+      "--exec",
+      SCRIPT,
+    ]);
+    [this.webUrl = "", this.relayUrl = ""] = line.split(" ");
+  }
+
+  /** Starts `ferry web`, and returns where it serves. */
+  async ownServer(...options: string[]): Promise<string> {
+    const line = await this.#firstLineOf(["web", "--listen", "127.0.0.1:0", ...options]);
+    return line.slice(line.indexOf("http"));
+  }
+
+  /** Runs `ferry wallet` with the wallet file of this name, and returns its JSON. */
+  async wallet(name: string, command: string[], input = "") {
+    const files = ["--wallet", join(this.folder, `${name}.json`), "--network", this.networkFile];
+    const running = promisify(execFile)(FERRY, ["wallet", "--json", ...files, ...command]);
+    running.child.stdin?.end(input);
+    return JSON.parse((await running).stdout);
+  }
+
+  async stop(): Promise<void> {
+    for (const child of this.#children.filter((child) => child.exitCode === null)) {
+      child.kill("SIGINT");
+      await once(child, "exit");
+    }
+    rmSync(this.folder, { recursive: true, force: true });
+  }
+
+  async #firstLineOf(command: string[]): Promise<string> {
+    const child = spawn(FERRY, command, { stdio: ["pipe", "pipe", "pipe"] });
+    await once(child, "spawn");
+    this.#children.push(child);
+    const complaints = text(child.stderr);
+    for await (const line of createInterface(child.stdout)) return line;
+    throw new Error(`ferry ${command[0]} ended before it was ready: ${await complaints}`);
+  }
+}
