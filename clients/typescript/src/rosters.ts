@@ -12,6 +12,7 @@ function decode(from: Reader): Roster {
     operators: Object.fromEntries(from.list(() => [from.number(), from.raw32()])),
     sequencers: from.list(() => from.raw32()),
     veto_key: from.option(() => from.raw32()),
+    seal_key: from.option(() => from.raw32()),
   };
 }
 

@@ -25,6 +25,8 @@ export interface Roster {
   operators: Record<string, Hex>;
   sequencers: Hex[];
   veto_key: Hex | null;
+  /** The sequencers' FROST key, which seals rescues. Without one, a quorum signs in script. */
+  seal_key: Hex | null;
 }
 
 /** The network file: what identifies a bridge, and where to reach it. */

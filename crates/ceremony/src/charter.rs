@@ -59,6 +59,7 @@ impl Charter {
             operators: self.operators().map(|(id, party)| (id, party.key)).collect(),
             sequencers: self.sequencers().map(|(party, _)| party.key).collect(),
             veto_key: self.veto_key()?,
+            seal_key: None,
         };
         Ok(Context::new(roster, self.terms.settings.params.clone())?)
     }

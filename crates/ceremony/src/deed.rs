@@ -72,6 +72,7 @@ impl Deed {
         let founded = state.found_bridge(Founding {
             settings: terms.settings.clone(),
             roster: context.roster().clone(),
+            seal_group: None,
             operators: seats.collect(),
             tip,
             buried,

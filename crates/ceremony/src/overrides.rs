@@ -19,7 +19,10 @@ impl std::str::FromStr for Override {
     fn from_str(text: &str) -> anyhow::Result<Self> {
         let (key, value) = text.split_once('=').context("it must look like KEY=VALUE")?;
         let value = serde_json::from_str(&value.replace('_', ""));
-        Ok(Self { key: key.to_owned(), value: value.context("the value must be a number")? })
+        Ok(Self {
+            key: key.to_owned(),
+            value: value.context("the value must be a number, true or false")?,
+        })
     }
 }
 

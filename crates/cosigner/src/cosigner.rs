@@ -11,9 +11,11 @@ use ledger::{
     bridge::{Approval, Lineage, Member, Plan, PlanId, Signers, Sitting, Stage},
 };
 use parking_lot::Mutex;
-use signing::Batch;
+use signing::{Nonces, XOnlyPublicKey, frost::KeyShare};
 
-use crate::{Answer, Call, Feed, Identity, Part, Refusal, checks, session::Session};
+use crate::{
+    Answer, Call, Feed, Identity, Part, Refusal, Task, checks, scheme::Secret, session::Session,
+};
 
 /// Worked out by the first call that needs it.
 type Derived<T> = OnceLock<Result<T, Refusal>>;
@@ -30,6 +32,8 @@ pub struct Cosigner {
     /// Unless it is told the founders, it takes those of the first state that it sees.
     lineage: Mutex<Option<Lineage>>,
     keeper: Option<Box<Keeper>>,
+    /// A sequencer's share of each FROST key that it has been asked to sign with.
+    shares: Mutex<BTreeMap<XOnlyPublicKey, Result<Arc<KeyShare>, signing::Error>>>,
 }
 
 /// What this signer has derived of one plan.
@@ -44,7 +48,7 @@ struct Work {
 
 #[derive(Default)]
 struct Progress {
-    batch: Derived<Batch>,
+    task: Derived<Task>,
     session: Mutex<Session>,
 }
 
@@ -54,13 +58,13 @@ impl Cosigner {
         Self::with_entropy(me, signing::entropy)
     }
 
-    /// The same, for a simulation that must replay; see [`Batch::begin_with`].
+    /// The same, for a simulation that must replay; see [`signing::Batch::begin_with`].
     pub fn with_entropy(
         me: Identity,
         entropy: impl Fn() -> [u8; 32] + Send + Sync + 'static,
     ) -> Self {
-        let (plans, lineage) = Default::default();
-        Self { me, entropy: Box::new(entropy), plans, lineage, keeper: None }
+        let (plans, lineage, shares) = Default::default();
+        Self { me, entropy: Box::new(entropy), plans, lineage, keeper: None, shares }
     }
 
     /// Readies it to outlast a captured Quay: it checks rosters against `founders`, and has `keeper`
@@ -88,9 +92,9 @@ impl Cosigner {
             Call::Heartbeat => Ok(Answer::Heartbeat),
             Call::Nonces { plan, part } => {
                 let work = self.work_on(state, caller, *plan, *part)?;
-                let batch = work.batch(state, *part)?;
+                let task = work.task(state, *part)?;
                 let mut session = work.progress(*part)?.session.lock();
-                Ok(Answer::Nonces(session.nonces(batch, &self.me.keypair, &self.entropy)?))
+                Ok(Answer::Nonces(session.nonces(|| self.draw_nonces(task))?))
             }
             Call::Shares { plan, part, nonces } => {
                 let work = self.work_on(state, caller, *plan, *part)?;
@@ -118,6 +122,22 @@ impl Cosigner {
                 self.seal(state, &state.approved(*approval).map_err(|_| Refusal::NotApproved)?)
             }
         }
+    }
+
+    fn draw_nonces(&self, task: &Task) -> Result<(Secret, Nonces), Refusal> {
+        Ok(match task {
+            Task::Covenant(batch) => {
+                let (secret, public) = batch.begin_with(&self.me.keypair, &self.entropy)?;
+                (Secret::Covenant(secret.into()), public)
+            }
+            Task::Seal(batch) => {
+                let group = batch.group();
+                let recover = || group.share(&self.me.keypair).map(Arc::new);
+                let share = self.shares.lock().entry(group.key()).or_insert_with(recover).clone();
+                let (secret, public) = batch.begin(share?, &self.entropy)?;
+                (Secret::Seal(secret), public)
+            }
+        })
     }
 
     fn seal(&self, state: &State, drafts: &[Draft]) -> Result<Answer, Refusal> {
@@ -157,7 +177,7 @@ impl Cosigner {
         id: PlanId,
     ) -> Result<Arc<Work>, Refusal> {
         let work = self.work(state, caller, id)?;
-        let is_signer = work.plan.signers.members().any(|member| member == self.me.member);
+        let is_signer = work.plan.depends_on().any(|member| member == self.me.member);
         if is_signer { Ok(work) } else { Err(Refusal::NotMine) }
     }
 
@@ -202,9 +222,10 @@ impl Work {
         self.parts.get(&part).ok_or(Refusal::NotMine)
     }
 
-    fn batch(&self, state: &State, part: Part) -> Result<&Batch, Refusal> {
-        let batch = self.progress(part)?.batch.get_or_init(|| part.batch(state, &self.sweep));
-        batch.as_ref().map_err(Clone::clone)
+    fn task(&self, state: &State, part: Part) -> Result<&Task, Refusal> {
+        let task =
+            self.progress(part)?.task.get_or_init(|| part.task(state, &self.plan, &self.sweep));
+        task.as_ref().map_err(Clone::clone)
     }
 
     /// The gate before every signature on a Sweep, whichever path it is for.
@@ -213,8 +234,10 @@ impl Work {
         if let Some(lot) = lots.iter().find(|lot| !state.graphs.contains(lot)) {
             return Err(Refusal::GraphNotStored(*lot));
         }
-        let check =
-            |lot: &_| checks::graph_is_valid(state, *lot, self.batch(state, Part::Graph(*lot))?);
+        let check = |lot: &_| match self.task(state, Part::Graph(*lot))? {
+            Task::Covenant(batch) => checks::graph_is_valid(state, *lot, batch),
+            Task::Seal(_) => Err(Refusal::GraphInvalid(*lot)),
+        };
         self.graphs_valid.get_or_init(|| lots.iter().try_for_each(check)).clone()?;
         checks::plan_fits_chain(state, &feed.view(), &self.plan, &self.sweep)
     }

@@ -70,7 +70,15 @@ impl Desk {
         let (cosigner, feed) = (self.cosigner.clone(), self.feed.clone());
         // A heartbeat must not queue behind graphs, or a busy signer would pass for a dead one.
         let (is_slight, plan) = (call == Call::Heartbeat, call.plan());
-        let answer = move || cosigner.answer(head.state(), &feed, caller, &call);
+        let replica = self.replica.clone();
+        let answer = move || {
+            // The oldest plans go first, so work for those that Quay gave up while it was queued
+            // would hold up the very plans that replace them.
+            if plan.is_some_and(|plan| !replica.head().state().open_plans.contains(&plan)) {
+                return Err(Refusal::NotBeingSigned);
+            }
+            cosigner.answer(head.state(), &feed, caller, &call)
+        };
         if is_slight { answer() } else { self.workers.run(plan, answer).await }
     }
 

@@ -1,8 +1,9 @@
 //! What a sequencer should do, given a confirmed state and its own view. No I/O.
 
 use bitcoin::FeeRate;
-use ledger::bridge::{Approval, LotStatus, Member, Plan, PlanId, Stage, View};
+use ledger::bridge::{Approval, BridgeAction, LotStatus, Member, Plan, PlanId, Stage, View};
 use ledger::{SequencerIndex, State};
+use signing::Keypair;
 
 /// A smaller move is noise: everything that Quay pays starts a quarter above the going rate.
 const FEE_MOVE_PERCENT: u64 = 10;
@@ -25,6 +26,17 @@ pub fn fee_rate_moved(state: &State, me: SequencerIndex, seen: FeeRate) -> bool 
         let reported = reported.to_sat_per_kwu();
         reported.abs_diff(seen.to_sat_per_kwu()) > reported * FEE_MOVE_PERCENT / 100
     })
+}
+
+/// What the holder of `keypair` owes to the making of the FROST key, if anything. An error names a
+/// sequencer that has spoilt it.
+pub fn seal_key_contribution(
+    state: &State,
+    keypair: &Keypair,
+) -> Option<Result<BridgeAction, signing::Error>> {
+    let formation = state.seal_key_in_the_making()?;
+    let is_due = formation.missing().contains(&keypair.x_only_public_key().0);
+    is_due.then(|| formation.contribution(keypair).map(BridgeAction::MakeSealKey))
 }
 
 /// Quay's own transactions that `me` should send in this Keelchain block.

@@ -1,16 +1,20 @@
-//! The MuSig2 sessions that make up a plan.
+//! The two-round sessions that make up a plan.
 
 use std::collections::BTreeSet;
 
-use graph::{Draft, RosterId, SweepPath};
+use graph::{Covenant, Draft, RosterId, SweepPath};
 use ledger::{
     State,
-    bridge::{LotId, Member, Plan, PlanId, Roll},
+    bridge::{LotId, Member, Plan, PlanId, Roll, Sealing},
 };
 use serde::{Deserialize, Serialize};
-use signing::Batch;
+use signing::{Batch, frost};
 
-use crate::Refusal;
+use crate::{Refusal, Task};
+
+/// FROST takes about a millisecond an input, and its second round carries 600 bytes for each. In
+/// pieces this small it spreads over a signer's threads, and no call is large or slow.
+const INPUTS_PER_SEAL: usize = 32;
 
 /// What one set of keys signs in one session.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -21,11 +25,18 @@ pub enum Part {
     Sweep(RosterId),
     /// The Sweep's inputs that are old lots, by those lots' signers.
     Roll(PlanId),
+    /// Some of the Sweep's rescued inputs, by the sequencers of one of the plan's `sealings`.
+    Seal {
+        /// Which of the sealings.
+        sealing: usize,
+        /// The first of them, among the inputs that name its key.
+        first: usize,
+    },
 }
 
 impl Part {
-    /// The sessions that the plan's Sweep needs. One that only rescues needs none, and one session
-    /// signs both old lots and deposits if they are under one key.
+    /// The sessions that the plan's Sweep needs. One session signs both old lots and deposits if
+    /// they are under one key. The pieces of a seal are in the order of its inputs.
     pub fn of_sweep(state: &State, plan: &Plan) -> impl Iterator<Item = Self> + use<> {
         let by_covenant = plan.sweep.deposits.iter().filter(|it| it.path == SweepPath::Covenant);
         let rosters: BTreeSet<_> = by_covenant.map(|deposit| deposit.roster).collect();
@@ -34,7 +45,12 @@ impl Part {
         };
         let rolled = plan.sweep.rolled.as_ref().filter(|it| !is_signed_with_deposits(it.covenant));
         let roll = rolled.map(|_| Self::Roll(PlanId(plan.sweep.plan)));
-        rosters.into_iter().map(Self::Sweep).chain(roll)
+        let seals =
+            plan.sealings.iter().enumerate().flat_map(|(sealing, Sealing { inputs, .. })| {
+                let firsts = (0..usize::from(*inputs)).step_by(INPUTS_PER_SEAL);
+                firsts.map(move |first| Self::Seal { sealing, first })
+            });
+        rosters.into_iter().map(Self::Sweep).chain(roll).chain(seals.collect::<Vec<_>>())
     }
 
     /// Who signs it.
@@ -46,26 +62,36 @@ impl Part {
                 let operators = state.sitting(roster)?.roster().operators.keys();
                 operators.copied().map(Member::Operator).collect()
             }
+            Self::Seal { sealing, .. } => {
+                let sealing = plan.sealings.get(sealing).ok_or(Refusal::NotMine)?;
+                sealing.sequencers.iter().copied().map(Member::Sequencer).collect()
+            }
         })
     }
 
     /// What they sign. `sweep` is the plan's draft.
-    pub fn batch(self, state: &State, sweep: &Draft) -> Result<Batch, Refusal> {
-        Ok(match self {
+    pub fn task(self, state: &State, plan: &Plan, sweep: &Draft) -> Result<Task, Refusal> {
+        let by_all = |covenant: &Covenant, messages| {
+            Ok(Task::Covenant(Batch::new(covenant.signers(), messages)?.into()))
+        };
+        let inputs_of = |covenant: &Covenant| by_all(covenant, sweep.messages(&covenant.key()));
+        match self {
             Self::Graph(lot) => {
                 let lot = state.lots.get(&lot).ok_or(Refusal::WrongLots)?;
-                let covenant = state.covenant(&lot.signers)?;
-                Batch::new(covenant.signers(), state.lot_graph(lot)?.messages())?
+                by_all(&*state.covenant(&lot.signers)?, state.lot_graph(lot)?.messages())
             }
-            Self::Roll(id) => {
-                let covenant = state.covenant(&roll_of(state, id)?.signers)?;
-                Batch::new(covenant.signers(), sweep.messages(&covenant.key()))?
+            Self::Roll(id) => inputs_of(&*state.covenant(&roll_of(state, id)?.signers)?),
+            Self::Sweep(roster) => inputs_of(state.context(roster)?.covenant()),
+            Self::Seal { sealing, first } => {
+                let key = plan.sealings.get(sealing).ok_or(Refusal::NotMine)?.key;
+                let group = state.seal_groups.get(&key).ok_or(Refusal::WrongSigners)?;
+                let members = self.members(state, plan)?;
+                let signers = members.into_iter().filter_map(|member| state.key_of(member));
+                let messages = sweep.messages(&key).into_iter().skip(first).take(INPUTS_PER_SEAL);
+                let sighashes = messages.map(|message| message.sighash).collect();
+                Ok(Task::Seal(frost::Batch::new(group.clone(), signers, sighashes)?))
             }
-            Self::Sweep(roster) => {
-                let covenant = state.context(roster)?.covenant();
-                Batch::new(covenant.signers(), sweep.messages(&covenant.key()))?
-            }
-        })
+        }
     }
 }
 

@@ -1,29 +1,27 @@
-//! One signer's side of one MuSig2 session.
+//! One signer's side of one session.
 
-use signing::{AggregatedNonces, Batch, Keypair, Nonces, SecretNonces, Shares};
+use signing::{AggregatedNonces, Nonces, Shares};
 
-use crate::Refusal;
+use crate::{Refusal, scheme::Secret};
 
 /// It draws nonces once and signs once. Each answer is kept, so a call that is repeated, because
 /// its answer was lost or its caller restarted, costs nothing and reveals nothing.
 #[derive(Default)]
 pub(crate) struct Session {
     public: Option<Nonces>,
-    secret: Option<SecretNonces>,
+    secret: Option<Secret>,
     signed: Option<(AggregatedNonces, Shares)>,
 }
 
 impl Session {
     pub(crate) fn nonces(
         &mut self,
-        batch: &Batch,
-        keypair: &Keypair,
-        entropy: impl Fn() -> [u8; 32],
+        draw: impl FnOnce() -> Result<(Secret, Nonces), Refusal>,
     ) -> Result<Nonces, Refusal> {
         if let Some(public) = &self.public {
             return Ok(public.clone());
         }
-        let (secret, public) = batch.begin_with(keypair, entropy)?;
+        let (secret, public) = draw()?;
         (self.secret, self.public) = (Some(secret), Some(public.clone()));
         Ok(public)
     }

@@ -46,12 +46,15 @@ pub struct Roster {
     pub sequencers: Vec<XOnlyPublicKey>,
     /// A key whose secret every operator holds. Needed only when `veto_operators` is 1.
     pub veto_key: Option<XOnlyPublicKey>,
+    /// The sequencers' FROST key, which seals rescues. Without one, a quorum signs in script.
+    pub seal_key: Option<XOnlyPublicKey>,
 }
 
 impl Roster {
     pub(crate) fn validate(&self, params: &Params) -> Result<(), Error> {
         let mut seen = HashSet::new();
-        let mut keys = self.operators.values().chain(&self.sequencers).chain(&self.veto_key);
+        let shared = self.veto_key.iter().chain(&self.seal_key);
+        let mut keys = self.operators.values().chain(&self.sequencers).chain(shared);
         let problem = if !(1..=OPERATORS_MAX).contains(&self.operators.len()) {
             "it must have from 1 to 160 operators"
         } else if !(1..=SEQUENCERS_MAX).contains(&self.sequencers.len()) {

@@ -1,8 +1,8 @@
 //! The seal: how Keelchain is shown that Quay approved a transaction.
 //!
-//! Today it is the signatures of a quorum of sequencers. The rest of the crate asks only for a
-//! script fragment, its stack and that stack's size, so a threshold signature or a proof of Quay's
-//! execution would replace this file alone.
+//! It is the signatures of a quorum of sequencers, which one round trip gathers and no minority can
+//! spoil. A rescue, which needs a seal for every deposit, names the roster's
+//! [`seal_key`](crate::Roster::seal_key) instead if it has one, and that is signed like any key.
 
 use std::{collections::BTreeMap, sync::Arc};
 

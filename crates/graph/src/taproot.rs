@@ -98,14 +98,18 @@ pub(crate) fn join(left: TapNodeHash, right: TapNodeHash) -> TapNodeHash {
     TapNodeHash::from_node_hashes(left, right)
 }
 
-/// The root of a balanced tree over `nodes`, and each one's siblings; `None` if there are none.
-pub(crate) fn balanced_tree(nodes: &[TapNodeHash]) -> Option<(TapNodeHash, Vec<Vec<TapNodeHash>>)> {
+/// The root of a tree over `nodes`, and each one's siblings; `None` if there are none. The first
+/// `shallow` nodes each take a level of their own, from the top, and the rest are balanced.
+pub(crate) fn leaning_tree(
+    nodes: &[TapNodeHash],
+    shallow: usize,
+) -> Option<(TapNodeHash, Vec<Vec<TapNodeHash>>)> {
     if nodes.len() <= 1 {
         return Some((*nodes.first()?, vec![Vec::new()]));
     }
-    let (left, right) = nodes.split_at(nodes.len() / 2);
-    let (left_root, mut left_paths) = balanced_tree(left)?;
-    let (right_root, mut right_paths) = balanced_tree(right)?;
+    let (left, right) = nodes.split_at(if shallow > 0 { 1 } else { nodes.len() / 2 });
+    let (left_root, mut left_paths) = leaning_tree(left, 0)?;
+    let (right_root, mut right_paths) = leaning_tree(right, shallow.saturating_sub(1))?;
     left_paths.iter_mut().for_each(|path| path.push(right_root));
     right_paths.iter_mut().for_each(|path| path.push(left_root));
     left_paths.append(&mut right_paths);

@@ -94,6 +94,7 @@ fn found(cast: &Cast) -> Outcome<State> {
     let mut state = State::default();
     state.found_bridge(Founding {
         roster: cast.context.roster().clone(),
+        seal_group: None,
         operators: ids().map(|id| (id, (key(Member::Operator(id)).id(), Amount::ZERO))).collect(),
         tip: block(6),
         buried: block(1),

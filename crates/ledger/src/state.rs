@@ -154,6 +154,11 @@ tables! {
     60 consents: OperatorId => Vec<(XOnlyPublicKey, Signature)>,
     /// Operators' deposits that wait to pay for a roll.
     61 fares: OutPoint => (),
+
+    /// One row, while the sequencers are making a FROST key.
+    65 seal_formation: () => Arc<signing::frost::Formation>,
+    /// Every FROST key so far, with what its holders need to recover their shares.
+    66 seal_groups: bitcoin::XOnlyPublicKey => Arc<signing::frost::Group>,
 }
 
 /// What a stored key has in common with the keys that tend to be written in the same block: its

@@ -1,7 +1,9 @@
+use std::sync::Arc;
+
 use bitcoin::hashes::{Hash, sha256};
 use graph::{Context, Covenant, Draft, Error, GraphSignatures, LotGraph, OperatorId, Roster};
 use params::Params;
-use signing::{Aggregator, Batch, Keypair, Message, SECP, Signature};
+use signing::{Aggregator, Batch, Keypair, Message, SECP, Signature, frost};
 
 /// The key that a name stands for. Anyone can work it out, so it is for tests only.
 pub fn keypair(name: &str) -> Keypair {
@@ -22,6 +24,8 @@ pub struct Cast {
     pub veto: Keypair,
     /// A depositor.
     pub user: Keypair,
+    /// The sequencers' FROST key, if the roster has one.
+    pub seal_group: Option<Arc<frost::Group>>,
     holds_sessions: bool,
 }
 
@@ -38,6 +42,7 @@ impl Cast {
             operators: (0..).map(OperatorId).zip(operators.iter().map(public)).collect(),
             sequencers: sequencers.iter().map(public).collect(),
             veto_key: (veto_operators == 1).then(|| public(&veto)),
+            seal_key: None,
         };
         let context = Context::new(roster, Params { veto_operators, ..Params::test() })?;
         Ok(Self {
@@ -46,8 +51,17 @@ impl Cast {
             sequencers,
             veto,
             user: keypair("user"),
+            seal_group: None,
             holds_sessions: true,
         })
+    }
+
+    /// The same cast, once its sequencers have made a FROST key for rescues.
+    pub fn with_frost(self) -> Result<Self, Error> {
+        let group = frost::Formation::run_alone(&self.sequencers, self.context.sealer().quorum())?;
+        let roster = Roster { seal_key: Some(group.key()), ..self.context.roster().clone() };
+        let context = Context::new(roster, self.context.params().clone())?;
+        Ok(Self { context, seal_group: Some(Arc::new(group)), ..self })
     }
 
     /// Signs for covenants with their joint secret, which is 40 times faster than a session.
@@ -78,7 +92,29 @@ impl Cast {
         let shares = self.sequencers.iter().rev().map(|keypair| sealer.share(keypair, &sighashes));
         let seal = sealer.combine(shares.collect::<Result<Vec<_>, _>>()?)?;
         sealer.verify(&sighashes, &seal)?;
-        draft.attach_seal(&seal)
+        self.seal_by_frost(draft.attach_seal(&seal)?)
+    }
+
+    fn seal_by_frost(&self, draft: Draft) -> Result<Draft, Error> {
+        let Some(group) = &self.seal_group else { return Ok(draft) };
+        let sighashes: Vec<_> = draft.messages(&group.key()).iter().map(|it| it.sighash).collect();
+        if sighashes.is_empty() {
+            return Ok(draft);
+        }
+        let signers = &self.sequencers[self.sequencers.len() - group.threshold()..];
+        let keys = || signers.iter().map(|keypair| keypair.x_only_public_key().0);
+        let batch = frost::Batch::new(group.clone(), keys(), sighashes)?;
+        let (mut aggregator, mut secrets) = (frost::Aggregator::new(batch.clone()), Vec::new());
+        for (key, keypair) in keys().zip(signers) {
+            let (secret, nonces) = batch.begin(group.share(keypair)?.into(), signing::entropy)?;
+            aggregator.add_nonces(&key, &nonces)?;
+            secrets.push(secret);
+        }
+        let all = aggregator.aggregate_nonces()?;
+        for (key, secret) in keys().zip(secrets) {
+            aggregator.add_shares(&key, &secret.sign(&all)?)?;
+        }
+        draft.attach(&group.key(), &aggregator.finish()?)
     }
 
     /// Runs a whole MuSig2 session among the covenant's signers.

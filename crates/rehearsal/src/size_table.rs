@@ -10,6 +10,7 @@ const PREFACE: &str = "\
 # Transaction sizes
 
 Virtual bytes, measured on signed transactions. A dash marks one that the setting rules out.
+The seal is in script unless a row says FROST, which is the default for a rescue and changes no other size.
 [The graph](graph.md) says what each is for. A test fails if this file is out of date; to write it again:
 
     cargo run --release -p rehearsal --example size_table > docs/transaction-sizes.md
@@ -25,16 +26,17 @@ pub fn size_table() -> Result<String, Error> {
         let column = header.len();
         header.push(format!("{operators} operators, {sequencers} sequencers{veto}"));
         let cast = Cast::new(operators, sequencers, veto_operators)?.without_sessions();
-        for story in stories(&cast) {
-            for step in story(&cast, &mut imaginary_faucet())? {
-                let row = rows.iter().position(|row| row[0] == step.name).unwrap_or_else(|| {
-                    rows.push(
-                        [vec![step.name.to_owned()], vec!["-".to_owned(); COLUMNS.len()]].concat(),
-                    );
-                    rows.len() - 1
-                });
-                rows[row][column] = step.transaction.vsize().to_string();
-            }
+        let in_script = sizes(&cast)?;
+        let with_frost = sizes(&cast.with_frost()?)?;
+        let changed = with_frost.into_iter().filter(|size| !in_script.contains(size));
+        let changed: Vec<_> =
+            changed.map(|(name, it)| (format!("{name}, with FROST"), it)).collect();
+        for (name, vbytes) in in_script.into_iter().chain(changed) {
+            let row = rows.iter().position(|row| row[0] == name).unwrap_or_else(|| {
+                rows.push([vec![name], vec!["-".to_owned(); COLUMNS.len()]].concat());
+                rows.len() - 1
+            });
+            rows[row][column] = vbytes.to_string();
         }
     }
     rows.sort();
@@ -42,4 +44,13 @@ pub fn size_table() -> Result<String, Error> {
     let lines =
         [header, rule].into_iter().chain(rows).map(|cells| format!("| {} |\n", cells.join(" | ")));
     Ok(format!("{PREFACE}\n{}", lines.collect::<String>()))
+}
+
+fn sizes(cast: &Cast) -> Result<Vec<(String, usize)>, Error> {
+    let mut sizes = Vec::new();
+    for story in stories(cast) {
+        let steps = story(cast, &mut imaginary_faucet())?;
+        sizes.extend(steps.iter().map(|step| (step.name.to_owned(), step.transaction.vsize())));
+    }
+    Ok(sizes)
 }

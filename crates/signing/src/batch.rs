@@ -13,7 +13,7 @@ use crate::{
 /// Names a batch by its signers and its messages, so that two nodes that derived different
 /// transactions find out before either is blamed for a bad share.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct BatchId([u8; 32]);
+pub struct BatchId(pub(crate) [u8; 32]);
 
 /// Messages that one set of keys signs in one session. Cheap to clone.
 #[derive(Clone, Debug)]

@@ -32,4 +32,12 @@ pub enum Error {
     Waiting(Vec<XOnlyPublicKey>),
     #[error("bad shares from {0:?}")]
     BadShares(Vec<XOnlyPublicKey>),
+    #[error("{signers} signers don't fit a threshold of {threshold}")]
+    Threshold { signers: usize, threshold: u16 },
+    #[error("the key is being made by other members, or doesn't need that from this one now")]
+    OutOfTurn,
+    #[error("{0} made a bad contribution to the group's key")]
+    BadContribution(XOnlyPublicKey),
+    #[error("FROST failed: {0}")]
+    Frost(String),
 }

@@ -10,11 +10,14 @@
 //! Batch::verify       ◀─ signatures ──────── finish
 //! ```
 //!
+//! [`frost`] has the same two rounds, for a key that any quorum of its holders can sign with.
+//!
 //! Nothing here does I/O. The caller must know who really sent each message.
 
 mod aggregator;
 mod batch;
 mod error;
+pub mod frost;
 mod key_set;
 mod signer;
 mod single;

@@ -17,12 +17,12 @@ pub struct Nonces {
     pub bytes: Bytes,
 }
 
-/// The sums of all signers' nonces, 66 bytes for each message.
+/// All signers' nonces: for MuSig2 their sums, and for FROST one signer's after another.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AggregatedNonces {
     /// The batch that they are for.
     pub batch: BatchId,
-    /// The sums, in the order of the messages.
+    /// 66 bytes each, in the order of the messages.
     pub bytes: Bytes,
 }
 

@@ -40,6 +40,10 @@ pub(crate) fn found(scenario: &Scenario) -> anyhow::Result<Founded> {
     let (settings, params) = (scenario.settings.clone(), &scenario.settings.params);
     let cast = Cast::new(scenario.operators, scenario.sequencers.into(), params.veto_operators)?;
     let mut cast = cast.without_sessions();
+    // The other seeds that want a FROST key have their sequencers make it on Quay.
+    if settings.frost_rescue && scenario.seed.is_multiple_of(2) {
+        cast = cast.with_frost()?;
+    }
     cast.context = Context::new(cast.context.roster().clone(), params.clone())?;
     let context = &cast.context;
     let rules =
@@ -65,6 +69,7 @@ pub(crate) fn found(scenario: &Scenario) -> anyhow::Result<Founded> {
     (0..USERS).for_each(|user| state.credit(user_account(user), free / USERS as u64));
     state.found_bridge(Founding {
         roster: context.roster().clone(),
+        seal_group: cast.seal_group.clone(),
         operators: ids()
             .map(|id| (id, (account(Seat::Member(Member::Operator(id))), bond)))
             .collect(),

@@ -125,6 +125,7 @@ impl Scenario {
             signing_ms: pick(dice, &[3_000, 6_000, 12_000]),
             history_blocks: pick(dice, &[49, 288]),
             bond: lot_max / LOT_PER_BOND,
+            frost_rescue: !seed.is_multiple_of(3),
             ..Settings::new(Params { lot_max, veto_operators, ..Params::test() })
         };
         // A long storm also strikes Takes, Escapes and Refunds, which come 40 blocks and more in.

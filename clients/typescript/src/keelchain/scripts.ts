@@ -14,6 +14,7 @@ import type { Hex, Params, Roster } from "../types.ts";
 /** Keelchain's addresses are regtest's. */
 const ADDRESSES = Address({ ...TEST_NETWORK, bech32: "bcrt" });
 const TAPSCRIPT = 0xc0;
+const SHALLOW_RESCUERS = 2;
 
 export function addressOf(script: Uint8Array): string {
   return ADDRESSES.encode(OutScript.decode(script));
@@ -35,10 +36,11 @@ function branch(left: Uint8Array, right: Uint8Array): Uint8Array {
   return tagSchnorr("TapBranch", ...[left, right].sort(compareBytes));
 }
 
-function balanced(nodes: Uint8Array[]): Uint8Array {
+/** The first `shallow` nodes each take a level of their own, and the rest are balanced. */
+function tree(nodes: Uint8Array[], shallow: number): Uint8Array {
   if (nodes.length <= 1) return nodes[0]!;
-  const half = nodes.length >> 1;
-  return branch(balanced(nodes.slice(0, half)), balanced(nodes.slice(half)));
+  const left = shallow > 0 ? 1 : nodes.length >> 1;
+  return branch(tree(nodes.slice(0, left), 0), tree(nodes.slice(left), shallow - 1));
 }
 
 /** Leaves the number of these keys that have signed on the stack. */
@@ -49,12 +51,15 @@ function count(keys: Uint8Array[]): ScriptType {
 /** The paths by which the seal and some operators sweep a deposit when others are away. */
 function rescueRoot(roster: Roster, operators: Uint8Array[], params: Params): Uint8Array {
   const sequencers = roster.sequencers.map((key) => hex.decode(key));
-  const seal: ScriptType = [...count(sequencers), quorum(sequencers.length), "NUMEQUAL"];
+  const seal: ScriptType = roster.seal_key
+    ? [hex.decode(roster.seal_key), "CHECKSIG"]
+    : [...count(sequencers), quorum(sequencers.length), "NUMEQUAL"];
   if (params.veto_operators > 0) {
     const needed = Math.max(0, operators.length - params.veto_operators) + 1;
     return leaf(...count(operators), needed, "NUMEQUALVERIFY", ...seal);
   }
-  return balanced(operators.map((key) => leaf(key, "CHECKSIGVERIFY", ...seal)));
+  const leaves = operators.map((key) => leaf(key, "CHECKSIGVERIFY", ...seal));
+  return tree(leaves, SHALLOW_RESCUERS);
 }
 
 /** A leaf that ties an output to an account, and can never be spent. */

@@ -10,6 +10,7 @@ mod moves;
 mod world;
 
 mod carriage;
+mod frost;
 mod over_http;
 mod refusals;
 mod table;

@@ -2,13 +2,13 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use cosigner::{Answer, Call, Cosigner, Feed, Identity, Part, Refusal};
+use cosigner::{Answer, Call, Collector, Cosigner, Feed, Identity, Part, Refusal};
 use graph::{Coin, GraphSignatures, OperatorId, RosterId};
 use ledger::{
     NetworkId, SequencerIndex,
     bridge::{BridgeAction, LotId, Member, Plan, PlanId},
 };
-use signing::{AggregatedNonces, Aggregator, Signature};
+use signing::{AggregatedNonces, Signature};
 
 use crate::world::{By, World, coins};
 
@@ -75,10 +75,10 @@ impl Table {
         self.signers[&member].answer(&self.world.state, &feed_of(&self.world), caller, call)
     }
 
-    pub fn first_round(&self, part: Part) -> (Aggregator, AggregatedNonces) {
+    pub fn first_round(&self, part: Part) -> (Collector, AggregatedNonces) {
         let state = &self.world.state;
-        let batch = part.batch(state, &state.sweep_draft(self.plan()).unwrap()).unwrap();
-        let mut aggregator = Aggregator::new(batch);
+        let task = part.task(state, self.plan(), &state.sweep_draft(self.plan()).unwrap()).unwrap();
+        let mut aggregator = Collector::new(task);
         for member in part.members(state, self.plan()).unwrap() {
             let answer = self.ask(member, &Call::Nonces { plan: self.id, part });
             let Ok(Answer::Nonces(nonces)) = answer else { panic!("{answer:?}") };

@@ -5,6 +5,8 @@
 
 mod party;
 
+use std::time::Duration;
+
 use bitcoin::{Address, Amount, TxOut, address::NetworkUnchecked};
 use futures::future::join_all;
 use harness::cluster::Cluster;
@@ -109,7 +111,7 @@ async fn parties_who_share_no_secret_found_a_bridge_that_coins_cross() {
     let sequencers =
         founders.sequencers.iter().map(|it| it.start("sequencer --config sequencer.toml"));
     let operators = founders.operators.iter().map(|it| it.start("operator --config operator.toml"));
-    let _nodes: Vec<_> = sequencers.chain(operators).collect();
+    let mut nodes: Vec<_> = sequencers.chain(operators).collect();
 
     founders.operators[0].give("network.json", organiser);
     organiser.run("wallet deposit 5").await;
@@ -120,6 +122,23 @@ async fn parties_who_share_no_secret_found_a_bridge_that_coins_cross() {
     }
     let withdrawn = json(&organiser.run("wallet withdraw 2 --json").await);
     assert!(withdrawn["withdrawals"][0]["payout"].is_string(), "{withdrawn}");
+
+    // The sequencers make their FROST key by themselves, and it seals the rescue of a deposit.
+    let public: wallet::Public = serde_json::from_str(&organiser.read("network.json")).unwrap();
+    let quay = quay_client::Client::new(public.network.clone(), &public.quay_urls).unwrap();
+    let user = wallet::Bridge::with_client(public, quay);
+    let has_key = async || {
+        let sitting = user.roster(user.current_roster().await.unwrap()).await.unwrap();
+        sitting.roster().seal_key.is_some()
+    };
+    let made = async {
+        while !has_key().await {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), made).await.expect("no FROST key was made");
+    nodes.pop();
+    organiser.run("wallet deposit 5").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

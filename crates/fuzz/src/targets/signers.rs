@@ -60,7 +60,10 @@ fn valid_calls(state: &State, plan: PlanId, signer: &Identity) -> Vec<Call> {
     let mut calls = vec![Call::Heartbeat, Call::Rescue { plan }];
     calls.extend(seals.map(Call::Seal));
     for part in Part::of_sweep(state, row).chain([Part::Graph(lot)]) {
-        let (_, own) = part.batch(state, &sweep).unwrap().begin(&signer.keypair).unwrap();
+        let cosigner::Task::Covenant(batch) = part.task(state, row, &sweep).unwrap() else {
+            continue;
+        };
+        let (_, own) = batch.begin(&signer.keypair).unwrap();
         let nonces = signing::AggregatedNonces { batch: own.batch, bytes: own.bytes };
         calls.extend([Call::Nonces { plan, part }, Call::Shares { plan, part, nonces }]);
     }

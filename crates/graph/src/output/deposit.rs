@@ -6,8 +6,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Coin, Condition, Context, Error, Input, Leaf, OperatorId, Roster, Sealer, Taproot, commitment,
-    taproot::{balanced_tree, join},
+    taproot::{join, leaning_tree},
 };
+
+/// Quay has the first operator that is present do the rescue, so the first two get short paths.
+const SHALLOW_RESCUERS: usize = 2;
 
 /// What a depositor chooses. With a roster, it gives a deposit address.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -71,7 +74,10 @@ pub(crate) struct RescueTree {
 
 impl RescueTree {
     pub(crate) fn new(roster: &Roster, params: &Params, sealer: &Sealer) -> Result<Self, Error> {
-        let leaf = |operators| Leaf::new(vec![operators], Some(sealer));
+        let leaf = |operators| match roster.seal_key {
+            Some(key) => Leaf::new(vec![operators, Condition::Key(key)], None),
+            None => Leaf::new(vec![operators], Some(sealer)),
+        };
         let ids = roster.operators.keys().copied();
         if params.veto_is_on() {
             let needed = params.assisting_operators(roster.operators.len());
@@ -82,7 +88,8 @@ impl RescueTree {
         let leaves: Vec<_> =
             roster.operators.values().map(|key| leaf(Condition::Key(*key))).collect();
         let nodes: Vec<_> = leaves.iter().map(|leaf| leaf.node()).collect();
-        let (root, siblings) = balanced_tree(&nodes).ok_or(Error::Roster("it has no operators"))?;
+        let (root, siblings) =
+            leaning_tree(&nodes, SHALLOW_RESCUERS).ok_or(Error::Roster("it has no operators"))?;
         Ok(Self { root, paths: ids.zip(leaves.into_iter().zip(siblings)).collect() })
     }
 

@@ -30,6 +30,7 @@ impl Makings<'_> {
         let founded = state.found_bridge(Founding {
             settings: blueprint.settings.clone(),
             roster: context.roster().clone(),
+            seal_group: members.seal_group.clone(),
             operators: members.numbered_operators().map(seat).collect(),
             tip,
             buried,

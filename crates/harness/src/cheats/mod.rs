@@ -10,6 +10,7 @@ mod miner;
 mod operator;
 mod plot;
 pub mod sequencer;
+mod signer;
 mod tally;
 mod watcher;
 

@@ -158,8 +158,8 @@ impl How {
         match self {
             FalseChallenges => matches!(role, Role::Operator | Role::Watcher),
             Equivocate | Censor | FalseMint | StaleReads | FalseSeals => role == Role::Sequencer,
-            FalseClaims | NeverPay | PayLate | PayWrong | Pin | BadSignatures
-            | WithholdSignatures => role == Role::Operator,
+            BadSignatures | WithholdSignatures => matches!(role, Role::Operator | Role::Sequencer),
+            FalseClaims | NeverPay | PayLate | PayWrong | Pin => role == Role::Operator,
         }
     }
 }

@@ -37,11 +37,11 @@ enum Verdict {
 
 /// Every step of every story, with all the keys that sign it.
 fn corpus() -> Vec<(Step, Keyring)> {
-    let of_cast = |(operators, sequencers, veto_operators)| {
-        let cast = Cast::new(operators, sequencers, veto_operators).unwrap().without_sessions();
+    let of_cast = |cast: Cast| {
         let covenants = [cast.context.covenant(), &cast.benched_covenant().unwrap()];
         let joint = covenants.map(|covenant| cast.joint_keypair(covenant).unwrap());
-        let keys = [&cast.signers()[..], &joint, &[cast.user, cast.veto]].concat();
+        let mut keys = [&cast.signers()[..], &joint, &[cast.user, cast.veto]].concat();
+        keys.extend(cast.seal_group.iter().map(|it| it.joint_keypair(&cast.sequencers).unwrap()));
         let steps = stories(&cast)
             .into_iter()
             .flat_map(|story| story(&cast, &mut imaginary_faucet()).unwrap());
@@ -49,6 +49,11 @@ fn corpus() -> Vec<(Step, Keyring)> {
     };
     [(40, 12, 0), (40, 12, 1), (40, 12, 14), (4, 4, 0), (4, 4, 2), (160, 12, 0)]
         .into_par_iter()
+        .flat_map(|(operators, sequencers, veto_operators)| {
+            let cast =
+                || Cast::new(operators, sequencers, veto_operators).unwrap().without_sessions();
+            [cast(), cast().with_frost().unwrap()]
+        })
         .flat_map(of_cast)
         .collect()
 }

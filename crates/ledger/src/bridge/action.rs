@@ -60,6 +60,8 @@ pub enum BridgeAction {
     SetAside(Vec<OutPoint>),
     /// An operator, or one to be: join, leave, and the like. A new seat's id is the outcome's number.
     Seat(SeatAction),
+    /// A sequencer: its part in the current round of making the FROST key.
+    MakeSealKey(signing::frost::Contribution),
 }
 
 impl BridgeAction {
@@ -100,9 +102,11 @@ impl State {
             | CashIn { .. }
             | AddSeeds(_)
             | SetAside(_) => self.operator_of(from).map(drop),
-            StoreGraph { .. } | SweepSent { .. } | Accuse { .. } | ReportFeeRate(_) => {
-                self.sequencer_of(from).map(drop)
-            }
+            StoreGraph { .. }
+            | SweepSent { .. }
+            | Accuse { .. }
+            | ReportFeeRate(_)
+            | MakeSealKey(_) => self.sequencer_of(from).map(drop),
         }?;
         Ok(Amount::ZERO)
     }

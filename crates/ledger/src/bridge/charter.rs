@@ -43,6 +43,8 @@ pub enum Change {
     Rotated { operator: OperatorId, key: XOnlyPublicKey, signature: Signature },
     /// These are the sequencers' keys now, on Quay's word. A seal alone spends no deposit or lot.
     Committee(Vec<XOnlyPublicKey>),
+    /// The sequencers have made this FROST key, on Quay's word too.
+    SealKey(XOnlyPublicKey),
 }
 
 impl Sitting {
@@ -98,7 +100,11 @@ impl Sitting {
                 next.unseat(operator)?;
                 next.seat(key)?;
             }
-            Change::Committee(sequencers) => next.roster.sequencers = sequencers,
+            Change::Committee(sequencers) => {
+                // One that left still holds its share, and the newcomer has none.
+                (next.roster.sequencers, next.roster.seal_key) = (sequencers, None);
+            }
+            Change::SealKey(key) => next.roster.seal_key = Some(key),
         }
         next.context()?;
         Ok(next)

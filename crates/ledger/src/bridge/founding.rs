@@ -18,6 +18,8 @@ pub struct Founding {
     pub settings: Settings,
     /// Its Keelchain keys. The sequencers are in the order of [`crate::Rules::sequencers`].
     pub roster: Roster,
+    /// The group behind the roster's `seal_key`. With none, the sequencers make one once Quay runs.
+    pub seal_group: Option<Arc<signing::frost::Group>>,
     /// Each operator's account and bond.
     pub operators: BTreeMap<OperatorId, (AccountId, Amount)>,
     /// The newest Keelchain block.
@@ -54,6 +56,7 @@ impl State {
         self.settings.insert((), settings);
         self.rosters.insert(roster, Arc::new(sitting));
         self.roster_id.insert((), roster);
+        self.found_seal_key(founding.seal_group)?;
         let founded = buried.height;
         self.keelchain.insert((), Keelchain { tip, buried, founded, fee_rate, fee_reports });
         for (id, (account, bond)) in operators {

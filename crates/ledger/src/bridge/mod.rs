@@ -12,7 +12,7 @@
 //! | `view`, `gathering`, `facts` | Keelchain |
 //! | `rosters`, `bench`, `seeds`, `notices` | who signs, and who can claim |
 //! | `charter`, `membership`, `rolls` | operators that come and go, and the lots that follow them |
-//! | `approvals` | what a sequencer may seal |
+//! | `approvals`, `seal_keys` | what a sequencer may seal, and the FROST key for rescues |
 
 mod action;
 mod addresses;
@@ -41,6 +41,7 @@ mod refusal;
 mod releases;
 mod rolls;
 mod rosters;
+mod seal_keys;
 mod seeds;
 mod settings;
 mod step;
@@ -73,6 +74,7 @@ pub use refusal::BridgeRefusal;
 pub use releases::Reservation;
 pub use rolls::Roll;
 pub use rosters::{Signers, Sitting};
+pub use seal_keys::Sealing;
 pub use seeds::{Allotment, Seed, Stock};
 pub use settings::Settings;
 pub(crate) use step::Step;

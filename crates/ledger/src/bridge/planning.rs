@@ -58,7 +58,7 @@ impl Step<'_> {
             && let Some((coordinator, signers)) =
                 coordinators.iter().cycle().nth(self.plans_being_signed() - signing)
         {
-            let pool = self.next_pool(signers, &mut from);
+            let pool = self.next_pool(*coordinator, signers, &mut from);
             if pool.deposits.is_empty() {
                 break;
             }
@@ -84,7 +84,12 @@ impl Step<'_> {
     ///
     /// A graph costs the same however little its lot holds, so a pool that is half full closes
     /// rather than start another lot.
-    fn next_pool(&mut self, signers: &Signers, from: &mut (Height, OutPoint)) -> Pool {
+    fn next_pool(
+        &mut self,
+        coordinator: SequencerIndex,
+        signers: &Signers,
+        from: &mut (Height, OutPoint),
+    ) -> Pool {
         let (mut pool, mut stale) = (Pool::default(), Vec::new());
         let value_max = self.params().lot_max * POOLED_LOTS_MAX;
         let deposits_max = self.settings().deposits_per_sweep as usize;
@@ -94,7 +99,7 @@ impl Step<'_> {
             let deposit = self.deposits.get(outpoint).filter(|deposit| {
                 deposit.mined == Some(*height) && self.needs_plan(outpoint, deposit)
             });
-            match deposit.map(|deposit| self.sweepable(*outpoint, deposit, signers)) {
+            match deposit.map(|it| self.sweepable(*outpoint, it, coordinator, signers)) {
                 None => stale.push(*key),
                 Some(None) => {}
                 Some(Some((swept, fee_rate, vbytes))) => {
@@ -152,6 +157,7 @@ impl Step<'_> {
             return None;
         }
         self.has_claimant(signers, &sweep.lots).then_some(())?;
+        let sealings = self.sealings(&sweep.deposits, coordinator)?;
         let txid = sweep.txid(&*self.covenant(signers).ok()?);
 
         let id = PlanId(self.next_number(|counters| &mut counters.plans));
@@ -177,7 +183,8 @@ impl Step<'_> {
         let until_ms = self.slot.time_ms.saturating_add(signing_ms + extra_ms);
         self.open_plans.insert(id, Stage::Signing { until_ms });
         let signers = signers.clone();
-        let plan = Plan { coordinator, signers, sweep, txid, lots, fee_rate, fee_each, roll };
+        let plan =
+            Plan { coordinator, signers, sweep, txid, lots, fee_rate, fee_each, roll, sealings };
         self.hold_rolled(id, &plan);
         self.plans.insert(id, Arc::new(plan));
         self.emit(BridgeEvent::Planned { plan: id });
@@ -196,6 +203,7 @@ impl State {
         &self,
         outpoint: OutPoint,
         deposit: &Deposit,
+        coordinator: SequencerIndex,
         signers: &Signers,
     ) -> Option<(SweptDeposit, FeeRate, u64)> {
         let owners = &self.sitting(deposit.roster).ok()?.roster().operators;
@@ -203,7 +211,9 @@ impl State {
             signers.operators.iter().filter(|id| owners.contains_key(id)).collect();
         let path = if present.len() == owners.len() {
             SweepPath::Covenant
-        } else if present.len() >= self.params().assisting_operators(owners.len()) {
+        } else if present.len() >= self.params().assisting_operators(owners.len())
+            && self.can_seal_rescue(deposit.roster, coordinator)
+        {
             SweepPath::Rescue(**present.first()?)
         } else {
             return None;

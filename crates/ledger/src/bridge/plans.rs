@@ -12,7 +12,7 @@ use params::Height;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    BridgeEvent, BridgeRefusal, DepositStatus, LotId, Member, PlanId, Roll, Signers, Step,
+    BridgeEvent, BridgeRefusal, DepositStatus, LotId, Member, PlanId, Roll, Sealing, Signers, Step,
 };
 use crate::{SequencerIndex, State};
 
@@ -42,6 +42,16 @@ pub struct Plan {
     pub fee_each: Amount,
     /// The old lots that it spends, if any.
     pub roll: Option<Roll>,
+    /// Who seals the deposits that it rescues by a FROST key.
+    pub sealings: Vec<Sealing>,
+}
+
+impl Plan {
+    /// Its signers and its sealers, which may be the same sequencers.
+    pub fn depends_on(&self) -> impl Iterator<Item = Member> {
+        let sealers = self.sealings.iter().flat_map(|sealing| &sealing.sequencers);
+        self.signers.members().chain(sealers.copied().map(Member::Sequencer))
+    }
 }
 
 /// What Quay is waiting for, of a plan that it still counts on.
@@ -139,8 +149,7 @@ impl Step<'_> {
         let of_old_lots = plan.roll.iter().flat_map(|roll| roll.signers.members());
         self.is_benched(Member::Sequencer(plan.coordinator))
             || plan
-                .signers
-                .members()
+                .depends_on()
                 .chain(of_old_lots)
                 .any(|member| self.is_benched_by(member, plan.coordinator))
     }

@@ -173,7 +173,7 @@ impl Step<'_> {
     ) -> Option<()> {
         (self.open_rolls() < OPEN_ROLLS_MAX).then_some(())?;
         let deposit = self.deposits.get(&fare)?;
-        let Some((swept, fee_rate, _)) = self.sweepable(fare, deposit, signers) else {
+        let Some((swept, fee_rate, _)) = self.sweepable(fare, deposit, coordinator, signers) else {
             return Some(());
         };
         let roll = self.next_roll(&self.lots_due(coordinator, signers), signers, deposit.value)?;

@@ -45,6 +45,9 @@ pub struct Settings {
     pub seed_stock_min: u32,
     /// What an operator must have at stake before it may front withdrawals.
     pub bond: Amount,
+    /// Whether the sequencers make a FROST key to seal rescues with. It takes a third of the bytes
+    /// of the seal in script, and more arithmetic.
+    pub frost_rescue: bool,
 }
 
 impl Settings {
@@ -63,6 +66,7 @@ impl Settings {
             addresses_max: 500_000,
             seed_stock_min: 48,
             bond: Amount::from_int_btc(10),
+            frost_rescue: true,
             params,
         }
     }

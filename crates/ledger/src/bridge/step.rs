@@ -39,6 +39,7 @@ impl Step<'_> {
             Return => self.leave_bench(self.member(from)?),
             StoreGraph { lot, signatures } => self.store_graph(sequencer()?, *lot, signatures),
             SweepSent { plan } => self.sweep_sent(sequencer()?, *plan),
+            MakeSealKey(contribution) => self.make_seal_key(sequencer()?, contribution),
             Accuse { members } => self.accuse(sequencer()?, members),
             ReportFeeRate(fee_rate) => self.report_fee_rate(sequencer()?, *fee_rate),
         }?;

@@ -145,6 +145,7 @@ impl World {
             .found_bridge(Founding {
                 settings,
                 roster,
+                seal_group: cast.seal_group.clone(),
                 operators,
                 tip,
                 buried,

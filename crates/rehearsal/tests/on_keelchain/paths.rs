@@ -8,21 +8,35 @@ use crate::stage::Stage;
 
 #[test]
 fn every_path_with_the_veto_off() {
-    play_all(0);
+    play_all(cast(0));
 }
 
 #[test]
 fn every_path_with_a_veto_by_one() {
-    play_all(1);
+    play_all(cast(1));
 }
 
 #[test]
 fn every_path_with_a_veto_by_fourteen() {
-    play_all(14);
+    play_all(cast(14));
 }
 
-fn play_all(veto_operators: u16) {
-    let (cast, stage) = (Cast::new(40, 12, veto_operators).unwrap(), Stage::new());
+#[test]
+fn every_path_with_a_frost_key() {
+    play_all(cast(0).with_frost().unwrap());
+}
+
+#[test]
+fn every_path_with_a_frost_key_and_a_veto() {
+    play_all(cast(14).with_frost().unwrap().without_sessions());
+}
+
+fn cast(veto_operators: u16) -> Cast {
+    Cast::new(40, 12, veto_operators).unwrap()
+}
+
+fn play_all(cast: Cast) {
+    let stage = Stage::new();
     for story in stories(&cast) {
         for step in story(&cast, &mut |output| stage.fund(output)).unwrap() {
             println!("{}", step.name);

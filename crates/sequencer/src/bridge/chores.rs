@@ -31,7 +31,20 @@ pub(super) async fn run(bridge: Arc<Bridge>) {
                 join_all(approvals.iter().map(|it| send_own(&bridge, &head, *it))).await;
             }
         };
-        tokio::join!(report_fee_rate(&bridge, &head), sending);
+        tokio::join!(report_fee_rate(&bridge, &head), make_seal_key(&bridge, &head), sending);
+    }
+}
+
+async fn make_seal_key(bridge: &Bridge, head: &Head) {
+    if head.state().seal_key_in_the_making().is_none() {
+        return;
+    }
+    let (head, keypair) = (head.clone(), bridge.me.keypair);
+    let contribute = move || duties::seal_key_contribution(head.state(), &keypair);
+    match bridge.desk.workers.run(None, contribute).await {
+        Some(Ok(contribution)) => bridge.offer(bridge.request(contribution)),
+        Some(Err(error)) => tracing::warn!(%error, "no FROST key: rescues keep the seal in script"),
+        None => {}
     }
 }
 

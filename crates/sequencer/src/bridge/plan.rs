@@ -3,14 +3,16 @@
 //! ```text
 //! each lot:  nonces ─ shares ─ StoreGraph confirmed ─┬─ shares of the Sweep ─┬─ finished
 //! the Sweep: nonces ─────────────────────────────────┤─ rescuers' signatures ┤
-//!                                                    └─ the seal ────────────┘
+//!                                                    └─ the seal in script ──┘
 //! ```
+//!
+//! A FROST seal is among the Sweep's nonces and shares, so it adds no round.
 
 use std::sync::Arc;
 use std::time::Instant;
 
 use bitcoin::{Transaction, XOnlyPublicKey};
-use cosigner::{Answer, Call, Part, checks};
+use cosigner::{Answer, Call, Collector, Part, by_key, checks};
 use cpu_time::ThreadTime;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -18,7 +20,7 @@ use graph::{Draft, SweepPath};
 use ledger::State;
 use ledger::bridge::{Approval, BridgeAction, LotId, Member, Plan, PlanId};
 use replica::Head;
-use signing::{AggregatedNonces, Aggregator, Signature};
+use signing::{AggregatedNonces, Signature};
 use tokio::time::{sleep, timeout};
 
 use super::Bridge;
@@ -40,11 +42,11 @@ pub(super) struct Signing {
 struct Begun {
     part: Part,
     members: Vec<Member>,
-    aggregator: Aggregator,
+    aggregator: Collector,
     nonces: AggregatedNonces,
 }
 
-/// Signatures on all of the Sweep's inputs that name one key.
+/// Signatures on the Sweep's inputs that name one key.
 type Signed = (XOnlyPublicKey, Vec<Signature>);
 
 /// The plan's Sweep, ready to send. If a signer fails, this accuses it and never returns.
@@ -70,9 +72,9 @@ impl Signing {
         );
         let ((), begun) = tokio::try_join!(graphs, begun)?;
 
-        let covenants = try_join_all(begun.into_iter().map(|begun| self.finish(begun)));
-        let (covenants, rescuers, sweep) = tokio::try_join!(covenants, self.rescue(), self.seal())?;
-        let mut signed = covenants.into_iter().chain(rescuers);
+        let parts = try_join_all(begun.into_iter().map(|begun| self.finish(begun)));
+        let (parts, rescuers, sweep) = tokio::try_join!(parts, self.rescue(), self.seal())?;
+        let mut signed = by_key(parts).into_iter().chain(rescuers);
         Ok(signed
             .try_fold(sweep, |sweep, (key, signatures)| sweep.attach(&key, &signatures))?
             .finish()?)
@@ -101,12 +103,12 @@ impl Signing {
 
     async fn begin(&self, part: Part) -> anyhow::Result<Begun> {
         let members = part.members(self.head.state(), &self.plan)?;
-        let sweep = self.sweep.clone();
-        let (batch, answers) = tokio::join!(
-            self.work(move |state| part.batch(state, &sweep)),
+        let (plan, sweep) = (self.plan.clone(), self.sweep.clone());
+        let (task, answers) = tokio::join!(
+            self.work(move |state| part.task(state, &plan, &sweep)),
             self.ask_all(&members, Call::Nonces { plan: self.id, part }),
         );
-        let mut aggregator = Aggregator::new(batch?);
+        let mut aggregator = Collector::new(task?);
         let sum = self.work(move |state| {
             take_each(state, answers, |key, answer| {
                 matches!(answer, Answer::Nonces(nonces) if aggregator.add_nonces(key, nonces).is_ok())
@@ -120,7 +122,7 @@ impl Signing {
     async fn finish(&self, begun: Begun) -> anyhow::Result<Signed> {
         let Begun { part, members, mut aggregator, nonces } = begun;
         let answers = self.ask_all(&members, Call::Shares { plan: self.id, part, nonces }).await;
-        let key = aggregator.batch().signers().joint_key();
+        let key = aggregator.key();
         let sum = self.work(move |state| {
             take_each(state, answers, |key, answer| {
                 matches!(answer, Answer::Shares(shares) if aggregator.add_shares(key, shares).is_ok())

@@ -169,6 +169,11 @@ impl SequencerRole {
         if stage.node(me).does(Cheat::Lazy) {
             return;
         }
+        let keypair = stage.cast.sequencers[usize::from(self.index.0)];
+        if let Some(Ok(contribution)) = duties::seal_key_contribution(state, &keypair) {
+            stage.request(me, contribution);
+            stage.coverage.reach("signing: a sequencer helps to make a FROST key");
+        }
         if duties::fee_rate_moved(state, self.index, seen) && stage.reaches_keelchain(me) {
             stage.request(me, BridgeAction::ReportFeeRate(seen));
         }

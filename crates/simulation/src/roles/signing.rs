@@ -3,13 +3,13 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bitcoin::{Transaction, XOnlyPublicKey};
-use cosigner::{Answer, Call, Part};
+use cosigner::{Answer, Call, Collector, Part, by_key};
 use graph::{Draft, SweepPath};
 use ledger::{
     State,
     bridge::{Approval, BridgeAction, LotId, Member, Plan, PlanId},
 };
-use signing::{AggregatedNonces, Aggregator, Signature};
+use signing::{AggregatedNonces, Signature};
 
 use super::sequencer::PATIENCE_TICKS;
 use crate::{Cheat, cheats, stage::Stage};
@@ -40,7 +40,7 @@ struct Round {
 
 struct Session {
     members: Vec<Member>,
-    aggregator: Aggregator,
+    aggregator: Collector,
     round: Round,
     nonces: Option<AggregatedNonces>,
     signatures: Option<Vec<Signature>>,
@@ -54,8 +54,9 @@ impl Signing {
         let parts = unsigned.copied().map(Part::Graph).chain(Part::of_sweep(state, &plan));
         let session = |part: Part| {
             let members = part.members(state, &plan).expect("the plan's rosters exist");
-            let batch = part.batch(state, &sweep).expect("Quay orders only lots that have a graph");
-            let (aggregator, round) = (Aggregator::new(batch), Round::new(members.clone()));
+            let task =
+                part.task(state, &plan, &sweep).expect("Quay orders only lots that have a graph");
+            let (aggregator, round) = (Collector::new(task), Round::new(members.clone()));
             (part, Session { members, aggregator, round, nonces: None, signatures: None })
         };
         let rescues = plan.sweep.deposits.iter().any(|it| it.path != SweepPath::Covenant);
@@ -116,16 +117,16 @@ impl Signing {
             });
         let mut signed = Some(rescued.clone()).filter(|_| is_rescued)?;
         for session in Part::of_sweep(state, &self.plan).map(|part| &self.sessions[&part]) {
-            signed.push((
-                session.aggregator.batch().signers().joint_key(),
-                session.signatures.clone()?,
-            ));
+            signed.push((session.aggregator.key(), session.signatures.clone()?));
         }
         let mut sweep = sweep.clone();
         if !sweep.seal_sighashes().is_empty() {
             sweep = stage.seal(me, Approval::Sweep { plan: self.id }, vec![sweep])?.pop()?;
         }
-        let whole = signed.iter().try_fold(sweep, |sweep, (key, it)| sweep.attach(key, it));
+        if !self.plan.sealings.is_empty() {
+            stage.coverage.reach("signing: FROST seals a rescue");
+        }
+        let whole = by_key(signed).iter().try_fold(sweep, |sweep, (key, it)| sweep.attach(key, it));
         Some(whole.and_then(Draft::finish).expect("every signature was checked"))
     }
 }

@@ -4,7 +4,6 @@
 mod claims;
 mod conduct;
 mod payouts;
-mod signer;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -41,7 +40,7 @@ pub(super) fn main(config_file: &Path, me: Conspirator) -> anyhow::Result<()> {
         let rogue = Arc::new(Rogue { node: Node::start(config, shutdown)?, me: me.clone(), http });
         let node = &rogue.node;
         let open_claims = watch_while_honest(node.watcher(), &me);
-        node.serve(Arc::new(signer::Signer { honest: node.desk(), me: me.clone() }))?;
+        node.serve(Arc::new(super::signer::Signer { honest: node.desk().into(), me: me.clone() }))?;
         rogue.on_order(How::FalseClaims, claims::storm);
         rogue.on_order(How::Pin, payouts::keep_out);
         rogue.on_order(How::Pin, payouts::park_and_cycle);

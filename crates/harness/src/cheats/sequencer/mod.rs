@@ -19,6 +19,7 @@ use tokio::sync::watch;
 
 use super::decide::false_mint;
 use super::plot::Conspirator;
+use super::signer::Signer;
 use crate::scenario::How;
 
 pub(super) fn main(config_file: &Path, me: Conspirator) -> anyhow::Result<()> {
@@ -31,7 +32,8 @@ pub(super) fn main(config_file: &Path, me: Conspirator) -> anyhow::Result<()> {
         let honest = Arc::new(Switch { how: How::Censor, me: me.clone(), cheating, honest });
         let cheating = Arc::new(Equivocator::new(honest.clone(), node.setup, node.taps.clone())?);
         let proposer = Arc::new(Switch { how: How::Equivocate, me: me.clone(), cheating, honest });
-        let routes = front::wrap(bridge.routes(&node, bridge.desk.clone()), &bridge, me);
+        let signer = Arc::new(Signer { honest: bridge.desk.clone(), me: me.clone() });
+        let routes = front::wrap(bridge.routes(&node, signer), &bridge, me);
         Ok(Extension { proposer, routes })
     })
 }

@@ -1,5 +1,6 @@
 //! `bad_signatures` and `withhold_signatures`. Either looks healthy until a plan depends on it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use cosigner::{Answer, Call, Desk, Envelope, Part, Refusal, Respond};
@@ -14,7 +15,7 @@ use crate::scenario::How;
 const SILENCE: Duration = Duration::from_secs(15);
 
 pub(super) struct Signer {
-    pub honest: Desk,
+    pub honest: Arc<Desk>,
     pub me: Conspirator,
 }
 
@@ -24,7 +25,7 @@ impl Respond for Signer {
             // By the Sweep's turn, everyone has done all of the work on the graphs.
             let is_last = matches!(
                 envelope.call,
-                Call::Shares { part: Part::Sweep(_), .. } | Call::Rescue { .. }
+                Call::Shares { part: Part::Sweep(_) | Part::Seal { .. }, .. } | Call::Rescue { .. }
             );
             if is_last && self.me.does(How::WithholdSignatures) {
                 self.me.tried(How::WithholdSignatures, 1);
