@@ -34,4 +34,4 @@ pub use outcome::{Event, Outcome, Refusal};
 pub use request::{Action, MAX_REQUEST_BYTES, Request};
 pub use signing::{AccountKey, Signer, all_signed, check_signatures};
 pub use state::{State, keys, neighbourhood};
-pub use table::{Entry, EntryError, Key, Table, Write};
+pub use table::{Entry, EntryError, Holder, Key, Table, Write};

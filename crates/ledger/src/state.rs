@@ -10,14 +10,15 @@ use crate::{Account, AccountId, Blob, Entry, EntryError, Key, Rules, Table, Writ
 use crate::{OutputKey, SequencerIndex, bridge::*};
 
 /// Declares [`State`] and [`keys`] from lines of the form `prefix name: Key => Value,`. A table
-/// whose keys start with a serial number may add `; by N`: see [`neighbourhood`].
+/// whose keys start with a serial number may add `; by N`: see [`neighbourhood`]. One with
+/// many large rows says `Value as Arc<Value>`: see [`crate::Holder`].
 macro_rules! tables {
-    ($($(#[$doc:meta])* $prefix:literal $name:ident: $key:ty => $value:ty $(; by $run:expr)?,)*) => {
+    ($($(#[$doc:meta])* $prefix:literal $name:ident: $key:ty => $value:ty $(as $held:ty)? $(; by $run:expr)?,)*) => {
         /// Quay's state after some block. Cloning takes constant time, so a fork costs only what
         /// it changes.
         #[derive(Clone, Default)]
         pub struct State {
-            $($(#[$doc])* pub $name: Table<$key, $value>,)*
+            $($(#[$doc])* pub $name: Table<$key, $value $(, $held)?>,)*
         }
 
         /// For each table of [`State`], a function that names a row for a provable read.
@@ -72,8 +73,8 @@ tables! {
     12 counters: () => Counters,
     /// The Keelchain outputs that Quay cares about.
     13 watches: OutPoint => Watch,
-    /// Rows to look at again, by Keelchain height.
-    14 history: (Height, Record) => (); by 1,
+    /// Rows to look at again, by Keelchain height and page.
+    14 history: (Height, u32) => Vec<Record> as Arc<Vec<Record>>; by 1,
     /// Breaches of the trust assumptions, by the output that showed each.
     15 alarms: OutPoint => Alarm,
 
@@ -99,7 +100,7 @@ tables! {
     29 seed_notices: Amount => Notices,
 
     /// Open deposit addresses.
-    30 addresses: AddressId => Address,
+    30 addresses: AddressId => Address as Arc<Address>,
     /// The same, by the key in their script.
     31 address_keys: OutputKey => AddressId,
     /// The same, from the one unused for longest.
@@ -107,7 +108,7 @@ tables! {
     /// New addresses, which may have been paid before they were opened.
     33 unscanned: OutputKey => (); by u64::MAX,
     /// Deposits under way, and recent ones.
-    34 deposits: OutPoint => Deposit,
+    34 deposits: OutPoint => Deposit as Arc<Deposit>,
     /// Deposits that may need a plan, oldest first, each with the last block that it sat out for
     /// want of seeds.
     35 unplanned: (Height, OutPoint) => Option<Height>; by 1,
@@ -130,7 +131,7 @@ tables! {
     44 harbours: OutPoint => Harbour,
 
     /// Withdrawals under way, and recent ones.
-    50 withdrawals: WithdrawalId => Withdrawal; by 128,
+    50 withdrawals: WithdrawalId => Withdrawal as Arc<Withdrawal>; by 128,
     /// Those that wait for a batch.
     51 queued: WithdrawalId => (); by 128,
     /// Those whose owners want them paid out of the vault.

@@ -1,8 +1,10 @@
 //! A typed map that clones in constant time and remembers what changed.
 
 use std::{
+    borrow::Borrow,
     marker::PhantomData,
     ops::{Bound, RangeBounds},
+    sync::Arc,
 };
 
 use imbl::{OrdMap, ordmap::DiffItem};
@@ -61,27 +63,57 @@ fn stored_key<K: Serialize>(prefix: u8, key: &K) -> Blob {
     codec::encode(&(prefix, key)).into()
 }
 
-/// An ordered map, shared between a state and its forks.
+/// How a table's tree holds a value: in its node, or behind an [`Arc`].
 ///
-/// The first write near a shared row clones the row's neighbours too, so put anything large in a
-/// value behind an `Arc` or a [`Blob`].
-#[derive(Clone)]
-pub struct Table<K, V> {
-    rows: OrdMap<K, V>,
-    /// With repeats. Each block ends by emptying it, so a clone has nothing to copy.
-    changed: Vec<K>,
+/// A node has room for 16 rows and is often half empty, and the first write to a shared node clones
+/// them all. So a table with many large rows takes less of both memory and time with the `Arc`.
+pub trait Holder<V>: Clone + Borrow<V> + From<V> {
+    /// The value, made this table's own.
+    fn value_mut(&mut self) -> &mut V;
+
+    /// The value alone.
+    fn into_value(self) -> V;
 }
 
-impl<K, V> Default for Table<K, V> {
-    fn default() -> Self {
-        Self { rows: OrdMap::new(), changed: Vec::new() }
+impl<V: Clone> Holder<V> for V {
+    fn value_mut(&mut self) -> &mut V {
+        self
+    }
+
+    fn into_value(self) -> V {
+        self
     }
 }
 
-impl<K: Ord + Clone, V: Clone> Table<K, V> {
+impl<V: Clone> Holder<V> for Arc<V> {
+    fn value_mut(&mut self) -> &mut V {
+        Arc::make_mut(self)
+    }
+
+    fn into_value(self) -> V {
+        Arc::unwrap_or_clone(self)
+    }
+}
+
+/// An ordered map, shared between a state and its forks.
+#[derive(Clone)]
+pub struct Table<K, V, S = V> {
+    rows: OrdMap<K, S>,
+    /// With repeats. Each block ends by emptying it, so a clone has nothing to copy.
+    changed: Vec<K>,
+    value: PhantomData<fn() -> V>,
+}
+
+impl<K, V, S> Default for Table<K, V, S> {
+    fn default() -> Self {
+        Self { rows: OrdMap::new(), changed: Vec::new(), value: PhantomData }
+    }
+}
+
+impl<K: Ord + Clone, V: Clone, S: Holder<V>> Table<K, V, S> {
     /// The value under `key`.
     pub fn get(&self, key: &K) -> Option<&V> {
-        self.rows.get(key)
+        self.rows.get(key).map(S::borrow)
     }
 
     /// Whether `key` has a value.
@@ -101,12 +133,12 @@ impl<K: Ord + Clone, V: Clone> Table<K, V> {
 
     /// All rows, in the order of their keys.
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = (&K, &V)> {
-        self.rows.iter()
+        self.rows.iter().map(|(key, held)| (key, held.borrow()))
     }
 
     /// The rows whose keys are in `range`, in order.
     pub fn range(&self, range: impl RangeBounds<K>) -> impl DoubleEndedIterator<Item = (&K, &V)> {
-        self.rows.range(range)
+        self.rows.range(range).map(|(key, held)| (key, held.borrow()))
     }
 
     /// Each key whose value differs in `earlier`, with its old value and its new. Rows that the two
@@ -116,31 +148,31 @@ impl<K: Ord + Clone, V: Clone> Table<K, V> {
         earlier: &'a Self,
     ) -> impl Iterator<Item = (&'a K, Option<&'a V>, Option<&'a V>)>
     where
-        V: PartialEq,
+        S: PartialEq,
     {
         earlier.rows.diff(&self.rows).map(|change| match change {
-            DiffItem::Add(key, new) => (key, None, Some(new)),
-            DiffItem::Update { old, new } => (new.0, Some(old.1), Some(new.1)),
-            DiffItem::Remove(key, old) => (key, Some(old), None),
+            DiffItem::Add(key, new) => (key, None, Some(new.borrow())),
+            DiffItem::Update { old, new } => (new.0, Some(old.1.borrow()), Some(new.1.borrow())),
+            DiffItem::Remove(key, old) => (key, Some(old.borrow()), None),
         })
     }
 
     /// Sets the value under `key`, and returns the one it replaces.
     pub fn insert(&mut self, key: K, value: V) -> Option<V> {
         self.changed.push(key.clone());
-        self.rows.insert(key, value)
+        self.rows.insert(key, value.into()).map(S::into_value)
     }
 
     /// Removes and returns the value under `key`.
     pub fn remove(&mut self, key: &K) -> Option<V> {
-        let value = self.rows.remove(key)?;
+        let value = self.rows.remove(key)?.into_value();
         self.changed.push(key.clone());
         Some(value)
     }
 
     /// Changes the value under `key` in place, if there is one.
     pub fn update<T>(&mut self, key: &K, change: impl FnOnce(&mut V) -> T) -> Option<T> {
-        let value = self.rows.get_mut(key)?;
+        let value = self.rows.get_mut(key)?.value_mut();
         self.changed.push(key.clone());
         Some(change(value))
     }
@@ -152,8 +184,8 @@ impl<K: Ord + Clone, V: Clone> Table<K, V> {
     {
         self.changed.push(key.clone());
         match self.rows.get_mut(&key) {
-            Some(value) => change(value),
-            None => change(self.rows.entry(key).or_default()),
+            Some(held) => change(held.value_mut()),
+            None => change(self.rows.entry(key).or_insert_with(|| V::default().into()).value_mut()),
         }
     }
 }
@@ -172,7 +204,7 @@ pub(crate) trait Stored {
 
 pub(crate) type Entries<'a> = Box<dyn Iterator<Item = Entry> + 'a>;
 
-impl<K, V> Stored for Table<K, V>
+impl<K, V, S: Holder<V>> Stored for Table<K, V, S>
 where
     K: Ord + Clone + Serialize + DeserializeOwned,
     V: Clone + Serialize + DeserializeOwned,
@@ -181,11 +213,11 @@ where
         let typed: K = codec::decode(key).ok()?;
         // A padded spelling of a key is another key as far as a proof is concerned.
         let canonical = codec::encode(&typed) == key;
-        self.rows.get(&typed).filter(|_| canonical).map(|value| codec::encode(value).into())
+        self.get(&typed).filter(|_| canonical).map(|value| codec::encode(value).into())
     }
 
     fn restore(&mut self, key: &[u8], value: &[u8]) -> Result<(), DecodeError> {
-        self.rows.insert(codec::decode(key)?, codec::decode(value)?);
+        self.rows.insert(codec::decode(key)?, codec::decode::<V>(value)?.into());
         Ok(())
     }
 
@@ -204,7 +236,7 @@ where
         changed.dedup();
         writes.extend(changed.iter().map(|key| Write {
             key: stored_key(prefix, key),
-            value: self.rows.get(key).map(|value| codec::encode(value).into()),
+            value: self.get(key).map(|value| codec::encode(value).into()),
         }));
     }
 }

@@ -96,7 +96,7 @@ impl Step<'_> {
                 self.list_unsweepable(height, outpoint);
             } else {
                 let review = height + self.settings().history_blocks;
-                self.history.insert((review, Record::Unfinished(outpoint)), ());
+                self.review_at(review, Record::Unfinished(outpoint));
             }
             self.emit(BridgeEvent::DepositSeen { deposit: outpoint, account, value });
         }

@@ -1,9 +1,13 @@
 //! Forgetting finished crossings, so that the state doesn't grow with time.
 
 use bitcoin::OutPoint;
+use params::Height;
 use serde::{Deserialize, Serialize};
 
 use super::{DepositStatus, Step, WithdrawalId};
+
+/// A row for each record would take five times the memory, mostly in its leaf of the trie.
+const RECORDS_A_PAGE: usize = 128;
 
 /// A row that is looked at again at some height.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -19,18 +23,24 @@ pub enum Record {
 
 impl Step<'_> {
     pub(super) fn keep_for_a_while(&mut self, record: Record) {
-        let until = self.tip() + self.settings().history_blocks;
-        self.history.insert((until, record), ());
+        self.review_at(self.tip() + self.settings().history_blocks, record);
+    }
+
+    pub(super) fn review_at(&mut self, height: Height, record: Record) {
+        let last = self.history.range((height, 0)..=(height, u32::MAX)).next_back();
+        let page = last.map_or(0, |((_, page), it)| page + u32::from(it.len() == RECORDS_A_PAGE));
+        self.history.upsert((height, page), |records| records.push(record));
     }
 
     pub(super) fn forget_history(&mut self) {
-        let due = self.history.iter().map(|(key, _)| *key).take_while(|key| key.0 <= self.tip());
+        let due = self.history.range(..=(self.tip(), u32::MAX)).map(|(key, _)| *key);
         for key in due.collect::<Vec<_>>() {
-            self.history.remove(&key);
-            match key.1 {
-                Record::Deposit(outpoint) => drop(self.deposits.remove(&outpoint)),
-                Record::Withdrawal(id) => self.forget_withdrawal(id),
-                Record::Unfinished(outpoint) => self.forget_if_abandoned(outpoint),
+            for record in self.history.remove(&key).unwrap_or_default() {
+                match record {
+                    Record::Deposit(outpoint) => drop(self.deposits.remove(&outpoint)),
+                    Record::Withdrawal(id) => self.forget_withdrawal(id),
+                    Record::Unfinished(outpoint) => self.forget_if_abandoned(outpoint),
+                }
             }
         }
     }

@@ -13,6 +13,9 @@ const PAYOUT_OVERHEAD_VBYTES: u64 = 560;
 /// Keeps what one request adds to a block's work small.
 const PARTS_MAX: u64 = 4_096;
 
+/// Two days. Finished crossings are in every node's memory, at about a MiB for each block of the peak.
+const HISTORY_BLOCKS: u32 = 288;
+
 /// Fixed at genesis. Unlike [`Params`], the fields beside `params` are in no script.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -62,7 +65,7 @@ impl Settings {
             batch_max: params.lot_max / 2,
             fee_millionths: 100,
             baton_value: Amount::from_sat(5_000_000),
-            history_blocks: 6 * u32::from(params.refund_blocks),
+            history_blocks: HISTORY_BLOCKS.max(u32::from(params.refund_blocks) + 1),
             addresses_max: 500_000,
             seed_stock_min: 48,
             bond: Amount::from_int_btc(10),

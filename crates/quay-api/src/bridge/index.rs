@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fmt;
 use std::str::FromStr;
+use std::sync::Arc;
 
 use bitcoin::OutPoint;
 use ledger::bridge::Deposit;
@@ -35,7 +36,7 @@ impl FromStr for DepositCursor {
 /// Catches up when it is asked, by the difference between the table as it was and as it is.
 #[derive(Default)]
 pub(crate) struct DepositIndex {
-    indexed: Table<OutPoint, Deposit>,
+    indexed: Table<OutPoint, Deposit, Arc<Deposit>>,
     places: BTreeSet<(AccountId, DepositCursor)>,
 }
 
