@@ -60,6 +60,10 @@ cargo test --release -p operator --test operator seeds
 cargo test --release -p simulation --test simulation burst
 ```
 
+Simulated seeds 0 to 11,999 then passed. Quay held a deposit in 1,537 of them, and a cheat imagined seeds in 1,127. `claim-storm`,
+`handoff-reorgs`, `bad-week` and `lights-out` each passed once on real processes, on a quiet 8-core machine. Their operators start with over 2,000 seeds
+of each size, so those runs show only that the rule costs nothing while nobody is short.
+
 ## What remains possible
 
 1. **An honest operator that doesn't meet a notice in 18 blocks is left out** of the lots beyond its stock
