@@ -76,23 +76,25 @@ impl<'a> Funds<'a> {
         Some(coin)
     }
 
-    /// The float that may fund a Payout of `batch`, as three ever larger sets: what is pledged to
-    /// it already, then idle coins too, then those of lost races too. A reorg could revive a lost
-    /// race, and the two Payouts would then be in each other's way.
-    pub(super) fn for_payout(&self, batch: BatchId) -> [Vec<Coin>; 3] {
+    /// The float that may fund a Payout of `batch`, as four ever larger sets: what is pledged to
+    /// it already, then buried idle coins too, then all idle ones, then those of lost races too.
+    /// After a reorg, a Payout that spends another's change falls with it when that is replaced. And
+    /// a reorg could revive a lost race, whose Payout would be in this one's way.
+    pub(super) fn for_payout(&self, batch: BatchId) -> [Vec<Coin>; 4] {
         let state = self.sight.state;
-        let mut sets = [const { Vec::new() }; 3];
+        let mut sets = [const { Vec::new() }; 4];
         let float =
             self.untaken().filter(|coin| !is_petty(state.params(), coin) && !self.is_aside(coin));
         for coin in float.filter(|coin| self.is_clear_for(state, coin, batch)) {
             let first_set = match state.pledges.get(&(self.operator, coin.outpoint)) {
                 Some(pledge) if pledge.batch == batch => 0,
-                None => 1,
+                None if self.wallet.depth(&coin) >= state.params().burial_blocks.into() => 1,
+                None => 2,
                 Some(pledge)
                     if state.may_fund(self.operator, coin.outpoint, batch)
                         && self.sight.view.spender(&pledge.baton).is_some() =>
                 {
-                    2
+                    3
                 }
                 Some(_) => continue,
             };

@@ -121,9 +121,17 @@ impl Race {
         let climbed_blocks =
             climbed(going, turn.sight.state.params().normal_fee_rate, waited_blocks);
         let needed = LADDER.needed(going, climbed_blocks);
+        // Replacing a Payout evicts those that spend its change, so it has one block to get in as it is.
+        let is_spared = |rival: &Rival| {
+            tip == self.opened
+                && rival.mining_rate() >= going
+                && funds_own_payouts(turn, open, rival)
+        };
         let rival = match turn.mempool.spendings.get(&open.baton.outpoint) {
             Some(Spending::Unspent) => None,
-            Some(Spending::Waiting(rival)) if rival.mining_rate() < needed => Some(*rival),
+            Some(Spending::Waiting(rival)) if rival.mining_rate() < needed && !is_spared(rival) => {
+                Some(*rival)
+            }
             _ => {
                 self.unattended_since_ms = None;
                 return Ok(());
@@ -166,6 +174,16 @@ impl Rival {
     fn replaced_at(&self, vbytes: u64) -> FeeRate {
         replacing(rate_of(self.family_fee, vbytes).max(self.mining_rate()))
     }
+}
+
+/// Whether `rival` is this operator's own, and another of its Payouts hangs on it.
+fn funds_own_payouts(turn: &Turn, open: OpenBatch, rival: &Rival) -> bool {
+    let (state, me) = (turn.sight.state, turn.keys.id);
+    let is_change =
+        |(owner, coin): &(OperatorId, OutPoint)| *owner == me && coin.txid == rival.txid;
+    let attempt = state.attempts.get(&(open.id, rival.txid));
+    attempt.is_some_and(|it| offer_by(me, &it.payer).is_some())
+        && state.pledges.iter().any(|(coin, _)| is_change(coin))
 }
 
 /// If `rival` is this operator's own, the rate that would look like `needed` to a miner who is paid

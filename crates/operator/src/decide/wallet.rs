@@ -96,6 +96,12 @@ impl Wallet {
         self.money.coins.iter().map(|(at, (value, _))| Coin { outpoint: *at, value: *value })
     }
 
+    /// How many blocks deep one of them is.
+    pub(super) fn depth(&self, coin: &Coin) -> u32 {
+        let mined = self.money.coins.get(&coin.outpoint).zip(self.tip);
+        mined.map_or(0, |((_, height), tip)| height.depth_at(tip.height))
+    }
+
     /// What they hold.
     pub fn balance(&self) -> Amount {
         self.coins().map(|coin| coin.value).sum()

@@ -115,6 +115,28 @@ fn an_operator_that_sees_the_next_block_first_offers_before_quay_has_it() {
     assert_eq!(crew.offers(), 1);
 }
 
+/// With one coin, each Payout spends the last one's change. With many, none should.
+#[test]
+fn payouts_that_a_deep_reorg_takes_are_all_in_the_next_block() {
+    for wallet_coins in [1, 32] {
+        let mut crew = Crew::small();
+        crew.policy.coins = wallet_coins;
+        crew.keep_only(|_| false);
+        crew.restart(0);
+        crew.run(12);
+        let ids = Vec::from_iter((0..8).map(|_| crew.batch(coins(1))));
+        crew.world.reorg(Reorg { depth: 5, ..Reorg::default() });
+        // Quay is slow: there is time for one round of offers before the block, and no more.
+        crew.ticks(3);
+        crew.world.mine(1);
+        let lost = ids[2..7].iter().map(|id| crew.world.batch_of(*id));
+        let unmined = lost
+            .filter(|id| crew.world.state.batches.get(id).is_some_and(|it| it.mined.is_none()))
+            .count();
+        assert_eq!(unmined, 0, "with {wallet_coins} coins");
+    }
+}
+
 #[test]
 fn a_dead_operators_batch_loses_one_block_and_draws_no_stampede() {
     let mut crew = forty();
