@@ -115,14 +115,12 @@ fn an_operator_that_sees_the_next_block_first_offers_before_quay_has_it() {
     assert_eq!(crew.offers(), 1);
 }
 
-/// With one coin, each Payout spends the last one's change. With many, none should.
+/// A wallet too small to split funds each Payout with the last one's change.
 #[test]
 fn payouts_that_a_deep_reorg_takes_are_all_in_the_next_block() {
-    for wallet_coins in [1, 32] {
-        let mut crew = Crew::small();
-        crew.policy.coins = wallet_coins;
-        crew.keep_only(|_| false);
-        crew.restart(0);
+    for wallet_coins in [100, 4_000] {
+        let mut crew = Crew::new(4, 0, vec![coins(100); 12], coins(wallet_coins));
+        crew.keep_only(|id| id == 0);
         crew.run(12);
         let ids = Vec::from_iter((0..8).map(|_| crew.batch(coins(1))));
         crew.world.reorg(Reorg { depth: 5, ..Reorg::default() });
