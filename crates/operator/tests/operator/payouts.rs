@@ -122,15 +122,18 @@ fn payouts_that_a_deep_reorg_takes_are_all_in_the_next_block() {
         let mut crew = Crew::new(4, 0, vec![coins(100); 12], coins(wallet_coins));
         crew.keep_only(|id| id == 0);
         crew.run(12);
-        let ids = Vec::from_iter((0..8).map(|_| crew.batch(coins(1))));
+        (0..8).for_each(|_| _ = crew.batch(coins(1)));
+        let unmined = |crew: &Crew| {
+            let batches = crew.world.state.batches.iter();
+            Vec::from_iter(batches.filter(|(_, it)| it.mined.is_none()).map(|(id, _)| *id))
+        };
+        let before = unmined(&crew);
         crew.world.reorg(Reorg { depth: 5, ..Reorg::default() });
+        assert_eq!(unmined(&crew).len(), before.len() + 5);
         // Quay is slow: there is time for one round of offers before the block, and no more.
         crew.ticks(3);
         crew.world.mine(1);
-        let lost = ids[2..7].iter().map(|id| crew.world.batch_of(*id));
-        let unmined = lost
-            .filter(|id| crew.world.state.batches.get(id).is_some_and(|it| it.mined.is_none()))
-            .count();
+        let unmined = unmined(&crew).into_iter().filter(|id| !before.contains(id)).count();
         assert_eq!(unmined, 0, "with {wallet_coins} coins");
     }
 }
