@@ -113,14 +113,41 @@ impl State {
         let operators: Vec<_> =
             self.sitting_operators().filter(|id| present(Member::Operator(*id))).collect();
         let wanted = if operators.len() == sitting { 0 } else { self.quorum() };
-        let stand_ins = self.sequencers().filter(|index| present(Member::Sequencer(*index)));
-        let stand_ins: Vec<_> = stand_ins.take(wanted).collect();
+        let stand_ins = self.least_accused(self.sequencers(), wanted, coordinator)?;
         let needed = self.params().assisting_operators(self.latest_sitting().seats());
-        (operators.len() >= needed && stand_ins.len() == wanted).then(|| Signers {
+        (operators.len() >= needed).then(|| Signers {
             roster: self.roster_id(),
             operators,
             stand_ins,
         })
+    }
+
+    /// `wanted` of these sequencers for a plan of `coordinator`'s, in order, if so many are present.
+    ///
+    /// There are enough spares to do without every cheat, so one that is back from the bench is
+    /// chosen last. Slander can't put an honest sequencer behind one that is known to have failed.
+    pub(super) fn least_accused(
+        &self,
+        candidates: impl Iterator<Item = SequencerIndex>,
+        wanted: usize,
+        coordinator: SequencerIndex,
+    ) -> Option<Vec<SequencerIndex>> {
+        let record = |index: &SequencerIndex| {
+            let absence = self.absences.get(&Member::Sequencer(*index));
+            let accusers = &absence.filter(|it| !self.is_forgiven(it))?.past_accusers;
+            let has_failed = accusers.contains(&coordinator) || accusers.len() > self.cheats_max();
+            Some((has_failed, accusers.len()))
+        };
+        let is_present = |index: &_| !self.is_benched_by(Member::Sequencer(*index), coordinator);
+        let mut chosen: Vec<_> = candidates.filter(is_present).collect();
+        chosen.sort_by_key(record);
+        chosen.truncate(wanted);
+        chosen.sort_unstable();
+        (chosen.len() == wanted).then_some(chosen)
+    }
+
+    fn is_forgiven(&self, absence: &Absence) -> bool {
+        absence.accusers.is_empty() && self.tip() >= absence.until + self.params().take_blocks
     }
 
     pub(super) fn sequencer_of(&self, account: AccountId) -> Result<SequencerIndex, BridgeRefusal> {
@@ -167,10 +194,11 @@ impl Step<'_> {
         if !members.iter().all(exists) {
             return Err(BridgeRefusal::Unknown);
         }
-        let (tip, forgiven_after_blocks) = (self.tip(), self.params().take_blocks);
+        let tip = self.tip();
         for member in members {
+            let is_forgiven = self.absences.get(member).is_some_and(|it| self.is_forgiven(it));
             self.absences.upsert(*member, |absence| {
-                if absence.accusers.is_empty() && tip >= absence.until + forgiven_after_blocks {
+                if is_forgiven {
                     *absence = Absence::default();
                 }
                 if absence.accusers.is_empty() {

@@ -62,20 +62,17 @@ impl State {
         self.sitting(roster).ok()?.roster().seal_key
     }
 
-    /// The first that are present, as stand-ins are, so that a plan seldom depends on anyone more.
+    /// Chosen as stand-ins are, so that a plan seldom depends on anyone more.
     fn sealers(
         &self,
         key: XOnlyPublicKey,
         coordinator: SequencerIndex,
     ) -> Option<Vec<SequencerIndex>> {
         let group = self.seal_groups.get(&key)?;
-        let can_sign = |index: &SequencerIndex| {
-            let member = Member::Sequencer(*index);
-            !self.is_benched_by(member, coordinator)
-                && self.key_of(member).is_some_and(|own| group.members().contains(&own))
+        let has_share = |index: &SequencerIndex| {
+            self.key_of(Member::Sequencer(*index)).is_some_and(|own| group.members().contains(&own))
         };
-        let sealers: Vec<_> = self.sequencers().filter(can_sign).take(group.threshold()).collect();
-        (sealers.len() == group.threshold()).then_some(sealers)
+        self.least_accused(self.sequencers().filter(has_share), group.threshold(), coordinator)
     }
 
     /// Keeps the group behind the newest roster's `seal_key`, if it is one that fits the roster.

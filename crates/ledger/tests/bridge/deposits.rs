@@ -219,6 +219,22 @@ fn an_accused_signer_is_left_out_only_by_its_accuser_until_enough_agree() {
 }
 
 #[test]
+fn a_sequencer_that_has_failed_stands_in_last_even_behind_those_that_it_slanders() {
+    let mut world = opened();
+    let sequencer = |index| Member::Sequencer(SequencerIndex(index));
+    let mut accuse = |by, members| world.ask(By::Sequencer(by), BridgeAction::Accuse { members });
+    accuse(0, vec![sequencer(1), Member::Operator(OperatorId(0))]).unwrap();
+    accuse(1, [0, 2, 3].map(sequencer).to_vec()).unwrap();
+    world.mine(4);
+    for index in 0..4 {
+        world.ask(By::Sequencer(index), BridgeAction::Return).unwrap();
+    }
+    let [deposit] = world.deposit([coins(2)]);
+    let plan = world.state.plans.get(&world.plan_of(deposit)).unwrap();
+    assert_eq!(plan.signers.stand_ins, [0, 2, 3].map(SequencerIndex));
+}
+
+#[test]
 fn nothing_is_planned_without_an_operator_or_without_enough_stand_ins() {
     let operators = |count| (0..count).map(|id| Member::Operator(OperatorId(id)));
     let sequencers = [2, 3].map(|index| Member::Sequencer(SequencerIndex(index)));
