@@ -19,6 +19,8 @@ export interface Site {
   blockMs: number | null;
   /** How often to ask for news that isn't pushed. */
   pollMs: number;
+  /** Quay counts as down once it is this many Keelchain blocks behind. */
+  lateBlocks: number;
 }
 
 export async function loadSite(): Promise<Site> {
@@ -34,6 +36,7 @@ export async function loadSite(): Promise<Site> {
     hasControls: devnet !== null,
     blockMs: isDevnet ? (devnet?.block_ms ?? null) : REAL_BLOCK_MS,
     pollMs: isDevnet ? 500 : 5_000,
+    lateBlocks: isDevnet ? 4 : 2,
   };
 }
 

@@ -201,6 +201,14 @@ impl Devnet {
 
     async fn as_alice(&self, command: Command) -> anyhow::Result<()> {
         let (wallet, network) = (self.alice_file.clone(), self.network_file.clone());
-        cli::run(cli::Arguments { wallet, network, json: false, no_wait: false, command }).await
+        cli::run(cli::Arguments {
+            wallet,
+            network,
+            keelchain: None,
+            json: false,
+            no_wait: false,
+            command,
+        })
+        .await
     }
 }

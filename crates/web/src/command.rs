@@ -23,8 +23,7 @@ pub struct Arguments {
 impl Arguments {
     /// Serves the app until SIGINT or SIGTERM.
     pub fn main(self) -> anyhow::Result<()> {
-        let mut public = Public::load(&self.network)?;
-        public.keelchain_url = self.keelchain.unwrap_or(public.keelchain_url);
+        let public = Public::load(&self.network)?.with_keelchain(self.keelchain);
         node::run(1, async |shutdown| {
             let listener = node::listen(self.listen)?;
             println!("The web app is at http://{}", listener.local_addr()?);

@@ -96,7 +96,10 @@ function refunding(refund: Spend | null, { burialBlocks }: Clock): Step[] {
   return [
     PAID,
     { title: "Timed out" },
-    { title: "Refund sent", detail: "It wasn't swept in time. Only your key can take it back." },
+    {
+      title: refund ? "Refund sent" : "Refund it",
+      detail: "It wasn't swept in time. Only your key can take it back.",
+    },
     { title: "Back on Keelchain", depth: [refund?.confirmations ?? 0, burialBlocks] },
   ];
 }

@@ -6,6 +6,11 @@ export function isLie(error: unknown): boolean {
   return error instanceof ProofError || error instanceof ForkError;
 }
 
+/** Whether a request that ended like this may yet be carried out. */
+export function isUnanswered(error: unknown): boolean {
+  return error instanceof UnreachableError || error instanceof ProofError;
+}
+
 export function explain(error: unknown): string {
   if (error instanceof ForkError) {
     return "Quay's sequencers have signed two rival blocks. Don't trust its balances, and don't deposit.";

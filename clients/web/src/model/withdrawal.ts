@@ -56,7 +56,7 @@ function reclaiming(row: Withdrawal): Step[] {
     REQUESTED,
     { title: "Nobody paid in time" },
     {
-      title: "Reclaim sent",
+      title: row.state === "reclaimable" ? "Reclaim it" : "Reclaim sent",
       detail: "Your coins are safe in escrow. You need no operator for this.",
     },
     isFromVault

@@ -22,7 +22,7 @@ export function Operators({ operators }: { operators: Overview["operators"] }) {
               <th scope="col">No.</th>
               <th scope="col">Health</th>
               <th scope="col">Bond</th>
-              <th scope="col">Fronted</th>
+              <th scope="col">Owed</th>
             </tr>
           </thead>
           <tbody>

@@ -36,7 +36,7 @@ export function OverviewPage() {
 }
 
 function Figures({ overview, hasControls }: { overview: Overview; hasControls: boolean }) {
-  const burialBlocks = useSite().parameters.settings.params.burial_blocks;
+  const { lateBlocks } = useSite();
   const { quay, keelchain, vault, operators } = overview;
   const height = keelchain.blocks.at(-1)?.height ?? quay.keelchain_height;
   const latest = vault.at(-1);
@@ -54,7 +54,7 @@ function Figures({ overview, hasControls }: { overview: Overview; hasControls: b
           {alarm}.
         </Notice>
       ))}
-      {height - quay.keelchain_height >= burialBlocks && (
+      {height - quay.keelchain_height >= lateBlocks && (
         <Notice tone="attention" title="Quay is down, or this relay is cut off from it.">
           It last saw Keelchain at block {quay.keelchain_height}, and its figures are from then.
         </Notice>

@@ -58,7 +58,7 @@ function Balance({ live }: { live: Live<{ balance: number; arriving?: number }> 
   return (
     <p class="balance">
       <data value={balance}>{amount(balance)}</data>{" "}
-      <small>coins{arriving ? `, and ${amount(arriving)} in the next block` : ""}</small>
+      <small>coins{arriving ? `, and ${amount(arriving)} on the way` : ""}</small>
     </p>
   );
 }

@@ -1,24 +1,31 @@
 import { type Crossing, isFinished } from "../model/crossing.ts";
 import { depositCrossings } from "../model/deposit.ts";
+import { coins } from "../model/format.ts";
 import { withdrawalCrossing } from "../model/withdrawal.ts";
 import { useSite } from "../site.ts";
-import { Button, Card, Loading } from "../ui/parts.tsx";
+import { Button, Card, Loading, Notice } from "../ui/parts.tsx";
 import type { Account } from "./account.ts";
 import { Timeline } from "./Timeline.tsx";
 
+/** A refund or a reclaim that is due is announced above everything else, so that it is found. */
+export function Due({ account }: { account: Account }) {
+  const due = useCrossings(account).crossings.filter((crossing) => crossing.exit?.open);
+  if (due.length === 0) return null;
+  const total = due.reduce((sum, crossing) => sum + crossing.value, 0);
+  const show = () =>
+    document.querySelector<HTMLElement>(".crossings [data-is-due] summary")?.focus();
+  return (
+    <Notice tone="attention" title={`You can take back ${coins(total)} that didn't cross.`}>
+      <button type="button" onClick={show}>
+        Show me
+      </button>
+    </Notice>
+  );
+}
+
 export function Crossings({ account }: { account: Account }) {
-  const burialBlocks = useSite().parameters.settings.params.burial_blocks;
-  const [quay, keelchain] = [account.quay.value, account.keelchain.value];
-  const clock = {
-    height: Math.max(keelchain?.height ?? 0, quay?.keelchainHeight ?? 0),
-    burialBlocks,
-  };
-  const isQuayFresher = account.keelchain.error !== undefined && !account.isQuayDown;
-  const payments = isQuayFresher ? [] : (keelchain?.payments ?? []);
-  const crossings = [
-    ...(quay?.withdrawals ?? []).map((row) => withdrawalCrossing(row, clock)),
-    ...depositCrossings(quay?.deposits ?? [], payments, clock),
-  ].sort(inOrderOfInterest);
+  const { crossings, clock } = useCrossings(account);
+  const quay = account.quay.value;
   const height = clock.height > 0 && <span class="hint">Keelchain block {clock.height}</span>;
   return (
     <Card title="Crossings" aside={height}>
@@ -41,6 +48,22 @@ export function Crossings({ account }: { account: Account }) {
       {quay?.hasOlder && <Button onClick={account.showOlder}>Show older</Button>}
     </Card>
   );
+}
+
+function useCrossings(account: Account) {
+  const burialBlocks = useSite().parameters.settings.params.burial_blocks;
+  const [quay, keelchain] = [account.quay.value, account.keelchain.value];
+  const clock = {
+    height: Math.max(keelchain?.height ?? 0, quay?.keelchainHeight ?? 0),
+    burialBlocks,
+  };
+  const isQuayFresher = account.keelchain.error !== undefined && !account.isQuayDown;
+  const payments = isQuayFresher ? [] : (keelchain?.payments ?? []);
+  const crossings = [
+    ...(quay?.withdrawals ?? []).map((row) => withdrawalCrossing(row, clock)),
+    ...depositCrossings(quay?.deposits ?? [], payments, clock),
+  ].sort(inOrderOfInterest);
+  return { crossings, clock };
 }
 
 function inOrderOfInterest(one: Crossing, other: Crossing): number {

@@ -1,6 +1,6 @@
-import { ProofError, UnreachableError } from "@ferrybridge/client";
 import type { ComponentChildren } from "preact";
 import { useEffect, useRef, useState } from "preact/hooks";
+import { isUnanswered } from "../model/errors.ts";
 import { Form } from "../ui/Form.tsx";
 import { useFocus, useTask } from "../ui/hooks.ts";
 import { Button, Facts, Outcome } from "../ui/parts.tsx";
@@ -21,10 +21,6 @@ interface Props {
   children: ComponentChildren;
 }
 
-const UNANSWERED =
-  "Quay gave no proven answer, but the request may still land, so don't repeat it. This page keeps " +
-  "sending the same one, which can't be carried out twice";
-
 /** A form whose costs are shown before anything is signed. */
 export function Review({ noun, propose, onDone, children }: Props) {
   const [proposal, setProposal] = useState<Proposal | null>(null);
@@ -42,9 +38,9 @@ export function Review({ noun, propose, onDone, children }: Props) {
       onDone();
       return outcome;
     } catch (error) {
-      if (!(error instanceof UnreachableError || error instanceof ProofError)) throw error;
+      if (!isUnanswered(error)) throw error;
       onDone();
-      throw new Error(UNANSWERED);
+      throw new Error(`Quay gave no proven answer. Don't repeat the ${noun}: it may still land`);
     } finally {
       setProposal(null);
     }

@@ -2,7 +2,7 @@ import { coins, shorten } from "../model/format.ts";
 import { useSite } from "../site.ts";
 import { Field, useInput } from "../ui/Form.tsx";
 import type { Account } from "./account.ts";
-import { checkAffordable, useAmount } from "./inputs.ts";
+import { checkAffordable, checkQuayIsUp, useAmount } from "./inputs.ts";
 import { type Proposal, Review } from "./Review.tsx";
 
 export function SendPanel({ account }: { account: Account }) {
@@ -18,6 +18,7 @@ export function SendPanel({ account }: { account: Account }) {
     const to = recipient.take();
     const units = to === null ? null : amount.take();
     if (to === null || units === null) return null;
+    checkQuayIsUp(account);
     checkAffordable(units + fee, account.quay.value?.balance, "Quay");
     const carryOut = async () => {
       await account.wallet.send(to, units);

@@ -14,7 +14,10 @@ export function Timeline({ crossing, account }: { crossing: Crossing; account: A
   const summary = useRef<HTMLElement>(null);
   const name = crossing.kind === "deposit" ? "Deposit" : "Withdrawal";
   return (
-    <li aria-label={`${name} of ${coins(crossing.value)}`}>
+    <li
+      aria-label={`${name} of ${coins(crossing.value)}`}
+      data-is-due={crossing.exit?.open || undefined}
+    >
       <details open={wasUnderWay}>
         <summary ref={summary}>
           <span class={`direction ${crossing.kind}`}>

@@ -2,12 +2,21 @@ import { explain, isLie } from "../model/errors.ts";
 import { Notice } from "../ui/parts.tsx";
 import type { Account } from "./account.ts";
 
+export function Troubles({ account }: { account: Account }) {
+  return (
+    <>
+      <Reach account={account} />
+      {account.hasUnanswered && (
+        <Notice tone="attention" title="A request of yours has no answer yet.">
+          This page keeps sending the same one, which can't be carried out twice.
+        </Notice>
+      )}
+    </>
+  );
+}
+
 /** What is wrong with the ways to the two ledgers, and what still works. */
-export function Troubles({
-  account: { quay, keelchain, address, isQuayDown },
-}: {
-  account: Account;
-}) {
+function Reach({ account: { quay, keelchain, address, isQuayDown } }: { account: Account }) {
   const lie = [quay.error, address.error].find(isLie);
   if (lie) {
     return (

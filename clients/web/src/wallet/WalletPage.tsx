@@ -7,7 +7,7 @@ import { useFocus } from "../ui/hooks.ts";
 import { Tabs } from "../ui/Tabs.tsx";
 import { useAccount } from "./account.ts";
 import { Balances } from "./Balances.tsx";
-import { Crossings } from "./Crossings.tsx";
+import { Crossings, Due } from "./Crossings.tsx";
 import { DepositPanel } from "./DepositPanel.tsx";
 import { SendPanel } from "./SendPanel.tsx";
 import { Settings } from "./Settings.tsx";
@@ -40,6 +40,7 @@ function OpenWallet(props: { words: string; isFresh: boolean; onForget: () => vo
         Your wallet
       </h1>
       <Troubles account={account} />
+      <Due account={account} />
       <Balances account={account} />
       <div class="columns">
         <Tabs

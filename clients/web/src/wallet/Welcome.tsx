@@ -3,7 +3,7 @@ import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
 import { Field, Form, useInput } from "../ui/Form.tsx";
 import { useFocus } from "../ui/hooks.ts";
-import { Icon } from "../ui/Icon.tsx";
+import { Icon, type IconName } from "../ui/Icon.tsx";
 import { Button } from "../ui/parts.tsx";
 
 type OnOpen = (words: string, isForGood: boolean) => void;
@@ -29,14 +29,15 @@ export function Welcome({ onOpen }: { onOpen: OnOpen }) {
         </Button>
         <Button onClick={() => setStage("restore")}>Restore from twelve words</Button>
       </div>
+      <Crossway />
       <ul class="promises">
-        <Point title="Your keys stay here">
+        <Point icon="key" title="Your keys stay here">
           They are made in this browser and never sent. The same words work in the command line.
         </Point>
-        <Point title="Quay's answers are checked">
+        <Point icon="shield" title="Quay's answers are checked">
           This page works out your address itself, and checks the proof of every balance.
         </Point>
-        <Point title="There is always a way back">
+        <Point icon="back" title="There is always a way back">
           A deposit that isn't minted is refunded. A withdrawal that isn't paid is reclaimed.
         </Point>
       </ul>
@@ -44,10 +45,42 @@ export function Welcome({ onOpen }: { onOpen: OnOpen }) {
   );
 }
 
-function Point({ title, children }: { title: string; children: ComponentChildren }) {
+function Crossway() {
+  return (
+    <svg class="crossway" viewBox="0 0 360 230" aria-hidden="true">
+      <path
+        class="water"
+        d="M96 196q14-10 28 0t28 0 28 0 28 0 28 0 28 0M124 216q14-10 28 0t28 0 28 0 28 0"
+      />
+      <path
+        class="span"
+        d="M50 140Q180-70 310 140M40 140h280M102 73v67M141 44v96M180 35v105M219 44v96M258 73v67"
+      />
+      <path class="keel" d="M0 140h88v40l-14 50H0z" />
+      <path class="quay" d="M360 140h-88v40l14 50h74z" />
+      <circle class="coin" cx="160" cy="127" r="10" />
+      <text x="42" y="172">
+        Keelchain
+      </text>
+      <text x="316" y="172">
+        Quay
+      </text>
+    </svg>
+  );
+}
+
+function Point({
+  icon,
+  title,
+  children,
+}: {
+  icon: IconName;
+  title: string;
+  children: ComponentChildren;
+}) {
   return (
     <li>
-      <Icon name="shield" />
+      <Icon name={icon} />
       <h2>{title}</h2>
       <p>{children}</p>
     </li>
@@ -118,7 +151,9 @@ function Opening({ title, action, take, onOpen, onBack, children }: OpeningProps
           <input type="checkbox" checked={isForGood} onChange={() => setForGood(!isForGood)} />
           <span>
             Keep the wallet after this tab closes
-            <span class="hint">The words are stored unencrypted. Don't on a shared computer.</span>
+            <span class="hint">
+              The words are stored unencrypted. Untick this on a shared computer.
+            </span>
           </span>
         </label>
         <div class="row">

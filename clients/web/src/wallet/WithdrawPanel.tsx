@@ -3,7 +3,7 @@ import { coins, wait } from "../model/format.ts";
 import { useSite } from "../site.ts";
 import { Field, useInput } from "../ui/Form.tsx";
 import type { Account } from "./account.ts";
-import { checkAffordable, useAmount } from "./inputs.ts";
+import { checkAffordable, checkQuayIsUp, useAmount } from "./inputs.ts";
 import { type Proposal, Review } from "./Review.tsx";
 
 export function WithdrawPanel({ account }: { account: Account }) {
@@ -21,6 +21,7 @@ export function WithdrawPanel({ account }: { account: Account }) {
     const units = amount.take();
     const address = units === null ? null : recipient.take();
     if (units === null || address === null) return null;
+    checkQuayIsUp(account);
     const quote = await bridge.quoteWithdrawal(units, address);
     checkAffordable(quote.total, account.quay.value?.balance, "Quay");
     // The same room for a rise in fees as the command line leaves.

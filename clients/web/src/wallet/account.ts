@@ -11,6 +11,7 @@ import {
   type Withdrawal,
 } from "@ferrybridge/client";
 import { useEffect, useMemo, useRef } from "preact/hooks";
+import { isUnanswered } from "../model/errors.ts";
 import { followPayments } from "../model/payments.ts";
 import { useSite } from "../site.ts";
 import { type Live, sleep, useLive } from "../ui/hooks.ts";
@@ -26,6 +27,8 @@ export interface Account {
   address: Live<string>;
   /** Whether Quay has stopped answering, or has stopped following Keelchain. */
   isQuayDown: boolean;
+  /** Whether a signed request is still being sent again. */
+  hasUnanswered: boolean;
   refresh: () => void;
   showOlder: () => void;
 }
@@ -39,7 +42,7 @@ interface OnQuay {
 }
 
 export function useAccount(keys: Keys): Account {
-  const { bridge, pollMs, parameters } = useSite();
+  const { bridge, pollMs, lateBlocks } = useSite();
   const wallet = useMemo(() => bridge.wallet(keys), [keys]);
   const [pages, settled] = [useRef(1), useRef(new Set<string>())];
   const quay = useLive(() => readQuay(wallet, pages.current), pollMs, [wallet]);
@@ -49,7 +52,8 @@ export function useAccount(keys: Keys): Account {
     4 * pollMs,
     [wallet],
   );
-  useLive(() => wallet.resume(), 4 * pollMs, [wallet]);
+  const resent = useLive(() => wallet.resume(), 4 * pollMs, [wallet]);
+  const hasUnanswered = (resent.value ?? []).some(isUnanswered) && wallet.pending.length > 0;
 
   const ended = quay.value?.deposits.filter((it) => ["minted", "refunded"].includes(it.state));
   settled.current = new Set(ended?.map((deposit) => deposit.outpoint));
@@ -61,13 +65,12 @@ export function useAccount(keys: Keys): Account {
   }, [wallet]);
 
   const lagBlocks = (keelchain.value?.height ?? 0) - (quay.value?.keelchainHeight ?? Infinity);
-  const isQuayDown =
-    quay.error !== undefined || lagBlocks >= parameters.settings.params.burial_blocks;
+  const isQuayDown = quay.error !== undefined || lagBlocks >= lateBlocks;
   const showOlder = () => {
     pages.current += 1;
     quay.refresh();
   };
-  return { keys, wallet, quay, keelchain, address, isQuayDown, refresh, showOlder };
+  return { keys, wallet, quay, keelchain, address, isQuayDown, hasUnanswered, refresh, showOlder };
 }
 
 /** Opens the address once, and again whenever the operators change, which changes the address. */

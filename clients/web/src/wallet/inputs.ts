@@ -3,6 +3,7 @@
 import { parseCoins } from "@ferrybridge/client";
 import { coins } from "../model/format.ts";
 import { type Input, useInput } from "../ui/Form.tsx";
+import type { Account } from "./account.ts";
 
 /** An amount of at least `least` units. */
 export function useAmount(least: number): Input<number> {
@@ -14,6 +15,11 @@ export function useAmount(least: number): Input<number> {
     if (units < least) throw new Error(`the least is ${coins(least)}`);
     return units;
   });
+}
+
+/** A request that was signed now would land whenever Quay came back, perhaps long after. */
+export function checkQuayIsUp(account: Account): void {
+  if (account.isQuayDown) throw new Error("Quay can't be used just now, so nothing was signed");
 }
 
 export function checkAffordable(total: number, balance: number | undefined, ledger: string): void {

@@ -1,13 +1,14 @@
 // Reorgs, fee bumps and a false claim, as a user sees them.
 
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { Bridge, Keys, parseCoins, scriptOf } from "@ferrybridge/client";
+import { Keys, parseCoins, scriptOf } from "@ferrybridge/client";
 import type { Locator } from "playwright-core";
 import { payment } from "../../../typescript/src/keelchain/transactions.ts";
 import type { Overview } from "../../src/model/server.ts";
 import { checkAccessible } from "../support/browser.ts";
+import type { Devnet } from "../support/devnet.ts";
+import type { User } from "../support/user.ts";
 import { BLOCK_MS, inWorld } from "../support/world.ts";
 
 test("a false claim is killed in public view, and the vault stays whole", (t) =>
@@ -19,10 +20,13 @@ test("a false claim is killed in public view, and the vault stays whole", (t) =>
     await user.createWallet();
     const oldAddress = await user.read("Deposit address");
     await onlooker.sees("Nobody is claiming from the vault");
+    await devnet.control("setpace", "on_demand", 0);
     await onlooker.press("Make a false claim");
     const claims = onlooker.region("Claims");
+    await mineUntil(devnet, onlooker, claims.getByText("False claim", { exact: true }));
     await onlooker.sees(/Quay never approved it\. Anyone can challenge it in \d+ blocks/, claims);
     await checkAccessible(onlooker.page);
+    await devnet.control("setpace", "fixed", BLOCK_MS);
     await onlooker.sees("Ejected", onlooker.region("Operators"));
     await onlooker.sees("Killed", claims);
     await onlooker.press("Inject a reorg");
@@ -53,20 +57,11 @@ test("a timeline follows its crossing through a fee bump and a reorg", (t) =>
     const user = await arrive(devnet.webUrl);
     const keys = Keys.fromMnemonic(await user.createWallet());
     await user.getTestCoins();
-    const { keelchain } = new Bridge(JSON.parse(readFileSync(devnet.networkFile, "utf8")));
+    const keelchain = devnet.keelchain();
     const { unspents } = await keelchain.scan([scriptOf(keys.address)]);
     const output = { script: scriptOf(await user.read("Deposit address")), value: parseCoins("2") };
 
-    // From here on the test is the miner, so that the page can't miss a step.
-    const control = keelchainControls(devnet.folder);
-    const mineUntil = async (status: string, within: Locator) => {
-      while ((await within.locator("summary").getByText(status, { exact: true }).count()) === 0) {
-        await control("mine", 1);
-        await user.sees(`Keelchain block ${await keelchain.height()}`);
-        await user.page.waitForTimeout(BLOCK_MS);
-      }
-    };
-    await control("setpace", "on_demand", 0);
+    await devnet.control("setpace", "on_demand", 0);
     await user.deposit("2");
     const deposit = user.crossing("Deposit of 2 coins");
     await user.sees("Waiting for a block", deposit);
@@ -78,29 +73,33 @@ test("a timeline follows its crossing through a fee bump and a reorg", (t) =>
     await deposit.getByText(first).waitFor({ state: "detached" });
     await user.sees(second, deposit);
 
-    await control("mine", 1);
+    await devnet.control("mine", 1);
     await user.sees("Being signed", deposit);
     await user.press("Inject a reorg");
     await user.sees("Waiting for a block", deposit);
     await user.sees(/^A reorg undid its block/, deposit);
-    await mineUntil("Minted", deposit);
+    await mineUntil(devnet, user, status(deposit, "Minted"));
     await user.balance("Quay", (units) => units > parseCoins("1.99") && units < parseCoins("2"));
 
     await user.reviewWithdrawal("1");
     await user.press("Confirm withdrawal");
     const withdrawal = user.crossing("Withdrawal of 1 coin");
-    await mineUntil("Paid, settling", withdrawal);
-    await control("reorg", { depth: 5 });
+    await mineUntil(devnet, user, status(withdrawal, "Paid, settling"));
+    await devnet.control("reorg", { depth: 5 });
     await user.sees(/^A reorg undid its block/, withdrawal);
-    await mineUntil("Paid", withdrawal);
+    await mineUntil(devnet, user, status(withdrawal, "Paid"));
     assert.equal(await user.region("Crossings").locator("summary").count(), 2);
   }));
 
-function keelchainControls(folder: string) {
-  const config = readFileSync(`${folder}/devnet/keelchain-0/config.toml`, "utf8");
-  const url = `http://${config.match(/^control = "(.*)"/m)?.[1]}`;
-  return async (method: string, ...params: unknown[]) => {
-    const answer = await fetch(url, { method: "POST", body: JSON.stringify({ method, params }) });
-    assert.equal((await answer.json()).error, null);
-  };
+/** Mines one block at a time until `wanted` is shown, so that a slow page can't miss it. */
+async function mineUntil(devnet: Devnet, user: User, wanted: Locator): Promise<void> {
+  while ((await wanted.count()) === 0) {
+    await devnet.control("mine", 1);
+    await user.sees(new RegExp(`^(Keelchain b|B)lock ${await devnet.keelchain().height()}$`));
+    await user.page.waitForTimeout(BLOCK_MS);
+  }
+}
+
+function status(crossing: Locator, text: string): Locator {
+  return crossing.locator("summary").getByText(text, { exact: true });
 }

@@ -31,6 +31,8 @@ test("a keyboard alone, at a phone's width, deposits, sends, withdraws and recla
     const unpaid = user.crossing("Withdrawal of 0.5 coins");
     await user.sees("Reclaimable", unpaid);
     await checkAccessible(user.page);
+    await user.press("Show me");
+    await unpaid.locator("summary:focus").waitFor();
     await user.press("Reclaim on Quay");
     await user.sees("Reclaimed", unpaid);
     await user.balance("Quay", (units) => units === before - REQUEST_FEE_UNITS);

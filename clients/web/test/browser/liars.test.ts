@@ -7,6 +7,7 @@ import { checkAccessible } from "../support/browser.ts";
 import { inWorld } from "../support/world.ts";
 
 const [ROWS, DEPOSITS] = [/\/v1\/rows/, /\/v1\/bridge\/accounts\/\w+\/deposits/];
+const REQUESTS = /\/v1\/requests/;
 
 /** Each doctors the true answers of one route. */
 const LIES: Record<string, [RegExp, (answer: any) => void]> = {
@@ -55,6 +56,18 @@ test("the browser catches a lying node, and keeps what was proven", (t) =>
       await user.page.getByText("This node is lying.").waitFor({ state: "detached" });
       await user.sees("Proof checked");
     }
+
+    // The node takes a payment and never says so. The page sends the same one until it hears.
+    const bob = await devnet.wallet("bob", ["new"]);
+    await user.page.route(REQUESTS, (route) => route.fetch().then(() => route.abort()));
+    await user.reviewPayment("0.5", bob.account);
+    await user.press("Confirm payment");
+    await user.sees(/Don't repeat the payment/);
+    await user.page.reload();
+    await user.sees("A request of yours has no answer yet.");
+    await user.page.unrouteAll({ behavior: "ignoreErrors" });
+    await user.page.getByText("has no answer yet").waitFor({ state: "detached" });
+    assert.equal((await devnet.wallet("bob", ["balance"])).quay, parseCoins("0.5"));
 
     // The relay would answer anyone, so it is the page's policy that stops this.
     const thief = await user.page.context().newPage();

@@ -33,11 +33,10 @@ test("with Quay and the operators down, the words and a Keelchain node refund a 
     await alice.sees("Quay is down, or this node is cut off from it.");
 
     // Alice stays on a site whose way to Keelchain fails too, and names a node of her own.
-    const { keelchain_url } = JSON.parse(readFileSync(devnet.networkFile, "utf8"));
     await alice.page.route(/\/(keelchain$|v1\/)/, (route) => route.abort());
     await alice.sees("Neither ledger can be reached.");
     await alice.openSettings();
-    await alice.type("Keelchain node", keelchain_url);
+    await alice.type("Keelchain node", devnet.keelchainUrl);
     await alice.press("Use this node");
 
     // Bob has lost both his browser and the site that his saved file names.
@@ -45,7 +44,7 @@ test("with Quay and the operators down, the words and a Keelchain node refund a 
     const file = join(devnet.folder, "saved.json");
     writeFileSync(file, JSON.stringify(saved).replaceAll(devnet.webUrl, NOWHERE));
     const newBob = await arrive(
-      await devnet.ownServer("--network", file, "--keelchain", keelchain_url),
+      await devnet.ownServer("--network", file, "--keelchain", devnet.keelchainUrl),
     );
     await newBob.restore(bobsWords);
 

@@ -36,9 +36,9 @@ test("screenshots", (t) =>
       await user.deposit("2.5");
       await user.page.reload();
       await user.sees("3 of 6 blocks deep");
-      await shoot(user.page, "wallet");
+      await shoot(user.page, "wallet", 800);
       await phone.reviewWithdrawal("1.5");
-      await shoot(phone.page, "phone", 1060);
+      await shoot(phone.page, "phone", 1040);
       await phone.press("Confirm withdrawal");
 
       await user.goTo("Bridge");

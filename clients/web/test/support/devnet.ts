@@ -1,13 +1,15 @@
 // A devnet of a test's own, and the `ferry` command pointed at it.
 
+import assert from "node:assert/strict";
 import { type ChildProcess, execFile, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, rmSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
 import { createInterface } from "node:readline";
 import { text } from "node:stream/consumers";
 import { promisify } from "node:util";
+import { Keelchain } from "@ferrybridge/client";
 
 const FERRY = process.env.FERRY ?? resolve("../../target/release/ferry");
 /** It waits on its standard input, so the devnet ends with the test, however that ends. */
@@ -32,6 +34,22 @@ export class Devnet {
     [this.webUrl = "", this.relayUrl = ""] = line.split(" ");
   }
 
+  get keelchainUrl(): string {
+    return JSON.parse(readFileSync(this.networkFile, "utf8")).keelchain_url;
+  }
+
+  keelchain(): Keelchain {
+    return new Keelchain(this.keelchainUrl);
+  }
+
+  /** One of the simulated Keelchain's controls, which no page can reach. */
+  async control(method: string, ...params: unknown[]): Promise<void> {
+    const config = readFileSync(join(this.folder, "devnet/keelchain-0/config.toml"), "utf8");
+    const address = config.match(/^control = "(.*)"/m)?.[1];
+    assert(address, "Keelchain's configuration names no control port");
+    await new Keelchain(address).call(method, params);
+  }
+
   /** Starts `ferry web`, and returns where it serves. */
   async ownServer(...options: string[]): Promise<string> {
     const line = await this.#firstLineOf(["web", "--listen", "127.0.0.1:0", ...options]);
@@ -40,8 +58,11 @@ export class Devnet {
 
   /** Runs `ferry wallet` with the wallet file of this name, and returns its JSON. */
   async wallet(name: string, command: string[], input = "") {
-    const files = ["--wallet", join(this.folder, `${name}.json`), "--network", this.networkFile];
-    const running = promisify(execFile)(FERRY, ["wallet", "--json", ...files, ...command]);
+    const env = {
+      FERRY_WALLET: join(this.folder, `${name}.json`),
+      FERRY_NETWORK: this.networkFile,
+    };
+    const running = promisify(execFile)(FERRY, ["wallet", "--json", ...command], { env });
     running.child.stdin?.end(input);
     return JSON.parse((await running).stdout);
   }

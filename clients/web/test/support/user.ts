@@ -109,11 +109,15 @@ export class User {
     await this.sees(/^Paid .* to your deposit address/);
   }
 
-  async send(coins: string, account: string): Promise<void> {
+  async reviewPayment(coins: string, account: string): Promise<void> {
     await this.openTab("Send");
     await this.type("To Quay account", account);
     await this.type("Amount to send", coins);
     await this.press("Review payment");
+  }
+
+  async send(coins: string, account: string): Promise<void> {
+    await this.reviewPayment(coins, account);
     await this.press("Confirm payment");
     await this.sees(/^Sent .* certificate was checked/);
   }

@@ -32,6 +32,9 @@ pub struct Arguments {
     /// The bridge's public network file.
     #[arg(long, global = true, env = "FERRY_NETWORK", default_value = NETWORK_FILE)]
     pub network: PathBuf,
+    /// A Keelchain node to use in place of the one that the network file names.
+    #[arg(long, global = true, value_name = "URL")]
+    pub keelchain: Option<String>,
     /// Print the result, or the error, as one JSON object. Amounts are in units there.
     #[arg(long, global = true)]
     pub json: bool,
@@ -118,8 +121,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
 }
 
 async fn perform(arguments: Arguments) -> anyhow::Result<Report> {
-    let Arguments { wallet, network, no_wait, command, .. } = arguments;
-    let open = || Session::open(&wallet, Public::load(&network)?, !no_wait);
+    let Arguments { wallet, network, keelchain, no_wait, command, .. } = arguments;
+    let public = || Public::load(&network).map(|it| it.with_keelchain(keelchain.clone()));
+    let open = || Session::open(&wallet, public()?, !no_wait);
     let online = async || open()?.online().await;
     match command {
         Command::New => {

@@ -81,13 +81,15 @@ impl Claims {
                 self.0.insert(claim.txid, claim);
             }
         }
-        self.0.retain(|_, claim| {
-            claim.is_approved |= claim.is_approved_in(state);
-            match claim.end {
-                Some(end) => height.since(end.by.height) < REMEMBERED_BLOCKS,
-                None => state.lots.contains(&claim.lot),
-            }
+        self.0.retain(|_, claim| match claim.end {
+            Some(end) => height.since(end.by.height) < REMEMBERED_BLOCKS,
+            None => state.lots.contains(&claim.lot),
         });
+    }
+
+    /// A relay may hear of a Claim before it hears of Quay's approval, which ends with the lot.
+    pub fn note_approvals(&mut self, state: &State) {
+        self.0.values_mut().for_each(|claim| claim.is_approved |= claim.is_approved_in(state));
     }
 
     pub fn disconnect(&mut self, height: u32) {

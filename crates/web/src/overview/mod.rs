@@ -83,6 +83,7 @@ impl Keeper {
         let head = self.replica.head();
         let state = head.state();
         let looked = self.look_at_keelchain(state).await;
+        self.claims.note_approvals(state);
         if let Err(error) = &looked {
             tracing::debug!(%error, "the overview can't see Keelchain");
         }
