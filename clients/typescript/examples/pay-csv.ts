@@ -1,0 +1,154 @@
+// Pays out a CSV of withdrawals. Run it again after any failure: no row is ever paid twice.
+//
+//   node dist/examples/pay-csv.js payouts.csv --max-fee 0.001
+//
+// A request lands once at most, however often it is sent. So each row's signed request goes into a
+// journal before it is sent, and later runs send that one. A row gets a new nonce only when its old
+// one is proven to have been refused.
+
+import { readFileSync } from "node:fs";
+import { parseArgs } from "node:util";
+import { parse } from "csv-parse/sync";
+import {
+  Bridge,
+  type Confirmed,
+  Keys,
+  parseCoins,
+  RefusedError,
+  RejectedError,
+  requestId,
+  scriptOf,
+  type SignedRequest,
+  type Withdrawing,
+} from "../src/index.ts";
+import { Journal } from "./journal.ts";
+
+const USAGE = "usage: FERRY_NETWORK=FILE FERRY_WALLET=FILE pay-csv.js FILE.csv --max-fee COINS";
+
+type Row = Withdrawing & { id: string };
+type Attempt = Withdrawing & { network: string; request: SignedRequest };
+type Ending = { withdrawal: number } | { refused: string };
+
+/** The whole file is checked before anything is paid. */
+function readRows(path: string, feeMax: number): Row[] {
+  const options = { columns: true, trim: true, bom: true, skip_empty_lines: true } as const;
+  const seen = new Set<string>();
+  return parse<Record<string, string>>(readFileSync(path), options).map((record) => {
+    const { id = "", address = "", coins = "" } = record;
+    if (!/^[a-z0-9_-]{1,64}$/.test(id) || seen.has(id)) {
+      throw new Error(`"${id}" must be an id of its own, made of a-z, 0-9, _ and -`);
+    }
+    seen.add(id);
+    scriptOf(address);
+    return { id, address, amount: parseCoins(coins), feeMax };
+  });
+}
+
+class Payer {
+  readonly #wallet;
+
+  constructor(
+    private readonly bridge: Bridge,
+    keys: Keys,
+    private readonly journal: Journal,
+  ) {
+    this.#wallet = bridge.wallet(keys);
+  }
+
+  /** The id of the row's withdrawal, whichever run made it. */
+  async pay(row: Row): Promise<number> {
+    const attempts = this.#attempts(row);
+    const last = attempts.at(-1);
+    const earlier = last && this.journal.read<Ending>(`${row.id}.${last.request.nonce}.ending`);
+    if (earlier && "withdrawal" in earlier) return earlier.withdrawal;
+
+    if (!last || earlier || last.feeMax !== row.feeMax) {
+      // A new cap keeps the old nonce, so that only one of the two requests can land.
+      const request = this.#wallet.signWithdrawal(row, earlier ? undefined : last?.request.nonce);
+      const attempt = { ...row, network: this.bridge.network.id, request };
+      this.journal.writeOnce(`${row.id}.${attempts.length}.request`, attempt);
+    }
+    const requests = this.#attempts(row).map((attempt) => attempt.request);
+    const name = `${row.id}.${requests.at(-1)!.nonce}.ending`;
+    const ending = this.journal.writeOnce(name, await this.#send(requests));
+    if ("refused" in ending) throw new Error(`${ending.refused}; run again to retry`);
+    return ending.withdrawal;
+  }
+
+  #attempts(row: Row): Attempt[] {
+    const attempts: Attempt[] = [];
+    for (let it; (it = this.journal.read<Attempt>(`${row.id}.${attempts.length}.request`));) {
+      if (it.address !== row.address || it.amount !== row.amount) {
+        throw new Error("its address or amount has changed since it was signed");
+      }
+      if (
+        it.network !== this.bridge.network.id ||
+        it.request.account !== this.#wallet.keys.account
+      ) {
+        throw new Error("it was signed for another network or by another wallet");
+      }
+      attempts.push(it);
+    }
+    return attempts;
+  }
+
+  /** Sends the newest request, and finds out what came of its nonce. */
+  async #send(requests: SignedRequest[]): Promise<Ending> {
+    const [{ quay }, newest] = [this.bridge, requests.at(-1)!];
+    try {
+      return endingOf(await quay.submit(newest));
+    } catch (error) {
+      if (error instanceof RefusedError) return endingOf(error);
+      if (!(error instanceof RejectedError)) throw error;
+      await quay.refresh();
+      if (!(await quay.isSpent(newest.account, newest.nonce))) {
+        throw new Error(`${error.message}; run again to retry`);
+      }
+    }
+    for (const request of requests.filter(({ nonce }) => nonce === newest.nonce)) {
+      const outcome = await quay.outcome(requestId(request));
+      if (outcome) return endingOf(outcome);
+    }
+    throw new Error(
+      "its nonce is spent, but no node still has its outcome. It was most likely paid, and won't " +
+        "be sent again: look for it in `ferry wallet status`",
+    );
+  }
+}
+
+function endingOf(outcome: Confirmed | RefusedError): Ending {
+  // An accepted withdrawal always has a number.
+  return outcome instanceof RefusedError
+    ? { refused: outcome.message }
+    : { withdrawal: outcome.number! };
+}
+
+async function main(): Promise<void> {
+  const options = { "max-fee": { type: "string" } } as const;
+  const { values, positionals } = parseArgs({ options, allowPositionals: true });
+  const [[path], maxFee] = [positionals, values["max-fee"]];
+  const { FERRY_NETWORK, FERRY_WALLET } = process.env;
+  if (!path || !maxFee || !FERRY_NETWORK || !FERRY_WALLET) throw new Error(USAGE);
+
+  const rows = readRows(path, parseCoins(maxFee));
+  const bridge = new Bridge(JSON.parse(readFileSync(FERRY_NETWORK, "utf8")));
+  const keys = Keys.fromMnemonic(JSON.parse(readFileSync(FERRY_WALLET, "utf8")).mnemonic);
+  const payer = new Payer(bridge, keys, new Journal(`${path}.journal`));
+  await bridge.quay.refresh();
+  for (const row of rows) {
+    try {
+      const id = await payer.pay(row);
+      const state = (await bridge.withdrawal(id))?.state ?? "ended long ago";
+      console.log(`${row.id}: withdrawal ${id}, ${state}`);
+    } catch (error) {
+      fail(`${row.id}: ${(error as Error).message}`);
+    }
+  }
+}
+
+function fail(message: string): void {
+  console.error(message);
+  process.exitCode = 1;
+}
+
+await main().catch((error) => fail(error.message));
