@@ -1,6 +1,7 @@
 import { hex } from "@scure/base";
 import { checkDeposit, checkNoneLeftOut, checkWithdrawal, tipOf } from "./crossings.ts";
 import { demand } from "./errors.ts";
+import { Board } from "./keelchain/board.ts";
 import { Keelchain } from "./keelchain/client.ts";
 import type { Keys } from "./keys.ts";
 import { Quay } from "./quay/client.ts";
@@ -29,6 +30,7 @@ export class Bridge {
   readonly quay: Quay;
   readonly keelchain: Keelchain;
   readonly rosters: Rosters;
+  readonly board: Board;
   readonly storage: Storage;
   readonly network: api.Network;
   readonly params: api.Params;
@@ -39,6 +41,7 @@ export class Bridge {
     this.quay = new Quay(published.network, published.quay_urls, { storage, timeoutMs });
     this.keelchain = new Keelchain(published.keelchain_url, timeoutMs);
     this.rosters = new Rosters(published, storage);
+    this.board = new Board(this.keelchain, published);
     this.storage = storage;
     this.network = published.network;
     this.params = published.settings.params;
@@ -46,11 +49,6 @@ export class Bridge {
 
   wallet(keys: Keys): Wallet {
     return new Wallet(this, keys);
-  }
-
-  /** The network file as far as this client has learned. Keep it: a refund needs it. */
-  parameters(): api.Public {
-    return this.rosters.parameters;
   }
 
   /** On one node's word. */

@@ -1,55 +1,61 @@
-// The rosters that deposit addresses are made under.
+// The rosters that deposit addresses are made under, worked out from the founders.
 
-import { demand } from "./errors.ts";
+import { demand, FerryError } from "./errors.ts";
+import { type Signpost, signpostOf } from "./keelchain/scripts.ts";
 import type { Quay } from "./quay/client.ts";
-import { type Reader, varint } from "./quay/codec.ts";
+import { varint } from "./quay/codec.ts";
 import { rosterId, row } from "./quay/rows.ts";
+import { type Change, decodeChange, Lineage } from "./sittings.ts";
 import { Kept, type Storage } from "./storage.ts";
-import type { Public, Roster } from "./types.ts";
-
-function decode(from: Reader): Roster {
-  return {
-    operators: Object.fromEntries(from.list(() => [from.number(), from.raw32()])),
-    sequencers: from.list(() => from.raw32()),
-    veto_key: from.option(() => from.raw32()),
-    seal_key: from.option(() => from.raw32()),
-  };
-}
+import type { Public } from "./types.ts";
 
 export class Rosters {
-  readonly #later: Kept<Roster[]>;
+  readonly #lineage: Lineage;
+  readonly #changes: Change[];
+  readonly #kept: Kept<Change[]>;
+  /** Deriving one takes a while. A roster from which everyone was ejected has none. */
+  readonly #signposts: (Signpost | null)[] = [];
 
   constructor(
     private readonly published: Public,
     storage: Storage,
   ) {
-    this.#later = new Kept(storage, `${published.network.id}/rosters`, []);
+    this.#kept = new Kept(storage, `${published.network.id}/changes`, []);
+    this.#lineage = new Lineage(published.roster, published.settings.params);
+    this.#changes = [...this.#kept.get()];
+    this.#changes.forEach((change) => this.#lineage.extend(change));
   }
 
-  /** Every roster that has been checked, by its id. */
-  get known(): Roster[] {
-    return [this.published.roster, ...this.#later.get()];
+  /** Those of the rosters that have been checked so far. */
+  get signposts(): Signpost[] {
+    return this.#lineage.rosters.flatMap((_, id) => this.#signpost(id) ?? []);
   }
 
-  /** The network file, with all that is needed to derive any address so far. */
-  get parameters(): Public {
-    return this.published;
-  }
-
-  /** Catches up with Quay, and returns the id of the newest. */
-  async learn(quay: Quay): Promise<number> {
-    const newest = await quay.get(rosterId);
-    demand(newest !== null, "this Quay has no bridge");
-    const [founders, later] = [this.published.roster, this.#later.get()];
-    while (later.length < newest) {
-      const roster = await quay.get(row(21, [varint(later.length + 1)], decode));
-      const isKnown =
-        roster?.sequencers.join() === founders.sequencers.join() &&
-        Object.entries(roster.operators).every(([id, key]) => founders.operators[id] === key);
-      demand(isKnown, "Quay names operators that the network file doesn't; don't deposit");
-      this.#later.set([...later, roster]);
-      later.push(roster);
+  /** Catches up with Quay, which says what the changes were but can't forge their signatures. */
+  async newest(quay: Quay): Promise<{ roster: number; signpost: Signpost }> {
+    const [roster, { rosters }] = [await quay.get(rosterId), this.#lineage];
+    demand(roster !== null, "this Quay has no bridge");
+    for (let id; (id = rosters.length) <= roster;) {
+      const change = await quay.get(
+        row(21, [varint(id)], (from) => decodeChange(from, this.published.roster)),
+      );
+      demand(change, `Quay doesn't say how roster ${id} came about; don't deposit`);
+      // Another call may have got there meanwhile.
+      if (id !== rosters.length) continue;
+      this.#lineage.extend(change);
+      this.#changes.push(change);
+      this.#kept.set(this.#changes);
     }
-    return newest;
+    const signpost = this.#signpost(roster);
+    if (!signpost) throw new FerryError("the bridge has no operators left; don't deposit");
+    return { roster, signpost };
+  }
+
+  #signpost(id: number): Signpost | null {
+    const roster = this.#lineage.rosters[id]!;
+    const isEmpty = Object.keys(roster.operators).length === 0;
+    return (this.#signposts[id] ??= isEmpty
+      ? null
+      : signpostOf(roster, this.published.settings.params));
   }
 }

@@ -13,10 +13,14 @@ export interface Network {
 
 export interface Params {
   burial_blocks: number;
+  release_blocks: number;
+  take_blocks: number;
   refund_blocks: number;
   reclaim_blocks: number;
   escape_blocks: number;
   lot_max: number;
+  normal_fee_rate: number;
+  block_vbytes: number;
   veto_operators: number;
 }
 

@@ -3,7 +3,7 @@ import { checkUnits } from "./amounts.ts";
 import type { Bridge, Paging } from "./bridge.ts";
 import { demand, FerryError, RefusedError, RejectedError } from "./errors.ts";
 import { Deposits, type Payment, type Refund } from "./keelchain/refunds.ts";
-import { type DepositOutput, depositOutput, scriptOf } from "./keelchain/scripts.ts";
+import { depositOutput, scriptOf } from "./keelchain/scripts.ts";
 import { type Coin, payment } from "./keelchain/transactions.ts";
 import type { Keys } from "./keys.ts";
 import type { Confirmed } from "./quay/client.ts";
@@ -23,7 +23,6 @@ export interface Withdrawing {
 /** One user on one bridge. Keep it: each new one leaves a gap in the account's nonces. */
 export class Wallet {
   readonly #pending: Kept<SignedRequest[]>;
-  readonly #outputs: DepositOutput[] = [];
   #nextNonce = firstNonce();
 
   constructor(
@@ -46,7 +45,7 @@ export class Wallet {
   /** An address that any wallet can pay, any number of times. Quay is looking out for it. */
   async depositAddress(): Promise<string> {
     const { quay, rosters } = this.bridge;
-    const [roster, { account, refundKey }] = [await rosters.learn(quay), this.keys];
+    const [{ roster, signpost }, { account, refundKey }] = [await rosters.newest(quay), this.keys];
     const opening = { bridge: { open_address: { roster, refund_key: refundKey } } };
     try {
       await quay.submit(this.sign(opening));
@@ -54,7 +53,7 @@ export class Wallet {
       const isOpen = () => quay.get(rows.openAddress(roster, account, refundKey));
       if (!(error instanceof RejectedError && (await isOpen()))) throw error;
     }
-    return this.#depositOutputs()[roster]!.address;
+    return depositOutput(signpost, this.bridge.params, this.keys).address;
   }
 
   /** Pays an address from the user's Keelchain coins, and returns the payment's outpoint. */
@@ -102,13 +101,13 @@ export class Wallet {
   }
 
   /** Deposits that are not yet swept or refunded, on Keelchain's word alone. */
-  payments(): Promise<Payment[]> {
-    return this.#depositsOnKeelchain().list();
+  async payments(): Promise<Payment[]> {
+    return (await this.#depositsOnKeelchain()).list();
   }
 
   /** Takes back every deposit that has timed out. It makes no call to Quay. */
-  refund(): Promise<Refund[]> {
-    return this.#depositsOnKeelchain().refund(this.keys);
+  async refund(): Promise<Refund[]> {
+    return (await this.#depositsOnKeelchain()).refund(this.keys);
   }
 
   /** Two requests with one nonce can't both land. Each gets a new one unless it is given. */
@@ -153,16 +152,12 @@ export class Wallet {
     return unspents.filter((coin) => coin.spender === null);
   }
 
-  /** One for each known roster, by its id. Deriving one takes a while, so they are kept. */
-  #depositOutputs(): DepositOutput[] {
-    for (const roster of this.bridge.rosters.known.slice(this.#outputs.length)) {
-      this.#outputs.push(depositOutput(roster, this.bridge.params, this.keys));
-    }
-    return this.#outputs;
-  }
-
-  #depositsOnKeelchain(): Deposits {
-    const { keelchain, params } = this.bridge;
-    return new Deposits(keelchain, this.#depositOutputs(), params.refund_blocks);
+  async #depositsOnKeelchain(): Promise<Deposits> {
+    const { keelchain, params, rosters } = this.bridge;
+    const posted = await this.bridge.board.read();
+    const outputs = [...rosters.signposts, ...posted].map((it) =>
+      depositOutput(it, params, this.keys),
+    );
+    return new Deposits(keelchain, outputs, params.refund_blocks);
   }
 }

@@ -40,15 +40,16 @@ pub async fn run(config: Config, shutdown: Shutdown) -> anyhow::Result<()> {
     let sink = Arc::new(Forwarder::new(replica.clone(), upstream));
     let listener = node::listen(config.api_listen)?;
     tracing::info!(listen = %config.api_listen, height = %replica.head().height(), "relay started");
-    let mut routes = quay_api::router(replica.clone(), sink, &monitor);
+    let (mut documented, mut site) = Default::default();
     if let Some(url) = config.keelchain_url {
         let (network, head) = (replica.network().clone(), replica.head());
         anyhow::ensure!(head.state().has_bridge(), "this Quay has no bridge: drop `keelchain_url`");
-        let (overview, refreshing) = web::overview::start(replica, &url, monitor);
+        let (overview, refreshing) = web::overview::start(replica.clone(), &url, monitor.clone());
         let _refresher = tokio::spawn(shutdown.clone().run_until_cancelled_owned(refreshing));
         let public = Public::new(network, head.state(), Vec::new(), url);
-        routes = routes.merge(overview).merge(web::site(public));
+        (documented, site) = (overview, web::site(public));
     }
+    let routes = quay_api::router_with(replica, sink, &monitor, documented).merge(site);
     node::serve(listener, routes, shutdown).await;
     Ok(())
 }

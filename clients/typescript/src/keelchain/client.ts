@@ -17,7 +17,9 @@ export interface Unspent extends Coin {
 }
 
 const units = (coins: number) => Math.round(coins * UNITS_PER_COIN);
-const descriptors = (scripts: Uint8Array[]) => scripts.map((it) => `raw(${hex.encode(it)})`);
+const descriptors = (scripts: Uint8Array[]) => [
+  ...new Set(scripts.map((it) => `raw(${hex.encode(it)})`)),
+];
 
 export class Keelchain {
   readonly #url: string;

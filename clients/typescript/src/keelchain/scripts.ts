@@ -1,5 +1,6 @@
 // Addresses, and the scripts of a deposit: the same as crates/graph builds.
 
+import { secp256k1 } from "@noble/curves/secp256k1.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
@@ -14,6 +15,7 @@ import type { Hex, Params, Roster } from "../types.ts";
 /** Keelchain's addresses are regtest's. */
 const ADDRESSES = Address({ ...TEST_NETWORK, bech32: "bcrt" });
 const TAPSCRIPT = 0xc0;
+const EVEN = Uint8Array.of(2);
 const SHALLOW_RESCUERS = 2;
 
 export function addressOf(script: Uint8Array): string {
@@ -39,8 +41,8 @@ function branch(left: Uint8Array, right: Uint8Array): Uint8Array {
 /** The first `shallow` nodes each take a level of their own, and the rest are balanced. */
 function tree(nodes: Uint8Array[], shallow: number): Uint8Array {
   if (nodes.length <= 1) return nodes[0]!;
-  const left = shallow > 0 ? 1 : nodes.length >> 1;
-  return branch(tree(nodes.slice(0, left), 0), tree(nodes.slice(left), shallow - 1));
+  const split = shallow > 0 ? 1 : nodes.length >> 1;
+  return branch(tree(nodes.slice(0, split), 0), tree(nodes.slice(split), shallow - 1));
 }
 
 /** Leaves the number of these keys that have signed on the stack. */
@@ -59,13 +61,44 @@ function rescueRoot(roster: Roster, operators: Uint8Array[], params: Params): Ui
     return leaf(...count(operators), needed, "NUMEQUALVERIFY", ...seal);
   }
   const leaves = operators.map((key) => leaf(key, "CHECKSIGVERIFY", ...seal));
-  return tree(leaves, SHALLOW_RESCUERS);
+  return tree(leaves, roster.seal_key === undefined ? 0 : SHALLOW_RESCUERS);
 }
 
-/** A leaf that ties an output to an account, and can never be spent. */
-function commitment(account: Hex): Uint8Array {
-  const hash = sha256(concatBytes(utf8ToBytes("ferrybridge/account\0"), hex.decode(account)));
-  return leaf("SIZE", 32, "EQUALVERIFY", "SHA256", hash, "EQUALVERIFY", 0);
+function labelledHash(purpose: string, data: Uint8Array): Uint8Array {
+  return sha256(concatBytes(utf8ToBytes(`ferrybridge/${purpose}\0`), data));
+}
+
+/** A leaf that ties an output to `data`, and can never be spent. */
+function commitment(purpose: string, data: Uint8Array): Uint8Array {
+  return leaf("SIZE", 32, "EQUALVERIFY", "SHA256", labelledHash(purpose, data), "EQUALVERIFY", 0);
+}
+
+export function isPoint(key: Uint8Array): boolean {
+  return secp256k1.utils.isValidPublicKey(concatBytes(EVEN, key));
+}
+
+/** The parts of a deposit address that come from its roster. */
+export interface Signpost {
+  jointKey: Uint8Array;
+  rescueRoot: Uint8Array;
+}
+
+export function signpostOf(roster: Roster, params: Params): Signpost {
+  // An object lists keys that are numbers in their order, which is the order of the leaves.
+  const operators = Object.values(roster.operators).map((key) => hex.decode(key));
+  const points = sortKeys(operators.map((key) => concatBytes(EVEN, key)));
+  const jointKey = keyAggExport(keyAggregate(points));
+  return { jointKey, rescueRoot: rescueRoot(roster, operators, params) };
+}
+
+/** The script that each posting of a signpost pays. Its key is a hash, so nobody can spend it. */
+export function boardScript(founders: Signpost): Uint8Array {
+  for (let attempt = 0; ; attempt++) {
+    const key = labelledHash("signpost", Uint8Array.of(attempt));
+    if (!isPoint(key)) continue;
+    const [pubkey] = taprootTweakPubkey(key, commitment("founders", founders.jointKey));
+    return OutScript.encode({ type: "tr", pubkey });
+  }
 }
 
 /** Where one user deposits under one roster, and what a Refund from there shows. */
@@ -77,21 +110,17 @@ export interface DepositOutput {
 }
 
 export function depositOutput(
-  roster: Roster,
+  { jointKey, rescueRoot }: Signpost,
   params: Params,
   terms: { account: Hex; refundKey: Hex },
 ): DepositOutput {
-  // An object lists keys that are numbers in their order, which is the order of the leaves.
-  const operators = Object.values(roster.operators).map((key) => hex.decode(key));
-  const points = operators.map((key) => concatBytes(Uint8Array.of(2), key));
-  const jointKey = keyAggExport(keyAggregate(sortKeys(points)));
   const refundLeaf = Script.encode([
     hex.decode(terms.refundKey),
     "CHECKSIGVERIFY",
     params.refund_blocks,
     "CHECKSEQUENCEVERIFY",
   ]);
-  const siblings = [commitment(terms.account), rescueRoot(roster, operators, params)];
+  const siblings = [commitment("account", hex.decode(terms.account)), rescueRoot];
   const root = siblings.reduce((below, it) => branch(below, it), tapLeafHash(refundLeaf));
   const [pubkey, parity] = taprootTweakPubkey(jointKey, root);
   const script = OutScript.encode({ type: "tr", pubkey });

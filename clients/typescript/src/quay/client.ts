@@ -141,6 +141,7 @@ export class Quay {
       this.#committees.verify(head);
       this.#remember(header.height - 1, header.parent);
       this.#remember(header.height, digest);
+      if (header.successor) this.#takeHandovers([head]);
     }
     if (header.height > this.floor) this.#floor.set(header.height);
     return header;
@@ -150,11 +151,14 @@ export class Quay {
     const { handovers } = this.#committees;
     while (handovers.length < epoch) {
       const from = handovers.length;
-      const page: CertifiedHeader[] = await node.call("/v1/handovers", { from });
-      page.forEach((handover) => this.#committees.extend(handover));
+      this.#takeHandovers(await node.call("/v1/handovers", { from }));
       demand(handovers.length > from, `no handover leads to epoch ${epoch}`);
-      this.#handovers.set(handovers);
     }
+  }
+
+  #takeHandovers(handovers: CertifiedHeader[]): void {
+    handovers.forEach((handover) => this.#committees.extend(handover));
+    this.#handovers.set(this.#committees.handovers);
   }
 
   #remember(height: number, digest: Hex): void {

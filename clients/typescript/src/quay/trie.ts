@@ -21,6 +21,7 @@ const NEIGHBOURS: Record<number, bigint> = {
   32: 128n,
   33: 2n ** 64n - 1n,
   35: 1n,
+  39: 1n,
   50: 128n,
   51: 128n,
 };

@@ -69,9 +69,7 @@ test("a deposit too small to mint is refunded by a client that knows no Quay nod
   const { wallet, mnemonic } = await user(parseCoins("1"));
   await assert.rejects(wallet.deposit(50_000), RejectedError);
   const outpoint = await wallet.pay(await wallet.depositAddress(), 50_000);
-  const alone = new Bridge({ ...bridge.parameters(), quay_urls: [] }).wallet(
-    Keys.fromMnemonic(mnemonic),
-  );
+  const alone = new Bridge({ ...published, quay_urls: [] }).wallet(Keys.fromMnemonic(mnemonic));
   assert.deepEqual(
     (await alone.payments()).map((it) => it.outpoint),
     [outpoint],

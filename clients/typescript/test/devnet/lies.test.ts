@@ -58,10 +58,11 @@ test("a read never goes back, even for a later run of the program", async (conte
     call.url.pathname === "/v1/rows"
       ? (old ??= await forward(honest, call))
       : forward(honest, call);
-  const bridge = through([await serve(context, replay)]);
+  const quay_urls = [await serve(context, replay)];
+  const bridge = through(quay_urls);
   await bridge.wallet(victim.keys).balance();
   await send(bridge.wallet(victim.keys));
-  const again = new Bridge(bridge.parameters(), { storage: bridge.storage });
+  const again = new Bridge({ ...published, quay_urls }, { storage: bridge.storage });
   await assert.rejects(again.wallet(victim.keys).balance(), /before \d+/);
 });
 

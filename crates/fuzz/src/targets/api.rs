@@ -57,7 +57,7 @@ fn call(tape: &mut Tape, chain: &Chain) -> (String, Vec<u8>) {
     let mut post = |path: &str, body| (path.to_owned(), tape.json_text(&body, &body));
     let rows = post("/v1/rows?min_height=1", json!(chain.keys));
     let submission = post("/v1/requests", json!(request));
-    let path = match tape.below(15) {
+    let path = match tape.below(20) {
         0 => return rows,
         1 => return submission,
         2 => return binary(tape, &Submit { min_height, requests: chain.requests.clone() }),
@@ -72,6 +72,11 @@ fn call(tape: &mut Tape, chain: &Chain) -> (String, Vec<u8>) {
         11 => format!("/v1/accounts/{account}?min_height=1"),
         12 => format!("/v1/accounts/{account}/updates"),
         13 => "/v1/network".to_owned(),
+        14 => format!("/v1/bridge/accounts/{account}/withdrawals?cursor=1&limit=1&proof=true"),
+        15 => format!("/v1/bridge/accounts/{account}/deposits?cursor=7-{id}:0&proof=true"),
+        16 => format!("/v1/bridge/accounts/{account}/updates?limit={}", tape.number(1)),
+        17 => format!("/v1/bridge/quotes/deposit?amount={}", tape.number(1_000_000)),
+        18 => format!("/v1/bridge/withdrawals/{}?proof=true", tape.number(0)),
         _ => "/health".to_owned(),
     };
     (path, Vec::new())

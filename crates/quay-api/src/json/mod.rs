@@ -1,6 +1,7 @@
 //! The JSON routes. Their OpenAPI document is made from the handlers themselves.
 
 mod blocks;
+mod bounds;
 mod bridge;
 mod requests;
 mod state;
@@ -8,6 +9,7 @@ mod state;
 use std::sync::Arc;
 
 use axum::extract::{FromRequest, FromRequestParts};
+pub(crate) use bounds::bound_integers;
 use ledger::Height;
 use serde::Deserialize;
 use utoipa::IntoParams;

@@ -6,15 +6,14 @@
 mod chain;
 mod claims;
 mod members;
+mod schema;
 mod vault;
 
 use std::collections::VecDeque;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use axum::Router;
 use axum::http::{StatusCode, header};
-use axum::response::IntoResponse;
-use axum::routing::get;
+use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use chain::Chain;
 use claims::Claims;
@@ -26,6 +25,7 @@ use replica::Replica;
 use serde_json::json;
 use tokio::sync::broadcast::error::TryRecvError;
 use tokio::sync::{broadcast, watch};
+use utoipa_axum::{router::OpenApiRouter, routes};
 use vault::Sample;
 
 pub(crate) const PATH: &str = "/overview.json";
@@ -50,12 +50,8 @@ pub fn start(
     replica: Replica,
     keelchain_url: &str,
     monitor: Monitor,
-) -> (Router, impl Future<Output = ()> + Send + use<>) {
+) -> (OpenApiRouter, impl Future<Output = ()> + Send + use<>) {
     let (sender, latest) = watch::channel(None::<Bytes>);
-    let answer = async move || match latest.borrow().clone() {
-        Some(json) => ([(header::CONTENT_TYPE, "application/json")], json).into_response(),
-        None => crate::problem(StatusCode::SERVICE_UNAVAILABLE, "behind", "still catching up"),
-    };
     let mut keeper = Keeper {
         applied: replica.subscribe(),
         replica,
@@ -74,7 +70,25 @@ pub fn start(
             tokio::time::sleep(REFRESH).await;
         }
     };
-    (Router::new().route(PATH, get(answer)), work)
+    (OpenApiRouter::new().routes(routes!(overview)).with_state(latest), work)
+}
+
+/// The vault against what is minted, the sequencers' turns, the operators' health and open claims.
+///
+/// Only a relay that has a Keelchain node serves this. It is that relay's word, with no proofs.
+#[utoipa::path(
+    get,
+    path = PATH,
+    responses(
+        (status = 200, body = schema::Overview),
+        (status = 503, body = Object, description = "The relay is catching up"),
+    ),
+)]
+async fn overview(latest: axum::extract::State<watch::Receiver<Option<Bytes>>>) -> Response {
+    match latest.borrow().clone() {
+        Some(json) => ([(header::CONTENT_TYPE, "application/json")], json).into_response(),
+        None => crate::problem(StatusCode::SERVICE_UNAVAILABLE, "behind", "still catching up"),
+    }
 }
 
 impl Keeper {

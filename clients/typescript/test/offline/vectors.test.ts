@@ -1,0 +1,84 @@
+// The Rust crates write what they make of some inputs, and this client must make the same. The file
+// is written afresh by `cargo test -p quay-api`, so it can't fall behind a change to the protocol.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { hex } from "@scure/base";
+import { Bridge, Keys, ProofError, requestId } from "../../src/index.ts";
+import { depositOutput, signpostOf } from "../../src/keelchain/scripts.ts";
+import { refund } from "../../src/keelchain/transactions.ts";
+import { Reader } from "../../src/quay/codec.ts";
+import { pathOf } from "../../src/quay/trie.ts";
+import { decodeChange, Lineage } from "../../src/sittings.ts";
+import { serve } from "../liar.ts";
+
+const path = new URL("../../../../../target/tmp/client-vectors.json", import.meta.url);
+const vectors = JSON.parse(readFileSync(path, "utf8"));
+const keys = Keys.fromMnemonic(vectors.keys.mnemonic);
+const bridgeAt = (url: string) =>
+  new Bridge({ ...vectors.parameters, quay_urls: [url], keelchain_url: "" });
+
+test("a mnemonic gives the same keys", () => {
+  assert.deepEqual({ mnemonic: vectors.keys.mnemonic, ...keys }, vectors.keys);
+});
+
+test("each action gives the same id and signature", () => {
+  for (const { request, id } of vectors.requests) {
+    assert.deepEqual(bridgeAt("").wallet(keys).sign(request.action, request.nonce), request);
+    assert.equal(requestId(request), id);
+  }
+});
+
+test("a key has the same place in the trie, whatever its first byte", () => {
+  for (const [key, path] of vectors.paths)
+    assert.equal(hex.encode(pathOf(hex.decode(key))), path, key);
+});
+
+test("each kind of roster gives the same deposit address and the same Refund", () => {
+  for (const { roster, params, address, coin, refund_txid } of vectors.addresses) {
+    const output = depositOutput(signpostOf(roster, params), params, keys);
+    assert.equal(output.address, address);
+    assert.equal(
+      refund(keys, { coin, output, blocks: params.refund_blocks }, 10_000).id,
+      refund_txid,
+    );
+  }
+});
+
+test("rosters follow from their changes, and from no change that lacks a signature", () => {
+  for (const { founders, params, steps } of vectors.lineages) {
+    const lineage = new Lineage(founders, params);
+    for (const { row, change, roster, forgeries } of steps) {
+      for (const forgery of forgeries) assert.throws(() => lineage.extend(forgery), ProofError);
+      assert.deepEqual(decodeChange(new Reader(hex.decode(row)), founders), change);
+      lineage.extend(change);
+      assert.deepEqual(lineage.rosters.at(-1), roster);
+    }
+  }
+});
+
+test("every state of a crossing is proven, and no field of it can be changed", async (context) => {
+  const states = new Set<string>();
+  const forgeries = vectors.crossings.map(async (answer: any) => {
+    const { item } = answer;
+    const ask = (url: string) =>
+      item.outpoint ? bridgeAt(url).deposit(item.outpoint) : bridgeAt(url).withdrawal(item.id);
+    assert.deepEqual(
+      await ask(await serve(context, async () => ({ status: 200, json: answer }))),
+      item,
+    );
+    states.add(item.state);
+    const fields = Object.keys(item).filter((it) => !["id", "outpoint", "reason"].includes(it));
+    for (const field of fields) {
+      const lie = { ...answer, item: { ...item, [field]: item[field] + 1 } };
+      await assert.rejects(
+        ask(await serve(context, async () => ({ status: 200, json: lie }))),
+        ProofError,
+        field,
+      );
+    }
+  });
+  await Promise.all(forgeries);
+  assert.deepEqual([...states].sort(), vectors.states.sort());
+});

@@ -1,0 +1,73 @@
+//! A world whose blocks also go to a replica, which serves the API.
+
+use std::sync::Arc;
+
+use axum::body::{Body, to_bytes};
+use axum::response::Response;
+use futures::future::BoxFuture;
+use ledger::Request;
+use quay_api::{Sink, TurnedAway};
+use quay_proof::{Certificate, Run};
+use replica::{Options, Replica};
+use serde_json::Value;
+use tower::ServiceExt;
+
+use crate::world::World;
+
+/// The seeds of the world's sequencers.
+pub const SEEDS: [[u8; 32]; 4] = [[0; 32], [1; 32], [2; 32], [3; 32]];
+
+struct Closed;
+
+impl Sink for Closed {
+    fn submit(&self, requests: Vec<Request>) -> BoxFuture<'_, Vec<Result<(), TurnedAway>>> {
+        Box::pin(std::future::ready(vec![Err(TurnedAway::Busy); requests.len()]))
+    }
+}
+
+pub struct Served {
+    pub world: World,
+    pub replica: Replica,
+    router: axum::Router,
+    _folder: tempfile::TempDir,
+}
+
+impl Served {
+    /// The user's deposit address is open.
+    pub fn new() -> Self {
+        let (mut world, folder) = (World::new(), tempfile::tempdir().unwrap());
+        world.played = Some(Vec::new());
+        world.open().unwrap();
+        let options = Options { background_checkpoints: false, ..Options::default() };
+        let replica = Replica::open(folder.path(), &world.genesis, options).unwrap();
+        let router =
+            quay_api::router(replica.clone(), Arc::new(Closed), &node::Monitor::new("test"));
+        Self { world, replica, router, _folder: folder }
+    }
+
+    /// Confirms what has been played since the last call.
+    pub fn catch_up(&mut self) {
+        for played in self.world.played.replace(Vec::new()).unwrap() {
+            let (parent, body) = (self.replica.head().executed, played.body);
+            let time_ms = self.world.time_ms;
+            let built =
+                self.replica.build(&parent, time_ms, played.proposer, body.facts, body.requests);
+            let block = built.unwrap().block;
+            let certificate = Certificate::sign(self.replica.network(), &block.digest(), 1, &SEEDS);
+            self.replica.confirm(vec![Run { blocks: vec![block], certificate }]).unwrap();
+        }
+    }
+
+    pub async fn call(&mut self, path: &str) -> Response {
+        self.catch_up();
+        let request = axum::http::Request::get(format!("/v1/bridge/{path}")).body(Body::empty());
+        self.router.clone().oneshot(request.unwrap()).await.unwrap()
+    }
+
+    pub async fn get(&mut self, path: &str) -> Value {
+        let (parts, body) = self.call(path).await.into_parts();
+        let json = serde_json::from_slice(&to_bytes(body, usize::MAX).await.unwrap()).unwrap();
+        assert!(parts.status.is_success(), "{path}: {json}");
+        json
+    }
+}
