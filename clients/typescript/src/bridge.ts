@@ -36,7 +36,10 @@ export class Bridge {
   readonly params: api.Params;
 
   /** Connects on first use. `published` is the network file, and the root of all trust. */
-  constructor(published: api.Public, options: Options = {}) {
+  constructor(
+    readonly published: api.Public,
+    options: Options = {},
+  ) {
     const { storage = memoryStorage(), timeoutMs = 30_000 } = options;
     this.quay = new Quay(published.network, published.quay_urls, { storage, timeoutMs });
     this.keelchain = new Keelchain(published.keelchain_url, timeoutMs);

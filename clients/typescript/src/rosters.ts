@@ -36,9 +36,7 @@ export class Rosters {
     const [roster, { rosters }] = [await quay.get(rosterId), this.#lineage];
     demand(roster !== null, "this Quay has no bridge");
     for (let id; (id = rosters.length) <= roster;) {
-      const change = await quay.get(
-        row(21, [varint(id)], (from) => decodeChange(from, this.published.roster)),
-      );
+      const change = await quay.get(row(21, [varint(id)], decodeChange));
       demand(change, `Quay doesn't say how roster ${id} came about; don't deposit`);
       // Another call may have got there meanwhile.
       if (id !== rosters.length) continue;

@@ -22,16 +22,11 @@ const PARAMS = [
 ] as (keyof Params)[];
 
 /** The change in a row of the rosters' table. The rest of the row is only Quay's word. */
-export function decodeChange(from: Reader, founders: Roster): Change | null {
+export function decodeChange(from: Reader): Change | null {
   const [key, id] = [() => from.raw32(), () => from.number()];
   const signature = () => hex.encode(from.blob());
   const byOperator = (read: () => Hex) => Object.fromEntries(from.list(() => [id(), read()]));
-  const skipRoster = () => [
-    byOperator(key),
-    from.list(key),
-    from.option(key),
-    founders.seal_key !== undefined && from.option(key),
-  ];
+  const skipRoster = () => [byOperator(key), from.list(key), from.option(key), from.option(key)];
   const skipHistory = () => [from.id32(), byOperator(key), from.number()];
   skipRoster();
   PARAMS.forEach(() => from.bigint());
@@ -51,8 +46,7 @@ export function decodeChange(from: Reader, founders: Roster): Change | null {
 /** What operators sign their statements for, so that each is void on any other bridge. */
 function originOf({ operators, sequencers, veto_key, seal_key }: Roster, params: Params) {
   const list = (items: Uint8Array[]) => join(varint(items.length), ...items);
-  const option = (key?: Hex | null) =>
-    key ? join(byte(1), raw32(key)) : key === null ? byte(0) : join();
+  const option = (key: Hex | null) => (key ? join(byte(1), raw32(key)) : byte(0));
   const seated = Object.entries(operators).map(([id, key]) => join(varint(Number(id)), raw32(key)));
   const roster = [list(seated), list(sequencers.map(raw32)), option(veto_key), option(seal_key)];
   return digest("bridge/founders", ...roster, ...PARAMS.map((name) => varint(params[name])));
@@ -100,7 +94,7 @@ export class Lineage {
       this.#seat(next, key);
     } else if ("committee" in change) {
       next.sequencers = change.committee;
-      next.seal_key &&= null;
+      next.seal_key = null;
     } else {
       next.seal_key = change.seal_key;
     }

@@ -52,9 +52,7 @@ pub fn router_with(
     let binary = binary::routes().with_state(service.clone()).layer(gate.clone());
     let (json, document) =
         json::routes().with_state(service).layer(gate).merge(more).split_for_parts();
-    let mut document = serde_json::json!(document);
-    json::bound_integers(&mut document);
-    let document = Arc::new(document);
+    let document = Arc::new(json::tightened(&document));
     json.route("/openapi.json", get(async move || Json(document)))
         // No call carries a cookie or a password, so a page can do nothing that its author can't.
         .layer(CorsLayer::permissive().max_age(PREFLIGHT_AGE))

@@ -61,7 +61,7 @@ function rescueRoot(roster: Roster, operators: Uint8Array[], params: Params): Ui
     return leaf(...count(operators), needed, "NUMEQUALVERIFY", ...seal);
   }
   const leaves = operators.map((key) => leaf(key, "CHECKSIGVERIFY", ...seal));
-  return tree(leaves, roster.seal_key === undefined ? 0 : SHALLOW_RESCUERS);
+  return tree(leaves, SHALLOW_RESCUERS);
 }
 
 function labelledHash(purpose: string, data: Uint8Array): Uint8Array {

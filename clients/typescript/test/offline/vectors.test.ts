@@ -51,7 +51,7 @@ test("rosters follow from their changes, and from no change that lacks a signatu
     const lineage = new Lineage(founders, params);
     for (const { row, change, roster, forgeries } of steps) {
       for (const forgery of forgeries) assert.throws(() => lineage.extend(forgery), ProofError);
-      assert.deepEqual(decodeChange(new Reader(hex.decode(row)), founders), change);
+      assert.deepEqual(decodeChange(new Reader(hex.decode(row))), change);
       lineage.extend(change);
       assert.deepEqual(lineage.rosters.at(-1), roster);
     }

@@ -80,7 +80,7 @@ function KeelchainNode() {
 function Parameters() {
   const { bridge } = useSite();
   const save = () => {
-    const file = new Blob([JSON.stringify(bridge.parameters(), null, 2)]);
+    const file = new Blob([JSON.stringify(bridge.published, null, 2)]);
     const link = Object.assign(document.createElement("a"), { download: "network.json" });
     link.href = URL.createObjectURL(file);
     link.click();

@@ -1,9 +1,22 @@
-//! The generator calls every integer signed. This gives each its true range.
+//! Two things that the generator of the OpenAPI document can't say.
 
 use serde_json::{Value, json};
+use utoipa::openapi::OpenApi;
 
-/// Every integer in the API is unsigned, and is marked with a minimum.
-pub(crate) fn bound_integers(document: &mut Value) {
+/// The document as it is served.
+pub(crate) fn tightened(document: &OpenApi) -> Value {
+    let mut document = json!(document);
+    bound_integers(&mut document);
+    for name in ["Action", "BridgeAction"] {
+        let variants = document["components"]["schemas"][name]["oneOf"].as_array_mut();
+        // An enum's value is an object with exactly one field, which is named for the variant.
+        variants.into_iter().flatten().for_each(|it| it["additionalProperties"] = false.into());
+    }
+    document
+}
+
+/// It calls every integer signed, and marks the unsigned ones only with a minimum.
+fn bound_integers(document: &mut Value) {
     match document {
         Value::Array(items) => items.iter_mut().for_each(bound_integers),
         Value::Object(fields) => {

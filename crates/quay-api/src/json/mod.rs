@@ -9,7 +9,7 @@ mod state;
 use std::sync::Arc;
 
 use axum::extract::{FromRequest, FromRequestParts};
-pub(crate) use bounds::bound_integers;
+pub(crate) use bounds::tightened;
 use ledger::Height;
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -21,8 +21,8 @@ use crate::error::ApiError;
 use crate::schema::Problem;
 use crate::service::Service;
 
-const DESCRIPTION: &str = "Every sequencer and relay serves this API. Amounts are integers, in \
-    units of a hundred-millionth of a coin, and bytes are hexadecimal. Answers carry proofs: a \
+const DESCRIPTION: &str = "Every sequencer and relay serves this API. Amounts are integers with \
+    no decimal point, in units of a hundred-millionth of a coin. Bytes are hexadecimal. Answers carry proofs: a \
     caller that doesn't check them trusts the node. Any call may fail with 429 or 503, which mean \
     that another node should be tried.";
 

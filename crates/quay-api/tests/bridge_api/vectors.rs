@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::OutPoint;
-use graph::{Coin, Context, OperatorId, RosterId};
+use graph::{Coin, Context, OperatorId, Roster, RosterId};
 use ledger::bridge::{BridgeAction, Change, ReclaimForm, Sitting, Statement, WithdrawalId};
 use ledger::{Action, Amount, Blob, Digest, Network, Nonce, codec};
 use rehearsal::{Cast, keypair};
@@ -88,7 +88,13 @@ fn addresses(keys: &Keys) -> Vec<Value> {
             "refund_txid": refund.compute_txid(),
         })
     };
-    casts.into_iter().map(|cast| describe(&cast.unwrap().context)).collect()
+    let with_and_without_a_seal_key = |cast: Cast| {
+        let seal_key = Some(keypair("seal").x_only_public_key().0);
+        let sealed = Roster { seal_key, ..cast.context.roster().clone() };
+        let sealed = Context::new(sealed, cast.context.params().clone()).unwrap();
+        [describe(&cast.context), describe(&sealed)]
+    };
+    casts.into_iter().map(Result::unwrap).flat_map(with_and_without_a_seal_key).collect()
 }
 
 /// One change of each kind, after some forgeries of it.
@@ -113,6 +119,7 @@ fn lineage(veto_operators: u16) -> Value {
         (left(1), vec![left(0)]),
         (rotated(key("heir")), vec![rotated(key("thief")), left(1)]),
         (Change::Ejected(vec![OperatorId(3)]), Vec::new()),
+        (Change::SealKey(key("seal")), Vec::new()),
         (Change::Committee(["a", "b", "c", "d"].map(key).into()), Vec::new()),
     ];
     let (mut last, mut steps) = (None::<Sitting>, Vec::new());

@@ -34,6 +34,8 @@ const REFRESH: Duration = Duration::from_millis(500);
 /// A week of 10-minute blocks.
 const SAMPLES_KEPT: usize = 1_008;
 
+type Latest = axum::extract::State<watch::Receiver<Option<Bytes>>>;
+
 struct Keeper {
     replica: Replica,
     applied: broadcast::Receiver<std::sync::Arc<replica::Applied>>,
@@ -84,7 +86,7 @@ pub fn start(
         (status = 503, body = Object, description = "The relay is catching up"),
     ),
 )]
-async fn overview(latest: axum::extract::State<watch::Receiver<Option<Bytes>>>) -> Response {
+async fn overview(latest: Latest) -> Response {
     match latest.borrow().clone() {
         Some(json) => ([(header::CONTENT_TYPE, "application/json")], json).into_response(),
         None => crate::problem(StatusCode::SERVICE_UNAVAILABLE, "behind", "still catching up"),

@@ -1,0 +1,64 @@
+"""Fuzzes the API from its own OpenAPI document. Run it under `ferry devnet --exec`."""
+
+import json
+import os
+import subprocess
+import sys
+from collections import Counter
+from pathlib import Path
+
+import pytest
+from embit import ec
+from nacl.signing import SigningKey
+
+from api import QUAY, call, open_address, submit, until
+
+HERE = Path(__file__).parent
+EXAMPLES = os.environ.get("FUZZ_EXAMPLES", "100")
+SEED = os.environ.get("FUZZ_SEED", "1")
+# A stream never ends, so the fuzzer would wait on it for good.
+STREAMS = "/updates"
+
+
+def wallet(*words):
+    command = ["ferry", "wallet", *words, "--json"]
+    return json.loads(subprocess.check_output(command).splitlines()[-1])
+
+
+@pytest.fixture(scope="module")
+def known():
+    """The names of an account with some history, and of some of that history."""
+    wallet("deposit", "2")
+    wallet("withdraw", "1")
+    account = wallet("balance")["account"]
+    refund_key = ec.PrivateKey(os.urandom(32)).xonly()
+
+    def newest(kind):
+        return until(lambda: call(f"{QUAY}/v1/bridge/accounts/{account}/{kind}")["items"])[0]
+
+    return {
+        "account": account,
+        "deposit": newest("deposits")["outpoint"],
+        "withdrawal": newest("withdrawals")["id"],
+        "request": submit(open_address(SigningKey.generate(), 0, refund_key))["id"],
+        "refund_key": refund_key.hex(),
+    }
+
+
+@pytest.mark.parametrize("node", ["relay", "sequencer"])
+def test_the_api_keeps_to_its_document(node, known, tmp_path):
+    url = os.environ["FERRY_RELAY_URL"] if node == "relay" else QUAY
+    until(lambda: call(f"{url}/v1/requests/{known['request']}"))
+    statuses = tmp_path / "statuses"
+    environment = {"FUZZ_KNOWN": json.dumps(known), "FUZZ_STATUSES": statuses, "PYTHONPATH": HERE}
+    fuzzer = [Path(sys.executable).with_name("schemathesis"), "--config-file"]
+    fuzzer += [HERE / "schemathesis.toml", "run", f"{url}/openapi.json", "--checks", "all"]
+    fuzzer += ["--exclude-path-regex", f"{STREAMS}$", "--max-examples", EXAMPLES, "--seed", SEED]
+    fuzzer += ["--continue-on-failure", "--suppress-health-check", "too_slow"]
+    subprocess.run(fuzzer, check=True, cwd=tmp_path, env=os.environ | environment)
+
+    # Without this, a route that answered only with errors would pass.
+    seen = Counter(statuses.read_text().splitlines())
+    paths = [path for path in call(f"{url}/openapi.json")["paths"] if not path.endswith(STREAMS)]
+    assert [path for path in paths if not seen[f"200 {path}"]] == ["/v1/requests"]
+    print(f"{node}: {seen.total()} calls to {len(paths)} routes")
