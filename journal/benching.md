@@ -76,4 +76,4 @@ plan protects nothing, so it now lets people go. The same goes for a veto of one
 
 At 2-second blocks, 39 cheats who take turns to be silent get a third of the deposits refunded over these 200 blocks. No promise breaks,
 and the attack fails at the real block time. With one plan a block, as when deposits are pooled, it did as much: 65 of 200, under the first version.
-Cheats that also trickle their answers can make a spoiled round last 3 s instead of 1.1; that is not measured.
+Cheats that also trickle their answers can make a spoiled round last longer only if the coordinator is short of CPU.

@@ -30,3 +30,9 @@ the limit closed its whole connection.
 One run of the same file, with the three changes together, on a busier machine: the backlog reached 229,000 requests and was gone 19 blocks
 after the load ended, and every crossing had an ending 5 blocks later. Which change did how much was not measured, and nor was the cause of the
 growth in memory.
+
+## Keeping it fixed
+
+Work takes no time in the simulator, so `a_backlog_clears_though_every_block_is_finished_too_late` ends each leader's view as soon as it starts on a
+block. Only kept blocks can then be confirmed. `a_block_from_a_backlog_is_as_large_as_the_machine_can_make_in_time` checks the 100 ms against a clock of its own.
+Each fails with its half of the fix taken out (`drop-a-late-block` and `fill-every-block` in `scripts/bugs`). The HTTP/2 limit has no test.

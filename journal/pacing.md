@@ -74,11 +74,12 @@ With real processes on a busy machine, one run each:
 | `very-slow-third`: longest stall | as long as the delay lasted | 11 s |
 | `very-slow-third`: confirmation, median | none | 4.3 s |
 
-Both scenarios still fail the 2-hour promise. In `small-every-cheat`, once the operator's bids after a reorg had been
+Both scenarios still failed the 2-hour promise. In `small-every-cheat`, once the operator's bids after a reorg had been
 mended too, 40 of 965 withdrawals were late, by at most 2 blocks. The three that we traced were mined at height 30,
 reorged, mined at 36, reorged again, and mined at 42: the 2 hours have room for one deep reorg, not two. In
 `very-slow-third` 201 of 597 were late. There a round trip takes as long as a Keelchain block, which stands for ten
 minutes, and the only honest operator is as far away; Quay made about one block in 7 s.
+[two-hours.md](two-hours.md) takes it from there, with timeouts that are fitted to measured round trips.
 
 ## What went wrong
 

@@ -90,6 +90,8 @@ exists when coins are a million times the cost of change. In 20,000 random walle
 1,000 rounds for 53%, and never one with fewer inputs than largest-first (*measured* once, with a throwaway program). The
 operator takes the smallest coin that is enough alone, or else the fewest, and uses the library for the arithmetic.
 
+It has since come to prefer buried coins; [two-hours.md](two-hours.md#what-the-new-test-found) says why.
+
 ## What is left
 
 - The operator looks at the mempool every 25 ms. A cheat that knows when the next block comes can evict in the last of

@@ -50,8 +50,9 @@ threw away the plan's work.
 
 **The rule now** has two parts, in `sequencer::bridge::lateness`:
 
-- A round waits its patience plus twice the time of the latest answer, so it doesn't give up while answers keep coming. Cheats could trickle theirs, so it is capped at three
-  patiences plus 8 times the first answer, which they can't delay. Three such rounds must fit in a plan's time, or cheats could make every plan lapse with nobody to blame. That
+- A round waits its patience plus twice the time of the latest answer, so it doesn't give up while answers keep coming. Cheats could trickle theirs, so it is capped at one
+  patience plus 8 times the first answer, which they can't delay. A coordinator whose own work takes a quarter longer than its CPU time allows three patiences. For a while every
+  coordinator did, which let cheats stretch a round from 1,160 to 3,160 ms on an idle machine. Three such rounds must fit in a plan's time, or cheats could make every plan lapse with nobody to blame. That
   raised `signing_ms` from 6 to 12 seconds.
 - Patience is multiplied by the wall time over the CPU time of the coordinator's own recent arithmetic. No peer can fake that. It helps only when signers share the
   coordinator's trouble, as on one machine.

@@ -46,9 +46,9 @@ disconnect, but a look-up can see a block that the follower never delivers. It n
 | `slow-payer`: longest withdrawal | never paid while it lasted | 11 blocks |
 | `keelchain-far-and-gone`: withdrawals late | 16 | 2, by one block: **still a failure** |
 
-A payout still takes about six round trips in a row, from seeing a block to sending. When a round trip is nearly a
+A payout still took about six round trips in a row, from seeing a block to sending. When a round trip is nearly a
 whole block and a 5-deep reorg takes the other half of the 2 hours, that is too many. At real block times such a
-link has a round trip of 8 minutes.
+link has a round trip of 8 minutes. [two-hours.md](two-hours.md) says how they were taken out.
 
 ## The same lesson for fees
 
