@@ -19,6 +19,8 @@ pub struct BlockId {
     pub parent: [u8; 32],
     /// What sequencers vote for.
     pub digest: [u8; 32],
+    /// Whether a seat changes hands after it.
+    pub ends_epoch: bool,
 }
 
 /// An encoded block.

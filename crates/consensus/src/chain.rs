@@ -10,21 +10,25 @@ use commonware_utils::Acknowledgement;
 use tokio::sync::watch;
 
 use crate::stores::Marshal;
-use crate::{Block, Committee, Evidence, Finality, Seat};
+use crate::{Block, Epochs, Evidence, Finality, Seat};
 
 /// What a sequencer knows of the network.
 #[derive(Clone, Debug, Default)]
 pub struct Status {
+    /// The newest epoch that it knows of. Views start again in each.
+    pub epoch: u64,
+    /// Whether its seat has gone to another.
+    pub is_replaced: bool,
     /// The view that it is in.
     pub view: u64,
     /// Who leads that view.
     pub leader: Option<Seat>,
-    /// The view that peers proved when this node started, once enough of them have answered.
+    /// The view that peers proved when this node entered the epoch, once enough of them have answered.
     pub frontier: Option<u64>,
     /// The height of the newest block that it knows to be confirmed. It may lack earlier ones.
     pub tip_height: u64,
-    /// The view of that block.
-    pub tip_view: u64,
+    /// The epoch and view of that block.
+    pub tip_round: (u64, u64),
     /// How many times its timeouts have been doubled, and not yet halved again.
     pub backoff: u32,
     /// Equivocation that it has seen.
@@ -34,14 +38,14 @@ pub struct Status {
 impl Status {
     /// Whether the tip was confirmed after this node started, so that it can't be stale.
     pub fn has_rejoined(&self) -> bool {
-        self.frontier.is_some_and(|frontier| self.tip_view > frontier)
+        self.frontier.is_some_and(|frontier| self.tip_round > (self.epoch, frontier))
     }
 }
 
 /// The confirmed blocks that the engine holds. Clones share them.
 #[derive(Clone)]
 pub struct Chain {
-    committee: Committee,
+    epochs: Epochs,
     marshal: Marshal,
     newest: watch::Receiver<Option<Block>>,
     status: watch::Receiver<Status>,
@@ -49,14 +53,19 @@ pub struct Chain {
 
 impl Chain {
     pub(crate) fn new(
-        committee: Committee,
+        epochs: Epochs,
         marshal: Marshal,
         status: &watch::Sender<Status>,
     ) -> (Self, Deliveries) {
         let newest = watch::Sender::new(None);
         let chain =
-            Self { committee, marshal, newest: newest.subscribe(), status: status.subscribe() };
+            Self { epochs, marshal, newest: newest.subscribe(), status: status.subscribe() };
         (chain, Deliveries { newest, status: status.clone() })
+    }
+
+    /// The committees. A handover that is added here ends the engine's epoch.
+    pub fn epochs(&self) -> &Epochs {
+        &self.epochs
     }
 
     /// The node's view of the network, as it changes.
@@ -82,7 +91,8 @@ impl Chain {
 
     /// The votes that confirmed the block at `height`, unless only a descendant's did.
     pub async fn finality(&self, height: u64) -> Option<Finality> {
-        self.committee.export(&self.marshal.get_finalization(Height::new(height)).await?)
+        let finalization = self.marshal.get_finalization(Height::new(height)).await?;
+        self.epochs.committee(finalization.round().epoch().get())?.export(&finalization)
     }
 
     /// The height up to which no block is missing, apart from those pruned or skipped.
@@ -91,10 +101,9 @@ impl Chain {
     }
 
     /// Stops fetching the blocks before a confirmed one, whose state came in a snapshot. The caller
-    /// must have checked `finality`.
+    /// must have checked `finality`, and added the handovers before it.
     pub fn skip_to(&self, finality: &Finality) {
-        let finalization = self.committee.import(finality).expect("checked votes are well formed");
-        self.marshal.set_floor(finalization);
+        self.marshal.set_floor(self.epochs.import(finality));
     }
 
     /// Deletes the blocks below `height`, a file at a time.
@@ -121,7 +130,8 @@ impl Reporter for Deliveries {
     fn report(&mut self, update: Update<Block>) -> Feedback {
         match update {
             Update::Tip(round, height, _) => self.status.send_modify(|status| {
-                (status.tip_height, status.tip_view) = (height.get(), round.view().get());
+                status.tip_height = height.get();
+                status.tip_round = (round.epoch().get(), round.view().get());
             }),
             Update::Block(block, saved) => {
                 self.newest.send_replace(Some(block.inner().clone()));

@@ -3,7 +3,9 @@
 //! The engine numbers sequencers in the order of their keys, and everything else in the order of
 //! the network file. The two numberings meet only here.
 
+use std::collections::BTreeMap;
 use std::fmt;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use commonware_codec::types::lazy::Lazy;
@@ -18,7 +20,7 @@ use commonware_utils::ordered::{Quorum, Set};
 use commonware_utils::{N3f1, Participant};
 use serde::{Deserialize, Serialize};
 
-use crate::Finalization;
+use crate::{Finalization, Handover};
 
 /// A sequencer's place in the network file's list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -33,6 +35,8 @@ impl fmt::Display for Seat {
 /// A quorum's votes to finalize a block.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Finality {
+    /// The epoch whose committee voted.
+    pub epoch: u64,
     /// The view in which the block was proposed.
     pub view: u64,
     /// The view of its parent.
@@ -57,10 +61,12 @@ pub enum CommitteeError {
     Stranger,
 }
 
-/// The sequencers of one network.
+/// The sequencers of one epoch.
 #[derive(Clone, Debug)]
 pub struct Committee {
     namespace: Arc<[u8]>,
+    epoch: u64,
+    announced: Arc<BTreeMap<Seat, SocketAddr>>,
     by_seat: Arc<[PublicKey]>,
     participants: Set<PublicKey>,
 }
@@ -75,8 +81,16 @@ pub struct Member {
     pub(crate) key: PrivateKey,
 }
 
+impl Member {
+    /// The same sequencer in another committee, if it sits there.
+    pub(crate) fn among(&self, committee: &Committee) -> Option<Self> {
+        let seat = committee.seat(&self.key.public_key())?;
+        Some(Self { committee: committee.clone(), seat, key: self.key.clone() })
+    }
+}
+
 impl Committee {
-    /// The committee with `keys` in the order of seats. Votes are valid only in `namespace`.
+    /// The founders, with `keys` in the order of seats. Votes are valid only in `namespace`.
     pub fn new(namespace: &[u8], keys: &[[u8; 32]]) -> Result<Self, CommitteeError> {
         let decode = |(seat, key): (usize, &[u8; 32])| {
             PublicKey::decode(key.encode()).map_err(|_| CommitteeError::MalformedKey(seat))
@@ -84,7 +98,29 @@ impl Committee {
         let by_seat = keys.iter().enumerate().map(decode).collect::<Result<Vec<_>, _>>()?;
         let participants =
             Set::try_from(by_seat.clone()).map_err(|_| CommitteeError::RepeatedKey)?;
-        Ok(Self { namespace: namespace.into(), by_seat: by_seat.into(), participants })
+        let (namespace, announced) = (namespace.into(), Arc::default());
+        Ok(Self { namespace, epoch: 0, announced, by_seat: by_seat.into(), participants })
+    }
+
+    pub(crate) fn succeeded(&self, handover: &Handover) -> Result<Self, CommitteeError> {
+        let key = |seat: Seat| match self.key(seat).filter(|_| seat != handover.seat) {
+            Some(kept) => kept.as_ref().try_into().expect("an ed25519 key has 32 bytes"),
+            None => handover.key,
+        };
+        let next = Self::new(&self.namespace, &self.seats().map(key).collect::<Vec<_>>())?;
+        let mut announced = self.announced.clone();
+        Arc::make_mut(&mut announced).insert(handover.seat, handover.address);
+        Ok(Self { epoch: self.epoch + 1, announced, ..next })
+    }
+
+    /// How many handovers came before this committee.
+    pub fn epoch(&self) -> u64 {
+        self.epoch
+    }
+
+    /// Where the holder of `seat` said that it listens. A founder never did.
+    pub fn announced(&self, seat: Seat) -> Option<SocketAddr> {
+        self.announced.get(&seat).copied()
     }
 
     /// The sequencer whose ed25519 key has this seed.
@@ -134,6 +170,7 @@ impl Committee {
             .collect::<Option<Vec<_>>>()?;
         signatures.sort_unstable();
         Some(Finality {
+            epoch: self.epoch,
             view: proposal.round.view().get(),
             parent_view: proposal.parent.get(),
             digest: proposal.payload.0,
@@ -150,7 +187,7 @@ impl Committee {
         votes.sort_by_key(|(signer, _)| *signer);
         let (signers, signatures): (Vec<_>, Vec<_>) = votes.into_iter().unzip();
         let signers = Signers::try_from((&self.participants, signers)).ok()?;
-        let round = Round::new(Epoch::zero(), View::new(finality.view));
+        let round = Round::new(Epoch::new(self.epoch), View::new(finality.view));
         Some(Finalization {
             proposal: Proposal::new(round, View::new(finality.parent_view), finality.digest.into()),
             certificate: Certificate { signers, signatures },

@@ -1,42 +1,37 @@
 //! Puts the engine's parts together.
 
-use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::Duration;
 
 use commonware_broadcast::buffered;
-use commonware_consensus::Reporters;
+use commonware_consensus::Reporter;
 use commonware_consensus::marshal::resolver::p2p as repair;
-use commonware_consensus::marshal::standard::Inline;
-use commonware_consensus::simplex::{self, Floor, ForwardPolicy, SkipBudget, SkipPolicy};
-use commonware_consensus::types::Epoch;
 use commonware_cryptography::Signer;
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::{Blocker, Provider, Receiver, Sender};
 use commonware_parallel::Sequential;
-use commonware_runtime::{Clock, Handle, Metrics, Spawner, Storage};
+use commonware_runtime::{Clock, Metrics, Spawner, Storage};
 use commonware_storage::{archive, journal};
 use commonware_utils::NonZeroDuration;
-use futures::FutureExt;
 use futures::future::BoxFuture;
-use parking_lot::Mutex;
+use futures::{FutureExt, future};
 use rand_core::CryptoRng;
 use tokio::sync::watch;
 
-use crate::links::by_seat;
-use crate::observer::{Observer, Shared};
-use crate::pace::{Pace, Paced, measure_round_trips};
-use crate::rejoin::{Doubt, Exchange, Guard, Primed, Standing};
-use crate::stores::{BUFFER_BYTES, EPOCHS, MAILBOX_MESSAGES, Marshal, Stores, VIEWS_KEPT};
-use crate::turns::Turns;
+use crate::closing::Closing;
+use crate::epochs::Tenure;
+use crate::links::{Switchboard, by_seat};
+use crate::pace::{Pace, Paced};
+use crate::stores::{MAILBOX_MESSAGES, Marshal, Stores};
+use crate::voter::Voter;
 use crate::{
-    Application, Block, BlockFormat, Chain, Channel, Evidence, Inbox, Links, Member, Outbox,
-    Scheme, Status, Taps, Timing,
+    Activity, Application, Block, BlockFormat, Chain, Channel, Epochs, Evidence, Inbox, Links,
+    Member, Outbox, Status, Taps, Timing,
 };
 
 /// How long one peer gets to supply a missing block or certificate, before another is asked.
-const FETCH_TIMEOUT: Duration = Duration::from_millis(500);
-const FETCH_RETRY: Duration = Duration::from_millis(50);
+pub(crate) const FETCH_TIMEOUT: Duration = Duration::from_millis(500);
+pub(crate) const FETCH_RETRY: Duration = Duration::from_millis(50);
 /// Proposals held from each peer until their view comes.
 const BLOCKS_HELD_A_PEER: usize = 4;
 
@@ -47,7 +42,9 @@ impl<E: Clock + CryptoRng + Metrics + Spawner + Storage> Runtime for E {}
 
 /// What the engine needs to start.
 pub struct Config {
-    /// Who this sequencer is.
+    /// The committees that are known so far.
+    pub epochs: Epochs,
+    /// Who this sequencer is, in the last of them that it sat in.
     pub member: Member,
     /// The length of a turn, and the timeouts.
     pub timing: Timing,
@@ -72,8 +69,10 @@ pub enum StartError {
     Blocks(#[from] archive::Error),
 }
 
-/// Rejoins the network and votes. The future ends only if a part of the engine stops.
-pub type Run = Box<dyn FnOnce(Arc<dyn Application>) -> BoxFuture<'static, ()> + Send>;
+/// Rejoins the network and votes, in each epoch that this sequencer sits in. The future ends only
+/// if a part of the engine stops, or can't start.
+pub type Run =
+    Box<dyn FnOnce(Arc<dyn Application>) -> BoxFuture<'static, Result<(), StartError>> + Send>;
 
 /// An engine that serves its blocks, and has not begun to vote.
 pub struct Started {
@@ -102,12 +101,12 @@ where
     P: Provider<PublicKey = PublicKey>,
     B: Blocker<PublicKey = PublicKey>,
 {
-    let committee = config.member.committee.clone();
+    let (epochs, committee) = (config.epochs.clone(), &config.member.committee);
     let me = config.member.key.public_key();
-    let taps = links.taps(&committee);
+    (links.admit)(committee);
+    let taps = links.taps(&epochs);
     let stores = Stores::new(&config.disk, committee.seats().len());
-    let standing = Standing::genesis(config.timing.views_a_turn());
-    let standing = standing.with_log(context.child("log"), &stores).await?;
+    stores.remove_vote_logs(&context, epochs.sitting().epoch()).await;
     let evidence = Arc::new(config.evidence.clone());
     let status = watch::Sender::new(Status { evidence, ..Status::default() });
 
@@ -134,135 +133,102 @@ where
     let pace = Pace::new(context.current());
     let paced = Paced::new(context.child("repair"), pace.clone());
     let repairer = repair::init(paced, repairing, links.take(Channel::BlockRepair));
-    let (verifier, genesis) = (Scheme::verifier(&committee), config.genesis.clone());
+    let genesis = config.genesis.clone();
     let (store, marshal) =
-        stores.marshal(context.child("store"), verifier, config.format, genesis).await?;
-    let (chain, deliveries) = Chain::new(committee.clone(), marshal.clone(), &status);
-    let parts = vec![
-        spreader.start(links.take(Channel::Blocks)),
-        store.start(deliveries, proposals, repairer),
+        stores.marshal(context.child("store"), &epochs, config.format, genesis).await?;
+    let (chain, deliveries) = Chain::new(epochs.clone(), marshal.clone(), &status);
+    let (switchboard, switching) = Switchboard::start(&context, &mut links);
+    let parts = [
+        spreader.start(links.take(Channel::Blocks)).map(drop).boxed(),
+        store.start(deliveries, proposals, repairer).map(drop).boxed(),
+        switching,
     ];
 
-    let requests = by_seat(&committee, links.take(Channel::Requests));
-    let snapshots = by_seat(&committee, links.take(Channel::Snapshots));
-    let standing = Arc::new(Mutex::new(standing));
-    let voter = Voter { context, pace, config, stores, marshal, standing, status, parts };
-    let run = Box::new(|application| voter.run(application, links).map(drop).boxed());
+    let requests = by_seat(&epochs, links.take(Channel::Requests));
+    let snapshots = by_seat(&epochs, links.take(Channel::Snapshots));
+    let engine = Engine { context, pace, config, stores, marshal, status, switchboard, links };
+    let run = Box::new(|application| {
+        async move {
+            tokio::select! {
+                biased;
+                _ = future::select_all(parts) => Ok(()),
+                stopped = engine.run(application) => stopped,
+            }
+        }
+        .boxed()
+    });
     Ok(Started { chain, requests, snapshots, taps, run })
 }
 
-/// The half of the engine that signs.
-struct Voter<E> {
+/// What outlasts the epochs.
+struct Engine<E, S: Sender, R, P, B> {
     context: E,
     pace: Pace,
     config: Config,
     stores: Stores,
     marshal: Marshal,
-    standing: Arc<Mutex<Standing>>,
     status: watch::Sender<Status>,
-    parts: Vec<Handle<()>>,
+    switchboard: Switchboard<S>,
+    links: Links<S, R, P, B>,
 }
 
-impl<E: Runtime> Voter<E> {
-    async fn run<S, R, P, B>(
-        mut self,
-        application: Arc<dyn Application>,
-        mut links: Links<S, R, P, B>,
-    ) -> Option<()>
-    where
-        S: Sender<PublicKey = PublicKey>,
-        R: Receiver<PublicKey = PublicKey>,
-        B: Blocker<PublicKey = PublicKey>,
-    {
-        let (guard, proven) = self.rejoin(links.take(Channel::Rejoin)).await?;
-        let Self { context, pace, config, stores, marshal, standing, status, mut parts } = self;
-        let Config { member, timing, genesis, .. } = config;
-        let committee = &member.committee;
-
-        let turns =
-            Turns::new(application, committee.clone(), guard.clone(), (timing, pace.clone()));
-        let inline = Inline::new(context.child("blocks"), turns, marshal, EPOCHS);
-        let observer = Observer::new(
-            (context.child("observer"), pace.clone()),
-            (&member, timing),
-            (guard.clone(), standing),
-            status,
-        );
-        let observer = Arc::new(Mutex::new(observer));
-        let (echoes, listener) =
-            (by_seat(committee, links.take(Channel::Echoes)), observer.clone());
-        let (quorum, report) = (committee.quorum(), move |trip| listener.lock().measured(trip));
-        let measure = move |clock| measure_round_trips(clock, echoes, quorum, report);
-        parts.push(context.child("echoes").spawn(measure));
-        // A restart of all skips two turns, and dead leaders may come on top of those.
-        let skips_max = NonZeroU64::MIN.saturating_add(2 * committee.seats().len() as u64);
-        let voting = simplex::Config {
-            scheme: Scheme::signer(&member, guard),
-            elector: timing.rotation(),
-            blocker: links.blocker.clone(),
-            automaton: inline.clone(),
-            relay: inline.clone(),
-            reporter: Reporters::from((Shared(observer), inline)),
-            track_historical_votes: true,
-            strategy: Sequential,
-            partition: stores.vote_log(),
-            mailbox_size: MAILBOX_MESSAGES,
-            epoch: Epoch::zero(),
-            floor: match proven.finalization() {
-                Some(finalization) => Floor::Finalized(finalization.clone()),
-                None => Floor::Genesis(genesis.id.digest.into()),
-            },
-            replay_buffer: BUFFER_BYTES,
-            write_buffer: BUFFER_BYTES,
-            page_cache: stores.page_cache,
-            leader_timeout: timing.leader_timeout,
-            certification_timeout: timing.view_timeout(),
-            timeout_retry: Timing::RETRY,
-            view_retention: VIEWS_KEPT,
-            skip: SkipPolicy::Enabled {
-                timeout: timing.silence(),
-                budget: SkipBudget::Fixed(skips_max),
-            },
-            fetch_timeout: NonZeroDuration::new_panic(FETCH_TIMEOUT),
-            fetch_retry_delay: FETCH_RETRY,
-            forward: ForwardPolicy::Disabled,
-        };
-        let (to_peers, from_peers) = links.take(Channel::Certificates);
-        let paced = Paced::new(context.child("simplex"), pace);
-        parts.push(simplex::Engine::new(paced, voting).start(
-            links.take(Channel::Votes),
-            (to_peers, Primed::new(&member.key.public_key(), &proven, from_peers)),
-            links.take(Channel::CertificateRepair),
-        ));
-        futures::future::select_all(parts).await.0.ok()
+impl<E, S, R, P, B> Engine<E, S, R, P, B>
+where
+    E: Runtime,
+    S: Sender<PublicKey = PublicKey>,
+    B: Blocker<PublicKey = PublicKey>,
+{
+    async fn run(mut self, application: Arc<dyn Application>) -> Result<(), StartError> {
+        let epochs = self.config.epochs.clone();
+        loop {
+            let tenure = epochs.newest();
+            let epoch = tenure.committee.epoch();
+            let Some(voter) = self.enter(&tenure, application.clone()) else {
+                // The links stay as they were, as a peer may need the last block from this node.
+                tracing::warn!(epoch, "this sequencer has been replaced");
+                return future::pending().await;
+            };
+            let Some(channels) = self.switchboard.open(epoch).await else { return Ok(()) };
+            let blocker = self.links.blocker.clone();
+            let context = self.context.child("voting").with_attribute("epoch", epoch);
+            let mut voting = context.spawn(|context| voter.run(context, channels, blocker));
+            tokio::select! {
+                biased;
+                () = epochs.end_of(epoch) => voting.abort(),
+                stopped = &mut voting => return stopped.unwrap_or(Ok(())),
+            }
+        }
     }
 
-    /// Waits for the peers' answers, and returns the guard on the key and what they proved.
-    async fn rejoin(
-        &mut self,
-        (sender, receiver): (
-            impl Sender<PublicKey = PublicKey>,
-            impl Receiver<PublicKey = PublicKey>,
-        ),
-    ) -> Option<(Guard, Standing)> {
-        let Config { member, timing, .. } = &self.config;
-        let (committee, own) = (member.committee.clone(), self.standing.clone());
-        let mut exchange = Exchange { committee, own, sender, receiver };
-        let proven = exchange.ask(&mut self.context).await?;
-        self.parts.push(self.context.child("rejoin").spawn(|_| exchange.serve()));
-
-        let frontier = proven.view();
-        let level = self.standing.lock().is_level_with(&proven);
-        tracing::info!(%frontier, level, "peers have answered");
-        self.status.send_modify(|status| status.frontier = Some(frontier.get()));
-        let guard = Guard::default();
-        guard.set(Doubt::new(frontier, timing.views_a_turn()));
-        let (waiting, wait) =
-            (guard.clone(), if level { Duration::ZERO } else { timing.patience() });
-        self.context.child("patience").spawn(async move |context| {
-            context.sleep(wait).await;
-            waiting.update(Doubt::trust_log);
+    /// Moves on to `tenure`, and makes its voter if this sequencer has a seat in it.
+    fn enter(&mut self, tenure: &Tenure, application: Arc<dyn Application>) -> Option<Voter> {
+        let (committee, member) = (&tenure.committee, self.config.member.among(&tenure.committee));
+        self.status.send_modify(|status| {
+            (status.epoch, status.is_replaced) = (committee.epoch(), member.is_none());
+            (status.view, status.leader, status.frontier) = (0, None, None);
         });
-        Some((guard, proven))
+        let mut base = self.config.genesis.id.digest;
+        if let Some(handover) = &tenure.opened_by {
+            base = handover.finality.digest;
+            // The handover may have come from a peer, before its block.
+            let finalization = self.config.epochs.import(&handover.finality);
+            self.marshal.report(Activity::Finalization(finalization));
+        }
+        let member = member?;
+        if committee.epoch() > self.config.member.committee.epoch() {
+            (self.links.admit)(committee);
+        }
+        Some(Voter {
+            member,
+            epochs: self.config.epochs.clone(),
+            timing: self.config.timing,
+            base,
+            closing: Closing::new(tenure),
+            application,
+            pace: self.pace.clone(),
+            stores: self.stores.clone(),
+            marshal: self.marshal.clone(),
+            status: self.status.clone(),
+        })
     }
 }

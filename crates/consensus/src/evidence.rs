@@ -21,6 +21,8 @@ use crate::{Activity, Committee, Scheme, Seat};
 pub struct Evidence {
     /// Who signed them.
     pub sequencer: Seat,
+    /// The epoch in which it held that seat.
+    pub epoch: u64,
     /// Their view.
     pub view: u64,
     /// The votes.
@@ -102,6 +104,7 @@ impl Evidence {
         };
         Some(Self {
             sequencer: committee.seat_of(first.1.signer)?,
+            epoch: committee.epoch(),
             view: conflict.view().get(),
             votes: [signed(&first)?, signed(&second)?],
         })

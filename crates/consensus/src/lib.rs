@@ -1,15 +1,17 @@
 //! Orders opaque blocks among Quay's sequencers, with commonware's simplex.
 //!
 //! The engine agrees on digests, and commonware's marshal turns them into a gapless [`Chain`] of
-//! blocks. This crate adds what Quay needs on top: turns measured in time, timeouts that adapt, the [`rejoin`] rule for
-//! disks that may be old or empty, and [`Evidence`] of equivocation. It knows nothing of the ledger,
-//! so that its slow generic code is compiled once. The same code runs over [`tcp`] and in
-//! commonware's seeded simulator.
+//! blocks. This crate adds what Quay needs on top: turns measured in time, timeouts that adapt,
+//! [`Epochs`] that end when a block says so, the [`rejoin`] rule for disks that may be old or empty,
+//! and [`Evidence`] of equivocation. It knows nothing of the ledger, so that its slow generic code is
+//! compiled once. The same code runs over [`tcp`] and in commonware's seeded simulator.
 
 mod block;
 mod chain;
+mod closing;
 mod committee;
 mod engine;
+mod epochs;
 mod evidence;
 mod links;
 mod observer;
@@ -20,11 +22,13 @@ mod stores;
 pub mod tcp;
 mod timing;
 mod turns;
+mod voter;
 
 pub use block::{Block, BlockFormat, BlockId};
 pub use chain::{Chain, Status};
 pub use committee::{Committee, CommitteeError, Finality, Member, Seat};
 pub use engine::{Config, Run, Runtime, StartError, Started, start};
+pub use epochs::{Epochs, Handover};
 pub use evidence::{Ballot, Evidence, SignedVote};
 pub use links::{Channel, Inbox, Links, Outbox, Taps};
 pub use scheme::Scheme;

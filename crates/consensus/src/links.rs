@@ -4,13 +4,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use commonware_cryptography::ed25519::PublicKey;
+use commonware_p2p::utils::mux::{GlobalSender, MuxHandle, Muxer, SubReceiver, SubSender};
 use commonware_p2p::{Receiver, Recipients, Sender};
 use commonware_runtime::Quota;
 use commonware_utils::NZU32;
-use futures::StreamExt;
+use futures::future::BoxFuture;
 use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt};
 
-use crate::{Committee, Seat};
+use crate::{Committee, Epochs, Runtime, Seat};
 
 /// One kind of traffic, with a rate limit of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,13 +31,18 @@ pub enum Channel {
     Rejoin,
     /// The application's: requests on their way to the leader.
     Requests,
-    /// The application's: state for a sequencer that is too far behind for blocks.
+    /// The application's: handovers and state, for a sequencer that is too far behind for blocks.
     Snapshots,
     /// Calls that are sent straight back, to time the links.
     Echoes,
 }
 
 impl Channel {
+    /// The channels on which each message starts with its epoch. The engine cuts off a peer whose
+    /// vote is from another epoch, and at a handover every honest one would be.
+    pub const BY_EPOCH: [Self; 5] =
+        [Self::Votes, Self::Certificates, Self::CertificateRepair, Self::Rejoin, Self::Echoes];
+
     /// What one peer may send. The burst also bounds the channel's queue, so it is small where
     /// messages are large.
     pub fn quota(self) -> Quota {
@@ -57,13 +64,16 @@ pub struct Links<S, R, P, B> {
     channels: Vec<Option<(S, R)>>,
     pub(crate) peers: P,
     pub(crate) blocker: B,
+    pub(crate) admit: Box<dyn FnMut(&Committee) + Send + Sync>,
 }
 
 impl<S, R, P, B> Links<S, R, P, B> {
     /// Opens every channel with `open`. `blocker` cuts off a peer that breaks the protocol.
+    /// `admit` is given each committee in turn, and must link this node to its members.
     pub async fn open<F: Future<Output = (S, R)>>(
         peers: P,
         blocker: B,
+        admit: impl FnMut(&Committee) + Send + Sync + 'static,
         mut open: impl FnMut(Channel) -> F,
     ) -> Self {
         use Channel::*;
@@ -81,7 +91,7 @@ impl<S, R, P, B> Links<S, R, P, B> {
         ] {
             channels.push(Some(open(channel).await));
         }
-        Self { channels, peers, blocker }
+        Self { channels, peers, blocker, admit: Box::new(admit) }
     }
 
     pub(crate) fn take(&mut self, channel: Channel) -> (S, R) {
@@ -90,9 +100,44 @@ impl<S, R, P, B> Links<S, R, P, B> {
 }
 
 impl<S: Sender<PublicKey = PublicKey>, R, P, B> Links<S, R, P, B> {
-    pub(crate) fn taps(&self, committee: &Committee) -> Taps {
-        let senders = self.channels.iter().flatten();
-        Taps(senders.map(|(sender, _)| Outbox::new(committee, sender.clone())).collect())
+    pub(crate) fn taps(&self, epochs: &Epochs) -> Taps {
+        let tap = |(channel, (sender, _)): (usize, &(S, R))| {
+            let is_by_epoch = Channel::BY_EPOCH.iter().any(|&other| other as usize == channel);
+            Outbox::new(epochs, sender.clone(), is_by_epoch)
+        };
+        Taps(self.channels.iter().flatten().enumerate().map(tap).collect())
+    }
+}
+
+/// One epoch's part of a channel.
+pub(crate) type Subchannel<S> = (SubSender<S>, SubReceiver<PublicKey>);
+/// Its part of each of [`Channel::BY_EPOCH`].
+pub(crate) type VotingChannels<S> = [Subchannel<S>; 5];
+
+/// Gives each epoch its own messages, and drops those of any other.
+pub(crate) struct Switchboard<S: Sender>([MuxHandle<S>; 5]);
+
+impl<S: Sender<PublicKey = PublicKey>> Switchboard<S> {
+    /// The future ends if the links close.
+    pub fn start<R: Receiver<PublicKey = PublicKey>, P, B>(
+        context: &impl Runtime,
+        links: &mut Links<S, R, P, B>,
+    ) -> (Self, BoxFuture<'static, ()>) {
+        let mut tasks = Vec::new();
+        let handles = Channel::BY_EPOCH.map(|channel| {
+            let context = context.child("switchboard").with_attribute("channel", channel as u8);
+            let (sender, receiver) = links.take(channel);
+            let (muxer, handle) = Muxer::new(context, sender, receiver);
+            tasks.push(muxer.start());
+            handle
+        });
+        (Self(handles), futures::future::select_all(tasks).map(drop).boxed())
+    }
+
+    /// `None` if the links have closed.
+    pub async fn open(&mut self, epoch: u64) -> Option<VotingChannels<S>> {
+        let opened = self.0.iter_mut().map(|handle| handle.register(epoch));
+        futures::future::try_join_all(opened).await.ok()?.try_into().ok()
     }
 }
 
@@ -115,21 +160,27 @@ pub type Inbox = BoxStream<'static, (Seat, Bytes)>;
 /// larger than a block.
 #[derive(Clone)]
 pub struct Outbox {
-    committee: Committee,
+    epochs: Epochs,
     send: Arc<dyn Fn(Recipients<PublicKey>, Bytes) + Send + Sync>,
 }
 
 impl Outbox {
-    fn new(committee: &Committee, sender: impl Sender<PublicKey = PublicKey>) -> Self {
+    fn new(epochs: &Epochs, sender: impl Sender<PublicKey = PublicKey>, is_by_epoch: bool) -> Self {
+        let known = epochs.clone();
         let send = Arc::new(move |recipients, message: Bytes| {
-            sender.clone().send(recipients, message, false);
+            if is_by_epoch {
+                let epoch = known.sitting().epoch();
+                GlobalSender::new(sender.clone()).send(epoch, recipients, message, false);
+            } else {
+                sender.clone().send(recipients, message, false);
+            }
         });
-        Self { committee: committee.clone(), send }
+        Self { epochs: epochs.clone(), send }
     }
 
     /// Sends to one sequencer.
     pub fn send(&self, seat: Seat, message: Bytes) {
-        if let Some(key) = self.committee.key(seat) {
+        if let Some(key) = self.epochs.newest().committee.key(seat) {
             (self.send)(Recipients::One(key.clone()), message);
         }
     }
@@ -140,17 +191,17 @@ impl Outbox {
     }
 }
 
-/// Hides a channel's types from the application.
+/// Hides a channel's types from the application, and what comes from peers that don't sit.
 pub(crate) fn by_seat(
-    committee: &Committee,
+    epochs: &Epochs,
     (sender, receiver): (impl Sender<PublicKey = PublicKey>, impl Receiver<PublicKey = PublicKey>),
 ) -> (Outbox, Inbox) {
-    let inbox = futures::stream::unfold(
-        (committee.clone(), receiver),
-        async |(committee, mut receiver)| {
-            let (peer, message) = receiver.recv().await.ok()?;
-            Some(((committee.seat(&peer)?, message.into()), (committee, receiver)))
-        },
-    );
-    (Outbox::new(committee, sender), inbox.boxed())
+    let messages = futures::stream::unfold(receiver, async |mut receiver| {
+        Some((receiver.recv().await.ok()?, receiver))
+    });
+    let known = epochs.clone();
+    let inbox = messages.filter_map(move |(peer, message)| {
+        std::future::ready(known.newest().committee.seat(&peer).map(|seat| (seat, message.into())))
+    });
+    (Outbox::new(epochs, sender, false), inbox.boxed())
 }

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use rand_core::CryptoRng;
 use tokio::sync::watch;
 
+use crate::closing::Closing;
 use crate::evidence::CrossCheck;
 use crate::pace::{Pace, Pacer};
 use crate::rejoin::{Guard, Standing};
@@ -31,6 +32,7 @@ pub(crate) struct Observer<R> {
     pace: Pace,
     guard: Guard,
     standing: Arc<Mutex<Standing>>,
+    closing: Closing,
     status: watch::Sender<Status>,
 }
 
@@ -39,13 +41,24 @@ impl<R: Clock + CryptoRng> Observer<R> {
         (context, pace): (R, Pace),
         (member, timing): (&Member, Timing),
         (guard, standing): (Guard, Arc<Mutex<Standing>>),
-        status: watch::Sender<Status>,
+        (closing, status): (Closing, watch::Sender<Status>),
     ) -> Self {
         let committee = member.committee.clone();
         let rotation = Config::<Scheme>::build(timing.rotation(), committee.participants());
         let cross_check = CrossCheck::default();
         let pacer = Pacer::new(timing, member.seat, committee.seats().len(), committee.quorum());
-        Self { committee, rotation, cross_check, context, pacer, pace, guard, standing, status }
+        Self {
+            committee,
+            rotation,
+            cross_check,
+            context,
+            pacer,
+            pace,
+            guard,
+            standing,
+            closing,
+            status,
+        }
     }
 
     /// Fits the timeouts to a quorum that is `round_trip` away.
@@ -73,6 +86,7 @@ impl<R: Clock + CryptoRng> Observer<R> {
             Activity::Finalization(finalization) => {
                 self.guard.update(|doubt| doubt.confirmed(finalization.view()));
                 self.pacer.confirmed();
+                self.closing.confirmed(finalization.view());
                 self.advance(Certificate::Finalization(finalization));
             }
             // Its signature may be unchecked, but it came over the voter's own link.
@@ -93,8 +107,8 @@ impl<R: Clock + CryptoRng> Observer<R> {
         let by_block = !matches!(certificate, Certificate::Nullification(_));
         let mut standing = self.standing.lock();
         standing.learn(certificate);
-        let view = standing.view();
-        let leader = self.rotation.elect(Round::new(Epoch::zero(), view), ());
+        let (epoch, view) = (Epoch::new(self.committee.epoch()), standing.view());
+        let leader = self.rotation.elect(Round::new(epoch, view), ());
         let leader = self.committee.seat_of(leader).expect("leaders are in the committee");
         if self.status.borrow().view == view.get() {
             return;
@@ -113,7 +127,9 @@ impl<R: Clock + CryptoRng> Observer<R> {
         let Some(new) = Evidence::from_conflict(&self.committee, conflict) else { return };
         let wanted = {
             let status = self.status.borrow();
-            let mut same = status.evidence.iter().filter(|kept| kept.sequencer == new.sequencer);
+            let is_same =
+                |kept: &&Evidence| (kept.epoch, kept.sequencer) == (new.epoch, new.sequencer);
+            let mut same = status.evidence.iter().filter(is_same);
             same.clone().count() < EVIDENCE_A_SEQUENCER_MAX
                 && same.all(|kept| kept.view != new.view)
         };

@@ -7,9 +7,8 @@ use commonware_codec::CodecShared;
 use commonware_consensus::marshal::core::{Actor, Mailbox};
 use commonware_consensus::marshal::standard::Standard;
 use commonware_consensus::marshal::{self, Start};
-use commonware_consensus::types::{Epoch, FixedEpocher, ViewDelta};
+use commonware_consensus::types::ViewDelta;
 use commonware_cryptography::Digested;
-use commonware_cryptography::certificate::ConstantProvider;
 use commonware_cryptography::sha256::Digest;
 use commonware_parallel::Sequential;
 use commonware_runtime::buffer::paged::{self, CacheRef};
@@ -17,12 +16,10 @@ use commonware_storage::archive::{Error, prunable};
 use commonware_storage::translator::EightCap;
 use commonware_utils::{NZU64, NZUsize};
 
-use crate::{Block, BlockFormat, Finalization, Runtime, Scheme};
+use crate::{Block, BlockFormat, Epochs, Finalization, Runtime, Scheme};
 
 pub(crate) const BUFFER_BYTES: NonZeroUsize = NZUsize!(16 << 10);
 pub(crate) const MAILBOX_MESSAGES: NonZeroUsize = NZUsize!(256);
-/// The committee never changes, so there is one epoch.
-pub(crate) const EPOCHS: FixedEpocher = FixedEpocher::new(NonZeroU64::MAX);
 /// Votes and unconfirmed blocks are kept this far behind the last confirmed view: enough for a slow
 /// peer to fetch them, and for a late conflicting vote to be noticed.
 pub(crate) const VIEWS_KEPT: ViewDelta = ViewDelta::new(16);
@@ -38,14 +35,15 @@ pub(crate) type Marshal = Mailbox<Scheme, Standard<Block>>;
 type MarshalActor<E> = Actor<
     E,
     Standard<Block>,
-    ConstantProvider<Scheme, Epoch>,
+    Epochs,
     Archive<E, Finalization>,
     Archive<E, Arc<Block>>,
-    FixedEpocher,
+    Epochs,
     Sequential,
 >;
 
 /// What the stores share.
+#[derive(Clone)]
 pub(crate) struct Stores {
     prefix: String,
     pub sequencers: usize,
@@ -59,15 +57,22 @@ impl Stores {
     }
 
     /// Where the engine saves each vote before sending it.
-    pub fn vote_log(&self) -> String {
-        format!("{}-votes", self.prefix)
+    pub fn vote_log(&self, epoch: u64) -> String {
+        format!("{}-votes-{epoch}", self.prefix)
+    }
+
+    /// Deletes the votes of the epochs before `epoch`. No voter may be running.
+    pub async fn remove_vote_logs(&self, context: &impl Runtime, epoch: u64) {
+        for ended in 0..epoch {
+            let _most_are_gone_already = context.remove(&self.vote_log(ended), None).await;
+        }
     }
 
     /// Opens the store of blocks and their certificates.
     pub async fn marshal<E: Runtime>(
         &self,
         context: E,
-        scheme: Scheme,
+        epochs: &Epochs,
         format: BlockFormat,
         genesis: Block,
     ) -> Result<(MarshalActor<E>, Marshal), Error> {
@@ -75,8 +80,8 @@ impl Stores {
         let blocks = self.archive(&context, "blocks", format).await?;
         let digest = genesis.id.digest.into();
         let config = marshal::Config {
-            provider: ConstantProvider::new(scheme),
-            epocher: EPOCHS,
+            provider: epochs.clone(),
+            epocher: epochs.clone(),
             start: Start::Genesis(Digested::precomputed(genesis, digest)),
             partition_prefix: self.prefix.clone(),
             mailbox_size: MAILBOX_MESSAGES,

@@ -17,11 +17,11 @@ use commonware_stream::sake::{self, Sake};
 use commonware_utils::ordered::Map;
 use commonware_utils::{NZU32, NZUsize};
 use futures::FutureExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, select};
 
 use crate::engine::StartError;
 use crate::stores::MAILBOX_MESSAGES;
-use crate::{Block, Config, Links, Member, Scheme, Seat, Started};
+use crate::{Block, Committee, Config, Links, Member, Scheme, Seat, Started};
 
 /// Disk flushes and block execution, of which only a few run at once.
 const BLOCKING_THREADS_MAX: usize = 16;
@@ -39,7 +39,7 @@ const BLOCKED_FOR: Duration = Duration::from_secs(10);
 pub struct Addresses {
     /// Where this one listens.
     pub listen: SocketAddr,
-    /// Where it dials the others.
+    /// Where it dials the founders. Those who came later have announced their addresses.
     pub peers: BTreeMap<Seat, SocketAddr>,
 }
 
@@ -93,21 +93,26 @@ pub fn start(
                 MAILBOX_MESSAGES,
             )
         };
-        let (mut network, mut peers) = Network::new(context.child("links"), links);
-        let dialled = addresses.peers.iter().filter_map(|(seat, address)| {
-            Some((committee.key(*seat)?.clone(), Address::from(*address)))
-        });
-        let me = committee.key(config.member.seat).map(|me| (me.clone(), addresses.listen.into()));
-        peers.track(0, Map::from_iter_dedup(me.into_iter().chain(dialled)));
-        let links = Links::open(peers.clone(), peers, |channel| {
+        let (mut network, peers) = Network::new(context.child("links"), links);
+        let (mut tracker, me) = (peers.clone(), config.member.seat);
+        let admit = move |committee: &Committee| {
+            let listed = committee.seats().filter_map(|seat| {
+                let own = (seat == me).then_some(addresses.listen);
+                let address = own.or(committee.announced(seat));
+                let address = address.or_else(|| addresses.peers.get(&seat).copied())?;
+                Some((committee.key(seat)?.clone(), Address::from(address)))
+            });
+            tracker.track(committee.epoch(), Map::from_iter_dedup(listed));
+        };
+        let links = Links::open(peers.clone(), peers, admit, |channel| {
             std::future::ready(network.register(channel as u64, channel.quota()))
         })
         .await;
-        let linking = network.start().map(drop).boxed();
+        let linking = network.start().map(|_| Ok(())).boxed();
         let mut started = crate::start(context, config, links).await?;
         let run = started.run;
         started.run = Box::new(|application| {
-            futures::future::select(linking, run(application)).map(drop).boxed()
+            select(linking, run(application)).map(|first| first.factor_first().0).boxed()
         });
         Ok(started)
     }

@@ -23,7 +23,7 @@ enum Cli {
     /// Run the simulated base ledger.
     Keelchain(keelchain::Arguments),
     /// Order Quay's requests into blocks, as one of its sequencers.
-    Sequencer(Role),
+    Sequencer(Sequencer),
     /// Follow Quay and serve its API, so that readers add no load to the sequencers.
     Relay(Role),
     /// Front withdrawals, sign graphs and guard the vault, as one of the bridge's operators.
@@ -48,6 +48,16 @@ enum Cli {
     #[command(hide = true)]
     Cheat(harness::cheats::Corruptible),
     QuayBench(harness::quay::bench::Bench),
+}
+
+/// With no command, it runs the sequencer's node.
+#[derive(Args)]
+struct Sequencer {
+    /// The sequencer's TOML file. `config/sequencer.toml` is a commented example.
+    #[arg(long, value_name = "FILE", global = true, default_value = "sequencer.toml")]
+    config: PathBuf,
+    #[command(subcommand)]
+    command: Option<sequencer::cli::Command>,
 }
 
 /// What every node is started with.
@@ -81,7 +91,10 @@ fn run(command: Cli) -> anyhow::Result<ExitCode> {
             return tokio::runtime::Runtime::new()?.block_on(devnet::run(arguments));
         }
         Cli::Keelchain(arguments) => keelchain::run(arguments),
-        Cli::Sequencer(role) => sequencer::main(&role.config),
+        Cli::Sequencer(Sequencer { config, command: None }) => sequencer::main(&config),
+        Cli::Sequencer(Sequencer { config, command: Some(command) }) => {
+            tokio::runtime::Runtime::new()?.block_on(sequencer::cli::run(&config, command))
+        }
         Cli::Relay(role) => relay::main(&role.config),
         Cli::Operator(Operator { config, command: None }) => operator::main(&config),
         Cli::Operator(Operator { config, command: Some(command) }) => {

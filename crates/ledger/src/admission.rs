@@ -40,6 +40,10 @@ impl State {
         match &request.action {
             Action::Transfer { .. } => Ok(self.rules().fee),
             Action::Bridge(action) => Ok(self.bridge_fee(request.account, action)?),
+            Action::Endorse(candidacy) => {
+                let seat = self.endorser(request.account, candidacy.as_deref());
+                seat.map(|_| Amount::ZERO).map_err(|why| Rejection::WouldBeRefused(why.into()))
+            }
         }
     }
 
@@ -75,7 +79,7 @@ impl State {
             Action::Bridge(BridgeAction::Withdraw { script, amount, fee_max }) => {
                 self.escrow_for(script, *amount, *fee_max)?
             }
-            Action::Bridge(_) => Amount::ZERO,
+            Action::Bridge(_) | Action::Endorse(_) => Amount::ZERO,
         };
         if amount > balance {
             return Err(Rejection::WouldBeRefused(Refusal::Overdraft { balance, amount }));

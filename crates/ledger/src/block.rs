@@ -2,13 +2,13 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Blob, Digest, Height, Request, SequencerIndex};
+use crate::{Blob, Digest, Height, Request, SequencerIndex, Successor};
 
 /// The largest encoded block.
 pub const MAX_BLOCK_BYTES: usize = 4 * 1024 * 1024;
 
 /// The most that a body's facts and requests take together. The rest is for the header and lengths.
-pub const MAX_BODY_BYTES: usize = MAX_BLOCK_BYTES - 1024;
+pub const MAX_BODY_BYTES: usize = MAX_BLOCK_BYTES - 2048;
 
 /// Where, when and by whom a block is made: all that execution sees besides the body.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -40,6 +40,8 @@ pub struct Header {
     pub state_bytes: u64,
     /// The Merkle root of this block's outcomes, keyed by request id.
     pub outcomes_root: Digest,
+    /// Who takes a seat after this block, which is then the last that its committee confirms.
+    pub successor: Option<Successor>,
 }
 
 impl Header {

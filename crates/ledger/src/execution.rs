@@ -1,8 +1,8 @@
 //! Applying a block's body to a state. Proposing and checking a block take the same steps.
 
 use crate::{
-    AccountId, Action, Blob, Body, Event, MAX_BODY_BYTES, Outcome, Refusal, Rejection, Request,
-    RequestId, SequencerIndex, Slot, State, Write,
+    AccountId, Action, Blob, Body, Candidacy, CommitteeRefusal, Event, MAX_BODY_BYTES, Outcome,
+    Refusal, Rejection, Request, RequestId, SequencerIndex, Slot, State, Successor, Write,
     bridge::{Facts, Step},
     codec,
 };
@@ -31,6 +31,8 @@ pub struct Effects {
     pub outcomes: Vec<(RequestId, Outcome)>,
     /// In the order that they happened.
     pub events: Vec<Event>,
+    /// Who took a seat as it ended.
+    pub successor: Option<Successor>,
 }
 
 /// A block being applied, request by request. It checks everything but signatures.
@@ -43,6 +45,8 @@ pub struct Execution {
     room_bytes: usize,
     outcomes: Vec<(RequestId, Outcome)>,
     events: Vec<Event>,
+    /// The candidate that a quorum has endorsed. It takes its seat as the block ends.
+    elected: Option<Candidacy>,
 }
 
 impl Execution {
@@ -58,6 +62,7 @@ impl Execution {
             room_bytes: room_bytes.ok_or(InvalidBody::TooLarge)?,
             outcomes: Vec::new(),
             events: Vec::new(),
+            elected: None,
         };
         if let Some(facts) = facts {
             let facts = codec::decode::<Facts>(facts)
@@ -110,7 +115,21 @@ impl Execution {
                 Ok(None)
             }
             Action::Bridge(ref action) => self.bridge().act(from, action),
+            Action::Endorse(ref candidacy) => Ok(Some(self.endorse(from, candidacy.as_deref())?)),
         }
+    }
+
+    fn endorse(
+        &mut self,
+        from: AccountId,
+        candidacy: Option<&Candidacy>,
+    ) -> Result<u64, CommitteeRefusal> {
+        if self.elected.is_some() {
+            return Err(CommitteeRefusal::HandingOver);
+        }
+        let backers = self.state.endorse(from, candidacy)?;
+        self.elected = candidacy.filter(|_| backers >= self.state.quorum()).cloned();
+        Ok(backers as u64)
     }
 
     fn bridge(&mut self) -> Step<'_> {
@@ -119,11 +138,16 @@ impl Execution {
 
     /// Ends the block.
     pub fn finish(mut self) -> Effects {
+        let elected = self.elected.take();
+        if let Some(candidacy) = &elected {
+            self.state.hand_over(candidacy);
+        }
         if self.state.has_bridge() {
             let new_tip = self.new_tip;
             self.bridge().close(new_tip);
         }
         let writes = self.state.take_writes();
-        Effects { state: self.state, writes, outcomes: self.outcomes, events: self.events }
+        let Self { state, outcomes, events, .. } = self;
+        Effects { state, writes, outcomes, events, successor: elected.map(|it| it.successor) }
     }
 }

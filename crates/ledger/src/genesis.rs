@@ -14,7 +14,7 @@ use crate::{
 /// Half of what an amount can hold, so that no mint can make a balance overflow.
 const MAX_GENESIS_UNITS: u128 = (u64::MAX / 2) as u128;
 
-/// The constants of one network.
+/// The constants of one network, and its sitting sequencers.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rules {
     /// Each sequencer's ed25519 key. It signs votes, and its account collects fees.
@@ -28,7 +28,7 @@ pub struct Rules {
 }
 
 impl State {
-    /// The network's constants.
+    /// The network's constants, and its sitting sequencers.
     pub fn rules(&self) -> &Rules {
         self.rules.get(&()).expect("a state comes from a genesis, which is checked to have rules")
     }
@@ -39,7 +39,7 @@ impl State {
 pub struct Network {
     /// The digest of the genesis.
     pub id: NetworkId,
-    /// As in [`Rules`].
+    /// The founders, as in the first [`Rules`].
     pub sequencers: Vec<AccountId>,
     /// As in [`Rules`].
     pub turn_ms: u64,
@@ -63,11 +63,12 @@ impl Network {
             state_root: Digest([0; 32]),
             state_bytes: 0,
             outcomes_root: Digest([0; 32]),
+            successor: None,
         };
         Block { header, body }
     }
 
-    /// The position of the sequencer with this key.
+    /// The seat of the founder with this key.
     pub fn sequencer_index(&self, key: &AccountId) -> Option<SequencerIndex> {
         let position = self.sequencers.iter().position(|sequencer| sequencer == key)?;
         position.try_into().ok().map(SequencerIndex)

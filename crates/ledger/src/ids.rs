@@ -133,7 +133,7 @@ impl FromStr for Height {
     }
 }
 
-/// A sequencer's position in the genesis' list.
+/// A sequencer's seat: a position in the genesis' list, which passes to whoever replaces it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SequencerIndex(pub u8);
 

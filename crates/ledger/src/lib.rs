@@ -9,6 +9,7 @@ mod admission;
 mod block;
 pub mod bridge;
 pub mod codec;
+mod committee;
 mod execution;
 mod genesis;
 mod ids;
@@ -24,6 +25,7 @@ pub use admission::Rejection;
 pub use bitcoin::Amount;
 pub use block::{Block, Body, Header, MAX_BLOCK_BYTES, MAX_BODY_BYTES, Slot};
 pub use codec::Blob;
+pub use committee::{Candidacy, CommitteeRefusal, Successor};
 pub use execution::{Effects, Execution, InvalidBody};
 pub use genesis::{Genesis, GenesisError, Network, Rules};
 pub use ids::{

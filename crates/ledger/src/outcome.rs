@@ -4,7 +4,7 @@ use bitcoin::Amount;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId,
+    AccountId, CommitteeRefusal,
     bridge::{BridgeEvent, BridgeRefusal},
 };
 
@@ -43,6 +43,9 @@ pub enum Refusal {
     /// The bridge's rules forbid it.
     #[error(transparent)]
     Bridge(#[from] BridgeRefusal),
+    /// The rules for replacing a sequencer forbid it.
+    #[error(transparent)]
+    Committee(#[from] CommitteeRefusal),
 }
 
 /// Something that a block did, for those who follow the chain. Events are not stored or hashed:

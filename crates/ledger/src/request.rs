@@ -3,7 +3,9 @@
 use bitcoin::Amount;
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, Digest, Nonce, RequestId, Signature, bridge::BridgeAction, codec};
+use crate::{
+    AccountId, Candidacy, Digest, Nonce, RequestId, Signature, bridge::BridgeAction, codec,
+};
 
 /// The largest encoded request: an action of 256 KiB, and room for the fields around it.
 pub const MAX_REQUEST_BYTES: usize = 257 * 1024;
@@ -21,6 +23,9 @@ pub enum Action {
     },
     /// Anything to do with Keelchain.
     Bridge(BridgeAction),
+    /// A sequencer, free: back this candidate for a seat, or nobody. The outcome's number is how
+    /// many sequencers now do.
+    Endorse(Option<Box<Candidacy>>),
 }
 
 impl From<BridgeAction> for Action {

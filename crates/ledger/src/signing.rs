@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use bitcoin::Amount;
 use ed25519_zebra::{SigningKey, VerificationKeyBytes, batch};
 
-use crate::{AccountId, Action, NetworkId, Nonce, Request, Signature};
+use crate::{AccountId, Action, Digest, NetworkId, Nonce, Request, Signature};
 
 const NAMESPACE: &[u8] = b"ferrybridge/quay/request";
 
@@ -38,6 +38,16 @@ impl AccountKey {
         request.signature = Signature(self.0.sign(&signed_message(network, &request)).to_bytes());
         request
     }
+
+    /// No request's or vote's message is as short as a digest, so this signs neither.
+    pub(crate) fn sign_digest(&self, digest: Digest) -> Signature {
+        Signature(self.0.sign(&digest.0).to_bytes())
+    }
+}
+
+pub(crate) fn is_signed_digest(key: AccountId, digest: Digest, signature: &Signature) -> bool {
+    let signature = ed25519_zebra::Signature::from_bytes(&signature.0);
+    batch::Item::from((key.0.into(), signature, &digest.0)).verify_single().is_ok()
 }
 
 /// A key that numbers its own requests, and needs neither a disk nor a read to do so.

@@ -7,7 +7,7 @@ use graph::{Claimant, GraphSignatures, OperatorId, RosterId, SeedTree};
 use params::Height;
 
 use crate::{Account, AccountId, Blob, Entry, EntryError, Key, Rules, Table, Write, table::Stored};
-use crate::{OutputKey, SequencerIndex, bridge::*};
+use crate::{Candidacy, OutputKey, SequencerIndex, Successor, bridge::*};
 
 /// Declares [`State`] and [`keys`] from lines of the form `prefix name: Key => Value,`. A table
 /// whose keys start with a serial number may add `; by N`: see [`neighbourhood`]. One with
@@ -60,10 +60,16 @@ macro_rules! tables {
 }
 
 tables! {
-    /// One row, fixed at genesis: the sequencers and the fee.
+    /// One row: the sitting sequencers and the fee.
     0 rules: () => Rules,
     /// Balances and spent nonces.
     1 accounts: AccountId => Account,
+    /// The candidate that each sequencer backs.
+    2 endorsements: SequencerIndex => Candidacy,
+    /// The sitting sequencers that are not founders.
+    3 successors: SequencerIndex => Successor,
+    /// The keys of the sequencers that were replaced.
+    4 retired: AccountId => (),
 
     /// One row, fixed at genesis: the bridge's constants.
     10 settings: () => Settings,

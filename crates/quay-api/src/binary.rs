@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::{Stream, TryStreamExt, stream};
 use ledger::codec;
 use quay_client::wire::{
-    self, Call, Code, Follow, Lookup, Read, Snapshot, SnapshotPart, Submit, SubmitNews,
+    self, Call, Code, Follow, Handovers, Lookup, Read, Snapshot, SnapshotPart, Submit, SubmitNews,
 };
 
 use crate::TurnedAway;
@@ -33,6 +33,7 @@ pub(crate) fn routes() -> Router<Arc<Service>> {
         .merge(route(lookup))
         .merge(route(follow))
         .merge(route(snapshot))
+        .merge(route(handovers))
 }
 
 fn route<C, F, S>(answer: fn(Arc<Service>, C) -> F) -> Router<Arc<Service>>
@@ -77,6 +78,13 @@ async fn read(service: Arc<Service>, call: Read) -> Result<impl Frames<Read>, Ap
 
 async fn lookup(service: Arc<Service>, call: Lookup) -> Result<impl Frames<Lookup>, ApiError> {
     Ok(stream::iter([Ok(vec![service.outcome(call.min_height, call.id).await?])]))
+}
+
+async fn handovers(
+    service: Arc<Service>,
+    Handovers { from }: Handovers,
+) -> Result<impl Frames<Handovers>, ApiError> {
+    Ok(stream::iter([Ok(vec![service.replica.succession().page(from)])]))
 }
 
 async fn follow(

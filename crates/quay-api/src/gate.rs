@@ -67,7 +67,8 @@ impl Gate {
     }
 
     async fn pass(self: Arc<Self>, request: Request, next: Next) -> Result<Response, ApiError> {
-        if !self.monitor.is_ready() {
+        // Handovers never go stale, and a sequencer may need them to help Quay start again.
+        if !self.monitor.is_ready() && !request.uri().path().ends_with("/handovers") {
             return Err(ApiError::new(Code::Behind, "the node is not caught up: see /health"));
         }
         let mut share = self.charge(CALL_BYTES)?;

@@ -112,7 +112,10 @@ impl Reader {
         let (this, core, call) = (&*self, &self.client.core, &Follow { after: self.after });
         let first_run = |node| async move {
             let mut frames = core.transport.call(node, call).await?;
-            Ok((this.check(node, frames.expect().await?)?, frames))
+            let run = frames.expect().await?;
+            // Later handovers come in the stream itself, each before the blocks that need it.
+            core.keep_up(node, &run.verify_links().map_err(Failure::lied)?).await?;
+            Ok((this.check(node, run)?, frames))
         };
         let (run, frames) = core.race(CHECK_INTERVAL, first_run).await?;
         self.source = Some(Source { node: run.evidence.node, frames, owed: Default::default() });

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use ledger::{AccountKey, Height, Network, Signer};
-use quay_proof::CertifiedHeader;
+use parking_lot::RwLock;
+use quay_proof::{CertifiedHeader, Succession};
 use tokio::sync::mpsc;
 
 use crate::error::Failure;
@@ -26,6 +27,9 @@ pub struct Options {
     pub timeout: Duration,
     /// How many of the URLs, from the first, share the calls. The rest are asked when those fail.
     pub first_choices: usize,
+    /// Says that the nodes are the sequencers in the order of their seats. When one is replaced, the
+    /// client then calls its successor instead.
+    pub follows_seats: bool,
 }
 
 impl Default for Options {
@@ -35,6 +39,7 @@ impl Default for Options {
             submit_patience: Duration::from_millis(750),
             timeout: Duration::from_secs(30),
             first_choices: usize::MAX,
+            follows_seats: false,
         }
     }
 }
@@ -48,6 +53,7 @@ pub struct Client {
 
 pub(crate) struct Core {
     pub(crate) network: Network,
+    pub(crate) succession: RwLock<Arc<Succession>>,
     pub(crate) options: Options,
     pub(crate) transport: Transport,
     pub(crate) nodes: Nodes,
@@ -75,11 +81,12 @@ impl Client {
     ) -> Result<Self, Error> {
         let transport = Transport::new(urls)?;
         let jury = Jury {
-            nodes: transport.urls().len(),
+            nodes: transport.nodes(),
             cheats: network.sequencers.len().saturating_sub(1) / 3,
         };
         let (nodes, heads) = (Nodes::new(jury.nodes, options.first_choices), Heads::default());
-        let core = Arc::new(Core { network, options, transport, nodes, jury, heads });
+        let succession = RwLock::new(Arc::new(Succession::new(network.clone())));
+        let core = Arc::new(Core { network, succession, options, transport, nodes, jury, heads });
         Ok(Self { outbox: submit::spawn_courier(core.clone()), core })
     }
 
@@ -89,8 +96,8 @@ impl Client {
     }
 
     /// The address of the node that an [`Evidence`] names.
-    pub fn url_of(&self, evidence: &Evidence) -> &str {
-        self.core.transport.urls()[evidence.node].as_str()
+    pub fn url_of(&self, evidence: &Evidence) -> String {
+        self.core.transport.url(evidence.node).into()
     }
 
     /// The highest block that the client knows of. No read is answered from below it.
@@ -130,6 +137,9 @@ impl Core {
                 "from height {height}, when asked for {min_height}"
             )));
         }
-        Ok(Evidence { height, head: self.heads.check(&self.network, head)?, node })
+        let succession = self.succession.read().clone();
+        let head = self.heads.check(&succession, head)?;
+        self.learn(&head)?;
+        Ok(Evidence { height, head, node })
     }
 }

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
-use ledger::{Height, Network};
+use ledger::Height;
 use parking_lot::RwLock;
-use quay_proof::CertifiedHeader;
+use quay_proof::{CertifiedHeader, Succession};
 
 use crate::error::Failure;
 
@@ -64,7 +64,7 @@ impl Heads {
     /// The certificate returned is one that was checked, which may not be the one given.
     pub(crate) fn check(
         &self,
-        network: &Network,
+        succession: &Succession,
         head: &CertifiedHeader,
     ) -> Result<Arc<CertifiedHeader>, Failure> {
         let height = head.header.height;
@@ -73,7 +73,7 @@ impl Heads {
         {
             return Ok(known.clone());
         }
-        head.verify(network).map_err(Failure::lied)?;
+        head.verify(succession).map_err(Failure::lied)?;
 
         let head = Arc::new(head.clone());
         let mut checked = self.checked.write();

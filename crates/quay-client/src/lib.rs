@@ -19,6 +19,7 @@ mod blocks;
 mod client;
 mod error;
 mod evidence;
+mod handovers;
 mod heads;
 mod nodes;
 mod race;

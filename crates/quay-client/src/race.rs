@@ -99,7 +99,7 @@ impl Core {
 
     /// Holds a failure against its node and describes it, unless no other node can mend it.
     pub(crate) fn blame(&self, node: usize, failure: &Failure) -> Result<String, Error> {
-        let trouble = format!("{}: {failure}", self.transport.urls()[node]);
+        let trouble = format!("{}: {failure}", self.transport.url(node));
         match failure {
             Failure::Fork(fork) => return Err(Error::Fork(fork.clone())),
             Failure::Lied(_) => {

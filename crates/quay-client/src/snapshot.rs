@@ -29,6 +29,7 @@ impl Client {
             let SnapshotPart::Head(head) = frames.expect().await? else {
                 return Err(Failure::lied("a snapshot with no header"));
             };
+            core.keep_up(node, &head).await?;
             let evidence = core.evidence(node, &head, call.min_height)?;
             Ok(SnapshotDownload { client: self.clone(), frames, evidence })
         };

@@ -59,7 +59,7 @@ impl Client {
         let (core, call) = (&self.core, &Lookup { min_height: self.floor(), id });
         let look_up = |node| async move {
             let proof = core.transport.call(node, call).await?.only().await?;
-            let Proven { value, evidence } = core.check_outcomes(node, &proof)?;
+            let Proven { value, evidence } = core.check_outcomes(node, &proof).await?;
             let found = value.into_iter().find(|(proven, _)| *proven == id);
             let (_, value) = found.ok_or_else(|| Failure::lied("another request's outcome"))?;
             Ok(Proven { value, evidence })
@@ -133,7 +133,7 @@ impl Delivery {
                     self.count_rejections(node, &sent, rejected)?
                 }
                 Some(SubmitNews::Confirmed(proof)) => {
-                    self.confirm(self.core.check_outcomes(node, &proof)?)
+                    self.confirm(self.core.check_outcomes(node, &proof).await?)
                 }
                 None if self.waiting.lock().iter().all(Option::is_none) => return Ok(()),
                 None => return Err(Failure::Unsettled),
@@ -194,11 +194,12 @@ fn answer(place: &mut Option<Pending>, answer: Answer) {
 impl Core {
     /// This raises the floor before any caller hears of an outcome, which is why a client always
     /// reads its own writes.
-    fn check_outcomes(
+    async fn check_outcomes(
         &self,
         node: usize,
         proof: &ProvenOutcomes,
     ) -> Result<Proven<Vec<(RequestId, Outcome)>>, Failure> {
+        self.keep_up(node, &proof.head).await?;
         let evidence = self.evidence(node, &proof.head, Height::GENESIS)?;
         let (height, value) = proof.verify_proofs().map_err(Failure::lied)?;
         Ok(Proven { value, evidence: Evidence { height, ..evidence } })

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
 use ledger::codec;
+use parking_lot::RwLock;
 use reqwest::{Response, Url};
 
 use crate::Error;
@@ -20,7 +21,7 @@ const LENGTH_BYTES: usize = size_of::<u32>();
 /// One HTTP/2 connection for each node, shared by all calls.
 pub(crate) struct Transport {
     http: reqwest::Client,
-    urls: Vec<Url>,
+    urls: RwLock<Vec<Url>>,
 }
 
 impl Transport {
@@ -43,15 +44,26 @@ impl Transport {
             .no_proxy()
             .build()
             .map_err(|error| Error::Setup(error.to_string()))?;
-        Ok(Self { http, urls })
+        Ok(Self { http, urls: RwLock::new(urls) })
     }
 
-    pub(crate) fn urls(&self) -> &[Url] {
-        &self.urls
+    pub(crate) fn nodes(&self) -> usize {
+        self.urls.read().len()
+    }
+
+    pub(crate) fn url(&self, node: usize) -> Url {
+        self.urls.read()[node].clone()
+    }
+
+    /// Sends later calls for `node` to `url`, if that is one.
+    pub(crate) fn redirect(&self, node: usize, url: &str) {
+        if let (Some(old), Ok(new)) = (self.urls.write().get_mut(node), Url::parse(url)) {
+            *old = new;
+        }
     }
 
     pub(crate) async fn call<C: Call>(&self, node: usize, call: &C) -> Result<Frames<C>, Failure> {
-        let mut url = self.urls[node].clone();
+        let mut url = self.url(node);
         url.set_path(C::PATH);
         let mut response = self.http.post(url).body(codec::encode(call)).send().await?;
         if response.status().is_success() {

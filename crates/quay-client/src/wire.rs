@@ -114,6 +114,18 @@ impl Call for Snapshot {
     type Frame = SnapshotPart;
 }
 
+/// Asks for handovers, of which up to [`quay_proof::MAX_HANDOVERS`] come at once.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Handovers {
+    /// The newest epoch that the caller knows.
+    pub from: u64,
+}
+
+impl Call for Handovers {
+    const PATH: &'static str = "/v1/binary/handovers";
+    type Frame = Vec<CertifiedHeader>;
+}
+
 /// Encodes some frames of an answer.
 pub fn frames(values: &[impl Serialize]) -> Bytes {
     let mut framed = Vec::new();

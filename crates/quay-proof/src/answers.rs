@@ -1,9 +1,9 @@
 //! A node's answers about values and requests, with their proofs.
 
-use ledger::{Blob, Header, Height, Key, Network, Outcome, RequestId, codec};
+use ledger::{Blob, Header, Height, Key, Outcome, RequestId, codec};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{CertifiedHeader, Proof, ProofError, chain::check_links};
+use crate::{CertifiedHeader, Committees, Proof, ProofError, chain::check_links};
 
 /// One key's value, or its absence.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,10 +27,10 @@ impl ProvenRead {
     /// The values of `keys`. The keys are the caller's, so a node can't answer another question.
     pub fn verify(
         &self,
-        network: &Network,
+        committees: &impl Committees,
         keys: &[Blob],
     ) -> Result<Vec<Option<Blob>>, ProofError> {
-        self.head.verify(network)?;
+        self.head.verify(committees)?;
         self.verify_proofs(keys)
     }
 
@@ -49,10 +49,10 @@ impl ProvenRead {
     /// The typed value of the one key that was asked for.
     pub fn verify_one<V: DeserializeOwned>(
         &self,
-        network: &Network,
+        committees: &impl Committees,
         key: &Key<V>,
     ) -> Result<Option<V>, ProofError> {
-        let value = self.verify(network, std::slice::from_ref(key.bytes()))?.pop().flatten();
+        let value = self.verify(committees, std::slice::from_ref(key.bytes()))?.pop().flatten();
         Ok(value.map(|value| codec::decode(&value)).transpose()?)
     }
 }
@@ -88,9 +88,9 @@ impl ProvenOutcomes {
     /// The block's height, and the outcomes.
     pub fn verify(
         &self,
-        network: &Network,
+        committees: &impl Committees,
     ) -> Result<(Height, Vec<(RequestId, Outcome)>), ProofError> {
-        self.head.verify(network)?;
+        self.head.verify(committees)?;
         self.verify_proofs()
     }
 

@@ -4,15 +4,16 @@
 //! here, so that a client needn't link the engine; the sequencer's tests check that the two agree.
 
 use ed25519_zebra::{SigningKey, VerificationKeyBytes, batch};
-use ledger::{AccountId, Digest, Network, SequencerIndex, Signature, codec};
+use ledger::{AccountId, Digest, Height, Network, SequencerIndex, Signature, codec};
 use serde::{Deserialize, Serialize};
 
-/// The committee never changes.
-const EPOCH: u64 = 0;
+use crate::Committees;
 
 /// Proof that a block, and so every block before it, is confirmed.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Certificate {
+    /// How many handovers came before the block.
+    pub epoch: u64,
     /// The engine's view in which the block was proposed.
     pub view: u64,
     /// The view of its parent.
@@ -33,6 +34,10 @@ pub enum CertificateError {
     UnknownSequencer(SequencerIndex),
     #[error("a vote is forged, or is for another block or network")]
     BadSignature,
+    #[error("no handover to epoch {0} is known")]
+    UnknownEpoch(u64),
+    #[error("the committee of epoch {0} did not sit at that height")]
+    OutOfOffice(u64),
 }
 
 /// How many sequencers confirm a block: 9 of 12, or 3 of 4.
@@ -47,8 +52,14 @@ pub fn vote_namespace(network: &Network) -> Vec<u8> {
 }
 
 impl Certificate {
-    /// Checks that a quorum of `network` confirmed the header whose digest is `block`.
-    pub fn verify(&self, network: &Network, block: &Digest) -> Result<(), CertificateError> {
+    /// Checks that a quorum of its epoch confirmed the header whose digest is `block`.
+    pub fn verify(
+        &self,
+        committees: &impl Committees,
+        block: &Digest,
+    ) -> Result<(), CertificateError> {
+        let keys = committees.keys(self.epoch).ok_or(CertificateError::UnknownEpoch(self.epoch))?;
+        let network = committees.network();
         let (votes, quorum) = (self.signatures.len(), quorum(network));
         if votes < quorum.max(1) {
             return Err(CertificateError::TooFewVotes { votes, quorum });
@@ -59,7 +70,7 @@ impl Certificate {
         let message = self.message(network, block);
         let mut verifier = batch::Verifier::new();
         for &(index, signature) in &self.signatures {
-            let key = network.sequencers.get(usize::from(index.0));
+            let key = keys.get(usize::from(index.0));
             let key = key.ok_or(CertificateError::UnknownSequencer(index))?;
             let signature = ed25519_zebra::Signature::from_bytes(&signature.0);
             verifier.queue((key.0.into(), signature, &message));
@@ -67,15 +78,23 @@ impl Certificate {
         verifier.verify(rand::rng()).map_err(|_| CertificateError::BadSignature)
     }
 
-    /// The votes of the sequencers whose keys have these seeds, for tests and cheats that need a
+    /// The votes of the newest committee's keys with these seeds, for tests and cheats that need a
     /// chain without an engine. A seed that is no sequencer's is left out.
-    pub fn sign(network: &Network, block: &Digest, view: u64, seeds: &[[u8; 32]]) -> Self {
-        let mut signed = Self { view, parent_view: view.saturating_sub(1), signatures: Vec::new() };
-        let message = signed.message(network, block);
+    pub fn sign(
+        committees: &impl Committees,
+        block: &Digest,
+        view: u64,
+        seeds: &[[u8; 32]],
+    ) -> Self {
+        let (epoch, parent_view) = (committees.epoch_at(Height(u64::MAX)), view.saturating_sub(1));
+        let mut signed = Self { epoch, view, parent_view, signatures: Vec::new() };
+        let message = signed.message(committees.network(), block);
+        let seats = || (0..=u8::MAX).zip(committees.keys(epoch).unwrap_or_default());
         signed.signatures.extend(seeds.iter().filter_map(|&seed| {
             let key = SigningKey::from(seed);
             let account = AccountId(VerificationKeyBytes::from(&key).into());
-            Some((network.sequencer_index(&account)?, Signature(key.sign(&message).to_bytes())))
+            let (seat, _) = seats().find(|(_, seated)| **seated == account)?;
+            Some((SequencerIndex(seat), Signature(key.sign(&message).to_bytes())))
         }));
         signed.signatures.sort_unstable();
         signed
@@ -84,6 +103,6 @@ impl Certificate {
     /// The engine writes lengths and integers as varints, as the ledger's codec does.
     fn message(&self, network: &Network, block: &Digest) -> Vec<u8> {
         let namespace = [vote_namespace(network).as_slice(), b"_FINALIZE"].concat();
-        codec::encode(&(namespace, EPOCH, self.view, self.parent_view, block.0))
+        codec::encode(&(namespace, self.epoch, self.view, self.parent_view, block.0))
     }
 }

@@ -1,9 +1,9 @@
 //! Pieces of the chain that prove themselves.
 
-use ledger::{Block, Entry, Header, Network};
+use ledger::{Block, Entry, Header};
 use serde::{Deserialize, Serialize};
 
-use crate::{Certificate, ProofError};
+use crate::{Certificate, CertificateError, Committees, ProofError};
 
 /// The most that a chunk's entries take. With its framing a chunk stays under 1 MiB.
 pub const MAX_CHUNK_BYTES: usize = 1_000_000;
@@ -18,9 +18,13 @@ pub struct CertifiedHeader {
 }
 
 impl CertifiedHeader {
-    /// Checks the certificate.
-    pub fn verify(&self, network: &Network) -> Result<(), ProofError> {
-        Ok(self.certificate.verify(network, &self.header.digest())?)
+    /// Checks the certificate, and that its signers sat at the header's height.
+    pub fn verify(&self, committees: &impl Committees) -> Result<(), ProofError> {
+        self.certificate.verify(committees, &self.header.digest())?;
+        if committees.epoch_at(self.header.height) != self.certificate.epoch {
+            return Err(CertificateError::OutOfOffice(self.certificate.epoch).into());
+        }
+        Ok(())
     }
 }
 
@@ -36,8 +40,8 @@ pub struct Run {
 
 impl Run {
     /// Checks that every header and body is confirmed. It doesn't execute them.
-    pub fn verify(&self, network: &Network) -> Result<(), ProofError> {
-        self.verify_links()?.verify(network)
+    pub fn verify(&self, committees: &impl Committees) -> Result<(), ProofError> {
+        self.verify_links()?.verify(committees)
     }
 
     /// Checks that the last header vouches for all the rest, and returns it to be verified.

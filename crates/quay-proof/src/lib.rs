@@ -1,16 +1,19 @@
 //! Checks what a Quay node says, with no I/O and no copy of the state.
 //!
-//! A [`Certificate`] proves a header, and a header's roots prove values and outcomes. A proof says
-//! nothing of how recent it is: the caller compares its height with the last that it saw.
+//! A [`Succession`] proves who the sequencers are, their [`Certificate`] proves a header,
+//! and a header's roots prove values and outcomes. A proof says nothing of how recent it is: the
+//! caller compares its height with the last that it saw.
 
 mod answers;
 mod certificate;
 mod chain;
 mod error;
+mod succession;
 mod trie;
 
 pub use answers::{ProvenOutcome, ProvenOutcomes, ProvenRead, ProvenValue};
 pub use certificate::{Certificate, CertificateError, quorum, vote_namespace};
 pub use chain::{CertifiedHeader, MAX_CHUNK_BYTES, Run, SnapshotChunk};
 pub use error::ProofError;
+pub use succession::{Committees, MAX_HANDOVERS, Succession};
 pub use trie::{Hasher, Leaf, Proof};

@@ -155,7 +155,9 @@ impl Follower {
         let mut download = self.client.snapshot(self.replica.head().height().next()).await?;
         let head = (*download.evidence().head).clone();
         tracing::info!(height = %head.header.height, "too far behind for blocks: syncing the state");
-        let mut restore = Restore::new(self.replica.network(), head);
+        let (replica, succession) = (self.replica.clone(), self.client.succession());
+        blocking(move || replica.learn(succession.since(0))).await??;
+        let mut restore = Restore::new(&*self.replica.succession(), head);
         while restore.as_ref().is_ok_and(|restore| !restore.is_complete()) {
             let chunk = download.next().await?;
             restore = blocking(move || {

@@ -6,8 +6,8 @@ use std::{
     thread::{self, JoinHandle},
 };
 
-use ledger::{Height, Network, State, codec};
-use quay_proof::CertifiedHeader;
+use ledger::{Height, State, codec};
+use quay_proof::{CertifiedHeader, Succession};
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, TableError};
 
 use crate::{Head, Options, Restore, StoreError, snapshot::next_chunk};
@@ -30,10 +30,10 @@ impl Checkpoints {
     /// Opens the store, and loads the saved state if there is one.
     pub(crate) fn open(
         database: Database,
-        network: &Network,
+        succession: &Succession,
         options: &Options,
     ) -> Result<(Self, Option<Head>), StoreError> {
-        let head = load(&database, network)?;
+        let head = load(&database, succession)?;
         let random = options.background_checkpoints.then(|| RandomState::new().hash_one(()));
         let checkpoints = Self {
             database: Arc::new(database),
@@ -111,7 +111,7 @@ fn write(database: &Database, head: &CertifiedHeader, state: &State) -> Result<H
     Ok(head.header.height)
 }
 
-fn load(database: &Database, network: &Network) -> Result<Option<Head>, StoreError> {
+fn load(database: &Database, succession: &Succession) -> Result<Option<Head>, StoreError> {
     let table = match database.begin_read()?.open_table(PARTS) {
         Err(TableError::TableDoesNotExist(_)) => return Ok(None),
         table => table?,
@@ -119,7 +119,7 @@ fn load(database: &Database, network: &Network) -> Result<Option<Head>, StoreErr
     let mut parts = table.iter()?;
     let head = parts.next().ok_or_else(|| StoreError::damaged("the checkpoint has no header"))?;
     let head = codec::decode(head?.1.value())?;
-    let mut restore = Restore::new(network, head).map_err(StoreError::damaged)?;
+    let mut restore = Restore::new(succession, head).map_err(StoreError::damaged)?;
     for part in parts {
         restore.add(codec::decode(part?.1.value())?).map_err(StoreError::damaged)?;
     }

@@ -6,7 +6,7 @@
 use std::sync::{Arc, atomic::Ordering};
 
 use ledger::{Block, Digest, Header, Height};
-use quay_proof::Run;
+use quay_proof::{CertifiedHeader, Run, Succession};
 
 use crate::{
     ConfirmError, Executed, Flush, Head, Replica, Snapshot, checkpoints::Checkpoints,
@@ -44,6 +44,20 @@ impl Writer {
 struct Advance {
     head: Head,
     records: Vec<Record>,
+    succession: Arc<Succession>,
+}
+
+impl Advance {
+    fn from(replica: &Replica) -> Self {
+        Self { head: replica.head(), records: Vec::new(), succession: replica.succession() }
+    }
+
+    fn learn(&mut self, head: &CertifiedHeader) -> Result<(), ConfirmError> {
+        if self.succession.lacks(head) {
+            Arc::make_mut(&mut self.succession).learn(head)?;
+        }
+        Ok(())
+    }
 }
 
 impl Replica {
@@ -51,8 +65,9 @@ impl Replica {
     /// compared and skipped. On an error, the runs before the bad one still count.
     pub fn confirm(&self, runs: Vec<Run>) -> Result<(), ConfirmError> {
         self.write(|writer| {
-            let mut advance = Advance { head: self.head(), records: Vec::new() };
+            let mut advance = Advance::from(self);
             let checked = runs.into_iter().try_for_each(|run| self.extend(&mut advance, run));
+            self.0.adopt(&advance.succession)?;
             if !advance.records.is_empty() {
                 self.0.commit(writer, advance)?;
             }
@@ -70,14 +85,27 @@ impl Replica {
         })
     }
 
+    /// Takes consecutive handovers, from anyone, ahead of their blocks. A snapshot from a later
+    /// epoch can't be checked without them. On an error, those before the bad one still count.
+    pub fn learn(&self, handovers: &[CertifiedHeader]) -> Result<(), ConfirmError> {
+        self.write(|_| {
+            let mut ours = Advance::from(self);
+            let checked = handovers.iter().try_for_each(|handover| ours.learn(handover));
+            self.0.adopt(&ours.succession)?;
+            checked
+        })
+    }
+
     /// Jumps to a snapshot, forgetting all older blocks. One that isn't ahead changes nothing.
     pub fn install(&self, Snapshot(head): Snapshot) -> Result<(), ConfirmError> {
         self.write(|writer| {
-            let ours = Advance { head: self.head(), records: Vec::new() };
+            let mut ours = Advance::from(self);
             self.check_agrees(&ours, head.header())?;
             if head.height() <= ours.head.height() {
                 return Ok(());
             }
+            head.certified().iter().try_for_each(|certified| ours.learn(certified))?;
+            self.0.adopt(&ours.succession)?;
             writer.checkpoints.save(&head, false)?;
             *self.0.history.lock() = History::starting_at(head.height().next());
             (writer.unflushed, writer.unflushed_bytes) = (Vec::new(), 0);
@@ -105,7 +133,8 @@ impl Replica {
 
     /// Adds a whole run to `advance`, or none of it.
     fn extend(&self, advance: &mut Advance, run: Run) -> Result<(), ConfirmError> {
-        run.verify(self.network())?;
+        let certified = run.verify_links()?;
+        certified.verify(&*advance.succession)?;
         run.blocks.iter().try_for_each(|block| self.check_agrees(advance, &block.header))?;
         let head = advance.head.height();
         let mut executed = advance.head.executed.clone();
@@ -116,6 +145,7 @@ impl Replica {
             records.push(Record { applied, certificate: None });
         }
         if let Some(last) = records.last_mut() {
+            advance.learn(&certified)?;
             last.certificate = Some(run.certificate);
             advance.head = Head { executed, certificate: last.certificate.clone() };
             advance.records.append(&mut records);
@@ -171,8 +201,18 @@ fn check_root(executed: &Executed) -> Result<(), ConfirmError> {
 }
 
 impl Shared {
+    /// Saves new handovers before anyone hears of them, so that no restart goes back an epoch.
+    fn adopt(&self, succession: &Arc<Succession>) -> Result<(), ConfirmError> {
+        let new = succession.since(self.succession.lock().epoch());
+        if !new.is_empty() {
+            self.log.write_handovers(new)?;
+            *self.succession.lock() = succession.clone();
+        }
+        Ok(())
+    }
+
     fn commit(&self, writer: &mut Writer, advance: Advance) -> Result<(), ConfirmError> {
-        let Advance { head, records } = advance;
+        let Advance { head, records, .. } = advance;
         let sizes: Vec<u64> = records.iter().map(Record::size_bytes).collect();
         let added_bytes: u64 = sizes.iter().sum();
         writer.unflushed.extend_from_slice(&records);

@@ -157,7 +157,7 @@ impl Executed {
 
     /// A `claimed` header is taken at its word for whatever is slow to hash.
     fn child(&self, slot: Slot, claimed: Option<&Header>, body: Body, effects: Effects) -> Self {
-        let Effects { state, writes, outcomes, events } = effects;
+        let Effects { state, writes, outcomes, events, successor } = effects;
         let rows = writes.iter().map(|write| Row::new(&write.key, write.value.as_deref()));
         let tree = self.tree.with(rows.collect());
         let (body_digest, state_root, state_bytes) = match claimed {
@@ -177,6 +177,7 @@ impl Executed {
             state_root,
             state_bytes,
             outcomes_root: outcome_tree.root(),
+            successor,
         };
         let block = Block { header: header.clone(), body };
         let applied = Applied { block, outcomes, events, outcome_tree: outcome_tree.into() };

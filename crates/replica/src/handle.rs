@@ -7,6 +7,7 @@ use std::sync::{
 
 use ledger::{Blob, Block, Digest, Height, InvalidBody, Network, Request, SequencerIndex};
 use parking_lot::Mutex;
+use quay_proof::Succession;
 use tokio::sync::{broadcast, watch};
 
 use crate::{
@@ -21,6 +22,7 @@ pub struct Replica(pub(crate) Arc<Shared>);
 /// Only `writer` is held while taking another lock or waiting for the disk.
 pub(crate) struct Shared {
     pub(crate) network: Network,
+    pub(crate) succession: Mutex<Arc<Succession>>,
     pub(crate) options: Options,
     pub(crate) log: Log,
     pub(crate) writer: Mutex<Writer>,
@@ -37,6 +39,11 @@ impl Replica {
     /// The network that this is a copy of.
     pub fn network(&self) -> &Network {
         &self.0.network
+    }
+
+    /// Every committee up to the head's, and any later ones that it has [heard of](Self::learn).
+    pub fn succession(&self) -> Arc<Succession> {
+        self.0.succession.lock().clone()
     }
 
     /// The newest confirmed block.

@@ -2,14 +2,16 @@
 
 use std::sync::Arc;
 
-use ledger::{Block, Header, Height, Outcome, codec};
-use quay_proof::Certificate;
-use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
+use ledger::{Block, Header, Height, Network, Outcome, codec};
+use quay_proof::{Certificate, CertifiedHeader, Succession};
+use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, TableError};
 use serde::Serialize;
 
 use crate::{Applied, StoreError};
 
 const BLOCKS: TableDefinition<u64, &[u8]> = TableDefinition::new("blocks");
+/// By the epoch that each ended. They are never pruned: every newcomer needs them all.
+const HANDOVERS: TableDefinition<u64, &[u8]> = TableDefinition::new("handovers");
 
 /// A confirmed block as the log keeps it.
 #[derive(Clone)]
@@ -60,6 +62,30 @@ impl Log {
             table.retain_in(..oldest.0, |_, _| false)?;
         }
         Ok(transaction.commit()?)
+    }
+
+    /// Adds `handovers`, durably.
+    pub(crate) fn write_handovers(&self, handovers: &[CertifiedHeader]) -> Result<(), StoreError> {
+        let transaction = self.0.begin_write()?;
+        {
+            let mut table = transaction.open_table(HANDOVERS)?;
+            for handover in handovers {
+                table.insert(handover.certificate.epoch, &*codec::encode(handover))?;
+            }
+        }
+        Ok(transaction.commit()?)
+    }
+
+    pub(crate) fn succession(&self, network: Network) -> Result<Succession, StoreError> {
+        let mut succession = Succession::new(network);
+        let table = match self.0.begin_read()?.open_table(HANDOVERS) {
+            Err(TableError::TableDoesNotExist(_)) => return Ok(succession),
+            table => table?,
+        };
+        for row in table.iter()? {
+            succession.learn(&codec::decode(row?.1.value())?).map_err(StoreError::damaged)?;
+        }
+        Ok(succession)
     }
 
     pub(crate) fn get(&self, height: Height) -> Result<Option<Record>, StoreError> {

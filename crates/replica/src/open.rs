@@ -57,15 +57,17 @@ impl Replica {
         options: Options,
     ) -> Result<Self, StoreError> {
         let network = genesis.network();
-        let (mut checkpoints, saved) = Checkpoints::open(checkpoint, &network, &options)?;
-        let mut replay = Replay::new(saved.map_or_else(|| first_head(genesis, &network), Ok)?);
         let log = Log::open(log)?;
+        let succession = log.succession(network.clone())?;
+        let (mut checkpoints, saved) = Checkpoints::open(checkpoint, &succession, &options)?;
+        let mut replay = Replay::new(saved.map_or_else(|| first_head(genesis, &network), Ok)?);
         log.scan(|record| replay.add(record))?;
         checkpoints.logged_bytes = replay.replayed_bytes;
         let (head, history) = replay.finish()?;
         log.write(&[], history.oldest())?;
         Ok(Self(Arc::new(Shared {
             network,
+            succession: Mutex::new(Arc::new(succession)),
             options,
             log,
             writer: Mutex::new(Writer::new(checkpoints)),

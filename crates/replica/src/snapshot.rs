@@ -3,8 +3,8 @@
 
 use std::{iter::Peekable, sync::Arc};
 
-use ledger::{Blob, Entry, Network, State, codec};
-use quay_proof::{CertifiedHeader, MAX_CHUNK_BYTES, SnapshotChunk};
+use ledger::{Blob, Entry, State, codec};
+use quay_proof::{CertifiedHeader, Committees, MAX_CHUNK_BYTES, SnapshotChunk};
 
 use crate::{Executed, Head, SnapshotError, tree::TreeBuilder};
 
@@ -38,8 +38,8 @@ pub struct Restore {
 
 impl Restore {
     /// Checks the header's certificate, and starts with no entries.
-    pub fn new(network: &Network, head: CertifiedHeader) -> Result<Self, SnapshotError> {
-        head.verify(network)?;
+    pub fn new(committees: &impl Committees, head: CertifiedHeader) -> Result<Self, SnapshotError> {
+        head.verify(committees)?;
         Ok(Self {
             head,
             state: State::default(),

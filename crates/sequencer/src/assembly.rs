@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::anyhow;
-use consensus::{Application, Chain, Committee, Member, Runtime, Started, Timing};
+use consensus::{Application, Chain, Committee, Epochs, Member, Runtime, Started, Timing};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use node::{Monitor, Secret};
@@ -14,6 +14,7 @@ use tokio::sync::mpsc;
 
 use crate::catch_up::{self, CatchUp};
 use crate::confirming::Confirming;
+use crate::herald::{self, Herald};
 use crate::pool::Pool;
 use crate::proposer::Proposer;
 use crate::reporting::{self, EvidenceFile};
@@ -35,12 +36,17 @@ pub struct Setup {
 }
 
 impl Setup {
-    /// The sequencer's place in its network, with its key.
+    /// The sequencer's place in the last committee that it is known to sit in, with its key.
     pub fn member(&self) -> anyhow::Result<Member> {
+        Ok(self.epochs()?.member(self.secret.derive(KEY_PURPOSE))?)
+    }
+
+    fn epochs(&self) -> anyhow::Result<Epochs> {
         let network = self.replica.network();
         let keys: Vec<_> = network.sequencers.iter().map(|key| key.0).collect();
-        let committee = Committee::new(&quay_proof::vote_namespace(network), &keys)?;
-        Ok(committee.member(self.secret.derive(KEY_PURPOSE))?)
+        let epochs = Epochs::new(Committee::new(&quay_proof::vote_namespace(network), &keys)?);
+        herald::align(&epochs, &self.replica)?;
+        Ok(epochs)
     }
 
     /// How to start the engine, with stores whose names begin with `disk`.
@@ -49,8 +55,10 @@ impl Setup {
         if let Some(timeout_ms) = self.tuning.leader_timeout_ms {
             timing.leader_timeout = Duration::from_millis(timeout_ms.get());
         }
+        let epochs = self.epochs()?;
         Ok(consensus::Config {
-            member: self.member()?,
+            member: epochs.member(self.secret.derive(KEY_PURPOSE))?,
+            epochs,
             timing,
             format: blocks::FORMAT,
             genesis: blocks::encode(&self.replica.network().genesis_block()),
@@ -68,6 +76,7 @@ pub struct Sequencer<E> {
     pub intake: Intake,
     /// The engine's blocks, and its view of the network.
     pub chain: Chain,
+    pub(crate) herald: Herald,
     context: E,
     replica: Replica,
     duties: Vec<Duty>,
@@ -97,11 +106,17 @@ impl<E: Runtime> Sequencer<E> {
         let door = intake.clone();
         duties.spawn("receiving", |context| forwarding::receive(context, door, inbox));
 
+        let herald =
+            Herald { replica: replica.clone(), chain: chain.clone(), outbox: snapshots.0.clone() };
+        let enquirer = herald.clone();
+        duties.spawn("enquiring", |context| enquirer.enquire(context));
+
         let Tuning { history_blocks, .. } = tuning;
         let confirming = Confirming {
             replica: replica.clone(),
             chain: chain.clone(),
             intake: intake.clone(),
+            herald: herald.clone(),
             history_blocks,
         };
 
@@ -113,14 +128,15 @@ impl<E: Runtime> Sequencer<E> {
             replica: replica.clone(),
             chain: chain.clone(),
             outbox: snapshots.0.clone(),
+            herald: herald.clone(),
             answers,
             questions_asked: 0,
             gap_blocks,
             installed: monitor.metrics().counter("snapshots_installed", "Copies of a peer's state"),
         };
         duties.spawn("catching_up", |_| catch_up.run());
-        let served = replica.clone();
-        duties.spawn("serving", |context| catch_up::serve(context, served, snapshots, answered));
+        let (served, inbox) = (herald.clone(), snapshots.1);
+        duties.spawn("serving", |context| catch_up::serve(context, served, inbox, answered));
 
         let caught_up = monitor.condition("caught_up");
         let readiness =
@@ -140,7 +156,7 @@ impl<E: Runtime> Sequencer<E> {
         });
 
         let duties = duties.running;
-        Ok(Self { intake, chain, context, replica, duties, vote: run })
+        Ok(Self { intake, chain, herald, context, replica, duties, vote: run })
     }
 
     /// The honest way to make blocks and judge them, with `witness` for what Keelchain holds.
@@ -157,7 +173,9 @@ impl<E: Runtime> Sequencer<E> {
 
     /// Rejoins the network and votes, until a part of the sequencer fails.
     pub async fn run(mut self, proposer: Arc<dyn Application>) -> anyhow::Error {
-        let voting = (self.vote)(proposer).map(|()| anyhow!("the consensus engine has stopped"));
+        let voting = (self.vote)(proposer).map(|stopped| {
+            stopped.map_or_else(Into::into, |()| anyhow!("the consensus engine has stopped"))
+        });
         self.duties.push(voting.boxed());
         futures::future::select_all(self.duties).await.0
     }

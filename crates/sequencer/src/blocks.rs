@@ -1,8 +1,9 @@
 //! The ledger's blocks and certificates, to and from the engine's forms of them.
 
-use consensus::{BlockFormat, BlockId, Finality, Seat};
+use anyhow::Context;
+use consensus::{BlockFormat, BlockId, Finality, Handover, Seat};
 use ledger::{Block, Digest, Header, MAX_BLOCK_BYTES, SequencerIndex, Signature, codec};
-use quay_proof::Certificate;
+use quay_proof::{Certificate, CertifiedHeader};
 
 /// How the engine reads a block that a peer sent.
 pub const FORMAT: BlockFormat = BlockFormat { identify, bytes_max: MAX_BLOCK_BYTES };
@@ -25,7 +26,12 @@ fn identify(bytes: &[u8]) -> Option<BlockId> {
 }
 
 fn id_of(header: &Header) -> BlockId {
-    BlockId { height: header.height.0, parent: header.parent.0, digest: header.digest().0 }
+    BlockId {
+        height: header.height.0,
+        parent: header.parent.0,
+        digest: header.digest().0,
+        ends_epoch: header.successor.is_some(),
+    }
 }
 
 pub(crate) fn index(seat: Seat) -> SequencerIndex {
@@ -33,13 +39,24 @@ pub(crate) fn index(seat: Seat) -> SequencerIndex {
 }
 
 pub(crate) fn certificate(finality: Finality) -> Certificate {
-    let Finality { view, parent_view, signatures, .. } = finality;
+    let Finality { epoch, view, parent_view, signatures, .. } = finality;
     let signatures = signatures.into_iter().map(|(seat, bytes)| (index(seat), Signature(bytes)));
-    Certificate { view, parent_view, signatures: signatures.collect() }
+    Certificate { epoch, view, parent_view, signatures: signatures.collect() }
 }
 
 pub(crate) fn finality(block: Digest, certificate: &Certificate) -> Finality {
-    let Certificate { view, parent_view, ref signatures } = *certificate;
+    let Certificate { epoch, view, parent_view, ref signatures } = *certificate;
     let signatures = signatures.iter().map(|(index, signed)| (Seat(index.0.into()), signed.0));
-    Finality { view, parent_view, digest: block.0, signatures: signatures.collect() }
+    Finality { epoch, view, parent_view, digest: block.0, signatures: signatures.collect() }
+}
+
+pub(crate) fn handover(head: &CertifiedHeader) -> anyhow::Result<Handover> {
+    let successor = head.header.successor.as_ref().context("a handover names no successor")?;
+    Ok(Handover {
+        height: head.header.height.0,
+        finality: finality(head.header.digest(), &head.certificate),
+        seat: Seat(successor.seat.0.into()),
+        key: successor.key.0,
+        address: successor.peer_address.parse().context("a successor's address is malformed")?,
+    })
 }

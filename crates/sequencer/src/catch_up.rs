@@ -13,6 +13,7 @@ use replica::{Replica, Restore};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
+use crate::herald::Herald;
 use crate::{blocks, offload};
 
 const CHECK_EVERY: Duration = Duration::from_millis(250);
@@ -28,13 +29,16 @@ const BYTES_A_SECOND_MIN: u64 = 1 << 20;
 pub(crate) const ANSWERS_QUEUED_MAX: usize = 16;
 
 #[derive(Serialize, Deserialize)]
-enum Message {
+pub(crate) enum Message {
     Question(u64, Question),
     Answer(u64, Answer),
+    /// The newest that the sender knows. A peer that knows more sends the handovers since.
+    Epoch(u64),
+    Handovers(Vec<CertifiedHeader>),
 }
 
 #[derive(Serialize, Deserialize)]
-enum Question {
+pub(crate) enum Question {
     Offer,
     Chunk { height: Height, after: Option<Blob> },
 }
@@ -52,19 +56,24 @@ type Received = (Seat, u64, Answer);
 /// Answers peers' questions, one at a time, and passes their answers on to [`CatchUp`].
 pub(crate) async fn serve(
     context: impl Runtime,
-    replica: Replica,
-    (outbox, mut inbox): (Outbox, Inbox),
+    herald: Herald,
+    mut inbox: Inbox,
     answers: mpsc::Sender<Received>,
 ) {
     while let Some((peer, message)) = inbox.next().await {
         match codec::decode(&message) {
             Ok(Message::Question(number, question)) => {
-                let replica = replica.clone();
+                let replica = herald.replica.clone();
                 let reply =
                     move || codec::encode(&Message::Answer(number, answer(&replica, question)));
-                outbox.send(peer, offload(&context, reply).await.into());
+                herald.outbox.send(peer, offload(&context, reply).await.into());
             }
             Ok(Message::Answer(number, answer)) => drop(answers.try_send((peer, number, answer))),
+            Ok(Message::Epoch(epoch)) => herald.answer(peer, epoch),
+            Ok(Message::Handovers(handovers)) => {
+                let herald = herald.clone();
+                offload(&context, move || herald.hear(&handovers)).await;
+            }
             Err(error) => tracing::debug!(%peer, %error, "a malformed snapshot message"),
         }
     }
@@ -86,6 +95,7 @@ pub(crate) struct CatchUp<E> {
     pub replica: Replica,
     pub chain: Chain,
     pub outbox: Outbox,
+    pub herald: Herald,
     pub answers: mpsc::Receiver<Received>,
     pub questions_asked: u64,
     /// Further behind than this, a snapshot is quicker than the blocks.
@@ -122,6 +132,9 @@ impl<E: Runtime> CatchUp<E> {
     /// After a crash just as a snapshot went in, the engine would still look for the blocks before it.
     async fn finish_interrupted_install(&self) {
         let Some(head) = self.replica.head().certified() else { return };
+        if self.herald.proclaim().is_err() {
+            return;
+        }
         let height = head.header.height.0;
         if self.chain.stored_height().await < height && self.chain.finality(height).await.is_none()
         {
@@ -137,7 +150,7 @@ impl<E: Runtime> CatchUp<E> {
         let tip_height = self.chain.status().borrow().tip_height;
         let is_recent = height.0.saturating_add(self.gap_blocks) >= tip_height;
         ensure!(is_recent && height > self.replica.head().height(), "its offer is stale");
-        let mut restore = Restore::new(self.replica.network(), (*offer).clone())?;
+        let mut restore = Restore::new(&*self.replica.succession(), (*offer).clone())?;
 
         let transfer = Duration::from_secs(offer.header.state_bytes / BYTES_A_SECOND_MIN);
         let deadline = self.context.current() + CHUNK_TIMEOUT + transfer;
@@ -152,6 +165,7 @@ impl<E: Runtime> CatchUp<E> {
         }
         let replica = self.replica.clone();
         offload(&self.context, move || anyhow::Ok(replica.install(restore.finish()?)?)).await?;
+        self.herald.proclaim()?;
         self.chain.skip_to(&blocks::finality(offer.header.digest(), &offer.certificate));
         self.installed.inc();
         Ok(height)

@@ -4,7 +4,8 @@ use std::net::SocketAddr;
 use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::{Path, PathBuf};
 
-use ledger::AccountKey;
+use anyhow::Context;
+use ledger::{AccountKey, Genesis, codec};
 use node::Secret;
 use node::config::ConfigError;
 use node::logs::LogConfig;
@@ -32,7 +33,8 @@ pub struct Config {
     pub api_listen: SocketAddr,
     /// Where other sequencers reach it.
     pub peer_listen: SocketAddr,
-    /// Where it reaches them. An entry for itself is ignored, so all can share one list.
+    /// Where it reaches the founders. An entry for itself is ignored, so all can share one list. So
+    /// is one for a seat that has changed hands: its new holder has announced an address.
     pub peers: Vec<Peer>,
     /// Where it finds the rest of the bridge. Without this it runs Quay alone.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -89,5 +91,15 @@ impl Config {
         let Self { key_file, genesis_file, data_dir, .. } = &mut config;
         node::config::resolve(path, [key_file, genesis_file, data_dir]);
         Ok(config)
+    }
+
+    pub(crate) fn genesis(&self) -> anyhow::Result<Genesis> {
+        let read = || anyhow::Ok(codec::decode(&std::fs::read(&self.genesis_file)?)?);
+        read().with_context(|| format!("can't read {}", self.genesis_file.display()))
+    }
+
+    /// The APIs that the `[bridge]` section lists: the sequencers' by seat, then the operators'.
+    pub(crate) fn member_urls(&self) -> impl Iterator<Item = &String> {
+        self.bridge.iter().flat_map(|it| it.sequencer_urls.iter().chain(&it.operator_urls))
     }
 }

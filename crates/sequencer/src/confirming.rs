@@ -9,6 +9,7 @@ use ledger::Block;
 use quay_proof::Run;
 use replica::Replica;
 
+use crate::herald::Herald;
 use crate::{Intake, blocks, offload};
 
 /// The engine's stores are pruned a file at a time, so asking more often gains nothing.
@@ -18,6 +19,7 @@ pub(crate) struct Confirming {
     pub replica: Replica,
     pub chain: Chain,
     pub intake: Intake,
+    pub herald: Herald,
     pub history_blocks: u64,
 }
 
@@ -48,6 +50,7 @@ impl Confirming {
                 replica.confirm(vec![run]).map(|_| intake.retire(spent.iter().flatten()))
             };
             offload(&context, confirm).await.context("can't apply a confirmed block")?;
+            self.herald.proclaim()?;
         }
     }
 
@@ -59,6 +62,12 @@ impl Confirming {
             run.push(blocks::decode(&self.chain.block(next).await?));
             if let Some(finality) = self.chain.finality(next).await {
                 return Some(Run { blocks: run, certificate: blocks::certificate(finality) });
+            }
+            // A run ends with its epoch, so that a follower meets each handover before it needs it.
+            let succession = self.replica.succession();
+            if let Some(handover) = succession.since(0).iter().find(|it| it.header.height.0 == next)
+            {
+                return Some(Run { blocks: run, certificate: handover.certificate.clone() });
             }
         }
     }

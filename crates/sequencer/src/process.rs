@@ -9,12 +9,11 @@ use commonware_runtime::tokio::Context;
 use commonware_runtime::{Metrics, Runner, Supervisor};
 use consensus::tcp::{self, Addresses};
 use consensus::{Application, Seat, Taps};
-use ledger::{Genesis, codec};
 use node::{Monitor, Secret, Shutdown};
 use replica::{Flush, Options, Replica};
 
 use crate::bridge::Bridge;
-use crate::{Blind, Config, Sequencer, Setup, reporting};
+use crate::{Blind, Config, Sequencer, Setup, joining, reporting};
 
 /// A sequencer that has started, for others to build on before it votes.
 pub struct Node<'a> {
@@ -72,13 +71,19 @@ pub fn run(
 ) -> anyhow::Result<()> {
     node::logs::init(&config.log)?;
     let setup = open(config)?;
+    if !joining::await_seat(config, &setup)? {
+        return Ok(());
+    }
     let engine = setup.engine("quay")?;
     let me = engine.member.seat;
     setup.monitor.show("index", me.0);
     let peers = config.peers.iter().map(|peer| (Seat(peer.index.into()), peer.address));
     let addresses = Addresses { listen: config.peer_listen, peers: peers.collect() };
-    let unlisted = |seat: &Seat| *seat != me && !addresses.peers.contains_key(seat);
-    if let Some(seat) = engine.member.committee.seats().find(unlisted) {
+    let committee = &engine.member.committee;
+    let unlisted = |seat: &Seat| {
+        *seat != me && !addresses.peers.contains_key(seat) && committee.announced(*seat).is_none()
+    };
+    if let Some(seat) = committee.seats().find(unlisted) {
         anyhow::bail!("`peers` has no address for sequencer {seat}");
     }
 
@@ -90,6 +95,9 @@ pub fn run(
         let engine = tcp::start(context.child("engine"), engine, addresses).await?;
         let taps = engine.taps.clone();
         let sequencer = Sequencer::start(context.child("sequencer"), &setup, engine)?;
+        if let Some(client) = joining::client(config, &setup.replica)? {
+            tokio::spawn(joining::enquire(client, sequencer.herald.clone()));
+        }
         let node = Node { setup: &setup, sequencer: &sequencer, taps: &taps, shutdown: &shutdown };
         let Extension { proposer, routes } = extend(node).await?;
         let serving = tokio::spawn(node::serve(listener, routes, shutdown));
@@ -101,9 +109,7 @@ pub fn run(
 }
 
 fn open(config: &Config) -> anyhow::Result<Setup> {
-    let read = || anyhow::Ok(codec::decode::<Genesis>(&std::fs::read(&config.genesis_file)?)?);
-    let genesis =
-        read().with_context(|| format!("can't read {}", config.genesis_file.display()))?;
+    let genesis = config.genesis()?;
     // The engine has flushed each block already.
     let options = Options { flush: Flush::Lazily, ..Options::default() };
     let replica = Replica::open(&config.data_dir.join("replica"), &genesis, options)

@@ -14,7 +14,7 @@ use tokio::sync::watch;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 /// Says that the node has caught up, once it has executed a block that was confirmed after it
-/// started, and takes that back whenever it falls `gap_blocks` behind.
+/// started, and takes that back whenever it falls `gap_blocks` behind or is replaced.
 pub(crate) async fn readiness(
     caught_up: Condition,
     mut status: watch::Receiver<Status>,
@@ -22,8 +22,9 @@ pub(crate) async fn readiness(
     gap_blocks: u64,
 ) -> Option<()> {
     let mut heads = replica.watch();
-    let is_far_behind =
-        |status: &Status| status.tip_height > replica.head().height().0 + gap_blocks;
+    let is_far_behind = |status: &Status| {
+        status.is_replaced || status.tip_height > replica.head().height().0 + gap_blocks
+    };
     loop {
         let target = status.wait_for(Status::has_rejoined).await.ok()?.tip_height;
         heads.wait_for(|head| head.height().0 >= target).await.ok()?;
@@ -65,10 +66,15 @@ pub(crate) async fn show(
     let view = monitor.metrics().gauge("view", "The consensus view that the sequencer is in");
     let handoffs = monitor.metrics().counter("handoffs", "Times that the lead has passed");
     let backoff = monitor.metrics().gauge("backoff", "Times that the timeouts stand doubled");
+    let epoch = monitor.metrics().gauge("epoch", "How many sequencers have been replaced");
     let (mut leader, mut evidence_shown) = (None, 0);
     loop {
         let now = status.borrow_and_update().clone();
         view.set(now.view.cast_signed());
+        epoch.set(now.epoch.cast_signed());
+        if now.is_replaced {
+            monitor.raise("replaced", "this sequencer's seat has gone to another: stop it");
+        }
         backoff.set(now.backoff.into());
         if std::mem::replace(&mut leader, now.leader) != now.leader {
             handoffs.inc();

@@ -4,6 +4,7 @@
 //! transaction; *what* that was worth comes from the transaction itself.
 
 mod accounts;
+mod committee;
 mod facts;
 mod requests;
 mod seats;
@@ -18,12 +19,13 @@ use anyhow::{Context as _, ensure};
 use bitcoin::{Amount, FeeRate, OutPoint, SignedAmount};
 use graph::OperatorId;
 use ledger::{AccountId, Block, Digest, Height, RequestId};
-use quay_proof::Run;
+use quay_proof::{Run, Succession};
 use rayon::prelude::*;
 pub use requests::{Landed, Verdict};
 pub use seats::Seat;
 pub use withdrawals::{Part, Withdrawals};
 
+use self::committee::Committee;
 use crate::chain::{Chain, TransactionIndex};
 use crate::findings::{Promise, Violations};
 use crate::record::{self, Entry};
@@ -72,6 +74,8 @@ pub struct Books<'a> {
     pub seats: BTreeMap<OperatorId, Seat>,
     pub slashings: BTreeMap<OperatorId, Slashing>,
     pub requests: HashMap<RequestId, Landed>,
+    pub succession: Succession,
+    committee: Committee,
     /// The most credit that an operator had at any time when it asked for a lot.
     credit_shown: HashMap<(OperatorId, u64), SignedAmount>,
     /// The page being written, and its height.
@@ -113,6 +117,8 @@ impl<'a> Books<'a> {
             seats: seats.collect(),
             slashings: BTreeMap::new(),
             requests: HashMap::new(),
+            succession: Succession::new(founding.network.clone()),
+            committee: Committee::new(&founding.network.sequencers),
             credit_shown: HashMap::new(),
             page,
             height: Height::GENESIS,
@@ -156,9 +162,15 @@ impl<'a> Books<'a> {
     }
 
     fn enter_runs(&mut self, runs: Vec<Run>, found: &mut Violations) -> anyhow::Result<()> {
-        let network = &self.founding.network;
+        for run in
+            runs.iter().filter(|run| run.blocks.iter().any(|it| it.header.successor.is_some()))
+        {
+            let learnt = run.verify_links().and_then(|head| self.succession.learn(&head));
+            learnt.context("the record has a handover that isn't certified")?;
+        }
+        let (network, succession) = (&self.founding.network, &self.succession);
         let verify = |run: &Run| {
-            run.verify(network).context("the record has a Quay block that isn't certified")?;
+            run.verify(succession).context("the record has a Quay block that isn't certified")?;
             let requests = run.blocks.iter().flat_map(|block| &block.body.requests);
             Ok(ledger::all_signed(network.id, requests))
         };
@@ -192,9 +204,15 @@ impl<'a> Books<'a> {
                 found,
             );
         }
-        let proposer = self.founding.network.sequencers.get(usize::from(block.header.proposer.0));
-        let proposer = *proposer.with_context(|| format!("Quay block {height} has no proposer"))?;
+        let proposer = self.committee.key(block.header.proposer);
+        let proposer = proposer.with_context(|| format!("Quay block {height} has no proposer"))?;
         block.body.requests.iter().for_each(|it| self.enter_request(it, proposer, found));
+        if let Some(successor) = &block.header.successor
+            && !self.committee.hand_over(successor)
+        {
+            let text = format!("Quay block {height} gives away a seat that no quorum asked for");
+            found.add(Promise::Final, text);
+        }
         self.accounts.end_block(height);
         self.pages.push(self.page);
         Ok(())

@@ -75,6 +75,10 @@ impl Books<'_> {
                 self.note_action(request.account, payer, action);
                 Verdict::Unjudged
             }
+            Action::Endorse(candidacy) => {
+                self.committee.endorse(request.account, candidacy.as_deref());
+                Verdict::Unjudged
+            }
         };
         if verdict != Verdict::Unjudged && !self.nonces.insert((payer, request.nonce.0)) {
             let text = format!("request {id} in Quay block {at} uses a nonce a second time");
@@ -145,7 +149,7 @@ impl Books<'_> {
             BridgeAction::ReportFeeRate(rate) => {
                 let normal = founding.settings.params.normal_fee_rate;
                 let most = normal.checked_mul(FEE_TIMES_MAX).unwrap_or(FeeRate::MAX);
-                let seat = founding.network.sequencers.iter().position(|it| *it == from);
+                let seat = self.committee.seat(from);
                 if let Some(report) = seat.and_then(|seat| self.fee_reports.get_mut(seat)) {
                     *report = rate.min(most).max(FeeRate::BROADCAST_MIN);
                 }

@@ -53,7 +53,7 @@ impl Answers {
                     found.add(Promise::Final, format!("a client saw a fork: {text}"))
                 }
                 Entry::Snapshot(head) => {
-                    head.verify(&books.founding.network).context("a snapshot isn't certified")?;
+                    head.verify(&books.succession).context("a snapshot isn't certified")?;
                     let proof = Proof { height: head.header.height, header: head.header.digest() };
                     let is_judged = is_in_history(books, proof, found)? || !is_forked;
                     snapshot = is_judged.then(|| Snapshot::new(books, head.header));

@@ -87,7 +87,8 @@ impl<S: Sender<PublicKey = PublicKey>, R: Receiver<PublicKey = PublicKey>> Excha
             }
             let certificates = answer.certificates.unwrap_or_default();
             let is_valid = |certificate: &Certificate| {
-                certificate.epoch().is_zero() && certificate.verify(context, &scheme, &Sequential)
+                certificate.epoch().get() == self.committee.epoch()
+                    && certificate.verify(context, &scheme, &Sequential)
             };
             if certificates.iter().all(is_valid) {
                 certificates.into_iter().for_each(|certificate| best.learn(certificate));

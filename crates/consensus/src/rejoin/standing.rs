@@ -30,9 +30,10 @@ impl Standing {
         mut self,
         context: impl Storage + Metrics,
         stores: &Stores,
+        epoch: u64,
     ) -> Result<Self, Error> {
         let config = Config {
-            partition: stores.vote_log(),
+            partition: stores.vote_log(epoch),
             compression: None,
             codec_config: stores.sequencers,
             page_cache: stores.page_cache.clone(),

@@ -23,6 +23,7 @@ use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use parking_lot::Mutex;
 
+use crate::closing::Closing;
 use crate::pace::Pace;
 use crate::rejoin::Guard;
 use crate::{Block, Committee, Scheme, Seat, Timing};
@@ -35,6 +36,8 @@ pub type Ancestry = BoxStream<'static, Block>;
 pub struct Stage {
     /// Whose turn it is.
     pub leader: Seat,
+    /// The block's epoch.
+    pub epoch: u64,
     /// The block's view.
     pub view: u64,
     /// Its parent's.
@@ -115,6 +118,7 @@ impl TurnClock {
 pub(crate) struct Turns {
     application: Arc<dyn Application>,
     committee: Committee,
+    closing: Closing,
     guard: Guard,
     pace: Pace,
     clock: Arc<Mutex<TurnClock>>,
@@ -123,18 +127,19 @@ pub(crate) struct Turns {
 impl Turns {
     pub fn new(
         application: Arc<dyn Application>,
-        committee: Committee,
+        (committee, closing): (Committee, Closing),
         guard: Guard,
         (timing, pace): (Timing, Pace),
     ) -> Self {
         let never = SystemTime::UNIX_EPOCH;
         let clock = TurnClock { timing, turn: View::zero(), began: never, last_block: never };
-        Self { application, committee, guard, pace, clock: Arc::new(Mutex::new(clock)) }
+        Self { application, committee, closing, guard, pace, clock: Arc::new(Mutex::new(clock)) }
     }
 
     fn stage(&self, context: &Context<Digest, PublicKey>) -> Stage {
         Stage {
             leader: self.committee.seat(&context.leader).expect("leaders are in the committee"),
+            epoch: self.committee.epoch(),
             view: context.round.view().get(),
             parent_view: context.parent.0.get(),
         }
@@ -150,18 +155,22 @@ impl<E: Clock> commonware_consensus::Application<E> for Turns {
     async fn propose(
         &mut self,
         (runtime, context): (E, Self::Context),
-        ancestry: impl ancestry::Ancestry<Block>,
+        mut ancestry: impl ancestry::Ancestry<Block>,
         (): (),
     ) -> Option<Digested<Block>> {
         let (view, now) = (context.round.view(), runtime.current());
-        if !self.guard.may_endorse(view) {
+        let parent = ancestry.next().await?;
+        if self.closing.note(&parent.inner().id, view) || !self.guard.may_endorse(view) {
             return None;
         }
         let opening = self.clock.lock().opening(view, now, self.pace.stretch())?;
         let next_slot = self.clock.lock().next_slot(now);
         runtime.sleep_until(next_slot).await;
-        let block =
-            self.application.propose(self.stage(&context), erase(ancestry), opening).await?;
+        let block = self
+            .application
+            .propose(self.stage(&context), erase([parent], ancestry), opening)
+            .await?;
+        self.closing.note(&block.id, view);
         self.clock.lock().last_block = runtime.current();
         let digest = block.id.digest.into();
         Some(Digested::precomputed(block, digest))
@@ -170,17 +179,31 @@ impl<E: Clock> commonware_consensus::Application<E> for Turns {
     async fn verify(
         &mut self,
         (runtime, context): (E, Self::Context),
-        ancestry: impl ancestry::Ancestry<Block>,
+        mut ancestry: impl ancestry::Ancestry<Block>,
     ) -> bool {
-        let now = runtime.current();
+        let (view, now) = (context.round.view(), runtime.current());
         self.clock.lock().last_block = now;
-        if self.clock.lock().is_overdue(context.round.view(), now, self.pace.stretch()) {
+        if self.clock.lock().is_overdue(view, now, self.pace.stretch()) {
             return false;
         }
-        self.application.verify(self.stage(&context), erase(ancestry)).await
+        let (Some(block), Some(parent)) = (ancestry.next().await, ancestry.next().await) else {
+            return false;
+        };
+        if self.closing.note(&parent.inner().id, view) {
+            return false;
+        }
+        let (id, ancestry) = (block.inner().id, erase([block, parent], ancestry));
+        let is_valid = self.application.verify(self.stage(&context), ancestry).await;
+        if is_valid {
+            self.closing.note(&id, view);
+        }
+        is_valid
     }
 }
 
-fn erase(ancestry: impl ancestry::Ancestry<Block>) -> Ancestry {
-    ancestry.map(|block| block.inner().clone()).boxed()
+fn erase<const N: usize>(
+    taken: [Digested<Block>; N],
+    rest: impl ancestry::Ancestry<Block>,
+) -> Ancestry {
+    futures::stream::iter(taken).chain(rest).map(|block| block.inner().clone()).boxed()
 }

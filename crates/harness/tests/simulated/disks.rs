@@ -116,9 +116,17 @@ fn wipe_a_leader_mid_view(hides_history: bool) -> (Vec<Machine>, Machine) {
         let down = world.kill((0..12).filter(|&machine| machine != leader).take(4)).await;
         world.halts().await;
         world.kill([leader]).await;
+        // The leader needs a ninth node's answer. If the others heard that node too, its vote would
+        // close the view, and whether the leader got there first would be luck.
+        let others: Vec<_> = world.running.keys().copied().collect();
+        world.cut(&[down[0].0], &others);
         world.restart(down.into_iter().take(1)).await;
         world.network.wires.lock().hides_history = hides_history;
+        // It may ask several dead peers for its blocks, and must not give up the view meanwhile.
+        world.tuning.leader_timeout_ms = 6000.try_into().ok();
         world.start(leader, None).await;
+        world.pass_ms(5000).await;
+        world.heal();
         world.progress(10).await;
         world.settle(&[leader]).await;
         (world.equivocators().into_iter().collect(), leader)

@@ -9,6 +9,7 @@ mod cheats;
 mod crashes;
 mod disks;
 mod facts;
+mod handovers;
 mod network;
 mod overload;
 mod pace;

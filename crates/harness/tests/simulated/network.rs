@@ -8,15 +8,18 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use commonware_actor::{Feedback, Unreliable};
-use commonware_codec::{Decode, Encode};
+use commonware_codec::varint::UInt;
+use commonware_codec::{Decode, DecodeExt, Encode};
+use commonware_consensus::simplex::types::Vote;
 use commonware_cryptography::ed25519::PublicKey;
-use commonware_p2p::utils::StaticProvider;
+use commonware_cryptography::sha256::Digest;
+use commonware_p2p::utils::{StaticProvider, mux};
 use commonware_p2p::{BlockedSubscription, Blocker, CheckedSender, LimitedSender, Recipients};
 use commonware_runtime::deterministic::Context;
 use commonware_runtime::{Clock, IoBuf, IoBufs};
 use commonware_utils::channel::ring;
 use commonware_utils::ordered::Set;
-use consensus::{Channel, Committee, Links, Seat, rejoin};
+use consensus::{Channel, Committee, Links, Member, Scheme, Seat, rejoin};
 use parking_lot::Mutex;
 use rand::RngExt;
 use tokio::sync::mpsc;
@@ -36,44 +39,58 @@ pub struct Wires {
     pub cut: BTreeSet<(Machine, Machine)>,
     /// Blinds the rejoin rule, by taking the certificates out of every answer.
     pub hides_history: bool,
+    /// Lets blocks be notarized, and none be confirmed.
+    pub drops_finalize_votes: bool,
+    /// Whom each machine links to. A message passes only if both ends admit the other.
+    admitted: BTreeMap<Machine, Vec<PublicKey>>,
 }
 
 #[derive(Clone)]
 pub struct Network {
     pub wires: Arc<Mutex<Wires>>,
     clock: Arc<Context>,
-    committee: Committee,
+    /// Every key that may ever sit.
+    keys: Set<PublicKey>,
     record: Record,
 }
 
 impl Network {
-    pub fn new(context: Context, clock: Context, committee: Committee, record: Record) -> Self {
-        let (inboxes, cut) = Default::default();
+    pub fn new(context: Context, clock: Context, keys: Set<PublicKey>, record: Record) -> Self {
+        let (inboxes, cut, admitted) = Default::default();
         let delay = Duration::from_millis(1);
-        let wires = Wires { context, inboxes, delay, cut, hides_history: false };
-        Self { wires: Arc::new(Mutex::new(wires)), clock: Arc::new(clock), committee, record }
+        let wires = Wires {
+            context,
+            inboxes,
+            delay,
+            cut,
+            hides_history: false,
+            drops_finalize_votes: false,
+            admitted,
+        };
+        Self { wires: Arc::new(Mutex::new(wires)), clock: Arc::new(clock), keys, record }
     }
 
-    /// Plugs in `machine` with the identity of `seat`, in place of its earlier run.
+    /// Plugs in `machine` with the identity of `member`, in place of its earlier run.
     pub async fn join(
         &self,
         machine: Machine,
-        seat: Seat,
+        member: &Member,
     ) -> Links<Sender, Receiver, StaticProvider<PublicKey>, Forgiving> {
-        let keys = self.committee.seats().map(|seat| self.key(seat));
-        let peers = StaticProvider::new(0, Set::from_iter_dedup(keys));
-        Links::open(peers, Forgiving::default(), |channel| {
+        let (seat, sequencers) = (member.seat, member.committee.seats().len());
+        let (key, wires) = (member.committee.key(seat).unwrap(), self.wires.clone());
+        let admit = move |committee: &Committee| {
+            let keys = committee.seats().filter_map(|seat| committee.key(seat).cloned());
+            wires.lock().admitted.insert(machine, keys.collect());
+        };
+        let peers = StaticProvider::new(0, self.keys.clone());
+        Links::open(peers, Forgiving::default(), admit, |channel| {
             let burst = channel.quota().burst_size().get() as usize;
-            let (inbox, queue) = mpsc::channel(burst * self.committee.seats().len());
-            self.wires.lock().inboxes.insert((machine, channel as u8), (self.key(seat), inbox));
-            let sender = Sender { network: self.clone(), machine, seat, channel };
+            let (inbox, queue) = mpsc::channel(burst * sequencers);
+            self.wires.lock().inboxes.insert((machine, channel as u8), (key.clone(), inbox));
+            let sender = Sender { network: self.clone(), machine, seat, key: key.clone(), channel };
             std::future::ready((sender, Receiver { clock: self.clock.clone(), queue, next: None }))
         })
         .await
-    }
-
-    fn key(&self, seat: Seat) -> PublicKey {
-        self.committee.key(seat).unwrap().clone()
     }
 }
 
@@ -82,6 +99,7 @@ pub struct Sender {
     network: Network,
     machine: Machine,
     seat: Seat,
+    key: PublicKey,
     channel: Channel,
 }
 
@@ -92,13 +110,13 @@ impl LimitedSender for Sender {
     type Checked<'a> = Addressed<'a>;
 
     fn check(&mut self, recipients: Recipients<PublicKey>) -> Result<Addressed<'_>, SystemTime> {
-        let network = &self.network;
+        let admitted = self.network.wires.lock().admitted[&self.machine].clone();
         let mut keys = match recipients {
-            Recipients::All => network.committee.seats().map(|seat| network.key(seat)).collect(),
+            Recipients::All => admitted.clone(),
             Recipients::Some(keys) => keys,
             Recipients::One(key) => vec![key],
         };
-        keys.retain(|key| *key != network.key(self.seat));
+        keys.retain(|key| *key != self.key && admitted.contains(key));
         Ok(Addressed(self, keys))
     }
 }
@@ -111,20 +129,31 @@ impl CheckedSender for Addressed<'_> {
     }
 
     fn send(self, message: impl Into<IoBufs> + Send, _: bool) -> Unreliable<Feedback> {
-        let Self(Sender { network, machine, seat, channel }, recipients) = self;
+        let Self(Sender { network, machine, seat, key: from, channel }, recipients) = self;
         let mut message = Bytes::from(message.into().coalesce());
-        network.record.overhear(*seat, *channel, &message);
-        let Wires { context, inboxes, delay, cut, hides_history } = &mut *network.wires.lock();
-        if *hides_history && *channel == Channel::Rejoin {
-            let sequencers = network.committee.seats().len();
-            let mut hidden = rejoin::Message::decode_cfg(message, &sequencers).unwrap();
-            hidden.certificates.iter_mut().for_each(Vec::clear);
-            message = hidden.encode();
+        let wires = &mut *network.wires.lock();
+        if Channel::BY_EPOCH.contains(channel) {
+            let (epoch, inner) = mux::parse(message.clone().into()).unwrap();
+            let inner = Bytes::from(inner);
+            network.record.overhear(*seat, *channel, &inner);
+            if wires.hides_history && *channel == Channel::Rejoin {
+                let mut hidden = rejoin::Message::decode_cfg(inner, &255).unwrap();
+                hidden.certificates.iter_mut().for_each(Vec::clear);
+                message = (UInt(epoch), hidden).encode();
+            } else if wires.drops_finalize_votes
+                && *channel == Channel::Votes
+                && let Ok(Vote::<Scheme, Digest>::Finalize(_)) = Vote::decode(inner)
+            {
+                return Unreliable::new(Feedback::Ok);
+            }
         }
+        let Wires { context, inboxes, delay, cut, admitted, .. } = wires;
         for (&(to, on), (key, inbox)) in inboxes.iter() {
-            if on == *channel as u8 && recipients.contains(key) && !cut.contains(&(*machine, to)) {
+            let is_linked = admitted.get(&to).is_some_and(|peers| peers.contains(from))
+                && !cut.contains(&(*machine, to));
+            if on == *channel as u8 && recipients.contains(key) && is_linked {
                 let due = context.current() + delay.mul_f64(context.random_range(1.0..3.0));
-                let _lost_if_full = inbox.try_send((due, network.key(*seat), message.clone()));
+                let _lost_if_full = inbox.try_send((due, from.clone(), message.clone()));
             }
         }
         Unreliable::new(Feedback::Ok)

@@ -6,9 +6,9 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use commonware_codec::{Decode, DecodeExt};
-use commonware_consensus::Viewable;
 use commonware_consensus::simplex::types::{Certificate, Proposal, Vote};
-use commonware_consensus::types::{TermLength, View};
+use commonware_consensus::types::{Round, TermLength};
+use commonware_consensus::{Epochable, Viewable};
 use commonware_cryptography::sha256::Digest;
 use consensus::{Channel, Scheme, Seat};
 use ledger::{Header, RequestId};
@@ -33,8 +33,9 @@ pub struct Confirmed {
 
 #[derive(Default)]
 pub struct Facts {
-    votes: BTreeMap<(Seat, View), Votes>,
-    finalized_views: BTreeSet<View>,
+    votes: BTreeMap<(Seat, Round), Votes>,
+    finalized: BTreeMap<Round, Proposal<Digest>>,
+    notarized: BTreeMap<Round, Digest>,
     pub blocks: BTreeMap<u64, Confirmed>,
     pub landed: BTreeMap<RequestId, u64>,
 }
@@ -52,7 +53,8 @@ impl Record {
         let mut facts = self.facts();
         if channel == Channel::Votes {
             let vote = Vote::<Scheme, Digest>::decode(message.clone()).unwrap();
-            let votes = facts.votes.entry((seat, vote.view())).or_default();
+            let votes =
+                facts.votes.entry((seat, Round::new(vote.epoch(), vote.view()))).or_default();
             match vote {
                 Vote::Notarize(vote) => votes.notarized.push(vote.proposal),
                 Vote::Finalize(vote) => votes.finalized.push(vote.proposal),
@@ -60,8 +62,14 @@ impl Record {
             }
         } else if channel == Channel::Certificates {
             let certificate = Certificate::<Scheme, Digest>::decode_cfg(message.clone(), &255);
-            if let Certificate::Finalization(finalization) = certificate.unwrap() {
-                facts.finalized_views.insert(finalization.view());
+            match certificate.unwrap() {
+                Certificate::Finalization(it) => {
+                    _ = facts.finalized.insert(it.round(), it.proposal)
+                }
+                Certificate::Notarization(it) => {
+                    facts.notarized.insert(it.round(), it.proposal.payload);
+                }
+                Certificate::Nullification(_) => {}
             }
         }
     }
@@ -84,6 +92,19 @@ impl Record {
         self.facts().blocks.last_key_value().map_or(0, |(&height, _)| height)
     }
 
+    /// How many handovers any machine has confirmed.
+    pub fn epoch(&self) -> u64 {
+        self.facts().blocks.values().filter(|block| block.header.successor.is_some()).count() as u64
+    }
+
+    /// Whether a block was confirmed in a view whose parent is that same block.
+    pub fn has_confirmed_a_repeat(&self) -> bool {
+        let facts = self.facts();
+        facts.finalized.values().any(|Proposal { round, parent, payload }| {
+            facts.notarized.get(&Round::new(round.epoch(), *parent)) == Some(payload)
+        })
+    }
+
     /// The blocks that were first confirmed at `since` or later.
     pub fn blocks_since(&self, since: SystemTime) -> Vec<Confirmed> {
         self.facts().blocks.values().filter(|block| block.at >= since).cloned().collect()
@@ -101,10 +122,11 @@ impl Record {
     pub fn equivocators(&self, views_a_turn: TermLength) -> BTreeSet<Seat> {
         let facts = self.facts();
         let differ = |blocks: &[Proposal<Digest>]| blocks.iter().any(|block| *block != blocks[0]);
-        let is_skipped = |seat: Seat, view: View| {
-            let turn = facts.votes.range((seat, view.term_start(views_a_turn))..=(seat, view));
+        let is_skipped = |seat: Seat, view: Round| {
+            let start = Round::new(view.epoch(), view.view().term_start(views_a_turn));
+            let turn = facts.votes.range((seat, start)..=(seat, view));
             turn.filter(|(_, votes)| votes.skipped)
-                .any(|(&(_, skip), _)| facts.finalized_views.range(skip..view).next().is_none())
+                .any(|(&(_, skip), _)| facts.finalized.range(skip..view).next().is_none())
         };
         let conflicts = facts.votes.iter().filter(|&(&(seat, view), votes)| {
             differ(&votes.notarized)

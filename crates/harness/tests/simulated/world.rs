@@ -5,10 +5,13 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use commonware_codec::{DecodeExt, Encode};
+use commonware_cryptography::ed25519::PublicKey;
 use commonware_runtime::deterministic::{self, Context};
 use commonware_runtime::{Clock, Handle, Runner, Spawner, Supervisor};
-use consensus::{Application, Chain, Committee, Seat, Taps, Timing};
-use ledger::{Amount, Genesis, Rules, State};
+use commonware_utils::ordered::Set;
+use consensus::{Application, Chain, Taps, Timing};
+use ledger::{Action, Amount, Candidacy, Genesis, Nonce, Rules, SequencerIndex, State};
 use node::{Monitor, Secret};
 use parking_lot::Mutex;
 use replica::{Flush, Options, Replica};
@@ -22,6 +25,9 @@ use crate::traffic::{self, Traffic};
 /// In simulated time, so a busy machine can't miss it.
 const DEADLINE: Duration = Duration::from_secs(30);
 const POLL: Duration = Duration::from_millis(1);
+
+/// The first machine with a key that no founder has. There is one such for each seat.
+pub const NEWCOMER: Machine = 200;
 
 pub const SHORT_TURN_MS: u64 = 100;
 pub const LONG_TURN_MS: u64 = 30_000;
@@ -92,8 +98,9 @@ impl World {
         traffic::wallets().for_each(|key| state.credit(key.id(), Amount::ONE_BTC));
         let genesis = Genesis::new(rules, &state);
         let public = genesis.network();
-        let keys: Vec<_> = public.sequencers.iter().map(|key| key.0).collect();
-        let committee = Committee::new(&quay_proof::vote_namespace(&public), &keys).unwrap();
+        let key = |owner| PublicKey::decode(sequencer::account_key(&secret(owner)).id().0.encode());
+        let owners = (0..sequencers).chain(NEWCOMER..NEWCOMER + sequencers);
+        let keys = Set::from_iter_dedup(owners.map(|owner| key(owner).unwrap()));
         let (record, traffic) = (Record::default(), Arc::<Mutex<Traffic>>::default());
         let (shared, seen) = (traffic.clone(), record.clone());
         context
@@ -103,7 +110,7 @@ impl World {
             network: Network::new(
                 context.child("wires"),
                 context.child("clock"),
-                committee,
+                keys,
                 record.clone(),
             ),
             context,
@@ -134,15 +141,18 @@ impl World {
         let disk = disk.unwrap_or_else(empty);
         let options =
             Options { flush: Flush::Lazily, background_checkpoints: false, ..Options::default() };
-        let seat = machine % self.sequencers;
         let setup = Setup {
-            secret: secret(seat),
+            secret: self.secret(machine),
             replica: Replica::open(disk.folder.path(), &self.genesis, options).unwrap(),
             monitor: Monitor::new("sequencer"),
             tuning: self.tuning,
             data_dir: disk.folder.path().to_owned(),
         };
-        let links = self.network.join(machine, Seat(seat as u16)).await;
+        if machine >= NEWCOMER && setup.member().is_err() {
+            // A process would have asked the members' APIs for these.
+            setup.replica.learn(self.furthest().succession().since(0)).unwrap();
+        }
+        let links = self.network.join(machine, &setup.member().unwrap()).await;
         let (started, handles) = tokio::sync::oneshot::channel();
         let (own, config) = (setup.clone(), setup.engine(&disk.name).unwrap());
         let (conduct, record) = (self.conduct.get(&machine).cloned(), self.record.clone());
@@ -163,6 +173,48 @@ impl World {
         let (intake, chain) = handles.await.unwrap();
         self.traffic.lock().doors.insert(machine, intake);
         self.running.insert(machine, Running { setup, chain, disk, task });
+    }
+
+    fn secret(&self, machine: Machine) -> Secret {
+        secret(if machine >= NEWCOMER { machine } else { machine % self.sequencers })
+    }
+
+    fn furthest(&self) -> &Replica {
+        let replicas = self.running.values().map(|machine| &machine.setup.replica);
+        replicas
+            .max_by_key(|replica| (replica.succession().epoch(), replica.head().height()))
+            .unwrap()
+    }
+
+    /// Has a bare quorum of the other honest sequencers that are up back `machine` for `seat`.
+    pub fn elect(&self, seat: usize, machine: Machine) {
+        let head = self.furthest().head();
+        let backs = |voter: &Machine| {
+            let key = sequencer::account_key(&self.secret(*voter)).id();
+            let its_seat = head.state().rules().sequencers.iter().position(|it| *it == key);
+            its_seat.is_some_and(|its_seat| its_seat != seat)
+        };
+        let voters = self.running.keys().rev().copied().filter(backs);
+        self.endorse(voters.take(head.state().quorum()), seat, machine);
+    }
+
+    /// Has `voters` back `machine` for `seat`. Their requests are resent like any others.
+    pub fn endorse(&self, voters: impl Iterator<Item = Machine>, seat: usize, machine: Machine) {
+        let (replica, secret) = (self.furthest(), self.secret(machine));
+        let candidacy = Candidacy::sign(
+            (SequencerIndex(seat as u8), replica.succession().sitting()[seat]),
+            (&sequencer::account_key(&secret), &cosigner::keypair(&secret)),
+            ([127, 0, 0, 1], 1).into(),
+            "http://127.0.0.1:2".to_owned(),
+        );
+        let (mut traffic, nonce) = (self.traffic.lock(), Nonce(replica.head().height().0));
+        for voter in voters {
+            let action = Action::Endorse(Some(Box::new(candidacy.clone())));
+            let key = sequencer::account_key(&self.secret(voter));
+            let request = key.sign(replica.network().id, nonce, Amount::ZERO, action);
+            traffic.doors[&voter].take(vec![request.clone()]);
+            traffic.waiting.push((request, self.now()));
+        }
     }
 
     /// Kills `machines` at one instant, and returns their disks as they were then.
@@ -240,7 +292,7 @@ impl World {
     /// The leader, as the machine that is furthest on sees it.
     pub fn leader(&self) -> Machine {
         let statuses = self.running.values().map(|machine| machine.chain.status().borrow().clone());
-        statuses.max_by_key(|status| status.view).unwrap().leader.unwrap().0.into()
+        statuses.max_by_key(|status| (status.epoch, status.view)).unwrap().leader.unwrap().0.into()
     }
 
     pub fn equivocators(&self) -> BTreeSet<Machine> {

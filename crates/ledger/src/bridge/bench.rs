@@ -150,7 +150,7 @@ impl State {
         absence.accusers.is_empty() && self.tip() >= absence.until + self.params().take_blocks
     }
 
-    pub(super) fn sequencer_of(&self, account: AccountId) -> Result<SequencerIndex, BridgeRefusal> {
+    pub(crate) fn sequencer_of(&self, account: AccountId) -> Result<SequencerIndex, BridgeRefusal> {
         let mut sequencers = self.sequencers().zip(&self.rules().sequencers);
         let found = sequencers.find(|(_, key)| **key == account);
         found.map(|(index, _)| index).ok_or(BridgeRefusal::NotASequencer)

@@ -39,6 +39,7 @@ mod receipts;
 mod reclaims;
 mod refusal;
 mod releases;
+mod resealing;
 mod rolls;
 mod rosters;
 mod seal_keys;

@@ -104,7 +104,9 @@ impl Node {
         );
         let urls = state.sequencers().map(Member::Sequencer).zip(&config.sequencers);
         let sequencers = Peers::new(identity.clone(), urls)?;
-        let quay = quay_client::Client::new(replica.network().clone(), &config.sequencers)?;
+        let (network, urls_by_seat) = (replica.network().clone(), &config.sequencers);
+        let options = quay_client::Options { follows_seats: true, ..Default::default() };
+        let quay = quay_client::Client::with_options(network, urls_by_seat, options)?;
         let keelchain = keel_client::Client::new(&config.keelchain).with_timeout(KEELCHAIN_TIMEOUT);
         let (feed, monitor) = (Feed::new(state), Monitor::new("operator"));
         monitor.show("operator", id.0);

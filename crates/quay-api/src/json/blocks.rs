@@ -28,6 +28,36 @@ pub(super) async fn head(service: Shared, Query(floor): Query<Floor>) -> Answer<
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
+pub(super) struct Known {
+    /// How many handovers you have, which is the number of the newest epoch that you know.
+    #[serde(default)]
+    #[param(value_type = Option<u64>)]
+    from: u64,
+}
+
+/// The blocks at which a sequencer was replaced, oldest first and up to 256 at once.
+///
+/// Each is certified by the committee before it, and its header's `successor` gives the next. A
+/// certificate is good only at the heights between the handovers that began and ended its `epoch`.
+#[utoipa::path(
+    get,
+    path = "/v1/handovers",
+    params(Known),
+    responses(
+        (status = 200, body = Vec<Object>, description = "Each is a `header` and its `certificate`"),
+        (status = "default", body = Problem),
+    ),
+)]
+pub(super) async fn handovers(
+    service: Shared,
+    Query(Known { from }): Query<Known>,
+) -> Json<Vec<CertifiedHeader>> {
+    Json(service.replica.succession().page(from))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
 pub(super) struct Cursor {
     /// The last height that you have.
     #[param(value_type = u64)]

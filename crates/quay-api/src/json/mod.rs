@@ -39,6 +39,7 @@ pub(crate) fn routes() -> OpenApiRouter<Arc<Service>> {
         .routes(routes!(requests::submit))
         .routes(routes!(requests::status))
         .routes(routes!(blocks::head))
+        .routes(routes!(blocks::handovers))
         .routes(routes!(blocks::blocks))
         .routes(routes!(blocks::updates))
         .merge(bridge::routes())

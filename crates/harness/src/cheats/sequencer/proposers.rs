@@ -6,12 +6,13 @@ use commonware_codec::{DecodeExt, Encode};
 use commonware_consensus::simplex::scheme::ed25519::Scheme;
 use commonware_consensus::simplex::types::{Finalize, Notarize, Proposal, Vote};
 use commonware_consensus::types::{Epoch, Round, View};
-use commonware_cryptography::ed25519::PrivateKey;
+use commonware_cryptography::ed25519::{PrivateKey, PublicKey};
 use commonware_cryptography::sha256::Digest;
 use commonware_utils::ordered::Set;
 use consensus::{Ancestry, Application, Block, Channel, Opening, Seat, Stage, Taps};
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt};
+use quay_proof::Committees;
 use replica::Replica;
 use sequencer::{KEY_PURPOSE, Setup, blocks};
 
@@ -57,32 +58,32 @@ impl Application for Censor {
 /// proposal itself. The rival follows from the proposal, so equivocators collude without talking.
 pub struct Equivocator {
     honest: Arc<dyn Application>,
-    replica: Replica,
     taps: Taps,
-    key: Scheme,
-    misled: Vec<Seat>,
+    setup: Setup,
 }
 
 impl Equivocator {
     /// Wraps the `honest` proposer of the sequencer with this `setup` and these `taps`.
     pub fn new(honest: Arc<dyn Application>, setup: &Setup, taps: Taps) -> anyhow::Result<Self> {
-        let committee = setup.member()?.committee;
-        let keys =
-            Set::from_iter_dedup(committee.seats().filter_map(|s| committee.key(s).cloned()));
-        let namespace = quay_proof::vote_namespace(setup.replica.network());
-        let private = PrivateKey::decode(setup.secret.derive(KEY_PURPOSE).encode())?;
-        let key = Scheme::signer(&namespace, keys, private).expect("a member's key is listed");
-        let misled = committee.seats().step_by(2).collect();
-        Ok(Self { honest, replica: setup.replica.clone(), taps, key, misled })
+        setup.member()?;
+        Ok(Self { honest, taps, setup: setup.clone() })
     }
 
     fn back_a_rival(&self, stage: Stage, block: &Block) -> Option<()> {
-        let rival = emptied(&self.replica, block, 1)?;
-        let round = Round::new(Epoch::zero(), View::new(stage.view));
+        let Setup { replica, secret, .. } = &self.setup;
+        let rival = emptied(replica, block, 1)?;
+        let succession = replica.succession();
+        let keys = succession.keys(stage.epoch)?.iter();
+        let keys =
+            Set::from_iter_dedup(keys.filter_map(|key| PublicKey::decode(key.0.encode()).ok()));
+        let misled = (0..keys.len() as u16).step_by(2).map(Seat);
+        let private = PrivateKey::decode(secret.derive(KEY_PURPOSE).encode()).ok()?;
+        let key = Scheme::signer(&quay_proof::vote_namespace(replica.network()), keys, private)?;
+        let round = Round::new(Epoch::new(stage.epoch), View::new(stage.view));
         let proposal = Proposal::new(round, View::new(stage.parent_view), Digest(rival.id.digest));
-        let notarize = Vote::Notarize(Notarize::sign(&self.key, proposal.clone())?);
-        let finalize = Vote::Finalize(Finalize::sign(&self.key, proposal)?);
-        for &seat in &self.misled {
+        let notarize = Vote::Notarize(Notarize::sign(&key, proposal.clone())?);
+        let finalize = Vote::Finalize(Finalize::sign(&key, proposal)?);
+        for seat in misled {
             self.taps.outbox(Channel::Blocks).send(seat, rival.encode());
             self.taps.outbox(Channel::Votes).send(seat, notarize.encode());
             self.taps.outbox(Channel::Votes).send(seat, finalize.encode());

@@ -1,0 +1,141 @@
+//! The committees that have sat so far, in the forms that the engine asks for.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use commonware_consensus::types::{Epoch, EpochInfo, Epocher, Height};
+use commonware_cryptography::certificate::{Provider, Scoped};
+use parking_lot::RwLock;
+use tokio::sync::Notify;
+
+use crate::{Committee, CommitteeError, Finality, Finalization, Member, Scheme, Seat};
+
+/// Stands for the end of an epoch that has none yet. An epoch's length must fit in a height.
+pub(crate) const ENDLESS: Height = Height::new(u64::MAX - 1);
+
+/// The confirmed block that ends an epoch, and the seat that changes hands after it.
+#[derive(Clone, Debug)]
+pub struct Handover {
+    /// The block's height.
+    pub height: u64,
+    /// The votes that confirmed it. The caller must have checked them.
+    pub finality: Finality,
+    /// The seat.
+    pub seat: Seat,
+    /// Its new key.
+    pub key: [u8; 32],
+    /// Where its new holder listens.
+    pub address: SocketAddr,
+}
+
+/// One committee's time in office.
+pub(crate) struct Tenure {
+    pub committee: Committee,
+    /// The founders have none.
+    pub opened_by: Option<Handover>,
+    verifier: Arc<Scheme>,
+}
+
+impl Tenure {
+    fn new(committee: Committee, opened_by: Option<Handover>) -> Arc<Self> {
+        Arc::new(Self { verifier: Arc::new(Scheme::verifier(&committee)), committee, opened_by })
+    }
+
+    pub fn first_height(&self) -> Height {
+        Height::new(self.opened_by.as_ref().map_or(0, |handover| handover.height + 1))
+    }
+}
+
+/// Every committee that this node knows of. Clones share them.
+#[derive(Clone)]
+pub struct Epochs(Arc<(RwLock<Vec<Arc<Tenure>>>, Notify)>);
+
+impl Epochs {
+    /// The first epoch alone.
+    pub fn new(founders: Committee) -> Self {
+        Self(Arc::new((RwLock::new(vec![Tenure::new(founders, None)]), Notify::new())))
+    }
+
+    /// Begins the next epoch, and says so, unless `handover` doesn't end the newest.
+    pub fn hand_over(&self, handover: Handover) -> Result<bool, CommitteeError> {
+        let mut tenures = self.0.0.write();
+        let sitting = &tenures.last().expect("there are always the founders").committee;
+        if handover.finality.epoch != sitting.epoch() {
+            return Ok(false);
+        }
+        let next = sitting.succeeded(&handover)?;
+        tenures.push(Tenure::new(next, Some(handover)));
+        self.0.1.notify_waiters();
+        Ok(true)
+    }
+
+    /// The newest committee.
+    pub fn sitting(&self) -> Committee {
+        self.newest().committee.clone()
+    }
+
+    /// The committee of `epoch`.
+    pub fn committee(&self, epoch: u64) -> Option<Committee> {
+        Some(self.tenure(Epoch::new(epoch))?.committee.clone())
+    }
+
+    /// The sequencer whose ed25519 key has this seed, in the last committee that it sat in.
+    pub fn member(&self, seed: [u8; 32]) -> Result<Member, CommitteeError> {
+        let tenures = self.0.0.read();
+        let member = tenures.iter().rev().find_map(|tenure| tenure.committee.member(seed).ok());
+        member.ok_or(CommitteeError::Stranger)
+    }
+
+    /// The engine's form of votes that the caller has checked.
+    pub(crate) fn import(&self, finality: &Finality) -> Finalization {
+        let imported = self.committee(finality.epoch).and_then(|signers| signers.import(finality));
+        imported.expect("checked votes are well formed, and from a known epoch")
+    }
+
+    pub(crate) fn newest(&self) -> Arc<Tenure> {
+        self.0.0.read().last().expect("there are always the founders").clone()
+    }
+
+    /// Waits for the handover that ends `epoch`.
+    pub(crate) async fn end_of(&self, epoch: u64) {
+        loop {
+            let changed = self.0.1.notified();
+            if self.newest().committee.epoch() > epoch {
+                return;
+            }
+            changed.await;
+        }
+    }
+
+    fn tenure(&self, epoch: Epoch) -> Option<Arc<Tenure>> {
+        self.0.0.read().get(usize::try_from(epoch.get()).ok()?).cloned()
+    }
+}
+
+/// The store of blocks drops what it holds for an epoch once that has ended, so an end is reported
+/// only when it is confirmed.
+impl Epocher for Epochs {
+    fn containing(&self, height: Height) -> Option<EpochInfo> {
+        let begun = self.0.0.read().partition_point(|tenure| tenure.first_height() <= height);
+        let epoch = Epoch::new(begun as u64).previous()?;
+        Some(EpochInfo::new(epoch, height, self.first(epoch)?, self.last(epoch)?))
+    }
+
+    fn first(&self, epoch: Epoch) -> Option<Height> {
+        Some(self.tenure(epoch)?.first_height())
+    }
+
+    fn last(&self, epoch: Epoch) -> Option<Height> {
+        self.tenure(epoch)?;
+        self.first(epoch.next()).map_or(Some(ENDLESS), Height::previous)
+    }
+}
+
+impl Provider for Epochs {
+    type Scope = Epoch;
+    type Scheme = Scheme;
+
+    fn scoped(&self, epoch: Epoch) -> Option<Scoped<Scheme>> {
+        Some(Scoped::scheme(self.tenure(epoch)?.verifier.clone()))
+    }
+}
