@@ -62,12 +62,21 @@ impl Peers {
         Ok(Self { me, http, urls: Arc::new(RwLock::new(urls.collect::<io::Result<_>>()?)) })
     }
 
-    /// Takes the addresses that operators have given Quay, in place of any configured ones.
+    /// Takes the addresses that members have given Quay, in place of any configured ones.
     pub fn learn(&self, state: &State) {
+        self.learn_successors(state);
         for (id, operator) in state.operators.iter() {
             let url = operator.url.as_deref().and_then(|url| Url::parse(url).ok()?.join(PATH).ok());
             if let Some(url) = url {
                 self.urls.write().insert(Member::Operator(*id), url);
+            }
+        }
+    }
+
+    pub(crate) fn learn_successors(&self, state: &State) {
+        for (seat, successor) in state.successors.iter() {
+            if let Ok(url) = Url::parse(&successor.url).and_then(|url| url.join(PATH)) {
+                self.urls.write().insert(Member::Sequencer(*seat), url);
             }
         }
     }

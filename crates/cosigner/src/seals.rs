@@ -1,4 +1,4 @@
-//! Gathering a seal from the first quorum of sequencers to give valid shares.
+//! Gathering a seal from the first sequencers to give enough valid shares.
 
 use std::sync::Arc;
 
@@ -40,6 +40,7 @@ impl Peers {
         drafts: Vec<Draft>,
     ) -> Result<Vec<Draft>, SealError> {
         let state = head.state();
+        self.learn_successors(state);
         let sealer = state.latest_context().sealer();
         let sighashes: Arc<[_]> = drafts.iter().map(Draft::seal_sighashes).collect();
         let ask = |index| async move {
@@ -47,7 +48,10 @@ impl Peers {
         };
         let mut answers: FuturesUnordered<_> = state.sequencers().map(ask).collect();
         let (mut given, mut failures) = (Vec::new(), Vec::new());
-        while given.len() < sealer.quorum() {
+        loop {
+            if let Some(sealed) = sealer.seal(&drafts, &given) {
+                return Ok(sealed);
+            }
             let can_succeed = failures.len() <= state.cheats_max();
             let next = if can_succeed { answers.next().await } else { None };
             let Some((index, answer)) = next else { return Err(SealError::NoQuorum(failures)) };
@@ -58,10 +62,6 @@ impl Peers {
                 Err(error) => failures.push((index, error)),
             }
         }
-        let attach = |(nth, draft): (usize, Draft)| {
-            draft.attach_seal(&sealer.combine(given.iter().map(|shares| shares[nth].clone()))?)
-        };
-        Ok(drafts.into_iter().enumerate().map(attach).collect::<Result<_, _>>()?)
     }
 }
 

@@ -37,8 +37,19 @@ impl EscapeGraph {
         lot: &Lot,
         seed: OutPoint,
     ) -> Result<Self, Error> {
+        Self::seeded(context, covenant, lot, (context, seed))
+    }
+
+    /// The same, for a seed that was made under another roster. That changes who seals the claim,
+    /// and nothing that the covenant signs.
+    pub fn seeded(
+        context: &Context,
+        covenant: &Covenant,
+        lot: &Lot,
+        (seed_context, seed): (&Context, OutPoint),
+    ) -> Result<Self, Error> {
         let gate_output = EscapeGateOutput::new(context, covenant, lot)?;
-        let claim = quay_claim::draft(context, lot, seed, &gate_output)?;
+        let claim = quay_claim::draft(seed_context, lot, seed, &gate_output)?;
         let gate = claim.coin(quay_claim::GATE_VOUT).expect("Quay's claim has a gate");
         Ok(Self {
             covenant_key: covenant.key(),

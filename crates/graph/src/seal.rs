@@ -10,7 +10,7 @@ use bitcoin::{TapSighash, XOnlyPublicKey, script::Builder};
 use serde::{Deserialize, Serialize};
 use signing::{Keypair, Message, Signature};
 
-use crate::{Condition, Error};
+use crate::{Condition, Draft, Error};
 
 /// One sequencer's signatures on a transaction's sealed inputs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,9 +21,9 @@ pub struct SealShare {
     pub signatures: Vec<Signature>,
 }
 
-/// Quay's approval of one transaction.
+/// Quay's approval of one transaction. It fits any input that names a quorum of its keys.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Seal(BTreeMap<u16, Vec<Signature>>);
+pub struct Seal(BTreeMap<XOnlyPublicKey, Vec<Signature>>);
 
 /// Makes and checks the seals of one set of sequencers. Cheap to clone.
 #[derive(Clone, Debug)]
@@ -56,28 +56,38 @@ impl Sealer {
         Ok(signing::verify(self.key(share.sequencer)?, &messages(sighashes), &share.signatures)?)
     }
 
-    /// Makes a seal of the first quorum of distinct sequencers' shares, without checking them.
+    /// Makes a seal of at least a quorum of distinct sequencers' shares, without checking them.
     pub fn combine(&self, shares: impl IntoIterator<Item = SealShare>) -> Result<Seal, Error> {
         let mut seal = BTreeMap::new();
         for share in shares {
-            self.key(share.sequencer)?;
-            seal.entry(share.sequencer).or_insert(share.signatures);
-            if seal.len() == self.quorum() {
-                return Ok(Seal(seal));
-            }
+            seal.entry(*self.key(share.sequencer)?).or_insert(share.signatures);
         }
-        Err(Error::NoQuorum { got: seal.len(), quorum: self.quorum() })
+        let seal = Seal(seal);
+        self.check_quorum(&seal).map(|()| seal)
     }
 
     /// Checks a whole seal.
     pub fn verify(&self, sighashes: &[TapSighash], seal: &Seal) -> Result<(), Error> {
-        if seal.0.len() != self.quorum() {
-            return Err(Error::NoQuorum { got: seal.0.len(), quorum: self.quorum() });
-        }
+        self.check_quorum(seal)?;
         let messages = messages(sighashes);
-        seal.0.iter().try_for_each(|(sequencer, signatures)| {
-            Ok(signing::verify(self.key(*sequencer)?, &messages, signatures)?)
-        })
+        seal.0.iter().try_for_each(|(key, signed)| Ok(signing::verify(key, &messages, signed)?))
+    }
+
+    /// The `drafts` with their seals, from each sequencer's share of each. `None` while that takes
+    /// more sequencers: an input from before a replacement has no use for the newcomer's share.
+    pub fn seal(&self, drafts: &[Draft], given: &[Vec<SealShare>]) -> Option<Vec<Draft>> {
+        (given.len() >= self.quorum()).then_some(())?;
+        let attach = |(nth, draft): (usize, &Draft)| {
+            let seal = self.combine(given.iter().filter_map(|shares| shares.get(nth).cloned()));
+            draft.clone().attach_seal(&seal.ok()?).ok()
+        };
+        drafts.iter().enumerate().map(attach).collect()
+    }
+
+    fn check_quorum(&self, seal: &Seal) -> Result<(), Error> {
+        let got = self.sequencers.iter().filter(|key| seal.0.contains_key(key)).count();
+        let quorum = self.quorum();
+        if got < quorum { Err(Error::NoQuorum { got, quorum }) } else { Ok(()) }
     }
 
     pub(crate) fn push_check(&self, script: Builder) -> Builder {
@@ -90,10 +100,7 @@ impl Sealer {
 
     /// The stack that answers the check for a transaction's `nth` sealed input.
     pub(crate) fn stack(&self, seal: &Seal, nth: usize) -> Option<Vec<Vec<u8>>> {
-        self.condition.stack(|key| {
-            let place = self.sequencers.iter().position(|sequencer| sequencer == key)?;
-            seal.0.get(&u16::try_from(place).ok()?)?.get(nth).copied()
-        })
+        self.condition.stack(|key| seal.0.get(key)?.get(nth).copied())
     }
 
     fn key(&self, sequencer: u16) -> Result<&XOnlyPublicKey, Error> {

@@ -4,6 +4,7 @@
 //! block that completes a quorum names the [`Successor`] in its header, and is the last that the old
 //! committee confirms. The sequencer that leaves is not needed, so it may be dead or have lost its key.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use bitcoin::XOnlyPublicKey;
@@ -61,6 +62,12 @@ pub enum CommitteeRefusal {
     HandingOver,
     #[error("would leave too few keys to seal the coins of roster {roster}: let them move first")]
     WouldStrand { roster: graph::RosterId },
+    #[error("needs a new roster, and too few operators are left to make one")]
+    NoRoster,
+    #[error(
+        "would leave roster {roster}'s coins needing a silent sequencer: replace that one first"
+    )]
+    WouldNeedTheSilent { roster: graph::RosterId },
 }
 
 impl Candidacy {
@@ -134,9 +141,14 @@ impl State {
             return Ok(0);
         };
         self.may_succeed(candidacy)?;
-        self.endorsements.insert(seat, candidacy.clone());
         let digest = candidacy.digest();
-        Ok(self.endorsements.iter().filter(|(_, endorsed)| endorsed.digest() == digest).count())
+        let earlier = self.endorsements.iter().filter(|(_, endorsed)| endorsed.digest() == digest);
+        let backers: BTreeSet<_> = earlier.map(|(backer, _)| *backer).chain([seat]).collect();
+        if self.has_bridge() && backers.len() >= self.quorum() {
+            self.may_do_without(candidacy.successor.seat, &backers)?;
+        }
+        self.endorsements.insert(seat, candidacy.clone());
+        Ok(backers.len())
     }
 
     /// Whether the candidate could take its seat now.

@@ -138,11 +138,15 @@ impl Execution {
 
     /// Ends the block.
     pub fn finish(mut self) -> Effects {
-        let elected = self.elected.take();
+        // A request after the last endorsement may have changed the roster.
+        let elected = self.elected.take().filter(|it| self.state.may_succeed(it).is_ok());
         if let Some(candidacy) = &elected {
             self.state.hand_over(candidacy);
         }
         if self.state.has_bridge() {
+            if let Some(Candidacy { successor, seal_key, .. }) = &elected {
+                self.bridge().reseal(successor.seat, *seal_key).expect("it has just been checked");
+            }
             let new_tip = self.new_tip;
             self.bridge().close(new_tip);
         }

@@ -70,6 +70,8 @@ tables! {
     3 successors: SequencerIndex => Successor,
     /// The keys of the sequencers that were replaced.
     4 retired: AccountId => (),
+    /// The roster that each replacement began, by the first of Quay's seed trees that is under it.
+    5 tree_rosters: TreeId => RosterId,
 
     /// One row, fixed at genesis: the bridge's constants.
     10 settings: () => Settings,

@@ -86,7 +86,7 @@ impl Cast {
         [&self.operators[..], &self.sequencers].concat()
     }
 
-    /// Seals a draft with the last quorum of sequencers, so that some keys are left unsigned.
+    /// Seals a draft with a quorum of the sequencers.
     pub fn seal(&self, draft: Draft) -> Result<Draft, Error> {
         let (sealer, sighashes) = (self.context.sealer(), draft.seal_sighashes());
         let shares = self.sequencers.iter().rev().map(|keypair| sealer.share(keypair, &sighashes));

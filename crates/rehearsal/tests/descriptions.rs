@@ -234,7 +234,7 @@ fn fees_never_come_out_of_the_harbour() {
         rolled: None,
         roster: RosterId(0),
         deposits,
-        harbours: vec![harbour],
+        harbours: vec![(RosterId::default(), harbour)],
         lots: vec![harbour.value - Amount::ONE_SAT],
     };
     assert_eq!(sweep.draft(context.covenant(), |_| Some(context)).err(), Some(Error::FeeFromVault));
@@ -348,7 +348,7 @@ fn no_description_makes_a_builder_panic() {
             rolled: None,
             roster: RosterId(0),
             deposits,
-            harbours: funding.clone(),
+            harbours: funding.iter().map(|coin| (RosterId::default(), *coin)).collect(),
             lots: any.some(Hostile::amount),
         };
         let lot =

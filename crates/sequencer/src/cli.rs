@@ -4,7 +4,7 @@
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use ledger::{Action, Amount, Candidacy, Outcome, SequencerIndex, keys};
 use node::Secret;
 use quay_client::{Client, Options};
@@ -105,6 +105,7 @@ fn describe(candidacy: &Candidacy) -> String {
 }
 
 async fn endorse(quay: &Client, secret: &Secret, whom: Option<Candidacy>) -> anyhow::Result<()> {
+    let key = whom.as_ref().map(|candidacy| candidacy.successor.key);
     let action = Action::Endorse(whom.map(Box::new));
     let outcome = quay.submit(quay.signer(account_key(secret)).sign(Amount::ZERO, action)).await?;
     let (height, quorum) = (outcome.evidence.height, quay_proof::quorum(quay.network()) as u64);
@@ -114,7 +115,11 @@ async fn endorse(quay: &Client, secret: &Secret, whom: Option<Candidacy>) -> any
         Outcome::Accepted { number: Some(backers) } if backers < quorum => {
             println!("{backers} of the {quorum} votes that it needs are in.");
         }
-        Outcome::Accepted { .. } => println!("It has the seat, after Quay block {height}."),
+        Outcome::Accepted { .. } => {
+            let is_seated = key.is_some_and(|key| quay.succession().has_seated(&key));
+            ensure!(is_seated, "the roster changed in the same block: run this again");
+            println!("It has the seat, after Quay block {height}.");
+        }
     }
     Ok(())
 }

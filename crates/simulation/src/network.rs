@@ -100,23 +100,17 @@ impl Stage {
     ) -> Option<Vec<Draft>> {
         let state = self.state_of(caller);
         let (sealer, mut given) = (state.latest_context().sealer(), Vec::new());
-        for sequencer in state.sequencers().map(Member::Sequencer) {
-            if given.len() < sealer.quorum()
-                && let Some(Answer::Seal(shares)) =
-                    self.call(caller, sequencer, &Call::Seal(approval))
-                && (self.node(sequencer).is_honest()
-                    || (drafts.iter().zip(&shares)).all(|(draft, share)| {
-                        sealer.verify_share(&draft.seal_sighashes(), share).is_ok()
-                    }))
-            {
-                given.push(shares);
-            }
-        }
-        let attach = |(nth, draft): (usize, Draft)| {
-            draft.attach_seal(&sealer.combine(given.iter().map(|shares| shares[nth].clone()))?)
-        };
-        let sealed: Vec<_> =
-            drafts.into_iter().enumerate().map(attach).collect::<Result<_, _>>().ok()?;
+        let sealed = state.sequencers().map(Member::Sequencer).find_map(|sequencer| {
+            let Answer::Seal(shares) = self.call(caller, sequencer, &Call::Seal(approval))? else {
+                return None;
+            };
+            let is_valid = self.node(sequencer).is_honest()
+                || (drafts.iter().zip(&shares)).all(|(draft, share)| {
+                    sealer.verify_share(&draft.seal_sighashes(), share).is_ok()
+                });
+            given.extend(is_valid.then_some(shares));
+            sealer.seal(&drafts, &given)
+        })?;
         self.signed.note_seal(&state, approval, &sealed);
         Some(sealed)
     }

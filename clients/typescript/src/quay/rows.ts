@@ -144,6 +144,8 @@ export const batch = (id: number) =>
     harbours: from.list(() => skipCoin(from)),
     isReclaimed: from.byte(),
     mined: from.option(() => mined(from)),
+    batonRoster: from.number(),
+    roster: from.number(),
   }));
 
 /** Whether an attempt at a batch pays its users. The third kind, a Void, pays nobody. */

@@ -25,7 +25,6 @@ struct Reader<'a> {
     /// The coins that users pay deposits from.
     funding: HashSet<OutPoint>,
     terms: HashMap<ScriptIndex, DepositTerms>,
-    founding: &'a Founding,
 }
 
 /// An input, with the output that it spends.
@@ -47,9 +46,11 @@ impl Chain {
 }
 
 impl<'a> Reader<'a> {
-    fn new(founding: &'a Founding, notes: &'a Notes) -> anyhow::Result<Self> {
+    fn new(founding: &Founding, notes: &'a Notes) -> anyhow::Result<Self> {
         let mut roles = HashMap::new();
-        roles.insert(founding.context.seed_script(Claimant::Quay)?.into(), Role::Fitting);
+        for context in notes.contexts.values() {
+            roles.insert(context.seed_script(Claimant::Quay)?.into(), Role::Fitting);
+        }
         let context = notes.latest.context()?;
         for (id, _) in notes.latest.operators_so_far() {
             roles.insert(context.wallet(id)?.script_pubkey().into(), Role::Wallet(id));
@@ -67,7 +68,6 @@ impl<'a> Reader<'a> {
             founding_roles,
             funding: notes.deposits.iter().map(|deposit| deposit.funding).collect(),
             terms: HashMap::new(),
-            founding,
         })
     }
 
@@ -213,15 +213,15 @@ impl<'a> Reader<'a> {
 
     fn role_of(&self, outpoint: OutPoint, script: &Script, maker: &Kind, spent: &[Spent]) -> Role {
         let spends = |role| spent.iter().any(|(_, output)| output.role == role);
-        let context = &self.founding.context;
+        let contexts = || self.notes.contexts.values();
         if let Some(role) = self.founding_roles.get(&outpoint).or(self.roles.get(script)) {
             *role
         } else if self.notes.addresses.contains_key(script) {
             Role::Deposit
-        } else if script == context.baton().script_pubkey() && spends(Role::Baton) {
+        } else if spends(Role::Baton) && contexts().any(|it| script == it.baton().script_pubkey()) {
             Role::Baton
-        } else if script == context.harbour().script_pubkey()
-            && (spends(Role::Lot) || spends(Role::Harbour))
+        } else if (spends(Role::Lot) || spends(Role::Harbour))
+            && contexts().any(|it| script == it.harbour().script_pubkey())
         {
             Role::Harbour
         } else {

@@ -103,7 +103,9 @@ impl<'a> Snapshot<'a> {
             }
             Row::Lot(_, Some(lot)) => self.add_lot(&lot),
             Row::Harbour(outpoint, Some(harbour)) => {
-                let script = books.chain.script(books.founding.context.harbour().script_pubkey());
+                let context = books.notes.contexts.get(&harbour.roster);
+                let script =
+                    context.and_then(|it| books.chain.script(it.harbour().script_pubkey()));
                 self.add_to_vault(outpoint, (harbour.value, script, Role::Harbour));
             }
             _ => {}

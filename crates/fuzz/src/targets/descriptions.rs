@@ -76,7 +76,10 @@ pub fn drafts() -> Target {
                     rolled: None,
                     roster,
                     deposits,
-                    harbours: funding,
+                    harbours: funding
+                        .into_iter()
+                        .map(|coin| (graph::RosterId::default(), coin))
+                        .collect(),
                     lots: vec![Amount::ONE_BTC],
                 };
                 draft(tape, sweep, |it| {

@@ -29,14 +29,27 @@ impl HarbourPayout {
 
     /// The seal alone signs it.
     pub fn draft(&self, context: &Context) -> Result<Draft, Error> {
+        self.moving(context, |_| Ok(context), context)
+    }
+
+    /// The same, where the baton was made under the `old` roster and each harbour output under its
+    /// own. What is left of both moves to the `new`.
+    pub fn moving<'a>(
+        &self,
+        old: &Context,
+        made_under: impl Fn(&Coin) -> Result<&'a Context, Error>,
+        new: &Context,
+    ) -> Result<Draft, Error> {
         if self.users.is_empty() {
             return Err(Error::Empty("user"));
         }
-        let (baton, harbour) = (context.baton(), context.harbour());
+        let (baton, harbour) = (new.baton(), new.harbour());
         let held = fee::sum(self.harbours.iter().map(|coin| coin.value))?;
         let change = fee::less(held, fee::sum(self.users.iter().map(|user| user.value))?)?;
-        let mut inputs = vec![baton.spend(self.baton)];
-        inputs.extend(self.harbours.iter().map(|coin| harbour.spend(*coin)));
+        let mut inputs = vec![old.baton().spend(self.baton)];
+        for coin in &self.harbours {
+            inputs.push(made_under(coin)?.harbour().spend(*coin));
+        }
         let mut outputs = self.users.clone();
         if change > Amount::ZERO {
             outputs.push(harbour.holding(change.max(DUST_VALUE)));

@@ -35,8 +35,14 @@ impl Payout {
 
     /// The seal and the operator sign it.
     pub fn draft(&self, context: &Context) -> Result<Draft, Error> {
-        let (operator, baton) = (context.operator(self.operator)?, context.baton());
-        let mut inputs = vec![baton.spend(self.baton)];
+        self.moving(context, context, context)
+    }
+
+    /// The same, for a baton that was made under the `old` roster and moves to the `new`. The
+    /// operator may have joined since, so its scripts come from the `latest`.
+    pub fn moving(&self, old: &Context, new: &Context, latest: &Context) -> Result<Draft, Error> {
+        let (operator, baton) = (latest.operator(self.operator)?, new.baton());
+        let mut inputs = vec![old.baton().spend(self.baton)];
         inputs.extend(operator.wallet.spend_all(&self.funding));
         let mut outputs = vec![
             baton.holding(self.next_baton_value),

@@ -60,8 +60,8 @@ pub struct Sweep {
     pub roster: RosterId,
     /// At least one deposit, since deposits pay the fee.
     pub deposits: Vec<SweptDeposit>,
-    /// Harbour outputs that return to lots.
-    pub harbours: Vec<Coin>,
+    /// Harbour outputs that return to lots, each with the roster that it was made under.
+    pub harbours: Vec<(RosterId, Coin)>,
     /// The value of each lot. Lot `n` is output `n`.
     pub lots: Vec<Amount>,
     /// Old lots that it spends too. Like harbour outputs, they pay none of the fee.
@@ -87,7 +87,9 @@ impl Sweep {
             }
         };
         let mut inputs = self.deposits.iter().map(spend).collect::<Result<Vec<Input>, _>>()?;
-        inputs.extend(self.harbours.iter().map(|coin| current.harbour().spend(*coin)));
+        for (roster, coin) in &self.harbours {
+            inputs.push(context(*roster)?.harbour().spend(*coin));
+        }
         if let Some(RolledLots { covenant, coins }) = &self.rolled {
             let output = LotOutput::new(*covenant);
             inputs.extend(coins.iter().map(|coin| output.spend(*coin)));
@@ -124,7 +126,7 @@ impl Sweep {
             self.deposits.iter().map(witness_bytes).collect::<Result<Vec<_>, _>>()?;
         let current = context(self.roster)?;
         witnesses.extend(
-            self.harbours.iter().map(|coin| current.harbour().spend(*coin).witness_bytes()),
+            self.harbours.iter().map(|(_, coin)| current.harbour().spend(*coin).witness_bytes()),
         );
         witnesses.extend(self.rolled_coins().iter().map(|_| KEY_WITNESS_BYTES));
         Ok(fee::vbytes_of(&witnesses, &self.outputs(current.covenant())))
@@ -137,7 +139,7 @@ impl Sweep {
 
     /// Its inputs that are in the vault already.
     pub fn vault_coins(&self) -> impl Iterator<Item = &Coin> {
-        self.harbours.iter().chain(self.rolled_coins())
+        self.harbours.iter().map(|(_, coin)| coin).chain(self.rolled_coins())
     }
 
     /// The plan's number, at no cost in bytes. The lock time is a block that is long past: it

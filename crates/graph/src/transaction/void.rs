@@ -15,8 +15,13 @@ pub struct Void {
 impl Void {
     /// The seal alone signs it.
     pub fn draft(&self, context: &Context) -> Result<Draft, Error> {
-        let baton = context.baton();
-        let inputs = vec![baton.spend(self.baton)];
+        self.moving(context, context)
+    }
+
+    /// The same, for a baton that was made under the `old` roster and moves to the `new`.
+    pub fn moving(&self, old: &Context, new: &Context) -> Result<Draft, Error> {
+        let baton = new.baton();
+        let inputs = vec![old.baton().spend(self.baton)];
         let outputs =
             Fee::at(self.fee_rate).rest_to(baton.script_pubkey(), 0, &inputs, Vec::new())?;
         Draft::v3(inputs, outputs)

@@ -16,7 +16,8 @@ use super::process::{Process, Usage};
 pub const KEY_FILE: &str = "key";
 /// A node's data folder, as its configuration should name it.
 pub const DATA_FOLDER: &str = "data";
-pub(super) const CONFIG_FILE: &str = "config.toml";
+/// A node's configuration, in its folder.
+pub const CONFIG_FILE: &str = "config.toml";
 const OLD_DATA_FOLDER: &str = "data.old";
 const LOG_FILE: &str = "log";
 

@@ -21,8 +21,8 @@ pub use disk::Disk;
 use hosts::{Depot, Vitals};
 pub use hosts::{Host, HostList};
 pub use links::{LinkFault, Links};
-use member::{CONFIG_FILE, Member};
-pub use member::{DATA_FOLDER, KEY_FILE, NodeId};
+use member::Member;
+pub use member::{CONFIG_FILE, DATA_FOLDER, KEY_FILE, NodeId};
 use node::{Health, Secret};
 use parking_lot::{Mutex, RwLock};
 pub use process::Usage;
@@ -119,6 +119,11 @@ impl Cluster {
     /// The folder for files that all nodes share.
     pub fn folder(&self) -> &Path {
         &self.folder
+    }
+
+    /// What the nodes run.
+    pub fn program(&self) -> &Path {
+        &self.program
     }
 
     /// The folder of one node.

@@ -40,6 +40,8 @@ pub enum Effect {
     Slow(Duration),
     /// The victims run hostile code with their real keys.
     Cheat(Cheat),
+    /// A sequencer loses its machine and its key, and the others vote a newcomer into its seat.
+    Replace,
     /// A longer branch replaces Keelchain's tip.
     Reorg(Reorg),
     /// Strangers overfill every block at this multiple of the normal fee rate.
@@ -205,6 +207,7 @@ impl Table {
     fn effect(&mut self, verb: &str) -> anyhow::Result<Effect> {
         Ok(match verb {
             "kill" => Effect::Kill(self.optional("disk")?.unwrap_or_default()),
+            "replace" => Effect::Replace,
             "pause" => Effect::Pause,
             "cut" => Effect::Cut {
                 keelchain_only: self.is_second("from", ["all", "keelchain"])?,
@@ -224,7 +227,7 @@ impl Table {
                 within("times", times, 0.0, 10_000.0)?;
                 Effect::Fees { times }
             }
-            _ => bail!("`{verb}` is not kill, pause, cut, slow, cheat, reorg or fees"),
+            _ => bail!("`{verb}` is not kill, pause, cut, slow, cheat, replace, reorg or fees"),
         })
     }
 
@@ -293,6 +296,14 @@ impl Fault {
             }
             (Effect::Cut { keelchain_only: true, .. }, Some(Role::Keelchain)) => {
                 bail!("Keelchain can't be cut `from` itself")
+            }
+            (Effect::Replace, _) => {
+                let is_one = self.victims == Victims::Drawn(Role::Sequencer, 1);
+                ensure!(
+                    is_one && self.for_blocks.is_none(),
+                    "`replace` is of one sequencer, for good"
+                );
+                Ok(())
             }
             _ => Ok(()),
         }

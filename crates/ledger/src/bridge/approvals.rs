@@ -46,7 +46,8 @@ impl State {
                 let signatures = self.graphs.get(&id).and_then(|graph| graph.escape);
                 let (graph, (tree, index)) =
                     (self.escape_graph(lot)?, self.seed_of(lot, Claimant::Quay)?);
-                let mut drafts = tree.branches(self.seed_context(Claimant::Quay), index)?;
+                let mut drafts =
+                    tree.branches(self.seed_context_of(lot, Claimant::Quay)?, index)?;
                 drafts.push(graph.claim().clone());
                 drafts.push(graph.escape(&signatures.ok_or_else(unknown)?)?);
                 Ok(drafts)

@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 
 use bitcoin::{Amount, OutPoint, Txid};
-use graph::{Claimant, Coin, HarbourPayout};
+use graph::{Claimant, Coin, HarbourPayout, RosterId};
 use params::DUST_VALUE;
 use serde::{Deserialize, Serialize};
 
@@ -31,17 +31,20 @@ pub struct Harbour {
     pub batch: Option<BatchId>,
     /// The plans that would sweep it back into a lot.
     pub plans: Vec<PlanId>,
+    /// The roster whose seal spends it.
+    pub roster: RosterId,
 }
 
 impl State {
     /// Harbour outputs that no user is waiting for. A lot's covenant guards them better.
-    pub(super) fn harbours_to_sweep(&self) -> Vec<Coin> {
+    pub(super) fn harbours_to_sweep(&self) -> Vec<(RosterId, Coin)> {
         let is_idle = |harbour: &Harbour| {
             self.escaping.is_empty()
                 && harbour.batch.is_none()
                 && !harbour.plans.iter().any(|plan| self.open_plans.contains(plan))
         };
-        self.largest_harbours(is_idle)
+        let with_roster = |coin: Coin| Some((self.harbours.get(&coin.outpoint)?.roster, coin));
+        self.largest_harbours(is_idle).into_iter().filter_map(with_roster).collect()
     }
 
     fn largest_harbours(&self, wanted: impl Fn(&Harbour) -> bool) -> Vec<Coin> {
@@ -98,7 +101,7 @@ impl Step<'_> {
     pub(super) fn reach_harbour(&mut self, lot: &Lot) {
         if let Ok(graph) = self.escape_graph(lot) {
             self.escapes.remove(&LotId(lot.output.number));
-            self.add_harbour(graph.harbour());
+            self.add_harbour(graph.harbour(), lot.signers.roster);
         }
     }
 
@@ -127,7 +130,7 @@ impl Step<'_> {
         if change > Amount::ZERO {
             let vout = HarbourPayout::FIRST_USER_VOUT + batch.withdrawals.len() as u32;
             let outpoint = OutPoint::new(txid, vout);
-            self.add_harbour(Coin { outpoint, value: change.max(DUST_VALUE) });
+            self.add_harbour(Coin { outpoint, value: change.max(DUST_VALUE) }, batch.roster);
         }
         for id in batch.withdrawals.iter() {
             if let Some((account, fee)) = self.withdrawals.get(id).map(|it| (it.account, it.fee)) {
@@ -142,8 +145,8 @@ impl Step<'_> {
         self.raise(outpoint, Alarm::RogueSeal { by: by.txid });
     }
 
-    fn add_harbour(&mut self, coin: Coin) {
-        let harbour = Harbour { value: coin.value, batch: None, plans: Vec::new() };
+    fn add_harbour(&mut self, coin: Coin, roster: RosterId) {
+        let harbour = Harbour { value: coin.value, batch: None, plans: Vec::new(), roster };
         self.harbours.insert(coin.outpoint, harbour);
         self.watch(coin.outpoint, Subject::Harbour);
     }

@@ -63,7 +63,7 @@ impl State {
             self.operators.insert(id, Operator::new(account, bond));
         }
         for (id, baton) in (0..).map(LaneId).zip(founding.batons) {
-            self.lanes.insert(id, Lane { baton, batches: Vec::new() });
+            self.lanes.insert(id, Lane { baton, batches: Vec::new(), roster });
             self.watch(baton.outpoint, Subject::Baton(id));
         }
         founding.seed_trees.into_iter().try_for_each(|tree| self.add_seeds(tree))?;

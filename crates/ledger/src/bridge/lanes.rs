@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use bitcoin::Amount;
-use graph::{Coin, OperatorId};
+use graph::{Coin, OperatorId, RosterId};
 use params::Height;
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +36,8 @@ pub struct Lane {
     pub baton: Coin,
     /// The batches that aren't settled, oldest first.
     pub batches: Vec<BatchId>,
+    /// The roster of the baton that they leave.
+    pub roster: RosterId,
 }
 
 /// Withdrawals that are paid together. A batch of none asks an operator to refill its lane's baton.
@@ -61,6 +63,10 @@ pub struct Batch {
     pub is_reclaimed: bool,
     /// The attempt that is mined, though not yet buried.
     pub mined: Option<Mined>,
+    /// The roster of the baton that it spends.
+    pub baton_roster: RosterId,
+    /// The roster of the baton that it makes, and of any harbour change. All rivals share it.
+    pub roster: RosterId,
 }
 
 /// The operator that batches go to. It gets about a lot's worth in a row, so that it can claim
@@ -187,6 +193,11 @@ impl Step<'_> {
         for withdrawal in &withdrawals {
             self.set_withdrawal_status(*withdrawal, WithdrawalStatus::Batched(id));
         }
+        let roster = self.latest_roster();
+        let baton_roster = self.lanes.update(&lane, |lane| {
+            lane.batches.push(id);
+            std::mem::replace(&mut lane.roster, roster)
+        });
         let batch = Batch {
             lane,
             withdrawals: withdrawals.into(),
@@ -198,9 +209,10 @@ impl Step<'_> {
             harbours,
             is_reclaimed: false,
             mined: None,
+            baton_roster: baton_roster.unwrap_or(roster),
+            roster,
         };
         self.batches.insert(id, batch);
-        self.lanes.update(&lane, |lane| lane.batches.push(id));
         self.emit(BridgeEvent::Batched { batch: id });
         id
     }

@@ -3,7 +3,9 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bitcoin::{OutPoint, Txid};
-use graph::{ClaimGraph, Claimant, Coin, EscapeGraph, LotGraph, LotPlan, OperatorId, SeedTree};
+use graph::{
+    ClaimGraph, Claimant, Coin, Context, EscapeGraph, LotGraph, LotPlan, OperatorId, SeedTree,
+};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -103,12 +105,26 @@ impl State {
     pub fn escape_graph(&self, lot: &Lot) -> Result<EscapeGraph, graph::Error> {
         let seed = self.seed_outpoint(lot, Claimant::Quay)?;
         let (context, covenant) = (self.context(lot.signers.roster)?, self.covenant(&lot.signers)?);
-        EscapeGraph::new(context, &covenant, &lot.output, seed)
+        let seed = (self.seed_context_of(lot, Claimant::Quay)?, seed);
+        EscapeGraph::seeded(context, &covenant, &lot.output, seed)
     }
 
     fn seed_outpoint(&self, lot: &Lot, claimant: Claimant) -> Result<OutPoint, graph::Error> {
         let (tree, index) = self.seed_of(lot, claimant)?;
-        tree.seed(self.seed_context(claimant), index)
+        tree.seed(self.seed_context_of(lot, claimant)?, index)
+    }
+
+    /// The scripts that a claimant's tree for this lot is derived from.
+    pub(super) fn seed_context_of(
+        &self,
+        lot: &Lot,
+        claimant: Claimant,
+    ) -> Result<&Context, graph::Error> {
+        let seed = lot.seeds.get(&claimant).ok_or(graph::Error::Empty("seed"))?;
+        Ok(match claimant {
+            Claimant::Operator(_) => self.latest_context(),
+            Claimant::Quay => self.context(self.roster_of_tree(seed.tree))?,
+        })
     }
 
     pub(super) fn make_lot(

@@ -1,5 +1,7 @@
 //! Rival attempts to settle a batch, and what follows when one of them is buried.
 
+use std::sync::Arc;
+
 use bitcoin::{Amount, FeeRate, OutPoint, Txid, hashes::Hash, secp256k1::schnorr::Signature};
 use graph::{Coin, Draft, HarbourPayout, OperatorId, Payout, Void};
 use serde::{Deserialize, Serialize};
@@ -83,14 +85,18 @@ impl Payer {
 impl State {
     /// The transaction with which `payer` would settle `batch`.
     pub fn attempt_draft(&self, batch: &Batch, payer: &Payer) -> Result<Draft, graph::Error> {
-        let context = self.latest_context();
+        let (old, context) = (self.context(batch.baton_roster)?, self.context(batch.roster)?);
         let rows = batch.withdrawals.iter().filter_map(|id| self.withdrawals.get(id));
         let users = rows.map(|withdrawal| withdrawal.output()).collect();
         match payer.clone() {
-            Payer::Nobody(void) => void.draft(context),
+            Payer::Nobody(void) => void.moving(old, context),
             Payer::Harbour(baton, fee_rate) => {
+                let harbour = |coin: &Coin| {
+                    let roster = self.harbours.get(&coin.outpoint).map(|harbour| harbour.roster);
+                    self.context(roster.unwrap_or(batch.roster)).map(Arc::as_ref)
+                };
                 HarbourPayout { baton, harbours: batch.harbours.clone(), users, fee_rate }
-                    .draft(context)
+                    .moving(old, harbour, context)
             }
             Payer::Operator(operator, Offer { baton, funding, receipt_value, fee_rate, .. }) => {
                 let lacking = self.settings().baton_value.checked_sub(baton.value);
@@ -108,7 +114,7 @@ impl State {
                     users,
                     fee_rate,
                 }
-                .draft(context)
+                .moving(old, context, self.latest_context())
             }
         }
     }

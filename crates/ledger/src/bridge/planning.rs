@@ -133,7 +133,10 @@ impl Step<'_> {
         let first = pool.deposits.first()?.coin.outpoint;
         let harbours = self.harbours_to_sweep();
         let (roll, rolled) = pool.roll.clone().unzip();
-        let from_vault = harbours.iter().chain(rolled.iter().flat_map(|rolled| &rolled.coins));
+        let from_vault = harbours
+            .iter()
+            .map(|(_, coin)| coin)
+            .chain(rolled.iter().flat_map(|rolled| &rolled.coins));
         let gross = pool.value + from_vault.map(|coin| coin.value).sum();
         let lots = split(gross, lot_max).collect();
         let plan = self.counters.get(&()).map_or(0, |next| next.plans);
@@ -174,7 +177,7 @@ impl Step<'_> {
             });
             self.unplanned.remove(&(mined.flatten().unwrap_or_default(), outpoint));
         }
-        for coin in &sweep.harbours {
+        for (_, coin) in &sweep.harbours {
             self.harbours.update(&coin.outpoint, |harbour| harbour.plans.push(id));
         }
         let signing_ms = self.settings().signing_ms;
@@ -212,6 +215,7 @@ impl State {
         let path = if present.len() == owners.len() {
             SweepPath::Covenant
         } else if present.len() >= self.params().assisting_operators(owners.len())
+            && self.can_seal(deposit.roster)
             && self.can_seal_rescue(deposit.roster, coordinator)
         {
             SweepPath::Rescue(**present.first()?)

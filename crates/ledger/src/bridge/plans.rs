@@ -147,7 +147,14 @@ impl Step<'_> {
 
     fn lacks_signer(&self, plan: &Plan) -> bool {
         let of_old_lots = plan.roll.iter().flat_map(|roll| roll.signers.members());
+        let has_left = |signers: &Signers| {
+            let mut stand_ins = signers.stand_ins.iter().copied().map(Member::Sequencer);
+            let then = self.sitting(signers.roster);
+            then.is_ok_and(|then| stand_ins.any(|it| then.key_of(it) != self.key_of(it)))
+        };
         self.is_benched(Member::Sequencer(plan.coordinator))
+            || has_left(&plan.signers)
+            || plan.roll.as_ref().is_some_and(|roll| has_left(&roll.signers))
             || plan
                 .depends_on()
                 .chain(of_old_lots)
@@ -183,7 +190,7 @@ impl Step<'_> {
             self.deposits.update(&outpoint, |deposit| deposit.plans.retain(|plan| *plan != id));
             self.queue_deposit(outpoint);
         }
-        for coin in &plan.sweep.harbours {
+        for (_, coin) in &plan.sweep.harbours {
             self.harbours.update(&coin.outpoint, |it| it.plans.retain(|plan| *plan != id));
         }
     }
@@ -192,7 +199,7 @@ impl Step<'_> {
     pub(super) fn bury_sweep(&mut self, id: PlanId) {
         let Some(plan) = self.remove_plan(id) else { return };
         plan.lots.iter().for_each(|lot| self.admit_lot(*lot));
-        plan.sweep.harbours.iter().for_each(|coin| self.remove_harbour(coin.outpoint));
+        plan.sweep.harbours.iter().for_each(|(_, coin)| self.remove_harbour(coin.outpoint));
         self.bury_rolled(&plan);
         let (sweep, at) = (plan.txid, self.tip());
         for deposit in &plan.sweep.deposits {

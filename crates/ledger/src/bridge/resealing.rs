@@ -1,16 +1,158 @@
 //! What replacing a sequencer means on Keelchain, where the seal's keys are written into outputs.
+//!
+//! Such an output can be spent while a quorum of its keys still sit, and no replacement may end
+//! that. So everything moves to the sitting committee in time: a baton or a harbour output with its
+//! next spend, a lot by a roll, and Quay's seeds by being bought anew.
+
+use std::collections::BTreeSet;
 
 use bitcoin::XOnlyPublicKey;
+use graph::{Claimant, RosterId};
 
+use super::{Change, LaneId, Member, Seed, Sitting, Step, TreeId};
 use crate::{CommitteeRefusal, SequencerIndex, State};
 
+/// An empty batch keeps withdrawals out of its lane for a block, so only a few go at once.
+const BATONS_MOVED_A_BLOCK: usize = 4;
+
 impl State {
-    /// Every sealed output is the founders', and none can move to another seal.
+    /// How many more sequencers the weakest seal in use could do without. At zero, each of its keys
+    /// that still sits is needed, and none of them can be replaced yet.
+    pub fn seal_margin(&self) -> usize {
+        let sitting = self.seal_keys();
+        let held = self.rosters_in_use().into_iter().map(|id| self.keys_held(id, sitting));
+        held.min().unwrap_or(sitting.len()).saturating_sub(self.quorum())
+    }
+
+    /// Whether the sitting sequencers can seal what was made under `roster`.
+    pub(super) fn can_seal(&self, roster: RosterId) -> bool {
+        self.keys_held(roster, self.seal_keys()) >= self.quorum()
+    }
+
+    /// Whether `key` could take `seat` with nothing left stranded.
     pub(crate) fn may_reseal(
         &self,
-        _: SequencerIndex,
-        _: XOnlyPublicKey,
+        seat: SequencerIndex,
+        key: XOnlyPublicKey,
     ) -> Result<(), CommitteeRefusal> {
-        Err(CommitteeRefusal::WouldStrand { roster: self.roster_id() })
+        let has_sat = self.rosters.iter().any(|(_, it)| it.roster().sequencers.contains(&key));
+        if has_sat || self.latest_sitting().operator_with(key).is_some() {
+            return Err(CommitteeRefusal::KeyReused);
+        }
+        let next = self.resealed(seat, key).ok_or(CommitteeRefusal::NoRoster)?;
+        let is_stranded =
+            |roster: &RosterId| self.keys_held(*roster, &next.roster().sequencers) < self.quorum();
+        match self.rosters_in_use().into_iter().find(is_stranded) {
+            Some(roster) => Err(CommitteeRefusal::WouldStrand { roster }),
+            None => Ok(()),
+        }
+    }
+
+    /// Whether each seal that names the holder of `seat` has a quorum without it that seems to be
+    /// alive. A key that sits may yet be lost, unless it is off the bench or one of the `backers`.
+    pub(crate) fn may_do_without(
+        &self,
+        seat: SequencerIndex,
+        backers: &BTreeSet<SequencerIndex>,
+    ) -> Result<(), CommitteeRefusal> {
+        let is_short = |roster: &RosterId| {
+            let holds = |index: &SequencerIndex| {
+                let member = Member::Sequencer(*index);
+                self.sitting(*roster).is_ok_and(|then| then.key_of(member) == self.key_of(member))
+            };
+            let is_alive = |index: &SequencerIndex| {
+                backers.contains(index) || !self.is_benched(Member::Sequencer(*index))
+            };
+            let others = self.sequencers().filter(|index| *index != seat);
+            holds(&seat) && others.filter(holds).filter(is_alive).count() < self.quorum()
+        };
+        match self.rosters_in_use().into_iter().find(is_short) {
+            Some(roster) => Err(CommitteeRefusal::WouldNeedTheSilent { roster }),
+            None => Ok(()),
+        }
+    }
+
+    /// The first of Quay's seed trees that is under the sitting committee.
+    pub fn first_fresh_tree(&self) -> TreeId {
+        self.tree_rosters.iter().last().map(|(first, _)| *first).unwrap_or_default()
+    }
+
+    /// The roster whose seal spends one of Quay's seed trees.
+    pub(super) fn roster_of_tree(&self, tree: TreeId) -> RosterId {
+        let begun = self.tree_rosters.iter().take_while(|(first, _)| **first <= tree);
+        begun.last().map(|(_, roster)| *roster).unwrap_or_default()
+    }
+
+    fn resealed(&self, seat: SequencerIndex, key: XOnlyPublicKey) -> Option<Sitting> {
+        let mut keys = self.seal_keys().to_vec();
+        *keys.get_mut(usize::from(seat.0))? = key;
+        self.latest_sitting().amend(Change::Committee(keys)).ok()
+    }
+
+    fn seal_keys(&self) -> &[XOnlyPublicKey] {
+        &self.latest_sitting().roster().sequencers
+    }
+
+    fn keys_held(&self, roster: RosterId, sitting: &[XOnlyPublicKey]) -> usize {
+        let keys = self.sitting(roster).into_iter().flat_map(|it| &it.roster().sequencers);
+        keys.zip(sitting).filter(|(then, now)| then == now).count()
+    }
+
+    /// The rosters whose seals guard coins of the vault, or the ways out of it. Deposits are not
+    /// counted: their refund needs no seal, and anyone could keep an old address in use for ever.
+    fn rosters_in_use(&self) -> BTreeSet<RosterId> {
+        let lots = self.lots.iter().map(|(_, lot)| lot.signers.roster);
+        let allotted = self.allotments.iter().flat_map(|(_, all)| all.iter().map(|it| &it.seeds));
+        let seeds = self.lots.iter().map(|(_, lot)| &lot.seeds).chain(allotted);
+        let trees: BTreeSet<_> =
+            seeds.filter_map(|seeds| Some(seeds.get(&Claimant::Quay)?.tree)).collect();
+        lots.chain(trees.into_iter().map(|tree| self.roster_of_tree(tree)))
+            .chain(self.lanes.iter().map(|(_, lane)| lane.roster))
+            .chain(self.batches.iter().map(|(_, batch)| batch.baton_roster))
+            .chain(self.harbours.iter().map(|(_, harbour)| harbour.roster))
+            .collect()
+    }
+}
+
+impl Step<'_> {
+    /// Starts the roster in which `key` has `seat`, if [`State::may_reseal`] allows.
+    pub(crate) fn reseal(&mut self, seat: SequencerIndex, key: XOnlyPublicKey) -> Option<()> {
+        let next = self.resealed(seat, key)?;
+        self.begin_sitting(next);
+        let (roster, next_tree) = (self.roster_id(), self.counters.get(&()).map(|it| it.trees));
+        self.tree_rosters.insert(TreeId(next_tree.unwrap_or_default()), roster);
+        self.absences.remove(&Member::Sequencer(seat));
+        self.rests.remove(&seat);
+        self.write_off_seeds();
+        Some(())
+    }
+
+    /// Forgets Quay's unused seeds that can no longer be spent, so that no lot is given one.
+    fn write_off_seeds(&mut self) {
+        let key @ (claimant, size) = (Claimant::Quay, self.params().quay_seed_size());
+        let is_lost = |seed: &Seed| !self.can_seal(self.roster_of_tree(seed.tree));
+        let mut stocks = self.seed_stocks.get(&key).cloned().unwrap_or_default();
+        stocks.retain(|stock| !is_lost(&stock.next));
+        let lost: Vec<_> = self.returned(claimant, size).filter(is_lost).collect();
+        self.seed_stocks.update(&key, |old| *old = stocks);
+        for seed in lost {
+            self.returned_seeds.remove(&(claimant, size, seed));
+        }
+    }
+
+    /// Gives some idle lanes whose batons are under an earlier committee an empty batch, which Quay
+    /// voids at once. That needs no operator, so the timeout path never waits behind one.
+    pub(super) fn move_batons(&mut self) {
+        let sitting = self.seal_keys();
+        let stale = self.lanes.iter().filter(|(_, lane)| {
+            lane.batches.is_empty()
+                && self.keys_held(lane.roster, sitting) < sitting.len()
+                && self.is_free(lane)
+        });
+        let stale: Vec<LaneId> = stale.map(|(id, _)| *id).take(BATONS_MOVED_A_BLOCK).collect();
+        for lane in stale {
+            let id = self.make_batch(lane, Vec::new(), Vec::new());
+            self.batches.update(&id, |batch| batch.is_reclaimed = true);
+        }
     }
 }

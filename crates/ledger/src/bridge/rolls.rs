@@ -80,11 +80,17 @@ impl State {
             let roster = self.sitting(roster).ok()?.roster();
             Some((&roster.operators, &roster.sequencers))
         };
+        let fresh_tree = self.first_fresh_tree();
         let mut due: Vec<_> = groups.into_values().collect();
         for lots in &mut due {
             let is_stale = members(lots[0].signers.roster) != members(signers.roster);
             let gathers = lots.iter().filter(|lot| is_small(lot)).count() >= GATHERED_MIN;
-            lots.retain(|lot| is_stale || lacks_seed(lot) || (gathers && is_small(lot)));
+            let has_old_seed = |lot: &Lot| {
+                lot.seeds.get(&Claimant::Quay).is_some_and(|seed| seed.tree < fresh_tree)
+            };
+            lots.retain(|lot| {
+                is_stale || lacks_seed(lot) || has_old_seed(lot) || (gathers && is_small(lot))
+            });
         }
         due.retain(|lots| !lots.is_empty());
         due.sort_by_key(|lots| lots[0].output.number);
@@ -132,11 +138,11 @@ impl State {
         let Some(size) = new.first().and_then(|value| params.seed_size_for(*value)) else {
             return false;
         };
-        let operators = signers.operators.iter().map(|id| (Claimant::Operator(*id), size));
+        let mut operators = signers.operators.iter().copied().map(Claimant::Operator);
         let had_escape = old.iter().any(|lot| lot.seeds.contains_key(&Claimant::Quay));
-        let quay = had_escape.then(|| (Claimant::Quay, params.quay_seed_size()));
         let wanted = STOCK_PER_ROLL * new.len() as u64;
-        operators.chain(quay).all(|(claimant, size)| self.seeds_left(claimant, size) >= wanted)
+        operators.all(|claimant| self.seeds_left(claimant, size) >= wanted)
+            && (!had_escape || self.fresh_quay_seeds(wanted) >= wanted)
     }
 }
 

@@ -6,7 +6,7 @@ use std::{
 };
 
 use bitcoin::XOnlyPublicKey;
-use graph::{Claimant, Context, Covenant, OperatorId, Roster, RosterId};
+use graph::{Context, Covenant, OperatorId, Roster, RosterId};
 use params::Params;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -177,12 +177,10 @@ impl State {
         latest.expect("founding checks the first roster")
     }
 
-    /// The scripts that a claimant's seed trees are derived from.
-    pub fn seed_context(&self, owner: Claimant) -> &Arc<Context> {
-        match owner {
-            Claimant::Operator(_) => self.latest_context(),
-            Claimant::Quay => self.founding_context(),
-        }
+    /// The roster of [`State::latest_context`].
+    pub(super) fn latest_roster(&self) -> RosterId {
+        let mut ids = (0..self.rosters.len() as u32).rev().map(RosterId);
+        ids.find(|id| self.context(*id).is_ok()).expect("founding checks the first roster")
     }
 
     fn sittings_from_newest(&self) -> impl Iterator<Item = &Sitting> {

@@ -58,25 +58,46 @@ impl State {
         stocks.map(|stock| u64::from(stock.left)).sum()
     }
 
-    fn returned(&self, claimant: Claimant, size: Amount) -> impl Iterator<Item = Seed> {
-        let keys = self.returned_seeds.range((claimant, size, Seed::default())..).map(|row| *row.0);
+    /// How many of Quay's unused seeds are under the sitting committee, counting to about `most`.
+    pub fn fresh_quay_seeds(&self, most: u64) -> u64 {
+        let (size, first) = (self.params().quay_seed_size(), self.first_fresh_tree());
+        let stocks = self.seed_stocks.get(&(Claimant::Quay, size)).into_iter().flatten();
+        let stocked = stocks.filter(|it| it.next.tree >= first).map(|it| u64::from(it.left));
+        let returned = self.returned_from(Claimant::Quay, size, first).take(most as usize);
+        stocked.sum::<u64>() + returned.count() as u64
+    }
+
+    pub(super) fn returned(&self, claimant: Claimant, size: Amount) -> impl Iterator<Item = Seed> {
+        self.returned_from(claimant, size, TreeId::default())
+    }
+
+    fn returned_from(
+        &self,
+        claimant: Claimant,
+        size: Amount,
+        tree: TreeId,
+    ) -> impl Iterator<Item = Seed> {
+        let keys = self
+            .returned_seeds
+            .range((claimant, size, Seed { tree, index: 0 })..)
+            .map(|row| *row.0);
         keys.take_while(move |key| (key.0, key.1) == (claimant, size)).map(|key| key.2)
     }
 
     /// Whether an output that looks like a new root belongs to a tree that Quay knows.
     pub fn is_in_a_tree(&self, owner: Claimant, node: OutPoint) -> bool {
         let mut trees = self.seed_trees.iter().filter(|(_, tree)| tree.owner == owner);
-        trees.any(|(_, tree)| tree.has_on_spine(self.founding_context(), node) == Ok(true))
+        trees.any(|(_, tree)| tree.has_on_spine(self.latest_context(), node) == Ok(true))
     }
 
     /// The trees that anyone may give Quay, each with what to pay to Quay's seed script for it.
     pub fn gift_trees(&self) -> Vec<(SeedTree, Amount)> {
-        SeedTree::priced(self.founding_context(), Claimant::Quay, self.params().quay_seed_size())
+        SeedTree::priced(self.latest_context(), Claimant::Quay, self.params().quay_seed_size())
     }
 
     /// The key in that script.
     pub fn gift_key(&self) -> Option<OutputKey> {
-        OutputKey::of(self.founding_context().seed_script(Claimant::Quay).ok()?)
+        OutputKey::of(self.latest_context().seed_script(Claimant::Quay).ok()?)
     }
 
     /// The new tree that a payment to that script is the root of, if it is one.
@@ -100,7 +121,7 @@ impl State {
         if !sizes.contains(&tree.seed_size) || tree.count > SEEDS_PER_TREE_MAX {
             return Err(BridgeRefusal::Unbuildable);
         }
-        tree.seed(self.seed_context(tree.owner), 0)?;
+        tree.seed(self.latest_context(), 0)?;
         if self.seed_trees.iter().any(|(_, old)| (old.owner, old.root) == (tree.owner, tree.root)) {
             return Err(BridgeRefusal::AlreadyDone);
         }
@@ -170,14 +191,21 @@ impl State {
         }
     }
 
+    /// One of Quay's from an earlier committee is a last resort: its lot will have to be rolled.
     fn take_seed(&mut self, claimant: Claimant, size: Amount) -> Option<Seed> {
-        let returned = self.returned(claimant, size).next();
+        let fresh = (claimant == Claimant::Quay).then(|| self.first_fresh_tree());
+        let preferred = fresh.and_then(|first| self.take_seed_from(claimant, size, first));
+        preferred.or_else(|| self.take_seed_from(claimant, size, TreeId::default()))
+    }
+
+    fn take_seed_from(&mut self, claimant: Claimant, size: Amount, first: TreeId) -> Option<Seed> {
+        let returned = self.returned_from(claimant, size, first).next();
         if let Some(seed) = returned {
             self.returned_seeds.remove(&(claimant, size, seed));
             return returned;
         }
         self.seed_stocks.update(&(claimant, size), |stocks| {
-            let stock = stocks.first_mut()?;
+            let stock = stocks.iter_mut().find(|stock| stock.next.tree >= first)?;
             let seed = stock.next;
             (stock.next.index, stock.left) = (seed.index + 1, stock.left - 1);
             stocks.retain(|stock| stock.left > 0);

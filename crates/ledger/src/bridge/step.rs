@@ -62,6 +62,7 @@ impl Step<'_> {
         self.plan_sweeps();
         self.cut_batches(new_tip);
         if new_tip {
+            self.move_batons();
             self.approve_own_attempts();
         }
     }

@@ -6,6 +6,7 @@ mod attacks;
 mod batons;
 mod bursts;
 mod claims;
+mod committee;
 mod deposits;
 mod facts;
 mod moves;

@@ -74,11 +74,8 @@ impl World {
             assert!(self.state.approved(Approval::Sweep { plan: id }).is_err());
             let graph = self.state.lot_graph(self.state.lots.get(&lot).unwrap()).unwrap();
             let signatures = Arc::new(self.cast.sign_graph(&covenant, &graph).unwrap());
-            self.ask(
-                By::Sequencer(plan.coordinator.0),
-                BridgeAction::StoreGraph { lot, signatures },
-            )
-            .unwrap();
+            self.ask(self.holder(plan.coordinator), BridgeAction::StoreGraph { lot, signatures })
+                .unwrap();
         }
         let mut draft = self.sealed(Approval::Sweep { plan: id }).remove(0);
         let of_deposits = plan.sweep.deposits.iter();

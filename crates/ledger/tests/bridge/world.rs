@@ -6,8 +6,8 @@ use bitcoin::{Amount, OutPoint, Transaction, TxOut, consensus};
 use graph::{Claimant, Coin, OperatorId, SeedTree};
 use keelchain::{Ledger, Reorg};
 use ledger::{
-    AccountKey, Body, Effects, Execution, Genesis, NetworkId, Nonce, Outcome, Refusal, Rejection,
-    Rules, SequencerIndex, Slot, State,
+    AccountKey, Action, Body, Effects, Execution, Genesis, NetworkId, Nonce, Outcome, Refusal,
+    Rejection, Rules, SequencerIndex, Slot, State,
     bridge::{
         BlockId, BridgeAction, BridgeRefusal, Founding, LotStatus, SeatAction, Settings, View,
         WithdrawalStatus,
@@ -189,24 +189,28 @@ impl World {
         } else {
             Amount::ZERO
         };
+        match self.request(by, fee, action.into()) {
+            Outcome::Accepted { number } => Ok(number),
+            Outcome::Refused(Refusal::Bridge(refusal)) => Err(refusal),
+            Outcome::Refused(other) => panic!("{other}"),
+        }
+    }
+
+    pub fn request(&mut self, by: By, fee: Amount, action: Action) -> Outcome {
         // Nothing here checks signatures, and hashing a large genesis for each is slow.
         let network =
             self.played.as_ref().map_or(NetworkId([0; 32]), |_| self.genesis.network().id);
-        let request = by.key().sign(network, Nonce(self.blocks), fee, action.into());
-        let refusal = match self.state.admit(&request) {
-            Err(Rejection::WouldBeRefused(refusal)) => refusal,
-            _ => match self
-                .execute(Body { facts: None, requests: vec![request] })
-                .outcomes
-                .remove(0)
-                .1
-            {
-                Outcome::Accepted { number } => return Ok(number),
-                Outcome::Refused(refusal) => refusal,
-            },
-        };
-        let Refusal::Bridge(refusal) = refusal else { panic!("{refusal}") };
-        Err(refusal)
+        let request = by.key().sign(network, Nonce(self.blocks), fee, action);
+        match self.state.admit(&request) {
+            Err(Rejection::WouldBeRefused(refusal)) => Outcome::Refused(refusal),
+            _ => self.execute(Body { facts: None, requests: vec![request] }).outcomes.remove(0).1,
+        }
+    }
+
+    /// The sequencer that holds `seat` now.
+    pub fn holder(&self, seat: SequencerIndex) -> By {
+        let key = self.state.rules().sequencers[usize::from(seat.0)];
+        (seat.0..).map(By::Sequencer).find(|by| by.key().id() == key).unwrap()
     }
 
     pub fn send(&mut self, transaction: &Transaction) {

@@ -59,7 +59,7 @@ fn gift(turn: &Turn) -> Option<Amount> {
     let whose = (tip.0 as usize).checked_rem(state.sitting_operators().count())?;
     if params.veto_is_on()
         || state.sitting_operators().nth(whose) != Some(turn.keys.id)
-        || state.has_seeds(Claimant::Quay, params.quay_seed_size(), wanted)
+        || state.fresh_quay_seeds(wanted) >= wanted
         || has_had_its_share(state)
     {
         return None;
@@ -76,7 +76,8 @@ fn gift(turn: &Turn) -> Option<Amount> {
 
 /// Otherwise cheats could make tiny lots for next to nothing, and have operators pay for their seeds.
 fn has_had_its_share(state: &State) -> bool {
-    let trees = state.seed_trees.iter().filter(|(_, tree)| tree.owner == Claimant::Quay);
+    let fresh = state.seed_trees.range(state.first_fresh_tree()..);
+    let trees = fresh.filter(|(_, tree)| tree.owner == Claimant::Quay);
     let given: u64 = trees.map(|(_, tree)| u64::from(tree.count)).sum();
     let vault: Amount = state.lots.iter().map(|(_, lot)| lot.output.value).sum();
     let full_lots = vault.to_sat() / state.params().lot_max.to_sat();

@@ -50,7 +50,7 @@ pub(super) fn sweep(
         rolled: None,
         roster: RosterId(0),
         deposits,
-        harbours,
+        harbours: harbours.into_iter().map(|coin| (RosterId::default(), coin)).collect(),
         lots: vec![Amount::ZERO; lots],
     };
     let vbytes = sweep.vbytes(contexts)?;

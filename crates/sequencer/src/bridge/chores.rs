@@ -15,6 +15,8 @@ const SEALS_AT_ONCE: usize = 16;
 
 pub(super) async fn run(bridge: Arc<Bridge>) {
     let (mut heads, mut done_for) = (bridge.desk.replica.watch(), None);
+    let help = "Sequencers that the weakest seal in use could still do without";
+    let margin = bridge.desk.monitor.metrics().gauge("seal_margin", help);
     loop {
         let _block_or_time = timeout(bridge.patience, heads.changed()).await;
         let Ok(head) = bridge.desk.fit_head() else { continue };
@@ -22,6 +24,7 @@ pub(super) async fn run(bridge: Arc<Bridge>) {
         if done_for.replace(tip) == Some(tip) {
             continue;
         }
+        margin.set(head.state().seal_margin() as i64);
         if head.state().may_return(bridge.me.member) {
             bridge.offer(bridge.request(BridgeAction::Return));
         }

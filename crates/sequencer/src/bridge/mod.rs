@@ -23,7 +23,7 @@ mod witness;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use axum::Router;
 use cosigner::{Cosigner, Desk, Feed, Identity, Peers, Respond, Workers, attendance, duties};
 use ledger::bridge::{BridgeAction, Member};
@@ -86,9 +86,14 @@ impl Bridge {
         let (head, network) = (replica.head(), replica.network().id);
         let (state, index) = (head.state(), blocks::index(node.sequencer.intake.seat()));
         ensure!(state.has_bridge(), "the genesis has no bridge, so remove the [bridge] section");
-        let me = Identity::find(network, state, cosigner::keypair(secret))
-            .filter(|me| me.member == Member::Sequencer(index))
-            .context("the genesis' roster lists another Keelchain key for this sequencer")?;
+        let keypair = cosigner::keypair(secret);
+        let me = Identity { network, member: Member::Sequencer(index), keypair };
+        // A newcomer's state may be from before it had the seat.
+        ensure!(
+            state.member(account_key(secret).id()).is_err()
+                || state.key_of(me.member) == Some(keypair.x_only_public_key().0),
+            "the roster lists another Keelchain key for this sequencer"
+        );
         let is_listed = |member| config.urls().any(|(listed, _)| listed == member);
         if let Some(member) = state.members().find(|member| !is_listed(*member)) {
             anyhow::bail!("the [bridge] section has no URL for {member}");

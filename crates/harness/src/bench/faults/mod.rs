@@ -3,6 +3,7 @@
 mod chain;
 mod leader;
 mod plan;
+mod replacement;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -130,13 +131,14 @@ impl Faults {
             }
             Effect::Slow(delay) => link = Some(cluster.links()?.delay(&victims, *delay)),
             Effect::Cheat(_) => self.publish_plot()?,
+            Effect::Replace => self.replace(*victims.first().context("it has no victim")?).await?,
             Effect::Reorg(reorg) => self.reorg(*reorg).await?,
             Effect::Fees { .. } => self.set_strangers().await?,
         }
         eprintln!("block {start}: {:?} on {}", kind(effect), names(&victims));
         let mut state = self.state.lock();
         state.injected += 1;
-        if let Effect::Reorg(_) = effect {
+        if let Effect::Reorg(_) | Effect::Replace = effect {
             state
                 .active
                 .remove(&index)
@@ -164,7 +166,7 @@ impl Faults {
                 }
                 Effect::Fees { .. } => self.set_strangers().await,
                 Effect::Cheat(_) => self.publish_plot(),
-                Effect::Reorg(_) => Ok(()),
+                Effect::Reorg(_) | Effect::Replace => Ok(()),
             }
         };
         let undone = undone.await;
@@ -250,6 +252,7 @@ impl Faults {
 fn kind(effect: &Effect) -> FaultKind {
     match effect {
         Effect::Kill(disk) => FaultKind::Kill { loses_disk: *disk != Disk::Kept },
+        Effect::Replace => FaultKind::Kill { loses_disk: true },
         Effect::Pause => FaultKind::Pause,
         &Effect::Cut { keelchain_only, one_way } => FaultKind::Cut { keelchain_only, one_way },
         Effect::Slow(delay) => FaultKind::Slow { delay_ms: delay.as_millis() as u64 },

@@ -1,0 +1,241 @@
+//! Replacing sequencers. Keelchain checks every seal here against the keys in the output's script.
+
+use bitcoin::Amount;
+use graph::{Claimant, RosterId};
+use ledger::{
+    AccountKey, Action, Candidacy, CommitteeRefusal, Outcome, Refusal, SequencerIndex,
+    bridge::{BridgeAction, BridgeRefusal, LotId, Member, ReclaimForm, WithdrawalStatus},
+};
+use signing::Keypair;
+
+use crate::world::{By, World, coins};
+
+/// The newcomer to a seat has the seat's number and this.
+const NEW: u8 = 50;
+
+fn seal_keypair(name: u8) -> Keypair {
+    rehearsal::keypair(&format!("newcomer {name}"))
+}
+
+impl World {
+    fn candidacy_with(&self, seat: u8, keys: (&AccountKey, &Keypair)) -> Candidacy {
+        let outgoing = self.state.rules().sequencers[usize::from(seat)];
+        let (address, url) = (([10, 0, 0, seat], 7100).into(), format!("http://new{seat}:7000"));
+        Candidacy::sign((SequencerIndex(seat), outgoing), keys, address, url)
+    }
+
+    fn candidacy(&self, seat: u8) -> Candidacy {
+        self.candidacy_with(seat, (&By::Sequencer(NEW + seat).key(), &seal_keypair(seat)))
+    }
+
+    fn endorse(&mut self, by: By, whom: Option<&Candidacy>) -> Result<u64, CommitteeRefusal> {
+        match self.request(by, Amount::ZERO, Action::Endorse(whom.cloned().map(Box::new))) {
+            Outcome::Accepted { number } => Ok(number.unwrap()),
+            Outcome::Refused(Refusal::Committee(refusal)) => Err(refusal),
+            Outcome::Refused(other) => panic!("{other}"),
+        }
+    }
+
+    /// The three others vote, and the old key is then lost for good.
+    fn replace(&mut self, seat: u8) -> Result<(), CommitteeRefusal> {
+        let candidacy = self.candidacy(seat);
+        for other in (0..4).filter(|other| *other != seat) {
+            self.endorse(self.holder(SequencerIndex(other)), Some(&candidacy))?;
+        }
+        assert_eq!(self.state.rules().sequencers[usize::from(seat)], candidacy.successor.key);
+        self.cast.sequencers[usize::from(seat)] = seal_keypair(seat);
+        let roster = self.state.latest_context().roster().clone();
+        self.cast.context = graph::Context::new(roster, self.state.params().clone()).unwrap();
+        Ok(())
+    }
+
+    fn give_quay_seeds(&mut self) {
+        let (_, price) = self.state.gift_trees()[0];
+        let script = self.state.latest_context().seed_script(Claimant::Quay).unwrap().into();
+        self.fund(script, price);
+        self.mine_with_sequencers(7);
+    }
+
+    fn redeem(&mut self, lot: LotId) {
+        let receipt = self.earn(0, self.state.lots.get(&lot).unwrap().output.value);
+        let (graph, claim) = self.claim(0, lot);
+        let release = self.release(0, lot, &[receipt]).unwrap();
+        self.keelchain.submit_package(vec![claim, release]).unwrap();
+        self.mine_with_sequencers(36);
+        self.take(lot, &graph);
+        self.mine(6);
+        assert!(!self.state.lots.contains(&lot) && self.state.alarms.is_empty());
+    }
+
+    fn pay_from_the_vault(&mut self) {
+        let withdrawal = self.withdraw(coins(5));
+        self.mine_with_sequencers(18);
+        let form = ReclaimForm::FromVault;
+        self.ask(By::User, BridgeAction::Reclaim { withdrawal, form }).unwrap();
+        self.mine_with_sequencers(60);
+        assert!(matches!(self.status(withdrawal), WithdrawalStatus::Paid(_)));
+        assert!(self.state.alarms.is_empty());
+    }
+}
+
+#[test]
+fn a_seat_passes_only_when_a_quorum_backs_the_same_candidate_at_once() {
+    let mut world = World::new();
+    let (candidacy, rival) = (world.candidacy(3), world.candidacy(2));
+    assert_eq!(world.endorse(By::Sequencer(0), Some(&candidacy)), Ok(1));
+    assert_eq!(world.endorse(By::Sequencer(0), Some(&candidacy)), Ok(1));
+    assert_eq!(world.endorse(By::Sequencer(3), Some(&rival)), Ok(1));
+    assert_eq!(world.endorse(By::Sequencer(1), Some(&candidacy)), Ok(2));
+    assert_eq!(world.endorse(By::Sequencer(0), None), Ok(0));
+    assert_eq!(world.endorse(By::Sequencer(2), Some(&candidacy)), Ok(2));
+    assert_eq!(world.endorse(By::Operator(0), Some(&candidacy)), Err(CommitteeRefusal::NotSitting));
+    assert!(world.state.successors.is_empty());
+
+    assert_eq!(world.endorse(By::Sequencer(0), Some(&candidacy)), Ok(3));
+    assert_eq!(world.state.successors.get(&SequencerIndex(3)), Some(&candidacy.successor));
+    assert!(world.state.endorsements.is_empty());
+    assert_eq!(world.endorse(By::Sequencer(3), Some(&rival)), Err(CommitteeRefusal::NotSitting));
+    assert_eq!(world.endorse(By::Sequencer(0), Some(&candidacy)), Err(CommitteeRefusal::WrongSeat));
+    let report = || BridgeAction::ReportFeeRate(crate::moves::RATE);
+    assert_eq!(world.ask(By::Sequencer(3), report()), Err(BridgeRefusal::NotASequencer));
+    assert!(world.ask(By::Sequencer(NEW + 3), report()).is_ok());
+}
+
+#[test]
+fn a_candidate_must_hold_two_new_keys_and_be_reachable() {
+    use CommitteeRefusal::{BadAddress, KeyReused, Unsigned};
+    let mut world = World::new();
+    let old_seal = world.cast.sequencers[3];
+    world.replace(3).unwrap();
+    let (key, seal) = (By::Sequencer(99).key(), seal_keypair(99));
+    let changed = |change: fn(&mut Candidacy)| {
+        let mut candidacy = world.candidacy_with(3, (&key, &seal));
+        change(&mut candidacy);
+        candidacy
+    };
+    for (candidacy, refusal) in [
+        (world.candidacy_with(3, (&By::Sequencer(3).key(), &seal)), KeyReused),
+        (world.candidacy_with(3, (&By::Sequencer(0).key(), &seal)), KeyReused),
+        (world.candidacy_with(3, (&By::Operator(0).key(), &seal)), KeyReused),
+        (world.candidacy_with(3, (&key, &old_seal)), KeyReused),
+        (world.candidacy_with(3, (&key, &world.cast.operators[0])), KeyReused),
+        (changed(|it| it.successor.key = By::Stranger.key().id()), Unsigned),
+        (changed(|it| it.seal_key = seal_keypair(98).x_only_public_key().0), Unsigned),
+        (changed(|it| it.successor.url = "http://elsewhere".into()), Unsigned),
+        (changed(|it| it.successor.peer_address = "nowhere".into()), BadAddress),
+    ] {
+        assert_eq!(world.endorse(By::Sequencer(0), Some(&candidacy)), Err(refusal));
+    }
+}
+
+#[test]
+fn a_lot_from_before_is_claimed_without_the_lost_key() {
+    let mut world = World::new();
+    world.replace(0).unwrap();
+    assert_eq!(world.state.lots.get(&LotId(0)).unwrap().signers.roster, RosterId(0));
+    world.redeem(LotId(0));
+}
+
+#[test]
+fn a_payout_that_was_sealed_before_the_change_is_mined_after_it() {
+    let mut world = World::new();
+    let funding = world.operator_coin(0);
+    let id = world.withdraw(coins(5));
+    world.mine(2);
+    let payout = world.payout(0, world.batch_of(id), funding).unwrap();
+    world.replace(1).unwrap();
+    world.send(&payout);
+    world.mine_with_sequencers(20);
+    assert!(matches!(world.status(id), WithdrawalStatus::Paid(_)));
+    assert!(world.state.batches.is_empty() && world.state.alarms.is_empty());
+    assert!(world.state.lanes.iter().all(|(_, lane)| lane.roster == RosterId(1)));
+}
+
+#[test]
+fn with_no_operator_an_old_lot_escapes_and_its_change_is_swept_under_the_new_seal() {
+    let mut world = World::new();
+    world.replace(2).unwrap();
+    world.pay_from_the_vault();
+    assert!(world.state.harbours.iter().all(|(_, harbour)| harbour.roster == RosterId(1)));
+    world.open().unwrap();
+    let [deposit] = world.deposit([coins(1)]);
+    world.sweep(deposit);
+    world.mine(6);
+    assert!(world.state.harbours.is_empty() && world.margin() == Some(Amount::ZERO));
+}
+
+#[test]
+fn a_new_lot_escapes_by_a_seed_from_before() {
+    let mut world = World::new();
+    world.replace(2).unwrap();
+    world.open().unwrap();
+    let [deposit] = world.deposit([coins(400)]);
+    world.sweep(deposit);
+    world.mine_with_sequencers(8);
+    world.pay_from_the_vault();
+    assert!(world.state.harbours.iter().all(|(_, harbour)| harbour.value > coins(390)));
+}
+
+#[test]
+fn a_replacement_is_refused_until_batons_seeds_and_lots_have_all_moved() {
+    let mut world = World::new();
+    assert_eq!(world.state.seal_margin(), 1);
+    world.replace(0).unwrap();
+    let stranded = Err(CommitteeRefusal::WouldStrand { roster: RosterId(0) });
+    assert_eq!((world.replace(1), world.state.seal_margin()), (stranded.clone(), 0));
+    // The newcomer's own key is in no old seal.
+    let again = world.candidacy_with(0, (&By::Sequencer(99).key(), &seal_keypair(99)));
+    assert_eq!(world.endorse(By::Sequencer(1), Some(&again)), Ok(1));
+
+    assert_eq!(world.state.rolls_due(), 0, "a roll must wait for new seeds of Quay's");
+    world.give_quay_seeds();
+    assert_eq!(world.replace(1), stranded);
+    world.roll(0);
+    assert_eq!((world.state.seal_margin(), world.replace(1)), (1, Ok(())));
+}
+
+#[test]
+fn a_live_sequencer_is_not_replaced_while_the_old_seal_would_need_a_silent_one() {
+    let mut world = World::new();
+    let members = vec![Member::Sequencer(SequencerIndex(3))];
+    for accuser in 0..2 {
+        world
+            .ask(By::Sequencer(accuser), BridgeAction::Accuse { members: members.clone() })
+            .unwrap();
+    }
+    let candidacy = world.candidacy(0);
+    let outcomes = [0, 1, 2, 3].map(|seat| world.endorse(By::Sequencer(seat), Some(&candidacy)));
+    let silent = CommitteeRefusal::WouldNeedTheSilent { roster: RosterId(0) };
+    assert_eq!(outcomes, [Ok(1), Ok(2), Err(silent), Ok(3)], "its vote shows that it has its key");
+}
+
+#[test]
+fn a_baton_alone_holds_up_a_replacement() {
+    let mut world = World::new();
+    world.replace(0).unwrap();
+    let (_, price) = world.state.gift_trees()[0];
+    world.fund(world.state.latest_context().seed_script(Claimant::Quay).unwrap().into(), price);
+    world.mine(6);
+    world.roll(0);
+    assert!(world.state.lots.iter().all(|(_, lot)| lot.signers.roster > RosterId(0)));
+    assert_eq!(world.replace(1), Err(CommitteeRefusal::WouldStrand { roster: RosterId(0) }));
+    world.mine_with_sequencers(8);
+    assert_eq!(world.replace(1), Ok(()));
+}
+
+#[test]
+fn the_whole_committee_turns_over_and_every_way_out_of_the_vault_still_works() {
+    let mut world = World::new();
+    for seat in 0..4 {
+        world.replace(seat).unwrap();
+        world.give_quay_seeds();
+        world.roll(0);
+    }
+    let rolled = *world.state.lots.iter().next().unwrap().0;
+    world.open().unwrap();
+    let [deposit] = world.deposit([coins(60)]);
+    world.sweep(deposit);
+    world.mine_with_sequencers(6);
+    world.redeem(rolled);
+    world.pay_from_the_vault();
+}
