@@ -14,7 +14,7 @@ buildSync({
   platform: "node",
   format: "esm",
   conditions: ["source"],
-  external: ["playwright-core", "axe-core"],
+  external: ["playwright-core", "axe-core", "upng-js"],
   sourcemap: "inline",
 });
 const flags = ["--enable-source-maps", "--test", "--test-concurrency=2", "--test-reporter=spec"];

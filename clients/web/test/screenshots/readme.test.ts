@@ -1,22 +1,24 @@
 // Makes the pictures in docs/images from a running devnet: `npm run screenshots -w clients/web`.
 
+import { writeFileSync } from "node:fs";
 import { test } from "node:test";
 import type { Page } from "playwright-core";
+import UPNG from "upng-js";
 import { PHONE } from "../support/browser.ts";
 import { inWorld } from "../support/world.ts";
 
 const FOLDER = process.env.SCREENSHOTS ?? "../../docs/images";
 const BLOCK_MS = 2_000;
+/** A palette makes each picture a third of the size. */
+const COLOURS = 256;
 
 async function shoot(page: Page, name: string, height?: number): Promise<void> {
   await page.mouse.move(0, 0);
   const clip = height ? { x: 0, y: 0, width: page.viewportSize()!.width, height } : undefined;
-  await page.screenshot({
-    path: `${FOLDER}/${name}.png`,
-    fullPage: true,
-    clip,
-    animations: "disabled",
-  });
+  const full = await page.screenshot({ fullPage: true, clip, animations: "disabled" });
+  const picture = UPNG.decode(new Uint8Array(full).buffer);
+  const small = UPNG.encode(UPNG.toRGBA8(picture), picture.width, picture.height, COLOURS);
+  writeFileSync(`${FOLDER}/${name}.png`, new Uint8Array(small));
 }
 
 test("screenshots", (t) =>
