@@ -28,6 +28,7 @@ export type Claim = {
   | { state: "unanswered"; challenge_height: number; take_height: number }
   | { state: "released"; take_height: number }
   | { state: "killed" | "taken"; by: string; height: number }
+  | { state: "lapsed" }
 );
 
 export type Outage = "none" | "operators" | "bridge";

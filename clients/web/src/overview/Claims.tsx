@@ -72,13 +72,15 @@ function standing(claim: Claim, height: number, blockMs: number | null): Standin
         : { status: "Released without approval", tone: "bad", story, due: claim.take_height };
     }
     case "killed": {
-      const story = `Killed at block ${claim.height} by ${shorten(claim.by)}, whose fee was the claimant's own stake. The lot stays in the vault.`;
+      const story = `Killed at block ${claim.height} by ${shorten(claim.by)}, whose fee was the claimant's own stake. The coins stay in the vault.`;
       return { status: "Killed", tone: "good", story };
     }
+    case "lapsed":
+      return { status: "Lapsed", tone: "neutral", story: "Its lot has been spent another way." };
     case "taken": {
       const story = `Taken at block ${claim.height} by ${shorten(claim.by)}.`;
       return claim.is_approved
-        ? { status: "Repaid", tone: "neutral", story }
+        ? { status: claim.operator === null ? "Taken for users" : "Repaid", tone: "neutral", story }
         : { status: "Stolen", tone: "bad", story };
     }
   }

@@ -40,7 +40,7 @@ test("screenshots", (t) =>
       await user.sees("3 of 6 blocks deep");
       await shoot(user.page, "wallet", 800);
       await phone.reviewWithdrawal("1.5");
-      await shoot(phone.page, "phone", 1040);
+      await shoot(phone.page, "phone", 1064);
       await phone.press("Confirm withdrawal");
 
       await user.goTo("Bridge");

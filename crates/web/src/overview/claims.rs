@@ -37,6 +37,9 @@ struct Claim {
     ticket_spent: Option<Height>,
     #[serde(skip)]
     end: Option<End>,
+    /// When Quay was first seen not to have its lot, which a rival took or a roll spent.
+    #[serde(skip)]
+    outlived: Option<Height>,
 }
 
 #[derive(Clone, Copy)]
@@ -53,6 +56,7 @@ enum Stage {
     Released { take_height: Height },
     Killed { by: Txid, height: Height },
     Taken { by: Txid, height: Height },
+    Lapsed,
 }
 
 #[derive(Serialize)]
@@ -81,9 +85,11 @@ impl Claims {
                 self.0.insert(claim.txid, claim);
             }
         }
-        self.0.retain(|_, claim| match claim.end {
-            Some(end) => height.since(end.by.height) < REMEMBERED_BLOCKS,
-            None => state.lots.contains(&claim.lot),
+        self.0.retain(|_, claim| {
+            if !state.lots.contains(&claim.lot) {
+                claim.outlived.get_or_insert(height);
+            }
+            claim.closed().is_none_or(|closed| height.since(closed) < REMEMBERED_BLOCKS)
         });
     }
 
@@ -102,8 +108,8 @@ impl Claims {
 
     pub fn report(&self, params: &Params) -> Report<'_> {
         let mut claims = Vec::from_iter(self.0.values());
-        claims.sort_by_key(|claim| (claim.end.map(|end| Reverse(end.by.height)), claim.mined));
-        let open = claims.partition_point(|claim| claim.end.is_none());
+        claims.sort_by_key(|claim| (claim.closed().map(Reverse), claim.mined));
+        let open = claims.partition_point(|claim| claim.closed().is_none());
         let shown = claims.into_iter().take(SHOWN_MAX);
         let shown = shown.map(|claim| Shown { claim, stage: claim.stage(params) }).collect();
         Report { open, shown }
@@ -146,7 +152,12 @@ impl Claim {
             lot_outpoint: lot.output.outpoint,
             ticket_spent: None,
             end: None,
+            outlived: None,
         })
+    }
+
+    fn closed(&self) -> Option<Height> {
+        self.end.map(|end| end.by.height).or(self.outlived)
     }
 
     fn is_approved_in(&self, state: &State) -> bool {
@@ -161,6 +172,7 @@ impl Claim {
                 true => Stage::Taken { by, height },
                 false => Stage::Killed { by, height },
             },
+            None if self.outlived.is_some() => Stage::Lapsed,
             None if self.operator.is_none() => {
                 Stage::Released { take_height: self.mined + params.escape_blocks }
             }
