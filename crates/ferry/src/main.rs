@@ -1,5 +1,6 @@
 //! The one command of Ferrybridge.
 
+mod allocator;
 mod audit;
 mod devnet;
 mod keelchain;
@@ -8,11 +9,6 @@ mod keys;
 use std::{path::PathBuf, process::ExitCode};
 
 use clap::{Args, Parser};
-
-/// Every block copies and frees thousands of small nodes of the state, which took glibc a fifth of
-/// a node's time. See `journal/bottlenecks.md`.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A bridge between Keelchain, a slow base ledger, and Quay, a fast one.
 #[derive(Parser)]
@@ -79,6 +75,7 @@ struct Operator {
 }
 
 fn main() -> ExitCode {
+    allocator::share_pages_between_threads();
     run(Cli::parse()).unwrap_or_else(|error| {
         eprintln!("Error: {error:#}");
         ExitCode::FAILURE
