@@ -32,6 +32,7 @@ pub mod output;
 mod roster;
 mod seal;
 mod seed_tree;
+mod signpost;
 mod taproot;
 mod transaction;
 
@@ -48,6 +49,7 @@ pub use output::DepositTerms;
 pub use roster::{Claimant, OperatorId, Roster, RosterId};
 pub use seal::{Seal, SealShare, Sealer};
 pub use seed_tree::SeedTree;
+pub use signpost::Signpost;
 pub use taproot::{Taproot, commitment};
 pub use transaction::{
     Bump, ClaimTag, HarbourPayout, Merge, Payment, Payout, Refund, Release, RolledLots, Sweep,

@@ -10,6 +10,7 @@ use bitcoin::block::Header;
 use bitcoin::{Block, BlockHash, FeeRate, OutPoint, ScriptBuf, Transaction, Txid};
 use serde::Deserialize;
 use serde_json::json;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -183,6 +184,20 @@ impl Client {
         let Found { height, bestblock, unspents } =
             self.transport.call("scantxoutset", params).await?;
         Ok(Scan { tip: BlockId { height, hash: bestblock }, unspents })
+    }
+
+    /// The `OP_RETURN` scripts of the transactions whose payments to `script` are unspent, each after
+    /// the height of its block.
+    pub async fn memos(&self, script: ScriptBuf) -> Result<Vec<(u32, ScriptBuf)>, Error> {
+        let found = self.scan(&[script]).await?.unspents;
+        let makers = BTreeSet::from_iter(found.iter().map(|it| (it.height, it.outpoint.txid)));
+        let mut memos = Vec::new();
+        for (height, txid) in makers {
+            let outputs = self.transaction(txid).await?.map(|it| it.transaction.output);
+            let scripts = outputs.into_iter().flatten().map(|output| output.script_pubkey);
+            memos.extend(scripts.filter(|it| it.is_op_return()).map(|it| (height, it)));
+        }
+        Ok(memos)
     }
 
     /// What these blocks of the best chain did to these scripts, in order; then the mempool, if

@@ -17,6 +17,8 @@ use crate::{Scenario, Seat, scenario::USERS, stage::START_MS};
 /// Small blocks fill up with few transactions, which keeps storms and fee spikes cheap to run.
 const BLOCK_VBYTES: u32 = 5_000;
 
+const FEE: Amount = Amount::from_sat(10);
+
 /// Signatures on requests are the sequencer's to check, before the ledger sees them. So an account
 /// here needs no key.
 pub(crate) fn account(seat: Seat) -> AccountId {
@@ -38,13 +40,17 @@ pub(crate) struct Founded {
 
 pub(crate) fn found(scenario: &Scenario) -> anyhow::Result<Founded> {
     let (settings, params) = (scenario.settings.clone(), &scenario.settings.params);
-    let cast = Cast::new(scenario.operators, scenario.sequencers.into(), params.veto_operators)?;
+    let cast =
+        Cast::new(scenario.operator_keys(), scenario.sequencers.into(), params.veto_operators)?;
     let mut cast = cast.without_sessions();
     // The other seeds that want a FROST key have their sequencers make it on Quay.
     if settings.frost_rescue && scenario.seed.is_multiple_of(2) {
         cast = cast.with_frost()?;
     }
-    cast.context = Context::new(cast.context.roster().clone(), params.clone())?;
+    // The books tell every operator's scripts from this context, the newcomers' too.
+    let mut roster = cast.context.roster().clone();
+    let newcomers = roster.operators.split_off(&OperatorId(scenario.operators));
+    cast.context = Context::new(roster, params.clone())?.with_former(&newcomers);
     let context = &cast.context;
     let rules =
         keelchain::Rules { block_vbytes: BLOCK_VBYTES, seed: scenario.seed, ..Default::default() };
@@ -55,7 +61,9 @@ pub(crate) fn found(scenario: &Scenario) -> anyhow::Result<Founded> {
     let lots = fund(&mut keelchain, lots.collect());
     let batons =
         fund(&mut keelchain, vec![context.baton().holding(settings.baton_value); scenario.lanes]);
-    let wallets = ids().map(|id| Ok(context.wallet(id)?.holding(scenario.wallet)));
+    let wallets = ids()
+        .chain(newcomers.keys().copied())
+        .map(|id| Ok(context.wallet(id)?.holding(scenario.wallet)));
     fund(&mut keelchain, wallets.collect::<Result<_, graph::Error>>()?);
     let depositors = KeyOutput::wallet(cast.user.x_only_public_key().0);
     let purses = scenario.deposits.iter().map(|it| depositors.holding(it.value + Amount::ONE_BTC));
@@ -65,7 +73,10 @@ pub(crate) fn found(scenario: &Scenario) -> anyhow::Result<Founded> {
 
     let bond = settings.bond;
     let mut state = State::default();
-    let free = scenario.lots.iter().copied().sum::<Amount>() - bond * scenario.operators.into();
+    let free = scenario.lots.iter().copied().sum::<Amount>()
+        - bond * scenario.operators.into()
+        - (bond + FEE) * newcomers.len() as u64;
+    newcomers.keys().for_each(|id| state.credit(account(Member::Operator(*id).into()), bond + FEE));
     (0..USERS).for_each(|user| state.credit(user_account(user), free / USERS as u64));
     state.found_bridge(Founding {
         roster: context.roster().clone(),
@@ -85,12 +96,7 @@ pub(crate) fn found(scenario: &Scenario) -> anyhow::Result<Founded> {
         state.graphs.insert(*id, Arc::new(state.lot_graph(lot)?.sign_alone(&joint)?));
     }
     let sequencers = scenario.seats().into_iter().take(scenario.sequencers.into()).map(account);
-    let rules = Rules {
-        sequencers: sequencers.collect(),
-        turn_ms: 1,
-        fee: Amount::from_sat(10),
-        devnet: true,
-    };
+    let rules = Rules { sequencers: sequencers.collect(), turn_ms: 1, fee: FEE, devnet: true };
     let state = Genesis::new(rules, &state).state()?;
     Ok(Founded { cast, keelchain, state, purses })
 }

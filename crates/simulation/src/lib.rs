@@ -38,7 +38,7 @@ pub use coverage::Coverage;
 pub use faults::{Disk, Fault, Trouble};
 use ledger::Digest;
 pub use node::Seat;
-pub use scenario::{Deposit, Scenario, TICKS_PER_BLOCK, Withdrawal};
+pub use scenario::{Deposit, Scenario, Shift, TICKS_PER_BLOCK, Withdrawal};
 
 /// A run in which every promise held and all work finished.
 #[derive(Debug, Clone, PartialEq, Eq)]

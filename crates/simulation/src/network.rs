@@ -1,7 +1,7 @@
 //! Messages between nodes, and from nodes to the ledgers. Any of them may be lost or late.
 
 use cosigner::{Answer, Call, Refusal, checks};
-use graph::Draft;
+use graph::{DepositTerms, Draft, OperatorId, RosterId, output::DepositOutput};
 use ledger::bridge::{Approval, BridgeAction, Member};
 
 use crate::{
@@ -41,7 +41,23 @@ impl Stage {
     ) -> Option<Ticket> {
         let seat = seat.into();
         let arrival = self.reaches_quay(seat).then(|| self.arrival_tick(seat))?;
+        if let (Seat::Member(Member::Operator(id)), BridgeAction::OpenAddress { roster, .. }) =
+            (seat, &action)
+        {
+            self.note_fare_address(id, *roster);
+        }
         Some(self.quay.post(arrival, account(seat), action))
+    }
+
+    /// Derived from the operator's own key and account, so a fare to any other address is a loss.
+    fn note_fare_address(&mut self, id: OperatorId, roster: RosterId) {
+        let (me, state) = (Member::Operator(id), self.quay.state());
+        let refund_key = self.keypair(me).x_only_public_key().0;
+        let terms = DepositTerms { account: account(me.into()).0, refund_key };
+        if let Ok(context) = state.context(roster) {
+            self.fare_scripts
+                .insert(DepositOutput::new(context, &terms).script_pubkey().into(), id);
+        }
     }
 
     /// Sends transactions to Keelchain once. Returns whether they will get there.

@@ -8,7 +8,7 @@ use bitcoin::Amount;
 use ledger::{
     AccountId, Body, Digest, Event, Execution, Height, Nonce, Outcome, Request, SequencerIndex,
     Signature, Slot, State,
-    bridge::{BridgeAction, Facts},
+    bridge::{BridgeAction, Facts, SeatAction},
     codec,
 };
 
@@ -59,7 +59,10 @@ impl Quay {
         account: AccountId,
         action: BridgeAction,
     ) -> Ticket {
-        let pays = matches!(action, BridgeAction::Withdraw { .. });
+        let pays = matches!(
+            action,
+            BridgeAction::Withdraw { .. } | BridgeAction::Seat(SeatAction::Join(_))
+        );
         let fee = if pays { self.state().rules().fee } else { Amount::ZERO };
         let nonce = self.nonces.entry(account).or_default();
         (*nonce, self.tickets) = (*nonce + 1, self.tickets + 1);

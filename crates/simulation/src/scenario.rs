@@ -59,6 +59,19 @@ pub struct Scenario {
     pub deposits: Vec<Deposit>,
     /// What users ask to be paid.
     pub withdrawals: Vec<Withdrawal>,
+    /// Changes of the roster, each with the tick before which it doesn't begin.
+    pub shifts: Vec<(u32, Shift)>,
+}
+
+/// A change of the roster. Each new key is honest, and has the next id.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Shift {
+    /// A newcomer asks for a seat. Cheats may withhold their consent.
+    Join,
+    /// A founder leaves.
+    Leave(OperatorId),
+    /// An honest founder changes its key.
+    Rotate(OperatorId),
 }
 
 /// A user's plan to deposit.
@@ -104,10 +117,52 @@ impl Scenario {
         scenario
     }
 
+    /// The scenario that a seed stands for when operators also come and go. One honest founder stays.
+    pub fn draw_shifting(seed: u64) -> Self {
+        let dice = &mut Rng::with_seed(seed);
+        let mut scenario = Self::calm(seed, dice);
+        if dice.u8(0..3) > 0 {
+            let is_worst = dice.u8(0..4) == 0;
+            scenario.draw_cheats(dice, is_worst);
+        }
+        let is_honest = |id: &OperatorId| !scenario.cheats.contains_key(&Member::Operator(*id));
+        let mut founders: Vec<_> = (0..scenario.operators).map(OperatorId).collect();
+        dice.shuffle(&mut founders);
+        let stays = founders.iter().copied().find(is_honest);
+        founders.retain(|id| Some(*id) != stays);
+        let mut shifts = Vec::new();
+        for _ in 0..dice.u8(1..=4) {
+            let shift = match founders.pop_if(|_| dice.u8(0..3) > 0) {
+                Some(id) if is_honest(&id) && dice.bool() => Shift::Rotate(id),
+                Some(id) => Shift::Leave(id),
+                None => Shift::Join,
+            };
+            shifts.push((dice.u32(0..scenario.stormy_blocks * TICKS_PER_BLOCK), shift));
+        }
+        shifts.sort_by_key(|(tick, _)| *tick);
+        scenario.shifts = shifts;
+        scenario.faults = faults::draw(&scenario, dice);
+        scenario
+    }
+
+    /// How many operators' keys there are: the founders', and those that wait for a seat.
+    pub fn operator_keys(&self) -> u16 {
+        let new = self.shifts.iter().filter(|(_, shift)| !matches!(shift, Shift::Leave(_)));
+        self.operators + new.count() as u16
+    }
+
+    /// The founders that never leave or rotate.
+    pub(crate) fn stayers(&self) -> BTreeSet<OperatorId> {
+        let goes = |id| {
+            self.shifts.iter().any(|(_, it)| [Shift::Leave(id), Shift::Rotate(id)].contains(it))
+        };
+        (0..self.operators).map(OperatorId).filter(|id| !goes(*id)).collect()
+    }
+
     /// Everyone who runs a node.
     pub fn seats(&self) -> Vec<Seat> {
         let sequencers = (0..self.sequencers).map(|it| Member::Sequencer(SequencerIndex(it)));
-        let operators = (0..self.operators).map(|id| Member::Operator(OperatorId(id)));
+        let operators = (0..self.operator_keys()).map(|id| Member::Operator(OperatorId(id)));
         sequencers.chain(operators).map(Seat::Member).chain([Seat::Watcher]).collect()
     }
 
@@ -159,6 +214,7 @@ impl Scenario {
             lag_percent: pick(dice, &[0, 20, 50]),
             cheats: BTreeMap::new(),
             faults: Vec::new(),
+            shifts: Vec::new(),
             seed,
             settings,
             stormy_blocks,

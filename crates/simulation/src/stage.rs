@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, rc::Rc};
 
+use bitcoin::ScriptBuf;
 use cosigner::{Cosigner, Feed, Identity, checks};
 use fastrand::Rng;
 use graph::OperatorId;
@@ -30,6 +31,8 @@ pub(crate) struct Stage {
     pub(crate) keel: Keel,
     pub(crate) quay: Quay,
     pub(crate) nodes: BTreeMap<Seat, Node>,
+    /// The addresses that operators have opened for their fares.
+    pub(crate) fare_scripts: BTreeMap<ScriptBuf, OperatorId>,
     pub(crate) signed: Signed,
     pub(crate) coverage: Coverage,
 }
@@ -47,6 +50,7 @@ impl Stage {
             dice: Rng::with_seed(!scenario.seed),
             cast: Rc::new(cast),
             nodes: scenario.seats().into_iter().map(node).collect(),
+            fare_scripts: BTreeMap::new(),
             signed: Signed::default(),
             coverage: Coverage::default(),
             keel,
@@ -64,6 +68,11 @@ impl Stage {
 
     pub(crate) fn node_mut(&mut self, seat: Seat) -> &mut Node {
         self.nodes.get_mut(&seat).expect("every seat has a node")
+    }
+
+    /// Every operator's id, whether or not it has had a seat.
+    pub(crate) fn operators(&self) -> impl Iterator<Item = OperatorId> + use<> {
+        (0..self.cast.operators.len() as u16).map(OperatorId)
     }
 
     pub(crate) fn is_honest(&self, operator: OperatorId) -> bool {

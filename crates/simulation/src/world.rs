@@ -10,7 +10,7 @@ use crate::{
     keel::Keel,
     ordering::Ordering,
     quay::Quay,
-    roles::{OperatorRole, SequencerRole, Users, Watch},
+    roles::{OperatorRole, SequencerRole, Shifts, Users, Watch},
     stage::Stage,
 };
 
@@ -27,6 +27,7 @@ pub(crate) struct World<'a> {
     operators: Vec<OperatorRole>,
     watcher: Watch,
     users: Users,
+    shifts: Shifts,
     books: Books,
 }
 
@@ -44,6 +45,7 @@ impl<'a> World<'a> {
             ordering: Ordering::default(),
             watcher: Watch::new(&stage, Seat::Watcher),
             users: Users::new(scenario, purses),
+            shifts: Shifts::new(scenario),
             books: Books::new(scenario, &stage),
             scenario,
             stage,
@@ -56,7 +58,10 @@ impl<'a> World<'a> {
             let _span = tracing::info_span!("at", block = self.stage.keel.tip().0).entered();
             self.step()?;
             let tick = self.stage.tick;
-            if tick > healed_tick && tick % TICKS_PER_BLOCK == TICKS_PER_BLOCK / 2 {
+            if tick > healed_tick
+                && self.shifts.are_over()
+                && tick % TICKS_PER_BLOCK == TICKS_PER_BLOCK / 2
+            {
                 match self.books.unfinished(&self.stage, &self.users) {
                     None => break,
                     Some(work) if tick > healed_tick + DRAIN_BLOCKS_MAX * TICKS_PER_BLOCK => {
@@ -95,6 +100,11 @@ impl<'a> World<'a> {
         }
         scenario.seats().into_iter().for_each(|seat| stage.tend(seat));
         users.step(stage);
+        self.shifts.step(stage);
+        for id in self.operators.len()..stage.quay.state().operators.len() {
+            let id = OperatorId(id as u16);
+            self.operators.push(OperatorRole::new(stage, id, scenario.wallet_coins));
+        }
         self.ordering.step(stage, scenario.turn_ticks);
         books.check(stage, users)?;
         scenario.seats().into_iter().for_each(|seat| stage.tend(seat));

@@ -26,20 +26,52 @@ pub struct DepositTerms {
 pub struct DepositOutput<'a> {
     pub(super) taproot: Taproot,
     context: &'a Context,
+    own: OwnPaths,
+}
+
+/// The part of an address's tree that is the depositor's, whatever the roster.
+#[derive(Clone, Debug)]
+pub(crate) struct OwnPaths {
+    refund_blocks: u16,
     refund_leaf: Arc<Leaf>,
     account_node: TapNodeHash,
+}
+
+impl OwnPaths {
+    pub(crate) fn new(params: &Params, terms: &DepositTerms) -> Self {
+        let conditions =
+            vec![Condition::Key(terms.refund_key), Condition::Older(params.refund_blocks)];
+        let (refund_leaf, refund_blocks) = (Leaf::new(conditions, None), params.refund_blocks);
+        Self { refund_blocks, refund_leaf, account_node: commitment("account", &terms.account) }
+    }
+
+    pub(crate) fn tree(&self, rescue: TapNodeHash) -> TapNodeHash {
+        join(rescue, self.node())
+    }
+
+    pub(crate) fn spend_by_refund(
+        &self,
+        output: &Taproot,
+        rescue: TapNodeHash,
+        coin: Coin,
+    ) -> Input {
+        let input = output.spend_by_leaf(coin, &self.refund_leaf, &[self.account_node, rescue]);
+        input.after(self.refund_blocks)
+    }
+
+    fn node(&self) -> TapNodeHash {
+        join(self.refund_leaf.node(), self.account_node)
+    }
 }
 
 impl<'a> DepositOutput<'a> {
     /// Costs a few hashes, and one tweak unless `context` derived it lately.
     pub fn new(context: &'a Context, terms: &DepositTerms) -> Self {
-        let timeout = Condition::Older(context.params().refund_blocks);
-        let refund_leaf = Leaf::new(vec![Condition::Key(terms.refund_key), timeout], None);
-        let account_node = commitment("account", &terms.account);
-        let tree = join(context.rescue().root, join(refund_leaf.node(), account_node));
+        let own = OwnPaths::new(context.params(), terms);
+        let tree = own.tree(context.rescue().root);
         let derive = || Taproot::new(context.covenant().key(), Some(tree));
         let taproot = context.deposit_keys.get_or(tree, derive);
-        Self { taproot, context, refund_leaf, account_node }
+        Self { taproot, context, own }
     }
 
     /// Spends it with the joint key of all the roster's operators.
@@ -50,15 +82,13 @@ impl<'a> DepositOutput<'a> {
     /// Spends it with the seal and `operator`, or with the veto on, the seal and enough operators.
     pub fn spend_by_rescue(&self, coin: Coin, operator: OperatorId) -> Result<Input, Error> {
         let (leaf, siblings) = self.context.rescue().path(operator)?;
-        let siblings = [siblings, &[join(self.refund_leaf.node(), self.account_node)][..]].concat();
+        let siblings = [siblings, &[self.own.node()][..]].concat();
         Ok(self.taproot.spend_by_leaf(coin, leaf, &siblings))
     }
 
     /// Spends it with the depositor's key, after `refund_blocks`.
     pub fn spend_by_refund(&self, coin: Coin) -> Input {
-        let siblings = [self.account_node, self.context.rescue().root];
-        let input = self.taproot.spend_by_leaf(coin, &self.refund_leaf, &siblings);
-        input.after(self.context.params().refund_blocks)
+        self.own.spend_by_refund(&self.taproot, self.context.rescue().root, coin)
     }
 }
 
@@ -68,7 +98,7 @@ impl<'a> DepositOutput<'a> {
 /// 35 bytes an operator. With the veto on most operators must sign, so one leaf lists them all.
 #[derive(Debug)]
 pub(crate) struct RescueTree {
-    root: TapNodeHash,
+    pub(crate) root: TapNodeHash,
     paths: BTreeMap<OperatorId, (Arc<Leaf>, Vec<TapNodeHash>)>,
 }
 

@@ -10,8 +10,8 @@ mod lot;
 mod sealed;
 mod ticket;
 
-pub(crate) use deposit::RescueTree;
 pub use deposit::{DepositOutput, DepositTerms};
+pub(crate) use deposit::{OwnPaths, RescueTree};
 pub(crate) use deposit_keys::DepositKeys;
 pub use escape_gate::EscapeGateOutput;
 pub use gate::GateOutput;

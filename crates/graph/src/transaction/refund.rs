@@ -1,7 +1,8 @@
 use bitcoin::{FeeRate, ScriptBuf};
+use params::Params;
 use serde::{Deserialize, Serialize};
 
-use crate::{Coin, Context, DepositTerms, Draft, Error, fee::Fee, output::DepositOutput};
+use crate::{Coin, Context, DepositTerms, Draft, Error, Signpost, fee::Fee};
 
 /// Refund: deposit → the depositor, after `refund_blocks`. It needs nobody else.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,7 +20,12 @@ pub struct Refund {
 impl Refund {
     /// The refund key signs it. `context` is that of the roster that the address was made under.
     pub fn draft(&self, context: &Context) -> Result<Draft, Error> {
-        let inputs = vec![DepositOutput::new(context, &self.terms).spend_by_refund(self.deposit)];
+        self.draft_by(Signpost::of(context), context.params())
+    }
+
+    /// The same, for a depositor that knows only that roster's signpost.
+    pub fn draft_by(&self, signpost: Signpost, params: &Params) -> Result<Draft, Error> {
+        let inputs = vec![signpost.spend_by_refund(params, &self.terms, self.deposit)];
         let outputs = Fee::at(self.fee_rate).rest_to(&self.destination, 0, &inputs, Vec::new())?;
         Draft::v2(inputs, outputs)
     }

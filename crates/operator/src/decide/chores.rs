@@ -2,7 +2,7 @@
 //! funding seed trees.
 
 use bitcoin::{Amount, TxOut};
-use graph::{Coin, Payment};
+use graph::{Coin, Payment, Signpost};
 use ledger::bridge::{BatchId, BridgeAction};
 use params::Height;
 
@@ -13,6 +13,7 @@ use super::{
     seeds,
     selection::Need,
     turn::{Outcome, Turn},
+    upkeep,
 };
 
 /// How many petty coins are made at once, when half as many are left.
@@ -36,6 +37,8 @@ pub(super) struct Chores {
     first_own_batch: Option<BatchId>,
     /// Since when a payment of an earlier run's has been in the mempool.
     forgotten_since: Option<Height>,
+    /// The signposts that Keelchain lacks.
+    pub(super) unposted: Vec<Signpost>,
 }
 
 impl Chores {
@@ -45,15 +48,18 @@ impl Chores {
 
     pub(super) fn run(&mut self, turn: &mut Turn) -> Outcome {
         let (state, tip) = (turn.sight.state, turn.sight.tip());
-        let mut roots = seeds::restock(turn)?;
+        let is_sitting = state.operators.get(&turn.keys.id).is_some_and(|me| me.is_sitting());
+        let mut outputs = if is_sitting { seeds::restock(turn)? } else { Vec::new() };
+        let under_way = self.under_way.iter().map(|(payment, _)| payment);
+        outputs.extend(upkeep::due(turn, under_way, &self.unposted));
         if self.awaits_forgotten(turn) {
-            roots.clear();
+            outputs.clear();
         }
         let next_batch = BatchId(state.counters.get(&()).map_or(0, |it| it.batches));
         let first_own = *self.first_own_batch.get_or_insert(next_batch);
         let is_busy = self.under_way.iter().any(|(it, _)| turn.wallet.has(&it.funding))
             || state.batches.range(..first_own).any(|(_, batch)| batch.mined.is_none());
-        let payment = if is_busy { None } else { plan(turn, roots)? };
+        let payment = if is_busy { None } else { plan(turn, outputs)? };
         if let Some(payment) = payment.or_else(|| free_forgotten(turn)) {
             turn.funds.take(&payment.funding);
             self.under_way.push((payment, tip));

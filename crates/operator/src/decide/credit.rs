@@ -4,7 +4,10 @@ use std::cmp::Reverse;
 
 use bitcoin::Amount;
 use graph::{Coin, Merge, Release};
-use ledger::bridge::{BridgeAction, Hold, Lot, LotId};
+use ledger::{
+    State,
+    bridge::{BridgeAction, Hold, Lot, LotId},
+};
 
 use super::{
     SeedStatus,
@@ -90,6 +93,15 @@ fn choose_lot<'a>(turn: &Turn<'a>, reach: Amount) -> Option<&'a Lot> {
         (Reverse(class), distance, seed.map(|seed| (seed.tree, seed.index)))
     });
     lots.into_iter().take(LOTS_TRIED_MAX).find(|lot| can_take(turn, lot).unwrap_or(false))
+}
+
+/// A withheld roll would leave a Claim's stake in its gate. Sweeping the roll's fare ends that risk,
+/// so the lot is passed over for as long as Quay may do so, and no longer.
+fn may_be_rolled_away(state: &State, lot: &Lot) -> bool {
+    let plans = lot.rolls.iter().filter_map(|id| state.plans.get(id));
+    let fares = plans.flat_map(|plan| &plan.sweep.deposits);
+    let mut mined = fares.filter_map(|fare| state.deposits.get(&fare.coin.outpoint)?.mined);
+    mined.any(|mined| state.tip() < mined + state.params().refund_blocks)
 }
 
 /// An operator that was benched never checked the lot's graph.

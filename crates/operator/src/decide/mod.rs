@@ -5,7 +5,7 @@
 //! | `lanes`, `payouts` | which batches to pay, when, and at what fee |
 //! | `credit`, `claims` | which lots to claim, and each step to their Takes |
 //! | `vetoes`, `objection`, `late`, `scrutiny` | which claims to kill, and when to stop trusting Quay |
-//! | `wallet`, `funds`, `selection`, `chores`, `seeds` | which coins pay for what |
+//! | `wallet`, `funds`, `selection`, `chores`, `seeds`, `upkeep` | which coins pay for what |
 
 mod bumps;
 mod chores;
@@ -22,11 +22,12 @@ mod seeds;
 mod selection;
 mod sight;
 mod turn;
+mod upkeep;
 mod vetoes;
 mod wallet;
 
 use bitcoin::OutPoint;
-use graph::{ClaimTag, Claimant, Merge, OperatorId};
+use graph::{ClaimTag, Claimant, Merge, OperatorId, Signpost};
 pub use lanes::{OpenBatch, open_batches};
 use ledger::{
     State,
@@ -158,6 +159,11 @@ impl Operator {
     /// Takes a state with the rows of [`Operator::escaping_lots`], as they were when signed.
     pub fn remember_lots(&mut self, copies: State) {
         self.vetoes.copies = vetoes::Copies(copies);
+    }
+
+    /// Takes the signposts of rosters that Keelchain lacks, to post them in its turn.
+    pub fn remember_unposted(&mut self, signposts: &[Signpost]) {
+        self.chores.unposted = signposts.to_vec();
     }
 
     /// Its signatures on the Vetoes of the claims that it condemns, for the other operators.
@@ -322,5 +328,6 @@ fn is_of_a_round(action: &BridgeAction) -> bool {
             | BridgeAction::Merge(_)
             | BridgeAction::CashIn { .. }
             | BridgeAction::SetAside(_)
+            | BridgeAction::OpenAddress { .. }
     )
 }

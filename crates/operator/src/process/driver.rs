@@ -8,6 +8,7 @@ use std::{
 
 use bitcoin::OutPoint;
 use cosigner::Feed;
+use graph::Signpost;
 use ledger::{
     Block, Height,
     bridge::{BlockId, Facts, View},
@@ -17,7 +18,7 @@ use replica::{Applied, Head};
 use tokio::sync::{broadcast, watch};
 use watcher::OpenClaim;
 
-use super::{Node, gauges::Gauges, lookout, performer::Performer, probe};
+use super::{Node, gauges::Gauges, lookout, performer::Performer, probe, signposts};
 use crate::{Duty, Mempool, Operator, Scrutiny, Sight};
 
 /// The least time between two looks at the mempool. An eviction is noticed within this.
@@ -73,6 +74,7 @@ pub(super) struct Driver<'a, C> {
     /// The lookout's view, while the node's own can't reach Keelchain's tip.
     spare_feed: watch::Receiver<Option<Feed>>,
     last_look: Option<Look>,
+    unposted: watch::Receiver<Vec<Signpost>>,
     /// The newest block whose facts have been heard.
     heard: Height,
     is_caught_up: bool,
@@ -88,7 +90,10 @@ impl<'a, C: Conduct> Driver<'a, C> {
         let (blocks, head) = (node.replica.subscribe(), node.replica.head());
         let (spare, spare_feed) = watch::channel(None);
         tokio::spawn(lookout::run(node.keelchain.clone(), node.replica.clone(), spare));
+        let (lacking, unposted) = watch::channel(Vec::new());
+        tokio::spawn(signposts::run(node.keelchain.clone(), node.replica.clone(), lacking));
         Ok(Self {
+            unposted,
             spare_feed,
             last_look: None,
             operator: Operator::new(node.keys, node.config.policy.clone(), head.state())?,
@@ -121,6 +126,7 @@ impl<'a, C: Conduct> Driver<'a, C> {
             if let Some(search) = search.take_if(|search| search.is_finished()) {
                 self.operator.remember_claims(search.await.unwrap_or_default());
             }
+            self.operator.remember_unposted(&self.unposted.borrow());
             sightings.mark_unchanged();
             if self.step().await {
                 tokio::time::sleep(PROBE_PAUSE).await;

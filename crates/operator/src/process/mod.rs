@@ -7,6 +7,7 @@ mod performer;
 mod probe;
 mod seating;
 mod shares;
+mod signposts;
 
 use std::{collections::BTreeMap, num::NonZero, path::Path, sync::Arc, time::Duration};
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bitcoin::{Amount, OutPoint, Txid};
-use graph::OperatorId;
+use graph::{Claimant, OperatorId};
 use ledger::{
     AccountId, Event, State,
     bridge::{BridgeEvent, Member, WithdrawalId},
@@ -23,6 +23,7 @@ pub(super) struct Accounts {
     plans: Vec<crate::Withdrawal>,
     balances: BTreeMap<AccountId, Amount>,
     bonds: BTreeMap<OperatorId, Amount>,
+    heirs: BTreeMap<OperatorId, OperatorId>,
     cashed: BTreeMap<OperatorId, Amount>,
     /// All that went into escrow, less what went back to its user.
     escrowed: Amount,
@@ -66,6 +67,7 @@ impl Accounts {
             plans: scenario.withdrawals.clone(),
             balances: genesis.accounts.iter().map(|(id, it)| (*id, it.balance)).collect(),
             bonds: genesis.operators.iter().map(|(id, it)| (*id, it.bond)).collect(),
+            heirs: BTreeMap::new(),
             cashed: BTreeMap::new(),
             escrowed: Amount::ZERO,
             withdrawals: BTreeMap::new(),
@@ -108,6 +110,10 @@ impl Accounts {
             if let BridgeEvent::Escrowed { account, amount, fee, .. } = *event {
                 debits.push((account, amount + fee));
             }
+            if let BridgeEvent::Joined { account, .. } = *event {
+                debits.push((account, block.state.settings().bond));
+            }
+            self.enter_seat(&block.state, event)?;
             self.enter_event(stage, event, (buried, users))?;
         }
         for (account, debit) in debits {
@@ -124,6 +130,33 @@ impl Accounts {
             }
         }
         self.check_members(stage, &block.state)
+    }
+
+    fn enter_seat(&mut self, state: &State, event: &BridgeEvent) -> Result<(), Violation> {
+        let account_of = |id| account(Member::Operator(id).into());
+        match *event {
+            BridgeEvent::Joined { operator, .. } => {
+                _ = self.bonds.insert(operator, state.settings().bond)
+            }
+            BridgeEvent::Rotated { operator, heir, .. } => {
+                let bond = self.bonds.insert(operator, Amount::ZERO).unwrap_or_default();
+                let balance = self.balances.insert(account_of(operator), Amount::ZERO);
+                self.credit(account_of(heir), balance.unwrap_or_default());
+                self.bonds.insert(heir, bond);
+                self.heirs.insert(operator, heir);
+            }
+            BridgeEvent::Retired { operator, .. } => {
+                let claimant = Claimant::Operator(operator);
+                if state.lots.iter().any(|(_, lot)| lot.seeds.contains_key(&claimant)) {
+                    let reason = "was let go while it could still claim a lot";
+                    return Err(Violation::Wronged { operator, reason });
+                }
+                let bond = self.bonds.insert(operator, Amount::ZERO).unwrap_or_default();
+                self.credit(account_of(operator), bond);
+            }
+            _ => {}
+        }
+        Ok(())
     }
 
     fn check_members(&self, stage: &Stage, state: &State) -> Result<(), Violation> {
@@ -199,7 +232,8 @@ impl Accounts {
             }
             BridgeEvent::CashedIn { operator, amount } => {
                 *self.cashed.entry(operator).or_default() += amount;
-                self.credit(account(Member::Operator(operator).into()), amount);
+                let payee = self.heirs.get(&operator).copied().unwrap_or(operator);
+                self.credit(account(Member::Operator(payee).into()), amount);
             }
             BridgeEvent::Slashed { operator, reporter, bounty, .. } => {
                 self.bonds.insert(operator, Amount::ZERO);
@@ -219,8 +253,11 @@ impl Accounts {
         deposit: OutPoint,
         (sweep, amount): (Txid, Amount),
     ) -> Result<AccountId, &'static str> {
-        let paid =
-            users.deposits.iter().find(|it| it.coin.outpoint == deposit).ok_or("was never made")?;
+        let paid = users.deposits.iter().find(|it| it.coin.outpoint == deposit);
+        let paid = paid.map(|it| (user_account(it.plan.user), it.coin.value));
+        let fare = buried.fares.get(&deposit);
+        let fare = fare.map(|(id, value)| (account(Member::Operator(*id).into()), *value));
+        let (owner, value) = paid.or(fare).ok_or("was never made")?;
         let spender = stage.keel.chain().spender(&deposit).map(|by| by.transaction.txid);
         let gained = buried.sweeps.get(&sweep).filter(|_| spender == Some(sweep));
         let gained = *gained.ok_or("was minted with no buried Sweep")?;
@@ -228,10 +265,10 @@ impl Accounts {
             return Err("was minted twice");
         }
         let minted: Amount = self.minted.values().filter(|it| it.0 == sweep).map(|it| it.1).sum();
-        if minted > gained || amount > paid.coin.value {
+        if minted > gained || amount > value {
             return Err("was minted for more than the vault gained");
         }
-        Ok(user_account(paid.plan.user))
+        Ok(owner)
     }
 
     /// Returns the part's withdrawal, amount and fee.

@@ -28,6 +28,8 @@ pub(super) struct Reading {
     pub(super) backing: Amount,
     /// What each Sweep added to the vault.
     pub(super) sweeps: BTreeMap<Txid, Amount>,
+    /// Every fare, with who paid it and how much.
+    pub(super) fares: BTreeMap<OutPoint, (OperatorId, Amount)>,
     pub(super) payments: Vec<Payment>,
     pub(super) paid_from_harbour: Amount,
     pub(super) taken: BTreeMap<OperatorId, Amount>,
@@ -87,6 +89,7 @@ impl Reading {
             next: stage.quay.state().keelchain().founded + 1u32,
             backing: vault.values().copied().sum(),
             sweeps: BTreeMap::new(),
+            fares: BTreeMap::new(),
             payments: Vec::new(),
             paid_from_harbour: Amount::ZERO,
             taken: BTreeMap::new(),
@@ -138,8 +141,12 @@ impl Reading {
         let harbours =
             it.created().filter(|(_, it)| it.script_pubkey == *context.harbour().script_pubkey());
         self.vault.extend(harbours.map(|(outpoint, output)| (outpoint, output.value)));
-        if let Some(input) = it.body.input.iter().find(|it| deposits.contains(&it.previous_output))
-        {
+        for (outpoint, output) in it.created() {
+            let payer = stage.fare_scripts.get(&output.script_pubkey);
+            self.fares.extend(payer.map(|payer| (outpoint, (*payer, output.value))));
+        }
+        let is_deposit = |coin| deposits.contains(coin) || self.fares.contains_key(coin);
+        if let Some(input) = it.body.input.iter().find(|it| is_deposit(&it.previous_output)) {
             // Of the ways to spend a deposit, only the Refund waits.
             if input.sequence.is_relative_lock_time() {
                 return Some(Move::Refund);
@@ -172,7 +179,7 @@ impl Reading {
         let spends = |script: &bitcoin::Script| {
             it.prevouts.iter().any(|prevout| *prevout.script_pubkey == *script)
         };
-        let operators = || context.roster().operators.keys().copied();
+        let operators = || stage.operators();
         let operator =
             operators().find(|id| context.wallet(*id).is_ok_and(|it| spends(it.script_pubkey())));
         let before = self.payments.len();

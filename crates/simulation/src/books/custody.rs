@@ -39,8 +39,7 @@ pub(super) fn check_lots(stage: &Stage, sweep: Txid) -> Result<(), Violation> {
 /// In the newest block, no honest operator loses anything but a sane fee, what it fronts and
 /// the price of a tree for Quay.
 pub(super) fn check_spending(stage: &Stage, chain: &Reading) -> Result<(), Violation> {
-    let honest = stage.cast.context.roster().operators.keys().filter(|id| stage.is_honest(**id));
-    for &operator in honest {
+    for operator in stage.operators().filter(|id| stage.is_honest(*id)) {
         if stage
             .keel
             .chain()
@@ -83,6 +82,7 @@ fn is_wasted(stage: &Stage, chain: &Reading, id: OperatorId, it: &Verified) -> b
         let script = &output.script_pubkey;
         !(is_own(script)
             || chain.payees.contains_key(script)
+            || stage.fare_scripts.get(script) == Some(&id)
             || **script == *context.baton().script_pubkey()
             || is_gift(output)
             || *output == anchor::output())

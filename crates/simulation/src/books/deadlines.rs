@@ -36,6 +36,8 @@ pub(super) struct Deadlines {
     /// When each user was first seen to want its coins back on Quay.
     reclaims: BTreeMap<WithdrawalId, Height>,
     is_liquid: bool,
+    /// Only these are sure to sit, and to be named in every lot's vetoes.
+    stayers: BTreeSet<OperatorId>,
 }
 
 impl Deadlines {
@@ -49,6 +51,7 @@ impl Deadlines {
             abandoned,
             reclaims,
             is_liquid: scenario.is_liquid(),
+            stayers: scenario.stayers(),
         }
     }
 
@@ -60,7 +63,8 @@ impl Deadlines {
         moves: &[Move],
     ) -> Result<(), Violation> {
         let (tip, keelchain) = (stage.keel.tip(), stage.keel.calm_since);
-        let operator = calm_since(stage, |it| matches!(it, Member::Operator(_)), 1).max(keelchain);
+        let stays = |it| matches!(it, Member::Operator(id) if self.stayers.contains(&id));
+        let operator = calm_since(stage, stays, 1).max(keelchain);
         let quorum = stage.quay.state().quorum();
         let quay = calm_since(stage, |it| matches!(it, Member::Sequencer(_)), quorum);
         moves.iter().try_for_each(|it| self.check_gate(stage, *it, quay.max(keelchain)))?;
@@ -99,6 +103,7 @@ impl Deadlines {
         let is_due = |id: &OperatorId| {
             let calm = stage.node(Member::Operator(*id)).calm_since.max(quay);
             stage.is_honest(*id)
+                && self.stayers.contains(id)
                 && state.tip().since(calm.max(stage.keel.calm_since)) >= SEED_BLOCKS
         };
         let new = || state.lots.iter().rev().take_while(|(id, _)| !parent.lots.contains(id));

@@ -2,7 +2,7 @@
 
 use bitcoin::Amount;
 use graph::Claimant;
-use ledger::bridge::{Hold, LotStatus};
+use ledger::bridge::{Hold, LotStatus, Tenure};
 
 use super::{Books, Violation};
 use crate::{roles::Users, stage::Stage};
@@ -44,10 +44,15 @@ impl Books {
         let mut receipts = state.receipts.iter();
         let merge = receipts
             .find(|((id, _), it)| stage.is_honest(*id) && matches!(it.hold, Hold::Merge(_)));
+        // Only a cheat, or an operator too poor to buy seeds, can keep a lot from being rolled.
+        let must_roll = self.is_liquid && stage.nodes.values().all(|node| node.is_honest());
+        let mut operators = state.operators.iter();
+        let leaver = operators.find(|(_, it)| must_roll && it.tenure == Tenure::Leaving);
         (deposit.map(|it| format!("deposit {} is neither minted nor refunded", it.coin.outpoint)))
             .or(withdrawal.map(|(id, _)| format!("withdrawal {id} is neither paid nor reclaimed")))
             .or(lot.map(|(id, lot)| format!("lot {id} is still {:?}", lot.status)))
             .or(claim.map(|(tag, _)| format!("{tag:?} has no buried Challenge")))
+            .or(leaver.map(|(id, _)| format!("operator {id} waits for {:?}", state.ties_of(*id))))
             .or(merge.map(|((_, receipt), _)| format!("receipt {receipt} is not merged")))
     }
 

@@ -34,6 +34,7 @@ pub(crate) struct Books {
     deadlines: Deadlines,
     /// The height of the last Quay block entered.
     entered: usize,
+    is_liquid: bool,
 }
 
 impl Books {
@@ -46,6 +47,7 @@ impl Books {
             accounts: Accounts::new(scenario, &stage.quay.state()),
             deadlines: Deadlines::new(scenario),
             entered: 0,
+            is_liquid: scenario.is_liquid(),
         }
     }
 

@@ -3,7 +3,7 @@
 use graph::Claimant;
 use ledger::{
     Action, Event, Outcome,
-    bridge::{BridgeAction, BridgeEvent},
+    bridge::{BridgeAction, BridgeEvent, LotStatus},
 };
 
 use super::chain::{End, Move};
@@ -62,6 +62,7 @@ pub(super) fn note_block(stage: &mut Stage, height: usize) {
         tracing::info!("{event:?}");
         paths.extend(match event {
             BridgeEvent::Planned { plan } => block.state.plans.get(plan).map(|plan| match () {
+                () if plan.roll.is_some() => "quay: plans a roll",
                 () if !plan.sweep.harbours.is_empty() => "quay: plans to sweep the harbour",
                 () if !plan.signers.stand_ins.is_empty() => "quay: plans with stand-ins",
                 () if plan.sweep.deposits.len() > 1 => "quay: plans a pooled Sweep",
@@ -77,6 +78,13 @@ pub(super) fn note_block(stage: &mut Stage, height: usize) {
                     "quay: mints"
                 })
             }
+            BridgeEvent::Joined { .. } => Some("quay: seats a newcomer"),
+            BridgeEvent::Rotated { .. } => Some("quay: rotates a key"),
+            BridgeEvent::Retired { .. } => Some("quay: lets an operator go"),
+            BridgeEvent::Rolled { lot, .. } => parent.lots.get(lot).map(|lot| match lot.status {
+                LotStatus::Rolling(_) => "quay: a lot is rolled",
+                _ => "quay: a lot is rolled by a plan that it had given up",
+            }),
             BridgeEvent::Reclaimed { .. } => Some("quay: gives a withdrawal back"),
             BridgeEvent::CashedIn { .. } => Some("quay: cashes credit in"),
             BridgeEvent::Slashed { .. } => Some("quay: slashes"),

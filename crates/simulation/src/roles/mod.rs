@@ -3,6 +3,7 @@
 
 mod operator;
 mod sequencer;
+mod shifts;
 mod signing;
 mod users;
 mod watch;
@@ -10,6 +11,7 @@ mod watch;
 pub(crate) use self::{
     operator::{OperatorRole, Requests},
     sequencer::SequencerRole,
+    shifts::Shifts,
     users::{Users, payee},
     watch::Watch,
 };

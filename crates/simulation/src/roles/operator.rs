@@ -62,7 +62,7 @@ impl OperatorRole {
         let keys = Keys { id, keypair: stage.keypair(me), veto };
         let policy = Policy { coins: wallet_coins, ..Policy::default() };
         Self {
-            operator: Operator::new(keys, policy, &state).expect("it is in the founding roster"),
+            operator: Operator::new(keys, policy, &stage.quay.state()).expect("it has had a seat"),
             scrutiny: Scrutiny::new(State::clone(&state)),
             life: node.life,
             heard: None,
@@ -77,7 +77,7 @@ impl OperatorRole {
 
     pub(crate) fn step(&mut self, stage: &mut Stage) -> Result<(), Violation> {
         let (me, id) = (self.me, self.operator.keys().id);
-        if !stage.node(me).is_running() {
+        if !stage.node(me).is_running() || !stage.state_of(me).operators.contains(&id) {
             return Ok(());
         }
         if self.life != stage.node(me).life {

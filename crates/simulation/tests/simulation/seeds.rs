@@ -34,6 +34,21 @@ fn a_slice_of_seeds_keeps_every_promise() {
     );
 }
 
+#[test]
+fn a_slice_of_seeds_keeps_every_promise_while_operators_come_and_go() {
+    let coverage = run_all((0..200).map(Scenario::draw_shifting));
+    assert_reached(
+        &coverage,
+        &[
+            "quay: seats a newcomer",
+            "quay: rotates a key",
+            "quay: lets an operator go",
+            "quay: a lot is rolled",
+            "quay: a lot is rolled by a plan that it had given up",
+        ],
+    );
+}
+
 /// Each hash map is keyed afresh, so its order differs between the two runs.
 #[test]
 fn a_seed_replays_exactly() {

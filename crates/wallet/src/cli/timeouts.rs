@@ -1,8 +1,8 @@
 //! `refund` and `reclaim`: getting coins back when the bridge didn't carry them.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
-use graph::Coin;
+use graph::{Coin, Refund, RosterId, Signpost};
 use ledger::bridge::ReclaimForm;
 use params::Height;
 
@@ -17,14 +17,14 @@ const WITHDRAWALS_SEARCHED: usize = 10_000;
 impl Session {
     pub(super) async fn refund(&mut self) -> anyhow::Result<Report> {
         if !matches!(tokio::time::timeout(QUAY_PATIENCE, self.learn_rosters()).await, Ok(Ok(()))) {
-            eprintln!("Quay doesn't answer; going by the addresses that this wallet knows.");
+            eprintln!("Quay doesn't answer; going by the signposts on Keelchain.");
         }
         let (keelchain, keys) = (&self.bridge.keelchain, &self.keys);
         let refund_blocks = self.bridge.settings().params.refund_blocks;
         let (mut lines, mut next) = (Vec::new(), None::<Height>);
-        for address in self.addresses().await? {
-            let roster = self.bridge.roster(address.roster).await?;
-            let scan = keelchain.scan(std::slice::from_ref(&address.script)).await?;
+        let (params, terms) = (&self.bridge.settings().params, keys.terms());
+        for signpost in self.signposts().await? {
+            let scan = keelchain.scan(&[signpost.address(params, &terms)]).await?;
             for unspent in scan.unspents {
                 let due = Height(unspent.height) + (refund_blocks - 1);
                 if Height(scan.tip.height) < due {
@@ -32,10 +32,11 @@ impl Session {
                     continue;
                 }
                 let coin = Coin { outpoint: unspent.outpoint, value: unspent.output.value };
-                let (to, fee_rate) =
-                    ((&keys.keelchain, keys.script()), keelchain.fee_rate().await?);
+                let (destination, fee_rate) = (keys.script(), keelchain.fee_rate().await?);
+                let draft = Refund { deposit: coin, terms, destination, fee_rate }
+                    .draft_by(signpost, params);
                 // One deposit too small to pay its fee must not hold up the others.
-                let sent = match address.refund(roster.context()?, coin, to, fee_rate) {
+                let sent = match draft.and_then(|draft| draft.sign(&keys.keelchain)?.finish()) {
                     Ok(refund) => keelchain.send(&refund).await.map_err(|error| error.to_string()),
                     Err(error) => Err(error.to_string()),
                 };
@@ -51,6 +52,15 @@ impl Session {
             None => "No deposit was refunded.".into(),
         };
         Ok(Report::list("refunds", lines, &if_none))
+    }
+
+    /// Those of the rosters that this wallet knows, and all that are posted on Keelchain.
+    async fn signposts(&self) -> anyhow::Result<BTreeSet<Signpost>> {
+        let (lineage, founders) = (self.bridge.lineage(), self.bridge.roster(RosterId(0)).await?);
+        let known = (0..).map_while(|id| lineage.get(RosterId(id)));
+        let known = known.filter_map(|sitting| Some(Signpost::of(sitting.context().ok()?)));
+        let posted = self.bridge.keelchain.memos(Signpost::board(founders.context()?)).await?;
+        Ok(known.chain(posted.iter().filter_map(|(_, script)| Signpost::read(script))).collect())
     }
 
     pub(super) async fn reclaim(&mut self, from_vault: bool) -> anyhow::Result<Report> {
