@@ -19,6 +19,9 @@ struct Arguments {
     /// Prints each scenario and all that happens in it. Use it with one seed.
     #[arg(long)]
     trace: bool,
+    /// Draws scenarios in which operators also join, leave and rotate.
+    #[arg(long)]
+    shifting: bool,
 }
 
 fn parse_seeds(text: &str) -> anyhow::Result<Range<u64>> {
@@ -29,14 +32,14 @@ fn parse_seeds(text: &str) -> anyhow::Result<Range<u64>> {
 }
 
 fn main() -> anyhow::Result<ExitCode> {
-    let Arguments { seeds, threads, trace } = Arguments::parse();
+    let Arguments { seeds, threads, trace, shifting } = Arguments::parse();
     rayon::ThreadPoolBuilder::new().num_threads(threads).build_global()?;
     if trace {
         tracing_subscriber::fmt().without_time().with_target(false).with_ansi(false).init();
     }
     let (started, count) = (Instant::now(), seeds.end.saturating_sub(seeds.start));
     let run = |seed| {
-        let scenario = Scenario::draw(seed);
+        let scenario = if shifting { Scenario::draw_shifting(seed) } else { Scenario::draw(seed) };
         tracing::info!("{scenario:#?}");
         let verdict = scenario.run().inspect_err(|violation| println!("seed {seed}: {violation}"));
         verdict.ok().map(|report| report.coverage)

@@ -123,7 +123,11 @@ impl<'a> Snapshot<'a> {
     fn add_lot(&mut self, lot: &Lot) {
         let graph::Lot { number, outpoint, value, .. } = lot.output;
         self.closing.lot_values.insert(number, value);
-        for id in self.gone.iter().filter(|id| lot.seeds.contains_key(&Claimant::Operator(**id))) {
+        for id in self
+            .gone
+            .iter()
+            .filter(|id| lot.plan().is_none() && lot.seeds.contains_key(&Claimant::Operator(**id)))
+        {
             let text = format!("operator {id} has its bond back, and can still claim lot {number}");
             self.found.add(Promise::Earned, text);
         }

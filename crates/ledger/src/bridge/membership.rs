@@ -60,7 +60,8 @@ pub enum SeatAction {
 /// What keeps a leaving operator from being gone.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize)]
 pub struct Ties {
-    /// Lots, planned ones too, that it could claim or that can't be rolled without it.
+    /// Lots that it could claim, or that can't be rolled without it. Planned ones count until their
+    /// deposits have timed out.
     pub lots: usize,
     /// Its approved Payouts that could still be mined.
     pub payouts: usize,
@@ -98,7 +99,8 @@ impl State {
     /// What still depends on an operator.
     pub fn ties_of(&self, id: OperatorId) -> Ties {
         let lots = self.lots.iter().filter(|(_, lot)| {
-            lot.seeds.contains_key(&Claimant::Operator(id)) || lot.signers.operators.contains(&id)
+            (lot.seeds.contains_key(&Claimant::Operator(id)) || lot.signers.operators.contains(&id))
+                && !lot.plan().is_some_and(|plan| self.is_forlorn(plan))
         });
         let attempts = self.attempts.iter().map(|(_, attempt)| &attempt.payer);
         let payouts = attempts.filter(|it| matches!(it, Payer::Operator(by, _) if *by == id));

@@ -77,6 +77,16 @@ impl State {
         plan.sweep.draft(&covenant, |roster| self.context(roster).ok().map(Arc::as_ref))
     }
 
+    /// Whether Quay has given up on a plan, and its deposits have timed out with its Sweep unmined.
+    /// Its row may stay for good, since a deposit that a reorg took has no spend to bury.
+    pub(super) fn is_forlorn(&self, id: PlanId) -> bool {
+        self.plans.get(&id).is_some_and(|plan| {
+            self.tip() > plan.ordered + self.params().refund_blocks
+                && !self.open_plans.contains(&id)
+                && !self.is_mined(plan)
+        })
+    }
+
     fn is_mined(&self, plan: &Plan) -> bool {
         let first = plan.sweep.deposits.first();
         first.and_then(|it| self.spender(&it.coin.outpoint)).is_some_and(|by| by.txid == plan.txid)

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bitcoin::Amount;
 use graph::{OperatorId, RosterId};
+use keelchain::Reorg;
 use ledger::bridge::{
     BridgeRefusal, Change, DepositStatus, Lineage, LotId, SeatAction, Sitting, Statement, Tenure,
 };
@@ -189,4 +190,19 @@ fn a_payment_to_a_founders_address_is_minted_after_they_have_changed() {
     world.sweep(deposit);
     world.mine(6);
     assert!(matches!(world.row(deposit).status, DepositStatus::Minted { .. }));
+}
+
+#[test]
+fn a_signed_sweep_of_a_deposit_that_a_reorg_took_holds_a_bond_only_until_the_deposits_timeout() {
+    let mut world = World::new();
+    world.open().unwrap();
+    let [deposit] = world.deposit([coins(3)]);
+    world.sign_plan(world.plan_of(deposit));
+    world.reorg(Reorg { depth: 1, drop: vec![deposit.outpoint.txid], ..Reorg::default() });
+    world.leave(3).unwrap();
+    world.roll(0);
+    world.mine(30);
+    assert_eq!(world.state.ties_of(OperatorId(3)).lots, 1);
+    world.mine(12);
+    assert_eq!(world.balance(By::Operator(3)), BOND);
 }

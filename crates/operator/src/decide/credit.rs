@@ -75,8 +75,12 @@ fn choose_lot<'a>(turn: &Turn<'a>, reach: Amount) -> Option<&'a Lot> {
     let least = if is_short_of_coins { Amount::ZERO } else { whole / CREDIT_PER_LOT_MAX };
     let worth_at_least = |least: Amount| -> Vec<&Lot> {
         let all = state.lots.iter().map(|(_, lot)| &**lot);
-        all.filter(|lot| (least..=reach).contains(&lot.output.value) && lot.is_free_for(me))
-            .collect()
+        all.filter(|lot| {
+            (least..=reach).contains(&lot.output.value)
+                && lot.is_free_for(me)
+                && !may_be_rolled_away(state, lot)
+        })
+        .collect()
     };
     let mut lots = worth_at_least(least.max(worth_fees));
     if lots.is_empty() && is_short_of_coins && reach >= worth_fees {

@@ -6,7 +6,7 @@ use bitcoin::{Amount, OutPoint, Txid};
 use graph::{Claimant, OperatorId};
 use ledger::{
     AccountId, Event, State,
-    bridge::{BridgeEvent, Member, WithdrawalId},
+    bridge::{BridgeEvent, Lot, Member, WithdrawalId},
 };
 use params::Height;
 
@@ -147,7 +147,13 @@ impl Accounts {
             }
             BridgeEvent::Retired { operator, .. } => {
                 let claimant = Claimant::Operator(operator);
-                if state.lots.iter().any(|(_, lot)| lot.seeds.contains_key(&claimant)) {
+                let is_awaited =
+                    |lot: &Lot| lot.plan().is_none_or(|it| state.open_plans.contains(&it));
+                if state
+                    .lots
+                    .iter()
+                    .any(|(_, lot)| is_awaited(lot) && lot.seeds.contains_key(&claimant))
+                {
                     let reason = "was let go while it could still claim a lot";
                     return Err(Violation::Wronged { operator, reason });
                 }
