@@ -8,7 +8,7 @@ use std::{
 use graph::{Draft, RosterId};
 use ledger::{
     State,
-    bridge::{Approval, Lineage, Member, Plan, PlanId, Signers, Sitting, Stage},
+    bridge::{Approval, Lineage, Member, Plan, PlanId, Sitting, Stage},
 };
 use parking_lot::Mutex;
 use signing::{Nonces, XOnlyPublicKey, frost::KeyShare};
@@ -91,13 +91,13 @@ impl Cosigner {
         match call {
             Call::Heartbeat => Ok(Answer::Heartbeat),
             Call::Nonces { plan, part } => {
-                let work = self.work_on(state, caller, *plan, *part)?;
+                let work = self.work_as_signer(state, caller, *plan)?;
                 let task = work.task(state, *part)?;
                 let mut session = work.progress(*part)?.session.lock();
                 Ok(Answer::Nonces(session.nonces(|| self.draw_nonces(task))?))
             }
             Call::Shares { plan, part, nonces } => {
-                let work = self.work_on(state, caller, *plan, *part)?;
+                let work = self.work_as_signer(state, caller, *plan)?;
                 if !matches!(part, Part::Graph(_)) {
                     work.check_sweep(state, feed)?;
                     if let Some(keep) = self.keeper.as_ref().filter(|_| work.plan.roll.is_some()) {
@@ -146,30 +146,9 @@ impl Cosigner {
         Ok(Answer::Seal(drafts.iter().map(share).collect::<Result<_, _>>()?))
     }
 
-    /// An operator signs its old lots over to others only once it has itself given up its seat.
-    fn work_on(
-        &self,
-        state: &State,
-        caller: Member,
-        id: PlanId,
-        part: Part,
-    ) -> Result<Arc<Work>, Refusal> {
-        if part != Part::Roll(id) {
-            return self.work_as_signer(state, caller, id);
-        }
-        let work = self.work(state, caller, id)?;
-        let Signers { roster, operators, .. } = &work.plan.signers;
-        let is_content = match self.me.member {
-            Member::Sequencer(_) => true,
-            Member::Operator(me) => {
-                operators.contains(&me)
-                    || self.lineage.lock().as_ref().is_some_and(|it| it.has_resigned(me, *roster))
-            }
-        };
-        if is_content { Ok(work) } else { Err(Refusal::NotMine) }
-    }
-
-    /// An operator helps to move deposits only into lots that it guards itself.
+    /// An operator helps to move coins only into lots that it guards itself, unless it has given up
+    /// its seat by its own signature. A sequencer guards nothing against Quay, so it needs no more
+    /// than Quay's word to sign away a lot for which it once stood in.
     fn work_as_signer(
         &self,
         state: &State,
@@ -177,8 +156,19 @@ impl Cosigner {
         id: PlanId,
     ) -> Result<Arc<Work>, Refusal> {
         let work = self.work(state, caller, id)?;
-        let is_signer = work.plan.depends_on().any(|member| member == self.me.member);
-        if is_signer { Ok(work) } else { Err(Refusal::NotMine) }
+        let (Plan { signers, roll, .. }, me) = (&*work.plan, self.me.member);
+        let is_content = work.plan.depends_on().any(|member| member == me)
+            || match me {
+                Member::Sequencer(_) => {
+                    roll.iter().any(|it| it.signers.members().any(|old| old == me))
+                }
+                Member::Operator(me) => self
+                    .lineage
+                    .lock()
+                    .as_ref()
+                    .is_some_and(|it| it.has_resigned(me, signers.roster)),
+            };
+        if is_content { Ok(work) } else { Err(Refusal::NotMine) }
     }
 
     fn work(&self, state: &State, caller: Member, id: PlanId) -> Result<Arc<Work>, Refusal> {

@@ -6,6 +6,9 @@
 #[path = "../../../ledger/tests/bridge/moves.rs"]
 mod moves;
 #[allow(dead_code, reason = "the ledger's tests use the rest")]
+#[path = "../../../ledger/tests/bridge/seating.rs"]
+mod seating;
+#[allow(dead_code, reason = "the ledger's tests use the rest")]
 #[path = "../../../ledger/tests/bridge/world.rs"]
 mod world;
 
@@ -13,5 +16,6 @@ mod carriage;
 mod frost;
 mod over_http;
 mod refusals;
+mod rolls;
 mod table;
 mod workers;

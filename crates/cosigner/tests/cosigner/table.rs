@@ -51,6 +51,11 @@ impl Table {
         world.open().unwrap();
         world.ask(By::Sequencer(0), BridgeAction::Accuse { members: benched.to_vec() }).unwrap();
         let [deposit] = world.deposit([coins(2)]);
+        Self::at(world, deposit)
+    }
+
+    /// Around the newest plan of a deposit that has been made.
+    pub fn at(world: World, deposit: Coin) -> Self {
         let id = world.plan_of(deposit);
         let lot = world.state.plans.get(&id).unwrap().lots[0];
         let mut table = Self { world, deposit, id, lot, signers: BTreeMap::new() };

@@ -2,11 +2,13 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use anyhow::{Context, bail, ensure};
 use audit::record::{Entry, Recorder, Start};
 use bitcoin::Amount;
+use futures::FutureExt;
 use graph::Claimant;
 use tokio::task::JoinSet;
 
@@ -77,6 +79,17 @@ impl Run {
     /// Plays the scenario on nodes that run `program`, and audits it. `folder` gets the record, the
     /// report and the nodes' logs. It needs a runtime with several threads.
     pub async fn play(self, program: &Path, folder: &Path) -> anyhow::Result<Report> {
+        self.play_beside(program, folder, async |_| Ok(())).await
+    }
+
+    /// As [`Run::play`], while `errand` does what a scenario can't say. The drain waits for it, and
+    /// its error is the run's.
+    pub async fn play_beside(
+        self,
+        program: &Path,
+        folder: &Path,
+        errand: impl AsyncFnOnce(Arc<Bridge>) -> anyhow::Result<()>,
+    ) -> anyhow::Result<Report> {
         let Self { scenario, mut blueprint, plan, may_give_up, keeps_disks, hosts } = self;
         let demand = Demand::draw(&scenario, &blueprint.settings);
         blueprint.deposits = demand.coins.len() as u64;
@@ -120,9 +133,17 @@ impl Run {
         let (load, mut mischief) = (users.start(demand, coins), JoinSet::new());
         mischief.spawn(faults.clone().run());
 
-        let stage =
-            Stage { scenario: &scenario, bridge: &bridge, users: &users, faults: &faults, clock };
-        let drained_blocks = stage.see_out(may_give_up).await?;
+        let has_errand = AtomicBool::new(true);
+        let stage = Stage {
+            scenario: &scenario,
+            bridge: &bridge,
+            users: &users,
+            faults: &faults,
+            clock,
+            has_errand: &has_errand,
+        };
+        let errand = errand(bridge.clone()).inspect(|_| has_errand.store(false, Ordering::Relaxed));
+        let (drained_blocks, ()) = tokio::try_join!(stage.see_out(may_give_up), errand)?;
         recorder.write(&Entry::End { at_ms: now_ms() });
         let reading = meter.read(&bridge.cluster);
         mischief.shutdown().await;
@@ -151,6 +172,7 @@ struct Stage<'a> {
     users: &'a Users,
     faults: &'a Faults,
     clock: Clock,
+    has_errand: &'a AtomicBool,
 }
 
 impl Stage<'_> {
@@ -171,7 +193,10 @@ impl Stage<'_> {
             self.clock.wait_until(f64::from(block) + 0.5).await;
             self.show(block);
             let tip = self.users.tip();
-            if self.users.waiting() != [0; 3] || self.awaited_claims() > 0 || !self.faults.is_done()
+            if self.users.waiting() != [0; 3]
+                || self.awaited_claims() > 0
+                || !self.faults.is_done()
+                || self.has_errand.load(Ordering::Relaxed)
             {
                 busy_tip = tip;
             }

@@ -30,6 +30,8 @@ pub struct Operator {
     pub heir: Option<OperatorId>,
     /// Where the other members reach it, if it has said.
     pub url: Option<String>,
+    /// When it gave up its seat, if it has.
+    pub left_at: Option<Height>,
 }
 
 impl Operator {
@@ -43,6 +45,7 @@ impl Operator {
             tenure: Tenure::Sitting,
             heir: None,
             url: None,
+            left_at: None,
         }
     }
 

@@ -3,10 +3,12 @@
 //! An id names one key for good. To rotate is to leave, with a new id as heir to seat and bond.
 
 use bitcoin::{Amount, XOnlyPublicKey, secp256k1::schnorr::Signature};
-use graph::{Claimant, OperatorId};
+use graph::{Claimant, OperatorId, RosterId};
 use serde::{Deserialize, Serialize};
 
-use super::{BridgeEvent, BridgeRefusal, Change, Hold, Operator, Payer, Statement, Step};
+use super::{
+    BridgeEvent, BridgeRefusal, Change, Hold, Member, Operator, Payer, Signers, Statement, Step,
+};
 use crate::{AccountId, Refusal, State};
 
 /// How many of each operator's consents Quay keeps. A new one pushes out the oldest.
@@ -67,6 +69,9 @@ pub struct Ties {
     pub payouts: usize,
     /// Its earlier keys that are still leaving, and for which its bond answers.
     pub earlier_keys: usize,
+    /// With the veto on, a deposit needs most of its address' operators. This is how long one that
+    /// was made as the operator left could still need it.
+    pub deposit_blocks: u32,
 }
 
 impl State {
@@ -105,7 +110,28 @@ impl State {
         let attempts = self.attempts.iter().map(|(_, attempt)| &attempt.payer);
         let payouts = attempts.filter(|it| matches!(it, Payer::Operator(by, _) if *by == id));
         let earlier = self.serving_operators().filter(|it| *it != id && self.heir_of(*it) == id);
-        Ties { lots: lots.count(), payouts: payouts.count(), earlier_keys: earlier.count() }
+        let left_at = self.operators.get(&id).and_then(|it| it.left_at);
+        let needed_until = left_at.map(|at| at + self.params().refund_blocks);
+        let needed_until = needed_until.filter(|_| self.params().veto_is_on());
+        Ties {
+            lots: lots.count(),
+            payouts: payouts.count(),
+            earlier_keys: earlier.count(),
+            deposit_blocks: needed_until.map_or(0, |until| until.since(self.tip())),
+        }
+    }
+
+    /// The leaving operators that help to sweep a deposit of `roster`, if `signers` are too few.
+    pub(super) fn leavers_needed(&self, roster: RosterId, signers: &Signers) -> Vec<OperatorId> {
+        let Ok(sitting) = self.sitting(roster) else { return Vec::new() };
+        let owners = &sitting.roster().operators;
+        let present = signers.operators.iter().filter(|id| owners.contains_key(id)).count();
+        let lacking = self.params().assisting_operators(owners.len()).saturating_sub(present);
+        let can_help = |id: &OperatorId| {
+            self.operators.get(id).is_some_and(|it| it.is_serving() && !it.is_sitting())
+                && self.absences.get(&Member::Operator(*id)).is_none_or(|it| it.accusers.is_empty())
+        };
+        owners.keys().copied().filter(can_help).take(lacking).collect()
     }
 
     /// The least fee for `action`, or why `from` may not send it. Only a stranger pays one.
@@ -231,7 +257,8 @@ impl Step<'_> {
 
     fn begin_leaving(&mut self, id: OperatorId, heir: Option<OperatorId>) {
         self.consents.remove(&id);
-        self.operators.update(&id, |it| (it.tenure, it.heir) = (Tenure::Leaving, heir));
+        let leaving = (Tenure::Leaving, heir, Some(self.tip()));
+        self.operators.update(&id, |it| (it.tenure, it.heir, it.left_at) = leaving);
     }
 
     fn add_to_bond(&mut self, id: OperatorId, amount: Amount) -> Result<(), Refusal> {
@@ -267,7 +294,7 @@ impl Step<'_> {
             });
             let Some((account, bond)) = paid else { continue };
             self.credit(account, bond);
-            self.absences.remove(&super::Member::Operator(id));
+            self.absences.remove(&Member::Operator(id));
             self.coins_aside.remove(&id);
             self.emit(BridgeEvent::Retired { operator: id, bond });
         }

@@ -1,6 +1,6 @@
 //! Turning waiting deposits into plans: who signs, what is swept together, and at what fee.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use bitcoin::{Amount, FeeRate, OutPoint};
 use graph::{Claimant, Coin, RolledLots, Sweep, SweepPath, SweptDeposit};
@@ -185,9 +185,22 @@ impl Step<'_> {
             + signing_ms * self.plans_being_signed() as u64 / PLANS_PER_DEADLINE;
         let until_ms = self.slot.time_ms.saturating_add(signing_ms + extra_ms);
         self.open_plans.insert(id, Stage::Signing { until_ms });
-        let signers = signers.clone();
-        let plan =
-            Plan { coordinator, signers, sweep, txid, lots, fee_rate, fee_each, roll, sealings };
+        let rosters: BTreeSet<_> = sweep.deposits.iter().map(|deposit| deposit.roster).collect();
+        let leavers = rosters.into_iter().flat_map(|id| self.leavers_needed(id, signers)).collect();
+        let (signers, ordered) = (signers.clone(), self.tip());
+        let plan = Plan {
+            coordinator,
+            signers,
+            sweep,
+            txid,
+            lots,
+            fee_rate,
+            fee_each,
+            roll,
+            sealings,
+            ordered,
+            leavers,
+        };
         self.hold_rolled(id, &plan);
         self.plans.insert(id, Arc::new(plan));
         self.emit(BridgeEvent::Planned { plan: id });
@@ -210,8 +223,9 @@ impl State {
         signers: &Signers,
     ) -> Option<(SweptDeposit, FeeRate, u64)> {
         let owners = &self.sitting(deposit.roster).ok()?.roster().operators;
-        let present: Vec<_> =
-            signers.operators.iter().filter(|id| owners.contains_key(id)).collect();
+        let leavers = self.leavers_needed(deposit.roster, signers);
+        let sitting = signers.operators.iter().filter(|id| owners.contains_key(id));
+        let present: Vec<_> = sitting.chain(&leavers).collect();
         let path = if present.len() == owners.len() {
             SweepPath::Covenant
         } else if present.len() >= self.params().assisting_operators(owners.len())

@@ -4,10 +4,10 @@
 //! stored its Sweep may be signed and withheld, so the plan itself lives until a conflicting spend
 //! is buried, and Quay mints for whichever Sweep gets there.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use bitcoin::{Amount, FeeRate, Txid};
-use graph::{Draft, GraphSignatures, Sweep};
+use graph::{Draft, GraphSignatures, OperatorId, Sweep};
 use params::Height;
 use serde::{Deserialize, Serialize};
 
@@ -44,9 +44,18 @@ pub struct Plan {
     pub roll: Option<Roll>,
     /// Who seals the deposits that it rescues by a FROST key.
     pub sealings: Vec<Sealing>,
+    /// The Keelchain height at which Quay ordered it.
+    pub ordered: Height,
+    /// Leaving operators without which some of its deposits can't be swept.
+    pub leavers: BTreeSet<OperatorId>,
 }
 
 impl Plan {
+    /// Everyone who is asked to sign for its deposits.
+    pub fn sweepers(&self) -> impl Iterator<Item = Member> {
+        self.signers.members().chain(self.leavers.iter().copied().map(Member::Operator))
+    }
+
     /// Its signers and its sealers, which may be the same sequencers.
     pub fn depends_on(&self) -> impl Iterator<Item = Member> {
         let sealers = self.sealings.iter().flat_map(|sealing| &sealing.sequencers);
@@ -167,6 +176,7 @@ impl Step<'_> {
             || plan.roll.as_ref().is_some_and(|roll| has_left(&roll.signers))
             || plan
                 .depends_on()
+                .chain(plan.leavers.iter().copied().map(Member::Operator))
                 .chain(of_old_lots)
                 .any(|member| self.is_benched_by(member, plan.coordinator))
     }

@@ -85,7 +85,7 @@ impl World {
             let signatures = self.cast.session(covenant, draft.messages(&covenant.key())).unwrap();
             draft = draft.attach(&covenant.key(), &signatures).unwrap();
         }
-        for operator in &plan.signers.operators {
+        for operator in plan.signers.operators.iter().chain(&plan.leavers) {
             draft = self.signed(draft, operator.0);
         }
         assert_eq!(draft.txid(), plan.txid);

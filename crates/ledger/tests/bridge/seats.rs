@@ -206,3 +206,19 @@ fn a_signed_sweep_of_a_deposit_that_a_reorg_took_holds_a_bond_only_until_the_dep
     world.mine(12);
     assert_eq!(world.balance(By::Operator(3)), BOND);
 }
+
+#[test]
+fn with_the_veto_on_a_leaver_stays_to_sweep_the_deposits_that_need_it() {
+    for veto_operators in [1, 2] {
+        let mut world = World::of(Cast::new(5, 4, veto_operators).unwrap(), |_| {});
+        world.open().unwrap();
+        (3..5).for_each(|operator| _ = world.leave(operator).unwrap());
+        world.roll(0);
+        let [deposit] = world.deposit([coins(3)]);
+        world.sweep(deposit);
+        world.mine(6);
+        assert!(matches!(world.row(deposit).status, DepositStatus::Minted { .. }));
+        world.mine(40);
+        assert_eq!(world.seat(3).tenure, Tenure::Gone);
+    }
+}

@@ -144,7 +144,7 @@ impl Signing {
         if self.plan.sweep.deposits.iter().all(|deposit| deposit.path == SweepPath::Covenant) {
             return Ok(Vec::new());
         }
-        let members: Vec<_> = self.plan.signers.members().collect();
+        let members: Vec<_> = self.plan.sweepers().collect();
         let answers = self.ask_all(&members, Call::Rescue { plan: self.id }).await;
         let sweep = self.sweep.clone();
         let checked = self.work(move |state| {

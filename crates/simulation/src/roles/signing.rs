@@ -62,7 +62,7 @@ impl Signing {
         let rescues = plan.sweep.deposits.iter().any(|it| it.path != SweepPath::Covenant);
         Self {
             sessions: parts.map(session).collect(),
-            rescue: Round::new(plan.signers.members().filter(|_| rescues).collect()),
+            rescue: Round::new(plan.sweepers().filter(|_| rescues).collect()),
             rescued: Vec::new(),
             offers_due: BTreeMap::new(),
             id,

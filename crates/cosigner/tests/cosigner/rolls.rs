@@ -1,0 +1,63 @@
+//! What a signer asks of a roll before it signs its old lots away.
+
+use std::sync::Arc;
+
+use cosigner::{Call, Part, Refusal};
+use graph::{OperatorId, RosterId};
+use ledger::bridge::Sitting;
+
+use crate::{
+    table::{Table, operator},
+    world::World,
+};
+
+/// Operator 3 has left, and the founders' lots are about to be rolled.
+fn after_a_departure() -> Table {
+    let mut world = World::new();
+    world.leave(3).unwrap();
+    let fare = world.fare(0);
+    Table::at(world, fare)
+}
+
+#[test]
+fn old_lots_are_signed_away_only_once_the_new_graph_is_stored_and_valid() {
+    let mut table = after_a_departure();
+    let roll = Part::Roll(table.id);
+    assert_eq!(table.sign(roll), Err(Refusal::GraphNotStored(table.lot)));
+    table.store_graph(|_| {});
+    assert_eq!(table.sign(roll).unwrap().len(), 3);
+
+    let mut table = after_a_departure();
+    table.store_graph(|graph| _ = graph.claims.remove(&OperatorId(0)));
+    assert_eq!(table.sign(Part::Roll(table.id)), Err(Refusal::GraphInvalid(table.lot)));
+}
+
+#[test]
+fn an_operator_that_quay_left_out_keeps_its_old_lots() {
+    let mut table = after_a_departure();
+    let call = Call::Nonces { plan: table.id, part: Part::Roll(table.id) };
+    assert!(table.ask(operator(3), &call).is_ok());
+
+    let state = &mut table.world.state;
+    let ejected = ledger::bridge::Change::Ejected(vec![OperatorId(3)]);
+    let without_its_word = state.sitting(RosterId(0)).unwrap().amend(ejected).unwrap();
+    state.rosters.insert(RosterId(1), Arc::new(without_its_word));
+    table.restart_all();
+    assert!(table.ask(operator(0), &call).is_ok());
+    assert_eq!(table.ask(operator(3), &call), Err(Refusal::NotMine));
+}
+
+#[test]
+fn nobody_signs_for_a_roster_that_quay_wrote_into_a_snapshot() {
+    let mut table = after_a_departure();
+    let state = &mut table.world.state;
+    let sitting = state.sitting(RosterId(1)).unwrap();
+    let mut roster = sitting.roster().clone();
+    roster.operators.insert(OperatorId(1), table.world.cast.user.x_only_public_key().0);
+    let forged = Sitting::new(roster, sitting.params().clone());
+    state.rosters.insert(RosterId(1), Arc::new(forged));
+    let call = Call::Nonces { plan: table.id, part: Part::Roll(table.id) };
+    for member in [0, 3].map(operator) {
+        assert_eq!(table.ask(member, &call), Err(Refusal::ForeignRoster));
+    }
+}
