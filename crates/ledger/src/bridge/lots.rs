@@ -6,6 +6,7 @@ use bitcoin::{OutPoint, Txid};
 use graph::{
     ClaimGraph, Claimant, Coin, Context, EscapeGraph, LotGraph, LotPlan, OperatorId, SeedTree,
 };
+use params::Height;
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -29,6 +30,8 @@ pub struct Lot {
     pub status: LotStatus,
     /// Every plan whose Sweep could still spend it.
     pub rolls: Vec<PlanId>,
+    /// It is not rolled before this height, because its last roll failed.
+    pub rests_until: Height,
 }
 
 /// The state of a lot.
@@ -136,8 +139,9 @@ impl State {
         let number = self.next_number(|counters| &mut counters.lots);
         let Coin { outpoint, value } = coin;
         let output = graph::Lot { number, outpoint, value, planned_at: self.keelchain().tip.hash };
-        let (answered, rolls) = (Vec::new(), Vec::new());
-        let lot = Lot { output, signers: signers.clone(), seeds, answered, status, rolls };
+        let (answered, rolls, rests_until) = Default::default();
+        let lot =
+            Lot { output, signers: signers.clone(), seeds, answered, status, rolls, rests_until };
         self.lots.insert(LotId(number), Arc::new(lot));
         LotId(number)
     }

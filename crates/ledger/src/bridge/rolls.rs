@@ -31,6 +31,9 @@ const GATHERED_MIN: usize = 16;
 const STOCK_PER_ROLL: u64 = 2;
 /// A fare that no roll has used by then is swept like any deposit.
 const FARE_BLOCKS: u32 = 12;
+/// The lots of a failed roll are left alone this long, or rolls that kept failing would keep them
+/// from ever being claimed. It outlasts the failed roll's fare, and the burial of that fare's Sweep.
+const REST_BLOCKS: u32 = 2 * FARE_BLOCKS;
 
 /// The old lots that a plan spends.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,11 +45,12 @@ pub struct Roll {
 }
 
 impl State {
-    /// About how many rolls could be planned now, if there were fares for them.
-    pub fn rolls_due(&self) -> usize {
+    /// About how many rolls could be planned now, if there were fares for them. `gathering`
+    /// says whether to count those that would only gather small lots.
+    pub fn rolls_due(&self, gathering: bool) -> usize {
         let able = self.sequencers().find_map(|index| Some((index, self.signers_for(index)?)));
         let Some((coordinator, signers)) = able else { return 0 };
-        let due = self.lots_due(coordinator, &signers);
+        let due = self.lots_due(coordinator, &signers, gathering);
         let Some((roll, _)) = self.next_roll(&due, &signers, Amount::ONE_SAT) else { return 0 };
         let wanted = due.iter().map(Vec::len).sum::<usize>().div_ceil(roll.lots.len());
         wanted.min(OPEN_ROLLS_MAX.saturating_sub(self.open_rolls()))
@@ -64,10 +68,18 @@ impl State {
     }
 
     /// The lots that should move under `signers` and can, grouped by their own signers.
-    fn lots_due(&self, coordinator: SequencerIndex, signers: &Signers) -> Vec<Vec<&Lot>> {
+    fn lots_due(
+        &self,
+        coordinator: SequencerIndex,
+        signers: &Signers,
+        gathering: bool,
+    ) -> Vec<Vec<&Lot>> {
         let mut groups: HashMap<&Signers, Vec<&Lot>> = HashMap::new();
         for (_, lot) in self.lots.iter() {
-            if lot.status == LotStatus::Free && self.spender(&lot.output.outpoint).is_none() {
+            if lot.status == LotStatus::Free
+                && lot.rests_until <= self.tip()
+                && self.spender(&lot.output.outpoint).is_none()
+            {
                 groups.entry(&lot.signers).or_default().push(lot);
             }
         }
@@ -84,7 +96,8 @@ impl State {
         let mut due: Vec<_> = groups.into_values().collect();
         for lots in &mut due {
             let is_stale = members(lots[0].signers.roster) != members(signers.roster);
-            let gathers = lots.iter().filter(|lot| is_small(lot)).count() >= GATHERED_MIN;
+            let gathers =
+                gathering && lots.iter().filter(|lot| is_small(lot)).count() >= GATHERED_MIN;
             let has_old_seed = |lot: &Lot| {
                 lot.seeds.get(&Claimant::Quay).is_some_and(|seed| seed.tree < fresh_tree)
             };
@@ -182,7 +195,8 @@ impl Step<'_> {
         let Some((swept, fee_rate, _)) = self.sweepable(fare, deposit, coordinator, signers) else {
             return Some(());
         };
-        let roll = self.next_roll(&self.lots_due(coordinator, signers), signers, deposit.value)?;
+        let roll =
+            self.next_roll(&self.lots_due(coordinator, signers, true), signers, deposit.value)?;
         if self.order_sweep(coordinator, signers, Pool::rolling(swept, fee_rate, roll)).is_some() {
             self.fares.remove(&fare);
         }
@@ -199,9 +213,10 @@ impl Step<'_> {
 
     /// Lets them be claimed again. `is_void` says that its Sweep can never be mined.
     pub(super) fn free_rolled(&mut self, id: PlanId, plan: &Plan, is_void: bool) {
+        let rests_until = self.tip() + REST_BLOCKS;
         self.update_rolled(plan, |lot| {
             if lot.status == LotStatus::Rolling(id) {
-                lot.status = LotStatus::Free;
+                (lot.status, lot.rests_until) = (LotStatus::Free, rests_until);
             }
             lot.rolls.retain(|roll| !is_void || *roll != id);
         });

@@ -1,6 +1,6 @@
 //! What users, operators and sequencers do, one step at a time.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use bitcoin::{Amount, FeeRate, OutPoint, ScriptBuf, Transaction, TxOut};
 use graph::{
@@ -78,8 +78,8 @@ impl World {
                 .unwrap();
         }
         let mut draft = self.sealed(Approval::Sweep { plan: id }).remove(0);
-        let of_deposits = plan.sweep.deposits.iter();
-        let of_deposits = of_deposits.map(|it| self.state.context(it.roster).unwrap().covenant());
+        let rosters: BTreeSet<_> = plan.sweep.deposits.iter().map(|it| it.roster).collect();
+        let of_deposits = rosters.into_iter().map(|id| self.state.context(id).unwrap().covenant());
         let of_lots = plan.roll.as_ref().map(|roll| self.state.covenant(&roll.signers).unwrap());
         for covenant in of_deposits.chain(of_lots.as_deref()) {
             let signatures = self.cast.session(covenant, draft.messages(&covenant.key())).unwrap();

@@ -16,8 +16,7 @@ fn vault(world: &World) -> Vec<(LotId, Amount)> {
     lots.map(|(id, lot)| (*id, lot.output.value)).collect()
 }
 
-/// Lets a signed roll's time run out, as when its coordinator holds it back. The fare is then due
-/// another roll, whose coordinator does nothing either, until it is swept as a plain deposit.
+/// Lets a signed roll's time run out, as when its coordinator holds it back.
 fn outwait(world: &mut World) {
     world.mine(12);
     world.time_ms += 60_000;
@@ -31,14 +30,14 @@ fn a_newcomer_is_repaid_from_a_rolled_lot_and_the_fee_comes_out_of_the_fare() {
     let params = params::Params { lot_max: coins(100), ..cast.context.params().clone() };
     cast.context = graph::Context::new(cast.context.roster().clone(), params).unwrap();
     let mut world = World::sized(cast, |settings| settings.batch_max = coins(100), &size);
-    assert_eq!(world.state.rolls_due(), 0);
+    assert_eq!(world.state.rolls_due(true), 0);
     let (newcomer, margin) = (world.join(), world.margin());
-    assert_eq!(world.state.rolls_due(), 1);
+    assert_eq!(world.state.rolls_due(true), 1);
     world.roll(newcomer);
     let (lots, minted) = (vault(&world), world.balance(By::Operator(newcomer)));
     assert_eq!(lots.iter().map(|(_, value)| *value).sum::<Amount>(), coins(200) + minted);
     assert!(Amount::ZERO < minted && minted < FARE);
-    assert_eq!((world.margin(), world.state.rolls_due()), (margin, 0));
+    assert_eq!((world.margin(), world.state.rolls_due(true)), (margin, 0));
 
     let (lot, value) = lots[0];
     let receipt = world.earn(newcomer, value);
@@ -125,7 +124,7 @@ fn a_lot_with_an_ejected_signer_is_not_rolled_and_its_fare_is_minted() {
     world.mine_alone(&claim);
     world.mine(6);
     let (before, fare) = (vault(&world), world.fare(0));
-    assert_eq!((world.state.rolls_due(), world.row(fare).plans.len()), (0, 0));
+    assert_eq!((world.state.rolls_due(true), world.row(fare).plans.len()), (0, 0));
     world.mine(12);
     world.sweep(fare);
     world.mine(6);
@@ -144,7 +143,7 @@ fn no_lot_is_rolled_until_the_newcomer_has_seeds() {
     (0..3).for_each(|operator| _ = world.admit(operator, newcomer.key).unwrap());
     world.about_seat(id, ledger::bridge::SeatAction::Join(newcomer)).unwrap();
     let fare = world.fare(0);
-    assert_eq!((world.state.rolls_due(), world.row(fare).plans.len()), (0, 0));
+    assert_eq!((world.state.rolls_due(true), world.row(fare).plans.len()), (0, 0));
 }
 
 #[test]
@@ -153,10 +152,24 @@ fn many_small_lots_are_gathered_into_one_and_a_few_are_left_alone() {
         let lots = [vec![coins(100)], vec![coins(1); small]].concat();
         let size = Size { lots, lanes: 3, seeds: 48 };
         let mut world = World::sized(Cast::new(4, 4, 0).unwrap(), |_| {}, &size);
-        let gathered = (world.state.rolls_due() > 0).then(|| {
+        let gathered = (world.state.rolls_due(true) > 0).then(|| {
             world.roll(0);
             vault(&world).len()
         });
         assert_eq!(gathered, lots_after);
     }
+}
+
+#[test]
+fn rolls_that_keep_failing_leave_their_lots_free_most_of_the_time() {
+    let mut world = World::new();
+    world.join();
+    let mut free_blocks = 0;
+    for _ in 0..60 {
+        world.time_ms += 4_000;
+        world.fare(0);
+        free_blocks +=
+            u32::from(world.state.lots.get(&LotId(0)).unwrap().status == LotStatus::Free);
+    }
+    assert!((45..60).contains(&free_blocks), "{free_blocks}");
 }

@@ -70,7 +70,7 @@ fn choose_lot<'a>(turn: &Turn<'a>, reach: Amount) -> Option<&'a Lot> {
     let (state, me) = (turn.sight.state, turn.keys.claimant());
     let fees = fee_at(turn.going_rate(), CLAIM_VBYTES);
     let worth_fees = fees.checked_mul(turn.policy.lot_per_fee)?.min(state.params().lot_max / 2);
-    let is_short_of_coins = turn.wallet.balance() < state.settings().batch_max * 2;
+    let is_short_of_coins = turn.is_short_of_coins();
     let whole = reach.min(state.params().lot_max);
     let least = if is_short_of_coins { Amount::ZERO } else { whole / CREDIT_PER_LOT_MAX };
     let worth_at_least = |least: Amount| -> Vec<&Lot> {

@@ -30,6 +30,10 @@ impl<'a> Turn<'a> {
         self.sight.state.latest_context()
     }
 
+    pub(super) fn is_short_of_coins(&self) -> bool {
+        self.wallet.balance() < self.sight.state.settings().batch_max * 2
+    }
+
     pub(super) fn going_rate(&self) -> FeeRate {
         self.mempool.fee_rate
     }

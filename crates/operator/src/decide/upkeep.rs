@@ -49,7 +49,10 @@ fn is_my_turn(turn: &Turn) -> bool {
 /// It opens its address first, so that a crash can't leave a fare that Quay never sees.
 fn fares(turn: &mut Turn) -> Vec<TxOut> {
     let (state, refund_key) = (turn.sight.state, turn.keys.keypair.x_only_public_key().0);
-    let (roster, count) = (state.roster_id(), state.rolls_due().saturating_sub(state.fares.len()));
+    // Small lots are the only ones that an operator with few coins can front enough for.
+    let gathering = !turn.is_short_of_coins();
+    let (roster, count) =
+        (state.roster_id(), state.rolls_due(gathering).saturating_sub(state.fares.len()));
     let (Some(me), Ok(context), 1..) =
         (state.operators.get(&turn.keys.id), state.context(roster), count)
     else {
