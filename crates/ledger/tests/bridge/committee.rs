@@ -187,7 +187,7 @@ fn a_replacement_is_refused_until_batons_seeds_and_lots_have_all_moved() {
     let again = world.candidacy_with(0, (&By::Sequencer(99).key(), &seal_keypair(99)));
     assert_eq!(world.endorse(By::Sequencer(1), Some(&again)), Ok(1));
 
-    assert_eq!(world.state.rolls_due(), 0, "a roll must wait for new seeds of Quay's");
+    assert_eq!(world.state.rolls_due(true), 0, "a roll must wait for new seeds of Quay's");
     world.give_quay_seeds();
     assert_eq!(world.replace(1), stranded);
     world.roll(0);
