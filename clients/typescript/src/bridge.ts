@@ -76,7 +76,7 @@ export class Bridge {
   /** Null if Quay has not seen it mined, or has forgotten it. */
   async deposit(outpoint: string): Promise<api.Deposit | null> {
     const check = (told: api.Deposit, proven: rows.Rows) =>
-      checkDeposit({ ...told, outpoint }, proven, this.params);
+      checkDeposit({ ...told, outpoint: outpoint.toLowerCase() }, proven, this.params);
     return this.#find(`deposits/${outpoint}`, rows.deposit(outpoint), check);
   }
 
@@ -90,7 +90,7 @@ export class Bridge {
   /** Each is proven, but a node could leave one out. The balance is proven either way. */
   deposits(account: api.Hex, paging: Paging = {}): Promise<api.Page<api.Deposit>> {
     return this.#list(account, "deposits", paging, (page: api.Page<api.Deposit>, proven) => {
-      const distinct = new Set(page.items.map((item) => rows.deposit(item.outpoint).key));
+      const distinct = new Set(page.items.map((item) => item.outpoint));
       demand(distinct.size === page.items.length, "the page lists a deposit twice");
       return page.items.map((told) => checkDeposit(told, proven, this.params));
     });

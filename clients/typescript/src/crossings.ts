@@ -21,6 +21,8 @@ function agree<T extends object>(told: T, derived: T): T {
 
 /** `swept` and `refunding` are told apart on the node's word. Neither is final. */
 export function checkDeposit(told: Deposit, proven: rows.Rows, params: Params): Deposit {
+  // Under a second spelling, one deposit could be passed off as two.
+  demand(/^[0-9a-f]{64}:(0|[1-9]\d*)$/.test(told.outpoint), "an outpoint is misspelt");
   const [row, tip] = [proven.get(rows.deposit(told.outpoint)), tipOf(proven)];
   demand(row, `there is no deposit ${told.outpoint}`);
   const { status, mined } = row;
@@ -38,7 +40,7 @@ export function checkDeposit(told: Deposit, proven: rows.Rows, params: Params): 
   const [state, updated_height] = progress();
   const ending = "at" in status ? status : null;
   return agree(told, {
-    outpoint: told.outpoint,
+    outpoint: String(told.outpoint),
     account: row.account,
     value: row.value,
     state,

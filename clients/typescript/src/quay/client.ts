@@ -139,7 +139,7 @@ export class Quay {
     if (this.#digests.get(header.height) !== digest) {
       await this.#learnHandovers(node, head.certificate.epoch ?? 0);
       this.#committees.verify(head);
-      this.#remember(header.height - 1, header.parent);
+      this.#remember(header.height - 1, header.parent.toLowerCase());
       this.#remember(header.height, digest);
       if (header.successor) this.#takeHandovers([head]);
     }

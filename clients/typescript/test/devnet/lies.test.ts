@@ -28,6 +28,7 @@ const lies: [string, (wallet: Wallet) => Promise<unknown>, (json: any) => unknow
   ["a vote under another's name", balance, (json) => (votes(json)[0][1] = votes(json)[1][1])],
   ["nonsense", balance, (json) => (json.head = 7)],
   ["a larger mint", deposits, (json) => (json.items[0].minted += 1)],
+  ["a deposit under a second name", deposits, (json) => (json.items[0].outpoint += "0")],
   ["one deposit twice", deposits, (json) => json.items.push(json.items[0])],
   ["another address", withdrawals, (json) => (json.items[0].address = stranger().address)],
   ["a withdrawal that came back", withdrawals, (json) => (json.items[0].state = "reclaimed")],
