@@ -8,6 +8,7 @@ import { p2tr } from "@scure/btc-signer";
 import { taprootTweakPrivKey } from "@scure/btc-signer/utils.js";
 import { FerryError } from "./errors.ts";
 import { addressOf } from "./keelchain/scripts.ts";
+import { raw32 } from "./quay/codec.ts";
 import type { Hex } from "./types.ts";
 
 /** BIP 86's first address, so that any Bitcoin wallet with the mnemonic sees the same coins. */
@@ -18,6 +19,14 @@ const QUAY_PATH = "m/7829'/0'";
 /** Twelve new words. */
 export function newMnemonic(): string {
   return generateMnemonic(wordlist, 128);
+}
+
+/** Throws unless somebody could own the account: all zeros, for one, is a key that anyone can use. */
+export function checkAccount(account: Hex): void {
+  const key = raw32(account);
+  if (!ed25519.utils.isValidPublicKey(key) || ed25519.Point.fromBytes(key, true).isSmallOrder()) {
+    throw new FerryError(`nobody can own the account ${account}: check it`);
+  }
 }
 
 /** One user's keys on both ledgers: the same that `ferry wallet` derives. */

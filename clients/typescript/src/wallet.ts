@@ -5,7 +5,7 @@ import { demand, FerryError, RefusedError, RejectedError } from "./errors.ts";
 import { Deposits, type Payment, type Refund } from "./keelchain/refunds.ts";
 import { depositOutput, scriptOf } from "./keelchain/scripts.ts";
 import { type Coin, payment } from "./keelchain/transactions.ts";
-import type { Keys } from "./keys.ts";
+import { checkAccount, type Keys } from "./keys.ts";
 import type { Confirmed } from "./quay/client.ts";
 import { type Action, firstNonce, type SignedRequest, signRequest } from "./quay/requests.ts";
 import * as rows from "./quay/rows.ts";
@@ -71,6 +71,7 @@ export class Wallet {
   }
 
   async send(account: Hex, amount: number): Promise<Confirmed> {
+    checkAccount(account);
     return this.submit(this.sign({ transfer: { to: account, amount } }));
   }
 
