@@ -153,10 +153,10 @@ export interface Header {
   state_bytes: number;
   outcomes_root: Hex;
   /** Who takes a seat after this block, which is then the last of its epoch. */
-  successor?: { seat: number; key: Hex; peer_address: string; url: string } | null;
+  successor: { seat: number; key: Hex; peer_address: string; url: string } | null;
 }
 
 export interface CertifiedHeader {
   header: Header;
-  certificate: { epoch?: number; view: number; parent_view: number; signatures: [number, Hex][] };
+  certificate: { epoch: number; view: number; parent_view: number; signatures: [number, Hex][] };
 }

@@ -137,7 +137,7 @@ export class Quay {
     const { header } = head;
     const digest = headerDigest(header);
     if (this.#digests.get(header.height) !== digest) {
-      await this.#learnHandovers(node, head.certificate.epoch ?? 0);
+      await this.#learnHandovers(node, head.certificate.epoch);
       this.#committees.verify(head);
       this.#remember(header.height - 1, header.parent.toLowerCase());
       this.#remember(header.height, digest);

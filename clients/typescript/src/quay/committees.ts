@@ -16,9 +16,7 @@ export function headerDigest(header: Header): Hex {
   const next = header.successor;
   const successor = next
     ? join(byte(1), byte(next.seat), id32(next.key), text(next.peer_address), text(next.url))
-    : next === null
-      ? byte(0)
-      : join();
+    : byte(0);
   const fields = [
     ...[varint(header.height), id32(header.parent), varint(header.time_ms)],
     ...[byte(header.proposer), id32(header.body), id32(header.state_root)],
@@ -38,7 +36,7 @@ export class Committees {
 
   /** Takes the next handover. One that is known already is passed over. */
   extend(handover: CertifiedHeader): void {
-    const [epoch, next] = [handover.certificate.epoch ?? 0, handover.header.successor];
+    const [epoch, next] = [handover.certificate.epoch, handover.header.successor];
     if (epoch < this.handovers.length) return;
     this.verify(handover);
     demand(next, "a handover names no successor");
@@ -48,7 +46,7 @@ export class Committees {
 
   /** Checks that a quorum of those who sat at its height confirmed the header. */
   verify({ header, certificate }: CertifiedHeader): void {
-    const { epoch = 0, view, parent_view, signatures } = certificate;
+    const { epoch, view, parent_view, signatures } = certificate;
     const keys = this.#keys[epoch];
     demand(keys, `no handover leads to epoch ${epoch}`);
     const after = this.handovers[epoch - 1]?.header.height ?? 0;

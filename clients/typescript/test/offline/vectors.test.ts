@@ -1,8 +1,4 @@
-// The Rust crates write what they make of some inputs, and this client must make the same. The file
-// is written afresh by `cargo test -p quay-api`, so it can't fall behind a change to the protocol.
-
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { hex } from "@scure/base";
 import { Bridge, Keys, ProofError, requestId } from "../../src/index.ts";
@@ -12,9 +8,8 @@ import { Reader } from "../../src/quay/codec.ts";
 import { pathOf } from "../../src/quay/trie.ts";
 import { decodeChange, Lineage } from "../../src/sittings.ts";
 import { serve } from "../liar.ts";
+import { vectors } from "../vectors.ts";
 
-const path = new URL("../../../../../target/tmp/client-vectors.json", import.meta.url);
-const vectors = JSON.parse(readFileSync(path, "utf8"));
 const keys = Keys.fromMnemonic(vectors.keys.mnemonic);
 const bridgeAt = (url: string) =>
   new Bridge({ ...vectors.parameters, quay_urls: [url], keelchain_url: "" });

@@ -37,6 +37,7 @@ async fn every_state_is_reached_and_the_vectors_are_written() {
             "address": keys.address(),
         },
         "requests": requests(&keys, served.replica.network()),
+        "heads": crate::heads::vectors(served.replica.network()),
         "paths": paths(),
         "addresses": addresses(&keys),
         "lineages": ([0, 1].map(lineage)),

@@ -1,0 +1,58 @@
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import { Bridge, ForkError, ProofError, type Storage } from "../../src/index.ts";
+import { serve } from "../liar.ts";
+import { vectors } from "../vectors.ts";
+
+const { heads } = vectors;
+
+/** A client, and a way to show it a head through its one node. */
+async function client(context: TestContext, handovers = heads.handovers, storage?: Storage) {
+  let shown: unknown;
+  const url = await serve(context, async ({ url }) => {
+    // One handover a page, so that it must ask more than once.
+    const page = handovers.slice(Number(url.searchParams.get("from"))).slice(0, 1);
+    const json = url.pathname === "/v1/handovers" ? page : { head: shown, values: [] };
+    return { status: 200, json };
+  });
+  const published = { ...vectors.parameters, quay_urls: [url], keelchain_url: "" };
+  const bridge = new Bridge(published, { storage });
+  const show = async (head: unknown) => ((shown = head), (await bridge.quay.head()).height);
+  return { show, storage: bridge.storage };
+}
+
+test("it follows handovers, and from then on believes no retired committee", async (context) => {
+  const { show, storage } = await client(context);
+  assert.equal(await show(heads.late), 30);
+  await assert.rejects(show(heads.late_by_the_founders), /didn't sit/);
+  const restarted = await client(context, [], storage);
+  await assert.rejects(restarted.show(heads.late_by_the_founders), /didn't sit/);
+  assert.equal(await restarted.show(heads.late), 30);
+});
+
+test("seeing a handover's own block ends its epoch", async (context) => {
+  const { show } = await client(context, []);
+  assert.equal(await show(heads.handovers[0]), 10);
+  await assert.rejects(show(heads.late_by_the_founders), /didn't sit/);
+});
+
+test("a new committee needs every handover, each by a quorum", async (context) => {
+  const [first, second] = heads.handovers;
+  for (const handovers of [[], [first], [second], [heads.handover_by_too_few, second]]) {
+    await assert.rejects((await client(context, handovers)).show(heads.late), ProofError);
+  }
+});
+
+test("two rival blocks stop it for good", async (context) => {
+  const { show } = await client(context);
+  await show(heads.early);
+  await assert.rejects(show(heads.rival), ForkError);
+  await assert.rejects(show(heads.late), ForkError);
+});
+
+test("a true block in capitals is no rival", async (context) => {
+  const { show } = await client(context);
+  await show(heads.early);
+  const header = { ...heads.child.header, parent: heads.child.header.parent.toUpperCase() };
+  assert.equal(await show({ ...heads.child, header }), 4);
+});
