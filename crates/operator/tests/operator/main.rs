@@ -5,6 +5,9 @@
 #[path = "../../../ledger/tests/bridge/moves.rs"]
 mod moves;
 #[allow(dead_code, reason = "the ledger's tests use the rest")]
+#[path = "../../../ledger/tests/bridge/seating.rs"]
+mod seating;
+#[allow(dead_code, reason = "the ledger's tests use the rest")]
 #[path = "../../../ledger/tests/bridge/world.rs"]
 mod world;
 
@@ -12,5 +15,6 @@ mod claims;
 mod crew;
 mod guarding;
 mod payouts;
+mod rolls;
 mod seeds;
 mod trust;
