@@ -113,7 +113,7 @@ otherwise leave a batch behind an empty baton.
 ### 9. Small lots
 
 An operator that is short of coins, and finds no lot that is worth its usual 10,000 times the fees, now takes one that is worth 100 times.
-So coins in lots of 0.015 or more, at the normal rate, still repay operators, at a cost of 1% at most. Rolls also gather
+So coins in lots of 0.015 or more, at the normal rate, still repay operators, at a cost of 1% at most. [Rolls](changing-the-roster.md) also gather
 small lots into large ones, but only while all of their signers help.
 
 ### 10. Dust

@@ -32,8 +32,8 @@ async fn the_members_change_under_load_with_a_clean_audit() {
     let run = Run::new(Scenario::load(&file).unwrap(), &small_lots).unwrap();
     let folder = tempfile::tempdir().unwrap();
     let report = run.play_beside(FERRY.as_ref(), folder.path(), change_the_members).await.unwrap();
-    assert!(report.passed(), "{report}");
     println!("{report}");
+    assert!(report.passed(), "the record is in {}", folder.keep().display());
 }
 
 async fn change_the_members(bridge: Arc<Bridge>) -> anyhow::Result<()> {

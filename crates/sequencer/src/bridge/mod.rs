@@ -94,7 +94,11 @@ impl Bridge {
                 || state.key_of(me.member) == Some(keypair.x_only_public_key().0),
             "the roster lists another Keelchain key for this sequencer"
         );
-        let is_listed = |member| config.urls().any(|(listed, _)| listed == member);
+        let has_told_quay = |id| state.operators.get(&id).is_some_and(|it| it.url.is_some());
+        let is_listed = |member| {
+            matches!(member, Member::Operator(id) if has_told_quay(id))
+                || config.urls().any(|(listed, _)| listed == member)
+        };
         if let Some(member) = state.members().find(|member| !is_listed(*member)) {
             anyhow::bail!("the [bridge] section has no URL for {member}");
         }
