@@ -1,6 +1,6 @@
 //! The two-round sessions that make up a plan.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use graph::{Covenant, Draft, RosterId, SweepPath};
 use ledger::{
@@ -40,17 +40,17 @@ impl Part {
     pub fn of_sweep(state: &State, plan: &Plan) -> impl Iterator<Item = Self> + use<> {
         let by_covenant = plan.sweep.deposits.iter().filter(|it| it.path == SweepPath::Covenant);
         let rosters: BTreeSet<_> = by_covenant.map(|deposit| deposit.roster).collect();
-        let is_signed_with_deposits = |key| {
-            rosters.iter().any(|id| state.context(*id).is_ok_and(|it| it.covenant().key() == key))
-        };
-        let rolled = plan.sweep.rolled.as_ref().filter(|it| !is_signed_with_deposits(it.covenant));
+        let key_of = |id: &RosterId| state.context(*id).ok().map(|it| it.covenant().key());
+        let rosters: BTreeMap<_, _> = rosters.into_iter().map(|id| (key_of(&id), id)).collect();
+        let rolled =
+            plan.sweep.rolled.as_ref().filter(|it| !rosters.contains_key(&Some(it.covenant)));
         let roll = rolled.map(|_| Self::Roll(PlanId(plan.sweep.plan)));
         let seals =
             plan.sealings.iter().enumerate().flat_map(|(sealing, Sealing { inputs, .. })| {
                 let firsts = (0..usize::from(*inputs)).step_by(INPUTS_PER_SEAL);
                 firsts.map(move |first| Self::Seal { sealing, first })
             });
-        rosters.into_iter().map(Self::Sweep).chain(roll).chain(seals.collect::<Vec<_>>())
+        rosters.into_values().map(Self::Sweep).chain(roll).chain(seals.collect::<Vec<_>>())
     }
 
     /// Who signs it.

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use cosigner::{Call, Part, Refusal};
-use graph::{OperatorId, RosterId};
-use ledger::bridge::Sitting;
+use graph::{OperatorId, RosterId, SweptDeposit};
+use ledger::bridge::{Change, Sitting};
 
 use crate::{
     table::{Table, operator},
@@ -39,7 +39,7 @@ fn an_operator_that_quay_left_out_keeps_its_old_lots() {
     assert!(table.ask(operator(3), &call).is_ok());
 
     let state = &mut table.world.state;
-    let ejected = ledger::bridge::Change::Ejected(vec![OperatorId(3)]);
+    let ejected = Change::Ejected(vec![OperatorId(3)]);
     let without_its_word = state.sitting(RosterId(0)).unwrap().amend(ejected).unwrap();
     state.rosters.insert(RosterId(1), Arc::new(without_its_word));
     table.restart_all();
@@ -60,4 +60,16 @@ fn nobody_signs_for_a_roster_that_quay_wrote_into_a_snapshot() {
     for member in [0, 3].map(operator) {
         assert_eq!(table.ask(member, &call), Err(Refusal::ForeignRoster));
     }
+}
+
+#[test]
+fn deposits_of_two_rosters_with_the_same_operators_are_signed_in_one_session() {
+    let table = Table::new();
+    let (mut state, mut plan) = (table.world.state.clone(), table.plan().clone());
+    let founders = state.sitting(RosterId(0)).unwrap();
+    let sequencers = founders.roster().sequencers.iter().rev().copied().collect();
+    let next = founders.amend(Change::Committee(sequencers)).unwrap();
+    state.rosters.insert(RosterId(1), Arc::new(next));
+    plan.sweep.deposits.push(SweptDeposit { roster: RosterId(1), ..plan.sweep.deposits[0] });
+    assert_eq!(Part::of_sweep(&state, &plan).count(), 1);
 }
