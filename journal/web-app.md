@@ -72,6 +72,9 @@ bond less the bounty, which the browser test checks. No test has made the chart 
 Quay's rows don't say when a claim was mined, and know nothing of one that has been killed. So the relay follows
 Keelchain's blocks itself, and derives each tagged Claim before it shows one.
 
+The browser test once injected a reorg of 3 blocks and was shown one of 2. The relay looks twice a second, and had never
+seen the newest of the lost blocks. It now asks Keelchain how long the lost branch was.
+
 ## The buttons
 
 The controls are routes of the devnet's own process, in front of an ordinary relay. A flag on the relay would have

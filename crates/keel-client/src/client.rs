@@ -11,6 +11,7 @@ use bitcoin::{Block, BlockHash, FeeRate, OutPoint, ScriptBuf, Transaction, Txid}
 use serde::Deserialize;
 use serde_json::json;
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -69,6 +70,19 @@ impl Client {
     /// Block 0: the cursor of a follower that wants everything.
     pub async fn genesis(&self) -> Result<BlockId, Error> {
         self.block_at(0).await?.ok_or_else(|| Error::malformed("it has no genesis"))
+    }
+
+    /// The heights of each branch that a reorg has left behind.
+    pub async fn lost_branches(&self) -> Result<Vec<RangeInclusive<u32>>, Error> {
+        #[derive(Deserialize)]
+        struct Tip {
+            height: u32,
+            branchlen: u32,
+        }
+        let tips: Vec<Tip> = self.transport.call("getchaintips", json!([])).await?;
+        let heights =
+            |tip: Tip| Some(tip.height.checked_sub(tip.branchlen.checked_sub(1)?)?..=tip.height);
+        Ok(tips.into_iter().filter_map(heights).collect())
     }
 
     /// Where a block of any branch stands, if Keelchain knows it.

@@ -39,7 +39,7 @@ test("a false claim is killed in public view, and the vault stays whole", (t) =>
       .waitFor();
 
     // The operators have changed, and so has the address. The bridge goes on.
-    await user.page.getByText(oldAddress).waitFor({ state: "detached" });
+    await user.waitForNewAddress(oldAddress);
     await user.getTestCoins();
     await user.deposit("2");
     await user.balance("Quay", (units) => units > parseCoins("1.99"));

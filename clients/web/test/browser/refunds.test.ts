@@ -4,10 +4,13 @@ import assert from "node:assert/strict";
 import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { parseCoins } from "@ferrybridge/client";
-import { checkAccessible } from "../support/browser.ts";
+import { Board } from "../../../typescript/src/keelchain/board.ts";
+import { checkAccessible, PATIENCE_MS } from "../support/browser.ts";
+import type { Devnet } from "../support/devnet.ts";
 import type { User } from "../support/user.ts";
-import { inWorld } from "../support/world.ts";
+import { BLOCK_MS, inWorld } from "../support/world.ts";
 
 const NOWHERE = "http://127.0.0.1:1";
 
@@ -16,13 +19,21 @@ test("with Quay and the operators down, the words and a Keelchain node refund a 
     const [alice, bob] = [await arrive(devnet.webUrl), await arrive(devnet.webUrl)];
     const [, bobsWords] = await Promise.all([alice.createWallet(), bob.createWallet()]);
     await Promise.all([alice.getTestCoins(), bob.getTestCoins()]);
-    await Promise.all([alice.read("Deposit address"), bob.read("Deposit address")]);
+    const [alicesFirst, bobsFirst] = await Promise.all([
+      alice.read("Deposit address"),
+      bob.read("Deposit address"),
+    ]);
     await bob.openSettings();
     const [download] = await Promise.all([
       bob.page.waitForEvent("download"),
       bob.press("Save network.json"),
     ]);
     const saved = JSON.parse(readFileSync(await download.path(), "utf8"));
+
+    // An ejection changes the addresses, after Bob has saved his file.
+    await alice.press("Make a false claim");
+    await Promise.all([alice.waitForNewAddress(alicesFirst), bob.waitForNewAddress(bobsFirst)]);
+    await signpostIsMined(devnet);
 
     await alice.press("Stop the operators");
     await alice.sees(/^Every operator is down/);
@@ -50,6 +61,16 @@ test("with Quay and the operators down, the words and a Keelchain node refund a 
 
     await Promise.all([refund(alice, "Deposit of 2 coins"), refund(newBob, "Deposit of 3 coins")]);
   }));
+
+/** Operators post each new roster on Keelchain, for those who will have to do without Quay. */
+async function signpostIsMined(devnet: Devnet): Promise<void> {
+  const board = new Board(devnet.keelchain(), JSON.parse(readFileSync(devnet.networkFile, "utf8")));
+  const deadline = Date.now() + PATIENCE_MS;
+  while ((await board.read()).length === 0) {
+    assert(Date.now() < deadline, "no operator posted the new roster");
+    await setTimeout(BLOCK_MS);
+  }
+}
 
 async function refund(user: User, name: string): Promise<void> {
   await user.sees("Refundable", user.crossing(name));

@@ -69,6 +69,10 @@ export class User {
     return this.page.getByRole("group", { name: label }).locator("code").innerText();
   }
 
+  async waitForNewAddress(old: string): Promise<void> {
+    await this.page.getByText(old).waitFor({ state: "detached" });
+  }
+
   /** Waits until a balance, in units, is as wanted. */
   async balance(ledger: "Quay" | "Keelchain", isWanted: (units: number) => boolean) {
     const shown = this.region(`On ${ledger}`).locator("data");

@@ -137,12 +137,17 @@ impl Keeper {
             Some(follower) => follower,
             absent => absent.insert(first_follower(&self.keelchain, state).await?),
         };
+        let mut saw_a_reorg = false;
         while let Some(event) = follower.poll(Duration::from_millis(1)).await? {
+            saw_a_reorg |= matches!(event, Event::Disconnected { .. });
             self.chain.note(&event, now_ms());
             match event {
                 Event::Connected(block) => self.claims.connect(state, &block),
                 Event::Disconnected { block, .. } => self.claims.disconnect(block.height),
             }
+        }
+        if saw_a_reorg {
+            self.chain.measure_reorgs(&self.keelchain.lost_branches().await?);
         }
         let height = state.keelchain().tip.height;
         if self.samples.back().is_none_or(|last| last.height < height) {

@@ -1,6 +1,7 @@
 //! Keelchain's newest blocks, and the reorgs that this node has seen.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 
 use bitcoin::BlockHash;
 use keel_client::Event;
@@ -37,6 +38,14 @@ struct Reorg {
 }
 
 impl Chain {
+    /// A follower is told only of the lost blocks that it had seen, and there may have been more.
+    pub fn measure_reorgs(&mut self, lost_branches: &[RangeInclusive<u32>]) {
+        for reorg in &mut self.reorgs {
+            let own = lost_branches.iter().filter(|heights| *heights.start() == reorg.height);
+            reorg.depth = own.map(|it| it.end() + 1 - it.start()).fold(reorg.depth, u32::max);
+        }
+    }
+
     pub fn note(&mut self, event: &Event, time_ms: u64) {
         match event {
             Event::Connected(block) => {
@@ -55,3 +64,6 @@ impl Chain {
         self.is_unwinding = matches!(event, Event::Disconnected { .. });
     }
 }
+
+#[cfg(test)]
+mod tests;
