@@ -87,7 +87,7 @@ a spent nonce doesn't say whether the request was accepted or refused. The examp
 
 ## What the fuzzer found
 
-Schemathesis reads `/openapi.json` and makes about 2,600 calls to each of a relay and a sequencer. It can't guess a 32-byte name,
+Schemathesis reads `/openapi.json` and makes about 2,750 calls to each of a relay and a sequencer. It can't guess a 32-byte name,
 so hooks swap real ones in, and the test fails unless every route that reads has answered 200. It found no crash, and:
 
 | finding | what we did |
