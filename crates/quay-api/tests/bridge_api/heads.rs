@@ -19,7 +19,7 @@ pub fn vectors(network: &Network) -> Value {
         let key = AccountKey::from_seed(NEWCOMERS[usize::from(seat)]).id();
         let (peer_address, url) = ("127.0.0.1:1".into(), "http://127.0.0.1:2".into());
         let successor = Successor { seat: SequencerIndex(seat), key, peer_address, url };
-        Header { successor: Some(successor.into()), ..at(height) }
+        Header { successor: Some(successor), ..at(height) }
     };
     let founders = Succession::new(network.clone());
     let (mut latest, mut handovers) = (founders.clone(), Vec::new());
