@@ -90,6 +90,11 @@ were rolled, 15 of them by a plan that Quay had given up. Four things were wrong
 A wrong guess: when one of the ledger's tests went from 2 s to 160 s, rolls were suspected of scanning every lot in every block. A profile showed only
 signing. The test's own helper had begun to sign a Sweep once for each of its 500 deposits.
 
-In `cluster_membership`, with 4 operators and 4 sequencers on a busy machine, a join, a departure and a rotation under 10 crossings a block left the slowest of
-413 withdrawals at 3 blocks. The median deposit took 7 blocks and the slowest 15 (one run, before a sequencer's replacement was added to it).
-Rolling has not been run at 40 operators and 4,000 lots.
+After those fixes 2,000 seeds passed, with 1,689 joins, 919 rotations and 10,414 lots rolled.
+
+`cluster_membership` does all three under load with real processes, and passed until a sequencer's replacement was added to it. That found two
+more, which neither feature's own tests could. A sequencer refused to start once an operator had joined, for want of a configured address. And a
+Sweep with deposits of two rosters that had the same operators was signed twice under one key, and could not be put together: 5 deposits ended in refunds.
+
+With 4 operators, 4 sequencers and 10 crossings a block on a busy machine, the slowest of 413 withdrawals then took 2 blocks. The median of 298 deposits
+took 7, and the slowest 15 (one run). A change of operators has not been run at 40 operators and 4,000 lots.
