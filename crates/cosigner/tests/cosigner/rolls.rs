@@ -49,16 +49,21 @@ fn an_operator_that_quay_left_out_keeps_its_old_lots() {
 
 #[test]
 fn nobody_signs_for_a_roster_that_quay_wrote_into_a_snapshot() {
-    let mut table = after_a_departure();
-    let state = &mut table.world.state;
-    let sitting = state.sitting(RosterId(1)).unwrap();
-    let mut roster = sitting.roster().clone();
-    roster.operators.insert(OperatorId(1), table.world.cast.user.x_only_public_key().0);
-    let forged = Sitting::new(roster, sitting.params().clone());
-    state.rosters.insert(RosterId(1), Arc::new(forged));
-    let call = Call::Nonces { plan: table.id, part: Part::Roll(table.id) };
-    for member in [0, 3].map(operator) {
-        assert_eq!(table.ask(member, &call), Err(Refusal::ForeignRoster));
+    let mut world = World::new();
+    world.join();
+    let fare = world.fare(0);
+    let mut table = Table::at(world, fare);
+    let call = Call::Nonces { plan: table.id, part: Part::Graph(table.lot) };
+    assert!(table.ask(operator(0), &call).is_ok());
+
+    // The same newcomer and the same plan, but with nobody's consent.
+    let agreed = table.world.state.latest_sitting();
+    let unexplained = Sitting::new(agreed.roster().clone(), agreed.params().clone());
+    let disguised = unexplained.amend(Change::Ejected(Vec::new())).unwrap();
+    for forged in [unexplained, disguised] {
+        table.world.state.rosters.insert(RosterId(1), Arc::new(forged));
+        table.restart_all();
+        assert_eq!(table.ask(operator(0), &call), Err(Refusal::ForeignRoster));
     }
 }
 
