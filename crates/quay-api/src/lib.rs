@@ -47,11 +47,11 @@ pub fn router_with(
     monitor: &Monitor,
     more: OpenApiRouter,
 ) -> Router {
+    let json = json::routes(replica.head().state().has_bridge());
     let service = Arc::new(Service::new(replica, sink, monitor.metrics()));
     let gate = middleware::from_fn_with_state(Arc::new(Gate::new(monitor)), gate::guard);
     let binary = binary::routes().with_state(service.clone()).layer(gate.clone());
-    let (json, document) =
-        json::routes().with_state(service).layer(gate).merge(more).split_for_parts();
+    let (json, document) = json.with_state(service).layer(gate).merge(more).split_for_parts();
     let document = Arc::new(json::tightened(&document));
     json.route("/openapi.json", get(async move || Json(document)))
         // No call carries a cookie or a password, so a page can do nothing that its author can't.

@@ -29,7 +29,8 @@ const DESCRIPTION: &str = "Every sequencer and relay serves this API. Amounts ar
 type Shared = axum::extract::State<Arc<Service>>;
 type Answer<T> = Result<axum::Json<T>, ApiError>;
 
-pub(crate) fn routes() -> OpenApiRouter<Arc<Service>> {
+/// A Quay with no bridge neither serves nor describes the bridge's routes.
+pub(crate) fn routes(has_bridge: bool) -> OpenApiRouter<Arc<Service>> {
     let info = InfoBuilder::new().title("Quay").version("1").description(Some(DESCRIPTION));
     OpenApiRouter::with_openapi(OpenApiBuilder::new().info(info).build())
         .routes(routes!(state::network))
@@ -42,12 +43,12 @@ pub(crate) fn routes() -> OpenApiRouter<Arc<Service>> {
         .routes(routes!(blocks::handovers))
         .routes(routes!(blocks::blocks))
         .routes(routes!(blocks::updates))
-        .merge(bridge::routes())
+        .merge(if has_bridge { bridge::routes() } else { OpenApiRouter::new() })
 }
 
 /// The document served at `/openapi.json`.
 pub fn openapi() -> OpenApi {
-    routes().into_openapi()
+    routes(true).into_openapi()
 }
 
 #[derive(FromRequest)]

@@ -7,7 +7,6 @@ mod updates;
 use std::sync::Arc;
 
 use ledger::Height;
-use quay_client::wire::Code;
 use replica::Head;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -29,9 +28,8 @@ pub(super) fn routes() -> OpenApiRouter<Arc<Service>> {
         .routes(routes!(updates::updates))
 }
 
-/// The newest block, which is no lower than `min_height` and has a bridge.
+/// The newest block, which is no lower than `min_height`.
 async fn head_from(service: &Service, min_height: Height) -> Result<Head, ApiError> {
     service.reach(min_height).await?;
-    let head = Some(service.replica.head()).filter(|head| head.state().has_bridge());
-    head.ok_or_else(|| ApiError::new(Code::NotFound, "this Quay has no bridge"))
+    Ok(service.replica.head())
 }
