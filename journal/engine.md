@@ -111,4 +111,4 @@ them in memory. With 256 blocks kept, at 1,000 transfers a second, the engine's 
   in the vote queues of one that is still waiting for its peers' answers. This was not tested.
 - The engine's runtime flushes the whole file system when it starts, which can take seconds on a machine
   that is writing a lot else.
-- The committee is fixed at genesis.
+- The number of seats is fixed at genesis, though [their holders can be replaced](replacing-a-sequencer.md).

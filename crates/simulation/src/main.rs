@@ -22,6 +22,9 @@ struct Arguments {
     /// Draws scenarios in which operators also join, leave and rotate.
     #[arg(long)]
     shifting: bool,
+    /// Draws scenarios in which sequencers are also replaced. In half of them operators change too.
+    #[arg(long, conflicts_with = "shifting")]
+    replacing: bool,
 }
 
 fn parse_seeds(text: &str) -> anyhow::Result<Range<u64>> {
@@ -32,14 +35,18 @@ fn parse_seeds(text: &str) -> anyhow::Result<Range<u64>> {
 }
 
 fn main() -> anyhow::Result<ExitCode> {
-    let Arguments { seeds, threads, trace, shifting } = Arguments::parse();
+    let Arguments { seeds, threads, trace, shifting, replacing } = Arguments::parse();
     rayon::ThreadPoolBuilder::new().num_threads(threads).build_global()?;
     if trace {
         tracing_subscriber::fmt().without_time().with_target(false).with_ansi(false).init();
     }
     let (started, count) = (Instant::now(), seeds.end.saturating_sub(seeds.start));
     let run = |seed| {
-        let scenario = if shifting { Scenario::draw_shifting(seed) } else { Scenario::draw(seed) };
+        let scenario = match (shifting, replacing) {
+            (true, _) => Scenario::draw_shifting(seed),
+            (_, true) => Scenario::draw_replacing(seed),
+            _ => Scenario::draw(seed),
+        };
         tracing::info!("{scenario:#?}");
         let verdict = scenario.run().inspect_err(|violation| println!("seed {seed}: {violation}"));
         verdict.ok().map(|report| report.coverage)

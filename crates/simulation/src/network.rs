@@ -46,7 +46,7 @@ impl Stage {
         {
             self.note_fare_address(id, *roster);
         }
-        Some(self.quay.post(arrival, account(seat), action))
+        Some(self.quay.post(arrival, self.account(seat), action))
     }
 
     /// Derived from the operator's own key and account, so a fare to any other address is a loss.

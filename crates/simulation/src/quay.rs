@@ -6,8 +6,8 @@ use std::{collections::BTreeMap, rc::Rc};
 
 use bitcoin::Amount;
 use ledger::{
-    AccountId, Body, Digest, Event, Execution, Height, Nonce, Outcome, Request, SequencerIndex,
-    Signature, Slot, State,
+    AccountId, Action, Body, Digest, Event, Execution, Height, Nonce, Outcome, Request,
+    SequencerIndex, Signature, Slot, State,
     bridge::{BridgeAction, Facts, SeatAction},
     codec,
 };
@@ -57,17 +57,18 @@ impl Quay {
         &mut self,
         arrival_tick: u32,
         account: AccountId,
-        action: BridgeAction,
+        action: impl Into<Action>,
     ) -> Ticket {
+        let action = action.into();
         let pays = matches!(
             action,
-            BridgeAction::Withdraw { .. } | BridgeAction::Seat(SeatAction::Join(_))
+            Action::Bridge(BridgeAction::Withdraw { .. } | BridgeAction::Seat(SeatAction::Join(_)))
         );
         let fee = if pays { self.state().rules().fee } else { Amount::ZERO };
         let nonce = self.nonces.entry(account).or_default();
         (*nonce, self.tickets) = (*nonce + 1, self.tickets + 1);
         let (nonce, signature) = (Nonce(*nonce), Signature([0; 64]));
-        let request = Request { account, nonce, fee, action: action.into(), signature };
+        let request = Request { account, nonce, fee, action, signature };
         self.pool.insert((arrival_tick, Ticket(self.tickets)), request);
         Ticket(self.tickets)
     }

@@ -61,6 +61,8 @@ pub struct Scenario {
     pub withdrawals: Vec<Withdrawal>,
     /// Changes of the roster, each with the tick before which it doesn't begin.
     pub shifts: Vec<(u32, Shift)>,
+    /// Seats whose sequencers are replaced, each with the tick before which that doesn't begin.
+    pub replacements: Vec<(u32, SequencerIndex)>,
 }
 
 /// A change of the roster. Each new key is honest, and has the next id.
@@ -145,6 +147,21 @@ impl Scenario {
         scenario
     }
 
+    /// The scenario that a seed stands for when sequencers are also replaced. Cheats go first, as
+    /// an old seal that has lost an honest key may need theirs.
+    pub fn draw_replacing(seed: u64) -> Self {
+        let mut scenario =
+            if seed.is_multiple_of(2) { Self::draw(seed) } else { Self::draw_shifting(seed) };
+        let dice = &mut Rng::with_seed(seed.rotate_left(32));
+        let mut seats: Vec<_> = (0..scenario.sequencers).map(SequencerIndex).collect();
+        dice.shuffle(&mut seats);
+        seats.sort_by_key(|seat| !scenario.cheats.contains_key(&Member::Sequencer(*seat)));
+        seats.truncate(dice.usize(1..=4));
+        let ticks = scenario.stormy_blocks * TICKS_PER_BLOCK;
+        scenario.replacements = seats.into_iter().map(|seat| (dice.u32(0..ticks), seat)).collect();
+        scenario
+    }
+
     /// How many operators' keys there are: the founders', and those that wait for a seat.
     pub fn operator_keys(&self) -> u16 {
         let new = self.shifts.iter().filter(|(_, shift)| !matches!(shift, Shift::Leave(_)));
@@ -215,6 +232,7 @@ impl Scenario {
             cheats: BTreeMap::new(),
             faults: Vec::new(),
             shifts: Vec::new(),
+            replacements: Vec::new(),
             seed,
             settings,
             stormy_blocks,

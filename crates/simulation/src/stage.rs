@@ -5,15 +5,15 @@ use std::{collections::BTreeMap, rc::Rc};
 use bitcoin::ScriptBuf;
 use cosigner::{Cosigner, Feed, Identity, checks};
 use fastrand::Rng;
-use graph::OperatorId;
-use ledger::{NetworkId, State, bridge::Member};
+use graph::{Context, OperatorId};
+use ledger::{AccountId, NetworkId, SequencerIndex, State, bridge::Member};
 use parking_lot::Mutex;
 use rehearsal::Cast;
 use signing::Keypair;
 
 use crate::{
-    Coverage, Disk, Scenario, Seat, Trouble, books::Signed, keel::Keel, node::Node, quay::Quay,
-    scenario::TICK_MS,
+    Coverage, Disk, Scenario, Seat, Trouble, books::Signed, founding::account, keel::Keel,
+    node::Node, quay::Quay, scenario::TICK_MS,
 };
 
 /// A Claim's tag is a lock time in the 1990s, so the clock must be later than that.
@@ -33,6 +33,8 @@ pub(crate) struct Stage {
     pub(crate) nodes: BTreeMap<Seat, Node>,
     /// The addresses that operators have opened for their fares.
     pub(crate) fare_scripts: BTreeMap<ScriptBuf, OperatorId>,
+    /// The Keelchain keys of the sequencers that are not founders.
+    pub(crate) successors: BTreeMap<SequencerIndex, Keypair>,
     pub(crate) signed: Signed,
     pub(crate) coverage: Coverage,
 }
@@ -51,6 +53,7 @@ impl Stage {
             cast: Rc::new(cast),
             nodes: scenario.seats().into_iter().map(node).collect(),
             fare_scripts: BTreeMap::new(),
+            successors: BTreeMap::new(),
             signed: Signed::default(),
             coverage: Coverage::default(),
             keel,
@@ -94,8 +97,25 @@ impl Stage {
     pub(crate) fn keypair(&self, member: Member) -> Keypair {
         match member {
             Member::Operator(id) => self.cast.operators[usize::from(id.0)],
-            Member::Sequencer(index) => self.cast.sequencers[usize::from(index.0)],
+            Member::Sequencer(index) => {
+                *self.successors.get(&index).unwrap_or(&self.cast.sequencers[usize::from(index.0)])
+            }
         }
+    }
+
+    /// The account of whoever runs this node now.
+    pub(crate) fn account(&self, seat: Seat) -> AccountId {
+        match seat {
+            Seat::Member(Member::Sequencer(index)) => {
+                self.quay.state().rules().sequencers[usize::from(index.0)]
+            }
+            _ => account(seat),
+        }
+    }
+
+    /// Whether `holds` for the scripts of any roster so far.
+    pub(crate) fn in_some_roster(&self, holds: impl Fn(&Context) -> bool) -> bool {
+        self.quay.state().rosters.iter().any(|(_, it)| it.context().is_ok_and(|it| holds(it)))
     }
 
     /// Restarts a node if its crash is over, and has it follow both ledgers.

@@ -10,7 +10,7 @@ use crate::{
     keel::Keel,
     ordering::Ordering,
     quay::Quay,
-    roles::{OperatorRole, SequencerRole, Shifts, Users, Watch},
+    roles::{Handovers, OperatorRole, SequencerRole, Shifts, Users, Watch},
     stage::Stage,
 };
 
@@ -28,6 +28,7 @@ pub(crate) struct World<'a> {
     watcher: Watch,
     users: Users,
     shifts: Shifts,
+    handovers: Handovers,
     books: Books,
 }
 
@@ -46,6 +47,7 @@ impl<'a> World<'a> {
             watcher: Watch::new(&stage, Seat::Watcher),
             users: Users::new(scenario, purses),
             shifts: Shifts::new(scenario),
+            handovers: Handovers::new(scenario),
             books: Books::new(scenario, &stage),
             scenario,
             stage,
@@ -53,11 +55,14 @@ impl<'a> World<'a> {
     }
 
     pub(crate) fn run(mut self) -> Result<Report, Violation> {
-        let healed_tick = self.healed_tick();
+        let mut healed_tick = self.healed_tick();
         loop {
             let _span = tracing::info_span!("at", block = self.stage.keel.tip().0).entered();
             self.step()?;
             let tick = self.stage.tick;
+            if !self.handovers.are_over() {
+                healed_tick = healed_tick.max(tick);
+            }
             if tick > healed_tick
                 && self.shifts.are_over()
                 && tick % TICKS_PER_BLOCK == TICKS_PER_BLOCK / 2
@@ -106,6 +111,7 @@ impl<'a> World<'a> {
             self.operators.push(OperatorRole::new(stage, id, scenario.wallet_coins));
         }
         self.ordering.step(stage, scenario.turn_ticks);
+        self.handovers.step(stage);
         books.check(stage, users)?;
         scenario.seats().into_iter().for_each(|seat| stage.tend(seat));
 

@@ -12,7 +12,9 @@ use quay_proof::{Certificate, Run};
 use replica::{Options, Replica};
 use tempfile::TempDir;
 
-const SEEDS: [[u8; 32]; 4] = [[1; 32], [2; 32], [3; 32], [4; 32]];
+/// The four founders, and a successor for each.
+pub const SEEDS: [[u8; 32]; 8] =
+    [[1; 32], [2; 32], [3; 32], [4; 32], [11; 32], [12; 32], [13; 32], [14; 32]];
 pub const FEE: Amount = Amount::ONE_SAT;
 pub const SHOP: AccountId = AccountId([7; 32]);
 
@@ -45,7 +47,7 @@ impl Chain {
     }
 
     pub fn with_options(options: Options) -> Arc<Self> {
-        let sequencers = SEEDS.map(|seed| AccountKey::from_seed(seed).id()).to_vec();
+        let sequencers = SEEDS.map(|seed| AccountKey::from_seed(seed).id())[..4].to_vec();
         let genesis = Genesis::funded(
             Rules { sequencers, turn_ms: 100, fee: FEE, devnet: true },
             [(payer().id(), Amount::ONE_BTC)],
@@ -80,7 +82,7 @@ impl Chain {
 
     pub fn certify(&self, block: Block) -> Run {
         let certificate = Certificate::sign(
-            self.replica.network(),
+            &*self.replica.succession(),
             &block.digest(),
             block.header.height.0,
             &SEEDS,

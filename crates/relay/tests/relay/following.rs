@@ -13,7 +13,7 @@ use replica::Replica;
 
 use crate::chain::{Chain, serve};
 
-async fn reaches(follower: &Replica, leader: &Replica) {
+pub async fn reaches(follower: &Replica, leader: &Replica) {
     let goal = leader.head().certified();
     follower.watch().wait_for(|head| head.certified() == goal).await.unwrap();
 }

@@ -5,4 +5,5 @@
 mod chain;
 mod client;
 mod following;
+mod handovers;
 mod json;

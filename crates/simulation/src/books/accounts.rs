@@ -22,6 +22,7 @@ use crate::{
 pub(super) struct Accounts {
     plans: Vec<crate::Withdrawal>,
     balances: BTreeMap<AccountId, Amount>,
+    sequencers: Vec<AccountId>,
     bonds: BTreeMap<OperatorId, Amount>,
     heirs: BTreeMap<OperatorId, OperatorId>,
     cashed: BTreeMap<OperatorId, Amount>,
@@ -66,6 +67,7 @@ impl Accounts {
         Self {
             plans: scenario.withdrawals.clone(),
             balances: genesis.accounts.iter().map(|(id, it)| (*id, it.balance)).collect(),
+            sequencers: genesis.rules().sequencers.clone(),
             bonds: genesis.operators.iter().map(|(id, it)| (*id, it.bond)).collect(),
             heirs: BTreeMap::new(),
             cashed: BTreeMap::new(),
@@ -104,7 +106,8 @@ impl Accounts {
         let mut debits: Vec<_> =
             block.requests.iter().map(|(it, _)| (it.account, it.fee)).collect();
         let fees = debits.iter().map(|(_, fee)| *fee).sum();
-        self.credit(account(Member::Sequencer(block.proposer).into()), fees);
+        self.credit(self.sequencers[usize::from(block.proposer.0)], fees);
+        self.sequencers.clone_from(&block.state.rules().sequencers);
         for event in &block.events {
             let Event::Bridge(event) = event else { continue };
             if let BridgeEvent::Escrowed { account, amount, fee, .. } = *event {

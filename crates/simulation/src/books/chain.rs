@@ -136,10 +136,11 @@ impl Reading {
         deposits: &BTreeSet<OutPoint>,
         it: &Verified,
     ) -> Option<Move> {
-        let (context, txid) = (&stage.cast.context, it.txid);
+        let txid = it.txid;
         let left: Amount = it.spent().filter_map(|coin| self.vault.remove(&coin)).sum();
-        let harbours =
-            it.created().filter(|(_, it)| it.script_pubkey == *context.harbour().script_pubkey());
+        let harbours = it.created().filter(|(_, it)| {
+            stage.in_some_roster(|then| it.script_pubkey == *then.harbour().script_pubkey())
+        });
         self.vault.extend(harbours.map(|(outpoint, output)| (outpoint, output.value)));
         for (outpoint, output) in it.created() {
             let payer = stage.fare_scripts.get(&output.script_pubkey);
@@ -197,7 +198,7 @@ impl Reading {
         let starts_with = |script: &bitcoin::Script| *it.prevouts[0].script_pubkey == *script;
         if self.payments.len() > before {
             Some(Move::Payout(operator))
-        } else if spends(context.baton().script_pubkey()) {
+        } else if stage.in_some_roster(|then| spends(then.baton().script_pubkey())) {
             Some(operator.map_or(Move::Void, |_| Move::Refill))
         } else if operators()
             .any(|id| context.receipt(id).is_ok_and(|it| starts_with(it.script_pubkey())))

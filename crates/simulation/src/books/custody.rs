@@ -75,7 +75,7 @@ fn is_wasted(stage: &Stage, chain: &Reading, id: OperatorId, it: &Verified) -> b
         && it.spent().any(|coin| coin.vout == 0 && is_own_gate(coin.txid));
     let is_its = is_take || it.prevouts.iter().any(|prevout| is_own(&prevout.script_pubkey));
     let is_gift = |output: &TxOut| {
-        context.seed_script(Claimant::Quay) == Ok(&output.script_pubkey)
+        stage.in_some_roster(|then| then.seed_script(Claimant::Quay) == Ok(&output.script_pubkey))
             && stage.quay.state().gift_trees().iter().any(|(_, value)| *value == output.value)
     };
     let strays = it.body.output.iter().any(|output| {
@@ -83,7 +83,7 @@ fn is_wasted(stage: &Stage, chain: &Reading, id: OperatorId, it: &Verified) -> b
         !(is_own(script)
             || chain.payees.contains_key(script)
             || stage.fare_scripts.get(script) == Some(&id)
-            || **script == *context.baton().script_pubkey()
+            || stage.in_some_roster(|then| **script == *then.baton().script_pubkey())
             || is_gift(output)
             || *output == anchor::output())
     });

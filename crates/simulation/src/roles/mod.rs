@@ -1,6 +1,7 @@
 //! Each role's calls, retries and timers. They stand in for the real nodes' asynchronous drivers,
 //! and leave the decisions to the code that those drivers call.
 
+mod handovers;
 mod operator;
 mod sequencer;
 mod shifts;
@@ -9,6 +10,7 @@ mod users;
 mod watch;
 
 pub(crate) use self::{
+    handovers::Handovers,
     operator::{OperatorRole, Requests},
     sequencer::SequencerRole,
     shifts::Shifts,

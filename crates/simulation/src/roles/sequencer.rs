@@ -169,7 +169,7 @@ impl SequencerRole {
         if stage.node(me).does(Cheat::Lazy) {
             return;
         }
-        let keypair = stage.cast.sequencers[usize::from(self.index.0)];
+        let keypair = stage.keypair(me);
         if let Some(Ok(contribution)) = duties::seal_key_contribution(state, &keypair) {
             stage.request(me, contribution);
             stage.coverage.reach("signing: a sequencer helps to make a FROST key");

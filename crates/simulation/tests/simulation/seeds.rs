@@ -49,6 +49,12 @@ fn a_slice_of_seeds_keeps_every_promise_while_operators_come_and_go() {
     );
 }
 
+#[test]
+fn a_slice_of_seeds_keeps_every_promise_while_sequencers_are_replaced() {
+    let coverage = run_all((0..200).map(Scenario::draw_replacing));
+    assert_reached(&coverage, &["quay: replaces a sequencer", "quay: outlives the founders' seal"]);
+}
+
 /// Each hash map is keyed afresh, so its order differs between the two runs.
 #[test]
 fn a_seed_replays_exactly() {

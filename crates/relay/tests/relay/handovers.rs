@@ -1,0 +1,138 @@
+//! Clients and followers that knew only the founders find the committee of today.
+
+use ledger::{AccountKey, Action, Amount, Block, Candidacy, Height, Nonce, SequencerIndex};
+use node::Monitor;
+use quay_client::{Client, Options};
+use quay_proof::{Certificate, CertificateError, CertifiedHeader, ProofError, Run, Succession};
+
+use crate::chain::{Chain, SEEDS, SHOP};
+use crate::following::reaches;
+
+impl Chain {
+    /// Has the others replace the founder in `seat`, with a newcomer whose API is at `url`.
+    fn replace(&self, seat: u8, url: &str) -> Run {
+        let (succession, key) = (self.replica.succession(), |seed| AccountKey::from_seed(seed));
+        let candidacy = Candidacy::sign(
+            (SequencerIndex(seat), succession.sitting()[usize::from(seat)]),
+            (&key(SEEDS[usize::from(4 + seat)]), &seal_keypair()),
+            ([127, 0, 0, 1], 1).into(),
+            url.to_owned(),
+        );
+        let voters = SEEDS.map(key).into_iter().filter(|voter| {
+            succession.sitting().contains(&voter.id()) && voter.id() != candidacy.outgoing
+        });
+        let (network, action) =
+            (self.replica.network().id, Action::Endorse(Some(candidacy.clone().into())));
+        let vote = |voter: AccountKey| {
+            voter.sign(network, Nonce(seat.into()), Amount::ZERO, action.clone())
+        };
+        self.grow(voters.map(vote).collect())
+    }
+
+    /// Replaces every founder, with a few payments after each.
+    fn turn_over(&self) {
+        for seat in 0..4 {
+            self.replace(seat, "http://nowhere");
+            (0..10).for_each(|nth| drop(self.grow(vec![self.pay(u64::from(seat) * 10 + nth, 1)])));
+        }
+        assert_eq!(self.replica.succession().epoch(), 4);
+    }
+}
+
+fn seal_keypair() -> bitcoin::key::Keypair {
+    bitcoin::key::Keypair::from_seckey_slice(&bitcoin::key::Secp256k1::new(), &[1; 32]).unwrap()
+}
+
+fn certified(block: &Block, certificate: Certificate) -> CertifiedHeader {
+    CertifiedHeader { header: block.header.clone(), certificate }
+}
+
+#[tokio::test]
+async fn a_client_that_slept_through_four_handovers_reads_and_pays() {
+    let chain = Chain::started();
+    let urls = [chain.serve()];
+    let (reader, payer) = (chain.client(&urls), chain.client(&urls));
+    reader.refresh().await.unwrap();
+    chain.turn_over();
+    assert_eq!(reader.account(&SHOP).await.unwrap().value.balance, Amount::from_sat(40));
+    assert!(payer.submit(chain.pay(100, 1)).await.unwrap().value.is_accepted());
+    assert_eq!((reader.succession().epoch(), payer.succession().epoch()), (4, 4));
+}
+
+#[tokio::test]
+async fn followers_cross_four_handovers_by_blocks_and_by_snapshot() {
+    for history_bytes in [u64::MAX, 2_000] {
+        let (leader, follower) = (Chain::keeping(history_bytes), Chain::at_genesis());
+        leader.turn_over();
+        let client = leader.client(&[leader.serve()]);
+        tokio::spawn(relay::follow(follower.replica.clone(), client, &Monitor::new("test")));
+        reaches(&follower.replica, &leader.replica).await;
+        assert_eq!(follower.replica.oldest() == Height(1), history_bytes == u64::MAX);
+
+        let behind = follower.client(&[follower.serve()]);
+        assert_eq!(behind.head().await.unwrap().value, *leader.replica.head().header());
+    }
+}
+
+#[tokio::test]
+async fn a_client_that_follows_seats_calls_the_successor() {
+    let (old, new) = (Chain::started(), Chain::started());
+    let options = Options { follows_seats: true, ..Options::default() };
+    let client = Client::with_options(old.replica.network().clone(), [old.serve()], options);
+    let client = client.unwrap();
+    new.replica.confirm(vec![old.replace(0, &new.serve())]).unwrap();
+    new.grow(vec![new.pay(0, 7)]);
+    client.refresh().await.unwrap();
+    assert_eq!(client.account(&SHOP).await.unwrap().value.balance, Amount::from_sat(7));
+}
+
+#[tokio::test]
+async fn handovers_are_served_as_json_even_by_a_node_that_is_behind() {
+    let (chain, monitor) = (Chain::started(), Monitor::new("test"));
+    chain.turn_over();
+    let _unmet = monitor.condition("caught_up");
+    let url = crate::chain::serve(quay_api::router(chain.replica.clone(), chain.clone(), &monitor));
+    let page = reqwest::get(format!("{url}/v1/handovers?from=1")).await.unwrap();
+    let page: Vec<CertifiedHeader> = page.json().await.unwrap();
+    assert_eq!(page, chain.replica.succession().since(1));
+}
+
+#[test]
+fn a_committee_has_no_say_outside_its_epoch() {
+    let chain = Chain::started();
+    let (network, first) = (chain.replica.network().clone(), chain.propose(Vec::new()));
+    chain.replace(0, "http://nowhere");
+    let (later, succession) = (chain.propose(Vec::new()), chain.replica.succession());
+    let by_founders = certified(&later, Certificate::sign(&network, &later.digest(), 9, &SEEDS));
+    let too_early = certified(&first, Certificate::sign(&*succession, &first.digest(), 9, &SEEDS));
+    let refused = |error| Err(ProofError::Certificate(error));
+    assert_eq!(by_founders.verify(&*succession), refused(CertificateError::OutOfOffice(0)));
+    assert_eq!(too_early.verify(&*succession), refused(CertificateError::OutOfOffice(1)));
+    assert_eq!(too_early.verify(&network), refused(CertificateError::UnknownEpoch(1)));
+
+    let mut relabelled = by_founders;
+    relabelled.certificate.epoch = 1;
+    assert_eq!(relabelled.verify(&*succession), refused(CertificateError::BadSignature));
+}
+
+#[test]
+fn a_handover_that_is_forged_or_out_of_order_changes_nothing() {
+    let chain = Chain::started();
+    chain.turn_over();
+    let (real, mut known) =
+        (chain.replica.succession(), Succession::new(chain.replica.network().clone()));
+    let mut forged = real.since(0)[0].clone();
+    forged.header.successor.as_mut().unwrap().key = SHOP;
+    assert!(known.learn(&forged).is_err() && known.learn(&real.since(1)[0]).is_err());
+    assert_eq!(known.epoch(), 0);
+}
+
+/// A follower executes the block, so it knows that nobody voted.
+#[test]
+fn a_certified_handover_that_no_quorum_asked_for_stops_a_follower() {
+    let (chain, other) = (Chain::started(), Chain::started());
+    let mut block = chain.propose(Vec::new());
+    block.header.successor = other.replace(0, "http://nowhere").blocks.remove(0).header.successor;
+    assert!(chain.replica.confirm(vec![chain.certify(block)]).unwrap_err().is_fatal());
+    assert_eq!(chain.replica.succession().epoch(), 0);
+}

@@ -1,0 +1,92 @@
+# Replacing a sequencer
+
+## The problem
+
+The committee was fixed at genesis in three places: the engine had one epoch, every client checked certificates against
+the founders, and the seal's twelve keys are in the script of every ticket, baton, harbour output and Escape gate. A lost
+key was lost for good, and the fourth one would have stopped the bridge. [docs/membership.md](../docs/membership.md#sequencers)
+says how it is done now. This says why.
+
+## Who decides
+
+| option | why not, or why |
+| --- | --- |
+| The one that leaves signs over its seat | Useless for the case that matters, a lost key. |
+| A quorum of sequencers, and the operators too | It looks safer, as the seal guards the vault. But nine sequencers can already seal anything and certify any header, so consent stops no theft, and the veto doesn't depend on who the sequencers are. It would also make Quay unmendable just when the operators are gone and users need it for their Escapes. |
+| **A quorum of sequencers, as requests on Quay** | Chosen. The votes are public, need no admin port, and every operator executes them, so a header that names a successor without them stops each follower as an invalid block. |
+
+One seat changes at a time and the number of seats never does. So a `SequencerIndex` stays a name for good, quorums
+stay the same size, and a candidate signs with both of its keys so that no seat goes to a typing mistake.
+
+## Where an epoch ends
+
+The engine changes its committee between epochs. It wants to be told each epoch's last height, builds nothing on that
+block, and proposes it again until it is confirmed.
+
+| option | |
+| --- | --- |
+| Epochs of a fixed length, as the engine's own helper has them | Every boundary restarts the voter, for ever, to serve an event that may come once a year. A replacement also waits for the next one. |
+| A notice of N blocks after the deciding vote | This was the first plan. It is meant to let every node confirm the vote before the end comes, but blocks can be notarized without being confirmed for any length of time. The chain can then reach its end with nobody knowing, and stick there. |
+| **The block with the deciding vote is the last, and says so in its header** | Chosen. Ordinary blocks pay one byte. |
+
+Two forks can now end at different heights, so the engine gets two answers (`consensus/src/epochs.rs` and `closing.rs`).
+Its store of blocks, which throws things away, hears only of confirmed ends. Its voter is given a guess from the blocks
+that it has handled, used only to propose the last block again. Safety doesn't rest on the guess, since a child of a last
+block is refused by looking at that block. A wrong guess is dropped at the next confirmation; without that, nodes that
+shared one would propose the same ordinary block for ever.
+
+## Old and empty disks
+
+A node that enters an epoch can't know that it hasn't voted there before, on a disk that it has lost. So every epoch
+begins as a restart of all does, by the [rejoin rule](rejoin.md), among the new committee. Peers answer only for the
+epoch that they are in, so the argument there holds for each epoch as it stands. A shortcut for nodes that "saw the
+handover happen" would be unsound: a node that replays old blocks sees just the same.
+
+That costs a round of questions and two skipped turns. STALL
+
+Nodes that have seen the end stop voting, which would strand one that missed it. So handovers are saved before the engine
+hears of them, pushed to the peers, and asked for whenever no blocks come. Sequencers link only to those who sit, so a
+candidate, or a node that has slept through a whole turnover, asks the members' APIs. That one route answers even while a
+node isn't caught up, or a Quay that is halted for want of the newcomer could never tell it that it has the seat.
+
+## Clients
+
+| option | |
+| --- | --- |
+| Each answer carries the handovers | No state in the client, but about 0.8 kB for each handover there has ever been (derived: nine votes and a header), on every read. |
+| A proof of the committee's row in the state | Circular: the proof needs a certificate of the committee in question. |
+| **The certificate names its epoch, and a client fetches what it lacks** | Chosen. One more round trip for each client, once. |
+
+A certificate counts only at the heights of its own epoch, so keys that have left are worthless to a client that knows that they have.
+
+## Keelchain
+
+A roll needs every signer of a lot and a claim takes days, so lots can't all move at the handover. Instead an old seal
+is gathered from those of its keys that still sit. Sequencers sign as before, the gatherer keeps asking until each input
+has a quorum of its own keys, and one transaction can mix inputs of several committees.
+
+- **The rule** is that a quorum of each seal in use must go on sitting. Demanding a spare as well would forbid the first
+  replacement among four sequencers. So the margin can reach 0, and is a metric.
+- **Sitting is not enough.** The first rule let live sequencers be replaced while a dead one kept its seat, until an old
+  seal needed the dead one. The deciding vote now counts only keys that are off the bench or among the voters.
+- **Deposits don't count as in use.** Their refund needs no seal, and otherwise anyone could block every replacement by
+  paying dust to an old address.
+- **A batch fixes both its batons' rosters when it is cut**, so all rival payouts make the same script, and one that was
+  sealed before a handover is still right after it.
+- **Idle batons are moved by a Void**, not by an operator's empty Payout as refills are. With the operators gone, an
+  empty batch that waited for one would have blocked the harbour's lane.
+- **Quay's seeds** were the part that we nearly missed. A lot made after a handover has the new seal, but its Escape
+  starts from a seed under the old one. Such lots count as in use, and are rolled once operators have bought new seeds.
+  The old trees can't be spent to the new seal while any lot's graph hangs from them, and we don't go back for them
+  afterwards: each replacement writes off the unused stock.
+
+## Evidence
+
+EVIDENCE
+
+## A control that rested on luck
+
+`the_same_leader_is_caught_equivocating_if_the_rejoin_rule_is_blinded` began to miss when the votes' channels were split
+by epoch. It missed on 2 of 8 seeds then, and on 1 of 8 without that change. Our first guess was a race with the ninth node's vote, and
+holding that vote back didn't cure it. A trace showed the wiped leader asking dead peers for its blocks, at half a second
+each, until its view timed out. The test now also gives it a timeout of 6 s, so the view stays open in both twins.
