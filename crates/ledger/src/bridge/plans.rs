@@ -166,14 +166,9 @@ impl Step<'_> {
 
     fn lacks_signer(&self, plan: &Plan) -> bool {
         let of_old_lots = plan.roll.iter().flat_map(|roll| roll.signers.members());
-        let has_left = |signers: &Signers| {
-            let mut stand_ins = signers.stand_ins.iter().copied().map(Member::Sequencer);
-            let then = self.sitting(signers.roster);
-            then.is_ok_and(|then| stand_ins.any(|it| then.key_of(it) != self.key_of(it)))
-        };
         self.is_benched(Member::Sequencer(plan.coordinator))
-            || has_left(&plan.signers)
-            || plan.roll.as_ref().is_some_and(|roll| has_left(&roll.signers))
+            || self.has_lost_a_stand_in(&plan.signers)
+            || plan.roll.as_ref().is_some_and(|roll| self.has_lost_a_stand_in(&roll.signers))
             || plan
                 .depends_on()
                 .chain(plan.leavers.iter().copied().map(Member::Operator))

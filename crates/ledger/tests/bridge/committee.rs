@@ -3,52 +3,16 @@
 use bitcoin::Amount;
 use graph::{Claimant, RosterId};
 use ledger::{
-    AccountKey, Action, Candidacy, CommitteeRefusal, Outcome, Refusal, SequencerIndex,
+    Candidacy, CommitteeRefusal, SequencerIndex,
     bridge::{BridgeAction, BridgeRefusal, LotId, Member, ReclaimForm, WithdrawalStatus},
 };
-use signing::Keypair;
 
-use crate::world::{By, World, coins};
-
-/// The newcomer to a seat has the seat's number and this.
-const NEW: u8 = 50;
-
-fn seal_keypair(name: u8) -> Keypair {
-    rehearsal::keypair(&format!("newcomer {name}"))
-}
+use crate::{
+    electing::{NEW, seal_keypair},
+    world::{By, World, coins},
+};
 
 impl World {
-    fn candidacy_with(&self, seat: u8, keys: (&AccountKey, &Keypair)) -> Candidacy {
-        let outgoing = self.state.rules().sequencers[usize::from(seat)];
-        let (address, url) = (([10, 0, 0, seat], 7100).into(), format!("http://new{seat}:7000"));
-        Candidacy::sign((SequencerIndex(seat), outgoing), keys, address, url)
-    }
-
-    fn candidacy(&self, seat: u8) -> Candidacy {
-        self.candidacy_with(seat, (&By::Sequencer(NEW + seat).key(), &seal_keypair(seat)))
-    }
-
-    fn endorse(&mut self, by: By, whom: Option<&Candidacy>) -> Result<u64, CommitteeRefusal> {
-        match self.request(by, Amount::ZERO, Action::Endorse(whom.cloned().map(Box::new))) {
-            Outcome::Accepted { number } => Ok(number.unwrap()),
-            Outcome::Refused(Refusal::Committee(refusal)) => Err(refusal),
-            Outcome::Refused(other) => panic!("{other}"),
-        }
-    }
-
-    /// The three others vote, and the old key is then lost for good.
-    fn replace(&mut self, seat: u8) -> Result<(), CommitteeRefusal> {
-        let candidacy = self.candidacy(seat);
-        for other in (0..4).filter(|other| *other != seat) {
-            self.endorse(self.holder(SequencerIndex(other)), Some(&candidacy))?;
-        }
-        assert_eq!(self.state.rules().sequencers[usize::from(seat)], candidacy.successor.key);
-        self.cast.sequencers[usize::from(seat)] = seal_keypair(seat);
-        let roster = self.state.latest_context().roster().clone();
-        self.cast.context = graph::Context::new(roster, self.state.params().clone()).unwrap();
-        Ok(())
-    }
-
     fn give_quay_seeds(&mut self) {
         let (_, price) = self.state.gift_trees()[0];
         let script = self.state.latest_context().seed_script(Claimant::Quay).unwrap().into();

@@ -8,6 +8,7 @@ mod bursts;
 mod claims;
 mod committee;
 mod deposits;
+mod electing;
 mod facts;
 mod moves;
 mod rolls;

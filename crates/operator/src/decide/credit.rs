@@ -65,7 +65,8 @@ fn total(receipts: &[Credit]) -> Amount {
     receipts.iter().map(|(_, credit)| *credit).sum()
 }
 
-/// The largest lot that `reach` pays for, if that is worth claiming.
+/// The largest lot that `reach` pays for, if that is worth claiming. Lots that are left under an
+/// old seal come first, as they hold up the next replacements of sequencers.
 fn choose_lot<'a>(turn: &Turn<'a>, reach: Amount) -> Option<&'a Lot> {
     let (state, me) = (turn.sight.state, turn.keys.claimant());
     let fees = fee_at(turn.going_rate(), CLAIM_VBYTES);
@@ -82,7 +83,16 @@ fn choose_lot<'a>(turn: &Turn<'a>, reach: Amount) -> Option<&'a Lot> {
         })
         .collect()
     };
-    let mut lots = worth_at_least(least.max(worth_fees));
+    let mut lots = Vec::new();
+    if !state.successors.is_empty() {
+        let all = worth_at_least(fees.checked_mul(LOT_PER_FEE_IN_NEED)?).into_iter();
+        let behind = all.filter(|lot| state.is_left_behind(lot));
+        let mine = behind.filter(|lot| can_take(turn, lot).unwrap_or(false));
+        lots = mine.take(LOTS_TRIED_MAX).collect();
+    }
+    if lots.is_empty() {
+        lots = worth_at_least(least.max(worth_fees));
+    }
     if lots.is_empty() && is_short_of_coins && reach >= worth_fees {
         lots = worth_at_least(fees.checked_mul(LOT_PER_FEE_IN_NEED)?);
     }

@@ -233,3 +233,22 @@ fn an_operator_that_is_short_of_coins_claims_small_lots_when_there_are_no_others
     crew.run(REPAID_BLOCKS + 14);
     assert_eq!(crew.world.state.lots.len(), 58, "the last coin of credit waits for more");
 }
+
+#[test]
+fn a_lot_that_is_left_under_an_old_seal_is_claimed_though_it_is_small() {
+    for is_replaced in [false, true] {
+        let mut crew = Crew::new(4, 0, vec![coins(2), coins(400)], coins(1_000));
+        crew.keep_only(|id| id == 0);
+        for accuser in 0..2 {
+            let members = vec![Member::Operator(OperatorId(3))];
+            crew.world.ask(By::Sequencer(accuser), BridgeAction::Accuse { members }).unwrap();
+        }
+        if is_replaced {
+            crew.world.replace(0).unwrap();
+        }
+        crew.batch(coins(120));
+        crew.run(8);
+        let small = crew.world.state.lots.get(&LotId(0)).unwrap();
+        assert_eq!(small.status != LotStatus::Free, is_replaced);
+    }
+}

@@ -1,6 +1,8 @@
 //! The operator's decisions, against the real state machine and the real mempool in one thread.
 #![allow(clippy::unwrap_used, reason = "a test's helpers may panic too")]
 
+#[path = "../../../ledger/tests/bridge/electing.rs"]
+mod electing;
 #[allow(dead_code, reason = "the ledger's tests use the rest")]
 #[path = "../../../ledger/tests/bridge/moves.rs"]
 mod moves;

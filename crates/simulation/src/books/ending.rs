@@ -44,8 +44,11 @@ impl Books {
         let mut receipts = state.receipts.iter();
         let merge = receipts
             .find(|((id, _), it)| stage.is_honest(*id) && matches!(it.hold, Hold::Merge(_)));
-        // Only a cheat, or an operator too poor to buy seeds, can keep a lot from being rolled.
-        let must_roll = self.is_liquid && stage.nodes.values().all(|node| node.is_honest());
+        // Only a cheat, an operator too poor to buy seeds, or the loss of a sequencer that signed it
+        // can keep a lot from being rolled.
+        let must_roll = self.is_liquid
+            && stage.nodes.values().all(|node| node.is_honest())
+            && !state.lots.iter().any(|(_, lot)| state.has_lost_a_stand_in(&lot.signers));
         let mut operators = state.operators.iter();
         let leaver = operators.find(|(_, it)| must_roll && it.tenure == Tenure::Leaving);
         (deposit.map(|it| format!("deposit {} is neither minted nor refunded", it.coin.outpoint)))

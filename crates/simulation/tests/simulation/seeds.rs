@@ -70,6 +70,11 @@ fn variations(seed: u64) -> impl Iterator<Item = Scenario> {
 }
 
 #[test]
+fn seed_134_a_sweep_takes_deposits_from_before_and_after_a_replacement() {
+    run_all((134..150).map(|luck| Scenario { seed: luck, ..Scenario::draw_replacing(134) }));
+}
+
+#[test]
 fn seed_3611_a_cheat_cannot_keep_an_honest_sequencer_on_the_bench() {
     run_all(variations(3611));
 }

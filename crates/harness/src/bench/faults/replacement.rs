@@ -33,13 +33,14 @@ impl Faults {
         let mut voters = cluster.nodes_of(SEQUENCER);
         voters.retain(|voter| *voter != seat);
         voters.truncate(params::quorum(voters.len() + 1));
-        for voter in voters {
+        let vote = async |voter| {
             while let Err(error) = self.command(&cluster.folder_of(voter), &["replace", file]).await
             {
                 eprintln!("{voter} can't vote to replace {seat} yet: {error}");
                 tokio::time::sleep(self.clock.block).await;
             }
-        }
+        };
+        futures::future::join_all(voters.into_iter().map(vote)).await;
         cluster.wait_ready(&[seat], READY_WITHIN).await
     }
 
