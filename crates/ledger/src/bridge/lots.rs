@@ -4,7 +4,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bitcoin::{OutPoint, Txid};
 use graph::{
-    ClaimGraph, Claimant, Coin, Context, EscapeGraph, LotGraph, LotPlan, OperatorId, SeedTree,
+    ClaimGraph, Claimant, Coin, Context, EscapeGraph, LotGraph, LotPlan, OperatorId, RosterId,
+    SeedTree,
 };
 use params::Height;
 use serde::{Deserialize, Serialize};
@@ -32,6 +33,9 @@ pub struct Lot {
     pub rolls: Vec<PlanId>,
     /// It is not rolled before this height, because its last roll failed.
     pub rests_until: Height,
+    /// The roster of Quay's seed, which may be older than the lot's own. It is kept here because
+    /// watchers derive graphs from this row, the rosters and the trees alone.
+    pub seed_roster: RosterId,
 }
 
 /// The state of a lot.
@@ -123,10 +127,9 @@ impl State {
         lot: &Lot,
         claimant: Claimant,
     ) -> Result<&Context, graph::Error> {
-        let seed = lot.seeds.get(&claimant).ok_or(graph::Error::Empty("seed"))?;
         Ok(match claimant {
             Claimant::Operator(_) => self.latest_context(),
-            Claimant::Quay => self.context(self.roster_of_tree(seed.tree))?,
+            Claimant::Quay => self.context(lot.seed_roster)?,
         })
     }
 
@@ -137,11 +140,21 @@ impl State {
         status: LotStatus,
     ) -> LotId {
         let number = self.next_number(|counters| &mut counters.lots);
+        let quays = seeds.get(&Claimant::Quay);
+        let seed_roster = quays.map_or(signers.roster, |seed| self.roster_of_tree(seed.tree));
         let Coin { outpoint, value } = coin;
         let output = graph::Lot { number, outpoint, value, planned_at: self.keelchain().tip.hash };
         let (answered, rolls, rests_until) = Default::default();
-        let lot =
-            Lot { output, signers: signers.clone(), seeds, answered, status, rolls, rests_until };
+        let lot = Lot {
+            output,
+            signers: signers.clone(),
+            seeds,
+            answered,
+            status,
+            rolls,
+            rests_until,
+            seed_roster,
+        };
         self.lots.insert(LotId(number), Arc::new(lot));
         LotId(number)
     }

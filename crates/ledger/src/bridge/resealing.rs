@@ -119,12 +119,10 @@ impl State {
     /// The rosters whose seals guard coins of the vault, or the ways out of it. Deposits are not
     /// counted: their refund needs no seal, and anyone could keep an old address in use for ever.
     fn rosters_in_use(&self) -> BTreeSet<RosterId> {
-        let lots = self.lots.iter().map(|(_, lot)| lot.signers.roster);
-        let allotted = self.allotments.iter().flat_map(|(_, all)| all.iter().map(|it| &it.seeds));
-        let seeds = self.lots.iter().map(|(_, lot)| &lot.seeds).chain(allotted);
-        let trees: BTreeSet<_> =
-            seeds.filter_map(|seeds| Some(seeds.get(&Claimant::Quay)?.tree)).collect();
-        lots.chain(trees.into_iter().map(|tree| self.roster_of_tree(tree)))
+        let lots = self.lots.iter().flat_map(|(_, lot)| [lot.signers.roster, lot.seed_roster]);
+        let allotted = self.allotments.iter().flat_map(|(_, all)| all.iter());
+        let seeds = allotted.filter_map(|allotment| allotment.seeds.get(&Claimant::Quay));
+        lots.chain(seeds.map(|seed| self.roster_of_tree(seed.tree)))
             .chain(self.lanes.iter().map(|(_, lane)| lane.roster))
             .chain(self.batches.iter().map(|(_, batch)| batch.baton_roster))
             .chain(self.harbours.iter().map(|(_, harbour)| harbour.roster))

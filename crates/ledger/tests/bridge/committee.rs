@@ -3,7 +3,7 @@
 use bitcoin::Amount;
 use graph::{Claimant, RosterId};
 use ledger::{
-    Candidacy, CommitteeRefusal, SequencerIndex,
+    Candidacy, CommitteeRefusal, SequencerIndex, State,
     bridge::{BridgeAction, BridgeRefusal, LotId, Member, ReclaimForm, WithdrawalStatus},
 };
 
@@ -202,4 +202,17 @@ fn the_whole_committee_turns_over_and_every_way_out_of_the_vault_still_works() {
     world.mine_with_sequencers(6);
     world.redeem(rolled);
     world.pay_from_the_vault();
+}
+
+#[test]
+fn the_rows_that_a_watcher_copies_are_enough_to_derive_a_new_lot() {
+    let mut world = World::new();
+    world.replace(0).unwrap();
+    world.give_quay_seeds();
+    world.roll(0);
+    let State { settings, rosters, seed_trees, .. } = world.state.clone();
+    let copy = State { settings, rosters, seed_trees, ..State::default() };
+    let (_, lot) = world.state.lots.iter().next().unwrap();
+    let messages = |state: &State| state.lot_graph(lot).unwrap().messages();
+    assert_eq!(messages(&copy), messages(&world.state));
 }
