@@ -8,7 +8,7 @@ use ledger::{
     State,
     bridge::{Unknown, View},
 };
-use node::Monitor;
+use node::{Alarm, Monitor};
 use params::Height;
 use parking_lot::RwLock;
 use replica::Replica;
@@ -18,7 +18,6 @@ use tokio::sync::watch;
 /// without a limit a halted Quay, or a replica that starts from genesis, would fill memory.
 const LEAD_BLOCKS_MAX: u32 = 256;
 const RETRY: Duration = Duration::from_millis(250);
-const DEEP_REORG_ALARM: &str = "deep_reorg";
 
 /// A [`View`] that one task writes and many read. Clones share it.
 #[derive(Clone)]
@@ -85,9 +84,11 @@ impl Feed {
             view.connect(&block);
         });
         let mut follower = Follower::new(keelchain.clone(), start, Mode::Full).pipelined();
+        let gauge = monitor.metrics().gauge("keelchain_height", "The newest block in its view");
         loop {
             let height = Height(follower.cursor().height);
             monitor.show("keelchain_height", height.0);
+            gauge.set(height.0.into());
             while height.since(replica.head().state().tip()) >= LEAD_BLOCKS_MAX {
                 tokio::time::sleep(RETRY).await;
             }
@@ -98,9 +99,9 @@ impl Feed {
             }
             self.apply(head.state(), event);
             match self.view().check(head.state()) {
-                Err(reason @ Unknown::DeepReorg) => monitor.raise(DEEP_REORG_ALARM, reason),
+                Err(reason @ Unknown::DeepReorg) => monitor.raise(Alarm::DeepReorg, reason),
                 Err(Unknown::Behind) => {}
-                Ok(()) => monitor.clear(DEEP_REORG_ALARM),
+                Ok(()) => monitor.clear(Alarm::DeepReorg),
             }
         }
     }

@@ -26,6 +26,9 @@ pub struct Arguments {
     /// Where the test controls are served [default: 127.0.0.1:18453]
     #[arg(long)]
     control: Option<SocketAddr>,
+    /// Serve no test controls
+    #[arg(long, conflicts_with = "control")]
+    no_controls: bool,
     /// Milliseconds between blocks [default: 2000]
     #[arg(long)]
     block_ms: Option<u64>,
@@ -41,8 +44,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     node::logs::init(&LogConfig::default())?;
     let config = arguments.into_config()?;
     node::run(1, async |shutdown| {
+        let has_controls = config.has_controls;
         let chain = Node::start_with(config, Monitor::new("keelchain").router())?;
-        println!("rpc {}\ncontrol {}", chain.rpc_url(), chain.control_url());
+        println!("rpc {}", chain.rpc_url());
+        if has_controls {
+            println!("control {}", chain.control_url());
+        }
         tokio::select! {
             () = shutdown.cancelled() => Ok(()),
             reason = chain.failure() => bail!("Keelchain can't mine: {reason}"),
@@ -61,6 +68,7 @@ impl Arguments {
             data: Some(self.data.or(file.data).unwrap_or_else(|| DEFAULT_DATA.into())),
             rpc: self.rpc.unwrap_or(file.rpc),
             control: self.control.unwrap_or(file.control),
+            has_controls: file.has_controls && !self.no_controls,
             block_ms: self.block_ms.unwrap_or(file.block_ms),
             spacing: self.spacing.unwrap_or(file.spacing),
             background_fill: self.background_fill.unwrap_or(file.background_fill),

@@ -24,10 +24,14 @@ enum Cli {
     Relay(Role),
     /// Front withdrawals, sign graphs and guard the vault, as one of the bridge's operators.
     Operator(Operator),
-    /// Challenge false claims. It needs no coins.
-    Watcher(Role),
+    /// Challenge false claims. It needs no coins and no key.
+    Watcher(watcher::Arguments),
     /// Deposit, send and withdraw coins.
     Wallet(wallet::cli::Arguments),
+    /// Show the whole bridge at a glance. Exits 1 if anything needs attention.
+    Status(inspect::status::Arguments),
+    /// Check that a node of any role is fit to run, before or while it does. Exits 1 if not.
+    Doctor(inspect::doctor::Arguments),
     /// Make, check and copy a node's encrypted key file.
     #[command(subcommand)]
     Keys(keys::Command),
@@ -97,9 +101,15 @@ fn run(command: Cli) -> anyhow::Result<ExitCode> {
         Cli::Operator(Operator { config, command: Some(command) }) => {
             tokio::runtime::Runtime::new()?.block_on(operator::cli::run(&config, command))
         }
-        Cli::Watcher(role) => watcher::main(&role.config),
+        Cli::Watcher(arguments) => watcher::main(arguments),
         Cli::Wallet(arguments) => {
             tokio::runtime::Runtime::new()?.block_on(wallet::cli::run(arguments))
+        }
+        Cli::Status(arguments) => {
+            return tokio::runtime::Runtime::new()?.block_on(inspect::status::run(arguments));
+        }
+        Cli::Doctor(arguments) => {
+            return tokio::runtime::Runtime::new()?.block_on(inspect::doctor::run(arguments));
         }
         Cli::Keys(command) => keys::run(command),
         Cli::Ceremony(step) => tokio::runtime::Runtime::new()?.block_on(ceremony::cli::run(step)),

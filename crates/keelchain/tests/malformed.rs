@@ -115,3 +115,32 @@ async fn every_mutation_of_a_transaction_is_refused_with_a_reason() {
     assert!(replies.iter().all(|reply| reply["result"].is_null()));
     assert!(ask(&node.rpc_url(), send(&valid)).await["error"].is_null());
 }
+
+#[tokio::test]
+async fn controls_obey_no_page_and_no_other_machine_and_can_be_turned_off() {
+    let client = reqwest::Client::builder().no_proxy().build().expect("a client");
+    let from_a_page = async |url, call: &Value| {
+        let request = client.post(url).header("origin", "http://evil.example").json(call);
+        request.send().await.expect("the node answers").status()
+    };
+    let (count, mine) = (json!({ "method": "getblockcount" }), json!({ "method": "mine" }));
+    let favour =
+        json!([count, { "method": "prioritisetransaction", "params": ["00".repeat(32), 0, -1] }]);
+    let node = Node::start(Config::for_tests()).expect("it starts");
+    assert_eq!(from_a_page(node.control_url(), &mine).await, 403);
+    assert_eq!(from_a_page(node.rpc_url(), &favour).await, 403);
+    assert_eq!(from_a_page(node.rpc_url(), &count).await, 200);
+    assert_eq!(post(&node.rpc_url(), favour.to_string()).await.status(), 200);
+    assert!(ask(&node.rpc_url(), mine.clone()).await["error"].is_object());
+    assert_eq!(ask(&node.rpc_url(), count.clone()).await["result"], 0);
+
+    let everywhere = ([0, 0, 0, 0], 0).into();
+    assert!(Node::start(Config { control: everywhere, ..Config::for_tests() }).is_err());
+
+    // It starts although the first node has this port, so it didn't ask for it.
+    let control = node.pin_ports(Config::default()).control;
+    let plain = Node::start(Config { control, has_controls: false, ..Config::for_tests() });
+    let plain = plain.expect("it starts");
+    assert_eq!(post(&plain.rpc_url(), favour.to_string()).await.status(), 403);
+    assert_eq!(ask(&plain.rpc_url(), count).await["result"], 0);
+}

@@ -10,6 +10,7 @@ use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::server::graceful::GracefulShutdown;
 use hyper_util::service::TowerToHyperService;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::Semaphore;
 
@@ -17,6 +18,8 @@ use crate::Shutdown;
 
 /// Room for a thousand watchers and their reconnections. Further callers wait in the backlog.
 const CONNECTIONS_MAX: usize = 4096;
+/// Room for all those, and as many files and calls of the node's own.
+pub const OPEN_FILES_WANTED: u64 = 2 * CONNECTIONS_MAX as u64;
 const BACKLOG: u32 = 1024;
 const STREAMS_A_CONNECTION_MAX: u32 = 1024;
 const BUFFER_BYTES: usize = 64 << 10;
@@ -29,12 +32,20 @@ const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 /// Listens on `address`, even if connections of a node killed a moment ago still linger there.
 pub fn listen(address: SocketAddr) -> anyhow::Result<TcpListener> {
     let bind = || {
+        allow_open_files()?;
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
         socket.listen(BACKLOG)
     };
     bind().with_context(|| format!("can't listen on {address}"))
+}
+
+/// The usual soft limit is 1,024, at which callers could leave a node unable to open its own disk.
+fn allow_open_files() -> std::io::Result<()> {
+    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
+    let wanted = maximum.unwrap_or(u64::MAX).min(OPEN_FILES_WANTED);
+    Ok(setrlimit(Resource::Nofile, Rlimit { current: current.map(|it| it.max(wanted)), maximum })?)
 }
 
 /// Serves `router` over HTTP/1.1 and cleartext HTTP/2 until `shutdown`, then lets answers finish.

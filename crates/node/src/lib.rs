@@ -3,6 +3,7 @@
 //! A role [loads](config::load) its configuration, [starts](logs::init) its logs, reads its
 //! [`Secret`], and [`run`]s a future that [`serve`]s its routes beside its [`Monitor`]'s.
 
+mod alarm;
 pub mod config;
 mod http;
 pub mod logs;
@@ -11,8 +12,9 @@ mod monitor;
 mod runtime;
 mod secret;
 
-pub use http::{listen, serve};
-pub use metrics::{Counter, Gauge, Histogram, Metrics};
+pub use alarm::Alarm;
+pub use http::{OPEN_FILES_WANTED, listen, serve};
+pub use metrics::{Counter, Gauge, Gauges, Histogram, Metrics};
 pub use monitor::{Condition, Health, Monitor};
 pub use runtime::{Shutdown, run, shutdown_on_signal};
 pub use secret::{Passphrase, Secret, SecretError};

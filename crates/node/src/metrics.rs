@@ -6,11 +6,27 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use prometheus_client::encoding::text;
+use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::exponential_buckets;
 pub use prometheus_client::metrics::{counter::Counter, gauge::Gauge, histogram::Histogram};
 use prometheus_client::registry::{Metric, Registry};
 
 type Source = Box<dyn Fn() -> String + Send>;
+type Reading = Box<dyn Fn() -> i64 + Send>;
+
+/// Gauges of one name, told apart by one label.
+#[derive(Clone)]
+pub struct Gauges {
+    label: &'static str,
+    family: Family<[(&'static str, String); 1], Gauge>,
+}
+
+impl Gauges {
+    /// Sets the one whose label is `which`. The caller keeps their number small.
+    pub fn set(&self, which: impl ToString, value: i64) {
+        self.family.get_or_create(&[(self.label, which.to_string())]).set(value);
+    }
+}
 
 /// A node's metrics. Every name gets the prefix `ferry_`, and asking for a name again gives the
 /// same metric.
@@ -21,6 +37,7 @@ struct Registered {
     registry: Registry,
     by_name: HashMap<String, Box<dyn Any + Send>>,
     sources: Vec<Source>,
+    readings: Vec<(Gauge, Reading)>,
 }
 
 impl Metrics {
@@ -30,6 +47,7 @@ impl Metrics {
             registry,
             by_name: HashMap::new(),
             sources: Vec::new(),
+            readings: Vec::new(),
         })))
     }
 
@@ -41,6 +59,17 @@ impl Metrics {
     /// A number that rises and falls.
     pub fn gauge(&self, name: &str, help: &str) -> Gauge {
         self.register(name, help, Gauge::default())
+    }
+
+    /// One such number for each value of `label`.
+    pub fn gauges(&self, name: &str, help: &str, label: &'static str) -> Gauges {
+        Gauges { label, family: self.register(name, help, Family::default()) }
+    }
+
+    /// A gauge that is worked out only when someone asks for the metrics.
+    pub fn reading(&self, name: &str, help: &str, read: impl Fn() -> i64 + Send + 'static) {
+        let gauge = self.gauge(name, help);
+        self.0.lock().readings.push((gauge, Box::new(read)));
     }
 
     /// Durations in seconds, in buckets from a millisecond to about a minute.
@@ -57,6 +86,9 @@ impl Metrics {
     pub fn encode(&self) -> String {
         const END: &str = "# EOF\n";
         let registered = self.0.lock();
+        for (gauge, read) in &registered.readings {
+            gauge.set(read());
+        }
         let mut page = String::new();
         text::encode_registry(&mut page, &registered.registry).expect("a string takes any write");
         for source in &registered.sources {

@@ -10,7 +10,7 @@ use axum::{Json, Router};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::{Gauge, Metrics};
+use crate::{Alarm, Gauge, Gauges, Metrics};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -36,7 +36,7 @@ pub struct Monitor {
     health: Arc<Mutex<Health>>,
     metrics: Metrics,
     ready: Gauge,
-    alarms: Gauge,
+    alarms: Gauges,
 }
 
 impl Monitor {
@@ -46,10 +46,11 @@ impl Monitor {
         let monitor = Self {
             health: Arc::new(Mutex::new(Health { role: role.to_owned(), ..Health::default() })),
             ready: metrics.gauge("ready", "1 when the node has caught up and answers"),
-            alarms: metrics.gauge("alarms", "Alarms now raised, which /health names"),
+            alarms: metrics.gauges("alarm", "1 while it is raised; /health says why", "name"),
             metrics,
         };
         monitor.change(|_| ());
+        Alarm::ALL.iter().for_each(|alarm| monitor.alarms.set(alarm.name(), 0));
         monitor
     }
 
@@ -71,16 +72,20 @@ impl Monitor {
     }
 
     /// Raises an alarm, which stays until it is cleared. Raising it again only updates the reason.
-    pub fn raise(&self, name: &'static str, reason: impl Display) {
+    pub fn raise(&self, alarm: Alarm, reason: impl Display) {
+        let name = alarm.name();
         if self.change(|health| health.alarms.insert(name.to_owned(), reason.to_string())).is_none()
         {
+            self.alarms.set(name, 1);
             tracing::error!(alarm = name, %reason, "alarm raised");
         }
     }
 
     /// Clears an alarm, if it was raised.
-    pub fn clear(&self, name: &'static str) {
+    pub fn clear(&self, alarm: Alarm) {
+        let name = alarm.name();
         if self.change(|health| health.alarms.remove(name)).is_some() {
+            self.alarms.set(name, 0);
             tracing::info!(alarm = name, "alarm cleared");
         }
     }
@@ -113,7 +118,6 @@ impl Monitor {
         let result = change(&mut health);
         health.ready = health.waiting_for.is_empty();
         self.ready.set(health.ready.into());
-        self.alarms.set(health.alarms.len() as i64);
         result
     }
 }

@@ -86,15 +86,18 @@ async fn health_follows_conditions_and_names_alarms() {
     assert!(get(address, "/health").await.starts_with("HTTP/1.0 503"));
     caught_up.set(true);
     monitor.show("height", 7);
-    monitor.raise("fork", "two blocks at height 7");
+    monitor.raise(node::Alarm::QuayForked, "two blocks at height 7");
     monitor.metrics().counter("blocks", "Blocks").inc();
     monitor.metrics().counter("blocks", "Blocks").inc();
 
     let health = get(address, "/health").await;
     assert!(health.starts_with("HTTP/1.0 200"));
-    assert!(health.contains(r#""alarms":{"fork":"two blocks at height 7"},"height":7"#));
+    assert!(health.contains(r#""alarms":{"quay_forked":"two blocks at height 7"},"height":7"#));
     let metrics = get(address, "/metrics").await;
-    assert!(metrics.contains("ferry_blocks_total 2\n") && metrics.contains("ferry_alarms 1\n"));
+    assert!(metrics.contains("ferry_blocks_total 2\n"));
+    assert!(metrics.contains("ferry_alarm{name=\"quay_forked\"} 1\n"));
+    monitor.clear(node::Alarm::QuayForked);
+    assert!(get(address, "/metrics").await.contains("ferry_alarm{name=\"quay_forked\"} 0\n"));
 
     shutdown.cancel();
     server.await.unwrap();

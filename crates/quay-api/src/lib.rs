@@ -7,6 +7,7 @@ mod binary;
 mod bridge;
 mod error;
 mod gate;
+mod gauges;
 mod json;
 mod schema;
 mod service;
@@ -48,6 +49,7 @@ pub fn router_with(
     more: OpenApiRouter,
 ) -> Router {
     let json = json::routes(replica.head().state().has_bridge());
+    gauges::register(&replica, monitor.metrics());
     let service = Arc::new(Service::new(replica, sink, monitor.metrics()));
     let gate = middleware::from_fn_with_state(Arc::new(Gate::new(monitor)), gate::guard);
     let binary = binary::routes().with_state(service.clone()).layer(gate.clone());

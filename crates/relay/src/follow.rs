@@ -3,7 +3,7 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use ledger::Height;
-use node::{Condition, Gauge, Monitor};
+use node::{Alarm, Condition, Gauge, Monitor};
 use quay_client::wire::Code;
 use quay_client::{Blocks, Client, Error, Fork};
 use replica::{ConfirmError, Replica, Restore, SnapshotError};
@@ -27,12 +27,12 @@ pub enum Stopped {
 }
 
 impl Stopped {
-    /// The name of its alarm.
-    pub fn alarm(&self) -> &'static str {
+    /// Its alarm.
+    pub fn alarm(&self) -> Alarm {
         match self {
-            Self::Fork(_) | Self::Replica(ConfirmError::Conflict { .. }) => "quay_forked",
-            Self::Replica(ConfirmError::Store(_)) => "disk_failed",
-            Self::Replica(_) => "quay_invalid_block",
+            Self::Fork(_) | Self::Replica(ConfirmError::Conflict { .. }) => Alarm::QuayForked,
+            Self::Replica(ConfirmError::Store(_)) => Alarm::DiskFailed,
+            Self::Replica(_) => Alarm::QuayInvalidBlock,
         }
     }
 }

@@ -23,6 +23,13 @@ pub(crate) fn next_chunk(entries: &mut Peekable<impl Iterator<Item = Entry>>) ->
 /// A whole state that matches a certified header.
 pub struct Snapshot(pub(crate) Head);
 
+impl Snapshot {
+    /// Its rows.
+    pub fn state(&self) -> &State {
+        self.0.state()
+    }
+}
+
 /// A snapshot on its way from a peer that may be lying.
 ///
 /// The header bounds how much a peer can make this hold. A false entry shows only at the end, so

@@ -10,10 +10,9 @@ use consensus::{Ancestry, Application, Block, Opening, Stage};
 use futures::future::{BoxFuture, Shared};
 use futures::{FutureExt, StreamExt, stream};
 use ledger::{Height, Network};
-use node::Monitor;
+use node::{Alarm, Monitor};
 use quay_client::{Client, Options};
 
-const ALARM: &str = "history_lost";
 /// An operator that hangs holds up the first start for this long.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -40,10 +39,10 @@ impl Founder {
         let Some(first) = ancestry.next().await else { return stream::empty().boxed() };
         if first.id.height != founding_height {
             // A node that was merely slow at the first start has caught up by now.
-            self.monitor.clear(ALARM);
+            self.monitor.clear(Alarm::HistoryLost);
         } else if self.certified.clone().await > Height::GENESIS {
             let reason = "the sequencers are at genesis, but an operator holds certified blocks";
-            self.monitor.raise(ALARM, reason);
+            self.monitor.raise(Alarm::HistoryLost, reason);
             // Refusing at once would have the sequencers race through empty views.
             std::future::pending::<()>().await;
         }

@@ -8,7 +8,7 @@ use anyhow::Context;
 use axum::Json;
 use axum::extract::State;
 use consensus::{Chain, Evidence, Status};
-use node::{Condition, Monitor};
+use node::{Alarm, Condition, Monitor};
 use replica::Replica;
 use tokio::sync::watch;
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -83,9 +83,9 @@ pub(crate) async fn show(
         if std::mem::replace(&mut evidence_shown, now.evidence.len()) != now.evidence.len() {
             let cheats: BTreeSet<_> = now.evidence.iter().map(|kept| kept.sequencer.0).collect();
             let reason = format!("sequencers {cheats:?} signed conflicting votes: see {ROUTE}");
-            monitor.raise("equivocation", reason);
+            monitor.raise(Alarm::Equivocation, reason);
             if let Err(error) = file.save(&now.evidence) {
-                monitor.raise("evidence_not_saved", format!("{error:#}"));
+                monitor.raise(Alarm::EvidenceNotSaved, format!("{error:#}"));
             }
         }
         if status.changed().await.is_err() {

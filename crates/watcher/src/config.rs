@@ -6,6 +6,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use anyhow::Context;
 use ledger::Network;
 use node::{config::ConfigError, logs::LogConfig};
 use serde::{Deserialize, Serialize};
@@ -14,8 +15,8 @@ use serde::{Deserialize, Serialize};
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
-    /// The secret behind the account that bounties are paid to.
-    pub key_file: PathBuf,
+    /// The secret behind the account that bounties are paid to. With none, it leaves them to others.
+    pub key_file: Option<PathBuf>,
     /// The bridge's public network file, the same as a wallet's.
     pub network_file: PathBuf,
     /// Where graphs are mirrored. It may be lost: they are fetched again.
@@ -39,14 +40,23 @@ pub struct Config {
 #[derive(Deserialize)]
 pub(crate) struct NetworkFile {
     pub(crate) network: Network,
+    pub(crate) quay_urls: Vec<String>,
+    pub(crate) keelchain_url: String,
+}
+
+impl NetworkFile {
+    pub(crate) fn load(path: &Path) -> anyhow::Result<Self> {
+        let read = || anyhow::Ok(serde_json::from_slice(&std::fs::read(path)?)?);
+        read().with_context(|| format!("can't use the network file {}", path.display()))
+    }
 }
 
 impl Config {
     /// Reads the file, then `FERRY_WATCHER_*` from the environment.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let mut config: Self = node::config::load("watcher", path)?;
-        let paths = [&mut config.key_file, &mut config.network_file, &mut config.data_dir];
-        node::config::resolve(path, paths);
+        let paths = [&mut config.network_file, &mut config.data_dir];
+        node::config::resolve(path, paths.into_iter().chain(&mut config.key_file));
         Ok(config)
     }
 

@@ -16,6 +16,8 @@ use params::{Height, Params};
 
 /// Where a Claim has its ticket.
 const TICKET_VOUT: u32 = 1;
+/// A Challenge that has missed this many blocks is being outbid, or was never sent.
+const OVERDUE_BLOCKS: u32 = 2;
 
 /// A mined Claim whose ticket no mined transaction spends.
 #[derive(Debug, Clone)]
@@ -203,8 +205,23 @@ impl Guard {
         suspects
     }
 
+    /// How many more blocks can hold a Challenge of every one of `open`, before a Take is valid.
+    pub fn blocks_left(&self, open: &[OpenClaim]) -> u32 {
+        let oldest = open.iter().map(|claim| self.depth(claim)).max();
+        u32::from(self.params.take_blocks).saturating_sub(oldest.unwrap_or(0))
+    }
+
+    /// Whether this open claim should have been killed by now.
+    pub fn is_overdue(&self, claim: &OpenClaim) -> bool {
+        self.depth(claim) >= u32::from(self.params.release_blocks) + OVERDUE_BLOCKS
+    }
+
+    fn depth(&self, claim: &OpenClaim) -> u32 {
+        claim.mined.depth_at(self.tip.max(self.heard))
+    }
+
     fn is_ripe(&self, claim: &OpenClaim) -> bool {
-        claim.mined.depth_at(self.tip.max(self.heard)) >= self.params.release_blocks.into()
+        self.depth(claim) >= self.params.release_blocks.into()
     }
 }
 

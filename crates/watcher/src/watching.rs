@@ -17,11 +17,11 @@ use ledger::{
     bridge::{BridgeAction, LotId},
     keys,
 };
-use node::{Condition, Counter, Gauge, Monitor};
+use node::{Alarm, Condition, Counter, Monitor};
 use params::Height;
 use tokio::sync::{mpsc, watch};
 
-use crate::{Guard, Mirror, OpenClaim, Source, challenge, copying::Copier};
+use crate::{Guard, Mirror, OpenClaim, Source, challenge, copying::Copier, gauges::Gauges};
 
 /// How often to try again while there is work outstanding: several times in even a test's block.
 const RETRY: Duration = Duration::from_millis(250);
@@ -31,7 +31,6 @@ const IDLE: Duration = Duration::from_secs(5);
 const CALL_ITEMS: usize = 1_000;
 const CALLS_AT_ONCE: usize = 4;
 const EVENTS_MAX: usize = 128;
-const BEHIND_ALARM: &str = "watcher_behind";
 const PRUNE_EVERY_BLOCKS: u32 = 16;
 
 /// A watcher's parts.
@@ -45,8 +44,8 @@ pub struct Watcher {
     pub mirror: Mirror,
     /// Where it reports false claims.
     pub quay: quay_client::Client,
-    /// The account that reports them.
-    pub reporter: Arc<Signer>,
+    /// The account that reports them, if it wants bounties.
+    pub reporter: Option<Arc<Signer>>,
 }
 
 /// What the challenging loop last found, for the other two.
@@ -62,7 +61,7 @@ struct Outputs {
     open: watch::Sender<Arc<[OpenClaim]>>,
     monitor: Monitor,
     following: Condition,
-    open_claims: Gauge,
+    gauges: Gauges,
     challenges: Counter,
 }
 
@@ -80,7 +79,7 @@ impl Watcher {
             open: watch::Sender::default(),
             monitor: monitor.clone(),
             following: monitor.condition("watching_claims"),
-            open_claims: metrics.gauge("open_claims", "Mined claims that nothing has answered"),
+            gauges: Gauges::new(monitor),
             challenges: metrics.counter("challenges_sent", "Challenges that Keelchain accepted"),
         };
         let open = outputs.open.subscribe();
@@ -140,7 +139,8 @@ impl Watcher {
                 is_busy = round
                     .inspect_err(|error| tracing::warn!(%error, "a round failed"))
                     .unwrap_or(true);
-                if at_tip {
+                if at_tip && !outputs.following.is_met() {
+                    tracing::info!(height = %guard.tip(), "watching for claims");
                     outputs.following.set(true);
                 }
             }
@@ -175,10 +175,10 @@ impl Watcher {
         let (spenders, tip) = tokio::try_join!(spenders, self.keelchain.tip())?;
         let tip = Height(tip.height);
         match guard.hear_tip(tip) && outputs.following.is_met() {
-            true => {
-                outputs.monitor.raise(BEHIND_ALARM, format!("at block {} of {tip}", guard.tip()))
-            }
-            false => outputs.monitor.clear(BEHIND_ALARM),
+            true => outputs
+                .monitor
+                .raise(Alarm::WatcherBehind, format!("at block {} of {tip}", guard.tip())),
+            false => outputs.monitor.clear(Alarm::WatcherBehind),
         }
         tickets.iter().zip(spenders).for_each(|(ticket, spender)| guard.saw(*ticket, spender, tip));
         // What is armed already goes first: a storm of new claims must not delay it.
@@ -194,7 +194,7 @@ impl Watcher {
         let refused =
             if is_any_newly_due { self.send(guard.due(), outputs).await? } else { refused };
         let open = guard.open();
-        outputs.open_claims.set(open.len() as i64);
+        outputs.gauges.show(guard, &open);
         outputs.open.send_replace(open.into());
         let is_busy = refused || !lacking.is_empty();
         outputs.findings.send_replace(Findings {
@@ -230,17 +230,24 @@ impl Watcher {
     ) -> anyhow::Result<()> {
         let mut copier = Copier::new(self.source.clone(), self.mirror.clone())?;
         let mut pruned_at = Height::default();
+        let complete =
+            monitor.metrics().gauge("mirror_complete", "1 while it has all of its graphs");
+        let show = |is_complete: bool| {
+            monitor.show("mirror_complete", is_complete);
+            complete.set(is_complete.into());
+        };
         loop {
             let Findings { tip, lacking, .. } = findings.borrow_and_update().clone();
             let is_complete = match copier.step(&lacking).await {
                 Ok(is_complete) => is_complete,
                 Err(error) => {
                     tracing::debug!(%error, "can't copy graphs");
+                    show(false);
                     tokio::time::sleep(RETRY).await;
                     continue;
                 }
             };
-            monitor.show("mirror_complete", is_complete);
+            show(is_complete);
             if !is_complete {
                 tokio::task::yield_now().await;
                 continue;
@@ -256,6 +263,7 @@ impl Watcher {
 
     /// A report wins a bounty and nothing else, so one that fails is only tried in the next round.
     async fn report(&self, mut findings: watch::Receiver<Findings>) -> anyhow::Result<()> {
+        let Some(reporter) = &self.reporter else { return std::future::pending().await };
         loop {
             findings.changed().await?;
             let suspects = findings.borrow_and_update().suspects.clone();
@@ -267,7 +275,7 @@ impl Watcher {
             let reports = suspects.into_iter().zip(rows).filter_map(|(operator, row)| {
                 row?.suspicion.filter(|suspicion| suspicion.reporter.is_none())?;
                 let report = BridgeAction::ReportClaim { operator };
-                Some(self.quay.submit(self.reporter.sign(Amount::ZERO, report.into())))
+                Some(self.quay.submit(reporter.sign(Amount::ZERO, report.into())))
             });
             futures::future::join_all(reports).await;
         }

@@ -148,7 +148,7 @@ impl<'a> Layout<'a> {
         };
         let sources = [some(&self.sequencers, sequencers), some(&self.operators, operators)];
         let config = watcher::Config {
-            key_file: KEY_FILE.into(),
+            key_file: Some(KEY_FILE.into()),
             network_file: shared(PUBLIC_FILE),
             data_dir: DATA_FOLDER.into(),
             listen: self.cluster.new_address_of(id)?,

@@ -46,7 +46,8 @@ impl Corruptible {
     /// Runs the node until SIGINT or SIGTERM.
     pub fn main(self) -> anyhow::Result<()> {
         let folder = self.config.parent().context("the configuration is in no folder")?;
-        let config: toml::Table = toml::from_str(&std::fs::read_to_string(&self.config)?)?;
+        // Read as the node will read it, since a variable may name another key.
+        let config: toml::Table = node::config::load(&self.role, &self.config)?;
         let key_file = config.get("key_file").and_then(|it| it.as_str()).unwrap_or_default();
         // The node itself then refuses that key unless its network is a devnet.
         let is_test_key = Secret::is_test_key(&folder.join(key_file));

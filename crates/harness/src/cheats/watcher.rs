@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
+use anyhow::Context;
 use ledger::AccountKey;
 use node::Secret;
 use wallet::Public;
@@ -15,8 +16,9 @@ pub(super) fn main(config_file: &Path, me: Conspirator) -> anyhow::Result<()> {
     let config = Config::load(config_file)?;
     node::logs::init(&config.log)?;
     let public: Public = serde_json::from_slice(&std::fs::read(&config.network_file)?)?;
-    let key =
-        AccountKey::from_seed(Secret::unlock(&config.key_file, true)?.derive(watcher::KEY_PURPOSE));
+    let key_file = config.key_file.as_ref().context("a cheat needs a key")?;
+    let secret = Secret::unlock(key_file, public.network.devnet)?;
+    let key = AccountKey::from_seed(secret.derive(watcher::KEY_PURPOSE));
     node::run(1, async |shutdown| {
         let quay = quay_client::Client::new(public.network, &config.quay_urls)?;
         let challenger = Challenger {

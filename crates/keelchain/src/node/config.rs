@@ -32,8 +32,10 @@ impl std::str::FromStr for Spacing {
 pub struct Config {
     /// Where Bitcoin Core's calls are served. Port 0 takes a free one.
     pub rpc: SocketAddr,
-    /// Where the test controls are served.
+    /// Where the test controls are served, which must be on loopback.
     pub control: SocketAddr,
+    /// Whether there are controls at all. Without them, nobody can favour a transaction either.
+    pub has_controls: bool,
     /// The chain's folder. With none, the chain ends with the process.
     pub data: Option<PathBuf>,
     /// The pace.
@@ -58,6 +60,7 @@ impl Default for Config {
         Self {
             rpc: (Ipv4Addr::LOCALHOST, 18443).into(),
             control: (Ipv4Addr::LOCALHOST, 18453).into(),
+            has_controls: true,
             data: None,
             block_ms: 2_000,
             spacing: Spacing::Fixed,

@@ -66,6 +66,11 @@ impl Node {
 
     /// Also serves `routes`, such as a health check, on the RPC port.
     pub fn start_with(config: Config, routes: Router) -> Result<Self, NodeError> {
+        if !config.control.ip().is_loopback() {
+            return Err(NodeError::Config(
+                "the controls ask for no password, so they need loopback",
+            ));
+        }
         let pace = Pace::new(config.spacing, config.block_ms).map_err(NodeError::Config)?;
         let mut ledger = Ledger::new(config.rules()?);
         let store = config.data.as_ref().map(|data| Store::open(data, &mut ledger)).transpose()?;
@@ -82,10 +87,13 @@ impl Node {
         let handle = runtime.handle().clone();
         let _context = handle.enter();
         let (report, failure) = watch::channel(String::new());
-        let Config { rpc, control, .. } = config;
+        let Config { rpc, control, has_controls, .. } = config;
         let mut node = Self { rpc, control, failure, runtime: Some(runtime) };
-        node.rpc = serve(rpc, rpc::router(service.clone(), Port::Core).merge(routes))?;
-        node.control = serve(control, rpc::router(service.clone(), Port::Controls))?;
+        let router = |port| rpc::router(service.clone(), port, has_controls);
+        node.rpc = serve(rpc, router(Port::Core).merge(routes))?;
+        if has_controls {
+            node.control = serve(control, router(Port::Controls))?;
+        }
         handle.spawn(async move { report.send(keep_pace(service, config.seed).await) });
         Ok(node)
     }

@@ -12,7 +12,7 @@ mod submit;
 use crate::node::Service;
 use axum::Router;
 use axum::extract::{DefaultBodyLimit, State};
-use axum::http::{StatusCode, header};
+use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::map_response;
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
@@ -39,6 +39,7 @@ pub(crate) enum Port {
 struct Server {
     service: Arc<Service>,
     port: Port,
+    has_controls: bool,
     requests: Arc<Semaphore>,
 }
 
@@ -48,8 +49,13 @@ struct Request {
     is_batch: bool,
 }
 
-pub(crate) fn router(service: Arc<Service>, port: Port) -> Router {
-    let server = Server { service, port, requests: Arc::new(Semaphore::new(MAX_REQUESTS_AT_ONCE)) };
+pub(crate) fn router(service: Arc<Service>, port: Port, has_controls: bool) -> Router {
+    let server = Server {
+        service,
+        port,
+        has_controls,
+        requests: Arc::new(Semaphore::new(MAX_REQUESTS_AT_ONCE)),
+    };
     let calls = match port {
         Port::Core => post(handle).options(async || ()).layer(map_response(open_to_pages)),
         Port::Controls => post(handle),
@@ -69,11 +75,18 @@ async fn open_to_pages(response: Response) -> impl IntoResponse {
     (allowed, response)
 }
 
-async fn handle(State(server): State<Arc<Server>>, body: Bytes) -> Response {
+async fn handle(State(server): State<Arc<Server>>, headers: HeaderMap, body: Bytes) -> Response {
     let Ok(permit) = server.requests.clone().try_acquire_owned() else {
         return (StatusCode::SERVICE_UNAVAILABLE, "Work queue depth exceeded").into_response();
     };
     let reply = match Request::parse(&body) {
+        // Any site can have its visitor's browser post to loopback, but not hide that it did.
+        Ok(request)
+            if request.steers(server.port)
+                && (!server.has_controls || headers.contains_key(header::ORIGIN)) =>
+        {
+            return (StatusCode::FORBIDDEN, "That call is a test control").into_response();
+        }
         Ok(request) => {
             for call in request.calls.iter().flatten() {
                 if server.port == Port::Core && call.method == "waitfornewblock" {
@@ -94,6 +107,12 @@ async fn handle(State(server): State<Arc<Server>>, body: Bytes) -> Response {
 }
 
 impl Request {
+    /// Whether it would change what is mined, other than by sending a transaction.
+    fn steers(&self, port: Port) -> bool {
+        port == Port::Controls
+            || self.calls.iter().flatten().any(|call| call.method == "prioritisetransaction")
+    }
+
     fn parse(body: &[u8]) -> Result<Self, Fault> {
         let unreadable = |error| Code::Parse.because(format!("Parse error: {error}"));
         let is_batch = body.trim_ascii_start().starts_with(b"[");

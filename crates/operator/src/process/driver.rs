@@ -29,7 +29,6 @@ const SLOW_PROBE: Duration = Duration::from_millis(200);
 const IDLE: Duration = Duration::from_millis(250);
 /// How much of the block log is read at a time, when blocks came too fast to be heard.
 const REREAD_BYTES: usize = 4 << 20;
-const BREACH_ALARM: &str = "quay_untrusted";
 
 /// Has the last word on what an operator does.
 pub trait Conduct {
@@ -174,7 +173,7 @@ impl<'a, C: Conduct> Driver<'a, C> {
             self.last_look = look;
         }
         if let Some(breach) = self.scrutiny.breach().or(self.operator.breach()) {
-            self.node.monitor.raise(BREACH_ALARM, breach);
+            self.node.monitor.raise(node::Alarm::QuayUntrusted, breach);
         }
         asked.is_some()
     }

@@ -14,6 +14,7 @@ use std::{collections::BTreeMap, num::NonZero, path::Path, sync::Arc, time::Dura
 use anyhow::Context;
 use cosigner::{Cosigner, Desk, Feed, Identity, Peers, Refusal, Respond, Workers};
 pub use driver::{Conduct, Honest};
+pub use gauges::SeedCount;
 use graph::OperatorId;
 use ledger::{
     AccountKey, Signer, State,
@@ -142,7 +143,7 @@ impl Node {
             source: Source::Own(Arc::new(move || Arc::new(replica.head().state().clone()))),
             mirror: self.mirror.clone(),
             quay: self.quay.clone(),
-            reporter: self.signer.clone(),
+            reporter: Some(self.signer.clone()),
         }
     }
 

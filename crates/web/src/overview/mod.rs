@@ -20,13 +20,13 @@ use claims::Claims;
 use keel_client::{Event, Follower, Mode};
 use ledger::State;
 use members::Turns;
-use node::Monitor;
+use node::{Gauge, Monitor};
 use replica::Replica;
 use serde_json::json;
 use tokio::sync::broadcast::error::TryRecvError;
 use tokio::sync::{broadcast, watch};
 use utoipa_axum::{router::OpenApiRouter, routes};
-use vault::Sample;
+pub use vault::Sample;
 
 pub(crate) const PATH: &str = "/overview.json";
 /// A quarter of even a devnet's block. All readers share the one answer that it makes.
@@ -45,6 +45,9 @@ struct Keeper {
     claims: Claims,
     turns: Turns,
     samples: VecDeque<Sample>,
+    counted_height: Gauge,
+    minted: Gauge,
+    buried: Gauge,
 }
 
 /// `GET /overview.json`, and the work that keeps it fresh once `monitor` is ready.
@@ -54,7 +57,11 @@ pub fn start(
     monitor: Monitor,
 ) -> (OpenApiRouter, impl Future<Output = ()> + Send + use<>) {
     let (sender, latest) = watch::channel(None::<Bytes>);
+    let gauge = |name, help| monitor.metrics().gauge(name, help);
     let mut keeper = Keeper {
+        counted_height: gauge("vault_counted_height", "Keelchain's height at the last count"),
+        minted: gauge("vault_owed_units", "Every coin on Quay, wherever it rests"),
+        buried: gauge("vault_buried_units", "What Keelchain says that the vault holds, buried"),
         applied: replica.subscribe(),
         replica,
         keelchain: keel_client::Client::new(keelchain_url),
@@ -152,6 +159,9 @@ impl Keeper {
         let height = state.keelchain().tip.height;
         if self.samples.back().is_none_or(|last| last.height < height) {
             let sample = Sample::take(state, &self.keelchain).await?;
+            self.counted_height.set(height.0.into());
+            self.minted.set(sample.minted.to_sat().cast_signed());
+            self.buried.set(sample.buried.to_sat().cast_signed());
             push_bounded(&mut self.samples, sample, SAMPLES_KEPT);
         }
         Ok(())

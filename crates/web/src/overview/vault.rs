@@ -7,15 +7,19 @@ use ledger::bridge::{LotStatus, WithdrawalStatus};
 use params::Height;
 use serde::Serialize;
 
-#[derive(Serialize)]
-pub(super) struct Sample {
+/// Both numbers at one moment.
+#[derive(Debug, Clone, Copy, Serialize)]
+pub struct Sample {
     /// Keelchain's height, as Quay knew it.
     pub height: Height,
-    minted: Amount,
-    buried: Amount,
+    /// What Quay owes.
+    pub minted: Amount,
+    /// What the vault holds, buried.
+    pub buried: Amount,
 }
 
 impl Sample {
+    /// Adds up `state`, and asks `keelchain` about each of its lots.
     pub async fn take(state: &State, keelchain: &Client) -> anyhow::Result<Self> {
         let books = state.clone();
         let minted = tokio::task::spawn_blocking(move || minted(&books)).await?;

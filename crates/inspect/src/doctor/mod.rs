@@ -1,0 +1,98 @@
+//! `ferry doctor`: whether one node is fit to run, before or while it does.
+
+mod finding;
+mod key;
+mod ledgers;
+mod machine;
+mod purse;
+mod subject;
+
+use std::process::ExitCode;
+
+use finding::{Finding, Findings, Verdict};
+use node::Health;
+use subject::{Role, Subject};
+
+use crate::caller::Caller;
+use crate::glimpse::{self, Glimpse};
+
+/// Give it what you give the node, and run it as the node's user.
+#[derive(Debug, clap::Args)]
+#[group(skip)]
+pub struct Arguments {
+    #[command(flatten)]
+    node: watcher::Arguments,
+    /// Print a JSON list of the checks.
+    #[arg(long)]
+    json: bool,
+}
+
+/// Prints every check, and fails if one does. A warning doesn't fail it.
+pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let mut findings = Findings::default();
+    match Subject::load(arguments.node) {
+        Ok(subject) => {
+            let (role, id) = (subject.role.name(), subject.network.id);
+            findings.add("configuration", Finding::fine(format!("{role} of network {id}")));
+            examine(&subject, &mut findings).await?;
+        }
+        Err(error) => {
+            let remedy = "Compare it with its role's example in config/, and check its paths.";
+            findings.add("configuration", Finding::failure(format!("{error:#}"), remedy));
+        }
+    }
+    if arguments.json {
+        println!("{}", serde_json::to_string_pretty(&findings)?);
+    } else {
+        print!("{findings}");
+    }
+    Ok(if findings.count(Verdict::Fail) == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+async fn examine(subject: &Subject, findings: &mut Findings) -> anyhow::Result<()> {
+    let caller = Caller::new()?;
+    let secret = key::check(subject, findings);
+    let running = machine::find_running(subject, &caller).await;
+    let running = running.as_ref();
+    findings.add("ports", machine::ports(subject, running));
+    findings.add("disk", machine::disk(subject));
+    findings.add("open_files", machine::open_files(subject));
+
+    let peers = ledgers::Peers::call(subject, &caller).await;
+    findings.add("peers", peers.judge(subject, running.is_some()));
+    findings.add("clock", peers.judge_clock(subject));
+    let mut glimpse = None;
+    if peers.has_any_ready() {
+        let taken = Glimpse::take(&glimpse::client(&subject.network, &subject.quay_urls)?).await;
+        findings.add("quay", ledgers::quay(&taken));
+        glimpse = taken.ok();
+    }
+    // Before a bridge's first block, its genesis is all that there is to go by.
+    let state = glimpse.map(|it| it.state).or_else(|| subject.genesis.clone());
+    if let Some(url) = &subject.keelchain_url {
+        findings.add("keelchain", ledgers::keelchain(url, state.as_ref()).await);
+    }
+    if let (Some(secret), Some(state), Role::Operator | Role::Sequencer) =
+        (&secret, &state, subject.role)
+    {
+        purse::check(subject, secret, state, running, findings).await;
+    }
+    if let Some(health) = running {
+        findings.add("health", judge_health(health));
+    }
+    Ok(())
+}
+
+fn judge_health(health: &Health) -> Finding {
+    if !health.alarms.is_empty() {
+        let alarms = health.alarms.iter().map(|(name, why)| format!("{name}: {why}"));
+        let remedy = "Follow each alarm's section of docs/runbook.md before you restart it.";
+        return Finding::failure(Vec::from_iter(alarms).join("; "), remedy);
+    }
+    if !health.ready {
+        let waiting = Vec::from_iter(health.waiting_for.iter().cloned()).join(" and ");
+        let remedy = "If it has just started, wait. If not, see NodeNotReady in docs/runbook.md.";
+        return Finding::failure(format!("it runs, but waits for {waiting}"), remedy);
+    }
+    Finding::fine("it is ready, with no alarm")
+}

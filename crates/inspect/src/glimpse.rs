@@ -1,0 +1,78 @@
+//! The few rows of Quay that say how the bridge stands, each with a proof.
+
+use anyhow::Context;
+use graph::OperatorId;
+use ledger::bridge::{Keelchain, Member};
+use ledger::{Blob, Header, Network, State, keys};
+use quay_client::{Client, Options, wire::MAX_BATCH};
+
+/// Quay's newest header, and a state with only its rules, settings, newest roster, members and view
+/// of Keelchain.
+pub(crate) struct Glimpse {
+    pub header: Header,
+    pub state: State,
+}
+
+pub(crate) fn client(network: &Network, urls: &[String]) -> anyhow::Result<Client> {
+    let options = Options { timeout: crate::PATIENCE, ..Options::default() };
+    Ok(Client::with_options(network.clone(), urls, options)?)
+}
+
+impl Glimpse {
+    pub async fn take(quay: &Client) -> anyhow::Result<Self> {
+        quay.refresh().await?;
+        let mut glimpse = Self { header: quay.head().await?.value, state: State::default() };
+        let roster = quay.read(&keys::roster_id(&())).await?.value;
+        let roster = roster.context("this Quay has no bridge")?;
+        let singles = [
+            keys::rules(&()).bytes().clone(),
+            keys::settings(&()).bytes().clone(),
+            keys::keelchain(&()).bytes().clone(),
+            keys::rosters(&roster).bytes().clone(),
+        ];
+        glimpse.copy(quay, &singles).await?;
+        let sitting = glimpse.state.rosters.get(&roster).context("Quay lacks its roster")?;
+        let operators = (0..sitting.next_operator().0).map(OperatorId);
+        let members = (operators.clone().map(Member::Operator))
+            .chain(glimpse.state.sequencers().map(Member::Sequencer));
+        let rows = (operators.map(|id| keys::operators(&id).bytes().clone()))
+            .chain(members.map(|member| keys::absences(&member).bytes().clone()));
+        glimpse.copy(quay, &Vec::from_iter(rows)).await?;
+        glimpse.state.roster_id.insert((), roster);
+        Ok(glimpse)
+    }
+
+    async fn copy(&mut self, quay: &Client, keys: &[Blob]) -> anyhow::Result<()> {
+        for keys in keys.chunks(MAX_BATCH) {
+            for (key, row) in keys.iter().zip(quay.read_encoded(keys.to_vec()).await?.value) {
+                row.map(|row| self.state.restore_entry(key, &row)).transpose()?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// How a Keelchain node stands to what Quay knows.
+#[derive(Debug, Clone, Copy, serde::Serialize)]
+pub(crate) struct Agreement {
+    pub height: u32,
+    /// How far Quay is behind the node. It is negative if the node is the one behind.
+    pub quay_lag_blocks: i64,
+    /// Whether it has another block where Quay has its newest buried one.
+    pub is_another_chain: bool,
+}
+
+impl Agreement {
+    /// A block or two of difference is only news on its way.
+    pub const LAG_BLOCKS_MAX: i64 = 2;
+
+    pub async fn find(url: &str, known: &Keelchain) -> anyhow::Result<Self> {
+        let node = keel_client::Client::new(url).with_timeout(crate::PATIENCE);
+        let (tip, buried) = tokio::try_join!(node.tip(), node.block_at(known.buried.height.0))?;
+        Ok(Self {
+            height: tip.height,
+            quay_lag_blocks: i64::from(tip.height) - i64::from(known.tip.height.0),
+            is_another_chain: buried.is_some_and(|block| block.hash != known.buried.hash),
+        })
+    }
+}

@@ -1,0 +1,18 @@
+//! Looking at a bridge ([`status`]) and at one node ([`doctor`]) from outside. Neither changes
+//! anything, and both are of most use when something is down, so neither stops at the first trouble.
+
+mod caller;
+pub mod doctor;
+mod glimpse;
+pub mod status;
+
+use std::time::Duration;
+
+/// How long any one node has to answer.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+/// Makes a stranger's words safe to print: a terminal obeys control characters.
+fn printable(text: &str) -> String {
+    const CHARACTERS_MAX: usize = 400;
+    text.chars().map(|it| if it.is_control() { ' ' } else { it }).take(CHARACTERS_MAX).collect()
+}

@@ -1,0 +1,86 @@
+//! `ferry status`: the whole bridge at a glance, from its public network file.
+
+mod concerns;
+mod report;
+mod text;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use futures::StreamExt;
+use report::{Node, Report};
+use wallet::Public;
+use web::overview::Sample;
+
+use crate::caller::Caller;
+use crate::glimpse::{self, Agreement, Glimpse};
+
+/// A larger state is downloaded only when asked for.
+const STATE_BYTES_MAX: u64 = 64 << 20;
+const CALLS_AT_ONCE: usize = 128;
+
+/// The arguments of `ferry status`.
+#[derive(Debug, clap::Args)]
+pub struct Arguments {
+    /// The bridge's public network file.
+    #[arg(long, env = "FERRY_NETWORK", default_value = wallet::cli::NETWORK_FILE)]
+    network: PathBuf,
+    /// Your own Keelchain node [default: the one that the network file names]
+    #[arg(long, value_name = "URL")]
+    keelchain: Option<String>,
+    /// Another node to show, such as your watcher or relay. It may be given many times.
+    #[arg(long, value_name = "URL")]
+    node: Vec<String>,
+    /// Count the vault even if that means downloading over 64 MiB of Quay's state.
+    #[arg(long)]
+    vault: bool,
+    /// Print one JSON object. Amounts are in units.
+    #[arg(long)]
+    json: bool,
+}
+
+/// Prints the report, and fails if anything in it needs attention.
+pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let mut public = Public::load(&arguments.network)?;
+    public.keelchain_url = arguments.keelchain.clone().unwrap_or(public.keelchain_url);
+    let mut report = gather(&public, &arguments).await?;
+    report.concerns.extend(concerns::of(&report, &public.settings));
+    if arguments.json {
+        println!("{}", serde_json::to_string_pretty(&report)?);
+    } else {
+        print!("{report}");
+    }
+    Ok(if report.concerns.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+async fn gather(public: &Public, arguments: &Arguments) -> anyhow::Result<Report> {
+    let quay = glimpse::client(&public.network, &public.quay_urls)?;
+    let mut report = Report { network: public.network.id.to_string(), ..Report::default() };
+    let mut urls = public.quay_urls.clone();
+    if let Some(glimpse) = report.note("can't read Quay", Glimpse::take(&quay).await) {
+        report.describe(&glimpse);
+        let serving = glimpse.state.operators.iter().filter(|(_, it)| it.is_serving());
+        urls.extend(serving.filter_map(|(_, operator)| operator.url.clone()));
+        let agreement = Agreement::find(&public.keelchain_url, glimpse.state.keelchain()).await;
+        report.keelchain = report.note("can't read Keelchain", agreement);
+        let is_wanted = arguments.vault || glimpse.header.state_bytes <= STATE_BYTES_MAX;
+        if report.keelchain.is_some() && is_wanted {
+            let counted = count_vault(&quay, &public.keelchain_url).await;
+            report.vault = report.note("can't count the vault", counted);
+        }
+    }
+    urls.extend(arguments.node.iter().cloned());
+    let mut seen = std::collections::BTreeSet::new();
+    urls.retain(|url| seen.insert(url.clone()));
+    let caller = &Caller::new()?;
+    let ask = async |url: String| Node::new(caller.health(&url).await.map(|it| it.body), url);
+    report.add_nodes(futures::stream::iter(urls).map(ask).buffered(CALLS_AT_ONCE).collect().await);
+    Ok(report)
+}
+
+/// No row holds the totals, and one that did would be only Quay's word. So this takes the whole
+/// state, checks it against a certificate, and asks Keelchain about each lot.
+async fn count_vault(quay: &quay_client::Client, keelchain_url: &str) -> anyhow::Result<Sample> {
+    let snapshot = relay::download(quay, ledger::Height::GENESIS).await?;
+    Sample::take(snapshot.state(), &keel_client::Client::new(keelchain_url)).await
+}

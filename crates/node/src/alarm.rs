@@ -1,0 +1,37 @@
+//! Every alarm that a node can raise. A test holds `docs/runbook.md` to a section for each.
+
+use strum::{IntoStaticStr, VariantArray};
+
+/// Something that needs a person's attention.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, IntoStaticStr, VariantArray)]
+#[strum(serialize_all = "snake_case")]
+pub enum Alarm {
+    /// A block that Quay took as buried is off this node's Keelchain.
+    DeepReorg,
+    /// The copy of Quay can't be written.
+    DiskFailed,
+    /// A sequencer signed two votes that contradict each other.
+    Equivocation,
+    /// The proof of that can't be written.
+    EvidenceNotSaved,
+    /// The sequencers are at the genesis, though Quay has made blocks.
+    HistoryLost,
+    /// Two blocks at one height are certified.
+    QuayForked,
+    /// A certified block is invalid.
+    QuayInvalidBlock,
+    /// An operator has caught Quay at odds with Keelchain.
+    QuayUntrusted,
+    /// A watcher is so far behind Keelchain that it may not see a claim in time.
+    WatcherBehind,
+}
+
+impl Alarm {
+    /// Every one.
+    pub const ALL: &[Self] = Self::VARIANTS;
+
+    /// What `/health`, `/metrics` and the log call it.
+    pub fn name(self) -> &'static str {
+        self.into()
+    }
+}
