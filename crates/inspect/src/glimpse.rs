@@ -1,12 +1,15 @@
 //! The few rows of Quay that say how the bridge stands, each with a proof.
 
 use anyhow::Context;
-use graph::OperatorId;
+use graph::{OperatorId, RosterId};
 use ledger::bridge::{Keelchain, Member};
 use ledger::{Blob, Header, Network, State, keys};
-use quay_client::{Client, Options, wire::MAX_BATCH};
+use quay_client::{Client, Options};
 
-/// Quay's newest header, and a state with only its rules, settings, newest roster, members and view
+/// Few enough for one answer, even if all are rosters.
+const ROWS_A_READ: usize = 128;
+
+/// Quay's newest header, and a state with only its rules, settings, rosters, members and view
 /// of Keelchain.
 pub(crate) struct Glimpse {
     pub header: Header,
@@ -16,6 +19,17 @@ pub(crate) struct Glimpse {
 pub(crate) fn client(network: &Network, urls: &[String]) -> anyhow::Result<Client> {
     let options = Options { timeout: crate::PATIENCE, ..Options::default() };
     Ok(Client::with_options(network.clone(), urls, options)?)
+}
+
+/// `urls` starts with the founding sequencers'. This puts each one's successor in its place.
+pub(crate) fn current_urls(quay: &Client, urls: &[String]) -> Vec<String> {
+    let mut urls = urls.to_vec();
+    for successor in quay.succession().successors() {
+        if let Some(url) = urls.get_mut(usize::from(successor.seat.0)) {
+            url.clone_from(&successor.url);
+        }
+    }
+    urls
 }
 
 impl Glimpse {
@@ -28,22 +42,20 @@ impl Glimpse {
             keys::rules(&()).bytes().clone(),
             keys::settings(&()).bytes().clone(),
             keys::keelchain(&()).bytes().clone(),
-            keys::rosters(&roster).bytes().clone(),
         ];
-        glimpse.copy(quay, &singles).await?;
-        let sitting = glimpse.state.rosters.get(&roster).context("Quay lacks its roster")?;
-        let operators = (0..sitting.next_operator().0).map(OperatorId);
+        let rosters = (0..=roster.0).map(|id| keys::rosters(&RosterId(id)).bytes().clone());
+        glimpse.copy(quay, &Vec::from_iter(rosters.chain(singles))).await?;
+        let operators = (0..glimpse.state.latest_sitting().next_operator().0).map(OperatorId);
         let members = (operators.clone().map(Member::Operator))
             .chain(glimpse.state.sequencers().map(Member::Sequencer));
         let rows = (operators.map(|id| keys::operators(&id).bytes().clone()))
             .chain(members.map(|member| keys::absences(&member).bytes().clone()));
         glimpse.copy(quay, &Vec::from_iter(rows)).await?;
-        glimpse.state.roster_id.insert((), roster);
         Ok(glimpse)
     }
 
     async fn copy(&mut self, quay: &Client, keys: &[Blob]) -> anyhow::Result<()> {
-        for keys in keys.chunks(MAX_BATCH) {
+        for keys in keys.chunks(ROWS_A_READ) {
             for (key, row) in keys.iter().zip(quay.read_encoded(keys.to_vec()).await?.value) {
                 row.map(|row| self.state.restore_entry(key, &row)).transpose()?;
             }

@@ -22,6 +22,8 @@ pub enum Alarm {
     QuayInvalidBlock,
     /// An operator has caught Quay at odds with Keelchain.
     QuayUntrusted,
+    /// This sequencer's seat has gone to another.
+    Replaced,
     /// A watcher is so far behind Keelchain that it may not see a claim in time.
     WatcherBehind,
 }

@@ -5,8 +5,9 @@ use std::{ops::Range, sync::Arc, time::Duration};
 use ledger::Height;
 use node::{Alarm, Condition, Gauge, Monitor};
 use quay_client::wire::Code;
-use quay_client::{Blocks, Client, Error, Fork};
-use replica::{ConfirmError, Replica, Restore, SnapshotError};
+use quay_client::{Blocks, Client, Error, Fork, SnapshotDownload};
+use quay_proof::Succession;
+use replica::{ConfirmError, Replica, Restore, Snapshot, SnapshotError};
 
 /// The most runs that are confirmed with one write to the disk.
 const MAX_RUNS_AT_ONCE: usize = 64;
@@ -38,9 +39,13 @@ impl Stopped {
 }
 
 /// What ends one spell of following.
+#[derive(Debug, thiserror::Error)]
 enum Trouble {
+    #[error(transparent)]
     Fatal(Stopped),
+    #[error("the nodes no longer keep that height")]
     Pruned,
+    #[error("{0}")]
     Passing(String),
 }
 
@@ -152,24 +157,12 @@ impl Follower {
 
     /// Replaces the replica's state with a newer one from a single node.
     async fn jump(&self) -> Result<(), Trouble> {
-        let mut download = self.client.snapshot(self.replica.head().height().next()).await?;
-        let head = (*download.evidence().head).clone();
-        tracing::info!(height = %head.header.height, "too far behind for blocks: syncing the state");
+        let download = self.client.snapshot(self.replica.head().height().next()).await?;
+        let height = download.evidence().head.header.height;
+        tracing::info!(%height, "too far behind for blocks: syncing the state");
         let (replica, succession) = (self.replica.clone(), self.client.succession());
         blocking(move || replica.learn(succession.since(0))).await??;
-        let mut restore = Restore::new(&*self.replica.succession(), head);
-        while restore.as_ref().is_ok_and(|restore| !restore.is_complete()) {
-            let chunk = download.next().await?;
-            restore = blocking(move || {
-                restore.and_then(|mut restore| restore.add(chunk).map(|()| restore))
-            })
-            .await?;
-        }
-        let snapshot =
-            blocking(move || restore?.finish()).await?.map_err(|error: SnapshotError| {
-                download.reject();
-                Trouble::Passing(error.to_string())
-            })?;
+        let snapshot = assemble(download, &self.replica.succession()).await?;
         let replica = self.replica.clone();
         Ok(blocking(move || replica.install(snapshot)).await??)
     }
@@ -184,6 +177,29 @@ impl Follower {
             self.caught_up.set(true);
         }
     }
+}
+
+/// A recent state, whole and checked against its certificate, for a reader that keeps no replica.
+pub async fn download(client: &Client) -> anyhow::Result<Snapshot> {
+    let download = client.snapshot(Height::GENESIS).await?;
+    Ok(assemble(download, &client.succession()).await?)
+}
+
+async fn assemble(
+    mut download: SnapshotDownload,
+    succession: &Succession,
+) -> Result<Snapshot, Trouble> {
+    let mut restore = Restore::new(succession, (*download.evidence().head).clone());
+    while restore.as_ref().is_ok_and(|restore| !restore.is_complete()) {
+        let chunk = download.next().await?;
+        restore =
+            blocking(move || restore.and_then(|mut restore| restore.add(chunk).map(|()| restore)))
+                .await?;
+    }
+    blocking(move || restore?.finish()).await?.map_err(|error: SnapshotError| {
+        download.reject();
+        Trouble::Passing(error.to_string())
+    })
 }
 
 async fn blocking<T: Send + 'static>(

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 pub use config::Config;
-pub use follow::{Stopped, follow};
+pub use follow::{Stopped, download, follow};
 pub use forward::Forwarder;
 use ledger::{Genesis, codec};
 use node::{Monitor, Shutdown};

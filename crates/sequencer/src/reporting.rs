@@ -73,7 +73,7 @@ pub(crate) async fn show(
         view.set(now.view.cast_signed());
         epoch.set(now.epoch.cast_signed());
         if now.is_replaced {
-            monitor.raise("replaced", "this sequencer's seat has gone to another: stop it");
+            monitor.raise(Alarm::Replaced, "this sequencer's seat has gone to another: stop it");
         }
         backoff.set(now.backoff.into());
         if std::mem::replace(&mut leader, now.leader) != now.leader {

@@ -18,6 +18,14 @@ use tempfile::TempDir;
 
 const TERMS: &str =
     "--turn-ms 100 --quay-seeds 16 --set lanes=3 --set take_blocks=36 --set bond=100000000";
+const WATCHER_WITH_A_TEST_KEY: &str = r#"
+    key_file = "test-key"
+    network_file = "network.json"
+    data_dir = "data"
+    listen = "127.0.0.1:0"
+    keelchain_url = "http://127.0.0.1:9"
+    quay_urls = ["http://127.0.0.1:9"]
+"#;
 
 struct Founders {
     sequencers: Vec<Party>,
@@ -175,8 +183,31 @@ async fn a_founder_refuses_a_deed_that_was_tampered_with_and_a_test_key() {
     founder.run(&founders.accept()).await;
     let cheat = founder.fail("cheat operator 0 --config operator.toml").await;
     assert!(cheat.contains("only with a test key"), "{cheat}");
+    founder.write("test-key", &"ab".repeat(32));
+    founder.write("watcher.toml", WATCHER_WITH_A_TEST_KEY);
+    for line in ["watcher", "cheat watcher 0", "doctor"] {
+        let refusal = founder.output(&format!("{line} --config watcher.toml"), &[]).await;
+        assert!(refusal.contains("only a devnet accepts"), "{line}: {refusal}");
+    }
+    // The file names a test key, and a variable swaps the real one in.
+    let config = founder.read("operator.toml").replace("/key\"", "/test-key\"");
+    founder.write("decoy.toml", &config);
+    let swap = [("FERRY_OPERATOR_KEY_FILE", "key")];
+    let cheat = founder.output("cheat operator 0 --config decoy.toml", &swap).await;
+    assert!(cheat.contains("only with a test key"), "{cheat}");
+    for command in ["bond", "leave", "withdraw 1"] {
+        let refusal = founder.fail(&format!("operator --config decoy.toml {command}")).await;
+        assert!(refusal.contains("only a devnet accepts"), "{refusal}");
+    }
+
+    let examine = async || founder.output("doctor --config operator.toml", &[]).await;
+    let report = examine().await;
+    for line in ["ok    key ", "ok    seat", "warn  peers", "FAIL  bond", "FAIL  coins"] {
+        assert!(report.contains(line), "no `{line}` in {report}");
+    }
     founder.write("passphrase", "a guess at the passphrase");
     assert!(founder.fail("operator --config operator.toml").await.contains("passphrase is wrong"));
+    assert!(examine().await.contains("FAIL  key "));
     founder.write("key", &"ab".repeat(32));
     for line in ["operator --config operator.toml", "cheat operator 0 --config operator.toml"] {
         assert!(founder.fail(line).await.contains("only a devnet accepts"));

@@ -33,6 +33,13 @@ impl Party {
         self.attempt(line).await.unwrap_err()
     }
 
+    /// All that a command prints, however it ends.
+    pub async fn output(&self, line: &str, variables: &[(&str, &str)]) -> String {
+        let output = self.command(line).envs(variables.iter().copied()).output();
+        let output = tokio::time::timeout(PATIENCE, output).await.unwrap().unwrap();
+        String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+    }
+
     /// Starts a node, which ends when the child is dropped.
     pub fn start(&self, line: &str) -> Child {
         let log = std::fs::File::create(self.folder.join("log")).unwrap();

@@ -14,7 +14,6 @@ const CLOCK_GAP_MS_MAX: i64 = 2_000;
 
 #[derive(Deserialize)]
 struct Described {
-    #[serde(flatten)]
     network: Network,
 }
 

@@ -59,6 +59,7 @@ async fn gather(public: &Public, arguments: &Arguments) -> anyhow::Result<Report
     let mut urls = public.quay_urls.clone();
     if let Some(glimpse) = report.note("can't read Quay", Glimpse::take(&quay).await) {
         report.describe(&glimpse);
+        urls = glimpse::current_urls(&quay, &urls);
         let serving = glimpse.state.operators.iter().filter(|(_, it)| it.is_serving());
         urls.extend(serving.filter_map(|(_, operator)| operator.url.clone()));
         let agreement = Agreement::find(&public.keelchain_url, glimpse.state.keelchain()).await;
@@ -81,6 +82,6 @@ async fn gather(public: &Public, arguments: &Arguments) -> anyhow::Result<Report
 /// No row holds the totals, and one that did would be only Quay's word. So this takes the whole
 /// state, checks it against a certificate, and asks Keelchain about each lot.
 async fn count_vault(quay: &quay_client::Client, keelchain_url: &str) -> anyhow::Result<Sample> {
-    let snapshot = relay::download(quay, ledger::Height::GENESIS).await?;
+    let snapshot = relay::download(quay).await?;
     Sample::take(snapshot.state(), &keel_client::Client::new(keelchain_url)).await
 }

@@ -1,0 +1,10 @@
+//! What someone who runs a node is given: `ferry status`, `ferry doctor`, a watcher that needs
+//! nothing, and the files in `deploy/`.
+
+#![allow(clippy::unwrap_used, reason = "a test fails by panicking")]
+
+mod doctor;
+mod monitoring;
+mod site;
+mod status;
+mod units;
