@@ -10,6 +10,6 @@ One file for each design decision: the problem and how we knew, the options with
 | **Deposits** | [How Keelchain's blocks reach Quay](keelchain-facts.md) · [Finding deposits](deposit-addresses.md) · [Signing a plan](signing-rounds.md) · [Benching signers](benching.md) · [Notice of seeds](seed-notices.md) |
 | **Withdrawals** | [Racing to pay](payout-racing.md) · [Pinning](pinning.md) · [The last misses of the 2 hours](two-hours.md) · [Which lot to claim](claim-policy.md) |
 | **Guarding the vault** | [The storm of false claims](claim-storm.md) · [A captured Quay](captured-quay.md) · [Slow links](slow-links.md) · [The security review](security-review.md) |
-| **Running it** | [Founding with no shared secret](ceremony.md) · [Changing the roster](changing-the-roster.md) · [The web app](web-app.md) · [The API and its client](bridge-api.md) |
+| **Running it** | [Founding with no shared secret](ceremony.md) · [Status, doctor and alerts](running-a-node.md) · [Changing the roster](changing-the-roster.md) · [The web app](web-app.md) · [The API and its client](bridge-api.md) |
 | **Speed** | [The baseline](baseline.md) · [Pooling](pooling.md) · [Bottlenecks](bottlenecks.md) |
 | **Testing** | [Quay as real processes](testing-quay.md) · [Playing scenarios](load-and-faults.md) · [The audit](audit.md) · [The simulation](simulation.md) |

@@ -117,10 +117,10 @@ async fn bad_peers_clocks_and_chains_fail_their_own_checks() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_operator_with_no_bond_coins_or_seeds_is_told_so() {
+async fn an_operator_short_of_bond_coins_and_seeds_is_told_so() {
     let mut blueprint = Blueprint::new(4, 2, 0, 500);
     (blueprint.bond, blueprint.operator_coins) = (Amount::ZERO, Amount::ZERO);
-    (blueprint.locked, blueprint.deposits, blueprint.inflow) = (Amount::ZERO, 0, Amount::ZERO);
+    blueprint.settings.seed_stock_min = 100_000;
     let site = Site::found(blueprint).await;
     site.start().await;
     let look = async || failures(&mut doctor(&site.config(first(OPERATOR)))).await;

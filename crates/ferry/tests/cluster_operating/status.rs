@@ -26,6 +26,8 @@ async fn claim_falsely(site: &Site) -> bitcoin::Transaction {
     let (tree, index) = state.seed_of(lot, Claimant::Operator(cheat)).unwrap();
     let branches = tree.branches(state.latest_context(), index).unwrap();
     for draft in branches.into_iter().chain([graph.claim().clone()]) {
+        // A Claim has no fee of its own, so the cheat pays the miner aside.
+        bridge.keelchain.prioritise(draft.txid(), bitcoin::SignedAmount::ONE_BTC).await.unwrap();
         bridge.keelchain.send(&draft.sign(&keypair).unwrap().finish().unwrap()).await.unwrap();
         bridge.controls.mine(1).await.unwrap();
     }

@@ -105,9 +105,9 @@ fn seeds(counts: &[SeedCount]) -> Finding {
                           If they stay short, see OperatorSeedsShort in docs/runbook.md.";
     let shown = counts.iter().map(|it| format!("{} of {}", it.left, it.wanted));
     let found = format!("by size, it has {} asked for", Vec::from_iter(shown).join(", "));
-    if counts.iter().any(|it| it.left == 0) {
+    if counts.iter().any(|it| it.left < it.wanted / 2) {
         Finding::failure(found, REMEDY)
-    } else if counts.iter().any(|it| it.left < it.wanted / 2) {
+    } else if counts.iter().any(|it| it.left < it.wanted) {
         Finding::warning(found, REMEDY)
     } else {
         Finding::fine(found)
