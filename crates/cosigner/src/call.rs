@@ -1,7 +1,7 @@
 //! What a signer can be asked, and what it answers.
 
 use graph::SealShare;
-use ledger::bridge::{Approval, PlanId};
+use ledger::bridge::{Approval, LotId, PlanId};
 use serde::{Deserialize, Serialize};
 use signing::{AggregatedNonces, Nonces, Shares, Signature};
 
@@ -21,6 +21,10 @@ pub enum Call {
     Rescue { plan: PlanId },
     /// From any member, to a sequencer: seal what Quay approved.
     Seal(Approval),
+    /// From a sequencer: the first round of a released lot's early Take.
+    EarlyNonces(LotId),
+    /// From the same sequencer: the second round.
+    EarlyShares { lot: LotId, nonces: AggregatedNonces },
 }
 
 impl Call {
@@ -31,7 +35,9 @@ impl Call {
             | Self::Shares { plan, .. }
             | Self::Rescue { plan }
             | Self::Seal(Approval::Sweep { plan }) => Some(plan),
-            Self::Heartbeat | Self::Seal(_) => None,
+            Self::Heartbeat | Self::Seal(_) | Self::EarlyNonces(_) | Self::EarlyShares { .. } => {
+                None
+            }
         }
     }
 }

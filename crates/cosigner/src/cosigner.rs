@@ -14,7 +14,8 @@ use parking_lot::Mutex;
 use signing::{Nonces, XOnlyPublicKey, frost::KeyShare};
 
 use crate::{
-    Answer, Call, Feed, Identity, Part, Refusal, Task, checks, scheme::Secret, session::Session,
+    Answer, Call, Feed, Identity, Part, Refusal, Task, checks, early, scheme::Secret,
+    session::Session,
 };
 
 /// Worked out by the first call that needs it.
@@ -34,6 +35,7 @@ pub struct Cosigner {
     keeper: Option<Box<Keeper>>,
     /// A sequencer's share of each FROST key that it has been asked to sign with.
     shares: Mutex<BTreeMap<XOnlyPublicKey, Result<Arc<KeyShare>, signing::Error>>>,
+    early_takes: early::Sessions,
 }
 
 /// What this signer has derived of one plan.
@@ -63,8 +65,8 @@ impl Cosigner {
         me: Identity,
         entropy: impl Fn() -> [u8; 32] + Send + Sync + 'static,
     ) -> Self {
-        let (plans, lineage, shares) = Default::default();
-        Self { me, entropy: Box::new(entropy), plans, lineage, keeper: None, shares }
+        let (plans, lineage, shares, early_takes) = Default::default();
+        Self { me, entropy: Box::new(entropy), plans, lineage, keeper: None, shares, early_takes }
     }
 
     /// Readies it to outlast a captured Quay: it checks rosters against `founders`, and has `keeper`
@@ -88,6 +90,8 @@ impl Cosigner {
         call: &Call,
     ) -> Result<Answer, Refusal> {
         checks::view_is_current(state, &feed.view())?;
+        let parties = (self.me.member, caller);
+        let early_take = |lot| self.early_takes.open(state, &feed.view(), parties, lot);
         match call {
             Call::Heartbeat => Ok(Answer::Heartbeat),
             Call::Nonces { plan, part } => {
@@ -105,6 +109,13 @@ impl Cosigner {
                     }
                 }
                 Ok(Answer::Shares(work.progress(*part)?.session.lock().shares(nonces)?))
+            }
+            Call::EarlyNonces(lot) => {
+                let take = early_take(*lot)?;
+                Ok(Answer::Nonces(take.session.lock().nonces(|| self.draw_nonces(&take.task))?))
+            }
+            Call::EarlyShares { lot, nonces } => {
+                Ok(Answer::Shares(early_take(*lot)?.session.lock().shares(nonces)?))
             }
             Call::Rescue { plan } => {
                 let work = self.work_as_signer(state, caller, *plan)?;

@@ -17,6 +17,7 @@ pub mod checks;
 mod cosigner;
 mod desk;
 pub mod duties;
+pub mod early;
 mod envelope;
 mod feed;
 mod funding;

@@ -39,6 +39,7 @@ pub struct ClaimGraph {
     challenge: Draft,
     veto: Option<Draft>,
     take_inputs: [Input; 2],
+    early_take_inputs: [Input; 2],
     /// The Take with stand-in outputs, which the covenant's signature does not cover.
     any_take: Draft,
     release_input: Input,
@@ -78,6 +79,10 @@ impl ClaimGraph {
             )?,
             release_input: ticket_output.spend_by_seal(ticket),
             take_inputs,
+            early_take_inputs: [
+                covenant.lot().spend(lot.coin()),
+                gate_output.spend_by_covenant(gate),
+            ],
             claim,
             gate,
             ticket,
@@ -123,6 +128,12 @@ impl ClaimGraph {
     ) -> Result<Draft, Error> {
         take::draft(&self.take_inputs, destination, fee_rate)?
             .attach(&self.covenant_key, &[signatures.take])
+    }
+
+    /// The Take with no wait, to the operator's wallet. The whole covenant still has to sign it.
+    pub fn early_take(&self, context: &Context) -> Result<Draft, Error> {
+        let wallet = context.wallet(self.operator)?.script_pubkey();
+        take::early(context.params(), &self.early_take_inputs, wallet)
     }
 
     /// The Veto. The veto key still has to sign it, or `veto_operators` operators if that is over 1.

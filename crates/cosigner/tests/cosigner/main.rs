@@ -13,6 +13,7 @@ mod seating;
 mod world;
 
 mod carriage;
+mod early;
 mod frost;
 mod over_http;
 mod refusals;

@@ -36,7 +36,7 @@ impl GateOutput {
         Ok(Self { taproot, take_blocks, take_leaf, veto_leaf, lot_node, beside_take })
     }
 
-    /// Spends it in the pre-signed Challenge.
+    /// Spends it in the pre-signed Challenge, or in an early Take.
     pub fn spend_by_covenant(&self, coin: Coin) -> Input {
         self.taproot.spend_by_key(coin)
     }

@@ -8,6 +8,8 @@ use params::Params;
 
 use crate::{Covenant, Draft, Error, Input, Lot, fee::Fee};
 
+const EARLY_FEE_MULTIPLE: u64 = 2;
+
 /// The lot waits as long as the gate. Otherwise a Claim that was mined before its lot existed
 /// could take the lot at once.
 pub(crate) fn inputs(params: &Params, covenant: &Covenant, lot: &Lot, gate: Input) -> [Input; 2] {
@@ -20,4 +22,15 @@ pub(crate) fn draft(
     fee_rate: FeeRate,
 ) -> Result<Draft, Error> {
     Draft::v2(inputs.to_vec(), Fee::at(fee_rate).rest_to(destination, 0, inputs, Vec::new())?)
+}
+
+/// The same two coins by their key paths, with no wait. It is signed afresh by the whole covenant,
+/// so its fee is fixed; if that proves too low, the ordinary Take replaces it.
+pub(crate) fn early(
+    params: &Params,
+    inputs: &[Input; 2],
+    destination: &Script,
+) -> Result<Draft, Error> {
+    let normal = params.normal_fee_rate;
+    draft(inputs, destination, normal.checked_mul(EARLY_FEE_MULTIPLE).ok_or(Error::Overflow)?)
 }

@@ -51,6 +51,9 @@ pub struct Settings {
     /// Whether the sequencers make a FROST key to seal rescues with. It takes a third of the bytes
     /// of the seal in script, and more arithmetic.
     pub frost_rescue: bool,
+    /// Whether a lot's signers repay its claimant as soon as the Release is buried. With the veto on
+    /// they never do.
+    pub early_take: bool,
 }
 
 impl Settings {
@@ -70,6 +73,7 @@ impl Settings {
             seed_stock_min: 48,
             bond: Amount::from_int_btc(10),
             frost_rescue: true,
+            early_take: true,
             params,
         }
     }

@@ -53,6 +53,23 @@ pub(super) fn repaid_while_benched(cast: &Cast, faucet: Faucet<'_>) -> Result<Ve
     Ok(steps)
 }
 
+/// All of the lot's signers spare a released claim its wait.
+pub(super) fn repaid_early(cast: &Cast, faucet: Faucet<'_>) -> Result<Vec<Step>, Error> {
+    let (vault, mut steps) = released(cast, faucet)?;
+    let take = cast.sign_by_covenant(part(&vault).early_take(&cast.context)?)?;
+    steps.push(Step::new("Take, early", take)?);
+    Ok(steps)
+}
+
+fn released(cast: &Cast, faucet: Faucet<'_>) -> Result<(Vault, Vec<Step>), Error> {
+    let vault = vault(cast, faucet)?;
+    let receipts = vec![faucet(cast.context.receipt(HERO)?.holding(POCKET))];
+    let release = Release { receipts, funding: Vec::new(), fee_rate: FEE_RATE };
+    let mut steps = vault.steps.clone();
+    steps.extend(claim_and_release(cast, &vault, "Release, 1 receipt", &release)?);
+    Ok((vault, steps))
+}
+
 /// A claim gets no answer, and a watcher kills it.
 pub(super) fn challenged(cast: &Cast, faucet: Faucet<'_>) -> Result<Vec<Step>, Error> {
     let vault = vault(cast, faucet)?;
@@ -76,16 +93,12 @@ pub(super) fn challenged(cast: &Cast, faucet: Faucet<'_>) -> Result<Vec<Step>, E
 
 /// Quay releases a claim, and the last operators of the roster kill it anyway.
 pub(super) fn vetoed(cast: &Cast, faucet: Faucet<'_>) -> Result<Vec<Step>, Error> {
-    let vault = vault(cast, faucet)?;
-    let receipts = vec![faucet(cast.context.receipt(HERO)?.holding(POCKET))];
-    let release = Release { receipts, funding: Vec::new(), fee_rate: FEE_RATE };
+    let (vault, mut steps) = released(cast, faucet)?;
     let veto = part(&vault).veto(&vault.signatures.claims[&HERO])?;
     let veto = match cast.context.params().veto_operators {
         1 => veto.sign(&cast.veto)?,
         count => cast.operators.iter().rev().take(count.into()).try_fold(veto, Draft::sign)?,
     };
-    let mut steps = vault.steps.clone();
-    steps.extend(claim_and_release(cast, &vault, "Release, 1 receipt", &release)?);
     steps.push(Step::new("Veto", veto)?);
     Ok(steps)
 }

@@ -35,7 +35,7 @@ pub fn stories(cast: &Cast) -> Vec<Story> {
     if cast.context.params().veto_is_on() {
         stories.push(claims::vetoed);
     } else {
-        stories.extend([timeouts::escaped as Story, timeouts::escape_vetoed]);
+        stories.extend([timeouts::escaped as Story, timeouts::escape_vetoed, claims::repaid_early]);
     }
     stories
 }

@@ -9,11 +9,13 @@
 //! | [`attendance`] | `heartbeats` | accuses members that are down before a plan needs them |
 //! | [`duties`] | `chores` | reports fees, leaves the bench, sends Quay's own transactions |
 //! | `cosigner::carriage` | `courier` | sends approved Payouts that their operators haven't |
+//! | `cosigner::early` | `early` | has released lots signed over to their claimants before the window ends |
 
 mod chores;
 mod config;
 mod coordinator;
 mod courier;
+mod early;
 mod heartbeats;
 pub mod lateness;
 mod plan;
@@ -64,6 +66,7 @@ impl Bridge {
         tokio::spawn(heartbeats::run(bridge.clone()));
         tokio::spawn(chores::run(bridge.clone()));
         tokio::spawn(courier::run(bridge.clone()));
+        tokio::spawn(early::run(bridge.clone()));
         Ok(bridge)
     }
 

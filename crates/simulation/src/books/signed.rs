@@ -18,7 +18,13 @@ const NONCE_BYTES: usize = 66;
 const SHARE_BYTES: usize = 32;
 
 /// A member in one of its lives, and what it signs.
-type Session = ((Member, u32), PlanId, Part);
+type Session = ((Member, u32), Subject);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Subject {
+    Plan(PlanId, Part),
+    EarlyTake(LotId),
+}
 
 #[derive(Default)]
 pub(crate) struct Signed {
@@ -40,15 +46,21 @@ impl Signed {
         call: &Call,
         answer: &Answer,
     ) {
-        let (Call::Nonces { plan, part } | Call::Shares { plan, part, .. }) = call else { return };
-        let session = (signer, *plan, *part);
+        let subject = match *call {
+            Call::Nonces { plan, part } | Call::Shares { plan, part, .. } => {
+                Subject::Plan(plan, part)
+            }
+            Call::EarlyNonces(lot) | Call::EarlyShares { lot, .. } => Subject::EarlyTake(lot),
+            _ => return,
+        };
+        let session = (signer, subject);
         if let Answer::Nonces(nonces) = answer {
             self.latest.insert(session, nonces.clone());
         }
-        if let (Answer::Shares(_), Part::Graph(id)) = (answer, part)
-            && let Some(lot) = state.lots.get(id)
+        if let (Answer::Shares(_), Subject::Plan(_, Part::Graph(id))) = (answer, subject)
+            && let Some(lot) = state.lots.get(&id)
         {
-            self.graphs.entry(lot.output.outpoint).or_default().insert(*id);
+            self.graphs.entry(lot.output.outpoint).or_default().insert(id);
         }
         let shares = if let Answer::Shares(shares) = answer { &shares.bytes[..] } else { &[] };
         let mut shares = shares.chunks(SHARE_BYTES);

@@ -177,6 +177,7 @@ impl SequencerRole {
         if duties::fee_rate_moved(state, self.index, seen) && stage.reaches_keelchain(me) {
             stage.request(me, BridgeAction::ReportFeeRate(seen));
         }
+        super::early::send_due(stage, state, self.index);
         let own = duties::own_to_send(state, &stage.node(me).feed.view(), self.index);
         for approval in own {
             let sealed = state.approved(approval).ok().and_then(|it| stage.seal(me, approval, it));

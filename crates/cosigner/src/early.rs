@@ -1,0 +1,119 @@
+//! Repaying an operator as soon as its Release is buried, if all of the lot's signers agree.
+//!
+//! An early Take spends the lot and the gate by their key paths, with no wait. It gives only what
+//! the pre-signed Take would give anyway, so Quay keeps no record of it, and if anyone refuses,
+//! stalls or withholds it, the operator just waits. See `journal/early-repayment.md`.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bitcoin::OutPoint;
+use graph::Draft;
+use ledger::{
+    SequencerIndex, State,
+    bridge::{LotId, LotStatus, Member, View},
+};
+use parking_lot::Mutex;
+use signing::Batch;
+
+use crate::{Refusal, Task, session::Session};
+
+/// One released lot's early Take.
+pub struct EarlyTake {
+    /// The transaction.
+    pub draft: Draft,
+    /// What `members` sign.
+    pub task: Task,
+    /// The lot's signers.
+    pub members: Vec<Member>,
+}
+
+impl EarlyTake {
+    /// Derives it, if nothing but time stands between the claimant and the lot.
+    ///
+    /// That takes no word of Quay's: the stored signatures prove that the covenant has promised this
+    /// lot to this gate, and `view` shows that its ticket is gone, and with it the Challenge.
+    pub fn new(state: &State, view: &View, id: LotId) -> Result<Self, Refusal> {
+        let lot = state.lots.get(&id).filter(|_| is_on(state)).ok_or(Refusal::NotApproved)?;
+        let LotStatus::Released { operator, .. } = lot.status else {
+            return Err(Refusal::NotApproved);
+        };
+        let claim = state.claim_graph(lot, operator)?;
+        let answered = view.spender(&claim.ticket().outpoint).zip(view.tip());
+        let depth = answered.map_or(0, |(release, tip)| release.height.depth_at(tip.height));
+        if depth < state.params().burial_blocks.into() {
+            return Err(Refusal::NotApproved);
+        }
+        let promise = state.graphs.get(&id).and_then(|graph| graph.claims.get(&operator));
+        let promise = promise.ok_or(Refusal::GraphNotStored(id))?;
+        claim.verify(promise).map_err(|_| Refusal::GraphInvalid(id))?;
+
+        let covenant = state.covenant(&lot.signers)?;
+        let draft = claim.early_take(state.context(lot.signers.roster)?)?;
+        let batch = Batch::new(covenant.signers(), draft.messages(&covenant.key()))?;
+        Ok(Self {
+            draft,
+            task: Task::Covenant(batch.into()),
+            members: lot.signers.members().collect(),
+        })
+    }
+}
+
+/// A veto needs the whole window.
+fn is_on(state: &State) -> bool {
+    state.settings().early_take && !state.params().veto_is_on()
+}
+
+/// The lots whose early Takes `me` should get signed and sent, each with its claim's gate.
+pub fn due(state: &State, view: &View, me: SequencerIndex) -> Vec<(LotId, OutPoint)> {
+    let is_present = |member| !state.is_benched(member);
+    let present: Vec<_> =
+        state.sequencers().filter(|it| is_present(Member::Sequencer(*it))).collect();
+    let Some(place) = present.iter().position(|it| *it == me).filter(|_| is_on(state)) else {
+        return Vec::new();
+    };
+    let own = state.lots.iter().filter(|(id, _)| id.0 % present.len() as u64 == place as u64);
+    own.filter_map(|(id, lot)| match lot.status {
+        LotStatus::Released { gate, .. } if view.spender(&gate).is_none() => {
+            lot.signers.members().all(is_present).then_some((*id, gate))
+        }
+        _ => None,
+    })
+    .collect()
+}
+
+/// A signer's sessions: one for each released claim and each sequencer that asks, so that none can
+/// use up another's nonces.
+#[derive(Default)]
+pub(crate) struct Sessions(Mutex<BTreeMap<(LotId, OutPoint, Member), Arc<Signing>>>);
+
+pub(crate) struct Signing {
+    pub(crate) task: Task,
+    pub(crate) session: Mutex<Session>,
+}
+
+impl Sessions {
+    pub(crate) fn open(
+        &self,
+        state: &State,
+        view: &View,
+        (me, caller): (Member, Member),
+        id: LotId,
+    ) -> Result<Arc<Signing>, Refusal> {
+        let Member::Sequencer(_) = caller else { return Err(Refusal::NotYours) };
+        let Some(&LotStatus::Released { gate, .. }) = state.lots.get(&id).map(|lot| &lot.status)
+        else {
+            return Err(Refusal::NotApproved);
+        };
+        if let Some(known) = self.0.lock().get(&(id, gate, caller)) {
+            return Ok(known.clone());
+        }
+        let EarlyTake { task, members, .. } = EarlyTake::new(state, view, id)?;
+        if !members.contains(&me) {
+            return Err(Refusal::NotMine);
+        }
+        let mut sessions = self.0.lock();
+        sessions.retain(|(lot, ..), _| state.lots.contains(lot));
+        let fresh = || Arc::new(Signing { task, session: Mutex::default() });
+        Ok(sessions.entry((id, gate, caller)).or_insert_with(fresh).clone())
+    }
+}
