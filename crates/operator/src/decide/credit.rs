@@ -94,7 +94,9 @@ fn choose_lot<'a>(turn: &Turn<'a>, reach: Amount) -> Option<&'a Lot> {
         lots = worth_at_least(least.max(worth_fees));
     }
     if lots.is_empty() && is_short_of_coins && reach >= worth_fees {
-        lots = worth_at_least(fees.checked_mul(LOT_PER_FEE_IN_NEED)?);
+        // Claims come one after another, so crumbs are worth it only while there are users to pay.
+        let share = if state.batches.is_empty() { whole / CREDIT_PER_LOT_MAX } else { least };
+        lots = worth_at_least(share.max(fees.checked_mul(LOT_PER_FEE_IN_NEED)?));
     }
     let best = lots.iter().map(|lot| lot.output.value).max()?;
     let operators = state.operators.len() as u32;
