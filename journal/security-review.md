@@ -116,6 +116,9 @@ An operator that is short of coins, and finds no lot that is worth its usual 10,
 So coins in lots of 0.015 or more, at the normal rate, still repay operators, at a cost of 1% at most. [Rolls](changing-the-roster.md) also gather
 small lots into large ones, but only while all of their signers help.
 
+At first it took them at any time. In `thin-operators` that made 166 claims, one after another, and 24 were still open after 200 blocks of drain.
+Now a lot under an eighth of its credit is taken only while some batch is unsettled: 57 claims, all done in 70 blocks (one run each).
+
 ### 10. Dust
 
 A payment that can't be swept needs no row, since its Refund needs nothing from Quay. The row only tells its owner why nothing happens. Quay now

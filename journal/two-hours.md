@@ -53,9 +53,9 @@ The harness's `never_pay` and `pay_late` leave the signatures out, or the sequen
 
 | quiet 8-core machine | before | after |
 | --- | --- | --- |
-| `very-slow-third`: longest withdrawal | 24 blocks | 9 or 10 |
+| `very-slow-third`: longest withdrawal | 24 blocks | 9 to 11 |
 | `very-slow-third`: a Quay block about every | 7 s | 1.7 s |
-| `keelchain-far-and-gone`: longest withdrawal while Keelchain is far | over 12 blocks, with the reorg | 4 |
+| `keelchain-far-and-gone`: longest withdrawal | 13 blocks | 10, and 4 while Keelchain is far |
 | `slow-payer`: longest withdrawal | 11 blocks | 6 |
 
 The changes went in together, so what each gave alone is not measured. Quay still stands for 6 s when the links first slow down.
@@ -101,4 +101,4 @@ tests. The first is above the worst stall that we had seen and understood, 13 s;
 
 - Two reorgs with no block left between them can keep any payout out for as long as their branches are.
 - The simulation has no sequencers that carry Payouts. Its operators send their own.
-- `very-slow-third` has 2 blocks to spare. Slower links, or a deep reorg on top of those, would miss the 2 hours.
+- `very-slow-third` has as little as one block to spare. Slower links, or a deep reorg on top of those, would miss the 2 hours.
