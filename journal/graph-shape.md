@@ -55,7 +55,7 @@ witnesses, a size that is never relayed because it could pass for an inner node 
 an Escape's included, could have been sent. It now has an empty `OP_RETURN`, and is 149 vB: still under a Claim's 154.
 Checking scripts alone would never have found this.
 
-## Rescue is still dear
+## Rescue was dear
 
 A deposit swept by rescue costs 374 vB against 57.5 by the key path, and nearly all of the difference is the seal. A leaf for each
 operator is already better than one that lists all 40 (about 700 vB, derived). Two cheaper ways, derived and not built:
@@ -64,6 +64,8 @@ operator is already better than one that lists all 40 (about 700 vB, derived). T
   for times when nodes are silent, so the present leaves would have to stay beside it.
 - A FROST seal: about 148 vB, and every other sealed input shrinks too. It needs a key ceremony among the sequencers and a
   second round for each seal.
+
+FROST has since been built for rescues, at 115.5 vB: see [the seal](frost-seal.md).
 
 ## Smaller choices
 

@@ -4,7 +4,7 @@ use cosigner::{Answer, Call, Part, Refusal, by_key, duties};
 use graph::{Draft, RosterId};
 use ledger::{
     SequencerIndex,
-    bridge::{BridgeAction, BridgeRefusal, DepositStatus, Member},
+    bridge::{BridgeAction, BridgeRefusal, Change, DepositStatus, Member},
 };
 use rehearsal::Cast;
 
@@ -100,6 +100,15 @@ fn the_sequencers_make_a_key_on_quay_and_only_then_do_new_addresses_use_it() {
     assert_eq!((world.state.roster_id(), contribute(&mut world, 0)), (RosterId(1), None));
     let group = world.state.seal_groups.get(&key).unwrap();
     assert!(world.cast.sequencers.iter().all(|keypair| group.share(keypair).is_ok()));
+}
+
+#[test]
+fn a_change_of_sequencers_retires_the_key() {
+    let world = with_frost();
+    let mut sequencers = world.cast.context.roster().sequencers.clone();
+    sequencers[0] = world.cast.user.x_only_public_key().0;
+    let next = world.state.latest_sitting().amend(Change::Committee(sequencers)).unwrap();
+    assert_eq!(next.roster().seal_key, None);
 }
 
 #[test]
