@@ -6,7 +6,7 @@ rescues too.
 ## The problem
 
 While any operator is away, every deposit is swept by its rescue path, and each of those inputs carried its own seal: 12 keys and 9
-signatures. An input went from 57.5 vB to 374. With one operator of 40 dead, the peak took 197 vB a crossing instead of about 103, and
+signatures. An input went from 57.5 vB to 374. With one operator of 40 dead, the peak took 197 vB a crossing instead of 104, and
 that was after the first of the savings below. Users pay that fee, for a fault that is none of theirs.
 
 ## Where FROST pays
@@ -65,14 +65,24 @@ then took off 10 to 20%. The inputs go in pieces of 32, all at once, so they spr
 
 ## On clusters
 
-12 sequencers, 40 operators of which one is dead, and 12 watchers, for 40 blocks. Every run below that finished kept every promise and minted
-every deposit. The least that a deposit can wait is 7 blocks. The machines are virtual, and differ in speed.
+12 sequencers, 40 operators of which one is dead, and 12 watchers, for 40 blocks. Every run below that finished kept every promise.
+The least that a deposit can wait is 7 blocks. The machines are virtual, and differ in speed.
 
 ```sh
 ferry bench scenarios/operator-away.toml --set frost_rescue=false --out out/away
 ```
 
-@@TABLE@@
+At the peak with 2-second blocks, the nodes on four machines of 8 cores, one run each. [A host](../docs/hosts.md) takes no faults, so here the
+operator was frozen by hand, from the first few blocks to the end.
+
+| | vbytes a crossing | slowest 1% of deposits, blocks | of withdrawals | CPU a crossing | sequencers' CPU |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| Nobody away | 104.4 | 7 | 2 | 17.4 ms | 422 s |
+| In script | 194.7 | 8 | 2 | 17.6 ms | 478 s |
+| **FROST** | **123.4** | 7 | 2 | 18.9 ms | 593 s |
+
+So FROST removes four fifths of the extra bytes for 7% more CPU, and nobody waits longer. The scenario itself, with 4-second blocks on one
+8-core machine for each seal, agreed: 196.9 and 123.0 vbytes, 7 blocks, and 21.7 and 22.1 ms.
 
 ### Three cheating sequencers
 
@@ -92,6 +102,11 @@ We expected cheats to be FROST's weakness. They found two faults that were there
    at the newest state before it starts.
 2. **Stand-ins were the first 9 present.** So a cheat was chosen again each time that it came off the bench, while honest spares sat idle. Now those with no
    record go first, and slander can't put one behind a sequencer that is known to have failed.
+
+## A fault of our own
+
+The pieces of a seal are joined by key, and at first so were the MuSig2 sessions. But a roster that only gains a FROST key has the same operators as the
+last, so a Sweep of deposits from both got each signature twice and could never be finished. No test of the seal mixed the two. Such rosters now share a session.
 
 ## Still open
 
