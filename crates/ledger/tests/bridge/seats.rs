@@ -6,7 +6,8 @@ use bitcoin::Amount;
 use graph::{OperatorId, RosterId};
 use keelchain::Reorg;
 use ledger::bridge::{
-    BridgeRefusal, Change, DepositStatus, Lineage, LotId, SeatAction, Sitting, Statement, Tenure,
+    BridgeAction, BridgeRefusal, Change, DepositStatus, Lineage, LotId, SeatAction, Sitting,
+    Statement, Tenure,
 };
 use rehearsal::Cast;
 
@@ -221,4 +222,28 @@ fn with_the_veto_on_a_leaver_stays_to_sweep_the_deposits_that_need_it() {
         world.mine(40);
         assert_eq!(world.seat(3).tenure, Tenure::Gone);
     }
+}
+
+#[test]
+fn nobody_but_an_operator_can_act_on_its_seat_even_with_a_statement_that_it_signed() {
+    let mut world = World::new();
+    let (_, heir) = world.newcomer();
+    let (key, before) = (heir.key, world.seat(0).clone());
+    let signature = world.said(0, Statement::Rotate(key));
+    let overheard = [
+        SeatAction::Admit { key, consent: world.said(0, Statement::Admit(key)) },
+        SeatAction::Leave(world.said(0, Statement::Leave)),
+        SeatAction::Rotate { heir: Box::new(heir), signature },
+    ];
+    for action in &overheard {
+        assert_eq!(world.about_seat(1, action.clone()), Err(BridgeRefusal::BadStatement));
+    }
+    let unsigned = [SeatAction::Bond(coins(1)), SeatAction::Announce("http://elsewhere".into())];
+    for action in overheard.into_iter().chain(unsigned) {
+        for by in [By::User, By::Sequencer(0)] {
+            let answer = world.ask(by, BridgeAction::Seat(action.clone()));
+            assert_eq!(answer, Err(BridgeRefusal::NotAnOperator));
+        }
+    }
+    assert_eq!(world.seat(0), &before);
 }
