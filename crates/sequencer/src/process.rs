@@ -12,8 +12,8 @@ use consensus::{Application, Seat, Taps};
 use node::{Monitor, Secret, Shutdown};
 use replica::{Flush, Options, Replica};
 
-use crate::bridge::Bridge;
-use crate::{Blind, Config, Sequencer, Setup, joining, reporting};
+use crate::bridge::{self, Bridge};
+use crate::{Blind, Config, Sequencer, Setup, account_key, joining, reporting};
 
 /// A sequencer that has started, for others to build on before it votes.
 pub struct Node<'a> {
@@ -71,6 +71,7 @@ pub fn run(
 ) -> anyhow::Result<()> {
     node::logs::init(&config.log)?;
     let setup = open(config)?;
+    check_addresses(config, &setup)?;
     if !joining::await_seat(config, &setup)? {
         return Ok(());
     }
@@ -79,13 +80,6 @@ pub fn run(
     setup.monitor.show("index", me.0);
     let peers = config.peers.iter().map(|peer| (Seat(peer.index.into()), peer.address));
     let addresses = Addresses { listen: config.peer_listen, peers: peers.collect() };
-    let committee = &engine.member.committee;
-    let unlisted = |seat: &Seat| {
-        *seat != me && !addresses.peers.contains_key(seat) && committee.announced(*seat).is_none()
-    };
-    if let Some(seat) = committee.seats().find(unlisted) {
-        anyhow::bail!("`peers` has no address for sequencer {seat}");
-    }
 
     tcp::runner(&config.data_dir.join("engine"), config.tuning.threads).start(async |context| {
         let shutdown = node::shutdown_on_signal()?;
@@ -106,6 +100,24 @@ pub fn run(
             failure = sequencer.run(proposer) => Err(failure),
         }
     })
+}
+
+/// This comes before a candidate waits, so that it can't be voted in and then fail to start.
+fn check_addresses(config: &Config, setup: &Setup) -> anyhow::Result<()> {
+    let (founders, succession) = (&setup.replica.network().sequencers, setup.replica.succession());
+    let me = account_key(&setup.secret).id();
+    for ((seat, founder), holder) in (0..=u8::MAX).zip(founders).zip(succession.sitting()) {
+        let is_listed = config.peers.iter().any(|peer| peer.index == seat);
+        let is_needed = founder == holder && *founder != me;
+        anyhow::ensure!(is_listed || !is_needed, "`peers` has no address for sequencer {seat}");
+    }
+    let has_urls = |bridge: &bridge::Config| bridge.sequencer_urls.len() == founders.len();
+    anyhow::ensure!(
+        config.bridge.as_ref().is_none_or(has_urls),
+        "`sequencer_urls` must list all {} seats",
+        founders.len()
+    );
+    Ok(())
 }
 
 fn open(config: &Config) -> anyhow::Result<Setup> {
