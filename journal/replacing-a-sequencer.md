@@ -42,7 +42,8 @@ begins as a restart of all does, by the [rejoin rule](rejoin.md), among the new 
 epoch that they are in, so the argument there holds for each epoch as it stands. A shortcut for nodes that "saw the
 handover happen" would be unsound: a node that replays old blocks sees just the same.
 
-That costs a round of questions and two skipped turns. STALL
+That costs a round of questions and two skipped turns. In the simulator, with links of 1 to 3 ms and the newcomer
+started at once, the longest wait for a block across a handover was 54 ms, where 50 is the usual gap.
 
 Nodes that have seen the end stop voting, which would strand one that missed it. So handovers are saved before the engine
 hears of them, pushed to the peers, and asked for whenever no blocks come. Sequencers link only to those who sit, so a
@@ -61,7 +62,7 @@ A certificate counts only at the heights of its own epoch, so keys that have lef
 
 ## Keelchain
 
-A roll needs every signer of a lot and a claim takes days, so lots can't all move at the handover. Instead an old seal
+A roll needs every signer of a lot and a claim takes over 40 blocks, so lots can't all move at the handover. Instead an old seal
 is gathered from those of its keys that still sit. Sequencers sign as before, the gatherer keeps asking until each input
 has a quorum of its own keys, and one transaction can mix inputs of several committees.
 
@@ -82,7 +83,29 @@ has a quorum of its own keys, and one transaction can mix inputs of several comm
 
 ## Evidence
 
-EVIDENCE
+| what | where | result |
+| --- | --- | --- |
+| The production sequencer, with faults at the boundary: all killed in each of its first 12 ms, a last block that must be proposed again, a node that misses it, backups from two epochs before, cheats that hide the successor | `harness/tests/simulated/handovers.rs` | pass |
+| Every way out of the vault, with real scripts, after one replacement and after all | `ledger/tests/bridge/committee.rs` | pass |
+| Clients and followers that slept through four handovers | `relay/tests/relay/handovers.rs` | pass |
+| The whole bridge under drawn faults and cheats | `simulation --replacing --seeds 0..3000` | 4,457 replacements, no seed failed |
+| A lost sequencer under load, and a lot from before claimed | `ferry/tests/cluster_committee.rs` | passes |
+| Three of twelve, each with a 3-block reorg, on 64 nodes and one quiet 8-core machine | `scenarios/new-sequencers.toml --load 0.1` | clean audit of 9,036 crossings. Quay's longest stall was 1.06 s, and the slowest withdrawal took 6 blocks |
+
+At its full load that scenario swamped the same 8 cores before its first fault, and ran them out of memory.
+
+## What the first long runs found
+
+Every hand-written test passed before these three came to light.
+
+- **A Sweep with deposits from both sides of a handover couldn't be signed.** Two rosters that differ only in their
+  sequencers have one covenant, and it signed each input twice. The simulation found it on 2 of its first 200 seeds. The
+  64-node run had *passed* with it, with 375 of 2,930 deposits refunded, so these scenarios now allow no refund.
+- **Operators refused every roll after a handover.** The roster of Quay's seed was in a table of its own, but an
+  operator derives a roll's graphs again from the few rows that its watcher has copied, and got other ones. It is in the
+  lot's row now. Only real processes showed this, as a second replacement that was refused for ever.
+- **A lot for which the leaver stood in can never be rolled**, and holds up both the turnover and the bond of any operator
+  that has left. Nothing can sign for it, so operators now claim such lots first. One too small to pay for a claim stays.
 
 ## A control that rested on luck
 

@@ -31,7 +31,9 @@ pub(super) struct Chronicle {
 impl Chronicle {
     pub fn start(bridge: &Bridge, recorder: Arc<Recorder>) -> anyhow::Result<Self> {
         let urls = bridge.cluster.nodes_of(SEQUENCER).into_iter().map(|id| bridge.cluster.url(id));
-        let mut blocks = Client::new(bridge.public.network.clone(), urls)?.blocks(Height::GENESIS);
+        let options = quay_client::Options { follows_seats: true, ..Default::default() };
+        let quay = Client::with_options(bridge.public.network.clone(), urls, options)?;
+        let mut blocks = quay.blocks(Height::GENESIS);
         let ((height, recorded), mut task) = (watch::channel(Height::GENESIS), JoinSet::new());
         let pen = recorder.clone();
         task.spawn(async move {
