@@ -27,6 +27,11 @@ fn claim_storm() {
 }
 
 #[test]
+fn committee_turns_over() {
+    assert_passes("committee-turns-over");
+}
+
+#[test]
 fn handoff_reorgs() {
     assert_passes("handoff-reorgs");
 }
