@@ -1,11 +1,12 @@
 //! What operators fronted, claimed, were repaid and lost.
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::ops::RangeInclusive;
 
 use bitcoin::{Amount, OutPoint, SignedAmount};
 use graph::{ClaimTag, Claimant, OperatorId};
 
-use super::{Numbers, wait_blocks};
+use super::{Numbers, second_half, wait_blocks};
 use crate::books::Books;
 use crate::chain::Kind;
 use crate::checks::{Closing, Vault};
@@ -14,10 +15,15 @@ use crate::units::signed;
 impl Numbers {
     pub(super) fn add_claims(&mut self, books: &Books, vault: &Vault, closing: &Closing) {
         let chain = books.chain;
-        let standings =
-            (0..=chain.height()).filter_map(|it| chain.at(it)).map(|it| vault.after(it));
-        let fronted = standings.map(|it| it.owed.values().copied().sum::<SignedAmount>()).max();
-        self.set("coins_fronted_max", fronted.unwrap_or_default().to_btc());
+        let fronted = |heights: RangeInclusive<u32>| {
+            let standings = heights.filter_map(|it| chain.at(it)).map(|it| vault.after(it));
+            standings.map(|it| it.owed.values().copied().sum::<SignedAmount>())
+        };
+        let most = fronted(0..=chain.height()).max();
+        self.set("coins_fronted_max", most.unwrap_or_default().to_btc());
+        let (half, last) = second_half(books);
+        let total: f64 = fronted(half + 1..=last).map(SignedAmount::to_btc).sum();
+        self.set("coins_fronted_mean", total / f64::from((last - half).max(1)));
         self.set("operator_credit_coins_end", closing.credit.to_btc());
 
         let taken = self.add_takes(books, vault);
@@ -63,7 +69,7 @@ impl Numbers {
         }
         self.set_count("claims_reimbursed", earned);
         self.set_count("false_claims_reimbursed", stolen);
-        self.set_waits("reimbursement_wait_blocks", waits, &[99]);
+        self.set_waits("reimbursement_wait_blocks", waits, &[50, 99]);
         taken
     }
 
@@ -77,6 +83,7 @@ impl Numbers {
         let (chain, notes) = (books.chain, books.notes);
         let take_blocks = i64::from(books.founding.settings.params.take_blocks);
         let (mut false_claims, mut slacks, mut stakes_lost) = (0, Vec::new(), Amount::ZERO);
+        let mut early = 0;
         let mut open: BTreeSet<_> = closing.promised.iter().copied().collect();
         for (height, index) in chain.mined() {
             let claim = &chain[index];
@@ -102,6 +109,8 @@ impl Numbers {
                 None => _ = open.insert((operator, lot)),
                 Some((spender, spent)) => {
                     open.remove(&(operator, lot));
+                    let is_take = matches!(chain[spender].kind, Kind::Take { .. });
+                    early += usize::from(is_take && i64::from(spent - height) < take_blocks);
                     // A Challenge or a Veto burns the stake; any other spend is the operator's own.
                     let kept: Amount = chain[spender].outputs.iter().map(|it| it.value).sum();
                     if kept <= params::ANCHOR_VALUE {
@@ -119,6 +128,7 @@ impl Numbers {
         for (operator, lot) in open.into_iter().filter(|(operator, _)| is_live(*operator)) {
             self.leave_unfinished(format!("operator {} has not taken lot {lot}", operator.0));
         }
+        self.set_count("claims_reimbursed_early", early);
         self.set_count("false_claims_mined", false_claims);
         self.set("challenge_slack_blocks_min", slacks.into_iter().min().unwrap_or_default() as f64);
         stakes_lost

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use ledger::bridge::{WithdrawalId, WithdrawalStatus};
 
-use super::{Numbers, wait_blocks};
+use super::{Numbers, second_half, wait_blocks};
 use crate::books::{Books, Verdict};
-use crate::chain::Kind;
+use crate::chain::{Kind, Role};
 use crate::checks::{Answers, Crossing};
 use crate::record::Deposit;
 
@@ -38,18 +38,21 @@ impl Ending {
 
 impl Numbers {
     pub(super) fn add_crossings(&mut self, books: &Books, answers: &Answers) {
-        let (chain, start) = (books.chain, &books.notes.start);
+        let chain = books.chain;
         let crossed = [self.add_deposits(books), self.add_withdrawals(books, answers)].concat();
         self.set_count("crossings", crossed.len());
 
         let founded = books.founding.keelchain.tip.height.0;
-        let since_founding = chain.mined().filter(|(height, _)| *height > founded);
-        let vbytes: u64 = since_founding.map(|(_, index)| chain[index].vbytes).sum();
+        let mined =
+            || chain.mined().filter(|(height, _)| *height > founded).map(|(_, it)| &chain[it]);
+        let payouts = mined().filter(|it| matches!(it.kind, Kind::Payout(_)));
+        self.set_count("payouts_mined", payouts.count());
+        let lots = mined().flat_map(|it| &it.outputs).filter(|it| it.role == Role::Lot);
+        self.set_count("lots_made", lots.count());
+        let vbytes: u64 = mined().map(|it| it.vbytes).sum();
         self.set("vbytes_per_crossing", vbytes as f64 / crossed.len().max(1) as f64);
 
-        let first = chain.height_at(start.at_ms);
-        let [half, last] =
-            [start.blocks / 2, start.blocks].map(|it| chain.height().min(first + it));
+        let (half, last) = second_half(books);
         let count = crossed.iter().filter(|height| (half + 1..=last).contains(height)).count();
         // A reorg mines a height again, so the first block to reach it gives the time.
         let reached_ms = |height| {

@@ -62,3 +62,10 @@ impl Numbers {
 fn wait_blocks(from: u32, until: Option<u32>) -> f64 {
     until.map_or(f64::INFINITY, |until| until.saturating_sub(from).max(1).into())
 }
+
+/// The heights at which the load was half over, and over. Before that the bridge is still filling.
+fn second_half(books: &Books) -> (u32, u32) {
+    let (chain, start) = (books.chain, &books.notes.start);
+    let after = |blocks| chain.height().min(chain.height_at(start.at_ms) + blocks);
+    (after(start.blocks / 2), after(start.blocks))
+}
