@@ -4,13 +4,16 @@
 //! the pre-signed Take would give anyway, so Quay keeps no record of it, and if anyone refuses,
 //! stalls or withholds it, the operator just waits. See `journal/early-repayment.md`.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use bitcoin::OutPoint;
 use graph::Draft;
 use ledger::{
     SequencerIndex, State,
-    bridge::{LotId, LotStatus, Member, View},
+    bridge::{Lot, LotId, LotStatus, Member, View},
 };
 use parking_lot::Mutex;
 use signing::Batch;
@@ -63,18 +66,31 @@ fn is_on(state: &State) -> bool {
     state.settings().early_take && !state.params().veto_is_on()
 }
 
+/// The members that can be expected to sign an early Take: none if there are to be none.
+pub struct Willing(BTreeSet<Member>);
+
+impl Willing {
+    /// Those that serve and aren't benched.
+    pub fn new(state: &State) -> Self {
+        Self(state.members().filter(|it| is_on(state) && !state.is_benched(*it)).collect())
+    }
+
+    /// Whether all of the lot's signers are among them.
+    pub fn can_repay(&self, lot: &Lot) -> bool {
+        lot.signers.members().all(|member| self.0.contains(&member))
+    }
+}
+
 /// The lots whose early Takes `me` should get signed and sent, each with its claim's gate.
 pub fn due(state: &State, view: &View, me: SequencerIndex) -> Vec<(LotId, OutPoint)> {
-    let is_present = |member| !state.is_benched(member);
+    let willing = Willing::new(state);
     let present: Vec<_> =
-        state.sequencers().filter(|it| is_present(Member::Sequencer(*it))).collect();
-    let Some(place) = present.iter().position(|it| *it == me).filter(|_| is_on(state)) else {
-        return Vec::new();
-    };
+        state.sequencers().filter(|it| willing.0.contains(&Member::Sequencer(*it))).collect();
+    let Some(place) = present.iter().position(|it| *it == me) else { return Vec::new() };
     let own = state.lots.iter().filter(|(id, _)| id.0 % present.len() as u64 == place as u64);
     own.filter_map(|(id, lot)| match lot.status {
         LotStatus::Released { gate, .. } if view.spender(&gate).is_none() => {
-            lot.signers.members().all(is_present).then_some((*id, gate))
+            willing.can_repay(lot).then_some((*id, gate))
         }
         _ => None,
     })

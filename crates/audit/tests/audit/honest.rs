@@ -118,6 +118,7 @@ fn merged_receipts_earn_a_take_and_the_change_is_cashed_in() {
         world.mine(blocks);
         let numbers = [
             ("claims_reimbursed", 1.0),
+            ("claims_reimbursed_early", 0.0),
             ("reimbursement_wait_blocks_p99", 57.0),
             ("false_claims_mined", 0.0),
             ("operator_credit_coins_end", 0.0),

@@ -22,10 +22,12 @@ pub(super) struct Signer {
 impl Respond for Signer {
     fn respond(&self, envelope: Envelope) -> BoxFuture<'_, Result<Answer, Refusal>> {
         async move {
-            // By the Sweep's turn, everyone has done all of the work on the graphs.
+            // By the Sweep's turn, or an early Take's second round, everyone has done all of the work.
             let is_last = matches!(
                 envelope.call,
-                Call::Shares { part: Part::Sweep(_) | Part::Seal { .. }, .. } | Call::Rescue { .. }
+                Call::Shares { part: Part::Sweep(_) | Part::Seal { .. }, .. }
+                    | Call::Rescue { .. }
+                    | Call::EarlyShares { .. }
             );
             if is_last && self.me.does(How::WithholdSignatures) {
                 self.me.tried(How::WithholdSignatures, 1);

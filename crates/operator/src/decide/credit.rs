@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 
 use bitcoin::Amount;
+use cosigner::early::Willing;
 use graph::{Coin, Merge, Release};
 use ledger::{
     State,
@@ -98,15 +99,19 @@ fn choose_lot<'a>(turn: &Turn<'a>, reach: Amount) -> Option<&'a Lot> {
         let share = if state.batches.is_empty() { whole / CREDIT_PER_LOT_MAX } else { least };
         lots = worth_at_least(share.max(fees.checked_mul(LOT_PER_FEE_IN_NEED)?));
     }
-    let best = lots.iter().map(|lot| lot.output.value).max()?;
+    // While a signer is away, only the lots that were made without it can be taken early.
+    let willing = Willing::new(state);
+    let is_prompt =
+        |lot: &Lot| lot.signers.operators.contains(&turn.keys.id) && willing.can_repay(lot);
+    let (_, best) = lots.iter().map(|lot| (is_prompt(lot), lot.output.value)).max()?;
     let operators = state.operators.len() as u32;
     lots.sort_by_cached_key(|lot| {
         let value = lot.output.value;
-        let class = if value >= best - best / NEAR_ENOUGH { best } else { value };
+        let class = if (best - best / NEAR_ENOUGH..=best).contains(&value) { best } else { value };
         let seed = lot.seeds.get(&me).copied();
         let run = seed.map_or(0, |seed| seed.index / RUN_SEEDS);
         let distance = (run + operators - u32::from(turn.keys.id.0) % operators) % operators;
-        (Reverse(class), distance, seed.map(|seed| (seed.tree, seed.index)))
+        (Reverse((is_prompt(lot), class)), distance, seed.map(|seed| (seed.tree, seed.index)))
     });
     lots.into_iter().take(LOTS_TRIED_MAX).find(|lot| can_take(turn, lot).unwrap_or(false))
 }

@@ -1,0 +1,55 @@
+//! Operators are repaid at once if all of a lot's signers agree, and after the window if not.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use harness::bench::Run;
+use harness::scenario::Scenario;
+
+const WITHDRAWALS: &str = include_str!("withdrawals.toml");
+/// Lots of 50 coins, so that a short run earns several.
+const SMALL_LOTS: &str = "lot_max=5_000_000_000";
+
+/// The numbers of a run that passed, with these tables added to its file.
+fn play(tables: &str, settings: &[&str]) -> BTreeMap<String, f64> {
+    let out = tempfile::tempdir().expect("there is a temporary folder");
+    let file = out.path().join("scenario.toml");
+    std::fs::write(&file, [WITHDRAWALS, tables].concat()).expect("the file can be written");
+    let settings = settings.iter().chain([&SMALL_LOTS]);
+    let settings: Vec<_> = settings.map(|it| it.parse().expect("it is a setting")).collect();
+    let scenario = Scenario::load(&file).expect("the scenario is valid");
+    let run = Run::new(scenario, &settings).expect("the scenario can be played");
+    let runtime = tokio::runtime::Runtime::new().expect("there is a runtime");
+    let folder = out.path().join("run");
+    let report = runtime.block_on(run.play(Path::new(env!("CARGO_BIN_EXE_ferry")), &folder));
+    let report = report.expect("the run ends with a report");
+    assert!(report.passed(), "{report}");
+    report.numbers
+}
+
+fn assert_the_window_repays_despite(how: &str) {
+    let fault = format!("[[fault]]\nat_block = 0\ndo = 'cheat'\nrole = 'operator'\nhow = '{how}'");
+    let numbers = play(&fault, &[]);
+    assert!(numbers[&format!("attempts_{how}")] >= 1.0, "{numbers:?}");
+    assert_eq!(numbers["claims_reimbursed_early"], 0.0);
+}
+
+#[test]
+fn early_takes_land_when_every_signer_agrees() {
+    assert!(play("", &[])["claims_reimbursed_early"] >= 2.0);
+}
+
+#[test]
+fn with_the_setting_off_every_take_waits() {
+    assert_eq!(play("", &["early_take=false"])["claims_reimbursed_early"], 0.0);
+}
+
+#[test]
+fn the_window_repays_when_one_signer_withholds_its_share() {
+    assert_the_window_repays_despite("withhold_signatures");
+}
+
+#[test]
+fn the_window_repays_when_one_signer_spoils_its_share() {
+    assert_the_window_repays_despite("bad_signatures");
+}
