@@ -20,8 +20,9 @@ use super::{
 const PETTY_COINS: usize = 8;
 /// A petty coin that has shrunk to this share is gathered in.
 const PETTY_PER_WORN: u64 = 4;
-/// Float below this share of a full batch is a crumb: a Payout has room for only eight coins.
-const BATCH_PER_CRUMB: u64 = 8;
+/// Float below this share of a full batch is a crumb: a Payout has room for only eight coins, and
+/// they must cover its fee as well.
+const BATCH_PER_CRUMB: u64 = 7;
 const CRUMBS: std::ops::RangeInclusive<usize> = 8..=64;
 const OUTPUT_VBYTES: u64 = 43;
 /// Nobody raises a forgotten payment's fee, so new seeds wait for it no longer than this.

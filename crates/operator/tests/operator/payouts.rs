@@ -402,3 +402,16 @@ fn a_split_that_it_has_forgotten_does_not_get_an_operator_barred() {
     crew.assert_in_good_standing();
     assert!(crew.wait_blocks(id) <= 3);
 }
+
+#[test]
+fn coins_of_which_eight_are_just_short_of_a_full_batch_and_its_fee_are_gathered() {
+    let mut crew = Crew::new(4, 0, vec![coins(500); 2], coins(1));
+    crew.keep_only(|id| id == 0);
+    let wallet = crew.world.cast.context.wallet(OperatorId(0)).unwrap();
+    let eighths = vec![wallet.holding(coins(250) / 8); 32];
+    crew.world.keelchain.faucet(&eighths).unwrap();
+    crew.run(3);
+    crew.batch(coins(250));
+    crew.run(9);
+    assert_eq!(crew.paid(), coins(250));
+}
