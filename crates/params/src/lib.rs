@@ -1,5 +1,6 @@
 //! The timeouts, stakes and units that every node of a deployment agrees on.
 
+mod fees;
 mod height;
 mod stake;
 mod validate;
@@ -7,6 +8,7 @@ mod validate;
 use bitcoin::{Amount, FeeRate};
 use serde::{Deserialize, Serialize};
 
+pub use fees::{fee_at, scale};
 pub use height::Height;
 pub use validate::InvalidParams;
 

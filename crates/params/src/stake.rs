@@ -2,7 +2,7 @@
 
 use bitcoin::Amount;
 
-use crate::{ANCHOR_VALUE, CHALLENGE_VBYTES, Params};
+use crate::{ANCHOR_VALUE, CHALLENGE_VBYTES, Params, fee_at};
 
 /// A stake is a thousandth of its lot, so outbidding a Challenge costs more as the prize grows.
 const LOT_PER_STAKE: u64 = 1_000;
@@ -45,7 +45,6 @@ impl Params {
     }
 
     fn urgent_fee(&self, vbytes: u64) -> Amount {
-        let fee = self.normal_fee_rate.fee_vb(vbytes * CHALLENGE_FEE_MULTIPLE);
-        fee.unwrap_or(Amount::MAX_MONEY).min(Amount::MAX_MONEY)
+        fee_at(self.normal_fee_rate, vbytes * CHALLENGE_FEE_MULTIPLE)
     }
 }

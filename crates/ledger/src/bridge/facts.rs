@@ -6,10 +6,10 @@
 
 use bitcoin::{Amount, BlockHash, FeeRate, OutPoint, Txid};
 use graph::{Coin, OperatorId};
-use params::Height;
+use params::{Height, scale};
 use serde::{Deserialize, Serialize};
 
-use super::{Alarm, BridgeEvent, BridgeRefusal, LaneId, LotId, Step, settings::scale};
+use super::{Alarm, BridgeEvent, BridgeRefusal, LaneId, LotId, Step};
 use crate::{OutputKey, SequencerIndex, State};
 
 /// Reports are capped at a thousand times the normal rate, which keeps fee arithmetic in range.

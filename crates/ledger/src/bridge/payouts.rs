@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use bitcoin::{Amount, FeeRate, OutPoint, Txid, hashes::Hash, secp256k1::schnorr::Signature};
 use graph::{Coin, Draft, HarbourPayout, OperatorId, Payout, Void};
+use params::fee_at;
 use serde::{Deserialize, Serialize};
 
 use super::{
     Alarm, Batch, BatchId, BridgeEvent, BridgeRefusal, LaneId, Mined, Step, Subject,
-    WithdrawalStatus, settings::fee_at,
+    WithdrawalStatus,
 };
 use crate::State;
 

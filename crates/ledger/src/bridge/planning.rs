@@ -4,11 +4,11 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use bitcoin::{Amount, FeeRate, OutPoint};
 use graph::{Claimant, Coin, RolledLots, Sweep, SweepPath, SweptDeposit};
-use params::{ANCHOR_VALUE, Height};
+use params::{ANCHOR_VALUE, Height, fee_at, scale};
 
 use super::{
     BridgeEvent, Deposit, LotStatus, Member, Plan, PlanId, Roll, Signers, Stage, Step,
-    settings::{fee_at, scale, split},
+    settings::split,
 };
 use crate::{SequencerIndex, State};
 

@@ -4,11 +4,11 @@
 //! of that batch. So it is never both paid and reclaimed.
 
 use graph::Void;
+use params::scale;
 use serde::{Deserialize, Serialize};
 
 use super::{
     Batch, BatchId, BridgeEvent, BridgeRefusal, Lane, Payer, Step, WithdrawalId, WithdrawalStatus,
-    settings::scale,
 };
 use crate::{AccountId, State};
 

@@ -1,7 +1,7 @@
 //! The bridge's constants, and the fees that follow from them.
 
 use bitcoin::{Amount, FeeRate, Script, TxOut};
-use params::Params;
+use params::{Params, fee_at};
 use serde::{Deserialize, Serialize};
 
 use super::{BridgeRefusal, plans::LOTS_MAX};
@@ -132,14 +132,6 @@ fn is_payable(script: &Script) -> bool {
 pub(super) fn split(total: Amount, most: Amount) -> impl Iterator<Item = Amount> {
     let (total, count) = (total.to_sat(), total.to_sat().div_ceil(most.to_sat()));
     (0..count).map(move |nth| Amount::from_sat(total / count + u64::from(nth < total % count)))
-}
-
-pub(super) fn fee_at(fee_rate: FeeRate, vbytes: u64) -> Amount {
-    fee_rate.fee_vb(vbytes).unwrap_or(Amount::MAX_MONEY)
-}
-
-pub(super) fn scale(fee_rate: FeeRate, percent: u64) -> FeeRate {
-    FeeRate::from_sat_per_kwu(fee_rate.to_sat_per_kwu().saturating_mul(percent) / 100)
 }
 
 impl State {

@@ -5,12 +5,12 @@ use std::collections::BTreeMap;
 use bitcoin::{FeeRate, OutPoint};
 use graph::{Claimant, Draft, Release};
 use ledger::bridge::{Approval, BridgeAction, Lot, LotId, LotStatus, Reservation};
-use params::{DUST_VALUE, Height};
+use params::{DUST_VALUE, Height, fee_at, scale};
 
 use super::{
     Duty, SeedStatus,
     bumps::Bumps,
-    fees::{LEISURELY, Ladder, fee_at, replacing, scale},
+    fees::{LEISURELY, Ladder, replacing},
     turn::{Outcome, Turn, report},
     wallet::first_input,
 };

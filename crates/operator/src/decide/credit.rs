@@ -9,10 +9,11 @@ use ledger::{
     State,
     bridge::{BridgeAction, Hold, Lot, LotId},
 };
+use params::fee_at;
 
 use super::{
     SeedStatus,
-    fees::{LEISURELY, fee_at, replacing},
+    fees::{LEISURELY, replacing},
     turn::{Outcome, Turn},
 };
 

@@ -1,6 +1,7 @@
 //! Fee rates that rise with delay.
 
 use bitcoin::{Amount, FeeRate};
+use params::scale;
 
 /// A bid is this far above what is needed, so that a small drift doesn't force another.
 const MARGIN_PERCENT: u64 = 110;
@@ -46,10 +47,6 @@ pub(super) fn believed(going: FeeRate, normal: FeeRate, waited_blocks: u32) -> F
     going.min(scale(normal, times.saturating_mul(100)))
 }
 
-pub(super) fn scale(rate: FeeRate, percent: u64) -> FeeRate {
-    FeeRate::from_sat_per_kwu(rate.to_sat_per_kwu().saturating_mul(percent) / 100)
-}
-
 /// The least rate that replaces a transaction of the same size.
 pub(super) fn replacing(rate: FeeRate) -> FeeRate {
     let sum = rate.to_sat_per_kwu().saturating_add(REPLACEMENT_STEP.to_sat_per_kwu());
@@ -58,8 +55,4 @@ pub(super) fn replacing(rate: FeeRate) -> FeeRate {
 
 pub(super) fn rate_of(fee: Amount, vbytes: u64) -> FeeRate {
     FeeRate::from_sat_per_kwu(fee.to_sat().saturating_mul(250).div_ceil(vbytes.max(1)))
-}
-
-pub(super) fn fee_at(rate: FeeRate, vbytes: u64) -> Amount {
-    rate.fee_vb(vbytes).unwrap_or(Amount::MAX_MONEY).min(Amount::MAX_MONEY)
 }

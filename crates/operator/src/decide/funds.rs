@@ -12,9 +12,9 @@ use ledger::{
     State,
     bridge::{BatchId, BridgeAction, Hold, LotStatus},
 };
-use params::Params;
+use params::{Params, fee_at};
 
-use super::{Mempool, Sight, Spending, Wallet, fees::fee_at};
+use super::{Mempool, Sight, Spending, Wallet};
 
 /// A new petty coin pays for this much at the normal rate: a full Release at 400 times it.
 const PETTY_VBYTES: u64 = 500_000;

@@ -12,11 +12,11 @@ use ledger::{
     State,
     bridge::{Approval, Batch, BatchId, BridgeAction, FUNDING_COINS_MAX, Member, Offer, Payer},
 };
-use params::{DUST_VALUE, Height, Params};
+use params::{DUST_VALUE, Height, Params, scale};
 
 use super::{
     Duty, OpenBatch, Rival, Sight, Spending,
-    fees::{Ladder, rate_of, replacing, scale},
+    fees::{Ladder, rate_of, replacing},
     seeds,
     selection::Need,
     turn::{Outcome, Turn, report},

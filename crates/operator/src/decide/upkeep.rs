@@ -6,8 +6,9 @@ use ledger::{
     State,
     bridge::{AddressId, BridgeAction, Member},
 };
+use params::fee_at;
 
-use super::{fees::fee_at, turn::Turn};
+use super::turn::Turn;
 
 /// Long enough to open an address, set coins aside and get a payment mined.
 const TURN_BLOCKS: u32 = 4;

@@ -8,6 +8,7 @@ mod storm;
 use bitcoin::{Amount, FeeRate, ScriptBuf, SignedAmount, Transaction, TxOut, Txid};
 pub use forgery::{false_mint, spoil};
 use graph::OperatorId;
+use params::fee_at;
 pub use payouts::{Purse, crooked_payout, double_spend, is_contested};
 pub use pins::{ballast, payouts_to_keep_out};
 pub use storm::{Killer, Storm, Volley};
@@ -73,10 +74,6 @@ impl Bribed {
         let amount = signed(lacking.unwrap_or_default());
         Self { bribe: Bribe { txid: transaction.compute_txid(), amount }, transaction }
     }
-}
-
-fn fee_at(rate: FeeRate, vbytes: u64) -> Amount {
-    rate.fee_vb(vbytes).unwrap_or(Amount::MAX_MONEY).min(Amount::MAX_MONEY)
 }
 
 fn signed(amount: Amount) -> SignedAmount {
