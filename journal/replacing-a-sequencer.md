@@ -114,3 +114,11 @@ Every hand-written test passed before these three came to light.
 by epoch. It missed on 2 of 8 seeds then, and on 1 of 8 without that change. Our first guess was a race with the ninth node's vote, and
 holding that vote back didn't cure it. A trace showed the wiped leader asking dead peers for its blocks, at half a second
 each, until its view timed out. The test now also gives it a timeout of 6 s, so the view stays open in both twins.
+
+## A simulator that listed too many peers
+
+The test of a node that misses the handover passed on its own seed and stalled for over 30 s on 2 of 7 others. The node
+was asking peers at random for the last block, and the simulator had told it of four future sequencers that real links
+would never list. It now lists the sitting committee alone, and that test passes on all 49 seeds tried. What it showed is
+still true on a smaller scale: a fetch from a silent peer waits out a timeout that [grows while Quay stalls](pacing.md),
+up to 8 s, so a halted Quay that needs one node to fetch a block can be slow to start.

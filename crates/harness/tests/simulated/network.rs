@@ -13,8 +13,11 @@ use commonware_codec::{Decode, DecodeExt, Encode};
 use commonware_consensus::simplex::types::Vote;
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_cryptography::sha256::Digest;
-use commonware_p2p::utils::{StaticProvider, mux};
-use commonware_p2p::{BlockedSubscription, Blocker, CheckedSender, LimitedSender, Recipients};
+use commonware_p2p::utils::mux;
+use commonware_p2p::{
+    BlockedSubscription, Blocker, CheckedSender, LimitedSender, PeerSetSubscription, PeerSetUpdate,
+    Provider, Recipients, TrackedPeers,
+};
 use commonware_runtime::deterministic::Context;
 use commonware_runtime::{Clock, IoBuf, IoBufs};
 use commonware_utils::channel::ring;
@@ -49,13 +52,11 @@ pub struct Wires {
 pub struct Network {
     pub wires: Arc<Mutex<Wires>>,
     clock: Arc<Context>,
-    /// Every key that may ever sit.
-    keys: Set<PublicKey>,
     record: Record,
 }
 
 impl Network {
-    pub fn new(context: Context, clock: Context, keys: Set<PublicKey>, record: Record) -> Self {
+    pub fn new(context: Context, clock: Context, record: Record) -> Self {
         let (inboxes, cut, admitted) = Default::default();
         let delay = Duration::from_millis(1);
         let wires = Wires {
@@ -67,7 +68,7 @@ impl Network {
             drops_finalize_votes: false,
             admitted,
         };
-        Self { wires: Arc::new(Mutex::new(wires)), clock: Arc::new(clock), keys, record }
+        Self { wires: Arc::new(Mutex::new(wires)), clock: Arc::new(clock), record }
     }
 
     /// Plugs in `machine` with the identity of `member`, in place of its earlier run.
@@ -75,14 +76,17 @@ impl Network {
         &self,
         machine: Machine,
         member: &Member,
-    ) -> Links<Sender, Receiver, StaticProvider<PublicKey>, Forgiving> {
+    ) -> Links<Sender, Receiver, Peers, Forgiving> {
         let (seat, sequencers) = (member.seat, member.committee.seats().len());
         let (key, wires) = (member.committee.key(seat).unwrap(), self.wires.clone());
+        let peers = Peers::default();
+        let tracked = peers.clone();
         let admit = move |committee: &Committee| {
             let keys = committee.seats().filter_map(|seat| committee.key(seat).cloned());
-            wires.lock().admitted.insert(machine, keys.collect());
+            let keys: Vec<_> = keys.collect();
+            tracked.track(committee.epoch(), Set::from_iter_dedup(keys.clone()));
+            wires.lock().admitted.insert(machine, keys);
         };
-        let peers = StaticProvider::new(0, self.keys.clone());
         Links::open(peers, Forgiving::default(), admit, |channel| {
             let burst = channel.quota().burst_size().get() as usize;
             let (inbox, queue) = mpsc::channel(burst * sequencers);
@@ -188,6 +192,40 @@ impl commonware_p2p::Receiver for Receiver {
 
     fn capacity(&self) -> NonZeroUsize {
         self.queue.max_capacity().try_into().unwrap()
+    }
+}
+
+/// The committee that a machine last admitted, as its links would tell the engine.
+#[derive(Clone, Debug, Default)]
+pub struct Peers(Arc<Mutex<Tracking>>);
+
+#[derive(Debug, Default)]
+struct Tracking {
+    newest: Option<PeerSetUpdate<PublicKey>>,
+    subscribers: Vec<mpsc::UnboundedSender<PeerSetUpdate<PublicKey>>>,
+}
+
+impl Peers {
+    fn track(&self, index: u64, keys: Set<PublicKey>) {
+        let (all, mut tracking) = (TrackedPeers::primary(keys), self.0.lock());
+        let update = PeerSetUpdate { index, latest: all.clone(), all };
+        tracking.subscribers.retain(|subscriber| subscriber.send(update.clone()).is_ok());
+        tracking.newest = Some(update);
+    }
+}
+
+impl Provider for Peers {
+    type PublicKey = PublicKey;
+
+    async fn peer_set(&mut self, index: u64) -> Option<TrackedPeers<PublicKey>> {
+        self.0.lock().newest.clone().filter(|set| set.index == index).map(|set| set.latest)
+    }
+
+    async fn subscribe(&mut self) -> PeerSetSubscription<PublicKey> {
+        let ((subscriber, updates), mut tracking) = (mpsc::unbounded_channel(), self.0.lock());
+        subscriber.send(tracking.newest.clone().unwrap()).unwrap();
+        tracking.subscribers.push(subscriber);
+        updates
     }
 }
 

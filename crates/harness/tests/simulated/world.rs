@@ -5,11 +5,8 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use commonware_codec::{DecodeExt, Encode};
-use commonware_cryptography::ed25519::PublicKey;
 use commonware_runtime::deterministic::{self, Context};
 use commonware_runtime::{Clock, Handle, Runner, Spawner, Supervisor};
-use commonware_utils::ordered::Set;
 use consensus::{Application, Chain, Taps, Timing};
 use ledger::{Action, Amount, Candidacy, Genesis, Nonce, Rules, SequencerIndex, State};
 use node::{Monitor, Secret};
@@ -26,7 +23,7 @@ use crate::traffic::{self, Traffic};
 const DEADLINE: Duration = Duration::from_secs(30);
 const POLL: Duration = Duration::from_millis(1);
 
-/// The first machine with a key that no founder has. There is one such for each seat.
+/// The first machine with a key that no founder has.
 pub const NEWCOMER: Machine = 200;
 
 pub const SHORT_TURN_MS: u64 = 100;
@@ -98,21 +95,13 @@ impl World {
         traffic::wallets().for_each(|key| state.credit(key.id(), Amount::ONE_BTC));
         let genesis = Genesis::new(rules, &state);
         let public = genesis.network();
-        let key = |owner| PublicKey::decode(sequencer::account_key(&secret(owner)).id().0.encode());
-        let owners = (0..sequencers).chain(NEWCOMER..NEWCOMER + sequencers);
-        let keys = Set::from_iter_dedup(owners.map(|owner| key(owner).unwrap()));
         let (record, traffic) = (Record::default(), Arc::<Mutex<Traffic>>::default());
         let (shared, seen) = (traffic.clone(), record.clone());
         context
             .child("traffic")
             .spawn(move |context| traffic::run(context, public.id, shared, seen));
         Self {
-            network: Network::new(
-                context.child("wires"),
-                context.child("clock"),
-                keys,
-                record.clone(),
-            ),
+            network: Network::new(context.child("wires"), context.child("clock"), record.clone()),
             context,
             record,
             traffic,
