@@ -54,6 +54,9 @@ impl State {
         if size_bytes > MAX_REQUEST_BYTES {
             return Err(Rejection::TooLarge { size_bytes });
         }
+        if request.account.is_anyones() {
+            return Err(Rejection::BadSignature);
+        }
         let account = self.accounts.get(&request.account);
         if account.is_some_and(|account| account.nonces.is_spent(request.nonce)) {
             return Err(Rejection::NonceSpent { nonce: request.nonce });

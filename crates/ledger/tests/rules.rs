@@ -210,3 +210,24 @@ proptest! {
         let _ = State::default().restore_more([(&*key, &*value)]);
     }
 }
+
+#[test]
+fn nobody_spends_from_an_account_that_anyone_could_sign_for() {
+    use curve25519_dalek::constants::EIGHT_TORSION;
+    let with_modulus = [0xed, 0xee].map(|first| {
+        let mut y = [0xff; 32];
+        y[0] = first;
+        y
+    });
+    let points = EIGHT_TORSION.map(|point| point.compress().0);
+    for (mut bytes, sign) in
+        points.into_iter().chain(with_modulus).flat_map(|y| [(y, 0), (y, 0x80)])
+    {
+        bytes[31] ^= sign;
+        let (account, mut state) = (AccountId(bytes), start());
+        state.credit(account, Amount::from_sat(50));
+        let theft = Request { account, signature: Signature([0; 64]), ..transfer(0, 0, 5, 30) };
+        assert!(theft.is_signed(NETWORK));
+        assert_eq!(state.admit(&theft), Err(Rejection::BadSignature));
+    }
+}

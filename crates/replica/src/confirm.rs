@@ -104,6 +104,9 @@ impl Replica {
             if head.height() <= ours.head.height() {
                 return Ok(());
             }
+            if !head.state().could_descend_from(ours.head.state()) {
+                return Err(ConfirmError::Rewritten(head.height()));
+            }
             head.certified().iter().try_for_each(|certified| ours.learn(certified))?;
             self.0.adopt(&ours.succession)?;
             writer.checkpoints.save(&head, false)?;

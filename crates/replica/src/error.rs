@@ -75,6 +75,8 @@ pub enum ConfirmError {
     Conflict { height: Height, ours: Digest, theirs: Digest },
     #[error("the sequencers certified an invalid block at height {height}: {reason}")]
     Invalid { height: Height, reason: InvalidBlock },
+    #[error("the sequencers certified a state at height {0} that no blocks could have led to")]
+    Rewritten(Height),
     #[error(transparent)]
     Store(#[from] StoreError),
 }

@@ -26,6 +26,8 @@ pub enum Statement {
     Rotate(XOnlyPublicKey),
     /// This account speaks for me on Quay.
     Account(AccountId),
+    /// I take this key's seat and answer for its claims, and this account speaks for me.
+    Succeed(XOnlyPublicKey, AccountId),
 }
 
 /// How one roster differs from the last.

@@ -34,7 +34,7 @@ pub struct Newcomer {
     pub key: XOnlyPublicKey,
     /// Its account on Quay.
     pub account: AccountId,
-    /// The key's [`Statement::Account`].
+    /// The key's [`Statement::Account`], or an heir's [`Statement::Succeed`].
     pub proof: Signature,
     /// Where the other members reach it.
     pub url: String,
@@ -154,13 +154,13 @@ impl State {
         }
     }
 
-    fn check_newcomer(&self, newcomer: &Newcomer) -> Result<(), BridgeRefusal> {
+    fn check_newcomer(&self, newcomer: &Newcomer, said: Statement) -> Result<(), BridgeRefusal> {
         let Newcomer { key, account, proof, url } = newcomer;
         check_url(url)?;
         if self.member(*account).is_ok() {
             return Err(BridgeRefusal::KeyUsed);
         }
-        self.latest_sitting().check_signed(key, Statement::Account(*account), proof)
+        self.latest_sitting().check_signed(key, said, proof)
     }
 }
 
@@ -221,7 +221,8 @@ impl Step<'_> {
         if from != newcomer.account {
             return Err(BridgeRefusal::NotYours.into());
         }
-        self.check_newcomer(newcomer)?;
+        self.check_newcomer(newcomer, Statement::Account(from))?;
+        self.wait_to_join()?;
         let (key, bond) = (newcomer.key, self.settings().bond);
         let consents = self.consents_to(key).collect();
         let id = self.latest_sitting().next_operator();
@@ -242,7 +243,10 @@ impl Step<'_> {
     ) -> Result<OperatorId, BridgeRefusal> {
         let Operator { account: old_account, bond, barred_until, .. } =
             *self.check_sitting(operator)?;
-        self.check_newcomer(heir)?;
+        let old_key =
+            self.key_of(Member::Operator(operator)).ok_or(BridgeRefusal::NotAnOperator)?;
+        self.check_newcomer(heir, Statement::Succeed(old_key, heir.account))?;
+        self.wait_to_rotate(operator)?;
         let (id, account) = (self.latest_sitting().next_operator(), heir.account);
         self.amend_roster(Change::Rotated { operator, key: heir.key, signature })?;
         self.begin_leaving(operator, Some(id));

@@ -11,8 +11,9 @@
 //! | `reclaims`, `escapes` | the timeout paths |
 //! | `view`, `gathering`, `facts` | Keelchain |
 //! | `rosters`, `bench`, `seeds`, `notices` | who signs, and who can claim |
-//! | `charter`, `membership`, `rolls` | operators that come and go, and the lots that follow them |
+//! | `charter`, `membership`, `turnover`, `rolls` | operators that come and go, and the lots that follow them |
 //! | `approvals`, `seal_keys` | what a sequencer may seal, and the FROST key for rescues |
+//! | `descent` | what a snapshot may not change |
 
 mod action;
 mod addresses;
@@ -21,6 +22,7 @@ mod bench;
 mod bonds;
 mod charter;
 mod deposits;
+mod descent;
 mod escapes;
 mod event;
 mod facts;
@@ -46,6 +48,7 @@ mod seal_keys;
 mod seeds;
 mod settings;
 mod step;
+mod turnover;
 mod view;
 mod withdrawals;
 

@@ -15,5 +15,6 @@ mod rolls;
 mod seating;
 mod seats;
 mod stocks;
+mod turnover;
 mod withdrawals;
 mod world;

@@ -67,11 +67,22 @@ impl World {
 
     /// Returns the heir, which has seeds.
     pub fn rotate(&mut self, operator: u16) -> u16 {
-        let (id, heir) = self.newcomer();
-        let signature = self.said(operator, Statement::Rotate(heir.key));
-        self.about_seat(operator, SeatAction::Rotate { heir: Box::new(heir), signature }).unwrap();
+        let (id, heir) = self.heir(operator);
+        self.bequeath(operator, heir).unwrap();
         self.stock(id);
         id
+    }
+
+    /// A new key that offers to take this operator's seat.
+    pub fn heir(&mut self, operator: u16) -> (u16, Newcomer) {
+        let (id, heir) = self.newcomer();
+        let proof = self.said(id, Statement::Succeed(self.key(operator), heir.account));
+        (id, Newcomer { proof, ..heir })
+    }
+
+    pub fn bequeath(&mut self, operator: u16, heir: Newcomer) -> Answer {
+        let signature = self.said(operator, Statement::Rotate(heir.key));
+        self.about_seat(operator, SeatAction::Rotate { heir: Box::new(heir), signature })
     }
 
     fn stock(&mut self, operator: u16) {

@@ -227,7 +227,7 @@ fn with_the_veto_on_a_leaver_stays_to_sweep_the_deposits_that_need_it() {
 #[test]
 fn nobody_but_an_operator_can_act_on_its_seat_even_with_a_statement_that_it_signed() {
     let mut world = World::new();
-    let (_, heir) = world.newcomer();
+    let (_, heir) = world.heir(0);
     let (key, before) = (heir.key, world.seat(0).clone());
     let signature = world.said(0, Statement::Rotate(key));
     let overheard = [

@@ -6,6 +6,7 @@ use anyhow::{Context, ensure};
 use bitcoin::{Amount, XOnlyPublicKey};
 use graph::OperatorId;
 use ledger::{
+    AccountId,
     bridge::{BridgeAction, Newcomer, Operator, SeatAction, Statement, Tenure},
     keys,
 };
@@ -34,7 +35,7 @@ impl Clerk {
     }
 
     pub(super) async fn join(&self, url: Option<String>) -> anyhow::Result<()> {
-        let (newcomer, fee) = (self.as_newcomer(url)?, self.quay.network().fee);
+        let (newcomer, fee) = (self.as_newcomer(url, Statement::Account)?, self.quay.network().fee);
         if self.sitting().await?.operator_with(self.key()).is_none() {
             let price = self.settings.bond + fee;
             println!("Ask the sitting operators to run: ferry operator admit {}", self.key());
@@ -78,7 +79,8 @@ impl Clerk {
     pub(super) async fn rotate(&self, heir: &Self, url: Option<String>) -> anyhow::Result<()> {
         if self.seat().await?.1.is_sitting() {
             let signature = self.sign(Statement::Rotate(heir.key()));
-            let heir = Box::new(heir.as_newcomer(url)?);
+            let heir =
+                Box::new(heir.as_newcomer(url, |account| Statement::Succeed(self.key(), account))?);
             self.ask_free(SeatAction::Rotate { heir, signature }).await?;
         }
         let ((id, operator), sitting) = (self.seat().await?, self.sitting().await?);
@@ -94,19 +96,18 @@ impl Clerk {
         self.ask(Amount::ZERO, BridgeAction::Seat(action)).await.map(drop)
     }
 
-    fn as_newcomer(&self, url: Option<String>) -> anyhow::Result<Newcomer> {
+    fn as_newcomer(
+        &self,
+        url: Option<String>,
+        statement: impl FnOnce(AccountId) -> Statement,
+    ) -> anyhow::Result<Newcomer> {
         let (listen, account) = (self.config.api_listen, self.signer.id());
         ensure!(
             url.is_some() || !listen.ip().is_unspecified(),
             "nobody can call {listen}; say where to with --url"
         );
         let url = url.unwrap_or_else(|| format!("http://{listen}"));
-        Ok(Newcomer {
-            key: self.key(),
-            account,
-            proof: self.sign(Statement::Account(account)),
-            url,
-        })
+        Ok(Newcomer { key: self.key(), account, proof: self.sign(statement(account)), url })
     }
 
     /// How many sitting operators consent to `key`, and how many must.

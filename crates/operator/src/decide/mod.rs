@@ -146,17 +146,21 @@ impl Operator {
         self.guarded = Done::default();
     }
 
-    /// The lots that Quay has open claims on. Quay's state can't be relied on for their graphs,
-    /// so look them up in the node's mirror and tell [`Operator::remember_lots`].
-    pub fn escaping_lots(view: &View) -> Vec<LotId> {
+    /// The claimed lots for whose graphs Quay can't be relied on: those that it claims itself, and
+    /// with the veto on, any that `checked` lacks. Look them up in the node's mirror and tell
+    /// [`Operator::remember_lots`].
+    pub fn lots_to_recall(checked: &State, view: &View) -> Vec<LotId> {
+        let is_doubtful = |tag: &ClaimTag| {
+            tag.claimant == Claimant::Quay
+                || (checked.params().veto_is_on() && !checked.graphs.contains(&LotId(tag.lot)))
+        };
         let is_open =
             |claim: &Mined| view.spender(&OutPoint::new(claim.txid, vetoes::GATE_VOUT)).is_none();
-        let open =
-            view.claims().filter(|(tag, claim)| tag.claimant == Claimant::Quay && is_open(claim));
+        let open = view.claims().filter(|(tag, claim)| is_doubtful(tag) && is_open(claim));
         open.map(|(tag, _)| LotId(tag.lot)).collect()
     }
 
-    /// Takes a state with the rows of [`Operator::escaping_lots`], as they were when signed.
+    /// Takes a state with the rows of [`Operator::lots_to_recall`], as they were when signed.
     pub fn remember_lots(&mut self, copies: State) {
         self.vetoes.copies = vetoes::Copies(copies);
     }

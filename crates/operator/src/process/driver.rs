@@ -146,7 +146,7 @@ impl<'a, C: Conduct> Driver<'a, C> {
         self.level_wallet(&feed).await;
         self.look_up_old_spends(&feed).await;
         let head = self.node.replica.head();
-        self.recall_escaping_lots(&feed);
+        self.recall_lots(&feed);
         for (peer, shares) in self.node.shares.take_heard() {
             self.operator.hear_veto_shares(head.state(), peer, &shares);
         }
@@ -247,8 +247,9 @@ impl<'a, C: Conduct> Driver<'a, C> {
         }
     }
 
-    fn recall_escaping_lots(&mut self, feed: &Feed) {
-        let (lots, mut copies) = (Operator::escaping_lots(&feed.view()), self.node.mirror.state());
+    fn recall_lots(&mut self, feed: &Feed) {
+        let lots = Operator::lots_to_recall(self.scrutiny.checked(), &feed.view());
+        let mut copies = self.node.mirror.state();
         for id in lots {
             if let Ok(Some((lot, signatures))) = self.node.mirror.graph(id) {
                 copies.lots.insert(id, lot);

@@ -19,4 +19,5 @@ mod guarding;
 mod payouts;
 mod rolls;
 mod seeds;
+mod snapshots;
 mod trust;

@@ -49,7 +49,9 @@ impl Shifts {
                 post(stage, id, SeatAction::Leave(signature))
             }
             Shift::Rotate(id) => {
-                let heir = Box::new(newcomer(stage, &state, next));
+                let mut heir = Box::new(newcomer(stage, &state, next));
+                let old_key = stage.keypair(Member::Operator(id)).x_only_public_key().0;
+                heir.proof = sign(stage, &state, next, Statement::Succeed(old_key, heir.account));
                 let signature = sign(stage, &state, id, Statement::Rotate(heir.key));
                 post(stage, id, SeatAction::Rotate { heir, signature })
             }
