@@ -175,3 +175,112 @@ as strict. It orphaned every block that held the Claim, 14 times over, and then 
 the same final check, and allows 43 blocks where 42 were measured. `a_claim_survives_a_reorg_at_any_stage` does what the
 old name promised: its 44 stages cover the Claim at block 1 and the Take at 37. It uses a depth of 3, and also passed
 when run at each depth from 1 to 5.
+
+# The second review
+
+Another reviewer, who also wrote none of the code, read what came after the first: operators and sequencers that change, rolls, the
+FROST key, early Takes, carried Payouts and seed notices. This time the aim covered every row of the trust table.
+
+| read | not read |
+| --- | --- |
+| `ledger` (all but the bench, founding, settings, withdrawals, nonces and tables), most of `cosigner`, `signing::frost`, `musig`, `quay-proof`'s succession and certificates, the mirror, the operator's vetoes, scrutiny, claims and upkeep, the courier, installing snapshots, the lazy trie, key files, the ceremony's cards, charter, deed and `accept`, and the web proxies | Consensus, but for its epochs and closing; the coordinator; the operator's payouts and seeds; the JSON API; the TypeScript client and the web app, which hold users' keys; `inspect` and `deploy/` |
+
+It was again one short reading. Each fix has a test that was seen to fail with the fix turned off. The tests show that the forged
+state or request is accepted, or that the graph isn't looked up. They don't go on to play each theft on Keelchain.
+
+```
+cargo test --release -p ledger -p operator -- turnover:: snapshots:: anyone_could_sign
+```
+
+## Fixed in the second review
+
+| # | severity | row of the trust table | finding | test |
+| --- | --- | --- | --- | --- |
+| 16 | **critical** | first | One operator could fill every node's memory by rotating, for free | `one_operator_cant_fill_...`, `nor_can_a_majority_...` |
+| 17 | **critical** | captured Quay, no operator | A forged snapshot got a second graph signed for a lot in the vault | `a_snapshot_cant_bring_back_a_plan_...`, `nor_change_anything_else_...` |
+| 18 | high | captured Quay and an operator, veto on | A roll carried lots out of the veto's sight | `veto_on_a_lot_that_only_the_mirror_holds_...` |
+| 19 | medium | first | A cheat could adopt an honest key as its heir, and eject it later | `a_cheat_cant_adopt_...` |
+| 20 | medium | any | Anyone could spend from an account that is a key of small order | `nobody_spends_from_an_account_...` |
+
+### 16. Rosters without end
+
+A rotation needed nobody's consent and no fee. Each adds a roster, kept for good, that lists all earlier keys: 65,000 of them take about
+70 GB (derived), and every wallet replays them. Each also took the cheat off the bench and changed every deposit address. A majority could
+do the same by joining and leaving with one bond.
+
+A seat now rotates twice in 4,320 blocks at most. Forty operators may join, and one more for each 144 blocks since the founding. One
+allowance for everybody would have let cheats use up the honest operator's rotations. A fee high enough to matter would have stopped an
+operator whose account was just emptied by a thief. The rows still grow: by under 200 MB in a first year of 160 cheating seats at the
+limit, and faster each year after (derived).
+
+### 17. Snapshots
+
+Operators execute every block so that a captured Quay can't write just anything. But Quay can say that it has pruned its blocks, and a
+running operator then took any certified state in place of its own. The older tests handed over only states that blocks had led to.
+
+A state with an old plan in it again, and another of Quay's seeds in its lot's row, revives finding 1. Signers check the chain before a
+Sweep but not before a graph, so they sign a second Escape for a lot that is in the vault, whose Veto nobody keeps. The same door gave
+more. A plan could spend old lots without calling itself a roll, so that its graphs weren't saved. A lot could bear another's number, and
+overwrite its copy in the mirror. Settings could turn the veto off, and with it the bar on early Takes.
+
+| option | why, or why not |
+| --- | --- |
+| A check in the signer for each of these | Five so far, two needing a disk. The next feature would need more. |
+| Sign nothing after a snapshot, until restarted | An operator that was only cut off would stay benched until someone came. |
+| **Compare the snapshot with the state that it replaces** | One function, `could_descend_from`, and every replica gets it. |
+
+Settings stay, rosters extend lawfully, counters only rise, and no plan, lot, graph or tree has changed or come back. Otherwise the
+replica stops with `quay_invalid_block`, and an operator goes on vetoing. To see that honest states pass, 40 simulated runs with changing
+rosters compared every seventh state with four earlier ones, once.
+
+### 18. Rolls and the veto
+
+With the veto on, an operator that catches Quay lying keeps the last state that it believed, and vetoes from that. But it still signs
+rolls, whose lots aren't in that state. It saved their graphs, and looked them up only for Quay's own claims. So Quay could drop the rolled lots'
+rows and have its operator claim them unopposed. The mirror is now asked about any claimed lot that the believed state has no graph for.
+
+### 19. Heirs
+
+A new key signed only "this account is mine". Whoever saw that, in a Join or a Rotate on its way to a block, could rotate to the key first.
+The honest party then sat as the cheat's heir, and fell with the old key's first false Claim. An heir now signs whose seat it takes.
+
+### 20. Keys of small order
+
+ZIP 215 accepts them, so that batches and single checks agree, and all zeros is one. Quay now admits no request from the 14 encodings. That
+includes opening an address, so a deposit for such an account is never minted and stays refundable. A transfer to one is burnt, as to any
+wrong account. Comparing bytes spares each request the decompression of a point.
+
+## Open after the second review
+
+Only 21 has a test, `a_lot_that_isnt_rolled_is_lost_to_an_operator_that_rotates`. The rest come from reading.
+
+| # | severity | what is still possible | what bounds it, and why it stays |
+| --- | --- | --- | --- |
+| 21 | **high** | An operator that rotates or joins can claim an older lot only once it is rolled, and any one of its signers can prevent that, as can an ejection. The old key may start no claim. So if the only honest operator rotates or is new, cheats can freeze every such lot. If all of a lot's claimants give up their seats, only an Escape reaches it. | Nobody gains the coins, and the operator is still paid on Quay. The cure is to let an old key spend its heir's credit, which changes receipts, Releases and the audit. |
+| 22 | **high** | A captured Quay's snapshot is checked only where graphs depend on it. Other rows can be absurd, such as a missing row or a balance about to overflow, and may crash the operator, also after a restart. An operator that is down vetoes nothing. | It takes 9 sequencers, and `escape_blocks` in which nobody mends any operator. The cure is a vetoing process that reads only Keelchain and the mirror. |
+| 23 | medium | An operator with an empty disk has only the genesis to compare a snapshot with. One that crashed has lost up to 10 seconds of blocks, and can be shown others. Either may sign a second graph. | Every signer of the lot must be fooled. One that stays running is enough. |
+| 24 | medium | A stored plan that is never mined, and whose deposit is never refunded, keeps its seal in use for good. Then no fourth of that committee can be replaced. | It takes a cheating coordinator that keeps a deposit from every other plan until its timeout, or a reorg that takes a deposit for good. Ignoring such plans would let a withheld Sweep mint against a lot that nobody can seal. |
+| 25 | low | A key that has rotated signs its lots over even if a captured Quay has ejected its heir. | The new lots' signers are operators too, and have saved the graphs. |
+| 26 | low | A cheat can name another's account as its heir's, which keeps that account from any seat. | It gives that account its bond and balance, and the other makes a new key. |
+| 27 | low | 64 slow requests hold the web app's way to Keelchain for 15 seconds. | Wallets can use any other node. |
+
+## Attacks that failed in the second review
+
+These were reasoned through against the code, not run.
+
+| attack | why it fails |
+| --- | --- |
+| Get an early Take for a lot or a key of Quay's choosing | The signer verifies the covenant's own signature on that gate's Take, and sees the ticket's spend buried on its own chain |
+| Get two shares from one nonce, by FROST or by an early Take | Secret nonces carry their messages and are consumed. Each caller has its own session |
+| Collect points of one FROST polynomial over several committees | It is drawn from the list of members, and no key sits twice |
+| Raise the FROST threshold, or deal a bad point | Degrees are checked, and the key is used only once all have confirmed their shares |
+| Be repaid twice when a roll races a Take, early or not | Both spend the lot. A claimant that loses is paid on Quay, once |
+| Strand honest stakes with a withheld roll | Operators pass over its lots for as long as Quay may sweep its fare |
+| Leave with the bond, then claim falsely | The bond waits for every lot with the leaver's seed, and an heir's for its earlier keys |
+| Use a carried Payout's signatures for something else | They fit one transaction, and any approved attempt is an innocent spender |
+| Eject one's way to a newcomer, with the veto on | Ejected seats still count |
+| Certify a block with a committee that has left | A certificate's epoch must be that of its height |
+| Panic execution with a handover and a change of roster in one block | The candidacy is checked again as the block ends |
+| Give Quay one tree twice, or a part of one | A gift must be buried, and on no known tree's spine |
+| Run a node's answer as a page on the web app's origin | The gateway sets the type itself, and forbids sniffing |
+| Swap a founder's card in the ceremony | Each founder derives the genesis, and they compare its id by another channel |

@@ -1,8 +1,9 @@
 //! Attacks by way of seats.
 
-use ledger::bridge::{BridgeRefusal, SeatAction};
+use graph::OperatorId;
+use ledger::bridge::{BridgeRefusal, LotId, SeatAction};
 
-use crate::world::{BOND, By, World};
+use crate::world::{BOND, By, World, coins};
 
 #[test]
 fn one_operator_cant_fill_the_state_with_rosters_by_rotating() {
@@ -48,4 +49,17 @@ fn a_cheat_cant_adopt_the_key_of_a_newcomer_or_of_anothers_heir() {
         assert_eq!(world.bequeath(3, seen), Err(BridgeRefusal::BadStatement));
     }
     assert!(world.bequeath(0, heir).is_ok());
+}
+
+/// A known limit, which passes only while it stands: see finding 21 of the security review.
+#[test]
+fn a_lot_that_isnt_rolled_is_lost_to_an_operator_that_rotates() {
+    let mut world = World::new();
+    let heir = world.rotate(0);
+    let receipt = world.earn(heir, coins(10));
+    assert_eq!(world.release(heir, LotId(0), &[receipt]), Err(BridgeRefusal::LotUnavailable));
+    let withdrawal = world.withdraw(coins(1));
+    world.mine(2);
+    let batch = world.state.batches.get(&world.batch_of(withdrawal)).unwrap();
+    assert_eq!(world.state.may_pay(OperatorId(0), batch), Err(BridgeRefusal::NotSitting));
 }
