@@ -55,7 +55,7 @@ impl Deed {
     }
 
     /// Fails if no genesis could come of it. Worth knowing before the funding is sent.
-    pub(crate) fn try_out(&self) -> anyhow::Result<()> {
+    pub fn try_out(&self) -> anyhow::Result<()> {
         let block = |height| BlockId { height: Height(height), hash: BlockHash::all_zeros() };
         let burial_blocks = self.charter.terms.settings.params.burial_blocks;
         self.genesis(Burial { buried: block(1), tip: block(burial_blocks.into()) })?.state()?;

@@ -7,7 +7,7 @@ use tempfile::TempDir;
 
 use crate::world::{By, World, coins};
 
-const SEEDS: [[u8; 32]; 4] = [[0; 32], [1; 32], [2; 32], [3; 32]];
+pub(crate) const SEEDS: [[u8; 32]; 4] = [[0; 32], [1; 32], [2; 32], [3; 32]];
 
 pub(crate) struct Chain {
     pub genesis: Genesis,

@@ -5,7 +5,7 @@ use graph::{Claimant, Merge, OperatorId, SeedTree};
 use keelchain::Reorg;
 use ledger::{
     Body, SequencerIndex, State,
-    bridge::{BridgeAction, LotId, Member, ReclaimForm, View},
+    bridge::{BridgeAction, LotId, Member, ReclaimForm, SeatAction, View},
 };
 
 use crate::{
@@ -24,7 +24,7 @@ pub(crate) struct History {
 
 impl History {
     pub fn all() -> Vec<Self> {
-        [deposits, repayment, timeouts, false_claim].map(Self::of).into()
+        [deposits, repayment, timeouts, false_claim, seats, committee].map(Self::of).into()
     }
 
     pub fn of(play: fn(&mut World)) -> Self {
@@ -110,4 +110,27 @@ fn false_claim(world: &mut World) {
     world.mine_alone(&claim);
     world.ask(By::Stranger, BridgeAction::ReportClaim { operator: OperatorId(2) }).unwrap();
     world.mine(6);
+}
+
+/// One operator joins, one rotates its key and one leaves, and some lots are rolled.
+pub(crate) fn seats(world: &mut World) {
+    let newcomer = world.join();
+    world.about_seat(newcomer, SeatAction::Announce("http://elsewhere:1".into())).unwrap();
+    world.endow(0, coins(1));
+    drop(world.about_seat(0, SeatAction::Bond(coins(1))));
+    world.rotate(1);
+    world.leave(3).unwrap();
+    world.roll(0);
+}
+
+/// The sequencers make a FROST key, and then one is replaced.
+fn committee(world: &mut World) {
+    for (index, keypair) in (0..).zip(world.cast.sequencers.clone()).cycle().take(16) {
+        if let Some(action) = cosigner::duties::seal_key_contribution(&world.state, &keypair) {
+            world.ask(By::Sequencer(index), action.unwrap()).unwrap();
+        }
+    }
+    assert!(!world.state.seal_groups.is_empty());
+    world.replace(3).unwrap();
+    world.mine_with_sequencers(7);
 }

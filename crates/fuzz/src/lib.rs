@@ -8,8 +8,14 @@
 #[path = "../../operator/tests/operator/crew.rs"]
 mod crew;
 #[allow(dead_code, reason = "the ledger's tests use the rest")]
+#[path = "../../ledger/tests/bridge/electing.rs"]
+mod electing;
+#[allow(dead_code, reason = "the ledger's tests use the rest")]
 #[path = "../../ledger/tests/bridge/moves.rs"]
 mod moves;
+#[allow(dead_code, reason = "the ledger's tests use the rest")]
+#[path = "../../ledger/tests/bridge/seating.rs"]
+mod seating;
 #[allow(dead_code, reason = "the audit's tests use the rest")]
 #[path = "../../audit/tests/audit/story.rs"]
 mod story;

@@ -57,7 +57,7 @@ fn call(tape: &mut Tape, chain: &Chain) -> (String, Vec<u8>) {
     let mut post = |path: &str, body| (path.to_owned(), tape.json_text(&body, &body));
     let rows = post("/v1/rows?min_height=1", json!(chain.keys));
     let submission = post("/v1/requests", json!(request));
-    let path = match tape.below(20) {
+    let path = match tape.below(22) {
         0 => return rows,
         1 => return submission,
         2 => return binary(tape, &Submit { min_height, requests: chain.requests.clone() }),
@@ -77,6 +77,8 @@ fn call(tape: &mut Tape, chain: &Chain) -> (String, Vec<u8>) {
         16 => format!("/v1/bridge/accounts/{account}/updates?limit={}", tape.number(1)),
         17 => format!("/v1/bridge/quotes/deposit?amount={}", tape.number(1_000_000)),
         18 => format!("/v1/bridge/withdrawals/{}?proof=true", tape.number(0)),
+        19 => format!("/v1/handovers?from={}", tape.number(0)),
+        20 => format!("/v1/bridge/deposits/{id}:0?proof=true"),
         _ => "/health".to_owned(),
     };
     (path, Vec::new())

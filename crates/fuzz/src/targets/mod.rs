@@ -2,6 +2,7 @@
 
 mod api;
 mod bridge;
+mod changes;
 mod descriptions;
 mod files;
 mod json_rpc;
@@ -30,8 +31,12 @@ pub const TARGETS: &[(&str, fn() -> Target)] = &[
     ("peer_messages", proofs::peer_messages),
     ("cosigner_calls", signers::calls),
     ("musig_messages", signers::sessions),
+    ("frost_messages", signers::frost),
     ("veto_shares", signers::veto_shares),
     ("descriptions", descriptions::drafts),
+    ("roster_changes", changes::rosters),
+    ("handovers", changes::handovers),
+    ("ceremony_deeds", changes::deeds),
     ("scenario_files", files::scenarios),
     ("node_files", files::node_files),
     ("record_files", files::records),

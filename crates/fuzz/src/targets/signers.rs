@@ -1,12 +1,14 @@
 //! What members of the bridge send each other to sign with.
 
+use std::sync::Arc;
+
 use cosigner::{Answer, Call, Cosigner, Feed, Identity, Part};
 use graph::{OperatorId, Release};
 use ledger::{
     Height, NetworkId, State,
     bridge::{Approval, LotId, Member, PlanId},
 };
-use signing::{Aggregator, Batch};
+use signing::{Aggregator, Batch, frost};
 
 use crate::{
     Target,
@@ -57,7 +59,7 @@ fn valid_calls(state: &State, plan: PlanId, signer: &Identity) -> Vec<Call> {
         Approval::Release { lot, txid },
         Approval::Attempt { batch: Default::default(), txid },
     ];
-    let mut calls = vec![Call::Heartbeat, Call::Rescue { plan }];
+    let mut calls = vec![Call::Heartbeat, Call::Rescue { plan }, Call::EarlyNonces(lot)];
     calls.extend(seals.map(Call::Seal));
     for part in Part::of_sweep(state, row).chain([Part::Graph(lot)]) {
         let cosigner::Task::Covenant(batch) = part.task(state, row, &sweep).unwrap() else {
@@ -95,6 +97,52 @@ pub fn sessions() -> Target {
         };
         if let Some(signatures) = session() {
             batch.verify(&signatures).unwrap();
+        }
+    })
+}
+
+/// The making of a FROST key, or a session under one, in which any message may be damaged.
+pub fn frost() -> Target {
+    let members = rehearsal::Cast::new(2, 4, 0).unwrap().sequencers;
+    let keys = Vec::from_iter(members.iter().map(|it| it.x_only_public_key().0));
+    let mut formation = frost::Formation::new(keys.clone(), 3).unwrap();
+    let mut steps = Vec::new();
+    while let Some(due) = formation.missing().first().copied() {
+        let sender = keys.iter().position(|key| *key == due).unwrap();
+        let message = formation.contribution(&members[sender]).unwrap();
+        steps.push((formation.clone(), due, message.clone()));
+        formation.take(&due, message).unwrap();
+    }
+    let group = Arc::new(formation.finish().unwrap());
+    let shares = Vec::from_iter(members.iter().map(|it| Arc::new(group.share(it).unwrap())));
+    let sighash = bitcoin::hashes::Hash::from_byte_array([7; 32]);
+    let batch = frost::Batch::new(group.clone(), keys[..3].to_vec(), vec![sighash]).unwrap();
+    Box::new(move |tape| {
+        if tape.one_in(2) {
+            let (mut formation, sender, valid) = tape.pick(&steps).clone();
+            let message = tape.crossed(&valid, &steps[0].2);
+            if message.is_some_and(|it| formation.take(&sender, it).is_ok()) {
+                drop((formation.contribution(&members[0]), formation.finish()));
+            }
+            return;
+        }
+        let mut session = || {
+            let (mut aggregator, mut secrets) = (frost::Aggregator::new(batch.clone()), Vec::new());
+            for (key, share) in keys[..3].iter().zip(&shares) {
+                let (secret, nonces) = batch.begin(share.clone(), signing::entropy).ok()?;
+                aggregator.add_nonces(key, &tape.mangled(&nonces)?).ok()?;
+                secrets.push((key, secret));
+            }
+            let nonces = aggregator.aggregate_nonces().ok()?;
+            for (key, secret) in secrets {
+                let shares = secret.sign(&tape.mangled(&nonces)?).ok()?;
+                aggregator.add_shares(key, &tape.mangled(&shares)?).ok()?;
+            }
+            aggregator.finish().ok()
+        };
+        if let Some(signatures) = session() {
+            let message = signing::Message { sighash, tweak: None };
+            signing::verify(&group.key(), &[message], &signatures).unwrap();
         }
     })
 }
