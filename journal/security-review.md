@@ -210,8 +210,8 @@ do the same by joining and leaving with one bond.
 
 A seat now rotates twice in 4,320 blocks at most. Forty operators may join, and one more for each 144 blocks since the founding. One
 allowance for everybody would have let cheats use up the honest operator's rotations. A fee high enough to matter would have stopped an
-operator whose account was just emptied by a thief. The rows still grow: by under 200 MB in a first year of 160 cheating seats at the
-limit, and faster each year after (derived).
+operator whose account was just emptied by a thief. This slows the growth and doesn't end it. A majority that used every allowance would make
+some 5,000 rosters in a year, with about 400 MB of rows (derived), and gigabytes of the scripts that nodes derive from them. One cheat makes 24.
 
 ### 17. Snapshots
 
