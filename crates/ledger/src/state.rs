@@ -124,6 +124,8 @@ tables! {
     36 plans: PlanId => Arc<Plan>,
     /// The plans that Quay is counting on.
     37 open_plans: PlanId => Stage,
+    /// One row, while planning starts slowly: how many new plans may be being signed at once.
+    38 slow_start: () => u32,
     /// The newest payments that can't be swept, oldest first. Only these have rows.
     39 unsweepable: (Height, OutPoint) => (); by 1,
 

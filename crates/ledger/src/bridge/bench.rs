@@ -223,6 +223,7 @@ impl Step<'_> {
         let strike = u8::from(is_confirmed || absence.strikes < UNCONFIRMED_DOUBLINGS_MAX);
         if self.bench_stops_plans() {
             self.end_every_stay();
+            self.start_slowly();
         }
         self.absences.update(&member, |absence| {
             absence.accusers.clear();

@@ -47,6 +47,7 @@ mod rosters;
 mod seal_keys;
 mod seeds;
 mod settings;
+mod slow_start;
 mod step;
 mod turnover;
 mod view;

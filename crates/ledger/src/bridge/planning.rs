@@ -55,6 +55,7 @@ impl Step<'_> {
         let mut from = (Height(0), OutPoint { vout: 0, ..OutPoint::null() });
         let coordinators = self.coordinators();
         while self.plans_being_signed() < most as usize
+            && self.slow_start_has_room()
             && let Some((coordinator, signers)) =
                 coordinators.iter().cycle().nth(self.plans_being_signed() - signing)
         {

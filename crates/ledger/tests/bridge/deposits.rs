@@ -3,7 +3,7 @@ use graph::{Coin, OperatorId, Refund, SweepPath};
 use keelchain::Reorg;
 use ledger::{
     SequencerIndex,
-    bridge::{Arrival, BridgeAction, BridgeRefusal, DepositStatus, Member, Unknown},
+    bridge::{Arrival, BridgeAction, BridgeRefusal, DepositStatus, Member, PlanId, Unknown},
 };
 
 use crate::{
@@ -248,4 +248,37 @@ fn nothing_is_planned_without_an_operator_or_without_enough_stand_ins() {
         world.deposit([coins(2)]);
         assert!(world.state.plans.is_empty());
     }
+}
+
+/// Eight deposits, a Sweep each, that queued while every operator was benched; then one returned.
+fn after_a_standstill() -> World {
+    let mut world = World::with(|settings| settings.deposits_per_sweep = 1);
+    world.open().unwrap();
+    for accuser in 0..2 {
+        let members = (0..4).map(|id| Member::Operator(OperatorId(id))).collect();
+        world.ask(By::Sequencer(accuser), BridgeAction::Accuse { members }).unwrap();
+    }
+    world.deposit([coins(2); 8]);
+    world.ask(By::Operator(0), BridgeAction::Return).unwrap();
+    world
+}
+
+#[test]
+fn after_a_standstill_one_plan_goes_first_and_each_that_is_signed_makes_room_for_two() {
+    let mut world = after_a_standstill();
+    let mut planned = vec![world.state.plans.len()];
+    for plan in (0..4).map(PlanId) {
+        world.sign_plan(plan);
+        let coordinator = world.holder(world.state.plans.get(&plan).unwrap().coordinator);
+        world.ask(coordinator, BridgeAction::SweepSent { plan }).unwrap();
+        planned.push(world.state.plans.len());
+    }
+    assert_eq!(planned, [1, 3, 5, 7, 8]);
+}
+
+#[test]
+fn a_coordinator_that_sits_on_that_first_plan_holds_up_the_others_for_one_block() {
+    let mut world = after_a_standstill();
+    world.mine(1);
+    assert_eq!(world.state.open_plans.len(), 2);
 }
