@@ -57,9 +57,8 @@ def test_the_api_keeps_to_its_document(node, known, tmp_path):
     fuzzer += ["--continue-on-failure", "--suppress-health-check", "too_slow"]
     subprocess.run(fuzzer, check=True, cwd=tmp_path, env=os.environ | environment)
 
-    # Without this, a route that answered only with errors would pass. A request lands only if the
-    # fuzzer hits on a key such as all zeros, for which anyone can sign.
+    # Without this, a route that answered only with errors would pass.
     seen = Counter(statuses.read_text().splitlines())
     paths = [path for path in call(f"{url}/openapi.json")["paths"] if not path.endswith(STREAMS)]
-    assert [path for path in paths if not seen[f"200 {path}"]] in ([], ["/v1/requests"])
+    assert [path for path in paths if not seen[f"200 {path}"]] == ["/v1/requests"]
     print(f"{node}: {seen.total()} calls to {len(paths)} routes")

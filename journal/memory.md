@@ -1,0 +1,58 @@
+# Flat memory
+
+## The problem
+
+After 1,000 blocks at the peak a sequencer held 1.3 GiB and was still growing, against an aim of 1 GiB. We blamed the list of deposit
+addresses and the vault, because those are what never shrinks. That was wrong.
+
+## Where it was
+
+The state's memory hardly depends on how many operators there are, so the trials had 4 sequencers and 2 or 3 operators at the peak's
+load, with 1-second blocks. This opens a stopped node's disk and weighs each table:
+
+```sh
+cargo run --release -- bench SCENARIO.toml --out out --keep-disks
+cargo run --release -p replica --example census -- out/cluster/genesis out/cluster/sequencer-0/data/replica
+```
+
+| after 400 blocks and a drain | rows | MiB, without the trie |
+| --- | ---: | ---: |
+| withdrawals | 219,864 | 61 |
+| accounts | 400,007 | 44 |
+| deposits | 109,937 | 35 |
+| what to forget, and when | 436,629 | 33 |
+| addresses, in three tables | 36,246 each | 13 |
+
+Depositors are skewed, so 200,000 deposits had used only 36,000 addresses. The surprise was that the whole replica, freshly opened, took
+**467 MiB, while the node that wrote it had held 1,044**. A heap profile of a shorter run agreed: about 210 MiB live in a process of 470.
+
+## What we changed
+
+**The state.** Each row also costs a leaf of the trie, which is larger than a reminder to forget something. Those reminders are now pages of
+128. Large rows now sit behind a pointer, since a tree's nodes are half empty when keys come in order.
+
+**The allocator.** Blocks are executed by whichever thread of a pool is free. Each rewrites a few rows on many pages, and by default a page goes
+back to the thread that filled it, so its holes wait for that thread. The four trials ran at once on four like machines, one run each:
+
+| largest sequencer, MiB, at about block | 100 | 300 | 500 | 600 | its CPU over Keelchain's |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| before any change (on another machine) | 606 | 965 | | | |
+| smaller state | 518 | 793 | 905 | 958 | 1.53 |
+| and no huge pages | 450 | 711 | 849 | 923 | 1.51 |
+| and no thread takes a page back | 481 | 669 | 718 | 735 | 1.50 |
+| **and none keeps a full page** | 458 | 666 | 701 | 729 | 1.48 |
+
+Keelchain's process does the same work in each, so the last column takes out the machines' differences: sharing pages costs nothing that we
+could measure. We expected huge pages to be the cause, and they were worth 4%. The other way round, *any* thread taking a page when it frees
+something there, was worse than the default (652 against 561 MiB at block 100, before the state was changed). jemalloc was no better than
+mimalloc's default. The option that the trials used is read before `main` runs, so the code sets a limit of zero on the pages taken back instead.
+
+**The default for real deployments.** Finished crossings were kept for six times `refund_blocks`. That is 288 blocks in tests, but 1,728 in
+production, so the tests measured a sixth of the real history. It is now two days in both. Moving them to disk would keep more, but they are
+rows under the state's root, which is what lets a wallet check them.
+
+## The result
+
+[A thousand blocks at the peak](../docs/hosts.md#a-thousand-blocks-at-the-peak), with all 64 nodes, ended with 831 MiB in the largest sequencer.
+It still creeps, by about 7 MiB in 100 blocks. From the census, new addresses account for part of that, and they stop at `addresses_max`.
+The simulated Keelchain keeps every block in memory, and is not flat. With 4,000,000 wallets a node is still over 1 GiB.
