@@ -73,6 +73,16 @@ impl Client {
         Self::with_options(network, urls, Options::default())
     }
 
+    /// As [`Client::new`], for a list that starts with the sequencers: as many URLs as there are of
+    /// those are asked first. An operator has to pass a request on, and to hash before it can prove.
+    pub fn preferring_first(
+        network: Network,
+        urls: impl IntoIterator<Item = impl AsRef<str>>,
+    ) -> Result<Self, Error> {
+        let options = Options { first_choices: network.sequencers.len(), ..Options::default() };
+        Self::with_options(network, urls, options)
+    }
+
     /// As [`Client::new`].
     pub fn with_options(
         network: Network,

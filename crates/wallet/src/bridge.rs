@@ -28,11 +28,8 @@ pub struct Bridge {
 impl Bridge {
     /// Connects on first use.
     pub fn new(public: Public) -> Result<Self, Error> {
-        // Sequencers are listed first. Any other node has to pass a request on to one of them.
-        let first_choices = public.network.sequencers.len();
-        let options = quay_client::Options { first_choices, ..Default::default() };
         let quay =
-            quay_client::Client::with_options(public.network.clone(), &public.quay_urls, options)?;
+            quay_client::Client::preferring_first(public.network.clone(), &public.quay_urls)?;
         Ok(Self::with_client(public, quay))
     }
 
