@@ -94,7 +94,7 @@ It has since come to prefer buried coins; [two-hours.md](two-hours.md#what-the-n
 
 ## What is left
 
-- The operator looks at the mempool every 25 ms. A cheat that knows when the next block comes can evict in the last of
+- An operator looks at the mempool every 25 ms (150 ms while every open batch is another's and has missed one block at most). A cheat that knows when the next block comes can evict in the last of
   those, at the price of a real fee and 24 blocks barred. With 39 taking turns they could keep that up. Blocks at fixed
   intervals allow it, and random ones don't.
 

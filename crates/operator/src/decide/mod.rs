@@ -213,6 +213,16 @@ impl Operator {
         Some(questions)
     }
 
+    /// Whether every open batch is another operator's, and has missed one block at most. All the
+    /// operators watch such a batch, so none of them need look often.
+    pub fn is_bystander(&self, sight: &Sight) -> bool {
+        let is_anothers = |batch: &ledger::bridge::Batch| {
+            batch.assigned.is_some_and(|id| id != self.keys.id)
+                && sight.tip().since(batch.made) <= 1
+        };
+        open_batches(sight.state, sight.view).iter().all(|open| is_anothers(open.batch))
+    }
+
     /// What to do now. `mempool` answers its questions about this same sight, if it had any and
     /// Keelchain replied.
     pub fn step(&mut self, sight: &Sight, mempool: Option<&Mempool>) -> Vec<Duty> {

@@ -23,6 +23,8 @@ use crate::{Duty, Mempool, Operator, Scrutiny, Sight};
 
 /// The least time between two looks at the mempool. An eviction is noticed within this.
 const PROBE_PAUSE: Duration = Duration::from_millis(25);
+/// The same for [a bystander](Operator::is_bystander), unless a ledger moves sooner.
+const BYSTANDER_PAUSE: Duration = Duration::from_millis(150);
 /// A healthy Keelchain node answers in a few milliseconds.
 const SLOW_PROBE: Duration = Duration::from_millis(200);
 /// How long to sleep when neither ledger moves.
@@ -127,21 +129,21 @@ impl<'a, C: Conduct> Driver<'a, C> {
             }
             self.operator.remember_unposted(&self.unposted.borrow());
             sightings.mark_unchanged();
-            if self.step().await {
+            let patience = self.step().await;
+            if patience < IDLE {
                 tokio::time::sleep(PROBE_PAUSE).await;
-                continue;
             }
             tokio::select! {
                 Ok(applied) = self.blocks.recv() => self.hear(&applied.block),
                 _ = sightings.changed() => {}
                 () = self.performer.answered() => {}
-                () = tokio::time::sleep(IDLE) => {}
+                () = tokio::time::sleep(patience - PROBE_PAUSE) => {}
             }
         }
     }
 
-    /// Returns whether it had questions for Keelchain, and so should look again soon.
-    async fn step(&mut self) -> bool {
+    /// Returns how soon to look again if neither ledger moves.
+    async fn step(&mut self) -> Duration {
         let feed = self.spare_feed.borrow().clone().unwrap_or_else(|| self.node.feed.clone());
         self.level_wallet(&feed).await;
         self.look_up_old_spends(&feed).await;
@@ -150,9 +152,12 @@ impl<'a, C: Conduct> Driver<'a, C> {
         for (peer, shares) in self.node.shares.take_heard() {
             self.operator.hear_veto_shares(head.state(), peer, &shares);
         }
-        let mut asked = None;
+        let (mut asked, mut patience) = (None, IDLE);
         self.act(&feed, |operator, sight| {
             asked = sight.view.tip().zip(operator.questions(sight));
+            if asked.is_some() {
+                patience = if operator.is_bystander(sight) { BYSTANDER_PAUSE } else { PROBE_PAUSE };
+            }
             Vec::new()
         });
         let mut look = None;
@@ -175,7 +180,7 @@ impl<'a, C: Conduct> Driver<'a, C> {
         if let Some(breach) = self.scrutiny.breach().or(self.operator.breach()) {
             self.node.monitor.raise(node::Alarm::QuayUntrusted, breach);
         }
-        asked.is_some()
+        patience
     }
 
     /// Asks Keelchain. If that is slow, new batches don't wait for the answer.
