@@ -18,7 +18,8 @@ pub struct LogConfig {
 
 impl Default for LogConfig {
     fn default() -> Self {
-        Self { level: "info".to_owned(), json: false }
+        // At `info` the consensus engine formats several spans for every vote.
+        Self { level: "info,commonware=warn".to_owned(), json: false }
     }
 }
 
