@@ -1,11 +1,11 @@
 //! Every confirmed block, in order, from whichever node keeps up.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use ledger::Height;
 use quay_proof::{CertifiedHeader, Run};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 
@@ -16,8 +16,12 @@ use crate::{Client, Error, Proven};
 
 /// A stream can't tell a quiet chain from a node that holds blocks back. So this often it asks a
 /// random node for its newest header, and leaves a source that is slow to deliver that height.
-/// Leaving takes up to four of these, and an operator that lags for a second is benched.
+/// Leaving takes up to five of these, and an operator that lags for a second is benched.
 const CHECK_INTERVAL: Duration = Duration::from_millis(150);
+/// But while the newest block is younger than this by the local clock, little can be held back.
+const FRESH: Duration = Duration::from_millis(300);
+/// Clocks can be wrong, so fresh blocks put a check off only so many times.
+const POSTPONEMENTS_MAX: usize = 6;
 const RUNS_AHEAD: usize = 16;
 
 /// A stream of confirmed blocks with no gaps and no repeats.
@@ -31,6 +35,8 @@ struct Reader {
     after: Height,
     last: Option<Arc<CertifiedHeader>>,
     source: Option<Source>,
+    /// The time of the last block that was delivered.
+    newest: watch::Sender<u64>,
 }
 
 struct Source {
@@ -45,18 +51,29 @@ impl Client {
     /// The confirmed blocks above `after`, old and then new.
     pub fn blocks(&self, after: Height) -> Blocks {
         let (client, mut tasks) = (self.clone(), JoinSet::new());
+        let (newest, delivered_ms) = watch::channel(0);
         tasks.spawn(async move {
             loop {
                 // All that matters is that an answer raises the floor, or shows a fork.
                 let _head = client.head().await;
                 tokio::time::sleep(CHECK_INTERVAL).await;
+                for _ in 0..POSTPONEMENTS_MAX {
+                    let Some(left) = freshness_left(*delivered_ms.borrow()) else { break };
+                    tokio::time::sleep(left).await;
+                }
             }
         });
-        let mut reader = Reader { client: self.clone(), after, last: None, source: None };
+        let mut reader = Reader { client: self.clone(), after, last: None, source: None, newest };
         let (sender, runs) = mpsc::channel(RUNS_AHEAD);
         tasks.spawn(async move { while sender.send(reader.next().await).await.is_ok() {} });
         Blocks { runs, _tasks: tasks }
     }
+}
+
+/// How much longer a block of this time is [`FRESH`]. One from the future never is.
+fn freshness_left(time_ms: u64) -> Option<Duration> {
+    let age = SystemTime::UNIX_EPOCH.elapsed().ok()?.checked_sub(Duration::from_millis(time_ms))?;
+    FRESH.checked_sub(age)
 }
 
 impl Blocks {
@@ -141,6 +158,7 @@ impl Reader {
 
     fn advance(&mut self, run: Proven<Run>) -> Proven<Run> {
         self.after = run.evidence.height;
+        self.newest.send_replace(run.evidence.head.header.time_ms);
         self.last = Some(run.evidence.head.clone());
         run
     }
