@@ -40,13 +40,16 @@ impl LazyTree {
     /// Locks are taken from child to parent only, so two callers can't deadlock.
     pub(crate) fn hashed(&self) -> Tree {
         let mut own = self.0.lock();
-        let (mut layer, mut newest_first) = (own.clone(), Vec::new());
+        let mut layer = std::mem::replace(&mut *own, Layer::Hashed(Tree::default()));
+        let mut newest_first = Vec::new();
         let mut tree = loop {
             match layer {
                 Layer::Hashed(tree) => break tree,
                 Layer::Unhashed { parent, changes } => {
                     newest_first.extend_from_slice(&changes);
-                    layer = parent.0.lock().clone();
+                    // A trie that nothing else holds is changed in place.
+                    layer = Arc::try_unwrap(parent.0)
+                        .map_or_else(|shared| shared.lock().clone(), Mutex::into_inner);
                 }
             }
         };
