@@ -14,13 +14,13 @@ use crate::pool::Budget;
 use crate::{Intake, offload};
 
 /// Requests wait at most this long to share a message.
-const GATHER: Duration = Duration::from_millis(20);
+const GATHER: Duration = Duration::from_millis(50);
 const MESSAGE: Budget = Budget { requests: 4096, bytes: 2 * MAX_REQUEST_BYTES };
 /// What one peer may have checked at a time, so that a cheat can't hold up the others' requests.
 const CHECKED_BYTES_A_PEER: usize = 2 * MESSAGE.bytes;
 const MESSAGES_A_CHECK_MAX: usize = 64;
 /// Messages from different peers wait at most this long to share a batch of checks.
-const CHECK_GAP: Duration = Duration::from_millis(10);
+const CHECK_GAP: Duration = Duration::from_millis(30);
 /// A request that has waited this long may have missed the leader, and is sent again.
 const OVERDUE: Duration = Duration::from_millis(500);
 const TEND_EVERY: Duration = Duration::from_millis(250);

@@ -27,7 +27,7 @@ const REQUESTS_MIN: usize = 256;
 /// A block with this many requests shows that Quay is busy, and the next one gathers for longer:
 /// every node pays for a block's votes, flushes and copying however little it holds.
 const BUSY_REQUESTS: usize = 64;
-const BUSY_GAP: Duration = Duration::from_millis(150);
+const BUSY_GAP: Duration = Duration::from_millis(200);
 /// How far a block's time may be ahead of the voter's clock.
 const CLOCK_DRIFT_MAX: Duration = Duration::from_secs(2);
 /// A node with more confirmed blocks than this to execute leaves the work to the others.
