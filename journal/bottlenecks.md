@@ -56,7 +56,7 @@ What is left is mostly the price of the trust table. Two ways round it were turn
 - **The MuSig2 library blinds its context afresh** after every nonce and every share, which by its symbols is about an eighth of an operator. Avoiding that takes `unsafe` calls into the C
   library from the code that holds the keys, and gives up a defence against side channels.
 
-No check was moved or dropped for speed.
+No check was moved or dropped for speed at this stage. [The next round](cpu-a-crossing.md) did change the blinding, and when operators hash.
 
 ## Wrong guesses
 

@@ -1,0 +1,71 @@
+# Less CPU for a crossing
+
+The aim was 10 ms of the cluster's CPU for each crossing at the peak. [The first profiles](bottlenecks.md) had ended at 22, with the
+verdict that the rest was the price of the trust table. Nearly two fifths of it was not. **The aim is still missed at the peak.**
+
+Unless it says otherwise, a figure here is from one run of `peak.toml` cut to 30 blocks and a drain of 8, with the 64 nodes on four
+8-core EPYC virtual machines. Those were noisy: the old build took 18.5 ms in one run and 21.5 in another. [docs/performance.md](../docs/performance.md) has the comparison on one quiet machine.
+
+## Half of the cost was not for crossings at all
+
+Partway through, one build took 12.4 ms a crossing at load 1 and 8.3 at load 3. So one more crossing cost 6.2 ms, and as much again went on
+things that happen whatever the load (derived). With no traffic at all the 64 nodes used 1.4 cores, most of it on being woken: for empty blocks,
+heartbeats and questions to each other. A list of the hottest symbols shows none of that. It took call graphs (`perf record --call-graph dwarf`), and counting how often things happen.
+
+## What was changed
+
+| step | how we knew | what it costs |
+| --- | --- | --- |
+| **Fuller blocks.** After a block of 64 requests or more, the next leader gathers until 200 ms after it. | Quay made 33 blocks in 2 s. Each costs 12 nodes their votes and flushes, and 52 a copy of the top of every table. A gap of 150 ms made that 13. | The median confirmation at the peak rose from 91 to about 200 ms. The slowest 1% stayed near 400. A quiet Quay is as quick as before. |
+| **Wallets and watchers ask sequencers first.** | They drew from all 52 nodes, so three requests in four went to an operator, which checked it alone, passed it on and checked the proof that came back. | Sequencers answer all reads while they keep up. A network with relays can list those first. |
+| **Operators hash the trie every 5 to 10 s**, or when asked for a proof. | They act on their own tables and never on the root. This only pays once few readers ask them. | See below. |
+| **The signing context is blinded every 8 nonces.** | The bindings did it after every nonce and every share: as many secret multiplications again. The C library asks for it every few, and a share has none. | Two `unsafe` calls, in a crate of their own (`musig`), with a test that they give the safe bindings' bytes. |
+| **A deposit address's key is remembered** from its opening to its Sweep. | Each signer worked it out three times. Now twice. | About a megabyte a roster. |
+| **An account's only run of nonces is held inline.** | A write copies up to 16 accounts, and each had a counted pointer. | 8 bytes an account, less an allocation. |
+| **Bystanders look at the mempool every 150 ms**, not 25. | One batch that missed a block set all 40 operators polling. | Taking over a dead operator's batch can begin 125 ms later. |
+| **A follower asks others for their heads only when its newest block is 300 ms old.** | That question was a quarter of an idle operator. | A source that holds blocks back is left up to 150 ms later. |
+| **The consensus engine logs only warnings.** | At `info` it formats several spans for every vote. | Set `level = "info"` to have them back. |
+| **Sequencers forward requests every 50 ms and check them every 30**, not 20 and 10. | By the rates, a message held 3 requests and a batch of signatures 17. | About 25 ms on a busy Quay's confirmation (derived). A lone request doesn't wait. |
+
+The steps were timed in groups, so no one of them has a figure of its own:
+
+| build | ms a crossing |
+| --- | ---: |
+| before | 18.5 |
+| the first six steps with a gap of 150 ms, and slower forwarding | 13.9 |
+| and AVX-512 and link-time optimisation, on one thread | 12.8 |
+| the bystanders' pause and quieter logs, with forwarding as before, and others' new work on the sequencers | 12.6 |
+| all steps, run just before the old build's 21.5 | 13.3 |
+
+So the first six steps and the forwarding gave nearly all of the gain. The later ones did show where they were aimed (Keelchain's own CPU fell from over 30 s to 18 with the bystanders' pause), but their sum is within the noise.
+
+### What an operator no longer checks
+
+It still executes every block, and checks every certificate, signature and outcome before it acts. But it compares the state's root with the header only
+at random moments, and before it gives a proof or writes to its disk. A false root that stays false raises `quay_invalid_block` within 10 s. One that a captured
+Quay uses for a block and then corrects may pass an operator unseen. It can't move that operator's coins, but it could deceive a light client without that alarm. Relays and sequencers check
+every root, and so does an operator with `flush = "lazily"`.
+
+The first design checked roots on a timer and left the log alone. Then a false root could reach the disk, and a log that ends in one can't be started from: a captured Quay could have
+kept every operator from restarting. So the check and the flush became one act.
+
+## What didn't work
+
+- **One thread a node instead of two:** 13.7 ms against 13.9.
+- **Thin link-time optimisation.** In a run that had it and AVX-512, the fall in ed25519's samples explained all of an operator's gain. It would slow every build, so it was left out.
+- **Compiling libsecp256k1 for AVX2 and BMI2.** A secret multiplication took 16.0 µs against 15.5 without, and a tweak 22.9 against 20.7 (best of 30, on a busy Xeon).
+- **Telling the allocator never to give memory back:** 12.4 ms against 12.8, with other threads too, and 40 MiB more an operator. Too near the noise.
+- **Holding a crowded block's last pool open for stragglers.** From the time spent checking graphs we guessed 3.7 lots a block, and blamed addresses that are opened just after their payment is mined. We built
+  the rule and only then counted: 61 plans in 30 blocks without it, and 58 with. It was taken out.
+- **Building ed25519 without the workspace's overflow checks:** 17.1 µs a signature in a batch of 270, against 17.2. Its AVX-512 backend gave 14.4 (best of 150, on a busy Xeon).
+- **Slower forwarding broke the control test of the rejoin rule**, which stopped seeing the equivocation that it plants. The change was taken back. That test turned out to rest on a race, which the old code also lost on
+  one of 8 other seeds. The change returned once the test held its view open.
+- **We blamed load 3 for a stall of 1.8 s and a benched operator.** It came in the second when `perf` attached to that operator.
+
+## Not built
+
+- **Fewer signers for a Sweep.** All 40 operators sign every deposit's key path, though with the veto off its rescue path already yields to the seal and one operator. A key path of the sequencers and one
+  operator would be no weaker, and would save about 6% (derived). But it changes every address, and a dead sequencer would then send deposits down the dear path.
+- **Operators trusting the certificate for requests' signatures:** about 7% (derived). They would no longer notice a forged withdrawal.
+- **Changing tables in place.** Copying and freeing shared nodes is still about a fifth of every node. Forks, readers and the operator's last checked state all hold old versions.
+- **Gathering reads into batches in the client.** The benchmark's users share one client and real ones don't, so the gain would have been the benchmark's alone.
