@@ -38,7 +38,7 @@ pub async fn run(config: Config, shutdown: Shutdown) -> anyhow::Result<()> {
     let network = config::NetworkFile::load(&config.network_file)?.network;
     let secret = config.key_file.as_ref().map(|file| Secret::unlock(file, network.devnet));
     let key = secret.transpose()?.map(|secret| AccountKey::from_seed(secret.derive(KEY_PURPOSE)));
-    let quay = quay_client::Client::new(network, &config.quay_urls)?;
+    let quay = quay_client::Client::preferring_first(network, &config.quay_urls)?;
     let monitor = Monitor::new("watcher");
     let watcher = Watcher {
         keelchain: keel_client::Client::new(&config.keelchain_url),
