@@ -1,7 +1,7 @@
 # Less CPU for a crossing
 
 The aim was 10 ms of the cluster's CPU for each crossing at the peak. [The first profiles](bottlenecks.md) had ended at 22, with the
-verdict that the rest was the price of the trust table. Nearly two fifths of it was not. **The aim is still missed at the peak.**
+verdict that the rest was the price of the trust table. A third or more of it was not. **The aim is still missed at the peak.**
 
 Unless it says otherwise, a figure here is from one run of `peak.toml` cut to 30 blocks and a drain of 8, with the 64 nodes on four
 8-core EPYC virtual machines. Those were noisy: the old build took 18.5 ms in one run and 21.5 in another. [docs/performance.md](../docs/performance.md) has the comparison on one quiet machine.
@@ -58,6 +58,7 @@ kept every operator from restarting. So the check and the flush became one act.
 - **Holding a crowded block's last pool open for stragglers.** From the time spent checking graphs we guessed 3.7 lots a block, and blamed addresses that are opened just after their payment is mined. We built
   the rule and only then counted: 61 plans in 30 blocks without it, and 58 with. It was taken out.
 - **Building ed25519 without the workspace's overflow checks:** 17.1 µs a signature in a batch of 270, against 17.2. Its AVX-512 backend gave 14.4 (best of 150, on a busy Xeon).
+  That is about 2% of the cluster where the processor has it (derived), and it is not the default: build with `RUSTFLAGS='--cfg curve25519_dalek_backend="avx512"'`. The last three rows above had it.
 - **Slower forwarding broke the control test of the rejoin rule**, which stopped seeing the equivocation that it plants. The change was taken back. That test turned out to rest on a race, which the old code also lost on
   one of 8 other seeds. The change returned once the test held its view open.
 - **We blamed load 3 for a stall of 1.8 s and a benched operator.** It came in the second when `perf` attached to that operator.
