@@ -22,7 +22,7 @@ pub(crate) fn client(network: &Network, urls: &[String]) -> anyhow::Result<Clien
 }
 
 /// `urls` starts with the founding sequencers'. This puts each one's successor in its place.
-pub(crate) fn current_urls(quay: &Client, urls: &[String]) -> Vec<String> {
+pub(crate) fn with_successors(quay: &Client, urls: &[String]) -> Vec<String> {
     let mut urls = urls.to_vec();
     for successor in quay.succession().successors() {
         if let Some(url) = urls.get_mut(usize::from(successor.seat.0)) {
@@ -52,6 +52,19 @@ impl Glimpse {
             .chain(members.map(|member| keys::absences(&member).bytes().clone()));
         glimpse.copy(quay, &Vec::from_iter(rows)).await?;
         Ok(glimpse)
+    }
+
+    /// `urls` has the founding sequencers', then the founding operators', then any others. This
+    /// gives the operators that serve now in the founders' place, each where it last said it is.
+    pub fn with_present_operators(&self, urls: &[String]) -> Vec<String> {
+        let founder_count = self.state.founding_context().roster().operators.len();
+        let (sequencers, rest) = urls.split_at(self.state.sequencers().count().min(urls.len()));
+        // A list too short to hold every founder doesn't say whose each URL is.
+        let (founders, others) = rest.split_at_checked(founder_count).unwrap_or((&[], rest));
+        let serving = self.state.operators.iter().filter(|(_, it)| it.is_serving());
+        let operators =
+            serving.filter_map(|(id, it)| it.url.as_ref().or(founders.get(usize::from(id.0))));
+        sequencers.iter().chain(operators).chain(others).cloned().collect()
     }
 
     async fn copy(&mut self, quay: &Client, keys: &[Blob]) -> anyhow::Result<()> {

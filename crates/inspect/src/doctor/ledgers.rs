@@ -35,7 +35,7 @@ struct Peer {
 pub(super) struct Peers(Vec<Peer>);
 
 impl Peers {
-    pub async fn call(subject: &Subject, caller: &Caller) -> Self {
+    pub async fn call(subject: &Subject, urls: &[String], caller: &Caller) -> Self {
         let call = async |url: &String| {
             let (health, described) =
                 tokio::join!(caller.health(url), caller.get::<Described>(url, "/v1/network"));
@@ -48,7 +48,7 @@ impl Peers {
             let clock_ahead_ms = health.ok().and_then(|answer| answer.clock_ahead_ms);
             Peer { url: url.clone(), standing, clock_ahead_ms }
         };
-        Self(join_all(subject.quay_urls.iter().map(call)).await)
+        Self(join_all(urls.iter().map(call)).await)
     }
 
     pub fn has_any_ready(&self) -> bool {

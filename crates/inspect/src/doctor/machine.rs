@@ -26,7 +26,8 @@ pub(super) async fn find_running(subject: &Subject, caller: &Caller) -> Option<H
         SocketAddr::V6(_) => address.set_ip(Ipv6Addr::LOCALHOST.into()),
     }
     let health = caller.health(&format!("http://{address}")).await.ok()?.body;
-    (health.role == subject.role.name()).then_some(health)
+    let is_candidate = subject.role == Role::Sequencer && health.role == "candidate";
+    (is_candidate || health.role == subject.role.name()).then_some(health)
 }
 
 pub(super) fn ports(subject: &Subject, running: Option<&Health>) -> Finding {

@@ -10,11 +10,15 @@ mod subject;
 use std::process::ExitCode;
 
 use finding::{Finding, Findings, Verdict};
+use ledgers::Peers;
 use node::Health;
 use subject::{Role, Subject};
 
 use crate::caller::Caller;
 use crate::glimpse::{self, Glimpse};
+
+/// What a newcomer's `/health` waits for.
+const SEATED: &str = "seated";
 
 /// Give it what you give the node, and run it as the node's user.
 #[derive(Debug, clap::Args)]
@@ -58,15 +62,7 @@ async fn examine(subject: &Subject, findings: &mut Findings) -> anyhow::Result<(
     findings.add("disk", machine::disk(subject));
     findings.add("open_files", machine::open_files(subject));
 
-    let peers = ledgers::Peers::call(subject, &caller).await;
-    findings.add("peers", peers.judge(subject, running.is_some()));
-    findings.add("clock", peers.judge_clock(subject));
-    let mut glimpse = None;
-    if peers.has_any_ready() {
-        let taken = Glimpse::take(&glimpse::client(&subject.network, &subject.quay_urls)?).await;
-        findings.add("quay", ledgers::quay(&taken));
-        glimpse = taken.ok();
-    }
+    let glimpse = examine_peers(subject, running.is_some(), &caller, findings).await?;
     // Before a bridge's first block, its genesis is all that there is to go by.
     let state = glimpse.map(|it| it.state).or_else(|| subject.genesis.clone());
     if let Some(url) = &subject.keelchain_url {
@@ -83,11 +79,39 @@ async fn examine(subject: &Subject, findings: &mut Findings) -> anyhow::Result<(
     Ok(())
 }
 
+/// Returns what the peers prove of Quay, if they do.
+async fn examine_peers(
+    subject: &Subject,
+    is_running: bool,
+    caller: &Caller,
+    findings: &mut Findings,
+) -> anyhow::Result<Option<Glimpse>> {
+    let mut peers = Peers::call(subject, &subject.quay_urls, caller).await;
+    let mut taken = None;
+    if peers.has_any_ready() {
+        let quay = glimpse::client(&subject.network, &subject.quay_urls)?;
+        if let Ok(glimpse) = taken.insert(Glimpse::take(&quay).await) {
+            let urls = subject.peer_urls(&quay, glimpse);
+            if urls != subject.quay_urls {
+                peers = Peers::call(subject, &urls, caller).await;
+            }
+        }
+    }
+    findings.add("peers", peers.judge(subject, is_running));
+    findings.add("clock", peers.judge_clock(subject));
+    let Some(taken) = taken else { return Ok(None) };
+    findings.add("quay", ledgers::quay(&taken));
+    Ok(taken.ok())
+}
+
 fn judge_health(health: &Health) -> Finding {
     if !health.alarms.is_empty() {
         let alarms = health.alarms.iter().map(|(name, why)| format!("{name}: {why}"));
         let remedy = "Follow each alarm's section of docs/runbook.md before you restart it.";
         return Finding::failure(Vec::from_iter(alarms).join("; "), remedy);
+    }
+    if health.waiting_for.iter().eq([SEATED]) {
+        return Finding::fine("it follows Quay, and waits for its seat");
     }
     if !health.ready {
         let waiting = Vec::from_iter(health.waiting_for.iter().cloned()).join(" and ");

@@ -3,7 +3,7 @@
 use bitcoin::{Address, Amount, XOnlyPublicKey};
 use graph::output::KeyOutput;
 use ledger::State;
-use ledger::bridge::{Member, Operator};
+use ledger::bridge::{Member, Operator, Tenure};
 use node::{Health, Secret};
 use operator::SeedCount;
 use wallet::cli::coins;
@@ -23,6 +23,10 @@ pub(super) async fn check(
     let (member, name) = match (member, subject.role) {
         (Some(it @ Member::Sequencer(index)), Role::Sequencer) => (it, index.0.to_string()),
         (Some(it @ Member::Operator(id)), Role::Operator) => (it, id.to_string()),
+        _ if running.is_some_and(|health| health.waiting_for.contains(super::SEATED)) => {
+            let remedy = "docs/membership.md says how to get one.";
+            return findings.add("seat", Finding::warning("this key has no seat yet", remedy));
+        }
         (_, role) => {
             let remedy = "Check that it is the right key. docs/membership.md says how to join.";
             let found = format!("this is no {}'s key", role.name());
@@ -58,6 +62,10 @@ fn seat(name: &str, operator: Option<&Operator>, is_benched: bool, state: &State
         Some(it) if it.suspicion.is_some() => {
             Finding::failure(format!("{name} has made a false claim"), see("OperatorUnseated"))
         }
+        Some(it) if it.tenure == Tenure::Gone => Finding::warning(
+            format!("{name} is gone"),
+            "Take its coins with `ferry operator withdraw` and `drain`, and stop it.",
+        ),
         Some(it) if !it.is_sitting() => Finding::warning(
             format!("{name} has given up its seat"),
             "Keep it running until `ferry operator seats` shows it gone.",

@@ -7,6 +7,8 @@ use anyhow::{Context, bail};
 use ledger::{Network, State};
 use wallet::Public;
 
+use crate::glimpse::{self, Glimpse};
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Role {
     Sequencer,
@@ -79,6 +81,16 @@ impl Subject {
                     ..Self::replica(role, &it.genesis_file, it.data_dir, it.api_listen)?
                 })
             }
+        }
+    }
+
+    /// Whom it calls now. Members take new addresses from Quay, and others keep those they were given.
+    pub fn peer_urls(&self, quay: &quay_client::Client, glimpse: &Glimpse) -> Vec<String> {
+        let by_seat = glimpse::with_successors(quay, &self.quay_urls);
+        match self.role {
+            Role::Sequencer => glimpse.with_present_operators(&by_seat),
+            Role::Operator => by_seat,
+            Role::Relay | Role::Watcher => self.quay_urls.clone(),
         }
     }
 

@@ -59,9 +59,7 @@ async fn gather(public: &Public, arguments: &Arguments) -> anyhow::Result<Report
     let mut urls = public.quay_urls.clone();
     if let Some(glimpse) = report.note("can't read Quay", Glimpse::take(&quay).await) {
         report.describe(&glimpse);
-        urls = glimpse::current_urls(&quay, &urls);
-        let serving = glimpse.state.operators.iter().filter(|(_, it)| it.is_serving());
-        urls.extend(serving.filter_map(|(_, operator)| operator.url.clone()));
+        urls = glimpse.with_present_operators(&glimpse::with_successors(&quay, &urls));
         let agreement = Agreement::find(&public.keelchain_url, glimpse.state.keelchain()).await;
         report.keelchain = report.note("can't read Keelchain", agreement);
         let is_wanted = arguments.vault || glimpse.header.state_bytes <= STATE_BYTES_MAX;

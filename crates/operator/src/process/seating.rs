@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use ledger::bridge::Sitting;
-use node::{Monitor, Secret};
+use node::{Monitor, Secret, Shutdown};
 use replica::{Head, Replica};
 
 use crate::{Config, founders::Founders};
@@ -27,6 +27,7 @@ impl Unseated {
         Ok(Self { config, secret, replica, founders })
     }
 
+    /// Serves only `/health` and `/metrics` meanwhile.
     pub(super) async fn await_seat(&self) -> anyhow::Result<()> {
         let key = cosigner::keypair(&self.secret).x_only_public_key().0;
         let has_seat = |head: &Head| head.state().latest_sitting().operator_with(key).is_some();
@@ -36,11 +37,19 @@ impl Unseated {
         tracing::warn!(%key, "waiting for this key to have a seat; see `ferry operator join`");
         let quay =
             quay_client::Client::new(self.replica.network().clone(), &self.config.sequencers)?;
-        let following = relay::follow(self.replica.clone(), quay, &Monitor::new("operator"));
-        let mut heads = self.replica.watch();
-        tokio::select! {
-            stopped = following => Err(stopped.into()),
-            seated = heads.wait_for(has_seat) => Ok(seated.map(drop)?),
-        }
+        let (monitor, waited) = (Monitor::new("operator"), Shutdown::new());
+        let _unmet = monitor.condition("seated");
+        let following = relay::follow(self.replica.clone(), quay, &monitor);
+        let listener = node::listen(self.config.api_listen)?;
+        let waiting = async {
+            // Callers' connections must close, or they would never reach the seated node's routes.
+            let _stop_serving = waited.clone().drop_guard();
+            let mut heads = self.replica.watch();
+            tokio::select! {
+                stopped = following => Err(stopped.into()),
+                seated = heads.wait_for(has_seat) => Ok(seated.map(drop)?),
+            }
+        };
+        tokio::join!(waiting, node::serve(listener, monitor.router(), waited.clone())).0
     }
 }
