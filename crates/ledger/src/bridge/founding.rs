@@ -41,8 +41,7 @@ impl State {
         let params = settings.params.clone();
         let is_sound = founding.batons.len() >= 2
             && operators.keys().eq(roster.operators.keys())
-            && (settings.withdrawal_min * 2..=params.lot_max).contains(&settings.batch_max)
-            && settings.history_blocks > params.refund_blocks.into()
+            && settings.are_sound()
             && buried.height.depth_at(tip.height) == u32::from(params.burial_blocks);
         if !is_sound {
             return Err(BridgeRefusal::Unbuildable);

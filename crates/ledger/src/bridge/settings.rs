@@ -15,6 +15,8 @@ const PARTS_MAX: u64 = 4_096;
 
 /// Two days. Finished crossings are in every node's memory, at about a MiB for each block of the peak.
 const HISTORY_BLOCKS: u32 = 288;
+/// Twenty years, and far from overflowing a height.
+const HISTORY_BLOCKS_MAX: u32 = 1 << 20;
 
 /// Fixed at genesis. Unlike [`Params`], the fields beside `params` are in no script.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,6 +78,18 @@ impl Settings {
             early_take: true,
             params,
         }
+    }
+
+    /// Whether a bridge can run on these. They may come from another party's deed.
+    pub(super) fn are_sound(&self) -> bool {
+        let amounts = [self.deposit_min, self.withdrawal_min, self.baton_value, self.bond];
+        amounts.iter().all(|amount| *amount <= Amount::MAX_MONEY)
+            && self.withdrawal_min > Amount::ZERO
+            && (self.withdrawal_min * 2..=self.params.lot_max).contains(&self.batch_max)
+            && self.batch_max.checked_mul(self.fee_millionths.into()).is_some()
+            && self.deposits_per_sweep > 0
+            && self.history_blocks > self.params.refund_blocks.into()
+            && self.history_blocks <= HISTORY_BLOCKS_MAX
     }
 
     /// A larger deposit is never swept, and stays refundable.
