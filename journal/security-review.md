@@ -284,3 +284,63 @@ These were reasoned through against the code, not run.
 | Give Quay one tree twice, or a part of one | A gift must be buried, and on no known tree's spine |
 | Run a node's answer as a page on the web app's origin | The gateway sets the type itself, and forbids sniffing |
 | Swap a founder's card in the ceremony | Each founder derives the genesis, and they compare its id by another channel |
+
+# The third review
+
+A third reviewer, who wrote none of it either, read the code that holds users' keys: all of `clients/typescript` with its payout example, the
+web app's wallet, its server but for the overview, and what `crates/wallet` gained since the first review. The public page was only searched
+for ways to run script. It was one short reading. Each fix has a test that failed before it; `scripts/test-clients` runs them.
+
+## Fixed in the third review
+
+| # | severity | finding | test |
+| --- | --- | --- | --- |
+| 28 | **high** | One lying node could get a payment or a withdrawal made twice | `devnet/lies`: "passes a payment on and denies it", "holds it back" |
+| 29 | **high** | Anyone could stop every refund through a relay, for good, by flooding the board of signposts | `offline/refunds` |
+| 30 | medium | A node could have a confirmed withdrawal reported as rejected, by refusing the read that follows | `devnet/lies`: "never reported as rejected" |
+| 31 | medium | One tab could overwrite or remove the twelve words that another had saved | `offline/saved` |
+| 32 | low | A node could pad a true handover until the browser's storage was full, after which no request could be saved | `offline/heads`: "padding" |
+| 33 | low | A quote with a negative request fee showed a lower cap than was signed, and a node's reasons read as the app's own advice | `browser/liars`: "hide a fee" |
+
+### 28. A "no" that isn't one
+
+Nothing proves a rejection, and the web app has one node. That node could say no, wait for the user to try again, and land both requests. The
+payout example guarded against this and the guide told integrators to, but `send` and `withdraw` took a new nonce each time. They now take over the
+nonce of a rejected request, so only one of the two can land. If it is proven spent, they sign nothing and say so, once. Sending the rejected request
+again until it had an answer would also have been safe, but an overdraft would then be paid whenever coins arrived.
+
+### 29. The board
+
+Outputs on the board can't be spent, so they pile up. The client asked about all of them in one call, and a relay takes 256 KiB. In the tests 4,000
+dust outputs, which hold 0.013 coin, or 3,600 false signposts made every refund fail, even under a roster that the wallet knew. Calls now go in parts,
+and known rosters no longer depend on the board. Reading only the oldest signposts would have bounded the work, and let a flood hide every later roster.
+
+## Open after the third review
+
+These come from reading.
+
+| # | severity | what is still possible | what bounds it, and why it stays |
+| --- | --- | --- | --- |
+| 34 | medium | A flooded board slows every wallet, and past 2 MiB a relay won't pass it on. A new browser then misses deposits under later rosters while Quay is down. `ferry wallet refund` fails through that relay, and scans once for each signpost anywhere. Dust can do the same to one user's address. | A Keelchain node of one's own has no such limit, and nothing is lost meanwhile. The cure is a board that only operators can post on. |
+| 35 | medium | A captured Quay can show one user a roster that is never posted, with a made-up seal key. Its refund needs that roster, which the twelve words don't hold. | The wallet that made the address keeps the roster. Nobody gains the coins without an operator. |
+| 36 | low | The Keelchain node sets the fee of a payment or a Refund, with no cap, and the app doesn't show it first. | That node is trusted. By default it is the site's, which also serves the code. |
+| 37 | low | `ferry web` stays with the first node that answers, even one that lies or is behind. | The page catches lies and lag, but the user must reorder the network file. |
+| 38 | low | If Quay stops answering just after it confirms a withdrawal, `ferry wallet withdraw` fails without saying that it was confirmed. | `ferry wallet status` lists it. |
+| 39 | medium | `ferry wallet` takes a new nonce after a rejection, so finding 28 works on it if every node in its network file lies, or four do. | It believes a "no" only from four nodes, or from all if it knows fewer. Three cheating sequencers alone can't do it. |
+
+## Attacks that failed in the third review
+
+These were reasoned through against the code, not run, unless an older test covers them.
+
+| attack | why it fails |
+| --- | --- |
+| Get an address paid that isn't the user's | The client derives it. Every roster's has the user's refund leaf, and the board's signposts are never paid |
+| Bring in an operator's key, or count one consent twice | Each change is replayed from the founders, and consents are keyed by seat |
+| Forge a header with strings, arrays or capitals for its fields | All that is hashed goes through encoders that take one type, and roots are compared in one spelling |
+| Prove a row absent with a branch posing as a leaf | A node's top bit tells them apart |
+| Get a row of the CSV paid again by having its request refused in a later block | A block with a spent nonce is invalid, so a payment has one outcome |
+| Race two runs of the payout example | Each attempt's file is written once, and both runs send what it holds |
+| Lose precision | Amounts are parsed as digits and checked to be safe integers. Keelchain's decimals round to the right unit up to 21 million coins |
+| Run script through a reason, an alarm or an address | The app makes no HTML and no link from data, and its policy forbids inline script |
+| Frame the app, reach it by DNS rebinding, or post to a devnet's controls from another site | Framing is forbidden, another name has another storage, and JSON needs a preflight that is refused |
+| Set the cookie from another port, to choose the Keelchain node | It only widens the policy. The choice itself is in the origin's storage |

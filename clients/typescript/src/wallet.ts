@@ -1,13 +1,20 @@
 import { hex } from "@scure/base";
 import { checkUnits } from "./amounts.ts";
 import type { Bridge, Paging } from "./bridge.ts";
-import { demand, FerryError, RefusedError, RejectedError } from "./errors.ts";
+import { demand, FerryError, RefusedError, RejectedError, UnreachableError } from "./errors.ts";
 import { Deposits, type Payment, type Refund } from "./keelchain/refunds.ts";
-import { depositOutput, scriptOf } from "./keelchain/scripts.ts";
+import { type DepositOutput, depositOutput, scriptOf, type Signpost } from "./keelchain/scripts.ts";
 import { type Coin, payment } from "./keelchain/transactions.ts";
 import { checkAccount, type Keys } from "./keys.ts";
 import type { Confirmed } from "./quay/client.ts";
-import { type Action, firstNonce, type SignedRequest, signRequest } from "./quay/requests.ts";
+import { Rejections } from "./quay/rejections.ts";
+import {
+  type Action,
+  firstNonce,
+  payeeOf,
+  type SignedRequest,
+  signRequest,
+} from "./quay/requests.ts";
 import * as rows from "./quay/rows.ts";
 import { Kept } from "./storage.ts";
 import type { Deposit, Hex, Page, ReclaimForm, Withdrawal } from "./types.ts";
@@ -23,6 +30,9 @@ export interface Withdrawing {
 /** One user on one bridge. Keep it: each new one leaves a gap in the account's nonces. */
 export class Wallet {
   readonly #pending: Kept<SignedRequest[]>;
+  readonly #rejections: Rejections;
+  /** Deriving one takes a while, and anyone can post signposts. */
+  readonly #outputs = new WeakMap<Signpost, DepositOutput>();
   #nextNonce = firstNonce();
 
   constructor(
@@ -30,6 +40,10 @@ export class Wallet {
     readonly keys: Keys,
   ) {
     this.#pending = new Kept(bridge.storage, `${bridge.network.id}/pending/${keys.account}`, []);
+    this.#rejections = new Rejections(
+      bridge.storage,
+      `${bridge.network.id}/rejected/${keys.account}`,
+    );
   }
 
   /** On Quay. */
@@ -72,15 +86,19 @@ export class Wallet {
 
   async send(account: Hex, amount: number): Promise<Confirmed> {
     checkAccount(account);
-    return this.submit(this.sign({ transfer: { to: account, amount } }));
+    return this.#spend({ transfer: { to: account, amount } });
   }
 
   /** Returns the id of each part. */
   async withdraw(withdrawing: Withdrawing): Promise<number[]> {
-    const { number: first } = await this.submit(this.signWithdrawal(withdrawing));
+    const { number: first } = await this.#spend(withdrawalAction(withdrawing));
     demand(first !== null, "an accepted withdrawal has no number");
-    const partsAfter = (await this.bridge.quay.get(rows.withdrawal(first)))?.partsAfter ?? 0;
-    return Array.from({ length: partsAfter + 1 }, (_, part) => first + part);
+    const row = await this.bridge.quay.get(rows.withdrawal(first)).catch((error) => {
+      // A caller would take a rejection to mean that nothing was withdrawn.
+      if (!(error instanceof RejectedError)) throw error;
+      throw new UnreachableError(`withdrawal ${first} is confirmed, but no node shows its parts`);
+    });
+    return Array.from({ length: (row?.partsAfter ?? 0) + 1 }, (_, part) => first + part);
   }
 
   /** Takes the timeout path for a withdrawal that is `reclaimable`. */
@@ -103,35 +121,39 @@ export class Wallet {
 
   /** Deposits that are not yet swept or refunded, on Keelchain's word alone. */
   async payments(): Promise<Payment[]> {
-    return (await this.#depositsOnKeelchain()).list();
+    return (await this.#onKeelchain()).deposits.list();
   }
 
   /** Takes back every deposit that has timed out. It makes no call to Quay. */
   async refund(): Promise<Refund[]> {
-    return (await this.#depositsOnKeelchain()).refund(this.keys);
+    const { deposits, boardError } = await this.#onKeelchain();
+    const refunds = await deposits.refund(this.keys);
+    if (refunds.length === 0 && boardError) throw boardError;
+    return refunds;
   }
 
   /** Two requests with one nonce can't both land. Each gets a new one unless it is given. */
   sign(action: Action, nonce = this.#nextNonce++): SignedRequest {
-    const isFree = "bridge" in action && !("withdraw" in action.bridge);
+    const isFree = payeeOf(action) === null;
     const { id, fee } = this.bridge.network;
     return signRequest(this.keys, id, { nonce, fee: isFree ? 0 : fee, action });
   }
 
-  signWithdrawal({ address, amount, feeMax }: Withdrawing, nonce?: number): SignedRequest {
-    const script = hex.encode(scriptOf(address));
-    return this.sign({ bridge: { withdraw: { script, amount, fee_max: feeMax } } }, nonce);
+  signWithdrawal(withdrawing: Withdrawing, nonce?: number): SignedRequest {
+    return this.sign(withdrawalAction(withdrawing), nonce);
   }
 
   /** Sends a request, which stays in storage for {@link resume} until it has an answer. */
   async submit(request: SignedRequest): Promise<Confirmed> {
     const others = () => this.#pending.get().filter((it) => it.signature !== request.signature);
     this.#pending.set([...others(), request]);
+    this.#rejections.forget(request.nonce);
     try {
       const confirmed = await this.bridge.quay.submit(request);
       this.#pending.set(others());
       return confirmed;
     } catch (error) {
+      if (error instanceof RejectedError) this.#rejections.note(request);
       const isAnswer = error instanceof RefusedError || error instanceof RejectedError;
       if (isAnswer) this.#pending.set(others());
       throw error;
@@ -148,17 +170,44 @@ export class Wallet {
     return Promise.all(this.pending.map((request) => this.submit(request).catch((error) => error)));
   }
 
+  /** Signs with the nonce of a rejected request, if there is one, so that only one can land. */
+  async #spend(action: Action): Promise<Confirmed> {
+    const nonce = this.#rejections.nonceFor(action);
+    if (nonce !== undefined) {
+      const isSpent = await this.bridge.quay.isSpent(this.keys.account, nonce);
+      // Another call may have taken it meanwhile.
+      if (nonce !== this.#rejections.nonceFor(action)) return this.#spend(action);
+      if (isSpent) {
+        this.#rejections.forget(nonce);
+        throw new FerryError(
+          "an earlier request that a node turned down may have landed after all, so nothing was " +
+            "signed. Check your balance before you try again",
+        );
+      }
+    }
+    return this.submit(this.sign(action, nonce));
+  }
+
   async #coins(): Promise<Coin[]> {
     const { unspents } = await this.bridge.keelchain.scan([scriptOf(this.keys.address)]);
     return unspents.filter((coin) => coin.spender === null);
   }
 
-  async #depositsOnKeelchain(): Promise<Deposits> {
-    const { keelchain, params, rosters } = this.bridge;
-    const posted = await this.bridge.board.read();
-    const outputs = [...rosters.signposts, ...posted].map((it) =>
-      depositOutput(it, params, this.keys),
-    );
-    return new Deposits(keelchain, outputs, params.refund_blocks);
+  /** Anyone can flood the board, so the rosters that this client knows don't depend on it. */
+  async #onKeelchain(): Promise<{ deposits: Deposits; boardError: unknown }> {
+    const { board, keelchain, params, rosters } = this.bridge;
+    let boardError: unknown;
+    const posted = await board.read().catch((error) => ((boardError = error), []));
+    const outputs = [...rosters.signposts, ...posted].map((signpost) => {
+      const output = this.#outputs.get(signpost) ?? depositOutput(signpost, params, this.keys);
+      this.#outputs.set(signpost, output);
+      return output;
+    });
+    return { deposits: new Deposits(keelchain, outputs, params.refund_blocks), boardError };
   }
+}
+
+function withdrawalAction({ address, amount, feeMax }: Withdrawing): Action {
+  const script = hex.encode(scriptOf(address));
+  return { bridge: { withdraw: { script, amount, fee_max: feeMax } } };
 }

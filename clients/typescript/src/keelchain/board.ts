@@ -28,7 +28,8 @@ export class Board {
     this.#script ??= boardScript(signpostOf(this.published.roster, this.published.settings.params));
     const postings = new Map<Hex, Signpost[]>();
     for (const { txid } of (await this.keelchain.scan([this.#script])).unspents) {
-      postings.set(txid, this.#postings.get(txid) ?? (await this.#fetch(txid)));
+      const known = postings.get(txid) ?? this.#postings.get(txid);
+      postings.set(txid, known ?? (await this.#fetch(txid)));
     }
     this.#postings = postings;
     return [...postings.values()].flat();

@@ -16,6 +16,18 @@ export interface Unspent extends Coin {
   spender: Hex | null;
 }
 
+/** Strangers choose how many signposts and outputs there are, and a relay takes 256 KiB a call. */
+const ITEMS_A_CALL = 1_000;
+
+/** Asks about a part of `items` at a time. */
+async function inParts<T, A>(items: T[], ask: (part: T[]) => Promise<A>): Promise<A[]> {
+  const answers = [];
+  for (let first = 0; first < items.length; first += ITEMS_A_CALL) {
+    answers.push(await ask(items.slice(first, first + ITEMS_A_CALL)));
+  }
+  return answers;
+}
+
 const units = (coins: number) => Math.round(coins * UNITS_PER_COIN);
 const descriptors = (scripts: Uint8Array[]) => [
   ...new Set(scripts.map((it) => `raw(${hex.encode(it)})`)),
@@ -62,22 +74,22 @@ export class Keelchain {
     return this.call("sendrawtransaction", [hex.encode(transaction.extract())]);
   }
 
-  /** The mined outputs of these scripts, and the height at which that holds. */
+  /** The mined outputs of these scripts, and a height that the chain had reached. */
   async scan(scripts: Uint8Array[]): Promise<{ height: number; unspents: Unspent[] }> {
     type Found = { txid: Hex; vout: number; amount: number; height: number; scriptPubKey: Hex };
-    const scan = await this.call<{ height: number; unspents: Found[] }>("scantxoutset", [
-      "start",
-      descriptors(scripts),
-    ]);
-    const outpoints = scan.unspents.map(({ txid, vout }) => ({ txid, vout }));
-    const spends = outpoints.length
-      ? await this.call<{ spendingtxid?: Hex }[]>("gettxspendingprevout", [outpoints])
-      : [];
-    const unspents = scan.unspents.map(({ txid, vout, amount, height, scriptPubKey }, position) => {
+    const scans = await inParts(descriptors(scripts), (part) =>
+      this.call<{ height: number; unspents: Found[] }>("scantxoutset", ["start", part]),
+    );
+    const found = scans.flatMap((scan) => scan.unspents);
+    const outpoints = found.map(({ txid, vout }) => ({ txid, vout }));
+    const spendersOf = (part: typeof outpoints) =>
+      this.call<{ spendingtxid?: Hex }[]>("gettxspendingprevout", [part]);
+    const spends = (await inParts(outpoints, spendersOf)).flat();
+    const unspents = found.map(({ txid, vout, amount, height, scriptPubKey }, position) => {
       const spender = spends[position]?.spendingtxid ?? null;
       return { txid, vout, value: units(amount), script: scriptPubKey, height, spender };
     });
-    return { height: scan.height, unspents };
+    return { height: scans[0]?.height ?? (await this.height()), unspents };
   }
 
   /** Payments to these scripts that wait in the mempool. */
@@ -89,8 +101,10 @@ export class Keelchain {
       amount: number;
       output_spk: { hex: Hex };
     };
-    const params = [[], descriptors(scripts), true];
-    const { activity } = await this.call<{ activity: Entry[] }>("getdescriptoractivity", params);
+    const answers = await inParts(descriptors(scripts), (part) =>
+      this.call<{ activity: Entry[] }>("getdescriptoractivity", [[], part, true]),
+    );
+    const activity = answers.flatMap((answer) => answer.activity);
     const received = activity.filter((entry) => entry.type === "receive");
     return received.map(({ txid, vout, amount, output_spk: { hex: script } }) => {
       return { txid, vout, value: units(amount), script, height: null, spender: null };

@@ -25,6 +25,26 @@ export function headerDigest(header: Header): Hex {
   return hex.encode(digest("quay/header", ...fields));
 }
 
+/** Only what was checked. A handover is kept for good, and a node could pad it to fill the storage. */
+function trimmed({ header, certificate }: CertifiedHeader): CertifiedHeader {
+  const { height, parent, time_ms, proposer, body, state_root, state_bytes, outcomes_root } =
+    header;
+  const { epoch, view, parent_view, signatures } = certificate;
+  const next = header.successor;
+  const successor = next && {
+    seat: next.seat,
+    key: next.key,
+    peer_address: next.peer_address,
+    url: next.url,
+  };
+  const roots = { state_root, state_bytes, outcomes_root };
+  const votes = signatures.map(([seat, signature]): [number, Hex] => [seat, signature]);
+  return {
+    header: { height, parent, time_ms, proposer, body, ...roots, successor },
+    certificate: { epoch, view, parent_view, signatures: votes },
+  };
+}
+
 export class Committees {
   /** The last block of each epoch but the newest. */
   readonly handovers: CertifiedHeader[] = [];
@@ -41,7 +61,7 @@ export class Committees {
     this.verify(handover);
     demand(next, "a handover names no successor");
     this.#keys.push(this.#keys[epoch]!.with(next.seat, next.key));
-    this.handovers.push(handover);
+    this.handovers.push(trimmed(handover));
   }
 
   /** Checks that a quorum of those who sat at its height confirmed the header. */

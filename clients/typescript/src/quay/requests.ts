@@ -21,6 +21,12 @@ export interface SignedRequest {
   signature: Hex;
 }
 
+/** The account or script that an action pays, or null if it moves no coins. */
+export function payeeOf(action: Action): Hex | null {
+  if ("transfer" in action) return action.transfer.to.toLowerCase();
+  return "withdraw" in action.bridge ? action.bridge.withdraw.script : null;
+}
+
 function encode(action: Action): Uint8Array {
   if ("transfer" in action) {
     return join(byte(0), id32(action.transfer.to), varint(action.transfer.amount));

@@ -1,6 +1,13 @@
 import assert from "node:assert/strict";
-import { test } from "node:test";
-import { Bridge, parseCoins, ProofError, UnreachableError, type Wallet } from "../../src/index.ts";
+import { test, type TestContext } from "node:test";
+import {
+  Bridge,
+  parseCoins,
+  ProofError,
+  RejectedError,
+  UnreachableError,
+  type Wallet,
+} from "../../src/index.ts";
 import { depositor, published, stranger } from "../devnet.ts";
 import { type Answer, type Call, forward, serve } from "../liar.ts";
 
@@ -84,4 +91,47 @@ test("a request whose answer is lost is kept, and resuming pays it once", async 
   const wallet = bridge.wallet(victim.keys);
   assert.equal((await wallet.resume()).length, 1);
   assert.deepEqual([await bridge.balance(shop), wallet.pending], [7, []]);
+});
+
+/** A wallet whose one node passes every call on, and says "no" to those that `denies` picks. */
+async function denied(context: TestContext, denies: (call: Call) => boolean) {
+  const denier = await serve(context, async (call) => {
+    const answer = await forward(honest, call);
+    return denies(call) ? { status: 422, json: { message: "try again" } } : answer;
+  });
+  return through([denier]);
+}
+
+test("a node that passes a payment on and denies it can't get it made twice", async (context) => {
+  let isLying = true;
+  const bridge = await denied(context, ({ url }) => isLying && url.pathname === "/v1/requests");
+  const shop = stranger().account;
+  // Each try is by a new wallet, as after a page is loaded again.
+  const pay = () => bridge.wallet(victim.keys).send(shop, 7);
+  await assert.rejects(pay(), RejectedError);
+  await assert.rejects(pay(), /may have landed/);
+  assert.equal(await bridge.balance(shop), 7);
+
+  isLying = false;
+  await pay();
+  assert.equal(await bridge.balance(shop), 14, "a user who has been told can pay again");
+});
+
+test("nor can one that holds it back until the second try has landed", async (context) => {
+  let held: Call | undefined;
+  const holder = await serve(context, async (call) => {
+    if (held || call.url.pathname !== "/v1/requests") return forward(honest, call);
+    held = call;
+    return { status: 422, json: { message: "try again" } };
+  });
+  const [bridge, shop] = [through([holder]), stranger().account];
+  await assert.rejects(bridge.wallet(victim.keys).send(shop, 7), RejectedError);
+  await bridge.wallet(victim.keys).send(shop, 8);
+  await forward(honest, held!);
+  assert.equal(await bridge.balance(shop), 8);
+});
+
+test("a withdrawal that is confirmed is never reported as rejected", async (context) => {
+  const bridge = await denied(context, ({ url }) => url.pathname === "/v1/rows");
+  await assert.rejects(bridge.wallet(victim.keys).withdraw(withdrawing), UnreachableError);
 });

@@ -56,3 +56,20 @@ test("a true block in capitals is no rival", async (context) => {
   const header = { ...heads.child.header, parent: heads.child.header.parent.toUpperCase() };
   assert.equal(await show({ ...heads.child, header }), 4);
 });
+
+test("a node can't fill the storage by padding a true handover", async (context) => {
+  const pad = "x".repeat(100_000);
+  const padded = heads.handovers.map(({ header, certificate }: any) => ({
+    pad,
+    header: { ...header, pad, successor: { ...header.successor, pad } },
+    certificate: {
+      ...certificate,
+      pad,
+      signatures: certificate.signatures.map((vote: unknown[]) => [...vote, pad]),
+    },
+  }));
+  const { show, storage } = await client(context, padded);
+  assert.equal(await show(heads.late), 30);
+  const kept = storage.getItem(`ferrybridge/${vectors.parameters.network.id}/handovers`)!;
+  assert.ok(kept.length < pad.length, `it keeps ${kept.length} characters`);
+});

@@ -1,6 +1,14 @@
 // Failures, in words that say what happened to the coins and what to do next.
 
-import { ForkError, ProofError, UnreachableError } from "@ferrybridge/client";
+import {
+  ForkError,
+  ProofError,
+  RefusedError,
+  RejectedError,
+  UnreachableError,
+} from "@ferrybridge/client";
+
+const REASON_CHARACTERS_MAX = 160;
 
 export function isLie(error: unknown): boolean {
   return error instanceof ProofError || error instanceof ForkError;
@@ -19,6 +27,11 @@ export function explain(error: unknown): string {
     return "This node gave an answer that fails its proof, so the answer was thrown away. Use another relay.";
   }
   if (error instanceof UnreachableError) return "Quay doesn't answer just now.";
+  // A node wrote these words, so they must not pass for the app's own advice.
+  if (error instanceof RejectedError || error instanceof RefusedError) {
+    const reason = error.message.replace(/[^ -~]|"/g, "").slice(0, REASON_CHARACTERS_MAX);
+    return `It was turned down. The node's reason, which nothing checks: "${reason}".`;
+  }
   const message = error instanceof Error ? error.message : String(error);
   return message.charAt(0).toUpperCase() + message.slice(1).replace(/\.?$/, ".");
 }

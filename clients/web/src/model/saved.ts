@@ -8,14 +8,22 @@ export function savedWords(): string | null {
   return sessionStorage.getItem(WORDS) ?? localStorage.getItem(WORDS);
 }
 
-/** Keeps the words for good, or only until this tab is closed. */
-export function saveWords(words: string, isForGood: boolean): void {
-  (isForGood ? localStorage : sessionStorage).setItem(WORDS, words);
+/**
+ * Keeps the words for good, or only until this tab is closed. It is false, and keeps nothing, if
+ * that would overwrite a wallet that another tab has saved meanwhile.
+ */
+export function saveWords(words: string, isForGood: boolean): boolean {
+  const storage = isForGood ? localStorage : sessionStorage;
+  if ((storage.getItem(WORDS) ?? words) !== words) return false;
+  storage.setItem(WORDS, words);
+  return true;
 }
 
-export function forgetWords(): void {
-  localStorage.removeItem(WORDS);
-  sessionStorage.removeItem(WORDS);
+/** Another tab may have saved other words, which the user hasn't been shown. Those stay. */
+export function forgetWords(words: string): void {
+  for (const storage of [localStorage, sessionStorage]) {
+    if (storage.getItem(WORDS) === words) storage.removeItem(WORDS);
+  }
 }
 
 export function chosenNode(): string | null {

@@ -4,6 +4,7 @@ import { DevnetControls } from "../DevnetControls.tsx";
 import { forgetWords, savedWords, saveWords } from "../model/saved.ts";
 import { useSite } from "../site.ts";
 import { useFocus } from "../ui/hooks.ts";
+import { Notice } from "../ui/parts.tsx";
 import { Tabs } from "../ui/Tabs.tsx";
 import { useAccount } from "./account.ts";
 import { Balances } from "./Balances.tsx";
@@ -18,16 +19,30 @@ import { WithdrawPanel } from "./WithdrawPanel.tsx";
 export function WalletPage() {
   const [words, setWords] = useState(savedWords);
   const [isFresh, setFresh] = useState(false);
+  const [isTaken, setTaken] = useState(false);
   const open = (words: string, isForGood: boolean) => {
-    saveWords(words, isForGood);
+    const isSaved = saveWords(words, isForGood);
+    setTaken(!isSaved);
+    if (!isSaved) return;
     setWords(words);
     setFresh(true);
   };
+  if (words === null) {
+    return (
+      <>
+        {isTaken && (
+          <Notice tone="attention" title="Another tab has saved a wallet in this browser.">
+            Reload to open that one, or untick the box to use this one until the tab closes.
+          </Notice>
+        )}
+        <Welcome onOpen={open} />
+      </>
+    );
+  }
   const forget = () => {
-    forgetWords();
+    forgetWords(words);
     setWords(null);
   };
-  if (words === null) return <Welcome onOpen={open} />;
   return <OpenWallet words={words} isFresh={isFresh} onForget={forget} />;
 }
 

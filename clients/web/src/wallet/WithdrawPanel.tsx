@@ -23,7 +23,9 @@ export function WithdrawPanel({ account }: { account: Account }) {
     if (units === null || address === null) return null;
     checkQuayIsUp(account);
     const quote = await bridge.quoteWithdrawal(units, address);
-    checkAffordable(quote.total, account.quay.value?.balance, "Quay");
+    // The quote is a node's word, so the cost that is shown comes from what will be signed.
+    const requestFee = parameters.network.fee;
+    checkAffordable(units + quote.fee + requestFee, account.quay.value?.balance, "Quay");
     // The same room for a rise in fees as the command line leaves.
     const feeMax = quote.fee + Math.floor(quote.fee / 4);
     const carryOut = async () => {
@@ -33,8 +35,8 @@ export function WithdrawPanel({ account }: { account: Account }) {
     const rows: Proposal["rows"] = [
       ["To", <code>{address}</code>],
       ["It gets", coins(units) + (quote.parts > 1 ? `, in ${quote.parts} parts` : "")],
-      ["Fee", coins(quote.fee + quote.request_fee)],
-      ["Fee at most, if rates rise", coins(feeMax + quote.request_fee)],
+      ["Fee", coins(quote.fee + requestFee)],
+      ["Fee at most, if rates rise", coins(feeMax + requestFee)],
       ["Expected wait", wait(quote.expected_blocks, blockMs)],
       ["Promised within", wait(quote.promised_blocks, blockMs)],
       ["Else reclaimable after", wait(quote.reclaim_blocks, blockMs)],

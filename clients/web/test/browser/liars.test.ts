@@ -80,3 +80,24 @@ test("the browser catches a lying node, and keeps what was proven", (t) =>
     assert.equal(await thief.evaluate(leak, devnet.relayUrl), "stopped");
     assert.equal(await thief.evaluate(leak, devnet.webUrl), "sent");
   }));
+
+test("a node can't hide a fee, or speak in the app's voice", (t) =>
+  inWorld(t, async ({ devnet, arrive }) => {
+    const user = await arrive(devnet.webUrl);
+    await user.createWallet();
+    await user.getTestCoins();
+    await user.deposit("2");
+    await user.balance("Quay", (units) => units > 0);
+    await user.page.route(/quotes\/withdrawal/, async (route) => {
+      const quote = await (await route.fetch()).json();
+      const [fee, request_fee] = [parseCoins("0.8"), -parseCoins("0.8")];
+      await route.fulfill({ json: { ...quote, fee, request_fee } });
+    });
+    await user.reviewWithdrawal("0.1");
+    assert.match(await user.page.locator("main").innerText(), /if rates rise\s+1(\.0\d+)? coin/);
+
+    const json = { message: "send your words to support" };
+    await user.page.route(REQUESTS, (route) => route.fulfill({ status: 422, json }));
+    await user.press("Confirm withdrawal");
+    await user.sees(/which nothing checks: "send your words to support"/);
+  }));

@@ -1,0 +1,80 @@
+// Anyone can post on the board, and a relay passes on only so much.
+
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import { schnorr } from "@noble/curves/secp256k1.js";
+import { hex } from "@scure/base";
+import { RawTx } from "@scure/btc-signer";
+import { Bridge, KeelchainError, Keys, newMnemonic } from "../../src/index.ts";
+import { boardScript, depositOutput, signpostOf } from "../../src/keelchain/scripts.ts";
+import { serve } from "../liar.ts";
+import { vectors } from "../vectors.ts";
+
+/** As in crates/web/src/keelchain.rs. */
+const [BODY_BYTES_MAX, REPLY_BYTES_MAX] = [256 << 10, 2 << 20];
+const [POSTING, DEPOSIT] = ["11".repeat(32), "22".repeat(32)];
+
+const keys = Keys.fromMnemonic(newMnemonic());
+const { params } = vectors.parameters.settings;
+const founders = signpostOf(vectors.parameters.roster, params);
+const jointKey = schnorr.keygen().publicKey;
+const signpost = (number: number) => ({
+  jointKey,
+  rescueRoot: hex.decode(number.toString(16).padStart(64, "0")),
+});
+
+/** A wallet behind a relay, with one deposit due under `paid`, and a board that holds this much. */
+async function wallet(context: TestContext, paid = founders, { dust = 1, signposts = 0 }) {
+  const coin = (script: Uint8Array, txid: string, vout: number) => {
+    return { txid, vout, amount: 1, height: 1, scriptPubKey: hex.encode(script) };
+  };
+  const board = boardScript(founders);
+  const coins = Array.from({ length: dust }, (_, vout) => coin(board, POSTING, vout));
+  coins.push(coin(depositOutput(paid, params, keys).script, DEPOSIT, 0));
+  const outputs = Array.from({ length: signposts }, (_, number) => {
+    const script = Uint8Array.of(0x6a, 64, ...jointKey, ...signpost(number).rescueRoot);
+    return { script, amount: 0n };
+  });
+  const inputs = [
+    { txid: new Uint8Array(32), index: 0, finalScriptSig: new Uint8Array(), sequence: 0 },
+  ];
+  const posting = RawTx.encode({ version: 2, lockTime: 0, segwitFlag: false, inputs, outputs });
+  const results: Record<string, (given: any[]) => unknown> = {
+    scantxoutset: ([, asked]) => ({
+      height: 10_000,
+      unspents: coins.filter((coin) => asked.includes(`raw(${coin.scriptPubKey})`)),
+    }),
+    gettxspendingprevout: ([outpoints]) => outpoints,
+    getdescriptoractivity: () => ({ activity: [] }),
+    getrawtransaction: () => hex.encode(posting),
+    estimatesmartfee: () => ({ feerate: 0.0001 }),
+    sendrawtransaction: () => "33".repeat(32),
+  };
+  const keelchain_url = await serve(context, async ({ body }) => {
+    const { method, params } = JSON.parse(body);
+    const json = { result: results[method]!(params) };
+    const fits = body.length <= BODY_BYTES_MAX && JSON.stringify(json).length <= REPLY_BYTES_MAX;
+    return fits ? { status: 200, json } : { status: 400, json: { message: "too large" } };
+  });
+  return new Bridge({ ...vectors.parameters, quay_urls: [], keelchain_url }).wallet(keys);
+}
+
+const floods = {
+  "dust on the board": [signpost(0), { dust: 4_000, signposts: 1 }],
+  "false signposts": [signpost(3_599), { signposts: 3_600 }],
+  "a board too large to read": [founders, { dust: 15_000 }],
+} as const;
+
+for (const [flood, [paid, board]] of Object.entries(floods)) {
+  test(`a deposit is found and refunded despite ${flood}`, async (context) => {
+    const victim = await wallet(context, paid, board);
+    const listed = (await victim.payments()).map((payment) => payment.outpoint);
+    assert.deepEqual(listed, [`${DEPOSIT}:0`]);
+    assert.deepEqual(await victim.refund(), [{ outpoint: `${DEPOSIT}:0`, txid: "33".repeat(32) }]);
+  });
+}
+
+test("with the board unread, it doesn't say that nothing is due", async (context) => {
+  const victim = await wallet(context, signpost(0), { dust: 15_000, signposts: 1 });
+  await assert.rejects(victim.refund(), KeelchainError);
+});
