@@ -63,6 +63,12 @@ class Run:
             (sent, fields) for sent, kind, fields in self.accepted() if kind == "withdraw"
         ]
         self.index_rows()
+        self.closing = tables(lines["state"][-1][1])
+        rosters = list(filter(None, self.closing["roster"].values()))
+        operators = [it for roster in rosters for it in roster["operators"]]
+        self.harbours = {it["harbour"] for it in rosters}
+        self.by_wallet = {it["wallet"]: it["id"] for it in operators}
+        self.by_receipt = {it["receipt"]: it["id"] for it in operators}
 
     def index_rows(self):
         """Every version of a deposit's or withdrawal's row that a client saw, oldest first."""
@@ -106,17 +112,19 @@ class Run:
         """Yields each transaction with the vault coins that it spends, and the vault after it."""
         coins = {it["output"]["outpoint"]: it["output"]["value"]
                  for it in self.opening["lot"].values()}
-        harbour = self.founding["harbour"]
+        outside = {ANCHOR, *self.by_wallet, *(it["script"] for _, it in self.withdrawals)}
+        # No client pays an operator's fare, so only Quay's rows name those.
+        deposits = self.deposits.keys() | self.seen["deposit"].keys()
         for height, transaction in self.transactions(blocks):
             spends, txid = transaction["spends"], transaction["txid"]
             taken = sum(coins.pop(outpoint, 0) for outpoint in spends)
-            is_sweep = txid not in self.refunds and any(it in self.deposits for it in spends)
             scripts = [output["script_pubkey"] for output in transaction["outputs"]]
-            # A Sweep of harbour coins alone has no deposit: it pays only lots and an anchor.
-            is_sweep |= taken > 0 and scripts[-1] == ANCHOR and harbour not in scripts
+            is_sweep = scripts[-1] == ANCHOR and not deposits.isdisjoint(spends)
+            is_sweep &= txid not in self.refunds
             kept = 0
             for vout, output in enumerate(transaction["outputs"]):
-                if scripts[vout] != ANCHOR and (is_sweep or taken and scripts[vout] == harbour):
+                is_kept = is_sweep or taken and scripts[vout] in self.harbours
+                if is_kept and scripts[vout] not in outside:
                     coins[f"{txid}:{vout}"] = output["value"]
                     kept += output["value"]
             yield height, transaction, taken - kept, coins
@@ -144,6 +152,19 @@ def backed(run):
         *_, (_, _, _, coins) = run.vault(run.final[:buried + 1])
         spare = sum(coins.values()) - owed
         run.expect(1, spare >= 0, f"Quay block {head['height']} owes {-spare} units too many")
+
+
+def accounted(run):
+    """1: Quay's lots are the buried vault's coins, so no Sweep or roll has put any elsewhere."""
+    buried = run.closing["keelchain"][None]["buried"]["height"]
+    *_, (_, _, _, coins) = run.vault(run.final[:buried + 1])
+    scripts = {f"{it['txid']}:{vout}": output["script_pubkey"] for _, it in run.transactions(run.final)
+               for vout, output in enumerate(it["outputs"])}
+    real = {it for it in coins.items() if scripts[it[0]] not in run.harbours}
+    said = {(it["output"]["outpoint"], it["output"]["value"]) for it in run.closing["lot"].values()
+            if variant(it["status"])[0] != "planned"}
+    for coin in real | said:
+        run.expect(1, coin in real and coin in said, f"only one ledger has the lot {coin[0]}")
 
 
 def endings(run, table, promise):
@@ -193,7 +214,8 @@ def balances(run):
                 change[account] -= part["amount"] + part["fee"]
                 # No operator earns the fee of a payment out of the vault.
                 doubt[account] += part["fee"] if part["reclaim"] else 0
-    for *_, (_, row) in run.seen["deposit"].values():
+    for outpoint in run.deposits.keys() & run.seen["deposit"].keys():
+        row = run.seen["deposit"][outpoint][-1][1]
         kind, mint = variant(row["status"])
         change[bytes(row["terms"]["account"]).hex()] += mint["amount"] if kind == "minted" else 0
 
@@ -204,24 +226,22 @@ def balances(run):
             if request["fee"]:
                 change.pop(request["account"], None)
                 change.pop(request["action"].get("transfer", {}).get("to"), None)
-    closing = tables(run.lines["state"][-1][1])["account"]
     for account, units in change.items():
         before, after = (it.get(account, {"balance": 0})["balance"]
-                         for it in (run.opening["account"], closing))
+                         for it in (run.opening["account"], run.closing["account"]))
         extra = after - before - units
         run.expect(2, 0 <= extra <= doubt[account], f"account {account} is off by {extra}")
 
 
 def wallets(run):
     """What each operator's wallet holds after each block."""
-    owners = {it["wallet"]: nth for nth, it in enumerate(run.founding["operators"])}
     coins, held, history = {}, Counter(), []
     for block in run.final:
         for transaction in block["transactions"]:
             for owner, value in filter(None, (coins.pop(it, None) for it in transaction["spends"])):
                 held[owner] -= value
             for vout, output in enumerate(transaction["outputs"]):
-                if (owner := owners.get(output["script_pubkey"])) is not None:
+                if (owner := run.by_wallet.get(output["script_pubkey"])) is not None:
                     coins[f"{transaction['txid']}:{vout}"] = owner, output["value"]
                     held[owner] += output["value"]
         history.append(held.copy())
@@ -305,9 +325,7 @@ def live(run):
 
 def earned(run):
     """4: coins leave the vault only to users, or to an operator that has paid users as much."""
-    operators = run.founding["operators"]
-    by_receipt = {it["receipt"]: nth for nth, it in enumerate(operators)}
-    by_wallet = {it["wallet"]: nth for nth, it in enumerate(operators)}
+    by_receipt, by_wallet = run.by_receipt, run.by_wallet
     fees = {it["script"]: sum(part["fee"] for part in run.parts[it["script"]]) / it["amount"]
             for _, it in run.withdrawals}
     owed = Counter()
@@ -315,6 +333,7 @@ def earned(run):
         outputs = [(it["script_pubkey"], it["value"]) for it in transaction["outputs"]]
         to_users = [(script, value) for script, value in outputs if script in fees]
         payers = [by_receipt[script] for script, _ in outputs if script in by_receipt]
+        run.counts["takes"] += left > 0 and not to_users
         if left <= 0:
             for payer in payers[:1]:
                 owed[payer] += sum(value + round(value * fees[it]) + 1 for it, value in to_users)
@@ -370,7 +389,7 @@ def is_spent(steps, nonce):
     return False
 
 
-CHECKS = (backed, minted_once, never_lost, live, earned, final)
+CHECKS = (backed, accounted, minted_once, never_lost, live, earned, final)
 
 
 def doctor(run, check):
@@ -378,6 +397,8 @@ def doctor(run, check):
     if check is backed:
         rows = filter(None, run.lines["state"][-1][1])
         next(value for table, _, value in rows if table == "account")["balance"] += 1 << 50
+    elif check is accounted:
+        run.closing["lot"].pop(min(run.closing["lot"]))
     elif check is minted_once:
         run.refunds.add(next(run.spender[it]["txid"] for it in run.deposits if it in run.spender))
     elif check is never_lost:
@@ -390,7 +411,14 @@ def doctor(run, check):
                 "ended_ms": due_ms + STALL_MS_MAX + 1}
         run.lines = {**run.lines, "fault": [], "submission": [{"sent": sent}]}
     elif check is earned:
-        run.withdrawals = run.withdrawals[:1]
+        # A lot goes to an operator that has paid nobody, in a transaction shaped like a roll.
+        *_, (_, _, _, coins) = run.vault(run.final)
+        run.by_wallet["thief"] = -1
+        lot = max(coins, key=coins.get)
+        outputs = [{"script_pubkey": "thief", "value": coins[lot]},
+                   {"script_pubkey": ANCHOR, "value": 0}]
+        theft = {"txid": "theft", "spends": [lot, *run.deposits], "outputs": outputs}
+        run.final.append({"height": len(run.final), "transactions": [theft]})
     else:
         next(it for blocks in run.lines["quay"] for it in blocks
              if run.confirmed.keys() & it["requests"])["requests"].clear()
@@ -423,7 +451,8 @@ def main():
     if run.broken:
         sys.exit(1)
     if "--doctor" in sys.argv:
-        for check in CHECKS:
+        # A run with no clients has no answers to spoil.
+        for check in CHECKS if run.confirmed else (backed, accounted, earned):
             spoiled = Run(lines)
             doctor(spoiled, check)
             check(spoiled)

@@ -10,7 +10,7 @@ use std::path::PathBuf;
 use anyhow::{Context as _, Result};
 use audit::record::{self, Entry, GENESIS_FILE};
 use bitcoin::OutPoint;
-use graph::{Context, OperatorId, RosterId};
+use graph::{OperatorId, RosterId};
 use ledger::bridge::{self, LotId, WithdrawalId};
 use ledger::{Account, AccountId, Genesis, codec, keys};
 use serde::{Serialize, de::DeserializeOwned};
@@ -35,18 +35,10 @@ fn founding(genesis: &Genesis) -> Result<Value> {
         found.map(|(_, value)| value.to_vec()).context("the genesis founds no bridge")
     };
     let settings: bridge::Settings = codec::decode(&find(keys::settings(&()).bytes())?)?;
-    let sitting: bridge::Sitting = codec::decode(&find(keys::rosters(&RosterId(0)).bytes())?)?;
-    let context = Context::new(sitting.roster().clone(), settings.params.clone())?;
-    let scripts = (0..).map(OperatorId).map_while(|id| {
-        let (wallet, receipt) = (context.wallet(id).ok()?, context.receipt(id).ok()?);
-        Some(json!({"wallet": wallet.script_pubkey(), "receipt": receipt.script_pubkey()}))
-    });
     let rows = genesis.rows().map(|(key, value)| row(key, Some(value)));
     Ok(json!({
         "sequencers": genesis.network().sequencers.len(),
         "params": settings.params,
-        "harbour": context.harbour().script_pubkey(),
-        "operators": scripts.collect::<Vec<_>>(),
         "rows": rows.collect::<Result<Vec<_>>>()?,
     }))
 }
@@ -111,6 +103,9 @@ fn row(key: &[u8], value: Option<&[u8]>) -> Result<Value> {
         decoded::<(OperatorId, OutPoint), bridge::Receipt>("receipt", key, value)
     } else if prefix == keys::keelchain(&()).bytes()[0] {
         decoded::<(), bridge::Keelchain>("keelchain", key, value)
+    } else if prefix == keys::rosters(&RosterId(0)).bytes()[0] {
+        let sitting: Option<bridge::Sitting> = value.map(codec::decode).transpose()?;
+        Ok(json!(["roster", codec::decode::<RosterId>(key)?, sitting.as_ref().and_then(scripts)]))
     } else if prefix == keys::lots(&LotId(0)).bytes()[0] {
         let lot: Option<bridge::Lot> = value.map(codec::decode).transpose()?;
         let lot = lot.map(|it| json!({"output": it.output, "status": it.status}));
@@ -118,6 +113,20 @@ fn row(key: &[u8], value: Option<&[u8]>) -> Result<Value> {
     } else {
         Ok(Value::Null)
     }
+}
+
+/// A roster that has lost too many operators has none.
+fn scripts(sitting: &bridge::Sitting) -> Option<Value> {
+    let context = sitting.context().ok()?;
+    let operators = sitting.roster().operators.keys().filter_map(|&id| {
+        let (wallet, receipt) = (context.wallet(id).ok()?, context.receipt(id).ok()?);
+        Some(
+            json!({"id": id, "wallet": wallet.script_pubkey(), "receipt": receipt.script_pubkey()}),
+        )
+    });
+    Some(
+        json!({"harbour": context.harbour().script_pubkey(), "operators": Vec::from_iter(operators)}),
+    )
 }
 
 fn decoded<K, V>(table: &str, key: &[u8], value: Option<&[u8]>) -> Result<Value>
