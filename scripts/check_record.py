@@ -398,7 +398,8 @@ def doctor(run, check):
         rows = filter(None, run.lines["state"][-1][1])
         next(value for table, _, value in rows if table == "account")["balance"] += 1 << 50
     elif check is accounted:
-        run.closing["lot"].pop(min(run.closing["lot"]))
+        lots = run.closing["lot"]
+        del lots[next(it for it in lots if variant(lots[it]["status"])[0] != "planned")]
     elif check is minted_once:
         run.refunds.add(next(run.spender[it]["txid"] for it in run.deposits if it in run.spender))
     elif check is never_lost:

@@ -5,8 +5,8 @@ use std::sync::{Arc, LazyLock};
 use bitcoin::{OutPoint, Txid, hashes::Hash};
 use graph::{OperatorId, RosterId};
 use ledger::bridge::{
-    Deposit, Harbour, Keelchain, Lane, LaneId, Lot, LotId, Operator, Receipt, Settings, Sitting,
-    Withdrawal, WithdrawalId,
+    Deposit, Harbour, Keelchain, Lane, LaneId, Lot, LotId, Operator, Plan, PlanId, Receipt,
+    Settings, Sitting, Withdrawal, WithdrawalId,
 };
 use ledger::{Account, AccountId, codec, keys};
 
@@ -43,6 +43,7 @@ rows! {
     Deposit(OutPoint => Deposit) = keys::deposits(&any_outpoint()),
     Withdrawal(WithdrawalId => Withdrawal) = keys::withdrawals(&WithdrawalId(0)),
     Lot(LotId => Arc<Lot>) = keys::lots(&LotId(0)),
+    Plan(PlanId => Arc<Plan>) = keys::plans(&PlanId(0)),
     Harbour(OutPoint => Harbour) = keys::harbours(&any_outpoint()),
     Receipt((OperatorId, OutPoint) => Receipt) = keys::receipts(&(OperatorId(0), any_outpoint())),
     Operator(OperatorId => Operator) = keys::operators(&OperatorId(0)),

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap};
 use anyhow::ensure;
 use bitcoin::{Amount, OutPoint, SignedAmount};
 use graph::{Claimant, Covenant, OperatorId};
-use ledger::bridge::{Lot, LotStatus, Signers, Tenure, WithdrawalId, WithdrawalStatus};
+use ledger::bridge::{Lot, LotStatus, PlanId, Signers, Tenure, WithdrawalId, WithdrawalStatus};
 use ledger::{AccountId, Entry, Header, Height};
 use quay_proof::{Hasher, Leaf};
 use rayon::slice::ParallelSliceMut;
@@ -39,6 +39,11 @@ pub struct Snapshot<'a> {
     operators: HashMap<AccountId, OperatorId>,
     /// The operators that are gone with their bonds.
     gone: Vec<OperatorId>,
+    /// The lots in which such an operator has a seed, each with its plan if it has no buried Sweep.
+    claimable: Vec<(OperatorId, u64, Option<PlanId>)>,
+    /// The Keelchain height at which each plan was ordered, and the one that Quay has reached.
+    ordered: HashMap<PlanId, u32>,
+    tip: u32,
     /// Each operator's balance, receipts and released lots, and a leaver's bond.
     worth: HashMap<OperatorId, Amount>,
     owed: Amount,
@@ -58,6 +63,9 @@ impl<'a> Snapshot<'a> {
             header,
             operators: books.seats.iter().map(|(id, seat)| (seat.account, *id)).collect(),
             gone: Vec::new(),
+            claimable: Vec::new(),
+            ordered: HashMap::new(),
+            tip: 0,
             worth: HashMap::new(),
             owed: Amount::ZERO,
             vault: Amount::ZERO,
@@ -102,6 +110,8 @@ impl<'a> Snapshot<'a> {
                 *self.closing.underpaid.entry(id).or_default() += lacking.max(SignedAmount::ZERO);
             }
             Row::Lot(_, Some(lot)) => self.add_lot(&lot),
+            Row::Plan(id, Some(plan)) => _ = self.ordered.insert(id, plan.ordered.0),
+            Row::Keelchain((), Some(keelchain)) => self.tip = keelchain.tip.height.0,
             Row::Harbour(outpoint, Some(harbour)) => {
                 let context = books.notes.contexts.get(&harbour.roster);
                 let script =
@@ -123,14 +133,8 @@ impl<'a> Snapshot<'a> {
     fn add_lot(&mut self, lot: &Lot) {
         let graph::Lot { number, outpoint, value, .. } = lot.output;
         self.closing.lot_values.insert(number, value);
-        for id in self
-            .gone
-            .iter()
-            .filter(|id| lot.plan().is_none() && lot.seeds.contains_key(&Claimant::Operator(**id)))
-        {
-            let text = format!("operator {id} has its bond back, and can still claim lot {number}");
-            self.found.add(Promise::Earned, text);
-        }
+        let gone = self.gone.iter().filter(|id| lot.seeds.contains_key(&Claimant::Operator(**id)));
+        self.claimable.extend(gone.map(|id| (*id, number, lot.plan())));
         match &lot.status {
             LotStatus::Planned(_) => return,
             LotStatus::Reserved(held) => self.closing.promised.push((held.operator, number)),
@@ -156,6 +160,19 @@ impl<'a> Snapshot<'a> {
         }
     }
 
+    /// A planned lot holds a leaver's bond too, until its deposits have timed out.
+    fn check_leavers(&mut self) {
+        let refund_blocks = u32::from(self.books.founding.settings.params.refund_blocks);
+        for (id, lot, plan) in &self.claimable {
+            let ordered = plan.and_then(|plan| self.ordered.get(&plan));
+            if ordered.is_none_or(|ordered| self.tip <= ordered + refund_blocks) {
+                let text =
+                    format!("operator {id} has its bond back, and can still claim lot {lot}");
+                self.found.add(Promise::Earned, text);
+            }
+        }
+    }
+
     pub fn finish(mut self, found: &mut Violations) -> anyhow::Result<Closing> {
         let (books, at) = (self.books, self.header.height);
         self.leaves.par_sort_unstable();
@@ -167,6 +184,7 @@ impl<'a> Snapshot<'a> {
                     == self.header.state_root.0,
             "the snapshot at Quay block {at} is not the state that was certified"
         );
+        self.check_leavers();
         found.absorb(self.found);
 
         let numbered = (0..).map(WithdrawalId).zip(&self.has_withdrawal);

@@ -6,7 +6,7 @@ use bitcoin::{Amount, OutPoint, Txid};
 use graph::{Claimant, OperatorId};
 use ledger::{
     AccountId, Event, State,
-    bridge::{BridgeEvent, Lot, Member, WithdrawalId},
+    bridge::{BridgeEvent, Lot, Member, PlanId, WithdrawalId},
 };
 use params::Height;
 
@@ -150,8 +150,7 @@ impl Accounts {
             }
             BridgeEvent::Retired { operator, .. } => {
                 let claimant = Claimant::Operator(operator);
-                let is_awaited =
-                    |lot: &Lot| lot.plan().is_none_or(|it| state.open_plans.contains(&it));
+                let is_awaited = |lot: &Lot| lot.plan().is_none_or(|id| may_be_swept(state, id));
                 if state
                     .lots
                     .iter()
@@ -306,4 +305,15 @@ impl Accounts {
             self.withdrawals.iter().find(|(nth, it)| it.amount() != self.plans[**nth].amount);
         wrong.and_then(|(_, asked)| asked.parts.keys().next().copied())
     }
+}
+
+/// A Sweep that Quay gave up on may have been withheld, so it counts until its deposits time out.
+fn may_be_swept(state: &State, id: PlanId) -> bool {
+    state.open_plans.contains(&id)
+        || state.plans.get(&id).is_none_or(|plan| {
+            let mut spenders =
+                plan.sweep.deposits.iter().map(|it| state.spender(&it.coin.outpoint));
+            state.tip() <= plan.ordered + state.params().refund_blocks
+                || spenders.any(|by| by.is_some_and(|by| by.txid == plan.txid))
+        })
 }
