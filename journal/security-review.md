@@ -309,6 +309,9 @@ payout example guarded against this and the guide told integrators to, but `send
 nonce of a rejected request, so only one of the two can land. If it is proven spent, they sign nothing and say so, once. Sending the rejected request
 again until it had an answer would also have been safe, but an overdraft would then be paid whenever coins arrived.
 
+`ferry wallet` had the same hole if four nodes lied, or all that it knew (finding 39), and has the same cure: see
+`of_a_rejected_payment_and_the_next_only_one_lands`. It also now says that a withdrawal is confirmed if Quay goes silent just afterwards (38).
+
 ### 29. The board
 
 Outputs on the board can't be spent, so they pile up. The client asked about all of them in one call, and a relay takes 256 KiB. In the tests 4,000
@@ -325,8 +328,6 @@ These come from reading.
 | 35 | medium | A captured Quay can show one user a roster that is never posted, with a made-up seal key. Its refund needs that roster, which the twelve words don't hold. | The wallet that made the address keeps the roster. Nobody gains the coins without an operator. |
 | 36 | low | The Keelchain node sets the fee of a payment or a Refund, with no cap, and the app doesn't show it first. | That node is trusted. By default it is the site's, which also serves the code. |
 | 37 | low | `ferry web` stays with the first node that answers, even one that lies or is behind. | The page catches lies and lag, but the user must reorder the network file. |
-| 38 | low | If Quay stops answering just after it confirms a withdrawal, `ferry wallet withdraw` fails without saying that it was confirmed. | `ferry wallet status` lists it. |
-| 39 | medium | `ferry wallet` takes a new nonce after a rejection, so finding 28 works on it if every node in its network file lies, or four do. | It believes a "no" only from four nodes, or from all if it knows fewer. Three cheating sequencers alone can't do it. |
 
 ## Attacks that failed in the third review
 

@@ -53,6 +53,31 @@ async fn coins_go_in_move_and_come_out_and_a_restored_wallet_sees_it_all() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn of_a_rejected_payment_and_the_next_only_one_lands() {
+    let town = Town::start().await;
+    let (alice, bob) = (town.funded_user("alice").await, town.user("bob").await);
+    alice.run("deposit 2").await;
+    let quay = wallet::Bridge::new(town.bridge.public.clone()).unwrap().quay;
+    let send = |coins| format!("send {coins} {}", bob.account());
+    // What nodes could do with a good request that they had falsely said no to.
+    let land_after_all = async |nonce| {
+        let action = ledger::Action::Transfer { to: bob.key().id(), amount: Amount::ONE_SAT };
+        quay.submit(alice.key().sign(quay.network().id, nonce, quay.network().fee, action)).await
+    };
+
+    alice.fail(&send("3")).await;
+    let nonce = alice.rejected_nonce();
+    alice.run(&send("0.5")).await;
+    assert!(land_after_all(nonce).await.is_err());
+
+    alice.fail(&send("3")).await;
+    land_after_all(alice.rejected_nonce()).await.unwrap();
+    assert!(alice.fail(&send("0.5")).await.contains("landed after all"));
+    assert_eq!(units(&bob.run("balance").await["quay"]), 50_000_001);
+    alice.run(&send("0.5")).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn withdrawals_reach_every_standard_kind_of_address() {
     let town = Town::start().await;
     let alice = town.funded_user("alice").await;

@@ -7,6 +7,7 @@ use harness::{
     bridge::{Blueprint, Bridge, PUBLIC_FILE},
     cluster::Cluster,
 };
+use ledger::{AccountKey, Nonce};
 use serde_json::Value;
 use tempfile::TempDir;
 use tokio::{io::AsyncWriteExt, process::Command};
@@ -73,6 +74,17 @@ impl Town {
 impl User {
     pub fn account(&self) -> &str {
         self.identity["account"].as_str().unwrap()
+    }
+
+    /// The nonce of the payment that the wallet was last told no to.
+    pub fn rejected_nonce(&self) -> Nonce {
+        let file: Value = serde_json::from_slice(&std::fs::read(&self.wallet).unwrap()).unwrap();
+        let memory = file["networks"].as_object().unwrap().values().next().unwrap();
+        Nonce(memory["rejected"].as_u64().unwrap())
+    }
+
+    pub fn key(&self) -> AccountKey {
+        wallet::cli::WalletFile::load(&self.wallet).unwrap().1.account
     }
 
     pub fn script(&self) -> ScriptBuf {

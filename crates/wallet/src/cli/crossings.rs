@@ -52,8 +52,12 @@ impl Session {
         ensure!(fee <= fee_max, "{quote}; raise --max-fee, or wait for fees to fall");
         eprintln!("{quote}, and at most {}", coins(fee_max));
         let request = self.bridge.withdrawal(&self.signer, script, amount, fee_max);
+        let request = self.in_place_of_rejected(request).await?;
         let first = self.carry_out(request).await?.context("Quay gave the withdrawal no number")?;
-        let more = self.bridge.read_withdrawal(WithdrawalId(first)).await?.parts_after;
+        let confirmed =
+            || format!("withdrawal {first} is confirmed; `ferry wallet status` follows it");
+        let row = self.bridge.read_withdrawal(WithdrawalId(first)).await;
+        let more = row.with_context(confirmed)?.parts_after;
         let is_done = |progress: &_| !matches!(progress, WithdrawalProgress::Waiting { .. });
         self.follow_withdrawals((first..=first + u64::from(more)).map(WithdrawalId), is_done).await
     }

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, io::Write, path::Path};
 
 use anyhow::{Context, bail};
 use bip39::Mnemonic;
-use ledger::{Height, NetworkId, Request, bridge::Change};
+use ledger::{Height, NetworkId, Nonce, Request, bridge::Change};
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
@@ -25,6 +25,9 @@ pub(super) struct Memory {
     pub(super) floor: Height,
     /// A request that was sent with no answer yet. It is sent again, never signed again.
     pub(super) pending: Option<Request>,
+    /// The nonce of the last payment, if nodes said no to it. The next payment takes it over.
+    #[serde(default)]
+    pub(super) rejected: Option<Nonce>,
     /// What made each roster after the founders', so that they are fetched once.
     #[serde(default)]
     pub(super) changes: Vec<Change>,

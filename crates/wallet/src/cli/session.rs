@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use bitcoin::Amount;
 use graph::RosterId;
 use ledger::{AccountId, Action, Request, Signer};
@@ -81,9 +81,33 @@ impl Session {
                 "the request may still land, so don't repeat it; `ferry wallet status` settles it",
             );
         }
-        self.memory().pending = None;
+        let memory = self.memory();
+        let sent = memory.pending.take().filter(|request| request.fee > Amount::ZERO);
+        if let Some(Request { nonce, .. }) = sent {
+            let is_proven = !matches!(outcome, Err(Error::Quay(_)));
+            memory.rejected = (!is_proven).then_some(nonce);
+        }
         self.save()?;
         Ok(outcome?)
+    }
+
+    /// Gives a payment the nonce of the last one, if that was rejected. Nothing proves a rejection,
+    /// and nodes that lied could otherwise land both it and the user's second try.
+    pub(super) async fn in_place_of_rejected(
+        &mut self,
+        request: Request,
+    ) -> anyhow::Result<Request> {
+        let Some(nonce) = self.memory().rejected else { return Ok(request) };
+        if self.bridge.quay.account(&self.signer.id()).await?.value.nonces.is_spent(nonce) {
+            self.memory().rejected = None;
+            self.save()?;
+            bail!(
+                "nothing was sent, because the request that was last reported as rejected has landed \
+                 after all; look at `ferry wallet balance` and `status` before you try again"
+            );
+        }
+        let network = self.bridge.quay.network().id;
+        Ok(self.keys.account.sign(network, nonce, request.fee, request.action))
     }
 
     /// Shows each change of `look` until it `is_done`. Outages are waited out.
@@ -130,6 +154,7 @@ impl Session {
     pub(super) async fn send(&mut self, to: AccountId, amount: Amount) -> anyhow::Result<Report> {
         let fee = self.bridge.quay.network().fee;
         let request = self.signer.sign(fee, Action::Transfer { to, amount });
+        let request = self.in_place_of_rejected(request).await?;
         let id = request.id();
         self.carry_out(request).await?;
         Ok(Report {
