@@ -122,3 +122,11 @@ was asking peers at random for the last block, and the simulator had told it of 
 would never list. It now lists the sitting committee alone, and that test passes on all 49 seeds tried. What it showed is
 still true on a smaller scale: a fetch from a silent peer waits out a timeout that [grows while Quay stalls](pacing.md),
 up to 8 s, so a halted Quay that needs one node to fetch a block can be slow to start.
+
+## What an independent check found
+
+After three quick replacements, three other sequencers went down (`scenarios/check/replaced-to-no-margin.toml`). Quay still had its quorum, and yet
+about 90 withdrawals waited 27 to 29 blocks. Batches went to the emptiest lane, and the emptiest were those that had not yet moved to the new
+committee, whose seal now lacked a quorum. Neither a Payout nor a Void could be sealed there. We had checked that a seal *could* still be made, by
+counting keys that sit, and not that it could be made *now*. Lanes that have moved now go first, and an old one is passed over while too many of its
+keys are benched: a withdrawal is better off queued, where it can be reclaimed with no seal.

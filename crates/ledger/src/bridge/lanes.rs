@@ -159,10 +159,14 @@ impl Step<'_> {
         }
         let free =
             self.lanes.iter().filter(|(id, lane)| **id != HARBOUR_LANE && self.is_free(lane));
-        let mut free: Vec<_> = free.map(|(id, lane)| (lane.batches.len(), *id)).collect();
-        // After a reorg a lane redoes its unburied batches one a block, so the emptiest goes first.
+        let rank = |(id, lane): (&LaneId, &Lane)| {
+            Some((self.keys_lost(lane.roster)?, lane.batches.len(), *id))
+        };
+        let mut free: Vec<_> = free.filter_map(rank).collect();
+        // An earlier committee's seal outlasts fewer outages, so its lanes go last. After a reorg a
+        // lane redoes its unburied batches one a block, so of the rest the emptiest goes first.
         free.sort_unstable();
-        for (_, lane) in free {
+        for (.., lane) in free {
             if self.queued.len() < least {
                 return;
             }

@@ -29,6 +29,19 @@ impl State {
         self.keys_held(roster, self.seal_keys()) >= self.quorum()
     }
 
+    /// How many of the keys in `roster`'s seal have been replaced; `None` if some have, and too few
+    /// of the rest are off the bench to seal anything now.
+    pub(super) fn keys_lost(&self, roster: RosterId) -> Option<usize> {
+        let (then, seats) = (self.sitting(roster).ok()?, self.seal_keys().len());
+        let held = self
+            .sequencers()
+            .map(Member::Sequencer)
+            .filter(|it| then.key_of(*it) == self.key_of(*it));
+        let (benched, present): (Vec<_>, Vec<_>) = held.partition(|it| self.is_benched(*it));
+        let lost = seats - benched.len() - present.len();
+        (lost == 0 || present.len() >= self.quorum()).then_some(lost)
+    }
+
     /// Whether `key` could take `seat` with nothing left stranded.
     pub(crate) fn may_reseal(
         &self,
