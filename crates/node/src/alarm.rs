@@ -16,6 +16,8 @@ pub enum Alarm {
     EvidenceNotSaved,
     /// The sequencers are at the genesis, though Quay has made blocks.
     HistoryLost,
+    /// An operator has crashed or hung while deciding, and only vetoes and challenges.
+    OnlyGuarding,
     /// Two blocks at one height are certified.
     QuayForked,
     /// A certified block is invalid.

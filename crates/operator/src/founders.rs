@@ -6,20 +6,26 @@ use anyhow::Context;
 use graph::RosterId;
 use ledger::{
     Genesis, Key,
-    bridge::{Settings, Sitting},
+    bridge::{Keelchain, Settings, Sitting},
     codec, keys,
 };
 use serde::de::DeserializeOwned;
 
 pub(crate) struct Founders {
     pub(crate) settings: Settings,
+    pub(crate) keelchain: Keelchain,
     pub(crate) sitting: Arc<Sitting>,
 }
 
 impl Founders {
     pub(crate) fn of(genesis: &Genesis) -> anyhow::Result<Self> {
         let settings = row(genesis, &keys::settings(&()))?;
-        Ok(Self { settings, sitting: row(genesis, &keys::rosters(&RosterId::default()))? })
+        let keelchain = row(genesis, &keys::keelchain(&()))?;
+        Ok(Self {
+            settings,
+            keelchain,
+            sitting: row(genesis, &keys::rosters(&RosterId::default()))?,
+        })
     }
 }
 

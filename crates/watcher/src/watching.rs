@@ -3,6 +3,7 @@
 
 use std::{
     collections::{BTreeSet, HashMap},
+    panic::{AssertUnwindSafe, catch_unwind},
     sync::Arc,
     time::Duration,
 };
@@ -293,7 +294,10 @@ fn arm(guard: &mut Guard, mirror: &Mirror) -> Vec<LotId> {
             return None;
         };
         // Read after the graph: the rows that a graph needs are stored before it.
-        Some(challenge(&mirror.state(), (lot, signatures), claim))
+        let state = mirror.state();
+        // A captured Quay can add a lot with any row at all, which must not shield other claims.
+        let build = AssertUnwindSafe(|| challenge(&state, (lot, signatures), claim));
+        Some(catch_unwind(build).unwrap_or(None))
     });
     lacking.into_iter().collect()
 }

@@ -1,6 +1,7 @@
 //! Rows of the README's trust table that need real processes. `docs/trust.md` has the map.
 #![allow(clippy::unwrap_used, reason = "a test's helpers may panic too")]
 
+mod absurd_rows;
 mod captors;
 mod deep_reorg;
 

@@ -32,8 +32,10 @@ impl State {
             lot.output.number == id.0
                 && ((then.lots..now.lots).contains(&id.0) || self.keeps_lot(earlier, id, lot))
         };
+        // A node's view begins no earlier than this, so a later one would hide every claim.
+        let founded = |state: &Self| state.keelchain.get(&()).map(|it| it.founded);
         !self.has_bridge()
-            || (self.keelchain.contains(&())
+            || (founded(self) == founded(earlier)
                 && has_counted_on(|it| it.plans)
                 && has_counted_on(|it| it.lots)
                 && self.plans.iter().all(|(id, plan)| is_plan_sound(id, plan))

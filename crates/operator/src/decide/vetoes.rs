@@ -1,7 +1,10 @@
 //! Killing the claims that no Challenge can: Quay's own, and with the veto on, any that this
 //! operator's copy of Quay never approved. Claims are found on Keelchain, never from Quay's word.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::{
+    collections::{BTreeMap, HashMap, HashSet},
+    panic::{AssertUnwindSafe, catch_unwind},
+};
 
 use bitcoin::{OutPoint, Txid, XOnlyPublicKey};
 use graph::{ClaimTag, Claimant, OperatorId};
@@ -144,7 +147,7 @@ impl Vetoes {
             return *verdict = Verdict::default();
         };
         if verdict.is_condemned {
-            match Objection::new(keys, state, (lot, tag.claimant), claim) {
+            match derive(|| Objection::new(keys, state, (lot, tag.claimant), claim)) {
                 Ok(objection) => _ = self.objections.insert(claim.txid, objection),
                 Err(error) => tracing::warn!(claim = %claim.txid, %error, "can't veto"),
             }
@@ -168,8 +171,15 @@ fn is_approved(
 }
 
 pub(super) fn claim_id(state: &State, lot: &Lot, claimant: Claimant) -> Result<Txid, graph::Error> {
-    Ok(match claimant {
-        Claimant::Operator(operator) => state.claim_graph(lot, operator)?.claim().txid(),
-        Claimant::Quay => state.escape_graph(lot)?.claim().txid(),
+    derive(|| {
+        Ok(match claimant {
+            Claimant::Operator(operator) => state.claim_graph(lot, operator)?.claim().txid(),
+            Claimant::Quay => state.escape_graph(lot)?.claim().txid(),
+        })
     })
+}
+
+/// A snapshot can add a lot with any row at all, and a claim on it must not shield the others.
+fn derive<T>(work: impl FnOnce() -> Result<T, graph::Error>) -> Result<T, graph::Error> {
+    catch_unwind(AssertUnwindSafe(work)).unwrap_or(Err(graph::Error::OtherGraph))
 }

@@ -18,7 +18,10 @@ use replica::{Applied, Head};
 use tokio::sync::{broadcast, watch};
 use watcher::OpenClaim;
 
-use super::{Node, gauges::Gauges, lookout, performer::Performer, probe, signposts};
+use super::{
+    Node, gauges::Gauges, lookout, performer::Performer, probe, recall_lots, sentry::Pulse,
+    signposts,
+};
 use crate::{Duty, Mempool, Operator, Scrutiny, Sight};
 
 /// The least time between two looks at the mempool. An eviction is noticed within this.
@@ -111,7 +114,7 @@ impl<'a, C: Conduct> Driver<'a, C> {
         })
     }
 
-    pub(super) async fn run(mut self) {
+    pub(super) async fn run(mut self, pulse: &Pulse) {
         let mut sightings = self.node.feed.changes();
         let mut search = None;
         loop {
@@ -130,6 +133,7 @@ impl<'a, C: Conduct> Driver<'a, C> {
             self.operator.remember_unposted(&self.unposted.borrow());
             sightings.mark_unchanged();
             let patience = self.step().await;
+            pulse.beat(self.scrutiny.checked());
             if patience < IDLE {
                 tokio::time::sleep(PROBE_PAUSE).await;
             }
@@ -148,7 +152,7 @@ impl<'a, C: Conduct> Driver<'a, C> {
         self.level_wallet(&feed).await;
         self.look_up_old_spends(&feed).await;
         let head = self.node.replica.head();
-        self.recall_lots(&feed);
+        self.operator.remember_lots(recall_lots(&self.node.mirror, self.scrutiny.checked(), &feed));
         for (peer, shares) in self.node.shares.take_heard() {
             self.operator.hear_veto_shares(head.state(), peer, &shares);
         }
@@ -250,18 +254,6 @@ impl<'a, C: Conduct> Driver<'a, C> {
                 self.scrutiny.answer(outpoint, mined.map(|it| it.txid));
             }
         }
-    }
-
-    fn recall_lots(&mut self, feed: &Feed) {
-        let lots = Operator::lots_to_recall(self.scrutiny.checked(), &feed.view());
-        let mut copies = self.node.mirror.state();
-        for id in lots {
-            if let Ok(Some((lot, signatures))) = self.node.mirror.graph(id) {
-                copies.lots.insert(id, lot);
-                copies.graphs.insert(id, signatures);
-            }
-        }
-        self.operator.remember_lots(copies);
     }
 
     fn scrutinise(&mut self, feed: &Feed, head: &Head) {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bitcoin::Block;
 use cosigner::Feed;
 use keel_client::{Client, Error, Event, Follower, Mode};
-use ledger::bridge::View;
+use ledger::{State, bridge::View};
 use params::Height;
 use replica::Replica;
 use tokio::sync::watch;
@@ -32,15 +32,25 @@ async fn stand_in(
     spare: &watch::Sender<Option<Feed>>,
 ) -> Result<(), Error> {
     let is_needed = |tip| !Feed::reaches(replica.head().state(), tip);
-    let mut tip = Height(keelchain.tip().await?.height);
-    if !is_needed(tip) {
+    if !is_needed(Height(keelchain.tip().await?.height)) {
         return Ok(());
     }
-    let window_blocks = u32::from(replica.head().state().params().refund_blocks);
+    let state = replica.head().state().clone();
+    show(keelchain, (&state, state.params().refund_blocks.into()), spare, is_needed).await
+}
+
+/// Shows Keelchain's last `window_blocks` in `spare`, for as long as `is_needed` says so of its tip.
+pub(super) async fn show(
+    keelchain: &Client,
+    (state, window_blocks): (&State, u32),
+    spare: &watch::Sender<Option<Feed>>,
+    is_needed: impl Fn(Height) -> bool,
+) -> Result<(), Error> {
+    let mut tip = Height(keelchain.tip().await?.height);
     let Some(start) = keelchain.block_at(tip.0.saturating_sub(window_blocks)).await? else {
         return Ok(());
     };
-    let feed = Feed::new(replica.head().state());
+    let feed = Feed::new(state);
     feed.update(|view| *view = View::starting_at(Height(start.height + 1)));
     let mut follower = Follower::new(keelchain.clone(), start, Mode::Full);
     while is_needed(tip) && !spare.is_closed() {

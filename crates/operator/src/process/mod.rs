@@ -6,27 +6,35 @@ mod lookout;
 mod performer;
 mod probe;
 mod seating;
+mod sentry;
 mod shares;
 mod signposts;
 
-use std::{collections::BTreeMap, num::NonZero, path::Path, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap, num::NonZero, panic::AssertUnwindSafe, path::Path, sync::Arc,
+    time::Duration,
+};
 
 use anyhow::Context;
 use cosigner::{Cosigner, Desk, Feed, Identity, Peers, Refusal, Respond, Workers};
 pub use driver::{Conduct, Honest};
+use futures::FutureExt;
 pub use gauges::SeedCount;
 use graph::OperatorId;
 use ledger::{
-    AccountKey, Signer, State,
-    bridge::{Member, Plan, Sitting},
+    AccountKey, SequencerIndex, Signer, State,
+    bridge::{Member, Plan},
 };
-use node::{Monitor, Secret, Shutdown};
+use node::{Alarm, Monitor, Secret, Shutdown};
 use replica::Replica;
 use tokio::sync::watch;
 use watcher::{Mirror, OpenClaim, Source, Watcher};
 
-use self::seating::Unseated;
-use crate::{Config, Keys};
+use self::{
+    seating::Unseated,
+    sentry::{Pulse, Sentry},
+};
+use crate::{Config, Keys, Operator, founders::Founders};
 
 /// Names the key of the account that signs an operator's requests.
 pub const KEY_PURPOSE: &str = "quay operator";
@@ -77,10 +85,10 @@ pub struct Node {
     pub sequencers: Peers,
     pub monitor: Monitor,
     pub shutdown: Shutdown,
-    founders: Arc<Sitting>,
+    founders: Founders,
     mirror: Mirror,
     shares: shares::Exchange,
-    following: tokio::task::JoinHandle<Option<relay::Stopped>>,
+    following: tokio::task::JoinHandle<Option<()>>,
 }
 
 impl Node {
@@ -93,22 +101,22 @@ impl Node {
         let Unseated { config, secret, replica, founders } = unseated;
         let head = replica.head();
         let state = head.state();
-        let identity = Identity::find(replica.network().id, state, cosigner::keypair(&secret));
-        let Some(identity @ Identity { member: Member::Operator(id), keypair, .. }) = identity
-        else {
+        // Only the genesis and the rosters are read here. A snapshot can forge any other row.
+        let (network, keypair) = (replica.network().clone(), cosigner::keypair(&secret));
+        let Some(id) = state.latest_sitting().operator_with(keypair.x_only_public_key().0) else {
             anyhow::bail!("{} is not an operator's key on this bridge", config.key_file.display());
         };
-        let keys = Keys { id, keypair, veto: veto_key(&config, state)? };
+        let identity = Identity { network: network.id, member: Member::Operator(id), keypair };
+        let keys = Keys { id, keypair, veto: veto_key(&config, state, network.devnet)? };
         anyhow::ensure!(
-            config.sequencers.len() == state.sequencers().count(),
+            config.sequencers.len() == network.sequencers.len(),
             "`sequencers` must list all {} sequencers, in the order of the genesis",
-            state.sequencers().count()
+            network.sequencers.len()
         );
-        let urls = state.sequencers().map(Member::Sequencer).zip(&config.sequencers);
+        let urls = (0..=u8::MAX).map(SequencerIndex).map(Member::Sequencer).zip(&config.sequencers);
         let sequencers = Peers::new(identity.clone(), urls)?;
-        let (network, urls_by_seat) = (replica.network().clone(), &config.sequencers);
         let options = quay_client::Options { follows_seats: true, ..Default::default() };
-        let quay = quay_client::Client::with_options(network, urls_by_seat, options)?;
+        let quay = quay_client::Client::with_options(network, &config.sequencers, options)?;
         let keelchain = keel_client::Client::new(&config.keelchain).with_timeout(KEELCHAIN_TIMEOUT);
         let (feed, monitor) = (Feed::new(state), Monitor::new("operator"));
         monitor.show("operator", id.0);
@@ -116,6 +124,12 @@ impl Node {
         let feeding = feed.clone().follow(keelchain.clone(), replica.clone(), monitor.clone());
         tokio::spawn(until_shutdown.clone().run_until_cancelled_owned(feeding));
         let following = relay::follow(replica.clone(), quay.clone(), &monitor);
+        let alarms = monitor.clone();
+        let following = contain(following).map(move |stopped| {
+            if let Err(panic) = stopped {
+                alarms.raise(Alarm::QuayInvalidBlock, format!("executing it crashed: {panic}"));
+            }
+        });
         Ok(Self {
             following: tokio::spawn(until_shutdown.run_until_cancelled_owned(following)),
             signer: Arc::new(quay.signer(account_key(&secret))),
@@ -153,7 +167,8 @@ impl Node {
         let keep = move |state: &State, plan: &Plan| {
             mirror.keep_roll(state, plan).map_err(|error| Refusal::Unkept(error.to_string()))
         };
-        let cosigner = Cosigner::new(self.identity.clone()).guarding(self.founders.clone(), keep);
+        let cosigner =
+            Cosigner::new(self.identity.clone()).guarding(self.founders.sitting.clone(), keep);
         Desk {
             cosigner: Arc::new(cosigner),
             replica: self.replica.clone(),
@@ -186,9 +201,21 @@ impl Node {
         conduct: impl Conduct,
         open_claims: watch::Receiver<Arc<[OpenClaim]>>,
     ) -> anyhow::Result<()> {
-        let driver = driver::Driver::new(self, conduct, open_claims)?;
+        let pulse = Pulse::default();
+        let sentry = Sentry::new(self, pulse.clone()).run();
+        tokio::spawn(self.shutdown.clone().run_until_cancelled_owned(sentry));
+        let drive = async {
+            let driving = async {
+                driver::Driver::new(self, conduct, open_claims)?.run(&pulse).await;
+                Ok(())
+            };
+            if let Err(error) = contain(driving).await.flatten() {
+                pulse.stop(format!("deciding crashed: {error:#}"));
+            }
+            std::future::pending::<()>().await;
+        };
         tokio::select! {
-            _ = self.shutdown.run_until_cancelled(driver.run()) => Ok(()),
+            _ = self.shutdown.run_until_cancelled(drive) => Ok(()),
             stopped = self.read_shares() => stopped,
         }
     }
@@ -201,7 +228,7 @@ impl Node {
             let mut peers: BTreeMap<_, _> =
                 (0..).map(OperatorId).zip(self.config.operators.iter().cloned()).collect();
             for (id, operator) in head.state().operators.iter() {
-                let url = operator.url.clone().filter(|url| reqwest::Url::parse(url).is_ok());
+                let url = operator.url.clone().filter(|url| shares::address(url).is_ok());
                 peers.extend(url.map(|url| (*id, url)));
             }
             peers.retain(|id, _| *id != self.keys.id && head.state().params().veto_operators > 1);
@@ -215,7 +242,33 @@ impl Node {
     }
 }
 
-fn veto_key(config: &Config, state: &State) -> anyhow::Result<Option<signing::Keypair>> {
+/// Turns a panic into an error. Code that reads Quay's state may lean on rules that only execution
+/// keeps, and a captured Quay's snapshot need keep none of them.
+async fn contain<T>(work: impl Future<Output = T>) -> anyhow::Result<T> {
+    AssertUnwindSafe(work).catch_unwind().await.map_err(|panic| {
+        let text = panic.downcast_ref::<String>().map(String::as_str);
+        anyhow::anyhow!("{}", text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("a panic"))
+    })
+}
+
+/// The mirror's rows for [`Operator::remember_lots`].
+fn recall_lots(mirror: &Mirror, checked: &State, feed: &Feed) -> State {
+    let lots = Operator::lots_to_recall(checked, &feed.view());
+    let mut copies = mirror.state();
+    for id in lots {
+        if let Ok(Some((lot, signatures))) = mirror.graph(id) {
+            copies.lots.insert(id, lot);
+            copies.graphs.insert(id, signatures);
+        }
+    }
+    copies
+}
+
+fn veto_key(
+    config: &Config,
+    state: &State,
+    devnet: bool,
+) -> anyhow::Result<Option<signing::Keypair>> {
     let veto_operators = state.params().veto_operators;
     let founders = state.founding_context().roster().operators.len();
     anyhow::ensure!(
@@ -227,7 +280,7 @@ fn veto_key(config: &Config, state: &State) -> anyhow::Result<Option<signing::Ke
         return Ok(None);
     };
     let file = config.veto_key_file.as_ref().context("the veto is on, so set `veto_key_file`")?;
-    let keypair = cosigner::keypair(&Secret::unlock(file, state.rules().devnet)?);
+    let keypair = cosigner::keypair(&Secret::unlock(file, devnet)?);
     let is_shared = keypair.x_only_public_key().0 == shared;
     anyhow::ensure!(is_shared, "{} is not this genesis' veto key", file.display());
     Ok(Some(keypair))

@@ -88,7 +88,9 @@ impl Performer {
                 shared.pending.lock().push(action.clone());
                 tokio::spawn(async move { shared.request(action).await });
             }
-            Duty::Send(transactions) => self.spawn(async move { shared.send(&transactions).await }),
+            Duty::Send(transactions) => {
+                self.spawn(async move { send(&shared.keelchain, &transactions).await })
+            }
             Duty::SendPackage(package) => {
                 self.spawn(async move { Ok(shared.keelchain.send_package(&*package).await?) });
             }
@@ -110,6 +112,18 @@ impl Performer {
             drop(place);
         });
     }
+}
+
+/// Sends them all, and returns the first refusal.
+pub(super) async fn send(
+    keelchain: &keel_client::Client,
+    transactions: &[Transaction],
+) -> anyhow::Result<()> {
+    let mut outcomes = Vec::new();
+    for transactions in transactions.chunks(CALL_ITEMS) {
+        outcomes.extend(keelchain.send_all(transactions).await?);
+    }
+    Ok(outcomes.into_iter().try_for_each(|outcome| outcome.map(drop))?)
 }
 
 impl Shared {
@@ -136,14 +150,6 @@ impl Shared {
         }
         self.pending.lock().retain(|other| *other != action);
         self.answered.notify_one();
-    }
-
-    async fn send(&self, transactions: &[Transaction]) -> anyhow::Result<()> {
-        let mut outcomes = Vec::new();
-        for transactions in transactions.chunks(CALL_ITEMS) {
-            outcomes.extend(self.keelchain.send_all(transactions).await?);
-        }
-        Ok(outcomes.into_iter().try_for_each(|outcome| outcome.map(drop))?)
     }
 
     async fn send_sealed(

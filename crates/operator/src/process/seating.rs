@@ -1,10 +1,7 @@
 //! An operator that doesn't know its id yet. One that joined is not in the genesis, so with an empty
 //! disk it follows Quay until its seat appears.
 
-use std::sync::Arc;
-
 use anyhow::Context;
-use ledger::bridge::Sitting;
 use node::{Monitor, Secret, Shutdown};
 use replica::{Head, Replica};
 
@@ -14,13 +11,13 @@ pub(super) struct Unseated {
     pub(super) config: Config,
     pub(super) secret: Secret,
     pub(super) replica: Replica,
-    pub(super) founders: Arc<Sitting>,
+    pub(super) founders: Founders,
 }
 
 impl Unseated {
     pub(super) fn open(config: Config) -> anyhow::Result<Self> {
         let genesis = relay::read_genesis(&config.genesis_file)?;
-        let founders = Founders::of(&genesis)?.sitting;
+        let founders = Founders::of(&genesis)?;
         let replica = Replica::open(&config.data_dir, &genesis, config.replica.clone())
             .with_context(|| format!("can't open {}", config.data_dir.display()))?;
         let secret = Secret::unlock(&config.key_file, replica.network().devnet)?;

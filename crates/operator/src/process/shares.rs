@@ -54,8 +54,7 @@ impl Exchange {
         let http = reqwest::Client::builder().timeout(CALL_TIMEOUT).no_proxy().build()?;
         let mut readers = JoinSet::new();
         for (peer, url) in peers {
-            let parsed = reqwest::Url::parse(url).and_then(|url| url.join(PATH));
-            let url = parsed.with_context(|| format!("`{url}` is not a URL"))?;
+            let url = address(url)?;
             let (http, heard, mut is_wanting) =
                 (http.clone(), self.heard.clone(), self.is_wanting.subscribe());
             readers.spawn(async move {
@@ -70,6 +69,12 @@ impl Exchange {
         }
         Ok(readers)
     }
+}
+
+/// Where the operator at `url` publishes its shares.
+pub(super) fn address(url: &str) -> anyhow::Result<reqwest::Url> {
+    let parsed = reqwest::Url::parse(url).and_then(|url| url.join(PATH));
+    parsed.with_context(|| format!("`{url}` is not a URL"))
 }
 
 async fn fetch(request: reqwest::RequestBuilder) -> anyhow::Result<Vec<VetoShare>> {

@@ -98,6 +98,9 @@ fn nor_change_anything_else_that_a_graph_is_derived_from() {
     refuses("a lot's seeds", &own, &|it| {
         it.lots.update(&LOT, |lot| Arc::make_mut(lot).seeds.clear())
     });
+    refuses("a founding that hides Keelchain", &own, &|it| {
+        it.keelchain.update(&(), |it| it.founded = it.tip.height + 1_000u32)
+    });
     refuses("a graph", &own, &|it| it.graphs.remove(&LOT).map(drop));
     refuses("a tree", &own, &|it| it.seed_trees.update(&TreeId(0), |tree| tree.root.vout += 1));
     refuses("a roster", &own, &|it| {
