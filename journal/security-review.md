@@ -265,6 +265,7 @@ Two receipts of the largest amount ended the process, at a sum for a gauge. A sn
 The sentry raises `only_guarding`, follows Keelchain by itself, and decides on a state made of the mirror and the genesis. Of Quay it keeps only
 the lots' rows as last believed, so that claims approved before the crash should stand. No test covers that, nor a Veto by several in this mode. A crash from a bug of ours looks the
 same, so with the veto on it costs later honest claims their stakes until someone restarts the operator, as being cut off from Quay does.
+A benchmark or scenario counts the alarm in a local node's log as a crash, so that the sentry hides no bug.
 
 Starting now reads only the genesis and rows that `could_descend_from` checks. Reading turned up three more ways, which are closed. A snapshot could move the founding
 height into the future, which emptied the view without any crash; that is refused, and tested. A new lot with an absurd row might panic while other claims were being judged, so each

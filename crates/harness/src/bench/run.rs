@@ -150,6 +150,7 @@ impl Run {
         users.stop(load).await;
         faults.finish();
         let crash = bridge.cluster.check_none_crashed().err();
+        let crash = crash.or_else(|| bridge.cluster.check_none_outlived_a_crash().err());
         let history = chronicle.finish(&bridge, users.quay_height()).await?;
         recorder.finish().context("can't write the record")?;
         bridge.cluster.stop().await;

@@ -246,6 +246,16 @@ impl Cluster {
         self.nodes().into_iter().try_for_each(|id| self.check_not_crashed(id))
     }
 
+    /// Fails if a local node's log shows a crash that its process outlived, as an operator's does.
+    pub fn check_none_outlived_a_crash(&self) -> anyhow::Result<()> {
+        let alarm = node::Alarm::OnlyGuarding.name();
+        self.nodes().into_iter().try_for_each(|id| {
+            let log = self.log(id);
+            let line = log.lines().find(|line| line.contains(alarm));
+            line.map_or(Ok(()), |line| bail!("{id} crashed or hung: {line}"))
+        })
+    }
+
     /// What a node has used, over all of its lives.
     pub fn usage(&self, id: NodeId) -> Usage {
         self.away(id).map_or_else(|| self.member(id).lock().usage(), |it| it.usage)

@@ -29,7 +29,7 @@ impl Clerk {
     pub(super) async fn open(config_file: &Path) -> anyhow::Result<Self> {
         let config = Config::load(config_file)?;
         let genesis = relay::read_genesis(&config.genesis_file)?;
-        let (network, Founders { settings, sitting }) =
+        let (network, Founders { settings, sitting, .. }) =
             (genesis.network(), Founders::of(&genesis)?);
         let secret = Secret::unlock(&config.key_file, network.devnet)?;
         let quay = quay_client::Client::new(network, &config.sequencers)?;
