@@ -260,7 +260,7 @@ Two receipts of the largest amount ended the process, at a sum for a gauge. A sn
 | Check every row of a snapshot | That is every invariant of the ledger written twice, and one that is missed is the same hole. |
 | Catch the panic and try the step again | The step that panics may be the one that vetoes, and a hang is not a panic. |
 | A vetoing process of its own | The soundest, but every operator would follow Keelchain twice, and with the veto on it must still be told what was approved. |
-| **A sentry in the process, asleep until deciding crashes or is silent for a minute** | It costs a timer a second, and reuses the code that vetoes. |
+| **A sentry in the process, asleep until deciding crashes or is silent for a minute** | It costs a thread that wakes once a second, and reuses the code that vetoes. |
 
 The sentry raises `only_guarding`, follows Keelchain by itself, and decides on a state made of the mirror and the genesis. Of Quay it keeps only
 the lots' rows as last believed, so that claims approved before the crash should stand. No test covers that, nor a Veto by several in this mode. A crash from a bug of ours looks the
@@ -271,7 +271,10 @@ Starting now reads only the genesis and rows that `could_descend_from` checks. R
 height into the future, which emptied the view without any crash; that is refused, and tested. A new lot with an absurd row might panic while other claims were being judged, so each
 graph is derived under its own guard. An operator's address that parses but takes no path ended the process. Those two have no test.
 
-One wrong guess: a test that claimed while the operator was down passed against the old code, because a restarted operator sent the Veto just
+The sentry was first a task among the others, and the test of a hang passed once and then stalled twice. By our reading a hung driver holds the view's lock, and the task that feeds
+the view then blocks a thread of the runtime. The sentry now has its own thread, and the test gives the operator one worker. A hang can still stall challenges and the trading of shares.
+
+Another wrong guess: a test that claimed while the operator was down passed against the old code, because a restarted operator sent the Veto just
 before it crashed again. It now claims after the second crash.
 
 ## Open after the second review
@@ -281,7 +284,7 @@ Only 21 has a test, `a_lot_that_isnt_rolled_is_lost_to_an_operator_that_rotates`
 | # | severity | what is still possible | what bounds it, and why it stays |
 | --- | --- | --- | --- |
 | 21 | **high** | An operator that rotates or joins can claim an older lot only once it is rolled, and any one of its signers can prevent that, as can an ejection. The old key may start no claim. So if the only honest operator rotates or is new, cheats can freeze every such lot. If all of a lot's claimants give up their seats, only an Escape reaches it. | Nobody gains the coins, and the operator is still paid on Quay. The cure is to let an old key spend its heir's credit, which changes receipts, Releases and the audit. |
-| 22 | medium | What [the sentry](#22-absurd-rows) leaves. Forged rows that exhaust memory, or hang the threads that serve calls, still stop an operator, as would a disk that won't open. A count of lots that jumps keeps its mirror from later lots. With a Veto by several, false addresses keep their shares apart. | Each takes 9 sequencers and a snapshot, which raises an alarm only with the veto on. No row is known that exhausts memory or hangs, but nobody has searched. A separate process would bound the first two. |
+| 22 | medium | What [the sentry](#22-absurd-rows) leaves. Forged rows that exhaust memory still stop an operator, as would a disk that won't open. A hang may stop its challenges and shares, though not its own Vetoes. A count of lots that jumps keeps its mirror from later lots. With a Veto by several, false addresses keep their shares apart. | Each takes 9 sequencers and a snapshot, which raises an alarm only with the veto on. No row is known that exhausts memory or hangs, but nobody has searched. A separate process would bound both. |
 | 23 | medium | An operator with an empty disk has only the genesis to compare a snapshot with. One that crashed has lost up to 10 seconds of blocks, and can be shown others. Either may sign a second graph. | Every signer of the lot must be fooled. One that stays running is enough. |
 | 24 | medium | A stored plan that is never mined, and whose deposit is never refunded, keeps its seal in use for good. Then no fourth of that committee can be replaced. | It takes a cheating coordinator that keeps a deposit from every other plan until its timeout, or a reorg that takes a deposit for good. Ignoring such plans would let a withheld Sweep mint against a lot that nobody can seal. |
 | 25 | low | A key that has rotated signs its lots over even if a captured Quay has ejected its heir. | The new lots' signers are operators too, and have saved the graphs. |

@@ -16,6 +16,7 @@ use node::Shutdown;
 use operator::{Conduct, Duty, Operator, Sight};
 use quay_proof::{Certificate, Run};
 use replica::{Replica, Restore};
+use tokio::runtime::Builder;
 
 use crate::{
     captors::{Captors, GUARD, LOT, secret, until},
@@ -148,14 +149,15 @@ async fn an_operator_that_hangs_vetoes_an_escape() {
     let captors = Captors::start(0).await;
     let file = captors.bridge.cluster.folder_of(GUARD).join(CONFIG_FILE);
     let (config, shutdown) = (operator::Config::load(&file).unwrap(), Shutdown::new());
-    let node = operator::Node::start(config, shutdown.clone()).unwrap();
+    let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+    let node = {
+        let _entered = runtime.enter();
+        operator::Node::start(config, shutdown.clone()).unwrap()
+    };
     let (watching, open_claims) = node.watcher().start(&node.monitor);
     tokio::spawn(watching);
     let (_stop, (_release, released)) = (shutdown.drop_guard(), mpsc::channel());
-    let runtime = tokio::runtime::Handle::current();
-    tokio::task::spawn_blocking(move || {
-        runtime.block_on(node.operate(Hang(released), open_claims))
-    });
+    std::thread::spawn(move || runtime.block_on(node.operate(Hang(released), open_claims)));
     // Half of the minute after which the driver counts as hung.
     tokio::time::sleep(Duration::from_secs(30)).await;
     captors.assert_claim_is_vetoed().await;

@@ -202,8 +202,8 @@ impl Node {
         open_claims: watch::Receiver<Arc<[OpenClaim]>>,
     ) -> anyhow::Result<()> {
         let pulse = Pulse::default();
-        let sentry = Sentry::new(self, pulse.clone()).run();
-        tokio::spawn(self.shutdown.clone().run_until_cancelled_owned(sentry));
+        let sentry = Sentry::new(self, pulse.clone());
+        sentry.start(self.shutdown.clone()).context("can't start the sentry")?;
         let drive = async {
             let driving = async {
                 driver::Driver::new(self, conduct, open_claims)?.run(&pulse).await;

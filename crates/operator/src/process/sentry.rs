@@ -9,12 +9,12 @@ use std::{
 };
 
 use ledger::{State, bridge::Keelchain};
-use node::{Alarm, Monitor};
+use node::{Alarm, Monitor, Shutdown};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use watcher::Mirror;
 
-use super::{Node, lookout, performer, recall_lots, shares::Exchange};
+use super::{KEELCHAIN_TIMEOUT, Node, lookout, performer, recall_lots, shares::Exchange};
 use crate::{Duty, Keys, Operator, Policy, Sight};
 
 const TICK: Duration = Duration::from_secs(1);
@@ -77,7 +77,9 @@ impl Sentry {
             keys: node.keys,
             policy: node.config.policy.clone(),
             founding: node.founders.keelchain.clone(),
-            keelchain: node.keelchain.clone(),
+            // Its own, because a client's connections belong to the runtime that opened them.
+            keelchain: keel_client::Client::new(&node.config.keelchain)
+                .with_timeout(KEELCHAIN_TIMEOUT),
             mirror: node.mirror.clone(),
             shares: node.shares.clone(),
             monitor: node.monitor.clone(),
@@ -85,7 +87,14 @@ impl Sentry {
         }
     }
 
-    pub(super) async fn run(self) {
+    /// It gets a thread to itself: a driver that hangs holds a lock on which the others may block.
+    pub(super) fn start(self, shutdown: Shutdown) -> std::io::Result<()> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let work = move || runtime.block_on(shutdown.run_until_cancelled(self.run()));
+        std::thread::Builder::new().name("sentry".to_owned()).spawn(work).map(drop)
+    }
+
+    async fn run(self) {
         loop {
             self.pulse.tick().await;
             let Some(trouble) = self.pulse.trouble() else { continue };
