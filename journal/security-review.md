@@ -284,7 +284,7 @@ Only 21 has a test, `a_lot_that_isnt_rolled_is_lost_to_an_operator_that_rotates`
 | # | severity | what is still possible | what bounds it, and why it stays |
 | --- | --- | --- | --- |
 | 21 | **high** | An operator that rotates or joins can claim an older lot only once it is rolled, and any one of its signers can prevent that, as can an ejection. The old key may start no claim. So if the only honest operator rotates or is new, cheats can freeze every such lot. If all of a lot's claimants give up their seats, only an Escape reaches it. | Nobody gains the coins, and the operator is still paid on Quay. The cure is to let an old key spend its heir's credit, which changes receipts, Releases and the audit. |
-| 22 | medium | What [the sentry](#22-absurd-rows) leaves. Forged rows that exhaust memory still stop an operator, as would a disk that won't open. A hang may stop its challenges and shares, though not its own Vetoes. A count of lots that jumps keeps its mirror from later lots. With a Veto by several, false addresses keep their shares apart. | Each takes 9 sequencers and a snapshot, which raises an alarm only with the veto on. No row is known that exhausts memory or hangs, but nobody has searched. A separate process would bound both. |
+| 22 | medium | What [the sentry](#22-absurd-rows) leaves. Forged rows that exhaust memory still stop an operator, as would a disk that won't open. A hang may stop its challenges and shares, though not its own Vetoes. With a Veto by several, false addresses keep their shares apart. | Each takes 9 sequencers and a snapshot, which raises an alarm only with the veto on. No row is known that exhausts memory or hangs, but nobody has searched. A separate process would bound both. |
 | 23 | medium | An operator with an empty disk has only the genesis to compare a snapshot with. One that crashed has lost up to 10 seconds of blocks, and can be shown others. Either may sign a second graph. | Every signer of the lot must be fooled. One that stays running is enough. |
 | 24 | medium | A stored plan that is never mined, and whose deposit is never refunded, keeps its seal in use for good. Then no fourth of that committee can be replaced. | It takes a cheating coordinator that keeps a deposit from every other plan until its timeout, or a reorg that takes a deposit for good. Ignoring such plans would let a withheld Sweep mint against a lot that nobody can seal. |
 | 25 | low | A key that has rotated signs its lots over even if a captured Quay has ejected its heir. | The new lots' signers are operators too, and have saved the graphs. |

@@ -1,6 +1,9 @@
 //! Keeping the mirror up to date. This waits for Quay; challenging never does.
 
-use std::{collections::BTreeSet, sync::Arc};
+#[cfg(test)]
+mod tests;
+
+use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
 use anyhow::Context;
 use graph::RosterId;
@@ -34,6 +37,23 @@ impl Source {
                 keys.iter().map(|key| state.read(key)).collect()
             }
         })
+    }
+
+    /// The first few numbers in `range` that may be lots. A node's own copy tells which are, so a
+    /// captured Quay can't hide lots from it behind a jump in their count.
+    fn first_lots(&self, range: Range<LotId>, is_kept: impl Fn(&LotId) -> bool) -> Vec<LotId> {
+        match self {
+            Self::Proven(_) => (range.start.0..range.end.0)
+                .map(LotId)
+                .filter(is_kept)
+                .take(LOTS_PER_READ)
+                .collect(),
+            Self::Own(state) => {
+                let state = state();
+                let ids = state.lots.range(range.start..).map(|(id, _)| *id);
+                ids.take_while(|id| *id < range.end).filter(is_kept).take(LOTS_PER_READ).collect()
+            }
+        }
     }
 
     pub(crate) async fn read<V: DeserializeOwned>(
@@ -73,8 +93,7 @@ impl Copier {
     /// Copies the claimed lots and a few more. Returns whether the mirror is now complete.
     pub(crate) async fn step(&mut self, claimed: &[LotId]) -> anyhow::Result<bool> {
         let lots = self.copy_rows().await?;
-        let fresh = (self.next.0..lots.0).map(LotId).filter(|id| self.mirror.keeps(*id));
-        let fresh: Vec<_> = fresh.take(LOTS_PER_READ).collect();
+        let fresh = self.source.first_lots(self.next..lots, |id| self.mirror.keeps(*id));
         let next = match fresh.last() {
             Some(last) if fresh.len() == LOTS_PER_READ => LotId(last.0 + 1),
             _ => lots.max(self.next),
