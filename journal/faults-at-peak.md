@@ -47,11 +47,11 @@ keeps about as many cores busy as the peak does when it is being carried.
 ## Too little CPU is a cliff
 
 `handoff-reorgs` and `bad-week` use 35 to 40 core-seconds a block at the peak. With 40 they pass. With 32 or 24 they don't run a little late: Quay drops to
-a block every several seconds, and the queue grows until the load ends or memory runs out. In the two runs that had the memory, it cleared by itself afterwards.
+a block every several seconds, and the queue grows until the load ends or memory runs out. In the two runs that didn't run out, it cleared by itself afterwards.
 
 The profile of a sequencer in that state is flat. The largest item that was plainly waste was going over the pool four times a second, to drop dead requests and send
 overdue ones again: the dropping alone was 9% of the samples. I made both eight times rarer while 4,096 requests were waiting. **It showed no gain.** Two runs of `handoff-reorgs` with it fell behind
-sooner than the one without, though their build had other changes too, and their machines' speed varies. I took it out again. The six runs on 32 cores still had it.
+sooner than the one without, though their build had other changes too, and their machines' speed varies. It is still in, as it was for the six runs on 32 cores, and has no test of its own. It should go unless a fair comparison shows that it helps.
 
 What I would try next, none of it measured:
 
