@@ -62,6 +62,9 @@ def before_call(ctx, case, kwargs):
 
 @schemathesis.hook
 def after_call(ctx, case, response):
+    # The fuzzer also tries other methods, and CORS answers OPTIONS with 200 on every route.
+    if case.method.upper() != case.operation.method.upper():
+        return
     with open(os.environ["FUZZ_STATUSES"], "a") as file:
         file.write(f"{response.status_code} {case.operation.path}\n")
 
