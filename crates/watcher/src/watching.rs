@@ -30,7 +30,7 @@ const RETRY: Duration = Duration::from_millis(250);
 const IDLE: Duration = Duration::from_secs(5);
 /// Keeps each call to Keelchain short, in a storm of tens of thousands of claims.
 const CALL_ITEMS: usize = 1_000;
-const CALLS_AT_ONCE: usize = 4;
+const CALLS_AT_ONCE: usize = 16;
 const EVENTS_MAX: usize = 128;
 const PRUNE_EVERY_BLOCKS: u32 = 16;
 
@@ -210,9 +210,14 @@ impl Watcher {
     async fn send(&self, due: Vec<Arc<Transaction>>, outputs: &Outputs) -> anyhow::Result<bool> {
         use keel_client::Refusal::{AlreadyMined, MissingInputs};
         let mut refused = false;
-        for challenges in due.chunks(CALL_ITEMS) {
+        let send = |challenges: &[Arc<Transaction>]| {
             let challenges: Vec<_> = challenges.iter().map(|it| Transaction::clone(it)).collect();
-            for result in self.keelchain.send_all(&challenges).await? {
+            async move { self.keelchain.send_all(&challenges).await }
+        };
+        let calls = Vec::from_iter(due.chunks(CALL_ITEMS).map(send));
+        let mut answers = futures::stream::iter(calls).buffer_unordered(CALLS_AT_ONCE);
+        while let Some(results) = answers.next().await {
+            for result in results? {
                 match result {
                     Ok(_) => _ = outputs.challenges.inc(),
                     Err(error) => {
