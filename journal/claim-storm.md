@@ -66,6 +66,20 @@ again. A batch that was ten blocks old was being patient.
 Processes don't replay exactly, so the second run met other blocks, on a less busy machine. It did meet two in a row
 that were full of stakes, and had a Payout in each.
 
+## Crowded out at the node
+
+We had bounded the storm by block space alone. An independent check then played `claim-storm` on 8-core machines, and on **four seeds of five the vault
+was robbed**: 4,011 lots on one of them. Blocks were not full. They held about 3,300 Claims each and at most 2,000 Challenges, in steps of 1,000, which is
+the size of a watcher's call. So the Challenges were not reaching the mempool.
+
+Every node in a test shares one Keelchain process. It was saturated and served calls in turn, and a watcher had one call in flight against those of 39
+cheats. Each round also looks up every open ticket first, so a backlog made the rounds longer. An earlier commit showed the same backlog, and its passes
+had been luck: the margin of 23 blocks that we had reported said nothing of how near this cliff was.
+
+A watcher now has 16 calls in flight. Open claims then peaked under 49,000 in the first seven runs, against 86,000 to 100,000 when it was robbed;
+[the results](../docs/results.md) have every run. That buys a larger share, and no guarantee. The real defence is a Keelchain node of the watcher's own, which
+tests with one shared node can't show. Sending before looking up, and looking up only what a block changed, would also shorten the round; neither is built.
+
 ## What it still costs
 
 - Those two Payouts paid about 34 coins each in fees (the block's reward less its Challenges' stakes). The 2 hours are
