@@ -402,7 +402,7 @@ def doctor(run, check):
         del lots[next(it for it in lots if variant(lots[it]["status"])[0] != "planned")]
     elif check is minted_once:
         spenders = (run.spender[it]["txid"] for it in run.deposits if it in run.spender)
-        run.refunds.add(next(it for it in spenders if it not in run.refunds))
+        run.refunds ^= {next(spenders)}
     elif check is never_lost:
         script = next(it["script"] for _, it in run.withdrawals if it["script"] in run.paid)
         run.paid[script] *= 2
