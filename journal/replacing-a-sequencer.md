@@ -130,3 +130,10 @@ about 90 withdrawals waited 27 to 29 blocks. Batches went to the emptiest lane, 
 committee, whose seal now lacked a quorum. Neither a Payout nor a Void could be sealed there. We had checked that a seal *could* still be made, by
 counting keys that sit, and not that it could be made *now*. Lanes that have moved now go first, and an old one is passed over while too many of its
 keys are benched: a withdrawal is better off queued, where it can be reclaimed with no seal.
+
+## A test that passed by luck
+
+`cluster_committee` demanded that a lot from before the replacement be claimed after it, and once failed with a clean audit. Its founding lots hold
+about 495 coins each, which no operator had to spend in so short a run, so it rested on one of a few small lots happening to be claimed. In four more runs,
+at most one of about 25 claims was on a lot that couldn't be taken early. The scenario is still played unchanged. A second run has lots of 50 coins, where 14
+to 17 such claims were seen, and it demands three old lots where the first demanded one.

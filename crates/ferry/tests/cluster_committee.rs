@@ -9,6 +9,8 @@ use audit::record::{self, Entry};
 use ledger::bridge::{BridgeEvent, LotId, LotStatus};
 use ledger::{Event, Execution, Genesis, State, codec};
 
+const SCENARIO: &str = "../../scenarios/lost-sequencer.toml";
+
 /// What a run's blocks show, when they are executed again.
 struct Story {
     state: State,
@@ -16,10 +18,10 @@ struct Story {
     old_lots_taken: usize,
 }
 
-fn play(scenario: &str) -> Story {
+fn play(options: &[&str]) -> Story {
     let out = tempfile::tempdir().unwrap();
     let mut bench = Command::new(env!("CARGO_BIN_EXE_ferry"));
-    bench.arg("bench").arg(Path::new(env!("CARGO_MANIFEST_DIR")).join(scenario));
+    bench.arg("bench").arg(Path::new(env!("CARGO_MANIFEST_DIR")).join(SCENARIO)).args(options);
     let output = bench.arg("--out").arg(out.path()).output().unwrap();
     let printed = String::from_utf8_lossy(&[output.stderr, output.stdout].concat()).into_owned();
     assert!(output.status.success(), "{printed}");
@@ -50,8 +52,14 @@ fn free_lots(state: &State) -> impl Iterator<Item = LotId> {
 }
 
 #[test]
-fn a_lost_sequencer_is_replaced_under_load_and_a_lot_from_before_is_claimed() {
-    let story = play("../../scenarios/lost-sequencer.toml");
+fn a_lost_sequencer_is_replaced_under_load() {
+    assert_eq!(play(&[]).state.successors.len(), 1);
+}
+
+/// The founding lots must be small enough to claim: no operator earns 500 coins in this run.
+#[test]
+fn lots_from_before_a_replacement_are_claimed_after_it() {
+    let story = play(&["--set", "lot_max=5_000_000_000"]);
     assert_eq!(story.state.successors.len(), 1);
-    assert!(story.old_lots_taken > 0);
+    assert!(story.old_lots_taken >= 3, "only {} were", story.old_lots_taken);
 }
