@@ -134,6 +134,10 @@ keys are benched: a withdrawal is better off queued, where it can be reclaimed w
 ## A test that passed by luck
 
 `cluster_committee` demanded that a lot from before the replacement be claimed after it, and once failed with a clean audit. Its founding lots hold
-about 495 coins each, which no operator had to spend in so short a run, so it rested on one of a few small lots happening to be claimed. In four more runs,
-at most one of about 25 claims was on a lot that couldn't be taken early. The scenario is still played unchanged. A second run has lots of 50 coins, where 14
-to 17 such claims were seen, and it demands three old lots where the first demanded one.
+nearly 500 coins each, more than an operator has free at once in that run, so it rested on one of a few small lots happening to be claimed.
+
+As a proxy we counted the claims that were not taken early: 1, 0, 0 and 0 in four more runs; 4, 4 and 5 with lots of 100 coins; and 14, 17 and 15 with
+lots of 50. The scenario is still played unchanged. A second run has lots of 50, and demands three old lots where the first demanded one.
+
+An independent review judged that at least as strict, and pointed out what the failure also shows. Operators never save up for a large lot that
+is left behind. They spend their credit on newer small ones, so under light traffic it can stay for good. That is not mended.

@@ -56,7 +56,7 @@ fn a_lost_sequencer_is_replaced_under_load() {
     assert_eq!(play(&[]).state.successors.len(), 1);
 }
 
-/// The founding lots must be small enough to claim: no operator earns 500 coins in this run.
+/// The founding lots must be small enough to claim: no operator here saves up 500 coins.
 #[test]
 fn lots_from_before_a_replacement_are_claimed_after_it() {
     let story = play(&["--set", "lot_max=5_000_000_000"]);
