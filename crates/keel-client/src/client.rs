@@ -40,6 +40,11 @@ impl Client {
         self
     }
 
+    /// How long a call may take before it counts as unanswered.
+    pub fn timeout(&self) -> Duration {
+        self.transport.timeout
+    }
+
     /// The best chain's newest block.
     pub async fn tip(&self) -> Result<BlockId, Error> {
         #[derive(Deserialize)]

@@ -1,7 +1,8 @@
 //! Which claims to challenge, worked out afresh for each block. No I/O.
 //!
 //! A round goes: feed the blocks; look up what spends [`Guard::tickets_to_check`] and tell
-//! [`Guard::saw`]; [`Guard::arm`] the open claims; send [`Guard::due`].
+//! [`Guard::saw`]; [`Guard::arm`] the open claims; send [`Guard::due`]. What is due already
+//! needn't wait for the look-up, if [`Guard::sent`] is told of it.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -50,6 +51,8 @@ enum Ticket {
 struct Tracked {
     claim: OpenClaim,
     ticket: Ticket,
+    /// Of its Challenge, once that has been built.
+    challenge_txid: Option<Txid>,
 }
 
 /// The recent claims on one branch of Keelchain.
@@ -101,7 +104,10 @@ impl Guard {
                 let txid = transaction.compute_txid();
                 let claim =
                     OpenClaim { txid, lot: LotId(lot), operator, mined: height, challenge: None };
-                self.claims.insert(txid, Tracked { claim, ticket: Ticket::Unchecked });
+                self.claims.insert(
+                    txid,
+                    Tracked { claim, ticket: Ticket::Unchecked, challenge_txid: None },
+                );
             }
         }
         let memory_blocks = self.memory_blocks();
@@ -126,7 +132,7 @@ impl Guard {
         tip.since(self.tip) > self.params.release_blocks.into()
     }
 
-    /// The tickets that are new, or could be challenged.
+    /// The tickets that are new, or could be challenged: the new first, then the oldest open ones.
     pub fn tickets_to_check(&self) -> Vec<OutPoint> {
         let is_wanted = |it: &&Tracked| match it.ticket {
             Ticket::Unchecked => true,
@@ -134,11 +140,9 @@ impl Guard {
             Ticket::Spent(_, noticed) => self.tip >= noticed + self.params.burial_blocks,
             Ticket::Buried => false,
         };
-        self.claims
-            .values()
-            .filter(is_wanted)
-            .map(|it| OutPoint::new(it.claim.txid, TICKET_VOUT))
-            .collect()
+        let mut wanted = Vec::from_iter(self.claims.values().filter(is_wanted));
+        wanted.sort_by_key(|it| (it.ticket != Ticket::Unchecked, !it.is_open(), it.claim.mined));
+        wanted.iter().map(|it| OutPoint::new(it.claim.txid, TICKET_VOUT)).collect()
     }
 
     /// Notes what spends a ticket. `tip` is Keelchain's height at the look-up.
@@ -159,6 +163,16 @@ impl Guard {
         }
     }
 
+    /// Notes that the mempool took this Challenge, which a look-up made meanwhile may have missed.
+    pub fn sent(&mut self, challenge: &Transaction) {
+        let claim = challenge.input.first().map(|gate| gate.previous_output.txid);
+        if let Some(tracked) = claim.and_then(|txid| self.claims.get_mut(&txid))
+            && let Some(txid) = tracked.challenge_txid.filter(|_| tracked.is_open())
+        {
+            tracked.ticket = Ticket::Wanted(txid);
+        }
+    }
+
     /// The claims that nothing mined has answered, oldest first.
     pub fn open(&self) -> Vec<OpenClaim> {
         let mut open: Vec<_> =
@@ -173,6 +187,7 @@ impl Guard {
         self.claims.retain(|_, tracked| {
             if tracked.is_open() && tracked.claim.challenge.is_none() {
                 let Some(built) = build(&tracked.claim) else { return true };
+                tracked.challenge_txid = built.as_ref().map(Transaction::compute_txid);
                 tracked.claim.challenge = built.map(Arc::new);
                 return tracked.claim.challenge.is_some();
             }
@@ -186,7 +201,7 @@ impl Guard {
         let mut due: Vec<_> = ripe
             .filter_map(|it| {
                 let challenge = it.claim.challenge.clone()?;
-                (it.ticket != Ticket::Wanted(challenge.compute_txid()))
+                (it.ticket != Ticket::Wanted(it.challenge_txid?))
                     .then_some((it.claim.mined, challenge))
             })
             .collect();

@@ -11,6 +11,7 @@ mod gauges;
 mod guard;
 mod mirror;
 mod watching;
+mod waves;
 
 use std::sync::Arc;
 

@@ -2,7 +2,7 @@
 //! for Quay.
 
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::{BTreeSet, HashMap, HashSet},
     panic::{AssertUnwindSafe, catch_unwind},
     sync::Arc,
     time::Duration,
@@ -10,7 +10,6 @@ use std::{
 
 use anyhow::Context;
 use bitcoin::{Amount, Transaction};
-use futures::{StreamExt, TryStreamExt};
 use graph::{Claimant, OperatorId};
 use keel_client::{Event, Follower, Mode};
 use ledger::{
@@ -22,15 +21,14 @@ use node::{Alarm, Condition, Counter, Monitor};
 use params::Height;
 use tokio::sync::{mpsc, watch};
 
-use crate::{Guard, Mirror, OpenClaim, Source, challenge, copying::Copier, gauges::Gauges};
+use crate::{
+    Guard, Mirror, OpenClaim, Source, challenge, copying::Copier, gauges::Gauges, waves::Waves,
+};
 
 /// How often to try again while there is work outstanding: several times in even a test's block.
 const RETRY: Duration = Duration::from_millis(250);
 /// How often to look at Quay when Keelchain is quiet.
 const IDLE: Duration = Duration::from_secs(5);
-/// Keeps each call to Keelchain short, in a storm of tens of thousands of claims.
-const CALL_ITEMS: usize = 1_000;
-const CALLS_AT_ONCE: usize = 16;
 const EVENTS_MAX: usize = 128;
 const PRUNE_EVERY_BLOCKS: u32 = 16;
 
@@ -64,6 +62,13 @@ struct Outputs {
     following: Condition,
     gauges: Gauges,
     challenges: Counter,
+}
+
+/// What came of sending some Challenges.
+struct Sent {
+    accepted: Vec<Arc<Transaction>>,
+    /// Whether any went unanswered, or was refused for a reason that may pass.
+    is_unfinished: bool,
 }
 
 impl Watcher {
@@ -124,6 +129,7 @@ impl Watcher {
         };
         let act = async {
             let (mut is_busy, mut arrived) = (true, Vec::new());
+            let mut waves = [(); 2].map(|()| Waves::new(&self.keelchain));
             while self.known_operators() == known {
                 let pause = if is_busy { RETRY } else { IDLE };
                 let _ =
@@ -136,10 +142,7 @@ impl Watcher {
                     }
                     Event::Disconnected { block, .. } => guard.disconnect(Height(block.height)),
                 });
-                let round = self.round(&mut guard, outputs).await;
-                is_busy = round
-                    .inspect_err(|error| tracing::warn!(%error, "a round failed"))
-                    .unwrap_or(true);
+                (guard, is_busy) = self.round(guard, &mut waves, outputs).await?;
                 if at_tip && !outputs.following.is_met() {
                     tracing::info!(height = %guard.tip(), "watching for claims");
                     outputs.following.set(true);
@@ -167,66 +170,72 @@ impl Watcher {
         Ok((guard, Follower::new(self.keelchain.clone(), cursor, Mode::Transactions(scripts))))
     }
 
-    /// Returns whether to come back before the next block.
-    async fn round(&self, guard: &mut Guard, outputs: &Outputs) -> anyhow::Result<bool> {
-        let tickets = guard.tickets_to_check();
-        let look_up = |tickets| self.keelchain.spenders(tickets);
-        let calls = Vec::from_iter(tickets.chunks(CALL_ITEMS).map(look_up));
-        let spenders = futures::stream::iter(calls).buffered(CALLS_AT_ONCE).try_concat();
-        let (spenders, tip) = tokio::try_join!(spenders, self.keelchain.tip())?;
-        let tip = Height(tip.height);
-        match guard.hear_tip(tip) && outputs.following.is_met() {
-            true => outputs
-                .monitor
-                .raise(Alarm::WatcherBehind, format!("at block {} of {tip}", guard.tip())),
-            false => outputs.monitor.clear(Alarm::WatcherBehind),
-        }
-        tickets.iter().zip(spenders).for_each(|(ticket, spender)| guard.saw(*ticket, spender, tip));
-        // What is armed already goes first: a storm of new claims must not delay it.
-        let refused = self.send(guard.due(), outputs).await?;
-        let (mirror, mut armed) = (self.mirror.clone(), guard.clone());
-        let (armed, lacking) = tokio::task::spawn_blocking(move || {
-            let lacking = arm(&mut armed, &mirror);
-            (armed, lacking)
-        })
-        .await?;
-        let is_any_newly_due = armed.due().len() > guard.due().len();
-        *guard = armed;
-        let refused =
-            if is_any_newly_due { self.send(guard.due(), outputs).await? } else { refused };
+    /// Gives the guard back, with whether to come back before the next block. A call that fails
+    /// holds up nothing that others' answers allow.
+    async fn round(
+        &self,
+        mut guard: Guard,
+        [sends, look_ups]: &mut [Waves; 2],
+        outputs: &Outputs,
+    ) -> anyhow::Result<(Guard, bool)> {
+        // What is armed already waits for no look-up: a storm of new claims must not delay it.
+        let (due, tickets) = (guard.due(), guard.tickets_to_check());
+        let (early, (spenders, looked), tip) = tokio::join!(
+            self.send(&due, sends, outputs),
+            look_ups.ask(&tickets, |tickets| self.keelchain.spenders(tickets)),
+            self.keelchain.tip(),
+        );
+        let heard = tip.map(|tip| {
+            let tip = Height(tip.height);
+            match guard.hear_tip(tip) && outputs.following.is_met() {
+                true => outputs
+                    .monitor
+                    .raise(Alarm::WatcherBehind, format!("at block {} of {tip}", guard.tip())),
+                false => outputs.monitor.clear(Alarm::WatcherBehind),
+            }
+            spenders.into_iter().for_each(|(ticket, spender)| guard.saw(*ticket, spender, tip));
+        });
+        let looked = heard.and(looked).inspect_err(|error| tracing::warn!(%error, "can't look up"));
+        early.accepted.iter().for_each(|challenge| guard.sent(challenge));
+
+        let mirror = self.mirror.clone();
+        let (lacking, mut guard) =
+            tokio::task::spawn_blocking(move || (arm(&mut guard, &mirror), guard)).await?;
+        let newly_due = without(guard.due(), &due);
+        let late = self.send(&newly_due, sends, outputs).await;
+        late.accepted.iter().for_each(|challenge| guard.sent(challenge));
+
         let open = guard.open();
-        outputs.gauges.show(guard, &open);
+        outputs.gauges.show(&guard, &open);
         outputs.open.send_replace(open.into());
-        let is_busy = refused || !lacking.is_empty();
+        let is_busy =
+            early.is_unfinished || late.is_unfinished || looked.is_err() || !lacking.is_empty();
         outputs.findings.send_replace(Findings {
             tip: guard.tip(),
             lacking,
             suspects: guard.suspects(),
         });
-        Ok(is_busy)
+        Ok((guard, is_busy))
     }
 
-    /// Returns whether any was refused for a reason that may pass.
-    async fn send(&self, due: Vec<Arc<Transaction>>, outputs: &Outputs) -> anyhow::Result<bool> {
+    async fn send(&self, due: &[Arc<Transaction>], waves: &mut Waves, outputs: &Outputs) -> Sent {
         use keel_client::Refusal::{AlreadyMined, MissingInputs};
-        let mut refused = false;
         let send = |challenges: &[Arc<Transaction>]| {
             let challenges: Vec<_> = challenges.iter().map(|it| Transaction::clone(it)).collect();
             async move { self.keelchain.send_all(&challenges).await }
         };
-        let calls = Vec::from_iter(due.chunks(CALL_ITEMS).map(send));
-        let mut answers = futures::stream::iter(calls).buffer_unordered(CALLS_AT_ONCE);
-        while let Some(results) = answers.next().await {
-            for result in results? {
-                match result {
-                    Ok(_) => _ = outputs.challenges.inc(),
-                    Err(error) => {
-                        refused |= !matches!(error.refusal(), Some(AlreadyMined | MissingInputs))
-                    }
-                }
+        let (answers, outcome) = waves.ask(due, send).await;
+        let outcome = outcome.inspect_err(|error| tracing::warn!(%error, "can't send Challenges"));
+        let mut sent = Sent { accepted: Vec::new(), is_unfinished: outcome.is_err() };
+        for (challenge, answer) in answers {
+            match answer.map_err(|error| error.refusal()) {
+                Ok(_) => sent.accepted.push(challenge.clone()),
+                Err(Some(AlreadyMined | MissingInputs)) => {}
+                Err(_) => sent.is_unfinished = true,
             }
         }
-        Ok(refused)
+        outputs.challenges.inc_by(sent.accepted.len() as u64);
+        sent
     }
 
     async fn copy(
@@ -286,6 +295,12 @@ impl Watcher {
             futures::future::join_all(reports).await;
         }
     }
+}
+
+fn without(mut due: Vec<Arc<Transaction>>, tried: &[Arc<Transaction>]) -> Vec<Arc<Transaction>> {
+    let tried: HashSet<_> = tried.iter().map(Arc::as_ptr).collect();
+    due.retain(|challenge| !tried.contains(&Arc::as_ptr(challenge)));
+    due
 }
 
 /// Arms what the mirror has graphs for, and returns the lots that it lacks.

@@ -35,6 +35,7 @@ pub struct Entry {
 pub struct Mempool {
     capacity_vbytes: u64,
     vbytes: u64,
+    fees: Amount,
     floor_units_per_vbyte: u64,
     arrivals: u64,
     entries: BTreeMap<Txid, Entry>,
@@ -47,6 +48,7 @@ impl Mempool {
         Self {
             capacity_vbytes,
             vbytes: 0,
+            fees: Amount::ZERO,
             floor_units_per_vbyte: RELAY_UNITS_PER_VBYTE,
             arrivals: 0,
             entries: BTreeMap::new(),
@@ -73,6 +75,11 @@ impl Mempool {
     /// The size of all that wait.
     pub fn vbytes(&self) -> u64 {
         self.vbytes
+    }
+
+    /// The fees of all that wait, without side payments.
+    pub fn fees(&self) -> Amount {
+        self.fees
     }
 
     /// The least rate that gets in now.
@@ -151,7 +158,7 @@ impl Mempool {
         let all: Vec<_> = returning.chain(waiting).collect();
         self.entries.clear();
         self.spenders.clear();
-        self.vbytes = 0;
+        (self.vbytes, self.fees) = (0, Amount::ZERO);
         for (transaction, height) in all {
             if self.check_minable(&transaction, &[], chain).is_ok() {
                 self.insert(transaction, height);
@@ -204,6 +211,7 @@ impl Mempool {
     fn insert(&mut self, transaction: Arc<Verified>, height: u32) {
         self.arrivals += 1;
         self.vbytes += transaction.vbytes();
+        self.fees += transaction.fee;
         for outpoint in transaction.spent() {
             let rival = self.spenders.insert(outpoint, transaction.txid);
             assert!(rival.is_none(), "two waiting transactions spend {outpoint}");
@@ -215,6 +223,7 @@ impl Mempool {
     fn remove(&mut self, txid: &Txid) {
         if let Some(Entry { transaction, .. }) = self.entries.remove(txid) {
             self.vbytes -= transaction.vbytes();
+            self.fees -= transaction.fee;
             for outpoint in transaction.spent() {
                 self.spenders.remove(&outpoint);
             }

@@ -132,7 +132,8 @@ impl Drop for Node {
 fn serve(address: SocketAddr, router: Router) -> Result<SocketAddr, NodeError> {
     let (listener, bound) = listen(address).map_err(|error| NodeError::Listen(address, error))?;
     let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
-    tokio::spawn(axum::serve(listener, router).into_future());
+    let service = router.into_make_service_with_connect_info::<SocketAddr>();
+    tokio::spawn(axum::serve(listener, service).into_future());
     Ok(bound)
 }
 

@@ -7,7 +7,7 @@ use super::store::Store;
 use super::{NodeError, Pace};
 use crate::chain::{Block, Change, Touch};
 use crate::{Candidate, Ledger, Rejection, Submission};
-use bitcoin::{BlockHash, Transaction};
+use bitcoin::{Amount, BlockHash, Transaction, Txid};
 use parking_lot::{Mutex, RwLock};
 use rayon::prelude::*;
 use std::collections::BTreeSet;
@@ -71,13 +71,18 @@ impl Service {
         prepared.into_par_iter().map(|prepared| prepared?.verify()).collect()
     }
 
-    /// Submits each transaction on its own, in order.
-    pub fn submit(&self, transactions: Vec<Transaction>) -> Vec<Result<bitcoin::Txid, Rejection>> {
+    /// Submits each transaction on its own, in order. Also returns how much the mempool's fees grew,
+    /// so one that was known counts for nothing, and a replacement only for what it adds.
+    pub fn submit(&self, transactions: Vec<Transaction>) -> (Vec<Result<Txid, Rejection>>, Amount) {
+        let submissions = self.verify(transactions);
+        let mut ledger = self.ledger.write();
+        let before = ledger.mempool().fees();
         let admit = |submission: Submission| {
             let verified = submission?;
-            self.ledger.write().admit(&verified).map(|_| verified.txid)
+            ledger.admit(&verified).map(|_| verified.txid)
         };
-        self.verify(transactions).into_iter().map(admit).collect()
+        let outcomes = submissions.into_iter().map(admit).collect();
+        (outcomes, ledger.mempool().fees().checked_sub(before).unwrap_or(Amount::ZERO))
     }
 }
 

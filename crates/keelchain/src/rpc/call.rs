@@ -68,9 +68,16 @@ pub(super) struct Call {
     pub method: String,
     #[serde(default)]
     params: Value,
+    /// The length of its text.
+    #[serde(skip)]
+    pub bytes: usize,
 }
 
 impl Call {
+    pub fn read(text: &str) -> serde_json::Result<Self> {
+        Ok(Self { bytes: text.len(), ..serde_json::from_str(text)? })
+    }
+
     /// An argument, given by place or by name.
     pub fn optional<T: DeserializeOwned>(
         &self,

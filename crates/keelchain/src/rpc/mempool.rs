@@ -1,6 +1,6 @@
 //! Calls about the mempool and its fees.
 
-use super::call::{Answer, Call, Code, answer};
+use super::call::{Answer, Call, Code, Fault, answer};
 use super::render::{coins, rate};
 use crate::Ledger;
 use crate::mempool::Entry;
@@ -32,13 +32,12 @@ pub(super) fn list(ledger: &Ledger, call: &Call) -> Answer {
 /// The mempool is bounded by vbytes, so they stand in for Core's bytes of memory.
 pub(super) fn info(ledger: &Ledger) -> Answer {
     let mempool = ledger.mempool();
-    let fee_units: u64 = mempool.entries().map(|entry| entry.transaction.fee.to_sat()).sum();
     answer(json!({
         "loaded": true,
         "size": mempool.entries().len(),
         "bytes": mempool.vbytes(),
         "usage": mempool.vbytes(),
-        "total_fee": coins(fee_units),
+        "total_fee": coins(mempool.fees().to_sat()),
         "maxmempool": ledger.rules().mempool_vbytes,
         "mempoolminfee": rate(mempool.floor_units_per_vbyte()),
         "minrelaytxfee": rate(RELAY_UNITS_PER_VBYTE),
@@ -59,11 +58,18 @@ pub(super) fn estimate(ledger: &Ledger, call: &Call) -> Answer {
     answer(json!({ "feerate": rate(ledger.estimate_units_per_vbyte()), "blocks": target_blocks }))
 }
 
-pub(super) fn prioritise(service: &Service, call: &Call) -> Answer {
-    let (txid, by) = (call.required(0, "txid")?, call.required(2, "fee_delta")?);
-    let outcome = service.ledger.write().prioritise(txid, SignedAmount::from_sat(by));
-    outcome.map_err(|rejection| Code::InvalidParameter.because(rejection))?;
-    answer(true)
+/// Answers a run of `prioritisetransaction` calls.
+pub(super) fn prioritise_all(service: &Service, calls: &[&Call]) -> Vec<Answer> {
+    let read = |call: &&Call| Ok((call.required(0, "txid")?, call.required(2, "fee_delta")?));
+    let payments: Vec<Result<_, Fault>> = calls.iter().map(read).collect();
+    let mut ledger = service.ledger.write();
+    let pay = |payment: Result<_, Fault>| {
+        let (txid, by) = payment?;
+        let outcome = ledger.prioritise(txid, SignedAmount::from_sat(by));
+        outcome.map_err(|rejection| Code::InvalidParameter.because(rejection))?;
+        answer(true)
+    };
+    payments.into_iter().map(pay).collect()
 }
 
 fn describe(ledger: &Ledger, entry: &Entry) -> Value {

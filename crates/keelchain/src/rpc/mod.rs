@@ -4,30 +4,34 @@ mod blocks;
 mod call;
 mod coins;
 mod controls;
+mod job;
+mod line;
 mod mempool;
 mod render;
 mod scripts;
 mod submit;
+mod turns;
 
 use crate::node::Service;
 use axum::Router;
-use axum::extract::{DefaultBodyLimit, State};
+use axum::extract::{ConnectInfo, DefaultBodyLimit, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::map_response;
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
+use bitcoin::Amount;
 use bytes::Bytes;
 use call::{Answer, Call, Code, Fault};
+use job::Job;
 use serde_json::value::RawValue;
+use std::net::SocketAddr;
 use std::sync::Arc;
-use tokio::sync::Semaphore;
+use tokio::task::JoinError;
+use turns::{Place, Turns};
 
 /// A full block of transactions in hexadecimal fits four times.
 const MAX_REQUEST_BYTES: usize = 32 << 20;
-const MAX_REPLY_BYTES: usize = 128 << 20;
 const MAX_BATCH_CALLS: usize = 20_000;
-/// Each follower holds one while it waits for a block.
-const MAX_REQUESTS_AT_ONCE: usize = 16_384;
 
 /// Which calls a port serves.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -40,7 +44,7 @@ struct Server {
     service: Arc<Service>,
     port: Port,
     has_controls: bool,
-    requests: Arc<Semaphore>,
+    turns: Turns,
 }
 
 /// A request's calls. One that can't be read keeps its place, to be answered with the reason.
@@ -50,12 +54,7 @@ struct Request {
 }
 
 pub(crate) fn router(service: Arc<Service>, port: Port, has_controls: bool) -> Router {
-    let server = Server {
-        service,
-        port,
-        has_controls,
-        requests: Arc::new(Semaphore::new(MAX_REQUESTS_AT_ONCE)),
-    };
+    let server = Server { service, port, has_controls, turns: Turns::new() };
     let calls = match port {
         Port::Core => post(handle).options(async || ()).layer(map_response(open_to_pages)),
         Port::Controls => post(handle),
@@ -75,8 +74,13 @@ async fn open_to_pages(response: Response) -> impl IntoResponse {
     (allowed, response)
 }
 
-async fn handle(State(server): State<Arc<Server>>, headers: HeaderMap, body: Bytes) -> Response {
-    let Ok(permit) = server.requests.clone().try_acquire_owned() else {
+async fn handle(
+    State(server): State<Arc<Server>>,
+    ConnectInfo(caller): ConnectInfo<SocketAddr>,
+    headers: HeaderMap,
+    body: Bytes,
+) -> Response {
+    let Some(place) = server.turns.enter(caller.ip()) else {
         return (StatusCode::SERVICE_UNAVAILABLE, "Work queue depth exceeded").into_response();
     };
     let reply = match Request::parse(&body) {
@@ -93,8 +97,11 @@ async fn handle(State(server): State<Arc<Server>>, headers: HeaderMap, body: Byt
                     blocks::wait_for_new_block(&server.service, call).await;
                 }
             }
-            let work = move || (server.reply(&request), permit).0;
-            tokio::task::spawn_blocking(work).await.map_err(|it| Code::Miscellaneous.because(it))
+            let writes = request.writes();
+            let work = work(Job::new(server.service.clone(), server.port, request), place);
+            // A sender that tires of waiting has still sent. A reader that does is forgotten.
+            let reply = if writes { tokio::spawn(work).await.flatten() } else { work.await };
+            reply.map_err(|it| Code::Miscellaneous.because(it))
         }
         Err(fault) => Err(fault),
     };
@@ -106,7 +113,25 @@ async fn handle(State(server): State<Arc<Server>>, headers: HeaderMap, body: Byt
     ([(header::CONTENT_TYPE, "application/json")], reply).into_response()
 }
 
+async fn work(mut job: Job, place: Place) -> Result<String, JoinError> {
+    let mut brought = Amount::ZERO;
+    while !job.is_done() {
+        let turn = place.turn(brought).await;
+        (brought, job) = tokio::task::spawn_blocking(move || {
+            let _turn = turn;
+            (job.take_turn(), job)
+        })
+        .await?;
+    }
+    Ok(job.into_reply())
+}
+
 impl Request {
+    fn writes(&self) -> bool {
+        const WRITERS: [&str; 3] = ["sendrawtransaction", "submitpackage", "prioritisetransaction"];
+        self.calls.iter().flatten().any(|call| WRITERS.contains(&call.method.as_str()))
+    }
+
     /// Whether it would change what is mined, other than by sending a transaction.
     fn steers(&self, port: Port) -> bool {
         port == Port::Controls
@@ -124,38 +149,8 @@ impl Request {
         if texts.len() > MAX_BATCH_CALLS {
             return Err(Code::InvalidRequest.because("a batch holds at most 20,000 calls"));
         }
-        let read = |text: &RawValue| serde_json::from_str(text.get()).map_err(|it| it.to_string());
+        let read = |text: &RawValue| Call::read(text.get()).map_err(|it| it.to_string());
         Ok(Self { calls: texts.into_iter().map(read).collect(), is_batch })
-    }
-}
-
-impl Server {
-    /// Runs the calls in order. Neighbouring sends go together, so their signatures share the cores.
-    fn reply(&self, request: &Request) -> String {
-        let is_send = |call: &Result<Call, String>| {
-            self.port == Port::Core
-                && call.as_ref().is_ok_and(|it| it.method == "sendrawtransaction")
-        };
-        let mut reply = String::from(if request.is_batch { "[" } else { "" });
-        let unread = Call::default();
-        for run in request.calls.chunk_by(|left, right| is_send(left) && is_send(right)) {
-            let answers = match &run[0] {
-                first if is_send(first) => submit::send_all(&self.service, run.iter().flatten()),
-                Err(reason) => vec![Err(Code::InvalidRequest.because(reason))],
-                Ok(_) if reply.len() > MAX_REPLY_BYTES => {
-                    vec![Err(Code::Miscellaneous.because("the reply is too large; ask for less"))]
-                }
-                Ok(call) if self.port == Port::Controls => vec![controls::run(&self.service, call)],
-                Ok(call) => vec![run_core(&self.service, call)],
-            };
-            for (call, answer) in run.iter().zip(answers) {
-                if reply.len() > 1 {
-                    reply.push(',');
-                }
-                write_reply(&mut reply, call.as_ref().unwrap_or(&unread), &answer);
-            }
-        }
-        reply + if request.is_batch { "]" } else { "" }
     }
 }
 
@@ -179,7 +174,6 @@ fn run_core(service: &Service, call: &Call) -> Answer {
         "getrawmempool" => mempool::list(&ledger(), call),
         "getmempoolinfo" => mempool::info(&ledger()),
         "estimatesmartfee" => mempool::estimate(&ledger(), call),
-        "prioritisetransaction" => mempool::prioritise(service, call),
         "submitpackage" => submit::package(service, call),
         "testmempoolaccept" => submit::dry_run(service, call),
         _ => Err(Code::UnknownMethod.because("Method not found")),

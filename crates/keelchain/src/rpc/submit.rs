@@ -5,23 +5,20 @@ use super::render::{coins, merge};
 use crate::mempool::policy::MAX_PACKAGE_TRANSACTIONS;
 use crate::node::Service;
 use crate::{Ledger, Verified, encoding};
-use bitcoin::Transaction;
+use bitcoin::{Amount, Transaction};
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
 
-/// Answers a run of `sendrawtransaction` calls.
-pub(super) fn send_all<'a>(
-    service: &Service,
-    calls: impl Iterator<Item = &'a Call>,
-) -> Vec<Answer> {
+/// Answers a run of `sendrawtransaction` calls, and says what they added to the mempool's fees.
+pub(super) fn send_all(service: &Service, calls: &[&Call]) -> (Vec<Answer>, Amount) {
     let mut transactions = Vec::new();
     let mut read = |call: &Call| -> Result<usize, Fault> {
         transactions.push(decode(&call.required::<String>(0, "hexstring")?)?);
         Ok(transactions.len() - 1)
     };
-    let places: Vec<_> = calls.map(&mut read).collect();
-    let outcomes = service.submit(transactions);
-    places.into_iter().map(|place| answer(outcomes[place?].clone()?)).collect()
+    let places: Vec<_> = calls.iter().copied().map(&mut read).collect();
+    let (outcomes, brought) = service.submit(transactions);
+    (places.into_iter().map(|place| answer(outcomes[place?].clone()?)).collect(), brought)
 }
 
 pub(super) fn package(service: &Service, call: &Call) -> Answer {

@@ -1,0 +1,97 @@
+//! A request being answered, a turn's worth of its calls at a time and in their order.
+
+use super::call::{Answer, Call, Code};
+use super::{Port, Request, controls, mempool, run_core, submit, write_reply};
+use crate::node::Service;
+use bitcoin::Amount;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+const MAX_REPLY_BYTES: usize = 128 << 20;
+/// Neighbouring calls that write go together, up to this many. Their signatures share the cores, and
+/// they take the ledger's lock once: on a busy machine each taking costs more than the writing.
+const RUN_CALLS: usize = 128;
+/// Large transactions have more signatures, so fewer make a run.
+const RUN_BYTES: usize = 128 << 10;
+/// About what a run's signatures cost. A turn of other calls ends with the one that passes it.
+const TURN: Duration = Duration::from_millis(5);
+
+pub(super) struct Job {
+    service: Arc<Service>,
+    port: Port,
+    request: Request,
+    answered: usize,
+    reply: String,
+}
+
+impl Job {
+    pub fn new(service: Arc<Service>, port: Port, request: Request) -> Self {
+        let reply = String::from(if request.is_batch { "[" } else { "" });
+        Self { service, port, request, answered: 0, reply }
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.answered == self.request.calls.len()
+    }
+
+    pub fn into_reply(self) -> String {
+        self.reply + if self.request.is_batch { "]" } else { "" }
+    }
+
+    /// Returns what the turn added to the mempool's fees.
+    pub fn take_turn(&mut self) -> Amount {
+        let started = Instant::now();
+        while !self.is_done() {
+            let sends = self.run_of("sendrawtransaction");
+            if !sends.is_empty() {
+                let (answers, brought) = submit::send_all(&self.service, &sends);
+                self.write(answers);
+                return brought;
+            }
+            self.write(match &self.run_of("prioritisetransaction")[..] {
+                [] => vec![self.answer_next()],
+                payments => mempool::prioritise_all(&self.service, payments),
+            });
+            if started.elapsed() >= TURN {
+                break;
+            }
+        }
+        Amount::ZERO
+    }
+
+    /// The next calls, as far as they are of this method of Core's and fit a run.
+    fn run_of(&self, method: &str) -> Vec<&Call> {
+        let mut bytes = 0;
+        let rest = self.request.calls[self.answered..].iter().map_while(|call| call.as_ref().ok());
+        let alike = rest.take_while(|call| self.port == Port::Core && call.method == method);
+        let fits = |call: &&Call| {
+            let has_room = bytes < RUN_BYTES;
+            bytes += call.bytes;
+            has_room
+        };
+        alike.take(RUN_CALLS).take_while(fits).collect()
+    }
+
+    fn answer_next(&self) -> Answer {
+        match &self.request.calls[self.answered] {
+            Err(reason) => Err(Code::InvalidRequest.because(reason)),
+            Ok(_) if self.reply.len() > MAX_REPLY_BYTES => {
+                Err(Code::Miscellaneous.because("the reply is too large; ask for less"))
+            }
+            Ok(call) if self.port == Port::Controls => controls::run(&self.service, call),
+            Ok(call) => run_core(&self.service, call),
+        }
+    }
+
+    fn write(&mut self, answers: Vec<Answer>) {
+        let unread = Call::default();
+        for answer in answers {
+            if self.answered > 0 {
+                self.reply.push(',');
+            }
+            let call = self.request.calls[self.answered].as_ref().unwrap_or(&unread);
+            write_reply(&mut self.reply, call, &answer);
+            self.answered += 1;
+        }
+    }
+}

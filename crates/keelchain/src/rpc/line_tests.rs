@@ -1,0 +1,28 @@
+use super::*;
+
+fn address(last: u8) -> IpAddr {
+    [192, 0, 2, last].into()
+}
+
+fn order<T>(mut line: Line<T>) -> Vec<T> {
+    std::iter::from_fn(|| line.pop()).collect()
+}
+
+#[test]
+fn a_caller_waits_one_turn_for_each_other_address_however_often_they_call() {
+    let mut line = Line::new();
+    for last in (0..39).cycle().take(39 * 400) {
+        line.join(address(last), Amount::ZERO, "flood");
+    }
+    line.join(address(39), Amount::ZERO, "honest");
+    assert_eq!(order(line).iter().position(|it| *it == "honest"), Some(39));
+}
+
+#[test]
+fn those_who_pay_go_by_what_they_paid_and_get_every_other_turn() {
+    let mut line = Line::new();
+    for units in [0, 0, 10, 30, 20, 40] {
+        line.join(address(1), Amount::from_sat(units), units);
+    }
+    assert_eq!(order(line), [40, 0, 30, 0, 20, 10]);
+}

@@ -1,0 +1,61 @@
+//! Asking Keelchain about many things at once: as many as the link has lately carried.
+
+use std::time::{Duration, Instant};
+
+use futures::future::join_all;
+use keel_client::{Client, Error};
+
+/// Keeps each call short, in a storm of tens of thousands of claims.
+const CALL_ITEMS: usize = 1_000;
+/// More than two full blocks of Challenges, so that a round trip a block still gains on a storm.
+const WAVE_ITEMS_MAX: usize = 16_000;
+const WAVE_ITEMS_MIN: usize = 250;
+/// A wave's calls share the link, so too many all time out together. Each such try is dear, so the
+/// size falls faster than it climbs.
+const SHRINK_TIMES: usize = 8;
+const GROW_TIMES: usize = 4;
+
+/// How many items go out before their answers are awaited.
+pub(crate) struct Waves {
+    items: usize,
+    timeout: Duration,
+}
+
+impl Waves {
+    pub fn new(keelchain: &Client) -> Self {
+        Self { items: WAVE_ITEMS_MAX, timeout: keelchain.timeout() }
+    }
+
+    /// Each item that was answered, with its answer, and whether all were. It stops after a wave
+    /// in which a call failed, so the most urgent items should come first.
+    pub async fn ask<'a, Item, Answer, Call: Future<Output = Result<Vec<Answer>, Error>>>(
+        &mut self,
+        mut items: &'a [Item],
+        call: impl Fn(&'a [Item]) -> Call,
+    ) -> (Vec<(&'a Item, Answer)>, Result<(), Error>) {
+        let (mut answers, mut outcome) = (Vec::new(), Ok(()));
+        while !items.is_empty() && outcome.is_ok() {
+            let (wave, rest) = items.split_at(self.items.min(items.len()));
+            let started = Instant::now();
+            let replies = join_all(wave.chunks(CALL_ITEMS).map(&call)).await;
+            for (asked, reply) in wave.chunks(CALL_ITEMS).zip(replies) {
+                match reply {
+                    Ok(reply) => answers.extend(asked.iter().zip(reply)),
+                    Err(error) => outcome = Err(error),
+                }
+            }
+            // A node that is down fails at once, which says nothing of the link.
+            let items_next = match outcome {
+                Ok(()) => self.items.max(wave.len() * GROW_TIMES),
+                Err(_) if started.elapsed() >= self.timeout => self.items / SHRINK_TIMES,
+                Err(_) => self.items,
+            };
+            (self.items, items) = (items_next.clamp(WAVE_ITEMS_MIN, WAVE_ITEMS_MAX), rest);
+        }
+        (answers, outcome)
+    }
+}
+
+#[cfg(test)]
+#[path = "waves_tests.rs"]
+mod tests;
