@@ -49,6 +49,7 @@ pub enum BridgeAction {
     Return,
 
     /// A plan's coordinator: keep a lot's signatures. Its signers check them before the Sweep.
+    /// Quay does too if old keys could sign that Sweep alone, and false ones then end the plan.
     StoreGraph { lot: LotId, signatures: Arc<GraphSignatures> },
     /// A plan's coordinator: its Sweep is in Keelchain's mempool.
     SweepSent { plan: PlanId },

@@ -12,7 +12,8 @@ use params::Height;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    BridgeEvent, BridgeRefusal, DepositStatus, LotId, Member, PlanId, Roll, Sealing, Signers, Step,
+    BridgeEvent, BridgeRefusal, DepositStatus, LotId, Member, PlanId, Roll, Sealing, Signers,
+    Sitting, Step,
 };
 use crate::{SequencerIndex, State};
 
@@ -96,6 +97,18 @@ impl State {
         })
     }
 
+    /// Whether one of a plan's deposits can't be spent without the members of its own roster, who
+    /// check the stored graphs first. An older address may be under keys that are all cheats' by
+    /// now, and they could sign the Sweep by themselves.
+    fn needs_an_honest_signer(&self, plan: &Plan) -> bool {
+        let Ok(now) = self.sitting(plan.signers.roster).map(Sitting::roster) else { return false };
+        let earlier = plan.sweep.deposits.iter().filter_map(|it| self.sitting(it.roster).ok());
+        earlier.map(Sitting::roster).any(|then| {
+            then.sequencers == now.sequencers
+                && now.operators.keys().all(|id| then.operators.contains_key(id))
+        })
+    }
+
     fn is_mined(&self, plan: &Plan) -> bool {
         let first = plan.sweep.deposits.first();
         first.and_then(|it| self.spender(&it.coin.outpoint)).is_some_and(|by| by.txid == plan.txid)
@@ -117,12 +130,21 @@ impl Step<'_> {
         lot: LotId,
         signatures: &Arc<GraphSignatures>,
     ) -> Result<(), BridgeRefusal> {
-        let plan = self.lots.get(&lot).and_then(|lot| lot.plan()).ok_or(BridgeRefusal::Unknown)?;
-        self.plan_being_signed(by, plan)?;
+        let row = self.lots.get(&lot).ok_or(BridgeRefusal::Unknown)?;
+        let id = row.plan().ok_or(BridgeRefusal::Unknown)?;
+        let plan = self.plan_being_signed(by, id)?;
         if self.graphs.contains(&lot) {
             return Err(BridgeRefusal::AlreadyDone);
         }
-        self.graphs.insert(lot, signatures.clone());
+        let is_valid = || self.lot_graph(row).and_then(|graph| graph.verify(signatures)).is_ok();
+        if self.needs_an_honest_signer(plan) || is_valid() {
+            self.graphs.insert(lot, signatures.clone());
+        } else {
+            // Refusing would let its coordinator have every node check one false graph after another.
+            let until = self.tip() + REST_BLOCKS;
+            self.rests.insert(by, until);
+            self.discard_plan(id);
+        }
         Ok(())
     }
 

@@ -11,6 +11,7 @@ mod deposits;
 mod electing;
 mod facts;
 mod moves;
+mod old_addresses;
 mod rolls;
 mod seating;
 mod seats;

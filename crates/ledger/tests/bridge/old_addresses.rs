@@ -1,0 +1,106 @@
+//! Deposits to the addresses of old rosters, whose keys may all be in cheats' hands by now.
+
+use std::sync::Arc;
+
+use bitcoin::Transaction;
+use graph::{Coin, GraphSignatures, OperatorId, RosterId, SweepPath, output::DepositOutput};
+use ledger::bridge::{BridgeAction, DepositStatus, Plan, PlanId};
+
+use crate::{
+    moves::RATE,
+    world::{By, OPENING_BALANCE, World, coins},
+};
+
+const FOUNDERS: RosterId = RosterId(0);
+const THIEF: OperatorId = OperatorId(2);
+
+/// The user is a cheat, and has paid an address of the founders'.
+struct Heist {
+    world: World,
+    deposit: Coin,
+    plan: Arc<Plan>,
+    /// The new lot's true graph, which honest signers give to the coordinator.
+    graph: GraphSignatures,
+}
+
+impl Heist {
+    fn after(change: impl FnOnce(&mut World)) -> Self {
+        let mut world = World::new();
+        change(&mut world);
+        let refund_key = world.terms().refund_key;
+        world.ask(By::User, BridgeAction::OpenAddress { roster: FOUNDERS, refund_key }).unwrap();
+        let address = DepositOutput::new(world.state.founding_context(), &world.terms());
+        let deposit = world.fund(address.script_pubkey().into(), coins(400));
+        let plan = world.state.plans.get(&world.plan_of(deposit)).unwrap().clone();
+        let graph = world.state.lot_graph(world.state.lots.get(&plan.lots[0]).unwrap()).unwrap();
+        let covenant = world.state.covenant(&plan.signers).unwrap();
+        let graph = world.cast.sign_graph(&covenant, &graph).unwrap();
+        Self { world, deposit, plan, graph }
+    }
+
+    /// Operator 0 is the only honest one, and has rotated because its key was stolen.
+    fn after_a_rotation() -> Self {
+        Self::after(|world| _ = world.rotate(0))
+    }
+
+    /// The plan's Sweep, signed with the founders' keys alone.
+    fn own_sweep(&self) -> Transaction {
+        let (state, cast) = (&self.world.state, &self.world.cast);
+        let mut plan = Plan::clone(&self.plan);
+        plan.sweep.deposits[0].path = SweepPath::Covenant;
+        let (draft, founders) =
+            (state.sweep_draft(&plan).unwrap(), state.founding_context().covenant());
+        let signatures = cast.session(founders, draft.messages(&founders.key())).unwrap();
+        draft.attach(&founders.key(), &signatures).unwrap().finish().unwrap()
+    }
+
+    fn store_a_graph_with_no_challenge(&mut self) {
+        let mut spoilt = self.graph.clone();
+        spoilt.claims.get_mut(&THIEF).unwrap().challenge.reverse();
+        let action = BridgeAction::StoreGraph { lot: self.plan.lots[0], signatures: spoilt.into() };
+        let _whatever_quay_says = self.world.ask(self.world.holder(self.plan.coordinator), action);
+    }
+
+    /// Buries `sweep`, and takes its lot, which nobody else can challenge.
+    fn finish(mut self, sweep: &Transaction, claim: (graph::ClaimGraph, Transaction)) {
+        let world = &mut self.world;
+        world.send(sweep);
+        world.mine(6);
+        world.mine_alone(&claim.1);
+        world.mine(35);
+        let take = claim.0.take(&self.graph.claims[&THIEF], &world.user_script(), RATE).unwrap();
+        world.send(&world.signed(take, THIEF.0).finish().unwrap());
+        world.mine(6);
+        assert_eq!(world.balance(By::User), OPENING_BALANCE);
+        assert!(matches!(world.row(self.deposit).status, DepositStatus::Refunded { .. }));
+        assert!(world.state.alarms.is_empty());
+    }
+}
+
+#[test]
+fn nothing_is_minted_for_a_sweep_that_old_keys_signed_before_its_graph_was_stored() {
+    let mut heist = Heist::after_a_rotation();
+    let (sweep, claim) = (heist.own_sweep(), heist.world.claim(THIEF.0, heist.plan.lots[0]));
+    heist.finish(&sweep, claim);
+}
+
+#[test]
+fn nor_for_one_whose_stored_graph_is_false() {
+    let mut heist = Heist::after_a_rotation();
+    let (sweep, claim) = (heist.own_sweep(), heist.world.claim(THIEF.0, heist.plan.lots[0]));
+    heist.store_a_graph_with_no_challenge();
+    heist.finish(&sweep, claim);
+}
+
+/// Replaced sequencers' keys make the seal of an old address's rescue.
+#[test]
+fn a_false_graph_ends_the_plan_of_a_deposit_under_an_earlier_committee() {
+    let mut heist = Heist::after(|world| world.replace(3).unwrap());
+    heist.store_a_graph_with_no_challenge();
+    let Heist { mut world, deposit, plan, .. } = heist;
+    assert!(!world.state.plans.contains(&PlanId(plan.sweep.plan)));
+
+    world.sweep(deposit);
+    world.mine(6);
+    assert!(matches!(world.row(deposit).status, DepositStatus::Minted { .. }));
+}
