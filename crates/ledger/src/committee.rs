@@ -68,6 +68,8 @@ pub enum CommitteeRefusal {
         "would leave roster {roster}'s coins needing a silent sequencer: replace that one first"
     )]
     WouldNeedTheSilent { roster: graph::RosterId },
+    #[error("is its sender's second endorsement in one block")]
+    SecondInBlock,
 }
 
 impl Candidacy {

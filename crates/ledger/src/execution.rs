@@ -1,5 +1,7 @@
 //! Applying a block's body to a state. Proposing and checking a block take the same steps.
 
+use std::collections::BTreeSet;
+
 use crate::{
     AccountId, Action, Blob, Body, Candidacy, CommitteeRefusal, Event, MAX_BODY_BYTES, Outcome,
     Refusal, Rejection, Request, RequestId, SequencerIndex, Slot, State, Successor, Write,
@@ -47,6 +49,8 @@ pub struct Execution {
     events: Vec<Event>,
     /// The candidate that a quorum has endorsed. It takes its seat as the block ends.
     elected: Option<Candidacy>,
+    /// Who has backed a candidate in this block. Vetting one takes milliseconds, and is free.
+    backers: BTreeSet<AccountId>,
 }
 
 impl Execution {
@@ -63,6 +67,7 @@ impl Execution {
             outcomes: Vec::new(),
             events: Vec::new(),
             elected: None,
+            backers: BTreeSet::new(),
         };
         if let Some(facts) = facts {
             let facts = codec::decode::<Facts>(facts)
@@ -126,6 +131,9 @@ impl Execution {
     ) -> Result<u64, CommitteeRefusal> {
         if self.elected.is_some() {
             return Err(CommitteeRefusal::HandingOver);
+        }
+        if candidacy.is_some() && !self.backers.insert(from) {
+            return Err(CommitteeRefusal::SecondInBlock);
         }
         let backers = self.state.endorse(from, candidacy)?;
         self.elected = candidacy.filter(|_| backers >= self.state.quorum()).cloned();

@@ -224,6 +224,11 @@ impl Step<'_> {
         self.check_newcomer(newcomer, Statement::Account(from))?;
         self.wait_to_join()?;
         let (key, bond) = (newcomer.key, self.settings().bond);
+        // Checking the consents and deriving a roster is too much to do for a refusal.
+        let balance = self.balance(&from);
+        if balance < bond {
+            return Err(Refusal::Overdraft { balance, amount: bond });
+        }
         let consents = self.consents_to(key).collect();
         let id = self.latest_sitting().next_operator();
         let next = self.latest_sitting().amend(Change::Admitted { key, consents })?;

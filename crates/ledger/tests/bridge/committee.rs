@@ -3,7 +3,8 @@
 use bitcoin::Amount;
 use graph::{Claimant, RosterId};
 use ledger::{
-    Candidacy, CommitteeRefusal, SequencerIndex, State,
+    Action, Body, Candidacy, CommitteeRefusal, Execution, NetworkId, Nonce, SequencerIndex, Slot,
+    State,
     bridge::{BridgeAction, BridgeRefusal, LotId, Member, ReclaimForm, WithdrawalStatus},
 };
 
@@ -215,4 +216,20 @@ fn the_rows_that_a_watcher_copies_are_enough_to_derive_a_new_lot() {
     let (_, lot) = world.state.lots.iter().next().unwrap();
     let messages = |state: &State| state.lot_graph(lot).unwrap().messages();
     assert_eq!(messages(&copy), messages(&world.state));
+}
+
+/// Each one that is looked into derives a roster's scripts, and they are free.
+#[test]
+fn a_block_looks_into_one_endorsement_from_each_sequencer() {
+    let world = World::new();
+    let candidacy = Box::new(world.candidacy(3));
+    let endorsement = |(nonce, by): (u64, u8)| {
+        let action = Action::Endorse(Some(candidacy.clone()));
+        By::Sequencer(by).key().sign(NetworkId([0; 32]), Nonce(nonce), Amount::ZERO, action)
+    };
+    let body = Body { facts: None, requests: (0..).zip([0, 0, 1]).map(endorsement).collect() };
+    let slot = Slot { height: ledger::Height(1), time_ms: 0, proposer: SequencerIndex(0) };
+    let outcomes = Execution::run(&world.state, slot, &body).unwrap().outcomes;
+    let accepted = outcomes.iter().map(|(_, outcome)| outcome.is_accepted());
+    assert_eq!(Vec::from_iter(accepted), [true, false, true]);
 }
