@@ -67,7 +67,13 @@ fn repayment(world: &mut World) {
     let (operator, by, lot) = (OperatorId(0), By::Operator(0), LotId(0));
     let receipts = [(); 3].map(|()| world.earn(0, coins(6)));
     world.ask(by, BridgeAction::CashIn { receipt: receipts[2].outpoint }).unwrap();
-    let merge = Merge { operator, receipts: receipts[..2].into(), funding: vec![], fee_rate: RATE };
+    let merge = Merge {
+        operator,
+        to: operator,
+        receipts: receipts[..2].into(),
+        funding: vec![],
+        fee_rate: RATE,
+    };
     let draft = merge.draft(&world.cast.context).unwrap();
     let merged = draft.coin(Merge::RECEIPT_VOUT).unwrap();
     world.ask(by, BridgeAction::Merge(merge)).unwrap();

@@ -17,10 +17,19 @@ pub struct Policy {
     /// With the veto on, how long a claim may be overdue for Quay's approval before it is vetoed
     /// unheard. It lets an operator that was away catch up with Quay first.
     pub doubt_ms: u64,
+    /// Whether to send credit to this seat's earlier keys, for the lots that only they can claim.
+    /// Whoever holds such a key can keep what it claims.
+    pub backs_earlier_keys: bool,
 }
 
 impl Default for Policy {
     fn default() -> Self {
-        Self { stagger_ms: 200, coins: 32, lot_per_fee: 10_000, doubt_ms: 8_000 }
+        Self {
+            stagger_ms: 200,
+            coins: 32,
+            lot_per_fee: 10_000,
+            doubt_ms: 8_000,
+            backs_earlier_keys: true,
+        }
     }
 }

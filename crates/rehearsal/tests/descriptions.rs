@@ -369,9 +369,15 @@ fn no_description_makes_a_builder_panic() {
                 .draft(context)
                 .is_ok(),
             Void { baton: coin, fee_rate }.draft(context).is_ok(),
-            Merge { operator, receipts: receipts.clone(), funding: funding.clone(), fee_rate }
-                .draft(context)
-                .is_ok(),
+            Merge {
+                operator,
+                to: operator,
+                receipts: receipts.clone(),
+                funding: funding.clone(),
+                fee_rate,
+            }
+            .draft(context)
+            .is_ok(),
             Release { receipts: receipts.clone(), funding: funding.clone(), fee_rate }
                 .draft(context, &claim)
                 .is_ok(),

@@ -140,10 +140,12 @@ impl Books<'_> {
             BridgeAction::Reclaim { withdrawal, .. } => self.ask_back(index, withdrawal),
             BridgeAction::ReportClaim { operator } => _ = self.reporters.insert(operator, from),
             BridgeAction::Release { lot, .. } => {
-                if let Some(operator) = self.seat_of(from) {
+                if let Some(operator) = self.seat_of(from)
+                    && let Some(creditor) = self.creditor(operator)
+                {
                     let shown = self.credit_shown.entry((operator, lot.0));
                     let shown = shown.or_insert(SignedAmount::ZERO);
-                    *shown = self.accounts.now(index).due.max(*shown);
+                    *shown = self.accounts.now(creditor).due.max(*shown);
                 }
             }
             BridgeAction::ReportFeeRate(rate) => {

@@ -18,7 +18,7 @@ pub struct Standing {
     gained: SignedAmount,
     /// What left it without paying off as much of Quay's debt.
     lost: SignedAmount,
-    /// Each operator's payouts and their fees, less its Takes.
+    /// Each operator's payouts and their fees, less its Takes, under the last of its keys.
     pub owed: BTreeMap<OperatorId, SignedAmount>,
     /// Each operator's own coins.
     pub wallets: BTreeMap<OperatorId, SignedAmount>,
@@ -93,14 +93,15 @@ impl Standing {
         }
         let paid = books.withdrawals.paid_by.get(&index).copied();
         let (txid, taken) = (transaction.txid, -transaction.vault_change);
+        let seat = |operator| books.heir_at(operator, Height(u64::MAX));
         let (earned, why) = match transaction.kind {
             Kind::Payout(operator) => {
                 let (amount, fees) = paid.unwrap_or_default();
-                *self.owed.entry(operator).or_default() += signed(amount + fees);
+                *self.owed.entry(seat(operator)).or_default() += signed(amount + fees);
                 (Amount::ZERO, String::new())
             }
             Kind::Take { operator, lot, value } => {
-                let owed = self.owed.entry(operator).or_default();
+                let owed = self.owed.entry(seat(operator)).or_default();
                 let is_earned = *owed >= signed(value) && books.is_backed(operator, lot, value);
                 let why = format!(": operator {} takes lot {lot}, and is owed {owed}", operator.0);
                 let earned = if is_earned { value } else { Amount::ZERO };

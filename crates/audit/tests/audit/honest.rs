@@ -99,7 +99,13 @@ fn twin_withdrawals_paid_out_of_order_and_a_rival_payout_credit_the_right_operat
 fn merged_receipts_earn_a_take_and_the_change_is_cashed_in() {
     let mut world = begin();
     let receipts = vec![world.earn(0, coins(6)), world.earn(0, coins(6))];
-    let merge = Merge { operator: OperatorId(0), receipts, funding: Vec::new(), fee_rate: RATE };
+    let merge = Merge {
+        operator: OperatorId(0),
+        to: OperatorId(0),
+        receipts,
+        funding: Vec::new(),
+        fee_rate: RATE,
+    };
     let draft = merge.draft(&world.cast.context).unwrap();
     let merged = draft.coin(Merge::RECEIPT_VOUT).unwrap();
     world.ask(By::Operator(0), BridgeAction::Merge(merge)).unwrap();

@@ -10,6 +10,8 @@ use crate::{Coin, Context, Draft, Error, Input, OperatorId, context::Operator, f
 pub struct Merge {
     /// Whose receipts they are.
     pub operator: OperatorId,
+    /// Whose the merged one is: the same key's, or another key of the same operator.
+    pub to: OperatorId,
     /// The receipts, each with the coins that it holds on Keelchain.
     pub receipts: Vec<Coin>,
     /// Coins of the operator's wallet. With none, the receipts' own coins pay the fee.
@@ -24,16 +26,16 @@ impl Merge {
 
     /// The operator signs it; it needs no seal.
     pub fn draft(&self, context: &Context) -> Result<Draft, Error> {
-        let operator = context.operator(self.operator)?;
+        let owners = [context.operator(self.operator)?, context.operator(self.to)?];
         let (inputs, outputs) =
-            merge(operator, None, &self.receipts, &self.funding, Fee::at(self.fee_rate))?;
+            merge(owners, None, &self.receipts, &self.funding, Fee::at(self.fee_rate))?;
         Draft::v2(inputs, outputs)
     }
 }
 
 /// The inputs and outputs that turn receipts into one. A Release is this with a ticket in front.
 pub(super) fn merge(
-    operator: &Operator,
+    [operator, to]: [&Operator; 2],
     ticket: Option<Input>,
     receipts: &[Coin],
     funding: &[Coin],
@@ -45,9 +47,9 @@ pub(super) fn merge(
     let own = operator.receipt.spend_all(receipts).chain(operator.wallet.spend_all(funding));
     let inputs: Vec<_> = ticket.into_iter().chain(own).collect();
     let outputs = if funding.is_empty() {
-        fee.rest_to(operator.receipt.script_pubkey(), 0, &inputs, Vec::new())?
+        fee.rest_to(to.receipt.script_pubkey(), 0, &inputs, Vec::new())?
     } else {
-        let receipt = operator.receipt.holding(DUST_VALUE);
+        let receipt = to.receipt.holding(DUST_VALUE);
         fee.change_to(operator.wallet.script_pubkey(), &inputs, vec![receipt])?
     };
     Ok((inputs, outputs))

@@ -33,7 +33,8 @@ impl Release {
         let fee = Fee::with_parent(self.fee_rate, claim.claim().vbytes(), Amount::ZERO)?;
         let (operator, ticket) =
             (context.operator(claim.operator())?, claim.release_input().clone());
-        let (inputs, outputs) = merge(operator, Some(ticket), &self.receipts, &self.funding, fee)?;
+        let (inputs, outputs) =
+            merge([operator; 2], Some(ticket), &self.receipts, &self.funding, fee)?;
         Draft::v3(inputs, outputs)?.within(V3_CHILD_VBYTES_MAX)
     }
 

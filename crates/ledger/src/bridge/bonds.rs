@@ -77,11 +77,16 @@ impl State {
     }
 
     pub(super) fn check_sitting(&self, id: OperatorId) -> Result<&Operator, BridgeRefusal> {
+        Some(self.check_serving(id)?).filter(|it| it.is_sitting()).ok_or(BridgeRefusal::NotSitting)
+    }
+
+    /// A key that is leaving may be the only honest claimant of some lots, so it can still claim.
+    pub(super) fn check_serving(&self, id: OperatorId) -> Result<&Operator, BridgeRefusal> {
         let operator = self.operators.get(&id).ok_or(BridgeRefusal::NotAnOperator)?;
         match operator.tenure {
             _ if operator.ejected => Err(BridgeRefusal::Ejected),
-            Tenure::Sitting => Ok(operator),
-            Tenure::Leaving | Tenure::Gone => Err(BridgeRefusal::NotSitting),
+            Tenure::Sitting | Tenure::Leaving => Ok(operator),
+            Tenure::Gone => Err(BridgeRefusal::NotSitting),
         }
     }
 

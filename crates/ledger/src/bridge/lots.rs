@@ -70,6 +70,11 @@ impl Lot {
             && !self.answered.contains(&claimant)
     }
 
+    /// The oldest roster whose seal it needs.
+    pub(super) fn seal_roster(&self) -> RosterId {
+        self.signers.roster.min(self.seed_roster)
+    }
+
     pub(super) fn gate(&self) -> Option<OutPoint> {
         match &self.status {
             LotStatus::Planned(_) | LotStatus::Free | LotStatus::Rolling(_) => None,

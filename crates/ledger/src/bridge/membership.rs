@@ -21,7 +21,7 @@ const URL_BYTES_MAX: usize = 200;
 pub enum Tenure {
     /// It is in the roster.
     Sitting,
-    /// It is in no new roster, but still signs the rolls of its lots and answers for its claims.
+    /// It is in no new roster, but still signs the rolls of its lots, and may claim them.
     Leaving,
     /// Nothing more depends on it.
     Gone,
@@ -85,6 +85,11 @@ impl State {
         self.succession(id).last().unwrap_or(id)
     }
 
+    /// The keys that this one has succeeded, and that are still leaving.
+    pub fn earlier_keys(&self, id: OperatorId) -> impl Iterator<Item = OperatorId> {
+        self.serving_operators().filter(move |it| *it != id && self.heir_of(*it) == id)
+    }
+
     /// `id`, and each later key of the same operator.
     pub(super) fn succession(&self, id: OperatorId) -> impl Iterator<Item = OperatorId> {
         std::iter::successors(Some(id), |id| self.operators.get(id)?.heir.filter(|heir| heir > id))
@@ -109,14 +114,13 @@ impl State {
         });
         let attempts = self.attempts.iter().map(|(_, attempt)| &attempt.payer);
         let payouts = attempts.filter(|it| matches!(it, Payer::Operator(by, _) if *by == id));
-        let earlier = self.serving_operators().filter(|it| *it != id && self.heir_of(*it) == id);
         let left_at = self.operators.get(&id).and_then(|it| it.left_at);
         let needed_until = left_at.map(|at| at + self.params().refund_blocks);
         let needed_until = needed_until.filter(|_| self.params().veto_is_on());
         Ties {
             lots: lots.count(),
             payouts: payouts.count(),
-            earlier_keys: earlier.count(),
+            earlier_keys: self.earlier_keys(id).count(),
             deposit_blocks: needed_until.map_or(0, |until| until.since(self.tip())),
         }
     }

@@ -126,9 +126,13 @@ impl State {
         all.take_while(move |(key, _)| key.0 == batch).map(|(key, attempt)| (key.1, attempt))
     }
 
-    /// Whether `operator` may have a Payout of `batch` approved now.
+    /// Whether `operator` may have a Payout of `batch` approved now. A leaver may, to earn the
+    /// credit for lots that nobody else will claim. A key that has rotated gets that from its heir.
     pub fn may_pay(&self, operator: OperatorId, batch: &Batch) -> Result<(), BridgeRefusal> {
-        let row = self.check_sitting(operator)?;
+        let row = self.check_serving(operator)?;
+        if row.heir.is_some() {
+            return Err(BridgeRefusal::NotSitting);
+        }
         if row.bond < self.settings().bond {
             return Err(BridgeRefusal::BondShort { short: self.settings().bond - row.bond });
         }

@@ -27,8 +27,13 @@ pub struct Receipt {
 pub enum Hold {
     /// Nothing.
     Free,
-    /// A Merge that would make this receipt. It can be named in another Merge, at a higher fee.
-    Merge(Coin),
+    /// A Merge. It can be named in another, at a higher fee.
+    Merge {
+        /// The receipt that it would make.
+        merged: Coin,
+        /// The key that would own that.
+        to: OperatorId,
+    },
     /// The Release of this lot.
     Release(LotId),
 }
@@ -83,18 +88,20 @@ impl Step<'_> {
         }
     }
 
+    /// Credit may pass between the keys of one operator, since a lot can be claimed only by the key
+    /// that it was made for. The merged receipt still descends from the payouts behind it.
     pub(super) fn merge(
         &mut self,
         operator: OperatorId,
         merge: &Merge,
     ) -> Result<(), BridgeRefusal> {
-        if merge.operator != operator {
+        if merge.operator != operator || self.heir_of(merge.to) != self.heir_of(operator) {
             return Err(BridgeRefusal::NotYours);
         }
         let draft = merge.draft(self.latest_context())?;
         let merged = draft.coin(Merge::RECEIPT_VOUT).ok_or(BridgeRefusal::Unbuildable)?;
         self.credit_of(operator, &merge.receipts, |hold| !matches!(hold, Hold::Release(_)))?;
-        self.hold(operator, &merge.receipts, Hold::Merge(merged));
+        self.hold(operator, &merge.receipts, Hold::Merge { merged, to: merge.to });
         Ok(())
     }
 
@@ -113,7 +120,8 @@ impl Step<'_> {
         Ok(())
     }
 
-    /// A receipt spent in a way that Quay didn't expect is cashed in, so no credit is stranded.
+    /// A receipt spent in a way that Quay didn't expect is cashed in, so no credit is stranded. So
+    /// is one that was on its way to a key that has gone since.
     pub(super) fn bury_receipt_spend(
         &mut self,
         operator: OperatorId,
@@ -121,10 +129,13 @@ impl Step<'_> {
         by: Mined,
     ) {
         match self.receipts.get(&(operator, outpoint)).map(|receipt| receipt.hold) {
-            Some(Hold::Merge(merged)) if merged.outpoint.txid == by.txid => {
-                let so_far = self.remove_receipt(operator, merged.outpoint);
+            Some(Hold::Merge { merged, to })
+                if merged.outpoint.txid == by.txid
+                    && (to == operator || self.check_serving(to).is_ok()) =>
+            {
+                let so_far = self.remove_receipt(to, merged.outpoint);
                 let credit = so_far + self.remove_receipt(operator, outpoint);
-                return self.add_receipt(operator, merged, credit, by.height);
+                return self.add_receipt(to, merged, credit, by.height);
             }
             Some(Hold::Release(lot)) => self.settle_reservation(lot, by),
             _ => {}

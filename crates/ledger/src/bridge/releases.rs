@@ -53,7 +53,7 @@ impl Step<'_> {
         if let Some(held) = held {
             return self.approve_another(id, held.clone(), (change, release.clone()));
         }
-        self.check_sitting(operator)?;
+        self.check_serving(operator)?;
         let credit = self.credit_of(operator, &release.receipts, |hold| hold == Hold::Free)?;
         if credit < lot.output.value {
             return Err(BridgeRefusal::TooLittleCredit { credit });

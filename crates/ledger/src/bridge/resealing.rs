@@ -7,9 +7,9 @@
 use std::collections::BTreeSet;
 
 use bitcoin::XOnlyPublicKey;
-use graph::{Claimant, OperatorId, RosterId};
+use graph::{Claimant, RosterId};
 
-use super::{Change, LaneId, Lot, Member, Seed, Signers, Sitting, Step, TreeId};
+use super::{Change, LaneId, Member, Seed, Signers, Sitting, Step, TreeId};
 use crate::{CommitteeRefusal, SequencerIndex, State};
 
 /// An empty batch keeps withdrawals out of its lane for a block, so only a few go at once.
@@ -92,15 +92,9 @@ impl State {
         then.is_ok_and(|then| stand_ins.any(|it| then.key_of(it) != self.key_of(it)))
     }
 
-    /// Whether a lot is under an earlier committee's seal and lacks a signer for its roll, so that
-    /// only a claim can end that seal's use.
-    pub fn is_left_behind(&self, lot: &Lot) -> bool {
-        let is_away = |id: &OperatorId| {
-            self.is_benched(Member::Operator(*id))
-                || self.operators.get(id).is_none_or(|operator| !operator.is_serving())
-        };
-        self.tree_rosters.iter().next_back().is_some_and(|(_, newest)| lot.signers.roster < *newest)
-            && (self.has_lost_a_stand_in(&lot.signers) || lot.signers.operators.iter().any(is_away))
+    /// The first roster of the sitting committee.
+    pub(super) fn resealed_roster(&self) -> RosterId {
+        self.tree_rosters.iter().next_back().map(|(_, roster)| *roster).unwrap_or_default()
     }
 
     /// The first of Quay's seed trees that is under the sitting committee.

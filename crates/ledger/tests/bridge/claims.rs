@@ -13,6 +13,7 @@ const SMALL_LOT: LotId = LotId(0);
 
 fn merge(receipts: &[Coin]) -> Merge {
     Merge {
+        to: OperatorId(0),
         operator: OperatorId(0),
         receipts: receipts.to_vec(),
         funding: Vec::new(),

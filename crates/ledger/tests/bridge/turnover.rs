@@ -1,9 +1,13 @@
 //! Attacks by way of seats.
 
-use graph::OperatorId;
-use ledger::bridge::{BridgeRefusal, LotId, SeatAction};
+use bitcoin::Amount;
+use graph::{Coin, Draft, Merge, OperatorId};
+use ledger::bridge::{BridgeAction, BridgeRefusal, LotId, SeatAction};
 
-use crate::world::{BOND, By, World, coins};
+use crate::{
+    moves::RATE,
+    world::{BOND, By, World, coins},
+};
 
 #[test]
 fn one_operator_cant_fill_the_state_with_rosters_by_rotating() {
@@ -51,13 +55,57 @@ fn a_cheat_cant_adopt_the_key_of_a_newcomer_or_of_anothers_heir() {
     assert!(world.bequeath(0, heir).is_ok());
 }
 
-/// A known limit, which passes only while it stands: see finding 21 of the security review.
+/// The heir's Merge of one receipt for `to`.
+fn hand_over(world: &mut World, heir: u16, receipt: Coin, to: u16) -> Result<Draft, BridgeRefusal> {
+    let (operator, to) = (OperatorId(heir), OperatorId(to));
+    let merge = Merge { operator, to, receipts: vec![receipt], funding: vec![], fee_rate: RATE };
+    world.ask(By::Operator(heir), BridgeAction::Merge(merge.clone()))?;
+    Ok(world.signed(merge.draft(world.state.latest_context())?, heir))
+}
+
 #[test]
-fn a_lot_that_isnt_rolled_is_lost_to_an_operator_that_rotates() {
+fn a_lot_that_isnt_rolled_is_claimed_by_the_old_key_with_its_heirs_credit() {
     let mut world = World::new();
     let heir = world.rotate(0);
-    let receipt = world.earn(heir, coins(10));
+    let value = world.state.lots.get(&LotId(0)).unwrap().output.value;
+    let receipt = world.earn(heir, value);
     assert_eq!(world.release(heir, LotId(0), &[receipt]), Err(BridgeRefusal::LotUnavailable));
+    assert_eq!(hand_over(&mut world, heir, receipt, 1).err(), Some(BridgeRefusal::NotYours));
+
+    let (earned, merge) = (world.credit(heir), hand_over(&mut world, heir, receipt, 0).unwrap());
+    let merged = merge.coin(Merge::RECEIPT_VOUT).unwrap();
+    world.send(&merge.finish().unwrap());
+    world.mine(5);
+    assert_eq!(world.release(0, LotId(0), &[merged]), Err(BridgeRefusal::Unknown));
+    world.mine(1);
+    assert_eq!((world.credit(heir), world.credit(0)), (Amount::ZERO, earned));
+
+    let (graph, claim) = world.claim(0, LotId(0));
+    let release = world.release(0, LotId(0), &[merged]).unwrap();
+    world.keelchain.submit_package(vec![claim, release]).unwrap();
+    world.mine(36);
+    world.take(LotId(0), &graph);
+    world.mine(6);
+    assert!(!world.state.lots.contains(&LotId(0)) && world.state.alarms.is_empty());
+    assert_eq!((world.seat(heir).bond, world.credit(0)), (BOND, earned - value));
+}
+
+#[test]
+fn credit_that_reaches_an_old_key_after_it_has_gone_is_paid_to_its_heir() {
+    let mut world = World::new();
+    let heir = world.rotate(0);
+    let receipt = world.earn(heir, coins(5));
+    let (earned, merge) = (world.credit(heir), hand_over(&mut world, heir, receipt, 0).unwrap());
+    world.roll(1);
+    world.send(&merge.finish().unwrap());
+    world.mine(6);
+    assert_eq!((world.balance(By::Operator(heir)), world.credit(0)), (earned, Amount::ZERO));
+}
+
+#[test]
+fn a_key_that_has_rotated_fronts_nothing() {
+    let mut world = World::new();
+    world.rotate(0);
     let withdrawal = world.withdraw(coins(1));
     world.mine(2);
     let batch = world.state.batches.get(&world.batch_of(withdrawal)).unwrap();

@@ -151,7 +151,7 @@ fn take(turn: &mut Turn, lot: &Lot, gate: OutPoint) -> Outcome {
     let signatures = state.graphs.get(&LotId(lot.output.number)).and_then(|it| it.claims.get(&me));
     let draft = state.claim_graph(lot, me)?.take(
         signatures.ok_or(graph::Error::OtherGraph)?,
-        turn.context().wallet(me)?.script_pubkey(),
+        turn.context().wallet(state.heir_of(me))?.script_pubkey(),
         LEISURELY.bid(turn.patient_rate(waited_blocks), waited_blocks),
     )?;
     turn.send(draft)

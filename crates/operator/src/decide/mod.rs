@@ -3,7 +3,7 @@
 //! | module | decides |
 //! | --- | --- |
 //! | `lanes`, `payouts` | which batches to pay, when, and at what fee |
-//! | `credit`, `claims` | which lots to claim, and each step to their Takes |
+//! | `credit`, `lots`, `claims` | which lots to claim, and each step to their Takes |
 //! | `vetoes`, `objection`, `late`, `scrutiny` | which claims to kill, and when to stop trusting Quay |
 //! | `wallet`, `funds`, `selection`, `chores`, `seeds`, `upkeep` | which coins pay for what |
 
@@ -15,6 +15,7 @@ mod fees;
 mod funds;
 mod lanes;
 mod late;
+mod lots;
 mod objection;
 mod payouts;
 mod scrutiny;
@@ -31,7 +32,7 @@ use graph::{ClaimTag, Claimant, Merge, OperatorId, Signpost};
 pub use lanes::{OpenBatch, open_batches};
 use ledger::{
     State,
-    bridge::{BlockId, BridgeAction, LotId, Member, Mined, View},
+    bridge::{BlockId, BridgeAction, LotId, Member, Mined, Stragglers, View},
 };
 pub use objection::VetoShare;
 use params::Height;
@@ -86,6 +87,8 @@ pub struct Operator {
     tended: Done,
     /// Whether its last round left requests whose answers call for another.
     awaits_answers: bool,
+    /// Whether it has left, and no lot waits for it to earn the credit for a claim.
+    is_done_paying: bool,
 }
 
 impl Operator {
@@ -105,6 +108,7 @@ impl Operator {
             guarded: Done::default(),
             tended: Done::default(),
             awaits_answers: false,
+            is_done_paying: false,
         })
     }
 
@@ -199,11 +203,7 @@ impl Operator {
         if !self.wallet.is_level_with(sight.view) {
             return None;
         }
-        let open = if self.is_fronting(sight) {
-            open_batches(sight.state, sight.view)
-        } else {
-            Vec::new()
-        };
+        let open = if self.is_fronting(sight) { self.to_pay(sight) } else { Vec::new() };
         let payable = open.iter().filter(|it| sight.may_pay(self.keys.id, it.batch));
         let mut questions: Vec<_> = payable.map(|it| it.baton.outpoint).collect();
         if questions.is_empty() && !self.is_round_due(sight) {
@@ -245,7 +245,7 @@ impl Operator {
         if !self.is_fronting(sight) || !self.wallet.is_level_with(sight.view) {
             return Vec::new();
         }
-        let (open, mut guess) = (open_batches(sight.state, sight.view), last.clone());
+        let (open, mut guess) = (self.to_pay(sight), last.clone());
         for batch in &open {
             guess.spendings.entry(batch.baton.outpoint).or_insert(Spending::Unspent);
         }
@@ -255,6 +255,10 @@ impl Operator {
         self.chores.hold_coins(&mut turn);
         self.races.enter(&mut turn, open);
         turn.duties
+    }
+
+    fn to_pay<'a>(&self, sight: &Sight<'a>) -> Vec<OpenBatch<'a>> {
+        if self.is_done_paying { Vec::new() } else { open_batches(sight.state, sight.view) }
     }
 
     fn is_stopped(&self, sight: &Sight) -> bool {
@@ -276,6 +280,9 @@ impl Operator {
             return None;
         }
         self.guarded = Done::at(sight);
+        let (state, me) = (sight.state, self.keys.id);
+        self.is_done_paying = state.operators.get(&me).is_some_and(|row| !row.is_sitting())
+            && !Stragglers::new(state).await_claim_by(me);
         let released = self.vetoes.review(&self.keys, sight, self.policy.doubt_ms);
         let mut strange = lanes::strange_spends(sight.state, sight.view).into_iter();
         let rogue = strange.find(|spend| sight.has_seen(sight.state, spend.height));
@@ -295,7 +302,8 @@ impl Operator {
         let turn = &mut Turn { keys, policy, sight, wallet, mempool, funds, duties: Vec::new() };
         self.chores.hold_coins(turn);
         if is_fronting {
-            self.races.run(turn, &open_batches(sight.state, sight.view));
+            let open = self.to_pay(sight);
+            self.races.run(turn, &open);
         }
         if !is_round_due {
             return std::mem::take(&mut turn.duties);

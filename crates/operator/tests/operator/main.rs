@@ -16,6 +16,7 @@ mod world;
 mod claims;
 mod crew;
 mod guarding;
+mod heirs;
 mod payouts;
 mod rolls;
 mod seeds;

@@ -13,7 +13,8 @@ pub(super) fn repaid(cast: &Cast, faucet: Faucet<'_>) -> Result<Vec<Step>, Error
     let first = payout(cast, faucet, baton, 1)?;
     let second = payout(cast, faucet, coin(&first, Payout::BATON_VOUT), 200)?;
     let receipts = [&first, &second].map(|payout| coin(payout, Payout::RECEIPT_VOUT)).into();
-    let merge = Merge { operator: HERO, receipts, funding: Vec::new(), fee_rate: FEE_RATE };
+    let merge =
+        Merge { operator: HERO, to: HERO, receipts, funding: Vec::new(), fee_rate: FEE_RATE };
     let merge = merge.draft(context)?.sign(hero)?;
     let release = Release {
         receipts: vec![coin(&merge, Merge::RECEIPT_VOUT)],

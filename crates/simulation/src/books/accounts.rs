@@ -77,8 +77,15 @@ impl Accounts {
         }
     }
 
+    /// Each operator's newest key.
     pub(super) fn operators(&self) -> impl Iterator<Item = OperatorId> {
-        self.bonds.keys().copied()
+        self.bonds.keys().copied().filter(|id| !self.heirs.contains_key(id))
+    }
+
+    /// That key, and those before it. They share their credit.
+    pub(super) fn keys_of(&self, operator: OperatorId) -> Vec<OperatorId> {
+        let earlier = |id: &OperatorId| self.heirs.iter().find(|it| it.1 == id).map(|it| *it.0);
+        std::iter::successors(Some(operator), earlier).collect()
     }
 
     pub(super) fn cashed_by(&self, operator: OperatorId) -> Amount {

@@ -56,13 +56,17 @@ pub(super) fn check_spending(stage: &Stage, chain: &Reading) -> Result<(), Viola
 
 fn is_wasted(stage: &Stage, chain: &Reading, id: OperatorId, it: &Verified) -> bool {
     let context = &stage.cast.context;
-    let is_own = |script: &Script| {
+    let is_of = |id, script: &Script| {
         [context.wallet(id), context.receipt(id)]
             .iter()
             .flatten()
             .any(|it| it.script_pubkey() == script)
             || context.seed_script(Claimant::Operator(id)) == Ok(script)
     };
+    let is_own = |script: &Script| is_of(id, script);
+    let state = stage.quay.state();
+    let mut keys: Vec<_> = stage.operators().collect();
+    keys.retain(|key| state.heir_of(*key) == state.heir_of(id));
     let is_own_gate = |txid| {
         let claim = stage
             .keel
@@ -80,7 +84,7 @@ fn is_wasted(stage: &Stage, chain: &Reading, id: OperatorId, it: &Verified) -> b
     };
     let strays = it.body.output.iter().any(|output| {
         let script = &output.script_pubkey;
-        !(is_own(script)
+        !(keys.iter().any(|key| is_of(*key, script))
             || chain.payees.contains_key(script)
             || stage.fare_scripts.get(script) == Some(&id)
             || stage.in_some_roster(|then| **script == *then.baton().script_pubkey())

@@ -43,7 +43,7 @@ impl Books {
             });
         let mut receipts = state.receipts.iter();
         let merge = receipts
-            .find(|((id, _), it)| stage.is_honest(*id) && matches!(it.hold, Hold::Merge(_)));
+            .find(|((id, _), it)| stage.is_honest(*id) && matches!(it.hold, Hold::Merge { .. }));
         // Only a cheat, an operator too poor to buy seeds, or the loss of a sequencer that signed it
         // can keep a lot from being rolled.
         let must_roll = self.is_liquid
@@ -72,7 +72,10 @@ impl Books {
         for operator in self.accounts.operators().filter(|id| stage.is_honest(*id)) {
             let (earned, got) = self.standing(operator);
             let is_real = |outpoint| stage.keel.chain().coin(&outpoint).is_some();
-            let receipts = state.receipts_of(operator).filter(|(coin, _)| is_real(coin.outpoint));
+            let keys = self.accounts.keys_of(operator).into_iter();
+            let receipts = keys
+                .flat_map(|id| state.receipts_of(id))
+                .filter(|(coin, _)| is_real(coin.outpoint));
             if got + receipts.map(|(_, it)| it.credit).sum::<Amount>() != earned {
                 return Err(Violation::Wronged { operator, reason: "is not owed what it earned" });
             }

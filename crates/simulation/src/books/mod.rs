@@ -106,10 +106,12 @@ impl Books {
 
     /// What an operator has earned by its payouts, and what it has had back on either ledger.
     fn standing(&self, operator: graph::OperatorId) -> (Amount, Amount) {
-        let fronted = self.newest.payments.iter().filter(|it| it.operator == Some(operator));
+        let keys = self.accounts.keys_of(operator);
+        let payments = self.newest.payments.iter();
+        let fronted = payments.filter(|it| it.operator.is_some_and(|id| keys.contains(&id)));
         let earned =
             fronted.map(|it| it.amount + self.accounts.fee_of(it.withdrawal, it.amount)).sum();
-        let taken = self.newest.taken.get(&operator).copied().unwrap_or_default();
-        (earned, taken + self.accounts.cashed_by(operator))
+        let taken = |id| self.newest.taken.get(id).copied().unwrap_or_default();
+        (earned, keys.iter().map(|id| taken(id) + self.accounts.cashed_by(*id)).sum())
     }
 }

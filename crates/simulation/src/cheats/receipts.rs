@@ -51,7 +51,7 @@ impl Receipts {
             if let Some((&lot, _)) = others.min_by_key(|(_, it)| it.output.value) {
                 requests.add(BridgeAction::Release { lot, release: release.clone() });
             }
-            let merge = Merge { operator: id, receipts, funding, fee_rate };
+            let merge = Merge { operator: id, to: id, receipts, funding, fee_rate };
             requests.add(BridgeAction::Merge(merge.clone()));
             for receipt in &merge.receipts {
                 requests.add(BridgeAction::CashIn { receipt: receipt.outpoint });
