@@ -202,7 +202,8 @@ impl Crew {
 
     /// All of an operator's confirmed coins.
     pub fn balance(&self, id: u16) -> Amount {
-        let script = self.world.cast.context.wallet(OperatorId(id)).unwrap().script_pubkey();
+        let context = self.world.state.latest_context();
+        let script = context.wallet(OperatorId(id)).unwrap().script_pubkey();
         self.world.keelchain.chain().coins_of(script).map(|it| it.1.value).sum()
     }
 

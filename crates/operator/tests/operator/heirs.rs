@@ -4,7 +4,10 @@ use bitcoin::Amount;
 use graph::OperatorId;
 use ledger::bridge::{BridgeAction, LotId, Tenure};
 
-use crate::{crew::Crew, world::coins};
+use crate::{
+    crew::Crew,
+    world::{By, coins},
+};
 
 /// From a batch to its lot's burial as taken, by way of a Merge.
 const REPAID_BLOCKS: u32 = 64;
@@ -17,6 +20,9 @@ impl Crew {
         crew.world.mine_alone(&claim);
         crew.world.mine(6);
         assert!(crew.world.seat(3).ejected);
+        // Nobody could otherwise withdraw the share of the lots that backs the bonds.
+        crew.world.must_be_solvent = false;
+        crew.world.state.credit(By::User.key().id(), coins(50));
         crew
     }
 
@@ -102,6 +108,8 @@ fn an_operator_saves_up_for_a_large_lot_that_holds_a_leavers_bond() {
     let mut crew = Crew::after_an_ejection(vec![coins(200)]);
     crew.keep_only(|id| id == 0);
     crew.world.leave(2).unwrap();
+    let (roster, params) = (crew.world.state.latest_sitting().roster(), crew.world.state.params());
+    crew.world.cast.context = graph::Context::new(roster.clone(), params.clone()).unwrap();
     crew.world.open().unwrap();
     // Each withdrawal earns enough for one of these, and there are more of them than withdrawals.
     for _ in 0..6 {
