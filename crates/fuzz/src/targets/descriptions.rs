@@ -39,9 +39,9 @@ pub fn drafts() -> Target {
         let (users, fee_rate) = (vec![wallet.holding(small); 2], RATE);
         match tape.below(11) {
             0 => draft(tape, Void { baton, fee_rate }, |it| it.draft(context)),
-            1 => {
-                draft(tape, Merge { operator, receipts, funding, fee_rate }, |it| it.draft(context))
-            }
+            1 => draft(tape, Merge { operator, to: operator, receipts, funding, fee_rate }, |it| {
+                it.draft(context)
+            }),
             2 => draft(tape, Payment { funding, outputs: users, fee_rate }, |it| it.draft(wallet)),
             3 => draft(tape, HarbourPayout { baton, harbours: funding, users, fee_rate }, |it| {
                 it.draft(context)
