@@ -9,7 +9,7 @@ use std::{
     sync::Arc,
 };
 
-use bitcoin::OutPoint;
+use bitcoin::{OutPoint, Transaction};
 use graph::Draft;
 use ledger::{
     SequencerIndex, State,
@@ -18,16 +18,13 @@ use ledger::{
 use parking_lot::Mutex;
 use signing::Batch;
 
-use crate::{Refusal, Task, session::Session};
+use crate::{Answer, Call, Collector, Refusal, Task, session::Session};
 
 /// One released lot's early Take.
-pub struct EarlyTake {
-    /// The transaction.
-    pub draft: Draft,
-    /// What `members` sign.
-    pub task: Task,
-    /// The lot's signers.
-    pub members: Vec<Member>,
+struct EarlyTake {
+    draft: Draft,
+    task: Task,
+    members: Vec<Member>,
 }
 
 impl EarlyTake {
@@ -35,7 +32,7 @@ impl EarlyTake {
     ///
     /// That takes no word of Quay's: the stored signatures prove that the covenant has promised this
     /// lot to this gate, and `view` shows that its ticket is gone, and with it the Challenge.
-    pub fn new(state: &State, view: &View, id: LotId) -> Result<Self, Refusal> {
+    fn new(state: &State, view: &View, id: LotId) -> Result<Self, Refusal> {
         let lot = state.lots.get(&id).filter(|_| is_on(state)).ok_or(Refusal::NotApproved)?;
         let LotStatus::Released { operator, .. } = lot.status else {
             return Err(Refusal::NotApproved);
@@ -58,6 +55,65 @@ impl EarlyTake {
             task: Task::Covenant(batch.into()),
             members: lot.signers.members().collect(),
         })
+    }
+}
+
+/// A sequencer's side of one early Take. It puts each [`Rounds::next_call`] to all of the
+/// [`Rounds::members`], and hands their answers to [`Rounds::hear`].
+pub struct Rounds {
+    lot: LotId,
+    draft: Draft,
+    members: Vec<Member>,
+    collector: Collector,
+    round: Option<Round>,
+}
+
+#[derive(Clone, Copy)]
+enum Round {
+    Nonces,
+    Shares,
+}
+
+impl Rounds {
+    /// Refuses whatever a signer with the same `state` and `view` would.
+    pub fn new(state: &State, view: &View, lot: LotId) -> Result<Self, Refusal> {
+        let EarlyTake { draft, task, members } = EarlyTake::new(state, view, lot)?;
+        Ok(Self { lot, draft, members, collector: Collector::new(task), round: None })
+    }
+
+    /// The lot's signers.
+    pub fn members(&self) -> Vec<Member> {
+        self.members.clone()
+    }
+
+    /// Starts the next round; `None` after the last.
+    pub fn next_call(&mut self) -> Result<Option<Call>, Refusal> {
+        let (round, call) = match self.round {
+            None => (Round::Nonces, Call::EarlyNonces(self.lot)),
+            Some(Round::Nonces) => {
+                let nonces = self.collector.aggregate_nonces()?;
+                (Round::Shares, Call::EarlyShares { lot: self.lot, nonces })
+            }
+            Some(Round::Shares) => return Ok(None),
+        };
+        self.round = Some(round);
+        Ok(Some(call))
+    }
+
+    /// Takes a member's answer to the latest call.
+    pub fn hear(&mut self, state: &State, member: Member, answer: &Answer) -> Result<(), Refusal> {
+        let failed = |how: &str| Refusal::Unsignable(format!("{member} {how}"));
+        let key = state.key_of(member).ok_or_else(|| failed("has left"))?;
+        match (self.round, answer) {
+            (Some(Round::Nonces), Answer::Nonces(it)) => Ok(self.collector.add_nonces(&key, it)?),
+            (Some(Round::Shares), Answer::Shares(it)) => Ok(self.collector.add_shares(&key, it)?),
+            _ => Err(failed("answered another call")),
+        }
+    }
+
+    /// The signed Take.
+    pub fn finish(self) -> Result<Transaction, Refusal> {
+        Ok(self.draft.attach(&self.collector.key(), &self.collector.finish()?)?.finish()?)
     }
 }
 

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bitcoin::{Amount, Transaction};
-use cosigner::{Answer, Call, Collector, Cosigner, Refusal, early, early::EarlyTake};
+use cosigner::{Answer, Call, Cosigner, Refusal, early};
 use graph::{Claimant, OperatorId};
 use ledger::{
     NetworkId, SequencerIndex,
@@ -36,20 +36,13 @@ impl Signers {
     }
 
     fn sign(&self, world: &World, caller: Member) -> Result<Transaction, Refusal> {
-        let EarlyTake { draft, task, members } = EarlyTake::new(&world.state, &world.view, LOT)?;
-        let (mut collector, key) = (Collector::new(task), |it| world.state.key_of(it).unwrap());
-        for &member in &members {
-            let answer = self.ask(world, (caller, member), &Call::EarlyNonces(LOT))?;
-            let Answer::Nonces(nonces) = answer else { panic!("{answer:?}") };
-            collector.add_nonces(&key(member), &nonces)?;
+        let mut rounds = early::Rounds::new(&world.state, &world.view, LOT)?;
+        while let Some(call) = rounds.next_call()? {
+            for member in rounds.members() {
+                rounds.hear(&world.state, member, &self.ask(world, (caller, member), &call)?)?;
+            }
         }
-        let call = Call::EarlyShares { lot: LOT, nonces: collector.aggregate_nonces()? };
-        for &member in &members {
-            let answer = self.ask(world, (caller, member), &call)?;
-            let Answer::Shares(shares) = answer else { panic!("{answer:?}") };
-            collector.add_shares(&key(member), &shares)?;
-        }
-        Ok(draft.attach(&collector.key(), &collector.finish()?)?.finish()?)
+        rounds.finish()
     }
 }
 

@@ -6,25 +6,17 @@ use futures::future::join_all;
 use graph::Draft;
 use ledger::bridge::{Approval, BridgeAction};
 use replica::Head;
-use tokio::time::timeout;
 
+use super::tips::Tips;
 use super::{Bridge, duties};
 
 /// Each takes a call to every sequencer.
 const SEALS_AT_ONCE: usize = 16;
 
 pub(super) async fn run(bridge: Arc<Bridge>) {
-    let (mut heads, mut done_for) = (bridge.desk.replica.watch(), None);
-    let help = "Sequencers that the weakest seal in use could still do without";
-    let margin = bridge.desk.monitor.metrics().gauge("seal_margin", help);
+    let mut tips = Tips::new(&bridge);
     loop {
-        let _block_or_time = timeout(bridge.patience, heads.changed()).await;
-        let Ok(head) = bridge.desk.fit_head() else { continue };
-        let tip = head.state().keelchain().tip;
-        if done_for.replace(tip) == Some(tip) {
-            continue;
-        }
-        margin.set(head.state().seal_margin() as i64);
+        let head = tips.next().await;
         if head.state().may_return(bridge.me.member) {
             bridge.offer(bridge.request(BridgeAction::Return));
         }

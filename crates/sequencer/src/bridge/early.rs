@@ -3,16 +3,15 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use anyhow::{Context, bail};
-use bitcoin::{OutPoint, Transaction, XOnlyPublicKey};
-use cosigner::early::{self, EarlyTake};
-use cosigner::{Answer, Call, Collector};
+use bitcoin::{OutPoint, Transaction};
+use cosigner::early::{self, Rounds};
 use futures::future::{join_all, try_join_all};
-use ledger::bridge::{LotId, Member};
+use ledger::bridge::LotId;
 use replica::Head;
 use tokio::time::timeout;
 
 use super::Bridge;
+use super::tips::Tips;
 
 /// One in each Keelchain block. A signer that refuses for good then costs little.
 const TRIES_MAX: u32 = 3;
@@ -27,13 +26,10 @@ struct Attempt {
 }
 
 pub(super) async fn run(bridge: Arc<Bridge>) {
-    let (mut heads, mut done_for) = (bridge.desk.replica.watch(), None);
+    let mut tips = Tips::new(&bridge);
     let mut attempts = BTreeMap::<(LotId, OutPoint), Attempt>::new();
-    while heads.changed().await.is_ok() {
-        let tip = heads.borrow_and_update().state().keelchain().tip;
-        let fit = (done_for != Some(tip)).then(|| bridge.desk.fit_head().ok());
-        let Some(head) = fit.flatten() else { continue };
-        done_for = Some(tip);
+    loop {
+        let head = tips.next().await;
         let due = early::due(head.state(), &bridge.desk.feed.view(), bridge.index);
         attempts =
             due.into_iter().map(|it| (it, attempts.remove(&it).unwrap_or_default())).collect();
@@ -60,31 +56,14 @@ pub(super) async fn run(bridge: Arc<Bridge>) {
 
 async fn sign(bridge: &Bridge, head: &Head, lot: LotId) -> anyhow::Result<Transaction> {
     let (state, feed) = (head.clone(), bridge.desk.feed.clone());
-    let derive = move || EarlyTake::new(state.state(), &feed.view(), lot);
-    let EarlyTake { draft, task, members } = bridge.desk.workers.run(None, derive).await?;
-    let mut collector = Collector::new(task);
-    for (key, answer) in ask_all(bridge, head, &members, Call::EarlyNonces(lot)).await? {
-        let Answer::Nonces(nonces) = answer else { bail!("{key} sent no nonces") };
-        collector.add_nonces(&key, &nonces)?;
+    let derive = move || Rounds::new(state.state(), &feed.view(), lot);
+    let mut rounds = bridge.desk.workers.run(None, derive).await?;
+    while let Some(call) = rounds.next_call()? {
+        let members = rounds.members();
+        let calls = members.iter().map(|it| bridge.peers.call(*it, head.height(), call.clone()));
+        for (member, answer) in members.iter().zip(try_join_all(calls).await?) {
+            rounds.hear(head.state(), *member, &answer)?;
+        }
     }
-    let call = Call::EarlyShares { lot, nonces: collector.aggregate_nonces()? };
-    for (key, answer) in ask_all(bridge, head, &members, call).await? {
-        let Answer::Shares(shares) = answer else { bail!("{key} sent no shares") };
-        collector.add_shares(&key, &shares)?;
-    }
-    let finish = move || Ok(draft.attach(&collector.key(), &collector.finish()?)?.finish()?);
-    bridge.desk.workers.run(None, finish).await
-}
-
-async fn ask_all(
-    bridge: &Bridge,
-    head: &Head,
-    members: &[Member],
-    call: Call,
-) -> anyhow::Result<Vec<(XOnlyPublicKey, Answer)>> {
-    let ask = async |member: &Member| {
-        let key = head.state().key_of(*member).context("a signer has left")?;
-        Ok((key, bridge.peers.call(*member, head.height(), call.clone()).await?))
-    };
-    try_join_all(members.iter().map(ask)).await
+    Ok(bridge.desk.workers.run(None, move || rounds.finish()).await?)
 }

@@ -16,10 +16,12 @@ mod config;
 mod coordinator;
 mod courier;
 mod early;
+mod gauges;
 mod heartbeats;
 pub mod lateness;
 mod plan;
 mod round;
+mod tips;
 mod witness;
 
 use std::sync::Arc;
@@ -61,6 +63,7 @@ impl Bridge {
     pub fn start(config: &Config, node: &Node) -> anyhow::Result<Arc<Self>> {
         let bridge = Arc::new(Self::new(config, node)?);
         let Desk { feed, keelchain, replica, monitor, .. } = &*bridge.desk;
+        gauges::register(&bridge.desk);
         tokio::spawn(feed.clone().follow(keelchain.clone(), replica.clone(), monitor.clone()));
         tokio::spawn(coordinator::run(bridge.clone()));
         tokio::spawn(heartbeats::run(bridge.clone()));

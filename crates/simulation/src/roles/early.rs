@@ -1,7 +1,7 @@
 //! Early Takes, each signed within one tick or not at all.
 
 use bitcoin::Transaction;
-use cosigner::{Answer, Call, Collector, early, early::EarlyTake};
+use cosigner::early::{self, Rounds};
 use ledger::{
     SequencerIndex, State,
     bridge::{LotId, Member},
@@ -21,19 +21,11 @@ pub(super) fn send_due(stage: &mut Stage, state: &State, index: SequencerIndex) 
 }
 
 fn sign(stage: &mut Stage, state: &State, me: Member, lot: LotId) -> Option<Transaction> {
-    let EarlyTake { draft, task, members } =
-        EarlyTake::new(state, &stage.node(me).feed.view(), lot).ok()?;
-    let mut collector = Collector::new(task);
-    for &member in &members {
-        let Answer::Nonces(nonces) = stage.call(me, member, &Call::EarlyNonces(lot))? else {
-            return None;
-        };
-        collector.add_nonces(&state.key_of(member)?, &nonces).ok()?;
+    let mut rounds = Rounds::new(state, &stage.node(me).feed.view(), lot).ok()?;
+    while let Some(call) = rounds.next_call().ok()? {
+        for member in rounds.members() {
+            rounds.hear(state, member, &stage.call(me, member, &call)?).ok()?;
+        }
     }
-    let call = Call::EarlyShares { lot, nonces: collector.aggregate_nonces().ok()? };
-    for &member in &members {
-        let Answer::Shares(shares) = stage.call(me, member, &call)? else { return None };
-        collector.add_shares(&state.key_of(member)?, &shares).ok()?;
-    }
-    draft.attach(&collector.key(), &collector.finish().ok()?).ok()?.finish().ok()
+    rounds.finish().ok()
 }
