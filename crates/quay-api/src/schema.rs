@@ -24,28 +24,6 @@ pub(crate) struct Hex(String);
 #[schema(as = OutPoint, pattern = "^[0-9a-fA-F]{64}:(0|[1-9][0-9]{0,8})$")]
 pub(crate) struct OutPointText(String);
 
-/// Why the node gave no answer.
-#[derive(ToSchema)]
-pub(crate) struct Problem {
-    #[schema(inline)]
-    code: Code,
-    /// The reason, for people.
-    message: String,
-}
-
-#[derive(ToSchema)]
-#[schema(rename_all = "snake_case")]
-enum Code {
-    Malformed,
-    TooLarge,
-    Rejected,
-    NotFound,
-    Pruned,
-    Behind,
-    Busy,
-    Internal,
-}
-
 /// What a user can ask for. Operators and sequencers have more, for their duties.
 #[derive(ToSchema)]
 #[schema(rename_all = "snake_case")]

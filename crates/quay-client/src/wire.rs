@@ -10,6 +10,7 @@ use ledger::{Blob, Height, Rejection, Request, RequestId, codec};
 use quay_proof::{CertifiedHeader, ProvenOutcomes, ProvenRead, Run, SnapshotChunk};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 /// The largest body that a node reads.
 pub const MAX_CALL_BYTES: usize = 1 << 20;
@@ -138,10 +139,11 @@ pub fn frames(values: &[impl Serialize]) -> Bytes {
 }
 
 /// Why a node gave no answer. Nothing proves it, so a client takes no single node's word for it.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
 #[error("{message}")]
 pub struct Problem {
     /// For programs.
+    #[schema(inline)]
     pub code: Code,
     /// For people.
     pub message: String,
@@ -154,8 +156,8 @@ impl Problem {
     }
 }
 
-/// The kinds of [`Problem`].
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+/// The kinds of problem.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Code {
     /// The call can't be decoded.

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use axum::extract::{FromRequest, FromRequestParts};
 pub(crate) use bounds::tightened;
 use ledger::Height;
+use quay_client::wire::Problem;
 use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa::openapi::{InfoBuilder, OpenApi, OpenApiBuilder};
@@ -18,7 +19,6 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use crate::error::ApiError;
-use crate::schema::Problem;
 use crate::service::Service;
 
 const DESCRIPTION: &str = "Every sequencer and relay serves this API. Amounts are integers with \

@@ -4,7 +4,7 @@ use axum::Json;
 use bitcoin::OutPoint;
 use ledger::bridge::WithdrawalId;
 use ledger::{AccountId, Blob, Height, keys};
-use quay_client::wire::Code;
+use quay_client::wire::{Code, Problem};
 use quay_proof::ProvenRead;
 use replica::Head;
 use serde::{Deserialize, Serialize};
@@ -14,7 +14,7 @@ use super::head_from;
 use crate::bridge::{DepositView, WithdrawalView, withdrawals_of};
 use crate::error::ApiError;
 use crate::json::{Answer, Path, Query, Shared};
-use crate::schema::{Hex, Hex32, OutPointText, Problem};
+use crate::schema::{Hex, Hex32, OutPointText};
 
 pub(super) const PAGE_MAX: usize = 100;
 const PAGE_DEFAULT: usize = 25;

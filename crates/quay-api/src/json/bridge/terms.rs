@@ -7,7 +7,7 @@ use graph::{DepositTerms, Roster, RosterId};
 use ledger::bridge::{BridgeRefusal, Settings};
 use ledger::{AccountId, Amount, Height, Network, OutputKey};
 use params::Params;
-use quay_client::wire::Code;
+use quay_client::wire::{Code, Problem};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -16,7 +16,7 @@ use super::head_from;
 use crate::bridge::{ADDRESSES, STREAMS_MAX};
 use crate::error::ApiError;
 use crate::json::{Answer, Query, Shared};
-use crate::schema::{Hex, Hex32, Problem};
+use crate::schema::{Hex, Hex32};
 
 /// A payment is mined in one block, and its Sweep in the next. So is a batch cut, and then paid.
 const CROSSING_BLOCKS: u32 = 2;

@@ -6,6 +6,7 @@ use async_stream::try_stream;
 use axum::response::sse::{Event, KeepAlive, Sse};
 use futures::Stream;
 use ledger::{AccountId, Height, State};
+use quay_client::wire::Problem;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -14,7 +15,7 @@ use super::head_from;
 use crate::bridge::{DepositIndex, DepositView, WithdrawalView, withdrawals_of};
 use crate::error::ApiError;
 use crate::json::{Path, Query, Shared};
-use crate::schema::{Hex32, Problem};
+use crate::schema::Hex32;
 
 /// Quay makes dozens of blocks a second, and a crossing changes a few times in a Keelchain block.
 const LOOK_EVERY: Duration = Duration::from_millis(500);
