@@ -5,6 +5,7 @@
 
 mod cast;
 mod forge;
+pub mod founding;
 mod size_table;
 mod stories;
 

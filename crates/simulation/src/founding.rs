@@ -1,18 +1,15 @@
 //! A scenario's genesis, on both ledgers.
 
-use std::sync::Arc;
-
-use bitcoin::{Amount, OutPoint, TxOut};
-use graph::{Claimant, Coin, Context, OperatorId, SeedTree, output::KeyOutput};
+use bitcoin::Amount;
+use graph::{Coin, Context, OperatorId, output::KeyOutput};
 use keelchain::Ledger;
-use ledger::{
-    AccountId, Digest, Genesis, Rules, State,
-    bridge::{BlockId, Founding, Member},
+use ledger::{AccountId, Digest, Genesis, Rules, State, bridge::Member};
+use rehearsal::{
+    Cast,
+    founding::{Endowment, fund, plant_trees},
 };
-use params::Height;
-use rehearsal::Cast;
 
-use crate::{Scenario, Seat, scenario::USERS, stage::START_MS};
+use crate::{Scenario, Seat, scenario::USERS};
 
 /// Small blocks fill up with few transactions, which keeps storms and fee spikes cheap to run.
 const BLOCK_VBYTES: u32 = 5_000;
@@ -68,8 +65,8 @@ pub(crate) fn found(scenario: &Scenario) -> anyhow::Result<Founded> {
     let depositors = KeyOutput::wallet(cast.user.x_only_public_key().0);
     let purses = scenario.deposits.iter().map(|it| depositors.holding(it.value + Amount::ONE_BTC));
     let purses = fund(&mut keelchain, purses.collect());
-    let seed_trees = plant_trees(scenario, context, &mut keelchain)?;
-    (1..params.burial_blocks).for_each(|_| drop(keelchain.mine(START_MS)));
+    let seeds = scenario.lots.len() as u32 + scenario.spare_seeds;
+    let seed_trees = plant_trees(context, seeds, |roots| fund(&mut keelchain, roots))?;
 
     let bond = settings.bond;
     let mut state = State::default();
@@ -78,68 +75,11 @@ pub(crate) fn found(scenario: &Scenario) -> anyhow::Result<Founded> {
         - (bond + FEE) * newcomers.len() as u64;
     newcomers.keys().for_each(|id| state.credit(account(Member::Operator(*id).into()), bond + FEE));
     (0..USERS).for_each(|user| state.credit(user_account(user), free / USERS as u64));
-    state.found_bridge(Founding {
-        roster: context.roster().clone(),
-        seal_group: cast.seal_group.clone(),
-        operators: ids()
-            .map(|id| (id, (account(Seat::Member(Member::Operator(id))), bond)))
-            .collect(),
-        tip: block_at_depth(&keelchain, 1),
-        buried: block_at_depth(&keelchain, params.burial_blocks.into()),
-        settings,
-        batons,
-        seed_trees,
-        lots,
-    })?;
-    let joint = cast.joint_keypair(context.covenant())?;
-    for (id, lot) in state.clone().lots.iter() {
-        state.graphs.insert(*id, Arc::new(state.lot_graph(lot)?.sign_alone(&joint)?));
-    }
+    let operators = ids().map(|id| (id, (account(Member::Operator(id).into()), bond))).collect();
+    let endowment = Endowment { settings, operators, lots, batons, seed_trees };
+    endowment.found(&cast, &mut keelchain, &mut state)?;
     let sequencers = scenario.seats().into_iter().take(scenario.sequencers.into()).map(account);
     let rules = Rules { sequencers: sequencers.collect(), turn_ms: 1, fee: FEE, devnet: true };
     let state = Genesis::new(rules, &state).state()?;
     Ok(Founded { cast, keelchain, state, purses })
-}
-
-fn plant_trees(
-    scenario: &Scenario,
-    context: &Context,
-    keelchain: &mut Ledger,
-) -> Result<Vec<SeedTree>, graph::Error> {
-    let params = context.params();
-    let count = scenario.lots.len() as u32 + scenario.spare_seeds;
-    let owners = (0..scenario.operators).map(|id| Claimant::Operator(OperatorId(id)));
-    let kinds = owners.flat_map(|owner| params.seed_sizes().into_iter().map(move |it| (owner, it)));
-    let trees: Vec<_> = (kinds.chain([(Claimant::Quay, params.quay_seed_size())]))
-        .map(|(owner, seed_size)| SeedTree { owner, root: OutPoint::null(), seed_size, count })
-        .collect();
-    let root = |tree: &SeedTree| {
-        let script_pubkey = context.seed_script(tree.owner)?.into();
-        Ok(TxOut { value: tree.root_value(context)?, script_pubkey })
-    };
-    let roots = fund(keelchain, trees.iter().map(root).collect::<Result<_, graph::Error>>()?);
-    Ok(trees
-        .iter()
-        .zip(roots)
-        .map(|(tree, root)| SeedTree { root: root.outpoint, ..*tree })
-        .collect())
-}
-
-/// Pays these outputs from the faucet, and mines until they are confirmed.
-fn fund(keelchain: &mut Ledger, outputs: Vec<TxOut>) -> Vec<Coin> {
-    let outpoints = keelchain.faucet(&outputs).expect("the faucet holds 20 million coins");
-    while keelchain.mempool().vbytes() > 0 {
-        keelchain.mine(START_MS);
-    }
-    outpoints
-        .into_iter()
-        .zip(outputs)
-        .map(|(outpoint, it)| Coin { outpoint, value: it.value })
-        .collect()
-}
-
-fn block_at_depth(keelchain: &Ledger, depth: u32) -> BlockId {
-    let height = keelchain.chain().tip().height + 1 - depth;
-    let block = keelchain.chain().at(height).expect("that many blocks were just mined");
-    BlockId { height: Height(height), hash: block.hash }
 }

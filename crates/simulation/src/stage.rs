@@ -8,7 +8,7 @@ use fastrand::Rng;
 use graph::{Context, OperatorId};
 use ledger::{AccountId, NetworkId, SequencerIndex, State, bridge::Member};
 use parking_lot::Mutex;
-use rehearsal::Cast;
+use rehearsal::{Cast, founding::START_MS};
 use signing::Keypair;
 
 use crate::{
@@ -16,8 +16,6 @@ use crate::{
     node::Node, quay::Quay, scenario::TICK_MS,
 };
 
-/// A Claim's tag is a lock time in the 1990s, so the clock must be later than that.
-pub(crate) const START_MS: u64 = 1_800_000_000_000;
 /// A replica that is far behind passes through old states, and the node's roles see them.
 const QUAY_BLOCKS_AT_ONCE: usize = 40;
 

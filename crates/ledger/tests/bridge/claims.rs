@@ -1,5 +1,5 @@
 use bitcoin::Amount;
-use graph::{Coin, Merge, OperatorId};
+use graph::{ClaimGraph, Coin, Merge, OperatorId};
 use keelchain::Reorg;
 use ledger::bridge::{Alarm, BridgeAction, BridgeRefusal, LotId, LotStatus};
 
@@ -27,6 +27,26 @@ fn send_merge(world: &mut World, receipts: &[Coin]) -> Coin {
     world.send(&world.signed(draft, 0).finish().unwrap());
     world.mine(6);
     merged
+}
+
+/// Operator 0's Claim has been mined. Its Release is approved, but was never sent.
+struct Unreleased {
+    world: World,
+    graph: ClaimGraph,
+    receipt: Coin,
+    credit: Amount,
+}
+
+impl Unreleased {
+    fn new() -> Self {
+        let mut world = World::new();
+        let receipt = world.earn(0, coins(12));
+        let credit = world.credit(0);
+        let (graph, claim) = world.claim(0, SMALL_LOT);
+        world.release(0, SMALL_LOT, &[receipt]).unwrap();
+        world.mine_alone(&claim);
+        Self { world, graph, receipt, credit }
+    }
 }
 
 #[test]
@@ -78,12 +98,7 @@ fn a_reserved_receipt_backs_nothing_else_and_destroying_it_frees_the_lot() {
 
 #[test]
 fn a_take_that_skips_its_release_still_costs_the_receipts() {
-    let mut world = World::new();
-    let receipt = world.earn(0, coins(12));
-    let credit = world.credit(0);
-    let (graph, claim) = world.claim(0, SMALL_LOT);
-    world.release(0, SMALL_LOT, &[receipt]).unwrap();
-    world.mine_alone(&claim);
+    let Unreleased { mut world, graph, credit, .. } = Unreleased::new();
     world.mine(35);
     world.take(SMALL_LOT, &graph);
     world.mine(6);
@@ -95,12 +110,7 @@ fn a_take_that_skips_its_release_still_costs_the_receipts() {
 
 #[test]
 fn a_slow_operator_that_is_challenged_keeps_its_bond_and_credit() {
-    let mut world = World::new();
-    let receipt = world.earn(0, coins(12));
-    let credit = world.credit(0);
-    let (graph, claim) = world.claim(0, SMALL_LOT);
-    world.release(0, SMALL_LOT, &[receipt]).unwrap();
-    world.mine_alone(&claim);
+    let Unreleased { mut world, graph, receipt, credit } = Unreleased::new();
     world.mine(11);
     let signatures = world.state.graphs.get(&SMALL_LOT).unwrap().claims[&OperatorId(0)];
     world.send(&graph.challenge(&signatures).unwrap());

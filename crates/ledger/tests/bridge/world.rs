@@ -1,26 +1,23 @@
 //! Both ledgers in one thread: 4 operators, 4 sequencers and one user.
 
-use std::sync::Arc;
-
 use bitcoin::{Amount, OutPoint, Transaction, TxOut, consensus};
-use graph::{Claimant, Coin, OperatorId, SeedTree};
+use graph::{Coin, OperatorId};
 use keelchain::{Ledger, Reorg};
 use ledger::{
     AccountKey, Action, Body, Effects, Execution, Genesis, NetworkId, Nonce, Outcome, Refusal,
     Rejection, Rules, SequencerIndex, Slot, State,
     bridge::{
-        BlockId, BridgeAction, BridgeRefusal, Founding, LotStatus, SeatAction, Settings, View,
-        WithdrawalStatus,
+        BridgeAction, BridgeRefusal, LotStatus, SeatAction, Settings, View, WithdrawalStatus,
     },
     codec,
 };
-use params::Height;
-use rehearsal::Cast;
+use rehearsal::{
+    Cast,
+    founding::{self, Endowment, START_MS},
+};
 
 pub const BOND: Amount = coins(10);
 pub const OPENING_BALANCE: Amount = coins(160);
-/// A Claim's tag is a lock time in the 1990s, so the clock must be later than that.
-const START_MS: u64 = 1_800_000_000_000;
 const LOTS: [Amount; 3] = [coins(10), coins(90), coins(100)];
 
 pub const fn coins(count: u64) -> Amount {
@@ -96,71 +93,12 @@ impl World {
 
     /// The user holds all of the lots' value that isn't bonds.
     pub fn sized(cast: Cast, adjust: impl FnOnce(&mut Settings), size: &Size) -> Self {
-        let (seats, cast) = (cast.operators.len() as u16, cast.without_sessions());
-        let (context, mut keelchain) = (&cast.context, Ledger::new(keelchain::Rules::default()));
-        let mut settings = Settings::new(context.params().clone());
+        let cast = cast.without_sessions();
+        let mut settings = Settings::new(cast.context.params().clone());
         settings.seed_stock_min = 8;
         adjust(&mut settings);
-        let mut fund = |script: &bitcoin::Script, value| {
-            let outpoint =
-                keelchain.faucet(&[TxOut { value, script_pubkey: script.into() }]).unwrap()[0];
-            keelchain.mine(START_MS);
-            Coin { outpoint, value }
-        };
-        let lots = size
-            .lots
-            .iter()
-            .map(|value| fund(context.covenant().lot().script_pubkey(), *value))
-            .collect();
-        let batons = (0..size.lanes)
-            .map(|_| fund(context.baton().script_pubkey(), settings.baton_value))
-            .collect();
-        let owners = (0..seats).map(|id| Claimant::Operator(OperatorId(id)));
-        let kinds = owners
-            .flat_map(|it| settings.params.seed_sizes().into_iter().map(move |size| (it, size)));
-        let seed_trees = kinds
-            .chain([(Claimant::Quay, settings.params.quay_seed_size())])
-            .map(|(owner, seed_size)| {
-                let tree = SeedTree { owner, root: OutPoint::null(), seed_size, count: size.seeds };
-                let root =
-                    fund(context.seed_script(owner).unwrap(), tree.root_value(context).unwrap());
-                SeedTree { root: root.outpoint, ..tree }
-            })
-            .collect();
-        (0..5).for_each(|_| drop(keelchain.mine(START_MS)));
-
-        let block = |depth: u32| {
-            let block = keelchain.chain().at(keelchain.chain().tip().height + 1 - depth).unwrap();
-            BlockId { height: Height(block.height), hash: block.hash }
-        };
-        let operators =
-            (0..seats).map(|id| (OperatorId(id), (By::Operator(id).key().id(), BOND))).collect();
-        let (roster, tip, buried) = (context.roster().clone(), block(1), block(6));
-        let mut state = State::default();
-        state.credit(
-            By::User.key().id(),
-            size.lots.iter().copied().sum::<Amount>() - BOND * seats.into(),
-        );
-        state
-            .found_bridge(Founding {
-                settings,
-                roster,
-                seal_group: cast.seal_group.clone(),
-                operators,
-                tip,
-                buried,
-                batons,
-                seed_trees,
-                lots,
-            })
-            .unwrap();
-        for (id, lot) in state.clone().lots.iter() {
-            let signatures = cast.sign_graph(context.covenant(), &state.lot_graph(lot).unwrap());
-            state.graphs.insert(*id, Arc::new(signatures.unwrap()));
-        }
-        let sequencers = (0..4).map(|index| By::Sequencer(index).key().id()).collect();
-        let rules = Rules { sequencers, turn_ms: 100, fee: Amount::from_sat(10), devnet: true };
-        let genesis = Genesis::new(rules, &state);
+        let mut keelchain = Ledger::new(keelchain::Rules::default());
+        let genesis = found(&cast, settings, size, &mut keelchain);
         let state = genesis.state().unwrap();
         let view = View::starting_at(state.first_needed_block());
         let proposer = SequencerIndex(0);
@@ -306,4 +244,25 @@ impl World {
         );
         effects
     }
+}
+
+fn found(cast: &Cast, settings: Settings, size: &Size, keelchain: &mut Ledger) -> Genesis {
+    let (context, seats) = (&cast.context, cast.operators.len() as u16);
+    let mut fund = |outputs: Vec<TxOut>| -> Vec<Coin> {
+        outputs.into_iter().flat_map(|it| founding::fund(keelchain, vec![it])).collect()
+    };
+    let lots = fund(size.lots.iter().map(|it| context.covenant().lot().holding(*it)).collect());
+    let batons = fund(vec![context.baton().holding(settings.baton_value); size.lanes]);
+    let seed_trees = founding::plant_trees(context, size.seeds, fund).unwrap();
+    let operators =
+        (0..seats).map(|id| (OperatorId(id), (By::Operator(id).key().id(), BOND))).collect();
+
+    let mut state = State::default();
+    let in_vault: Amount = size.lots.iter().copied().sum();
+    state.credit(By::User.key().id(), in_vault - BOND * seats.into());
+    let endowment = Endowment { settings, operators, lots, batons, seed_trees };
+    endowment.found(cast, keelchain, &mut state).unwrap();
+    let sequencers = (0..4).map(|index| By::Sequencer(index).key().id()).collect();
+    let rules = Rules { sequencers, turn_ms: 100, fee: Amount::from_sat(10), devnet: true };
+    Genesis::new(rules, &state)
 }
