@@ -8,11 +8,11 @@
 //! | --- | --- |
 //! | `scenario`, `founding` | what a seed draws, and the genesis for it |
 //! | `world`, `faults` | the order of one tick, and what goes wrong in it |
-//! | `stage`, `node`, `network` | the nodes, and the messages between them |
+//! | `stage`, `node`, `network`, `requests` | the nodes, and the messages between them |
 //! | `keel`, `quay`, `ordering` | both ledgers |
 //! | `roles` | each role's I/O, around its production decisions |
 //! | `cheats` | what dishonest members do instead |
-//! | `books` | the promises, checked from Keelchain's transactions and users' requests |
+//! | `books`, `signed`, `violation` | the promises, checked from Keelchain's transactions, users' requests and signers' answers |
 
 mod books;
 mod cheats;
@@ -24,21 +24,23 @@ mod network;
 mod node;
 mod ordering;
 mod quay;
+mod requests;
 mod roles;
 mod scenario;
+mod signed;
 mod stage;
+mod violation;
 mod world;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use bitcoin::BlockHash;
-pub use books::Violation;
-pub use cheats::Cheat;
 pub use coverage::Coverage;
-pub use faults::{Disk, Fault, Trouble};
 use ledger::Digest;
-pub use node::Seat;
-pub use scenario::{Deposit, Scenario, Shift, TICKS_PER_BLOCK, Withdrawal};
+pub use scenario::{
+    Cheat, Deposit, Disk, Fault, Scenario, Seat, Shift, TICKS_PER_BLOCK, Trouble, Withdrawal,
+};
+pub use violation::Violation;
 
 /// A run in which every promise held and all work finished.
 #[derive(Debug, Clone, PartialEq, Eq)]

@@ -3,22 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cosigner::{Cosigner, Feed};
-use ledger::{
-    State,
-    bridge::{Member, View},
-};
+use ledger::{State, bridge::View};
 use params::Height;
 
 use crate::{Cheat, Disk, Trouble, keel::Keel};
-
-/// Who runs a node.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Seat {
-    /// A sequencer or an operator.
-    Member(Member),
-    /// The one watcher that is no operator.
-    Watcher,
-}
 
 pub(crate) struct Node {
     pub(crate) cheats: BTreeSet<Cheat>,
@@ -107,11 +95,5 @@ impl Node {
                 }
             }
         });
-    }
-}
-
-impl From<Member> for Seat {
-    fn from(member: Member) -> Self {
-        Self::Member(member)
     }
 }

@@ -12,8 +12,8 @@ use rehearsal::{Cast, founding::START_MS};
 use signing::Keypair;
 
 use crate::{
-    Coverage, Disk, Scenario, Seat, Trouble, books::Signed, founding::account, keel::Keel,
-    node::Node, quay::Quay, scenario::TICK_MS,
+    Coverage, Disk, Scenario, Seat, Trouble, founding::account, keel::Keel, node::Node, quay::Quay,
+    scenario::TICK_MS, signed::Signed,
 };
 
 /// A replica that is far behind passes through old states, and the node's roles see them.

@@ -10,9 +10,12 @@ use ledger::{
 };
 use params::Height;
 
-use super::{Violation, chain::Reading};
+use super::{
+    asked::{Asked, End, Part},
+    chain::Reading,
+};
 use crate::{
-    Scenario,
+    Scenario, Violation,
     founding::{account, user_account},
     quay::Confirmed,
     roles::{Users, payee},
@@ -32,34 +35,6 @@ pub(super) struct Accounts {
     pub(super) withdrawals: BTreeMap<usize, Asked>,
     /// The Sweep of each minted deposit, and what it was minted.
     pub(super) minted: BTreeMap<OutPoint, (Txid, Amount)>,
-}
-
-pub(super) struct Asked {
-    /// Keelchain's own height when Quay confirmed it.
-    pub(super) at: Height,
-    pub(super) parts: BTreeMap<WithdrawalId, Part>,
-}
-
-pub(super) struct Part {
-    amount: Amount,
-    fee: Amount,
-    pub(super) end: Option<End>,
-}
-
-#[derive(PartialEq, Eq)]
-pub(super) enum End {
-    Paid,
-    Reclaimed,
-}
-
-impl Asked {
-    pub(super) fn amount(&self) -> Amount {
-        self.parts.values().map(|part| part.amount).sum()
-    }
-
-    pub(super) fn reclaimed(&self) -> Amount {
-        self.parts.values().filter(|it| it.end == Some(End::Reclaimed)).map(|it| it.amount).sum()
-    }
 }
 
 impl Accounts {
@@ -124,6 +99,7 @@ impl Accounts {
                 debits.push((account, block.state.settings().bond));
             }
             self.enter_seat(&block.state, event)?;
+            self.enter_withdrawal(stage, event, buried)?;
             self.enter_event(stage, event, (buried, users))?;
         }
         for (account, debit) in debits {
@@ -207,17 +183,29 @@ impl Accounts {
                     amount,
                 );
             }
-            BridgeEvent::Refunded { deposit, .. } => {
-                let spender = stage.keel.chain().spender(&deposit).map(|by| by.transaction.txid);
-                if !stage.keel.is_spent_for_good(&deposit)
-                    || spender.is_some_and(|it| buried.sweeps.contains_key(&it))
-                {
-                    return Err(Violation::Deposit {
-                        deposit,
-                        reason: "was written off with no buried Refund",
-                    });
-                }
+            BridgeEvent::Refunded { deposit, .. } => check_refund(stage, buried, deposit)?,
+            BridgeEvent::CashedIn { operator, amount } => {
+                *self.cashed.entry(operator).or_default() += amount;
+                let payee = self.heirs.get(&operator).copied().unwrap_or(operator);
+                self.credit(account(Member::Operator(payee).into()), amount);
             }
+            BridgeEvent::Slashed { operator, reporter, bounty, .. } => {
+                self.bonds.insert(operator, Amount::ZERO);
+                reporter.inspect(|reporter| self.credit(*reporter, bounty));
+            }
+            BridgeEvent::Alarm(ref alarm) => return Err(Violation::FalseAlarm(alarm.to_string())),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn enter_withdrawal(
+        &mut self,
+        stage: &Stage,
+        event: &BridgeEvent,
+        buried: &Reading,
+    ) -> Result<(), Violation> {
+        match *event {
             BridgeEvent::Escrowed { withdrawal, ref script, amount, fee, .. } => {
                 let nth = (0..self.plans.len()).find(|nth| payee(*nth) == *script);
                 let nth =
@@ -245,16 +233,6 @@ impl Accounts {
                 }
                 self.give_back(nth, amount + fee);
             }
-            BridgeEvent::CashedIn { operator, amount } => {
-                *self.cashed.entry(operator).or_default() += amount;
-                let payee = self.heirs.get(&operator).copied().unwrap_or(operator);
-                self.credit(account(Member::Operator(payee).into()), amount);
-            }
-            BridgeEvent::Slashed { operator, reporter, bounty, .. } => {
-                self.bonds.insert(operator, Amount::ZERO);
-                reporter.inspect(|reporter| self.credit(*reporter, bounty));
-            }
-            BridgeEvent::Alarm(ref alarm) => return Err(Violation::FalseAlarm(alarm.to_string())),
             _ => {}
         }
         Ok(())
@@ -312,6 +290,16 @@ impl Accounts {
             self.withdrawals.iter().find(|(nth, it)| it.amount() != self.plans[**nth].amount);
         wrong.and_then(|(_, asked)| asked.parts.keys().next().copied())
     }
+}
+
+fn check_refund(stage: &Stage, buried: &Reading, deposit: OutPoint) -> Result<(), Violation> {
+    let spender = stage.keel.chain().spender(&deposit).map(|by| by.transaction.txid);
+    let is_swept = spender.is_some_and(|it| buried.sweeps.contains_key(&it));
+    if is_swept || !stage.keel.is_spent_for_good(&deposit) {
+        let reason = "was written off with no buried Refund";
+        return Err(Violation::Deposit { deposit, reason });
+    }
+    Ok(())
 }
 
 /// A Sweep that Quay gave up on may have been withheld, so it counts until its deposits time out.

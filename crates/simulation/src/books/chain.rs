@@ -49,7 +49,6 @@ pub(super) struct Payment {
 
 /// A transaction that matters to the bridge.
 #[derive(Debug, Clone, Copy)]
-
 pub(super) enum Move {
     Sweep {
         txid: Txid,

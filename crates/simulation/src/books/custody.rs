@@ -5,8 +5,8 @@ use graph::{ClaimTag, Claimant, OperatorId, output::anchor};
 use keelchain::Verified;
 use ledger::bridge::Member;
 
-use super::{Violation, chain::Reading};
-use crate::stage::Stage;
+use super::chain::Reading;
+use crate::{Violation, stage::Stage};
 
 /// The dearest that an honest bid gets: a Release at 128 times a tenfold fee.
 const FEE_MAX: Amount = Amount::from_sat(10_000_000);

@@ -9,11 +9,12 @@ use ledger::bridge::{Member, ReclaimForm, WithdrawalId};
 use params::{Height, Params};
 
 use super::{
-    Violation,
     accounts::Accounts,
     chain::{End, Move, Reading},
 };
-use crate::{Scenario, Seat, keel::BURIED_DEPTH, node::Node, roles::Users, stage::Stage};
+use crate::{
+    Scenario, Seat, Violation, keel::BURIED_DEPTH, node::Node, roles::Users, stage::Stage,
+};
 
 /// How long an operator may need to come back, find an Escape's claim and get its Veto mined.
 const VETO_BLOCKS: u32 = 6;

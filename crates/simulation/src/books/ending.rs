@@ -2,16 +2,25 @@
 
 use bitcoin::Amount;
 use graph::Claimant;
-use ledger::bridge::{Hold, LotStatus, Tenure};
+use ledger::bridge::{Hold, LotId, LotStatus, Tenure};
 
-use super::{Books, Violation};
-use crate::{roles::Users, stage::Stage};
+use super::Books;
+use crate::{Violation, roles::Users, stage::Stage};
 
 impl Books {
     /// Some work that is not over yet. A cheat's own claims may stay unfinished for ever.
     pub(crate) fn unfinished(&self, stage: &Stage, users: &Users) -> Option<String> {
+        (self.open_deposit(stage, users))
+            .or_else(|| self.open_withdrawal())
+            .or_else(|| busy_lot(stage))
+            .or_else(|| self.unchallenged_claim(stage))
+            .or_else(|| self.waiting_leaver(stage))
+            .or_else(|| unmerged_receipt(stage))
+    }
+
+    fn open_deposit(&self, stage: &Stage, users: &Users) -> Option<String> {
         let (keel, state) = (&stage.keel, stage.quay.state());
-        let deposit = users.deposits.iter().find(|it| {
+        let open = users.deposits.iter().find(|it| {
             let outpoint = it.coin.outpoint;
             match keel.chain().spender(&outpoint) {
                 Some(by) if self.newest.sweeps.contains_key(&by.transaction.txid) => {
@@ -22,41 +31,38 @@ impl Books {
                     keel.depth_of(outpoint.txid) > 0 || !keel.is_spent_for_good(&it.purse.outpoint)
                 }
             }
-        });
+        })?;
+        Some(format!("deposit {} is neither minted nor refunded", open.coin.outpoint))
+    }
+
+    fn open_withdrawal(&self) -> Option<String> {
         let mut parts = self.accounts.withdrawals.values().flat_map(|asked| &asked.parts);
-        let withdrawal = parts.find(|(_, part)| part.end.is_none());
-        let lot = state.lots.iter().find(|(_, lot)| match &lot.status {
-            LotStatus::Free | LotStatus::Planned(_) => false,
-            LotStatus::Reserved(held) => stage.is_honest(held.operator),
-            LotStatus::Released { operator, .. } => stage.is_honest(*operator),
-            LotStatus::Escaping { .. } | LotStatus::Rolling(_) => true,
-        });
-        let claim =
-            self.newest.gates.values().chain(self.buried.gates.values()).find(|(tag, _)| {
-                let lot = state
-                    .lots
-                    .get(&ledger::bridge::LotId(tag.lot))
-                    .filter(|it| it.plan().is_none());
-                lot.is_some_and(|it| {
-                    !it.answered.contains(&tag.claimant) || tag.claimant == Claimant::Quay
-                })
-            });
-        let mut receipts = state.receipts.iter();
-        let merge = receipts
-            .find(|((id, _), it)| stage.is_honest(*id) && matches!(it.hold, Hold::Merge { .. }));
+        let (id, _) = parts.find(|(_, part)| part.end.is_none())?;
+        Some(format!("withdrawal {id} is neither paid nor reclaimed"))
+    }
+
+    fn unchallenged_claim(&self, stage: &Stage) -> Option<String> {
+        let state = stage.quay.state();
+        let mut claims = self.newest.gates.values().chain(self.buried.gates.values());
+        let (tag, _) = claims.find(|(tag, _)| {
+            let lot = state.lots.get(&LotId(tag.lot)).filter(|it| it.plan().is_none());
+            lot.is_some_and(|it| {
+                !it.answered.contains(&tag.claimant) || tag.claimant == Claimant::Quay
+            })
+        })?;
+        Some(format!("{tag:?} has no buried Challenge"))
+    }
+
+    fn waiting_leaver(&self, stage: &Stage) -> Option<String> {
+        let state = stage.quay.state();
         // Only a cheat, an operator too poor to buy seeds, or the loss of a sequencer that signed it
         // can keep a lot from being rolled.
         let must_roll = self.is_liquid
             && stage.nodes.values().all(|node| node.is_honest())
             && !state.lots.iter().any(|(_, lot)| state.has_lost_a_stand_in(&lot.signers));
         let mut operators = state.operators.iter();
-        let leaver = operators.find(|(_, it)| must_roll && it.tenure == Tenure::Leaving);
-        (deposit.map(|it| format!("deposit {} is neither minted nor refunded", it.coin.outpoint)))
-            .or(withdrawal.map(|(id, _)| format!("withdrawal {id} is neither paid nor reclaimed")))
-            .or(lot.map(|(id, lot)| format!("lot {id} is still {:?}", lot.status)))
-            .or(claim.map(|(tag, _)| format!("{tag:?} has no buried Challenge")))
-            .or(leaver.map(|(id, _)| format!("operator {id} waits for {:?}", state.ties_of(*id))))
-            .or(merge.map(|((_, receipt), _)| format!("receipt {receipt} is not merged")))
+        let (id, _) = operators.find(|(_, it)| must_roll && it.tenure == Tenure::Leaving)?;
+        Some(format!("operator {id} waits for {:?}", state.ties_of(*id)))
     }
 
     /// With no work left, each honest operator has had back all that it earned, or holds receipts
@@ -82,4 +88,23 @@ impl Books {
         }
         Ok(())
     }
+}
+
+fn busy_lot(stage: &Stage) -> Option<String> {
+    let state = stage.quay.state();
+    let (id, lot) = state.lots.iter().find(|(_, lot)| match &lot.status {
+        LotStatus::Free | LotStatus::Planned(_) => false,
+        LotStatus::Reserved(held) => stage.is_honest(held.operator),
+        LotStatus::Released { operator, .. } => stage.is_honest(*operator),
+        LotStatus::Escaping { .. } | LotStatus::Rolling(_) => true,
+    })?;
+    Some(format!("lot {id} is still {:?}", lot.status))
+}
+
+fn unmerged_receipt(stage: &Stage) -> Option<String> {
+    let state = stage.quay.state();
+    let mut receipts = state.receipts.iter();
+    let ((_, receipt), _) = receipts
+        .find(|((id, _), it)| stage.is_honest(*id) && matches!(it.hold, Hold::Merge { .. }))?;
+    Some(format!("receipt {receipt} is not merged"))
 }

@@ -5,24 +5,21 @@
 //! buried, who paid what or who is owed.
 
 mod accounts;
+mod asked;
 mod chain;
 mod custody;
 mod deadlines;
 mod ending;
 mod paths;
-mod signed;
-mod violation;
 
 use bitcoin::{Amount, BlockHash};
-pub(crate) use signed::Signed;
-pub use violation::Violation;
 
 use self::{
     accounts::Accounts,
     chain::{Move, Reading},
     deadlines::Deadlines,
 };
-use crate::{Scenario, roles::Users, stage::Stage};
+use crate::{Scenario, Violation, roles::Users, stage::Stage};
 
 pub(crate) struct Books {
     /// Keelchain up to its newest buried block.

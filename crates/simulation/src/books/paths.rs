@@ -2,7 +2,7 @@
 
 use graph::Claimant;
 use ledger::{
-    Action, Event, Outcome,
+    Action, Event, Outcome, State,
     bridge::{BridgeAction, BridgeEvent, LotStatus},
 };
 
@@ -60,38 +60,42 @@ pub(super) fn note_block(stage: &mut Stage, height: usize) {
     for event in &block.events {
         let Event::Bridge(event) = event else { continue };
         tracing::info!("{event:?}");
-        paths.extend(match event {
-            BridgeEvent::Planned { plan } => block.state.plans.get(plan).map(|plan| match () {
-                () if plan.roll.is_some() => "quay: plans a roll",
-                () if !plan.sweep.harbours.is_empty() => "quay: plans to sweep the harbour",
-                () if !plan.signers.stand_ins.is_empty() => "quay: plans with stand-ins",
-                () if plan.sweep.deposits.len() > 1 => "quay: plans a pooled Sweep",
-                () => "quay: plans a plain Sweep",
-            }),
-            BridgeEvent::Minted { deposit, sweep, .. } => {
-                let newest =
-                    parent.deposits.get(deposit).and_then(|it| parent.plans.get(it.plans.last()?));
-                let is_older = newest.is_some_and(|plan| plan.txid != *sweep);
-                Some(if is_older {
-                    "quay: mints for a plan that it had given up"
-                } else {
-                    "quay: mints"
-                })
-            }
-            BridgeEvent::Joined { .. } => Some("quay: seats a newcomer"),
-            BridgeEvent::Rotated { .. } => Some("quay: rotates a key"),
-            BridgeEvent::Retired { .. } => Some("quay: lets an operator go"),
-            BridgeEvent::Rolled { lot, .. } => parent.lots.get(lot).map(|lot| match lot.status {
-                LotStatus::Rolling(_) => "quay: a lot is rolled",
-                _ => "quay: a lot is rolled by a plan that it had given up",
-            }),
-            BridgeEvent::Reclaimed { .. } => Some("quay: gives a withdrawal back"),
-            BridgeEvent::CashedIn { .. } => Some("quay: cashes credit in"),
-            BridgeEvent::Slashed { .. } => Some("quay: slashes"),
-            _ => None,
-        });
+        paths.extend(of_event(parent, &block.state, event));
     }
     paths.into_iter().for_each(|path| stage.coverage.reach(path));
+}
+
+fn of_event(parent: &State, state: &State, event: &BridgeEvent) -> Option<&'static str> {
+    match event {
+        BridgeEvent::Planned { plan } => state.plans.get(plan).map(|plan| match () {
+            () if plan.roll.is_some() => "quay: plans a roll",
+            () if !plan.sweep.harbours.is_empty() => "quay: plans to sweep the harbour",
+            () if !plan.signers.stand_ins.is_empty() => "quay: plans with stand-ins",
+            () if plan.sweep.deposits.len() > 1 => "quay: plans a pooled Sweep",
+            () => "quay: plans a plain Sweep",
+        }),
+        BridgeEvent::Minted { deposit, sweep, .. } => {
+            let newest =
+                parent.deposits.get(deposit).and_then(|it| parent.plans.get(it.plans.last()?));
+            let is_older = newest.is_some_and(|plan| plan.txid != *sweep);
+            Some(if is_older {
+                "quay: mints for a plan that it had given up"
+            } else {
+                "quay: mints"
+            })
+        }
+        BridgeEvent::Joined { .. } => Some("quay: seats a newcomer"),
+        BridgeEvent::Rotated { .. } => Some("quay: rotates a key"),
+        BridgeEvent::Retired { .. } => Some("quay: lets an operator go"),
+        BridgeEvent::Rolled { lot, .. } => parent.lots.get(lot).map(|lot| match lot.status {
+            LotStatus::Rolling(_) => "quay: a lot is rolled",
+            _ => "quay: a lot is rolled by a plan that it had given up",
+        }),
+        BridgeEvent::Reclaimed { .. } => Some("quay: gives a withdrawal back"),
+        BridgeEvent::CashedIn { .. } => Some("quay: cashes credit in"),
+        BridgeEvent::Slashed { .. } => Some("quay: slashes"),
+        _ => None,
+    }
 }
 
 fn of_action(action: &BridgeAction) -> Option<&'static str> {

@@ -9,8 +9,8 @@ use ledger::{
     bridge::{Lot, LotId, Member},
 };
 
-use super::{Cheat, signed};
-use crate::stage::Stage;
+use super::signed;
+use crate::{Cheat, stage::Stage};
 
 /// A stake pays for a Challenge at 100 times the normal rate, and nobody may outbid that for long.
 const BRIBE_TIMES: u64 = 3;

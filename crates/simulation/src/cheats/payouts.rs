@@ -11,8 +11,8 @@ use ledger::{
 use operator::{OpenBatch, Spending, open_batches};
 use params::{DUST_VALUE, Height};
 
-use super::{Cheat, signed};
-use crate::{roles::Requests, stage::Stage};
+use super::signed;
+use crate::{Cheat, requests::Requests, stage::Stage};
 
 /// Above all that an honest operator ever bids. The cheat never lets this Payout be mined.
 const CYCLE_FEE_TIMES: u64 = 40;

@@ -7,7 +7,7 @@ use graph::{Claimant, Coin, Merge, OperatorId, Release};
 use ledger::bridge::{BridgeAction, LotId, LotStatus, Member};
 
 use super::signed;
-use crate::{roles::Requests, stage::Stage};
+use crate::{requests::Requests, stage::Stage};
 
 /// What it has tried already.
 #[derive(Default)]

@@ -6,7 +6,7 @@ use bitcoin::{Amount, OutPoint, SignedAmount, Txid};
 use graph::{Claimant, OperatorId, SeedTree};
 use ledger::bridge::{BridgeAction, Member, Payer};
 
-use crate::{roles::Requests, stage::Stage};
+use crate::{requests::Requests, stage::Stage};
 
 const IMAGINARY_SEEDS: u32 = 1_000;
 /// A Void's fee has doubled for the last time by its seventh try.

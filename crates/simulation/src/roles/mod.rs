@@ -12,7 +12,7 @@ mod watch;
 
 pub(crate) use self::{
     handovers::Handovers,
-    operator::{OperatorRole, Requests},
+    operator::OperatorRole,
     sequencer::SequencerRole,
     shifts::Shifts,
     users::{Users, payee},

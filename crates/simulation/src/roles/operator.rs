@@ -6,14 +6,13 @@ use bitcoin::{Transaction, Txid};
 use graph::{Draft, OperatorId};
 use ledger::{
     State,
-    bridge::{Approval, BridgeAction, Member},
+    bridge::{Approval, Member},
 };
 use operator::{Duty, Keys, Operator, Policy, Scrutiny, Sight, VetoShare};
 use params::Height;
 
 use super::Watch;
-use crate::faults::Trouble;
-use crate::{Violation, cheats::Schemer, keel::Parcel, quay::Ticket, stage::Stage};
+use crate::{Trouble, Violation, cheats::Schemer, keel::Parcel, requests::Requests, stage::Stage};
 
 pub(crate) struct OperatorRole {
     me: Member,
@@ -27,31 +26,6 @@ pub(crate) struct OperatorRole {
     sealed: BTreeMap<Txid, Transaction>,
     watch: Watch,
     schemer: Option<Schemer>,
-}
-
-/// Requests that the replica may not show yet. Each is sent until Quay has it.
-#[derive(Default)]
-pub(crate) struct Requests(Vec<(BridgeAction, Option<Ticket>)>);
-
-impl Requests {
-    pub(crate) fn add(&mut self, action: BridgeAction) {
-        self.0.push((action, None));
-    }
-
-    pub(crate) fn pending(&self) -> Vec<BridgeAction> {
-        self.0.iter().map(|(action, _)| action.clone()).collect()
-    }
-
-    fn send(&mut self, stage: &mut Stage, me: Member) {
-        for (action, ticket) in &mut self.0 {
-            *ticket = ticket.or_else(|| stage.request(me, action.clone()));
-        }
-    }
-
-    fn drop_answered(&mut self, stage: &Stage, me: Member) {
-        let height = stage.node(me).height;
-        self.0.retain(|(_, ticket)| ticket.is_none_or(|it| !stage.quay.is_answered(it, height)));
-    }
 }
 
 impl OperatorRole {

@@ -14,12 +14,10 @@ use ledger::{
     bridge::{BlockId, BridgeAction, Member, PlanId},
 };
 
-use super::signing::{Progress, Signing};
+use super::signing::{PATIENCE_TICKS, Progress, Signing};
 use crate::{Cheat, TICKS_PER_BLOCK, cheats, keel::Parcel, stage::Stage};
 
 const HEARTBEAT_TICKS: u32 = 2;
-/// How long a request or a Sweep is left before it is sent again.
-pub(super) const PATIENCE_TICKS: u32 = 4;
 /// A withheld Sweep may come out before its rival is mined, or long after, to race the Refund.
 const WITHHELD_BLOCKS: [u32; 8] = [2, 2, 2, 2, 3, 8, 30, 48];
 

@@ -11,8 +11,10 @@ use ledger::{
 };
 use signing::{AggregatedNonces, Signature};
 
-use super::sequencer::PATIENCE_TICKS;
 use crate::{Cheat, cheats, stage::Stage};
+
+/// How long a request or a Sweep is left before it is sent again.
+pub(super) const PATIENCE_TICKS: u32 = 4;
 
 pub(super) enum Progress {
     Signed(Transaction),

@@ -11,8 +11,7 @@ use ledger::{
 };
 use signing::Nonces;
 
-use super::Violation;
-use crate::keel::Keel;
+use crate::{Violation, keel::Keel};
 
 const NONCE_BYTES: usize = 66;
 const SHARE_BYTES: usize = 32;
@@ -84,17 +83,17 @@ impl Signed {
         }
     }
 
-    pub(super) fn check(&self) -> Result<(), Violation> {
+    pub(crate) fn check(&self) -> Result<(), Violation> {
         self.culprit.map(Violation::NonceReused).map_or(Ok(()), Err)
     }
 
     /// Whether a graph other than this lot's was signed for its output. Watchers wouldn't have it.
-    pub(super) fn has_other_graph(&self, output: OutPoint, lot: LotId) -> bool {
+    pub(crate) fn has_other_graph(&self, output: OutPoint, lot: LotId) -> bool {
         self.graphs.get(&output).is_some_and(|lots| lots.iter().any(|other| *other != lot))
     }
 
     /// Whether a sealed payout of this withdrawal could be mined, given a reorg of under 6 blocks.
-    pub(super) fn could_be_paid(&self, withdrawal: WithdrawalId, keel: &Keel) -> bool {
+    pub(crate) fn could_be_paid(&self, withdrawal: WithdrawalId, keel: &Keel) -> bool {
         let mut batons = self.batons.get(&withdrawal).into_iter().flatten();
         batons.any(|baton| keel.depth_of(baton.txid) > 0 && !keel.is_spent_for_good(baton))
     }

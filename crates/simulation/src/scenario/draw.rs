@@ -1,8 +1,9 @@
-//! What a seed draws before its run starts: the bridge's shape, its users' plans, faults and cheats.
+//! From a seed to its scenario.
 //!
-//! Every draw stays inside the trust assumptions, so any violation is a bug.
+//! The tests and `scripts/bugs` name seeds for what they draw. One more throw of the dice, or the
+//! same throws in another order, makes each of those seeds a different scenario.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bitcoin::Amount;
 use fastrand::Rng;
@@ -13,94 +14,13 @@ use ledger::{
 };
 use params::Params;
 
-use crate::{Cheat, Fault, Seat, faults};
+use super::{
+    AMPLE_LOTS, Cheat, Deposit, Scenario, Shift, TICKS_PER_BLOCK, USERS, Withdrawal,
+    dice::{between, pick},
+    storm,
+};
 
-/// How often each node acts between two Keelchain blocks.
-pub const TICKS_PER_BLOCK: u32 = 8;
-/// A block then takes the 2 seconds that the test timeouts are made for.
-pub(crate) const TICK_MS: u64 = 250;
-pub(crate) const USERS: usize = 3;
-/// Three times what ten of the largest withdrawals come to, since lost races tie coins up too.
-const AMPLE_LOTS: u64 = 24;
 const LOT_PER_BOND: u64 = 50;
-
-/// One run, apart from the luck of its network. A test may change any field.
-#[derive(Debug, Clone)]
-pub struct Scenario {
-    /// Fixes what is drawn while it runs.
-    pub seed: u64,
-    /// The bridge's constants.
-    pub settings: Settings,
-    /// How many operators there are.
-    pub operators: u16,
-    /// How many sequencers there are.
-    pub sequencers: u8,
-    /// How many lanes there are, the harbour's included.
-    pub lanes: usize,
-    /// The founding lots.
-    pub lots: Vec<Amount>,
-    /// How many seeds of each size a claimant has beyond those for the founding lots.
-    pub spare_seeds: u32,
-    /// How many coins each operator splits its wallet into.
-    pub wallet_coins: u64,
-    /// What each operator starts with. The 2 hours apply only if that is [ample](Self::is_liquid).
-    pub wallet: Amount,
-    /// How often a healthy node is a tick behind either ledger, or its message a tick late.
-    pub lag_percent: u8,
-    /// How long one sequencer leads.
-    pub turn_ticks: u32,
-    /// For how many blocks faults begin and cheats start new claims. Other cheating never ends.
-    pub stormy_blocks: u32,
-    /// The dishonest members, and what each does.
-    pub cheats: BTreeMap<Member, BTreeSet<Cheat>>,
-    /// Each with the tick at which it strikes.
-    pub faults: Vec<(u32, Fault)>,
-    /// What users pay in.
-    pub deposits: Vec<Deposit>,
-    /// What users ask to be paid.
-    pub withdrawals: Vec<Withdrawal>,
-    /// Changes of the roster, each with the tick before which it doesn't begin.
-    pub shifts: Vec<(u32, Shift)>,
-    /// Seats whose sequencers are replaced, each with the tick before which that doesn't begin.
-    pub replacements: Vec<(u32, SequencerIndex)>,
-}
-
-/// A change of the roster. Each new key is honest, and has the next id.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Shift {
-    /// A newcomer asks for a seat. Cheats may withhold their consent.
-    Join,
-    /// A founder leaves.
-    Leave(OperatorId),
-    /// An honest founder changes its key.
-    Rotate(OperatorId),
-}
-
-/// A user's plan to deposit.
-#[derive(Debug, Clone, Copy)]
-pub struct Deposit {
-    /// Who deposits.
-    pub user: usize,
-    /// How much.
-    pub value: Amount,
-    /// When it pays.
-    pub pay_tick: u32,
-    /// When it asks Quay to look out for its address, which may be later.
-    pub open_tick: u32,
-}
-
-/// A user's plan to withdraw.
-#[derive(Debug, Clone, Copy)]
-pub struct Withdrawal {
-    /// Who withdraws.
-    pub user: usize,
-    /// How much.
-    pub amount: Amount,
-    /// When it asks.
-    pub tick: u32,
-    /// The timeout path that it takes as soon as it may, unless it waits for ever.
-    pub reclaim: Option<ReclaimForm>,
-}
 
 impl Scenario {
     /// The scenario that a seed stands for.
@@ -108,7 +28,7 @@ impl Scenario {
         let dice = &mut Rng::with_seed(seed);
         let mut scenario = Self::calm(seed, dice);
         scenario.draw_cheats(dice, false);
-        scenario.faults = faults::draw(&scenario, dice);
+        scenario.faults = storm::draw(&scenario, dice);
         // Some jams need several cheats together, which even draws seldom give.
         if dice.u8(0..4) == 0 {
             scenario.draw_cheats(dice, true);
@@ -143,7 +63,7 @@ impl Scenario {
         }
         shifts.sort_by_key(|(tick, _)| *tick);
         scenario.shifts = shifts;
-        scenario.faults = faults::draw(&scenario, dice);
+        scenario.faults = storm::draw(&scenario, dice);
         scenario
     }
 
@@ -162,45 +82,9 @@ impl Scenario {
         scenario
     }
 
-    /// How many operators' keys there are: the founders', and those that wait for a seat.
-    pub fn operator_keys(&self) -> u16 {
-        let new = self.shifts.iter().filter(|(_, shift)| !matches!(shift, Shift::Leave(_)));
-        self.operators + new.count() as u16
-    }
-
-    /// The founders that never leave or rotate.
-    pub(crate) fn stayers(&self) -> BTreeSet<OperatorId> {
-        let goes = |id| {
-            self.shifts.iter().any(|(_, it)| [Shift::Leave(id), Shift::Rotate(id)].contains(it))
-        };
-        (0..self.operators).map(OperatorId).filter(|id| !goes(*id)).collect()
-    }
-
-    /// Everyone who runs a node.
-    pub fn seats(&self) -> Vec<Seat> {
-        let sequencers = (0..self.sequencers).map(|it| Member::Sequencer(SequencerIndex(it)));
-        let operators = (0..self.operator_keys()).map(|id| Member::Operator(OperatorId(id)));
-        sequencers.chain(operators).map(Seat::Member).chain([Seat::Watcher]).collect()
-    }
-
-    /// Whether one operator could front every withdrawal alone.
-    pub fn is_liquid(&self) -> bool {
-        self.wallet >= self.settings.params.lot_max * AMPLE_LOTS
-    }
-
     fn calm(seed: u64, dice: &mut Rng) -> Self {
-        let lot_max = Amount::from_int_btc(pick(dice, &[4, 4, 40, 500]));
-        let veto_operators = pick(dice, &[0, 0, 0, 0, 0, 0, 1, 2]);
-        let settings = Settings {
-            deposits_per_sweep: pick(dice, &[1, 1, 3, 250]),
-            signing_plans_max: pick(dice, &[1, 2, 48]),
-            signing_ms: pick(dice, &[3_000, 6_000, 12_000]),
-            history_blocks: pick(dice, &[49, 288]),
-            bond: lot_max / LOT_PER_BOND,
-            early_take: seed % 5 < 2,
-            frost_rescue: !seed.is_multiple_of(3),
-            ..Settings::new(Params { lot_max, veto_operators, ..Params::test() })
-        };
+        let settings = draw_settings(seed, dice);
+        let lot_max = settings.params.lot_max;
         // A long storm also strikes Takes, Escapes and Refunds, which come 40 blocks and more in.
         let stormy_blocks = pick(dice, &[15, 30, 30, 60, 100]);
         let ticks = stormy_blocks * TICKS_PER_BLOCK;
@@ -208,19 +92,8 @@ impl Scenario {
         let mut deposits: Vec<_> = deposits.collect();
         // One comes as the faults end, to show that they leave nothing jammed.
         deposits.push(draw_deposit(dice, lot_max, ticks..ticks + 1));
-        // Many small payouts leave an operator more receipts than one Release can spend.
-        let (count, most) = match dice.u8(0..20) {
-            0 => (40, lot_max / 100),
-            _ => (dice.usize(4..=10), lot_max * 3 / 4),
-        };
-        let withdrawals = (0..count).map(|_| Withdrawal {
-            user: dice.usize(0..USERS),
-            amount: between(dice, settings.withdrawal_min, most),
-            tick: dice.u32(0..=ticks),
-            reclaim: pick(dice, &[None, Some(ReclaimForm::OnQuay), Some(ReclaimForm::FromVault)]),
-        });
         Self {
-            withdrawals: withdrawals.collect(),
+            withdrawals: draw_withdrawals(dice, &settings, ticks),
             operators: pick(dice, &[3, 3, 4, 5]),
             sequencers: pick(dice, &[4, 4, 4, 4, 4, 4, 5, 7]),
             lanes: dice.usize(2..=5),
@@ -278,6 +151,37 @@ impl Scenario {
     }
 }
 
+fn draw_settings(seed: u64, dice: &mut Rng) -> Settings {
+    let lot_max = Amount::from_int_btc(pick(dice, &[4, 4, 40, 500]));
+    let veto_operators = pick(dice, &[0, 0, 0, 0, 0, 0, 1, 2]);
+    Settings {
+        deposits_per_sweep: pick(dice, &[1, 1, 3, 250]),
+        signing_plans_max: pick(dice, &[1, 2, 48]),
+        signing_ms: pick(dice, &[3_000, 6_000, 12_000]),
+        history_blocks: pick(dice, &[49, 288]),
+        bond: lot_max / LOT_PER_BOND,
+        early_take: seed % 5 < 2,
+        frost_rescue: !seed.is_multiple_of(3),
+        ..Settings::new(Params { lot_max, veto_operators, ..Params::test() })
+    }
+}
+
+fn draw_withdrawals(dice: &mut Rng, settings: &Settings, ticks: u32) -> Vec<Withdrawal> {
+    let lot_max = settings.params.lot_max;
+    // Many small payouts leave an operator more receipts than one Release can spend.
+    let (count, most) = match dice.u8(0..20) {
+        0 => (40, lot_max / 100),
+        _ => (dice.usize(4..=10), lot_max * 3 / 4),
+    };
+    let withdrawals = (0..count).map(|_| Withdrawal {
+        user: dice.usize(0..USERS),
+        amount: between(dice, settings.withdrawal_min, most),
+        tick: dice.u32(0..=ticks),
+        reclaim: pick(dice, &[None, Some(ReclaimForm::OnQuay), Some(ReclaimForm::FromVault)]),
+    });
+    withdrawals.collect()
+}
+
 fn draw_deposit(dice: &mut Rng, lot_max: Amount, ticks: std::ops::Range<u32>) -> Deposit {
     let value = match dice.u8(0..24) {
         0 => Amount::from_sat(dice.u64(20_000..200_000)),
@@ -287,12 +191,4 @@ fn draw_deposit(dice: &mut Rng, lot_max: Amount, ticks: std::ops::Range<u32>) ->
     let pay_tick = dice.u32(ticks);
     let open_tick = pay_tick + pick(dice, &[0, 0, 0, 3, 10]) * TICKS_PER_BLOCK;
     Deposit { user: dice.usize(0..USERS), value, pay_tick, open_tick }
-}
-
-pub(crate) fn pick<T: Copy>(dice: &mut Rng, choices: &[T]) -> T {
-    choices[dice.usize(0..choices.len())]
-}
-
-fn between(dice: &mut Rng, least: Amount, most: Amount) -> Amount {
-    Amount::from_sat(dice.u64(least.to_sat()..=most.to_sat()))
 }

@@ -1,0 +1,30 @@
+//! An operator's requests to Quay, honest or not.
+
+use ledger::bridge::{BridgeAction, Member};
+
+use crate::{quay::Ticket, stage::Stage};
+
+/// Requests that the replica may not show yet. Each is sent until Quay has it.
+#[derive(Default)]
+pub(crate) struct Requests(Vec<(BridgeAction, Option<Ticket>)>);
+
+impl Requests {
+    pub(crate) fn add(&mut self, action: BridgeAction) {
+        self.0.push((action, None));
+    }
+
+    pub(crate) fn pending(&self) -> Vec<BridgeAction> {
+        self.0.iter().map(|(action, _)| action.clone()).collect()
+    }
+
+    pub(crate) fn send(&mut self, stage: &mut Stage, me: Member) {
+        for (action, ticket) in &mut self.0 {
+            *ticket = ticket.or_else(|| stage.request(me, action.clone()));
+        }
+    }
+
+    pub(crate) fn drop_answered(&mut self, stage: &Stage, me: Member) {
+        let height = stage.node(me).height;
+        self.0.retain(|(_, ticket)| ticket.is_none_or(|it| !stage.quay.is_answered(it, height)));
+    }
+}

@@ -1,0 +1,45 @@
+//! What goes wrong by accident.
+
+use super::Seat;
+
+/// One mishap.
+#[derive(Debug, Clone, Copy)]
+#[allow(missing_docs, reason = "each variant's comment describes its fields")]
+pub enum Fault {
+    /// A node has this trouble for a while.
+    Node { seat: Seat, trouble: Trouble, ticks: u32 },
+    /// Keelchain loses its newest blocks. The new branch may mine their transactions again, may
+    /// double-spend a deposit, and may hold a transaction that had lost to another, or a Claim
+    /// without its Release.
+    Reorg { depth: u32, remine: bool },
+    /// Strangers fill every block at this multiple of the normal rate.
+    Fees { times: u8, ticks: u32 },
+    /// Keelchain restarts just before each block, and so forgets its mempool.
+    Amnesia { ticks: u32 },
+}
+
+/// What can be wrong with one node.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Trouble {
+    /// It is down, and comes back with no memory and this disk.
+    Crashed(Disk),
+    /// It does nothing, and goes on later as if no time had passed.
+    Paused,
+    /// It reaches Keelchain, but no other node.
+    OffQuay,
+    /// It reaches the other nodes, but not Keelchain.
+    OffKeelchain,
+    /// Its messages are lost, late or out of order, and it follows both ledgers in fits.
+    Lossy,
+}
+
+/// How much of Quay a node has when it comes back.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Disk {
+    /// All that it had.
+    Kept,
+    /// Some of that.
+    Old,
+    /// Only the genesis.
+    Empty,
+}
