@@ -143,7 +143,7 @@ impl Client {
     }
 
     /// Some transactions of each of these blocks, which may be orphans.
-    pub async fn transactions_in(
+    pub(crate) async fn transactions_in(
         &self,
         blocks: &[(BlockHash, Vec<Txid>)],
     ) -> Result<Vec<Vec<Transaction>>, Error> {

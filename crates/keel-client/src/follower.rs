@@ -9,7 +9,6 @@ use crate::{Activity, BlockId, Client, Error};
 use bitcoin::block::Header;
 use bitcoin::{BlockHash, ScriptBuf, Transaction};
 use futures::future::try_join_all;
-use futures::stream::BoxStream;
 use std::collections::VecDeque;
 use std::time::Duration;
 use tokio::sync::watch;
@@ -110,17 +109,10 @@ impl Follower {
         self.cursor
     }
 
-    /// Changes what is taken of later blocks. For a new script's past, scan or follow again.
-    pub fn set_mode(&mut self, mode: Mode) {
-        self.mode = mode;
-        self.ahead.clear();
-    }
-
     /// Waits for the next event, through any outage. The only error is `Error::UnknownCursor`:
     /// this is another chain, or one that lost its disk, and no waiting mends that.
     ///
-    /// Dropping the future loses no event, but does lose a download under way; in a busy `select!`
-    /// use `into_stream`.
+    /// Dropping the future loses no event, but does lose a download under way.
     pub async fn next(&mut self) -> Result<Event, Error> {
         let mut pause = FIRST_RETRY;
         loop {
@@ -131,13 +123,6 @@ impl Follower {
                 Err(error) => pause = back_off(pause, &error, self.cursor).await,
             }
         }
-    }
-
-    /// The results of `next`, ending after an error.
-    pub fn into_stream(self) -> BoxStream<'static, Result<Event, Error>> {
-        Box::pin(futures::stream::try_unfold(self, |mut follower| async move {
-            Ok(Some((follower.next().await?, follower)))
-        }))
     }
 
     /// One attempt, for a caller that wants to know of outages. `None` means that the cursor was

@@ -79,7 +79,8 @@ async fn a_cursor_of_another_chain_is_an_error() {
 /// Keeps a chain from a follower's events, checking that each fits, until it ends at `goal`.
 async fn mirror(follower: Follower, mut goal: watch::Receiver<Option<BlockId>>) -> usize {
     let mut chain = vec![follower.cursor()];
-    let mut events = follower.into_stream();
+    let next = async |mut follower: Follower| Some((follower.next().await, follower));
+    let mut events = Box::pin(futures::stream::unfold(follower, next));
     while chain.last() != goal.borrow().as_ref() {
         let event = tokio::select! {
             Some(event) = events.next() => event.expect("the cursor is known"),

@@ -42,8 +42,7 @@ pub enum CertificateError {
 
 /// How many sequencers confirm a block: 9 of 12, or 3 of 4.
 pub fn quorum(network: &Network) -> usize {
-    let sequencers = network.sequencers.len();
-    sequencers - sequencers.saturating_sub(1) / 3
+    params::quorum(network.sequencers.len())
 }
 
 /// What the engine puts in front of every vote, so that a vote is void on any other network.
