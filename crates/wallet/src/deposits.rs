@@ -85,7 +85,7 @@ impl fmt::Display for DepositProgress {
                 write!(out, "swept into the vault, {depth} of {burial_blocks} blocks deep")
             }
             Self::Minted { amount, .. } => {
-                write!(out, "minted {} on Quay", crate::cli::coins(*amount))
+                write!(out, "minted {} on Quay", crate::coins(*amount))
             }
             Self::Settled { sweep } => write!(out, "swept by {sweep} and minted, some time ago"),
             Self::Unsweepable { refund_height } => {

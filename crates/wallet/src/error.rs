@@ -3,7 +3,7 @@
 use bitcoin::Amount;
 use ledger::{Refusal, bridge::BridgeRefusal};
 
-use crate::cli::coins;
+use crate::coins;
 
 /// Each message says what happened and, where there is something to do, what.
 #[derive(Debug, thiserror::Error)]

@@ -4,6 +4,7 @@
 //! and believes only proven answers. [`Keys`] are one user's, all from one mnemonic, and [`cli`] is
 //! `ferry wallet`.
 
+mod amounts;
 mod bridge;
 pub mod cli;
 mod deposits;
@@ -13,6 +14,7 @@ mod paying;
 mod public;
 mod withdrawals;
 
+pub use amounts::coins;
 pub use bridge::Bridge;
 pub use deposits::{DepositAddress, DepositProgress};
 pub use error::Error;

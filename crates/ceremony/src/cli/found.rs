@@ -6,7 +6,7 @@ use anyhow::ensure;
 use bitcoin::Amount;
 use ledger::bridge::Settings;
 use params::Params;
-use wallet::cli::{WalletFile, coins};
+use wallet::{cli::WalletFile, coins};
 
 use super::{bury, files};
 use crate::{Charter, Deed, Override, Terms};

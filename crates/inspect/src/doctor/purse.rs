@@ -6,7 +6,7 @@ use ledger::State;
 use ledger::bridge::{Member, Operator, Tenure};
 use node::{Health, Secret};
 use operator::SeedCount;
-use wallet::cli::coins;
+use wallet::coins;
 
 use super::finding::{Finding, Findings};
 use super::subject::{Role, Subject};

@@ -1,7 +1,7 @@
 //! Which of the findings need someone's attention.
 
 use ledger::bridge::Settings;
-use wallet::cli::coins;
+use wallet::coins;
 
 use super::report::{Heard, Node, Report};
 use crate::glimpse::Agreement;

@@ -2,7 +2,7 @@
 
 use std::fmt::{Display, Formatter, Result};
 
-use wallet::cli::coins;
+use wallet::coins;
 
 use super::report::{Claims, Heard, Node, Quay, Report};
 use crate::printable;

@@ -14,11 +14,10 @@ use clap::{Args, Subcommand};
 pub use file::WalletFile;
 use ledger::AccountId;
 use report::Report;
-pub use report::coins;
 use serde_json::json;
 use session::Session;
 
-use crate::{Keys, Public};
+use crate::{Keys, Public, coins};
 
 /// Where `ferry devnet` leaves its network file.
 pub const NETWORK_FILE: &str = ".ferry/devnet/network.json";

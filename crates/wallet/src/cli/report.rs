@@ -1,16 +1,9 @@
 //! What a command prints: words for a person, or the same as JSON.
 
 use bip39::Mnemonic;
-use bitcoin::{Amount, Denomination};
 use serde_json::{Value, json};
 
 use crate::Keys;
-
-/// An amount as a person reads it.
-pub fn coins(amount: Amount) -> String {
-    let unit = if amount == Amount::ONE_BTC { "coin" } else { "coins" };
-    format!("{} {unit}", amount.display_in(Denomination::Bitcoin))
-}
 
 pub(super) struct Report {
     pub(super) text: String,
