@@ -2,7 +2,7 @@ use bitcoin::{FeeRate, ScriptBuf};
 use params::Params;
 use serde::{Deserialize, Serialize};
 
-use crate::{Coin, Context, DepositTerms, Draft, Error, Signpost, fee::Fee};
+use crate::{Coin, Context, DepositTerms, Draft, Error, Signpost};
 
 /// Refund: deposit → the depositor, after `refund_blocks`. It needs nobody else.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,8 +25,7 @@ impl Refund {
 
     /// The same, for a depositor that knows only that roster's signpost.
     pub fn draft_by(&self, signpost: Signpost, params: &Params) -> Result<Draft, Error> {
-        let inputs = vec![signpost.spend_by_refund(params, &self.terms, self.deposit)];
-        let outputs = Fee::at(self.fee_rate).rest_to(&self.destination, 0, &inputs, Vec::new())?;
-        Draft::v2(inputs, outputs)
+        let deposit = signpost.spend_by_refund(params, &self.terms, self.deposit);
+        Draft::emptying(vec![deposit], &self.destination, self.fee_rate)
     }
 }

@@ -6,7 +6,7 @@
 use bitcoin::{FeeRate, Script};
 use params::Params;
 
-use crate::{Covenant, Draft, Error, Input, Lot, fee::Fee};
+use crate::{Covenant, Draft, Error, Input, Lot};
 
 const EARLY_FEE_MULTIPLE: u64 = 2;
 
@@ -21,7 +21,7 @@ pub(crate) fn draft(
     destination: &Script,
     fee_rate: FeeRate,
 ) -> Result<Draft, Error> {
-    Draft::v2(inputs.to_vec(), Fee::at(fee_rate).rest_to(destination, 0, inputs, Vec::new())?)
+    Draft::emptying(inputs.to_vec(), destination, fee_rate)
 }
 
 /// The same two coins by their key paths, with no wait. It is signed afresh by the whole covenant,

@@ -68,7 +68,7 @@ impl Status {
     fn new(id: RequestId, proof: Option<ProvenOutcomes>) -> Self {
         let confirmed = proof.and_then(|proof| {
             let outcome = proof.outcomes.first()?.outcome.clone();
-            let height = proof.ancestors.first().unwrap_or(&proof.head.header).height;
+            let height = proof.header().height;
             let reason = match &outcome {
                 Outcome::Accepted { .. } => None,
                 Outcome::Refused(refusal) => Some(format!("the request {refusal}")),

@@ -1,12 +1,14 @@
 //! The bridge's routes.
 
 mod crossings;
+mod quotes;
 mod terms;
 mod updates;
 
 use std::sync::Arc;
 
 use ledger::Height;
+use quay_client::wire::Code;
 use replica::Head;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -19,8 +21,8 @@ pub(super) fn routes() -> OpenApiRouter<Arc<Service>> {
         .routes(routes!(terms::parameters))
         .routes(routes!(terms::limits))
         .routes(routes!(terms::address))
-        .routes(routes!(terms::deposit_quote))
-        .routes(routes!(terms::withdrawal_quote))
+        .routes(routes!(quotes::deposit_quote))
+        .routes(routes!(quotes::withdrawal_quote))
         .routes(routes!(crossings::deposit))
         .routes(routes!(crossings::withdrawal))
         .routes(routes!(crossings::deposits))
@@ -32,4 +34,8 @@ pub(super) fn routes() -> OpenApiRouter<Arc<Service>> {
 async fn head_from(service: &Service, min_height: Height) -> Result<Head, ApiError> {
     service.reach(min_height).await?;
     Ok(service.replica.head())
+}
+
+fn rejected(reason: impl std::fmt::Display) -> ApiError {
+    ApiError::new(Code::Rejected, reason)
 }

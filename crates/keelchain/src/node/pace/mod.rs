@@ -57,5 +57,4 @@ impl Schedule {
 }
 
 #[cfg(test)]
-#[path = "pace_tests.rs"]
 mod tests;
