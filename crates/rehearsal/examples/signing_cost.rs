@@ -6,8 +6,8 @@ use std::{collections::BTreeMap, time::Duration};
 use bitcoin::{Amount, BlockHash, TxOut, hashes::Hash};
 use cpu_time::ThreadTime;
 use graph::{
-    ClaimGraph, DepositTerms, Error, Lot, LotGraph, LotPlan, OperatorId, RosterId, Sweep,
-    SweepPath, SweptDeposit, output::DepositOutput,
+    ClaimGraph, Error, Lot, LotGraph, LotPlan, OperatorId, RosterId, SweepPath, SweptDeposit,
+    output::DepositOutput,
 };
 use rehearsal::{Cast, imaginary_faucet};
 use signing::{Aggregator, Batch, Message, Signature};
@@ -58,22 +58,14 @@ fn main() -> Result<(), Error> {
 fn deposit(cast: &Cast, number: u64) -> Result<Meter, Error> {
     let (context, covenant, mut meter) = (&cast.context, cast.context.covenant(), Meter::default());
     let mut faucet = imaginary_faucet();
-    let terms =
-        DepositTerms { account: [number as u8; 32], refund_key: cast.user.x_only_public_key().0 };
+    let terms = cast.terms([number as u8; 32]);
     let address =
         meter.time("wallet", "derive a deposit address", || DepositOutput::new(context, &terms));
     let coin = faucet(address.holding(Amount::ONE_BTC));
     let deposits =
         vec![SweptDeposit { roster: RosterId(0), terms, coin, path: SweepPath::Covenant }];
     let value = coin.value - Amount::from_sat(1_480);
-    let sweep = Sweep {
-        plan: 0,
-        rolled: None,
-        roster: RosterId(0),
-        deposits,
-        harbours: Vec::new(),
-        lots: vec![value],
-    };
+    let sweep = rehearsal::first_sweep(deposits, &[], vec![value]);
     let outpoint = bitcoin::OutPoint::new(sweep.txid(covenant), 0);
     let plan = LotPlan {
         lot: Lot { number, outpoint, value, planned_at: BlockHash::all_zeros() },

@@ -1,7 +1,9 @@
 use std::sync::Arc;
 
 use bitcoin::hashes::{Hash, sha256};
-use graph::{Context, Covenant, Draft, Error, GraphSignatures, LotGraph, OperatorId, Roster};
+use graph::{
+    Context, Covenant, DepositTerms, Draft, Error, GraphSignatures, LotGraph, OperatorId, Roster,
+};
 use params::Params;
 use signing::{Aggregator, Batch, Keypair, Message, SECP, Signature, frost};
 
@@ -79,6 +81,11 @@ impl Cast {
     /// The secret of a covenant's joint key.
     pub fn joint_keypair(&self, covenant: &Covenant) -> Result<Keypair, Error> {
         Ok(covenant.signers().joint_keypair(&self.signers())?)
+    }
+
+    /// The terms of the user's deposit address for an account.
+    pub fn terms(&self, account: [u8; 32]) -> DepositTerms {
+        DepositTerms { account, refund_key: self.user.x_only_public_key().0 }
     }
 
     /// The operators' and the sequencers' keys.

@@ -15,7 +15,7 @@ use graph::{Draft, Error};
 pub use cast::{Cast, keypair};
 pub use forge::{Keyring, SignatureSlot};
 pub use size_table::size_table;
-pub use stories::{Faucet, imaginary_faucet, stories};
+pub use stories::{Faucet, first_sweep, imaginary_faucet, stories};
 
 /// One signed transaction of a story.
 #[derive(Clone, Debug)]

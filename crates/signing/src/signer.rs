@@ -59,11 +59,6 @@ impl Batch {
 }
 
 impl SecretNonces {
-    /// The batch that they were drawn for.
-    pub fn batch(&self) -> &Batch {
-        &self.batch
-    }
-
     /// The public half, to send again if it was lost.
     pub fn public(&self) -> &Nonces {
         &self.public

@@ -5,7 +5,7 @@ use bitcoinkernel::{PrecomputedTransactionData, ScriptPubkey, Transaction, TxOut
 use miniscript::Interpreter;
 use signing::SECP;
 
-use crate::mutations::Spend;
+use crate::spend::Spend;
 
 /// Bitcoin Core's consensus engine, with every rule on.
 pub fn kernel_accepts(spend: &Spend) -> bool {

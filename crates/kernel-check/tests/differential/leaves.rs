@@ -16,7 +16,7 @@ use bitcoin::{
 use rehearsal::{Keyring, keypair};
 use signing::SECP;
 
-use crate::mutations::{Spend, flip, near};
+use crate::spend::{Spend, flip, near};
 
 /// One input's leaf, as the bytes of each instruction.
 struct Leaf {

@@ -4,6 +4,7 @@
 mod judges;
 mod leaves;
 mod mutations;
+mod spend;
 
 use std::collections::BTreeMap;
 
@@ -12,7 +13,8 @@ use keelchain::script::{self, Reason};
 use rayon::prelude::*;
 use rehearsal::{Cast, Keyring, Step, imaginary_faucet, stories};
 
-use mutations::{MUTATIONS, Spend};
+use mutations::MUTATIONS;
+use spend::Spend;
 
 const MUTANTS: u64 = 120_000;
 /// Spends that `miniscript`'s interpreter accepts though Bitcoin does not.

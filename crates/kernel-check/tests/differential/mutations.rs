@@ -2,42 +2,18 @@
 //! behind it.
 
 use bitcoin::{
-    Amount, ScriptBuf, Sequence, TapSighashType, Transaction, TxOut, Witness,
+    Amount, ScriptBuf, Sequence, TapSighashType, Transaction,
     absolute::LockTime,
     consensus,
     secp256k1::rand::{Rng, rngs::StdRng, seq::SliceRandom},
     transaction::Version,
 };
-use rehearsal::{Keyring, SignatureSlot, Step};
+use rehearsal::{Keyring, SignatureSlot};
 
-use crate::leaves;
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Spend {
-    pub transaction: Transaction,
-    pub prevouts: Vec<TxOut>,
-}
-
-impl Spend {
-    pub fn of(step: &Step) -> Self {
-        Self { transaction: step.transaction.clone(), prevouts: step.prevouts.clone() }
-    }
-
-    pub fn sign(&mut self, keyring: &Keyring) {
-        keyring.sign(&mut self.transaction, &self.prevouts, TapSighashType::Default);
-    }
-
-    pub fn edit_witness(&mut self, input: usize, edit: impl FnOnce(&mut Vec<Vec<u8>>)) {
-        let witness = &mut self.transaction.input[input].witness;
-        let mut items = witness.to_vec();
-        edit(&mut items);
-        *witness = Witness::from_slice(&items);
-    }
-
-    fn any_input(&self, random: &mut StdRng) -> usize {
-        random.gen_range(0..self.prevouts.len())
-    }
-}
+use crate::{
+    leaves,
+    spend::{Spend, flip, near},
+};
 
 type Mutation = fn(&mut Spend, &Keyring, &mut StdRng);
 
@@ -140,17 +116,4 @@ fn change_the_lock_time(spend: &mut Spend, keyring: &Keyring, random: &mut StdRn
     let lock_time = near(spend.transaction.lock_time.to_consensus_u32(), random);
     spend.transaction.lock_time = LockTime::from_consensus(lock_time);
     spend.sign(keyring);
-}
-
-/// A value on one of the edges that timelocks have: off by one, another unit, disabled, final.
-pub fn near(value: u32, random: &mut StdRng) -> u32 {
-    let flags = [1 << 16, 1 << 22, 1 << 31].map(|flag| value ^ flag);
-    let steps = [0, 1, u32::MAX, 500_000_000].map(|step| value.wrapping_add(step));
-    *[&flags[..], &steps, &[0, u32::MAX - 1, u32::MAX]].concat().choose(random).unwrap()
-}
-
-pub fn flip(bytes: &mut [u8], random: &mut StdRng) {
-    if let Some(byte) = bytes.choose_mut(random) {
-        *byte ^= 1 << random.gen_range(0..8);
-    }
 }

@@ -7,6 +7,7 @@ mod timeouts;
 
 use bitcoin::{OutPoint, TxOut, Txid, hashes::Hash};
 use graph::Coin;
+pub use props::first_sweep;
 
 use crate::{Cast, Story};
 

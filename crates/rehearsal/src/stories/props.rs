@@ -25,13 +25,20 @@ pub(super) fn user_wallet(cast: &Cast) -> KeyOutput {
 }
 
 pub(super) fn terms(cast: &Cast) -> DepositTerms {
-    DepositTerms { account: [7; 32], refund_key: cast.user.x_only_public_key().0 }
+    cast.terms([7; 32])
 }
 
 pub(super) fn deposit(cast: &Cast, faucet: Faucet<'_>, path: SweepPath) -> SweptDeposit {
     let terms = terms(cast);
     let coin = faucet(DepositOutput::new(&cast.context, &terms).holding(Amount::ONE_BTC));
     SweptDeposit { roster: RosterId(0), terms, coin, path }
+}
+
+/// The Sweep of a bridge's first plan, under its founders.
+pub fn first_sweep(deposits: Vec<SweptDeposit>, harbours: &[Coin], lots: Vec<Amount>) -> Sweep {
+    let roster = RosterId(0);
+    let harbours = harbours.iter().map(|coin| (roster, *coin)).collect();
+    Sweep { plan: 0, roster, deposits, harbours, lots, rolled: None }
 }
 
 /// Sweeps into `lots` equal lots, at the normal fee rate, and signs by whichever paths it takes.
@@ -45,14 +52,7 @@ pub(super) fn sweep(
     let contexts = |_| Some(&cast.context);
     let held: Amount =
         deposits.iter().map(|deposit| &deposit.coin).chain(&harbours).map(|coin| coin.value).sum();
-    let mut sweep = Sweep {
-        plan: 0,
-        rolled: None,
-        roster: RosterId(0),
-        deposits,
-        harbours: harbours.into_iter().map(|coin| (RosterId::default(), coin)).collect(),
-        lots: vec![Amount::ZERO; lots],
-    };
+    let mut sweep = first_sweep(deposits, &harbours, vec![Amount::ZERO; lots]);
     let vbytes = sweep.vbytes(contexts)?;
     let fee = FEE_RATE.fee_vb(vbytes).ok_or(Error::Overflow)?;
     sweep.lots.fill((held - fee - params::ANCHOR_VALUE) / lots as u64);

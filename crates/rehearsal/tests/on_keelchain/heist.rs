@@ -2,8 +2,8 @@
 
 use bitcoin::{Amount, BlockHash, FeeRate, OutPoint, TapNodeHash, Transaction, TxOut};
 use graph::{
-    ClaimGraph, ClaimTag, Claimant, Coin, Condition, DepositTerms, Draft, Input, Leaf, Lot,
-    LotGraph, LotPlan, OperatorId, RosterId, Sweep, SweepPath, SweptDeposit, Taproot, commitment,
+    ClaimGraph, ClaimTag, Claimant, Coin, Condition, Draft, Input, Leaf, Lot, LotGraph, LotPlan,
+    OperatorId, RosterId, SweepPath, SweptDeposit, Taproot, commitment,
     output::{DepositOutput, GateOutput, anchor},
 };
 use params::{DUST_VALUE, Params};
@@ -70,19 +70,11 @@ impl Heist {
     /// A confirmed deposit, its Sweep, not yet sent, and the lot that the Sweep will make.
     pub fn plan(&self, value: Amount, planned_at: BlockHash) -> (Transaction, Lot) {
         let context = &self.cast.context;
-        let terms =
-            DepositTerms { account: [1; 32], refund_key: self.cast.user.x_only_public_key().0 };
+        let terms = self.cast.terms([1; 32]);
         let coin = self.stage.fund(DepositOutput::new(context, &terms).holding(value + SWEEP_FEE));
         let deposits =
             vec![SweptDeposit { roster: RosterId(0), terms, coin, path: SweepPath::Covenant }];
-        let sweep = Sweep {
-            plan: 0,
-            rolled: None,
-            roster: RosterId(0),
-            deposits,
-            harbours: Vec::new(),
-            lots: vec![value],
-        };
+        let sweep = rehearsal::first_sweep(deposits, &[], vec![value]);
         let sweep = sweep.draft(context.covenant(), |_| Some(context)).unwrap();
         let lot = Lot { number: 1, outpoint: OutPoint::new(sweep.txid(), 0), value, planned_at };
         (self.cast.sign_by_covenant(sweep).unwrap().finish().unwrap(), lot)
