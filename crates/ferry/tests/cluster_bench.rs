@@ -62,6 +62,18 @@ fn three_operators_gather_vetoes_against_a_captured_quay() {
 }
 
 #[test]
+fn faults_that_need_a_leader_are_injected_while_no_sequencer_can_name_one() {
+    let faults = "fault = [
+        { at_block = 1, for_blocks = 2, do = 'kill', role = 'sequencer', count = 4 },
+        { at_block = 1, for_blocks = 1, do = 'pause', who = 'leader' },
+        { at_block = 1, do = 'reorg', depth = 1, when = 'handoff' },
+    ]";
+    let (code, printed, report) = bench_text(&format!("{TINY}{faults}"));
+    assert_eq!(code, Some(0), "{printed}");
+    assert_eq!(report.unwrap()["faults_injected"], 3);
+}
+
+#[test]
 fn a_missed_limit_fails_the_run() {
     let limits = "expect = { processes = 5 }\nexpect_min = { deposits_minted = 1 }";
     let (code, printed, report) = bench_text(&format!("{TINY}{limits}"));

@@ -7,12 +7,13 @@ use anyhow::Context;
 use audit::record::{Entry, KeelchainBlock, Recorder};
 use futures::TryFutureExt;
 use keel_client::{Pace, Tenure};
-use ledger::Height;
+use ledger::{Height, SequencerIndex};
 use quay_client::{Client, Error};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-use super::clock::{Clock, now_ms};
+use super::clock::now_ms;
+use super::stage::Stage;
 use crate::bridge::{Bridge, KEELCHAIN_NODE, OPERATOR, SEQUENCER};
 use crate::cluster::Disk;
 
@@ -24,6 +25,8 @@ const PATIENCE: Duration = Duration::from_secs(60);
 pub(super) struct Chronicle {
     recorder: Arc<Recorder>,
     recorded: watch::Receiver<Height>,
+    /// Who made the newest block that is recorded.
+    pub last_proposer: watch::Receiver<SequencerIndex>,
     task: JoinSet<()>,
     interim: JoinSet<()>,
 }
@@ -35,6 +38,7 @@ impl Chronicle {
         let quay = Client::with_options(bridge.public.network.clone(), urls, options)?;
         let mut blocks = quay.blocks(Height::GENESIS);
         let ((height, recorded), mut task) = (watch::channel(Height::GENESIS), JoinSet::new());
+        let (proposer, last_proposer) = watch::channel(SequencerIndex(0));
         let pen = recorder.clone();
         task.spawn(async move {
             loop {
@@ -45,15 +49,17 @@ impl Chronicle {
                 };
                 pen.write(&Entry::QuayBlocks { at_ms: now_ms(), run: run.value });
                 height.send_replace(run.evidence.height);
+                proposer.send_replace(run.evidence.head.header.proposer);
             }
         });
-        Ok(Self { recorder, recorded, task, interim: JoinSet::new() })
+        Ok(Self { recorder, recorded, last_proposer, task, interim: JoinSet::new() })
     }
 
     /// Records Quay's state at `block`, for the audit to see work that is still under way. A fault
     /// may prevent that, and then only the last state is recorded.
-    pub fn snapshot_at(&mut self, bridge: Arc<Bridge>, clock: Clock, block: u32) {
-        let (recorder, recorded) = (self.recorder.clone(), self.recorded.clone());
+    pub fn snapshot_at(&mut self, stage: &Stage, block: u32) {
+        let (Stage { bridge, recorder, clock, .. }, recorded) =
+            (stage.clone(), self.recorded.clone());
         self.interim.spawn(async move {
             clock.wait_until(block.into()).await;
             let seen = *recorded.borrow();

@@ -6,8 +6,10 @@ mod clock;
 mod faults;
 mod load;
 mod meter;
+mod progress;
 mod report;
 mod run;
+mod stage;
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;

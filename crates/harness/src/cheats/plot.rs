@@ -12,6 +12,7 @@ use tokio::sync::watch;
 use super::decide::Gang;
 use super::tally::Tally;
 use crate::bridge::OPERATOR;
+use crate::cluster::NodeId;
 use crate::scenario::{Cheat, How};
 
 const PLOT_FILE: &str = "plot.json";
@@ -36,6 +37,13 @@ pub struct Order {
     pub index: usize,
     /// Its cheats.
     pub cheat: Cheat,
+}
+
+impl Order {
+    /// Tells `node` to cheat.
+    pub fn new(node: NodeId, cheat: Cheat) -> Self {
+        Self { role: node.role.to_owned(), index: node.index, cheat }
+    }
 }
 
 impl Plot {

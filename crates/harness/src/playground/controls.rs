@@ -116,7 +116,7 @@ impl Controls {
         let node =
             self.corruptible.pop().context("no operator can be spared; restart the devnet")?;
         let cheat = Cheat { how: vec![How::FalseClaims], claims: Some(1) };
-        self.plot.orders.push(Order { role: OPERATOR.into(), index: node.index, cheat });
+        self.plot.orders.push(Order::new(node, cheat));
         self.plot.publish(bridge.cluster.folder())?;
         Corruptible::recruit(&bridge.cluster, node);
         bridge.cluster.start(&[node], Disk::Kept)

@@ -7,7 +7,7 @@ use keel_client::Error;
 use rand::RngExt;
 
 use super::Faults;
-use crate::scenario::{Effect, Reorg};
+use crate::scenario::Reorg;
 
 /// What strangers ask for of every block during a fee spike.
 const SPIKE_FILL: f64 = 1.2;
@@ -20,16 +20,11 @@ impl Faults {
     pub(super) async fn set_strangers(&self) -> anyhow::Result<()> {
         self.publish_plot()?;
         Ok(insist(|| {
-            let active: Vec<_> = self.state.lock().active.keys().copied().collect();
-            let spikes =
-                active.into_iter().filter_map(|it| match self.plan.occurrences[it].effect {
-                    Effect::Fees { times } => Some(times),
-                    _ => None,
-                });
-            let quiet = self.bridge.blueprint.keelchain.background_fill;
-            let spike = spikes.reduce(f64::max).map(|times| (SPIKE_FILL.max(quiet), times));
+            let quiet = self.stage.bridge.blueprint.keelchain.background_fill;
+            let spike =
+                self.in_force.lock().fee_spike().map(|times| (SPIKE_FILL.max(quiet), times));
             let (fill, times) = spike.unwrap_or((quiet, 1.0));
-            self.bridge.controls.set_strangers(fill, times)
+            self.stage.bridge.controls.set_strangers(fill, times)
         })
         .await?)
     }
@@ -37,7 +32,7 @@ impl Faults {
     /// A Keelchain that has restarted has forgotten its pace and its strangers.
     pub(super) async fn restart_miner(&self) -> anyhow::Result<()> {
         self.set_strangers().await?;
-        self.bridge.start_mining().await?;
+        self.stage.bridge.start_mining().await?;
         self.set_strangers().await
     }
 
@@ -45,7 +40,7 @@ impl Faults {
         &self,
         Reorg { depth, drop, at_handoff }: Reorg,
     ) -> anyhow::Result<()> {
-        let keelchain = &self.bridge.keelchain;
+        let keelchain = &self.stage.bridge.keelchain;
         let tip = insist(|| keelchain.tip()).await?;
         // The users' transactions of each block, newest first, that the reorg will take for good.
         let (mut doomed, mut hash) = (Vec::new(), tip.hash);
@@ -55,14 +50,14 @@ impl Faults {
             doomed.push(self.draw_doomed(block.txdata, drop));
         }
         if at_handoff {
-            self.wait_for_handoff().await?;
+            self.wait_for_handoff().await;
         }
         loop {
             let now = insist(|| keelchain.tip()).await?;
             let mined_since = now.height.saturating_sub(tip.height);
             doomed.truncate(depth.saturating_sub(mined_since) as usize);
             let reorg = self.plan_reorg(depth, doomed.concat());
-            match self.bridge.controls.reorg(&reorg).await {
+            match self.stage.bridge.controls.reorg(&reorg).await {
                 // The miner got in between, and the oldest block is out of reach.
                 Err(_) if keelchain.tip().await? != now => {}
                 done => return Ok(done.map(|_| ())?),
@@ -72,7 +67,7 @@ impl Faults {
 
     /// Draws from the deposits and refunds in a block, which are what pays the users' own script.
     fn draw_doomed(&self, mut transactions: Vec<Transaction>, share: f64) -> Vec<Transaction> {
-        let (script, random) = (self.users.script(), &mut self.state.lock().random);
+        let (script, random) = (self.users.script(), &mut self.in_force.lock().random);
         transactions.retain(|it| {
             let is_users = it.output.last().is_some_and(|output| output.script_pubkey == script);
             let is_deposit =
@@ -95,7 +90,7 @@ impl Faults {
             }
             reorg.drop.push(txid);
         }
-        let block_vbytes = self.bridge.blueprint.keelchain.block_vbytes as usize;
+        let block_vbytes = self.stage.bridge.blueprint.keelchain.block_vbytes as usize;
         reorg.conflicts.truncate(block_vbytes / BLOCK_VBYTES_A_CONFLICT);
         reorg
     }

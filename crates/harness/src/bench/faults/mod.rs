@@ -1,25 +1,31 @@
 //! Doing a scenario's faults to a running bridge, and undoing them.
 
 mod chain;
+mod in_force;
 mod leader;
 mod plan;
 mod replacement;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::Context;
-use audit::record::{self, Entry, FaultKind, Recorder};
+use audit::record::{self, Entry, FaultKind};
+use in_force::{Active, InForce};
+use ledger::SequencerIndex;
 use parking_lot::Mutex;
 pub use plan::{Occurrence, Plan, Step};
-use rand::SeedableRng;
-use rand::rngs::StdRng;
+use tokio::sync::watch;
 use tokio::task::{JoinSet, block_in_place};
+use tokio_util::sync::CancellationToken;
 
-use super::clock::{Clock, now_ms};
+use super::clock::now_ms;
 use super::load::Users;
-use crate::bridge::{Bridge, KEELCHAIN, KEELCHAIN_NODE, USERS};
-use crate::cheats::{Order, Plot};
+use super::stage::Stage;
+use crate::bridge::{KEELCHAIN, KEELCHAIN_NODE, USERS};
 use crate::cluster::{Disk, LinkFault, NodeId};
 use crate::scenario::{Effect, Victims};
 
@@ -28,223 +34,195 @@ const OFFSET_BLOCKS: f64 = 0.05;
 
 /// The faults of one run.
 pub(super) struct Faults {
-    bridge: Arc<Bridge>,
+    stage: Stage,
     users: Arc<Users>,
-    recorder: Arc<Recorder>,
-    clock: Clock,
     plan: Plan,
-    state: Mutex<State>,
-}
-
-struct State {
-    /// By their occurrence's index.
-    active: BTreeMap<usize, Active>,
-    /// The disk that a node will start on, once the last of several kills on it is undone.
-    disks: BTreeMap<NodeId, Disk>,
-    injected: usize,
-    is_done: bool,
-    random: StdRng,
-}
-
-struct Active {
-    from_ms: u64,
-    victims: Vec<NodeId>,
-    link: Option<LinkFault>,
+    /// Who made the newest block in the record.
+    last_proposer: watch::Receiver<SequencerIndex>,
+    in_force: Mutex<InForce>,
+    /// The indices of the occurrences that were done in full.
+    injected: Mutex<BTreeSet<usize>>,
+    is_done: AtomicBool,
 }
 
 impl Faults {
     pub fn new(
-        (bridge, users): (Arc<Bridge>, Arc<Users>),
-        (plan, seed): (Plan, u64),
-        clock: Clock,
-        recorder: Arc<Recorder>,
+        stage: Stage,
+        users: Arc<Users>,
+        plan: Plan,
+        last_proposer: watch::Receiver<SequencerIndex>,
     ) -> Arc<Self> {
-        let (active, disks, random) =
-            (BTreeMap::new(), BTreeMap::new(), StdRng::seed_from_u64(!seed));
-        let state = Mutex::new(State { active, disks, injected: 0, is_done: false, random });
-        Arc::new(Self { bridge, users, recorder, clock, plan, state })
+        let in_force = Mutex::new(InForce::new(stage.scenario.seed));
+        let (injected, is_done) = Default::default();
+        Arc::new(Self { stage, users, plan, last_proposer, in_force, injected, is_done })
     }
 
     /// Takes the plan's steps. One that fails is reported, and doesn't count as injected.
     pub async fn run(self: Arc<Self>) {
-        let mut slow_steps = JoinSet::new();
+        let (mut slow_steps, mut taken) = (JoinSet::new(), BTreeMap::new());
         for &(block, step) in &self.plan.steps {
-            self.clock.wait_until(block as f64 + OFFSET_BLOCKS).await;
-            let (faults, (done, is_done)) = (self.clone(), tokio::sync::oneshot::channel::<()>());
+            self.stage.clock.wait_until(block as f64 + OFFSET_BLOCKS).await;
+            let (faults, is_taken) = (self.clone(), CancellationToken::new());
+            // An undoing that overtook its start would leave the fault on for good.
+            let own_start: Option<CancellationToken> = match step {
+                Step::Undo(index) => taken.remove(&Step::Start(index)),
+                Step::Start(_) | Step::CopyDisk(_) => None,
+            };
+            taken.insert(step, is_taken.clone());
+            let taking = is_taken.clone().drop_guard();
             slow_steps.spawn(async move {
+                if let Some(start) = own_start {
+                    start.cancelled().await;
+                }
                 if let Err(error) = faults.take(step).await {
                     eprintln!("block {block}: {step:?} failed: {error:#}");
                 }
-                drop(done);
+                drop(taking);
             });
             // A step may wait for a handoff or for Keelchain, but holds up others for a block at most.
             if !matches!(step, Step::CopyDisk(_)) {
-                let _late = tokio::time::timeout(self.clock.block, is_done).await;
+                let _late =
+                    tokio::time::timeout(self.stage.clock.block, is_taken.cancelled()).await;
             }
         }
         slow_steps.join_all().await;
-        self.state.lock().is_done = true;
+        self.is_done.store(true, Ordering::Relaxed);
     }
 
     /// Whether every step has been taken.
     pub fn is_done(&self) -> bool {
-        self.state.lock().is_done
+        self.is_done.load(Ordering::Relaxed)
     }
 
     /// How many faults were planned, and how many injected.
     pub fn counts(&self) -> (usize, usize) {
-        (self.plan.occurrences.len(), self.state.lock().injected)
+        (self.plan.occurrences.len(), self.injected.lock().len())
     }
 
     /// The nodes that are under a fault.
     pub fn victims(&self) -> BTreeSet<NodeId> {
-        self.victims_of(|_| true)
+        self.in_force.lock().victims()
     }
 
     /// Records the faults that were never undone.
     pub fn finish(&self) {
-        let active = std::mem::take(&mut self.state.lock().active);
-        active.into_iter().for_each(|(index, active)| self.record(index, active, None));
+        let active = std::mem::take(&mut self.in_force.lock().active);
+        active.values().for_each(|active| self.record(active, None));
     }
 
     async fn take(&self, step: Step) -> anyhow::Result<()> {
         match step {
-            Step::CopyDisk(node) => block_in_place(|| self.bridge.cluster.copy_disk(node)),
+            Step::CopyDisk(node) => block_in_place(|| self.stage.bridge.cluster.copy_disk(node)),
             Step::Start(index) => self.start(index).await,
             Step::Undo(index) => self.undo(index).await,
         }
     }
 
     async fn start(&self, index: usize) -> anyhow::Result<()> {
-        let Occurrence { start, effect, .. } = &self.plan.occurrences[index];
-        let victims = self.choose(&self.plan.occurrences[index]).await?;
-        let active = Active { from_ms: now_ms(), victims: victims.clone(), link: None };
-        self.state.lock().active.insert(index, active);
-        let (cluster, mut link) = (&self.bridge.cluster, None);
+        let occurrence @ Occurrence { start, effect, .. } = &self.plan.occurrences[index];
+        let victims = match occurrence.victims {
+            Victims::Leader => vec![self.leader().await],
+            Victims::Nobody | Victims::Drawn(..) => self.in_force.lock().choose(occurrence)?,
+        };
+        let active = Active {
+            effect: effect.clone(),
+            from_ms: now_ms(),
+            victims: victims.clone(),
+            link: None,
+        };
+        self.in_force.lock().active.insert(index, active);
+        let link = self.inject(effect, &victims).await?;
+        eprintln!("block {start}: {:?} on {}", kind(effect), names(&victims));
+        self.injected.lock().insert(index);
+        self.in_force.lock().active.entry(index).and_modify(|active| active.link = link);
+        // These two are over as soon as they have happened.
+        if let Effect::Reorg(_) | Effect::Replace = effect {
+            self.undo(index).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns what undoes it, if it is a fault on links.
+    async fn inject(
+        &self,
+        effect: &Effect,
+        victims: &[NodeId],
+    ) -> anyhow::Result<Option<LinkFault>> {
+        let cluster = &self.stage.bridge.cluster;
         match effect {
-            Effect::Kill(_) => block_in_place(|| cluster.kill(&victims)),
-            Effect::Pause => block_in_place(|| cluster.pause(&victims))?,
+            Effect::Kill(_) => block_in_place(|| cluster.kill(victims)),
+            Effect::Pause => block_in_place(|| cluster.pause(victims))?,
             Effect::Cut { keelchain_only, one_way } => {
                 let everyone = [cluster.nodes(), vec![USERS]].concat();
                 let others = if *keelchain_only { vec![KEELCHAIN_NODE] } else { everyone };
-                link = Some(cluster.links()?.cut(&victims, &others, *one_way));
+                return Ok(Some(cluster.links()?.cut(victims, &others, *one_way)));
             }
-            Effect::Slow(delay) => link = Some(cluster.links()?.delay(&victims, *delay)),
+            Effect::Slow(delay) => return Ok(Some(cluster.links()?.delay(victims, *delay))),
             Effect::Cheat(_) => self.publish_plot()?,
             Effect::Replace => self.replace(*victims.first().context("it has no victim")?).await?,
             Effect::Reorg(reorg) => self.reorg(*reorg).await?,
             Effect::Fees { .. } => self.set_strangers().await?,
         }
-        eprintln!("block {start}: {:?} on {}", kind(effect), names(&victims));
-        let mut state = self.state.lock();
-        state.injected += 1;
-        if let Effect::Reorg(_) | Effect::Replace = effect {
-            state
-                .active
-                .remove(&index)
-                .into_iter()
-                .for_each(|it| self.record(index, it, Some(now_ms())));
-        }
-        state.active.entry(index).and_modify(|active| active.link = link);
-        Ok(())
+        Ok(None)
     }
 
     async fn undo(&self, index: usize) -> anyhow::Result<()> {
-        let Some(active) = self.state.lock().active.remove(&index) else { return Ok(()) };
-        let (cluster, effect) = (&self.bridge.cluster, &self.plan.occurrences[index].effect);
-        let undone = async {
-            match effect {
-                Effect::Kill(disk) => self.restart(&active.victims, *disk).await,
-                Effect::Pause => {
-                    let held = self.victims_of(|effect| *effect == Effect::Pause);
-                    let free = active.victims.iter().copied().filter(|id| !held.contains(id));
-                    block_in_place(|| cluster.resume(&Vec::from_iter(free)))
-                }
-                Effect::Cut { .. } | Effect::Slow(_) => {
-                    cluster.links()?.undo(active.link.context("it never started")?);
-                    Ok(())
-                }
-                Effect::Fees { .. } => self.set_strangers().await,
-                Effect::Cheat(_) => self.publish_plot(),
-                Effect::Reorg(_) | Effect::Replace => Ok(()),
-            }
-        };
-        let undone = undone.await;
-        self.record(index, active, Some(now_ms()));
+        let Some(active) = self.in_force.lock().active.remove(&index) else { return Ok(()) };
+        let lifted = self.lift(&active).await;
+        self.record(&active, Some(now_ms()));
         // A fault that was left half done is not the one that the file asked for.
-        undone.inspect_err(|_| self.state.lock().injected -= 1)
+        lifted.inspect_err(|_| _ = self.injected.lock().remove(&index))
     }
 
-    /// Tells the cheats of the faults that are on now.
-    fn publish_plot(&self) -> anyhow::Result<()> {
-        let (state, mut plot) = (self.state.lock(), Plot::default());
-        for (index, active) in &state.active {
-            match &self.plan.occurrences[*index].effect {
-                Effect::Cheat(cheat) => plot.orders.extend(active.victims.iter().map(|id| Order {
-                    role: id.role.to_owned(),
-                    index: id.index,
-                    cheat: cheat.clone(),
-                })),
-                Effect::Fees { times } => {
-                    plot.fee_spike = Some(times.max(plot.fee_spike.unwrap_or(0.0)));
-                }
-                _ => {}
+    /// Leaves any other fault on the same victims in force.
+    async fn lift(&self, Active { effect, victims, link, .. }: &Active) -> anyhow::Result<()> {
+        let cluster = &self.stage.bridge.cluster;
+        match effect {
+            Effect::Kill(disk) => self.restart(victims, *disk).await,
+            Effect::Pause => {
+                let mut free = victims.clone();
+                free.retain(|id| !self.in_force.lock().is_paused(*id));
+                block_in_place(|| cluster.resume(&free))
             }
+            Effect::Cut { .. } | Effect::Slow(_) => {
+                cluster.links()?.undo(link.context("it never started")?);
+                Ok(())
+            }
+            Effect::Fees { .. } => self.set_strangers().await,
+            Effect::Cheat(_) => self.publish_plot(),
+            Effect::Reorg(_) | Effect::Replace => Ok(()),
         }
-        plot.publish(self.bridge.cluster.folder())
     }
 
-    /// Starts the victims that no other kill is on, and leaves any other fault on them in force.
+    /// Asks afresh for each node, since restarting many can take until the next fault strikes.
     async fn restart(&self, victims: &[NodeId], disk: Disk) -> anyhow::Result<()> {
-        let dead = self.victims_of(|effect| matches!(effect, Effect::Kill(_)));
-        let paused = self.victims_of(|effect| *effect == Effect::Pause);
+        let cluster = &self.stage.bridge.cluster;
         for &node in victims {
-            if disk != Disk::Kept {
-                self.state.lock().disks.insert(node, disk);
+            let Some(disk) = self.in_force.lock().revive(node, disk) else { continue };
+            block_in_place(|| cluster.start(&[node], disk))?;
+            if self.in_force.lock().is_paused(node) {
+                cluster.pause(&[node])?;
             }
-            if !dead.contains(&node) {
-                let disk = self.state.lock().disks.remove(&node).unwrap_or_default();
-                block_in_place(|| self.bridge.cluster.start(&[node], disk))?;
-                if paused.contains(&node) {
-                    self.bridge.cluster.pause(&[node])?;
-                }
-                if node == KEELCHAIN_NODE {
-                    self.restart_miner().await?;
-                }
+            if node == KEELCHAIN_NODE {
+                self.restart_miner().await?;
             }
         }
         Ok(())
     }
 
-    /// The victims drawn ahead, with others in place of any that a fault on the leader has hit.
-    async fn choose(&self, occurrence: &Occurrence) -> anyhow::Result<Vec<NodeId>> {
-        if occurrence.victims == Victims::Leader {
-            return Ok(vec![self.leader().await?]);
-        }
-        let mut busy = self.victims();
-        busy.remove(&KEELCHAIN_NODE);
-        let (lost, mut victims): (Vec<_>, Vec<_>) =
-            occurrence.drawn.iter().partition(|id| busy.contains(id));
-        busy.extend(&victims);
-        let random = &mut self.state.lock().random;
-        victims.extend(plan::draw(&occurrence.possible, &busy, lost.len(), random)?);
-        Ok(victims)
+    /// Holds the lock while it writes, so that an older plot never replaces a newer one.
+    fn publish_plot(&self) -> anyhow::Result<()> {
+        let in_force = self.in_force.lock();
+        in_force.plot().publish(self.stage.bridge.cluster.folder())
     }
 
-    fn victims_of(&self, is_wanted: impl Fn(&Effect) -> bool) -> BTreeSet<NodeId> {
-        let state = self.state.lock();
-        let active =
-            state.active.iter().filter(|(it, _)| is_wanted(&self.plan.occurrences[**it].effect));
-        active.flat_map(|(_, active)| &active.victims).copied().collect()
-    }
-
-    fn record(&self, index: usize, active: Active, until_ms: Option<u64>) {
-        self.recorder.write(&Entry::Fault(record::Fault {
+    fn record(&self, active: &Active, until_ms: Option<u64>) {
+        self.stage.recorder.write(&Entry::Fault(record::Fault {
             from_ms: active.from_ms,
             until_ms,
             role: active.victims.first().map_or(KEELCHAIN, |id| id.role).to_owned(),
             victims: active.victims.iter().map(|id| id.index).collect(),
-            kind: kind(&self.plan.occurrences[index].effect),
+            kind: kind(&active.effect),
         }));
     }
 }

@@ -7,6 +7,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 
+use crate::bridge::KEELCHAIN_NODE;
 use crate::cluster::{Disk, NodeId};
 use crate::scenario::{Effect, Fault, Role, Scenario, Victims};
 
@@ -119,15 +120,19 @@ impl Occurrence {
     }
 }
 
-/// Draws `count` of `all` that aren't `busy`. Keelchain has one node, so its faults may overlap.
+/// Keelchain has one node, so its faults may overlap.
+pub(super) fn is_free(node: NodeId, busy: &BTreeSet<NodeId>) -> bool {
+    node == KEELCHAIN_NODE || !busy.contains(&node)
+}
+
+/// Draws `count` of `all` that are free.
 pub(super) fn draw(
     all: &[NodeId],
     busy: &BTreeSet<NodeId>,
     count: usize,
     random: &mut StdRng,
 ) -> anyhow::Result<Vec<NodeId>> {
-    let is_free = |id: &NodeId| !busy.contains(id) || *id == Role::Keelchain.node(0);
-    let free: Vec<_> = all.iter().copied().filter(is_free).collect();
+    let free: Vec<_> = all.iter().copied().filter(|id| is_free(*id, busy)).collect();
     if free.len() < count {
         bail!("`count` is {count}, but only {} such nodes have no fault on them", free.len());
     }

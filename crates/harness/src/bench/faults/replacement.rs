@@ -19,7 +19,8 @@ impl Faults {
     /// Returns once a node with a new key and new addresses sits in `seat`, and has caught up. While
     /// Quay refuses, the others vote again in each block.
     pub(super) async fn replace(&self, seat: NodeId) -> anyhow::Result<()> {
-        let (cluster, folder) = (&self.bridge.cluster, self.bridge.cluster.folder_of(seat));
+        let (cluster, folder) =
+            (&self.stage.bridge.cluster, self.stage.bridge.cluster.folder_of(seat));
         block_in_place(|| cluster.kill(&[seat]));
         let mut config: sequencer::Config =
             toml::from_str(&std::fs::read_to_string(folder.join(CONFIG_FILE))?)?;
@@ -39,7 +40,7 @@ impl Faults {
             while let Err(error) = self.command(&cluster.folder_of(voter), &["replace", file]).await
             {
                 eprintln!("{voter} can't vote to replace {seat} yet: {error}");
-                tokio::time::sleep(self.clock.block).await;
+                tokio::time::sleep(self.stage.clock.block).await;
             }
         };
         futures::future::join_all(voters.into_iter().map(vote)).await;
@@ -47,7 +48,7 @@ impl Faults {
     }
 
     async fn command(&self, folder: &Path, arguments: &[&str]) -> anyhow::Result<()> {
-        let mut command = tokio::process::Command::new(self.bridge.cluster.program());
+        let mut command = tokio::process::Command::new(self.stage.bridge.cluster.program());
         command.arg(SEQUENCER).args(arguments).arg("--config").arg(folder.join(CONFIG_FILE));
         let output = command.kill_on_drop(true).output().await?;
         let complaint = String::from_utf8_lossy(&output.stderr);

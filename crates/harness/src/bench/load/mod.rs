@@ -34,7 +34,8 @@ use tokio::task::JoinSet;
 use tokio_util::task::TaskTracker;
 
 use super::clock::Clock;
-use crate::bridge::{Bridge, Wallets};
+use super::stage::Stage;
+use crate::bridge::Wallets;
 use crate::scenario::Scenario;
 
 /// Past this many unanswered requests the next ones wait here. Their waits still count.
@@ -50,7 +51,7 @@ pub(super) struct Users {
     http: reqwest::Client,
     recorder: Arc<Recorder>,
     clock: Clock,
-    scenario: Scenario,
+    scenario: Arc<Scenario>,
     accounts: Vec<AccountId>,
     balances: Balances,
     nonces: Vec<AtomicU64>,
@@ -83,12 +84,8 @@ struct Intent {
 }
 
 impl Users {
-    pub fn new(
-        bridge: &Bridge,
-        scenario: &Scenario,
-        clock: Clock,
-        recorder: Arc<Recorder>,
-    ) -> anyhow::Result<Arc<Self>> {
+    pub fn new(stage: &Stage) -> anyhow::Result<Arc<Self>> {
+        let Stage { scenario, bridge, recorder, clock } = stage.clone();
         let Wallets { accounts, balances } = &bridge.wallets;
         Ok(Arc::new(Self {
             client: wallet::Bridge::new(bridge.public.clone())?,
@@ -96,15 +93,16 @@ impl Users {
             http: reqwest::Client::builder().no_proxy().timeout(clock.block).build()?,
             recorder,
             clock,
-            scenario: scenario.clone(),
+
             accounts: accounts.clone(),
             balances: Balances::new(balances),
             nonces: accounts.iter().map(|_| AtomicU64::new(0)).collect(),
             strangers: AtomicU64::new(0),
             unfunded: AtomicU64::new(0),
-            lateness: lateness::Lateness::new(scenario),
+            lateness: lateness::Lateness::new(&scenario),
+            scenario,
             purse: demand::purse(),
-            sight: RwLock::new(Sight::new(bridge)),
+            sight: RwLock::new(Sight::new(&bridge)),
             deposits: Mutex::default(),
             withdrawals: Mutex::default(),
             statuses: everyday::Recent::default(),

@@ -1,0 +1,17 @@
+//! What every part of a run under way shares.
+
+use std::sync::Arc;
+
+use audit::record::Recorder;
+
+use super::clock::Clock;
+use crate::bridge::Bridge;
+use crate::scenario::Scenario;
+
+#[derive(Clone)]
+pub(super) struct Stage {
+    pub scenario: Arc<Scenario>,
+    pub bridge: Arc<Bridge>,
+    pub recorder: Arc<Recorder>,
+    pub clock: Clock,
+}
