@@ -4,8 +4,6 @@ use std::{collections::BTreeMap, fmt};
 
 use serde::Serialize;
 
-use crate::numbers::Numbers;
-
 /// One wrong balance can show in every later read, so only so many of a kind are spelt out.
 pub(crate) const TEXTS_MAX: usize = 20;
 
@@ -159,14 +157,20 @@ impl Violations {
         texts.extend(new.into_iter().take(TEXTS_MAX - texts.len()));
     }
 
-    pub fn conclude(mut self, mut numbers: Numbers) -> Findings {
-        numbers.set_count("violations", self.0.values().map(|(count, _)| count).sum());
+    /// Adds the counts of violations to `numbers`.
+    pub fn conclude(
+        mut self,
+        mut numbers: BTreeMap<String, f64>,
+        unfinished: Vec<String>,
+    ) -> Findings {
+        let total: usize = self.0.values().map(|(count, _)| count).sum();
+        numbers.insert("violations".to_owned(), total as f64);
         let mut violations = Vec::new();
         for promise in Promise::ALL {
             let (count, texts) = self.0.remove(&promise).unwrap_or_default();
-            numbers.set_count(&promise.number_name(), count);
+            numbers.insert(promise.number_name(), count as f64);
             violations.extend(texts.into_iter().map(|text| Violation { promise, text }));
         }
-        Findings { numbers: numbers.values, violations, unfinished: numbers.unfinished }
+        Findings { numbers, violations, unfinished }
     }
 }

@@ -50,5 +50,5 @@ pub fn check(folder: &Path) -> anyhow::Result<Findings> {
     checks::check_liveness(&books, &answers.waiting_ms, &mut found);
     let mut numbers = Numbers::measure(&books, &vault, answers);
     numbers.set_count("withdrawals_late_excused", excused);
-    Ok(found.conclude(numbers))
+    Ok(found.conclude(numbers.values, numbers.unfinished))
 }

@@ -8,7 +8,7 @@ use anyhow::{Context as _, ensure};
 use bitcoin::{OutPoint, ScriptBuf};
 use graph::{Context, DepositTerms, RosterId, output::DepositOutput};
 use ledger::bridge::{BridgeAction, Change, Lineage, Sitting, WithdrawalId, WithdrawalStatus};
-use ledger::{Action, Height, RequestId};
+use ledger::{Action, Block, Height, RequestId};
 use rayon::prelude::*;
 
 use crate::faults::Faults;
@@ -103,16 +103,7 @@ impl Draft {
                 }
             }
             Entry::QuayBlocks { at_ms, run } => {
-                self.blocks += run.blocks.len();
-                run.blocks.iter().for_each(|block| self.see(block.header.height, at_ms));
-                for request in run.blocks.iter().flat_map(|block| &block.body.requests) {
-                    if let Action::Bridge(BridgeAction::OpenAddress { roster, refund_key }) =
-                        request.action
-                    {
-                        let terms = DepositTerms { account: request.account.0, refund_key };
-                        self.addresses.insert((roster, terms));
-                    }
-                }
+                run.blocks.iter().for_each(|it| self.note_block(it, at_ms))
             }
             Entry::SnapshotChunk(chunk) => {
                 for entry in chunk.entries {
@@ -123,6 +114,18 @@ impl Draft {
             Entry::KeelchainBlock(_) | Entry::Snapshot(_) => {}
         }
         Ok(())
+    }
+
+    fn note_block(&mut self, block: &Block, at_ms: u64) {
+        self.blocks += 1;
+        self.see(block.header.height, at_ms);
+        for request in &block.body.requests {
+            if let Action::Bridge(BridgeAction::OpenAddress { roster, refund_key }) = request.action
+            {
+                let terms = DepositTerms { account: request.account.0, refund_key };
+                self.addresses.insert((roster, terms));
+            }
+        }
     }
 
     fn note_row(&mut self, row: Row) {

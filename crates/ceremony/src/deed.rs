@@ -30,22 +30,6 @@ pub struct Burial {
 }
 
 impl Deed {
-    /// Finds the funding on `keelchain`; `None` until both blocks of its [`Burial`] are too deep
-    /// for a reorg, so that every founder finds the same two.
-    pub async fn burial(&self, keelchain: &keel_client::Client) -> anyhow::Result<Option<Burial>> {
-        let burial_blocks = u32::from(self.charter.terms.settings.params.burial_blocks);
-        let found = keelchain.transaction(self.funding.compute_txid()).await?;
-        let deep = found.filter(|it| it.confirmations + 1 >= 2 * burial_blocks);
-        let Some(hash) = deep.and_then(|it| it.block) else { return Ok(None) };
-        let Some(buried) = keelchain.header_info(hash).await? else { return Ok(None) };
-        let tip = keelchain.block_at(buried.id.height + burial_blocks - 1).await?;
-        let id = |block: keel_client::BlockId| BlockId {
-            height: Height(block.height),
-            hash: block.hash,
-        };
-        Ok(tip.map(|tip| Burial { buried: id(buried.id), tip: id(tip) }))
-    }
-
     /// Checks everything that needs no Keelchain node.
     pub fn verify(&self) -> anyhow::Result<graph::Context> {
         let context = self.charter.context()?;

@@ -20,7 +20,7 @@ use harness::{
 use node::Shutdown;
 use wallet::{
     Keys,
-    cli::{self, Command, WalletFile, Withdraw},
+    cli::{self, Command, NetworkOptions, WalletFile, Withdraw},
 };
 
 /// Marks a folder as a devnet's, so that no other is ever emptied. A running devnet locks it.
@@ -200,15 +200,8 @@ impl Devnet {
     }
 
     async fn as_alice(&self, command: Command) -> anyhow::Result<()> {
-        let (wallet, network) = (self.alice_file.clone(), self.network_file.clone());
-        cli::run(cli::Arguments {
-            wallet,
-            network,
-            keelchain: None,
-            json: false,
-            no_wait: false,
-            command,
-        })
-        .await
+        let wallet = self.alice_file.clone();
+        let network = NetworkOptions { network: self.network_file.clone(), keelchain: None };
+        cli::run(cli::Arguments { wallet, network, json: false, no_wait: false, command }).await
     }
 }

@@ -21,7 +21,7 @@ enum Cli {
     /// Order Quay's requests into blocks, as one of its sequencers.
     Sequencer(Sequencer),
     /// Follow Quay and serve its API, so that readers add no load to the sequencers.
-    Relay(Role),
+    Relay(Relay),
     /// Front withdrawals, sign graphs and guard the vault, as one of the bridge's operators.
     Operator(Operator),
     /// Challenge false claims. It needs no coins and no key.
@@ -60,10 +60,9 @@ struct Sequencer {
     command: Option<sequencer::cli::Command>,
 }
 
-/// What every node is started with.
 #[derive(Args)]
-struct Role {
-    /// The node's TOML file. `config/` has a commented example for each role.
+struct Relay {
+    /// The relay's TOML file. `config/relay.toml` is a commented example.
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
 }
@@ -86,39 +85,37 @@ fn main() -> ExitCode {
     })
 }
 
+/// The first few commands choose their own exit code. The others succeed, or fail with an error.
 fn run(command: Cli) -> anyhow::Result<ExitCode> {
     match command {
-        Cli::Devnet(arguments) => {
-            return tokio::runtime::Runtime::new()?.block_on(devnet::run(arguments));
-        }
-        Cli::Keelchain(arguments) => keelchain::run(arguments),
-        Cli::Sequencer(Sequencer { config, command: None }) => sequencer::main(&config),
-        Cli::Sequencer(Sequencer { config, command: Some(command) }) => {
-            tokio::runtime::Runtime::new()?.block_on(sequencer::cli::run(&config, command))
-        }
-        Cli::Relay(role) => relay::main(&role.config),
-        Cli::Operator(Operator { config, command: None }) => operator::main(&config),
-        Cli::Operator(Operator { config, command: Some(command) }) => {
-            tokio::runtime::Runtime::new()?.block_on(operator::cli::run(&config, command))
-        }
-        Cli::Watcher(arguments) => watcher::main(arguments),
-        Cli::Wallet(arguments) => {
-            tokio::runtime::Runtime::new()?.block_on(wallet::cli::run(arguments))
-        }
-        Cli::Status(arguments) => {
-            return tokio::runtime::Runtime::new()?.block_on(inspect::status::run(arguments));
-        }
-        Cli::Doctor(arguments) => {
-            return tokio::runtime::Runtime::new()?.block_on(inspect::doctor::run(arguments));
-        }
-        Cli::Keys(command) => keys::run(command),
-        Cli::Ceremony(step) => tokio::runtime::Runtime::new()?.block_on(ceremony::cli::run(step)),
-        Cli::Web(arguments) => arguments.main(),
+        Cli::Devnet(arguments) => return block_on(devnet::run(arguments)),
+        Cli::Status(arguments) => return block_on(inspect::status::run(arguments)),
+        Cli::Doctor(arguments) => return block_on(inspect::doctor::run(arguments)),
         Cli::Bench(bench) => return Ok(bench.main()),
         Cli::Audit(arguments) => return audit::run(&arguments),
+        Cli::Keelchain(arguments) => keelchain::run(arguments),
+        Cli::Sequencer(Sequencer { config, command }) => match command {
+            None => sequencer::main(&config),
+            Some(command) => block_on(sequencer::cli::run(&config, command)),
+        },
+        Cli::Operator(Operator { config, command }) => match command {
+            None => operator::main(&config),
+            Some(command) => block_on(operator::cli::run(&config, command)),
+        },
+        Cli::Relay(Relay { config }) => relay::main(&config),
+        Cli::Watcher(arguments) => watcher::main(arguments),
+        Cli::Wallet(arguments) => block_on(wallet::cli::run(arguments)),
+        Cli::Keys(command) => keys::run(command),
+        Cli::Ceremony(step) => block_on(ceremony::cli::run(step)),
+        Cli::Web(arguments) => arguments.main(),
         Cli::Host(host) => host.main(),
         Cli::Cheat(node) => node.main(),
         Cli::QuayBench(bench) => bench.main(),
     }?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// For commands that aren't nodes. A node sizes its own runtime.
+fn block_on<T>(command: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+    tokio::runtime::Runtime::new()?.block_on(command)
 }

@@ -5,6 +5,7 @@
 
 mod alarm;
 pub mod config;
+mod file;
 mod http;
 pub mod logs;
 mod metrics;
@@ -13,6 +14,7 @@ mod runtime;
 mod secret;
 
 pub use alarm::Alarm;
+pub use file::create_file;
 pub use http::{OPEN_FILES_WANTED, listen, serve};
 pub use metrics::{Counter, Gauge, Gauges, Histogram, Metrics};
 pub use monitor::{Condition, Health, Monitor};

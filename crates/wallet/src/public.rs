@@ -38,12 +38,6 @@ impl Public {
         Self { network, settings, roster, quay_urls, keelchain_url }
     }
 
-    /// With the Keelchain node that the user chose, if any.
-    #[must_use]
-    pub fn with_keelchain(self, url: Option<String>) -> Self {
-        Self { keelchain_url: url.unwrap_or(self.keelchain_url), ..self }
-    }
-
     /// Reads the JSON file.
     pub fn load(path: &Path) -> anyhow::Result<Self> {
         let text = std::fs::read(path).with_context(|| {

@@ -12,7 +12,8 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::any;
 use bytes::Bytes;
 
-use crate::{overview, problem};
+use crate::http::{self, problem};
+use crate::overview;
 
 /// Longer than a node holds a request for its outcome.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(15);
@@ -27,7 +28,7 @@ struct Nodes {
 /// Quay's API and the overview, from the first of `urls` that answers. The page checks the proofs,
 /// and sending a signed request twice is safe.
 pub fn gateway(urls: Vec<String>) -> Router {
-    let nodes = Nodes { http: crate::http_client(), urls, favourite: AtomicUsize::new(0) };
+    let nodes = Nodes { http: http::client(), urls, favourite: AtomicUsize::new(0) };
     let paths = ["/v1/{*rest}", "/openapi.json", overview::PATH];
     let routes =
         paths.into_iter().fold(Router::new(), |routes, path| routes.route(path, any(pass)));

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tokio::sync::Semaphore;
 
-use crate::problem;
+use crate::http::{self, problem};
 
 pub(crate) const PATH: &str = "/keelchain";
 /// Nothing here waits for a block, favours a transaction, or gives a whole block or mempool.
@@ -66,7 +66,7 @@ struct Passage {
 /// `POST /keelchain`, in front of the node at `url`. Pages of other origins may use it too.
 pub fn keelchain(url: &str) -> Router {
     let places = Semaphore::new(REQUESTS_AT_ONCE);
-    let passage = Arc::new(Passage { http: crate::http_client(), url: url.to_owned(), places });
+    let passage = Arc::new(Passage { http: http::client(), url: url.to_owned(), places });
     let open_to_all = async |response: Response| {
         let allowed = [
             (header::ACCESS_CONTROL_ALLOW_ORIGIN, "*"),

@@ -52,7 +52,16 @@ impl Books<'_> {
             self.accounts.change(payer).balance -= signed(request.fee);
             self.accounts.credit(proposer, signed(request.fee));
         }
-        let verdict = match &request.action {
+        let verdict = self.enter_action(id, request, payer);
+        if verdict != Verdict::Unjudged && !self.nonces.insert((payer, request.nonce.0)) {
+            let text = format!("request {id} in Quay block {at} uses a nonce a second time");
+            found.add(Promise::Final, text);
+        }
+        self.requests.entry(id).or_insert(Landed { at, verdict });
+    }
+
+    fn enter_action(&mut self, id: RequestId, request: &Request, payer: AccountIndex) -> Verdict {
+        match &request.action {
             Action::Transfer { to, amount } if self.debit(id, payer, *amount) => {
                 self.accounts.credit(*to, signed(*amount));
                 Verdict::Transferred
@@ -79,12 +88,7 @@ impl Books<'_> {
                 self.committee.endorse(request.account, candidacy.as_deref());
                 Verdict::Unjudged
             }
-        };
-        if verdict != Verdict::Unjudged && !self.nonces.insert((payer, request.nonce.0)) {
-            let text = format!("request {id} in Quay block {at} uses a nonce a second time");
-            found.add(Promise::Final, text);
         }
-        self.requests.entry(id).or_insert(Landed { at, verdict });
     }
 
     /// Where it depends on whether Quay has paid out what is due, the certified outcome decides.

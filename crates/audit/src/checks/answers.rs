@@ -98,10 +98,13 @@ impl Answers {
                 found.add(Promise::Final, text);
             }
         }
-        if sent.hostile {
-            return Ok(());
+        if !sent.hostile {
+            self.count_honest(books, sent, landed);
         }
+        Ok(())
+    }
 
+    fn count_honest(&mut self, books: &Books, sent: &Submission, landed: Option<Landed>) {
         let wait_ms = sent.ended_ms.saturating_sub(sent.due_ms) as f64;
         match &sent.answer {
             Answer::Confirmed { outcome, .. } => {
@@ -132,7 +135,6 @@ impl Answers {
             }
             _ => {}
         }
-        Ok(())
     }
 
     fn add_read(

@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, HashMap};
 use anyhow::ensure;
 use bitcoin::{Amount, OutPoint, SignedAmount};
 use graph::{Claimant, Covenant, OperatorId};
-use ledger::bridge::{Lot, LotStatus, PlanId, Signers, Tenure, WithdrawalId, WithdrawalStatus};
+use ledger::bridge::{
+    Lot, LotStatus, Operator, PlanId, Signers, Tenure, WithdrawalId, WithdrawalStatus,
+};
 use ledger::{AccountId, Entry, Header, Height};
 use quay_proof::{Hasher, Leaf};
 use rayon::slice::ParallelSliceMut;
@@ -100,15 +102,7 @@ impl<'a> Snapshot<'a> {
                 self.closing.credit += receipt.credit;
                 self.owe(Some(books.heir_at(operator, at)), receipt.credit);
             }
-            Row::Operator(id, Some(operator)) => {
-                let seat = books.seats.get(&id);
-                let has_left = seat.and_then(|it| it.left).is_some_and(|(left, _)| left <= at);
-                self.owe(has_left.then_some(id), operator.bond);
-                self.gone.extend((operator.tenure == Tenure::Gone).then_some(id));
-                let bond = seat.map(|seat| seat.bond_at(at));
-                let lacking = signed(bond.unwrap_or_default()) - signed(operator.bond);
-                *self.closing.underpaid.entry(id).or_default() += lacking.max(SignedAmount::ZERO);
-            }
+            Row::Operator(id, Some(operator)) => self.add_operator(id, &operator),
             Row::Lot(_, Some(lot)) => self.add_lot(&lot),
             Row::Plan(id, Some(plan)) => _ = self.ordered.insert(id, plan.ordered.0),
             Row::Keelchain((), Some(keelchain)) => self.tip = keelchain.tip.height.0,
@@ -128,6 +122,17 @@ impl<'a> Snapshot<'a> {
         if let Some(operator) = operator {
             *self.worth.entry(operator).or_default() += amount;
         }
+    }
+
+    fn add_operator(&mut self, id: OperatorId, operator: &Operator) {
+        let (books, at) = (self.books, self.header.height);
+        let seat = books.seats.get(&id);
+        let has_left = seat.and_then(|it| it.left).is_some_and(|(left, _)| left <= at);
+        self.owe(has_left.then_some(id), operator.bond);
+        self.gone.extend((operator.tenure == Tenure::Gone).then_some(id));
+        let bond = seat.map(|seat| seat.bond_at(at));
+        let lacking = signed(bond.unwrap_or_default()) - signed(operator.bond);
+        *self.closing.underpaid.entry(id).or_default() += lacking.max(SignedAmount::ZERO);
     }
 
     fn add_lot(&mut self, lot: &Lot) {
@@ -185,12 +190,19 @@ impl<'a> Snapshot<'a> {
             "the snapshot at Quay block {at} is not the state that was certified"
         );
         self.check_leavers();
-        found.absorb(self.found);
+        found.absorb(std::mem::take(&mut self.found));
 
         let numbered = (0..).map(WithdrawalId).zip(&self.has_withdrawal);
         for (id, _) in numbered.filter(|(_, has)| !**has) {
             check_row(books, at, &Row::Withdrawal(id, None), found);
         }
+        self.check_totals(found)?;
+        Ok(self.closing)
+    }
+
+    /// What only the whole state shows: rows that are missing, and sums.
+    fn check_totals(&mut self, found: &mut Violations) -> anyhow::Result<()> {
+        let (books, at) = (self.books, self.header.height);
         let mut report =
             |promise, text| found.add(promise, format!("after Quay block {at}, {text}"));
         let missing = books.accounts.funded_at(at) - self.funded_accounts;
@@ -223,7 +235,7 @@ impl<'a> Snapshot<'a> {
                 *self.closing.underpaid.entry(*id).or_default() -= excess;
             }
         }
-        Ok(self.closing)
+        Ok(())
     }
 }
 

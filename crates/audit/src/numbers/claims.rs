@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 
 use bitcoin::{Amount, OutPoint, SignedAmount};
 use graph::{ClaimTag, Claimant, OperatorId};
+use ledger::bridge::LotId;
 
 use super::{Numbers, second_half, wait_blocks};
 use crate::books::Books;
@@ -91,10 +92,7 @@ impl Numbers {
             else {
                 continue;
             };
-            let founding_value =
-                books.founding.lots.get(&ledger::bridge::LotId(lot)).map(|it| it.value);
-            let value =
-                taken.get(&lot).or(closing.lot_values.get(&lot)).copied().or(founding_value);
+            let value = lot_value(books, closing, taken, lot);
             let is_false = !books.is_backed(operator, lot, value.unwrap_or(Amount::ONE_SAT));
             false_claims += usize::from(is_false);
             match chain.spend_of(&OutPoint::new(claim.txid, 0)) {
@@ -122,15 +120,32 @@ impl Numbers {
                 }
             }
         }
+        self.leave_untaken(books, open);
+        self.set_count("claims_reimbursed_early", early);
+        self.set_count("false_claims_mined", false_claims);
+        self.set("challenge_slack_blocks_min", slacks.into_iter().min().unwrap_or_default() as f64);
+        stakes_lost
+    }
+
+    /// An honest operator that is up must have taken the lots that it claimed or was promised.
+    fn leave_untaken(&mut self, books: &Books, open: BTreeSet<(OperatorId, u64)>) {
+        let notes = books.notes;
         let is_live = |id| {
             notes.faults.is_honest(id) && notes.faults.is_sound(id, notes.end_ms..=notes.end_ms)
         };
         for (operator, lot) in open.into_iter().filter(|(operator, _)| is_live(*operator)) {
             self.leave_unfinished(format!("operator {} has not taken lot {lot}", operator.0));
         }
-        self.set_count("claims_reimbursed_early", early);
-        self.set_count("false_claims_mined", false_claims);
-        self.set("challenge_slack_blocks_min", slacks.into_iter().min().unwrap_or_default() as f64);
-        stakes_lost
     }
+}
+
+/// From whichever knows of the lot: a Take, the last snapshot or the genesis.
+fn lot_value(
+    books: &Books,
+    closing: &Closing,
+    taken: &HashMap<u64, Amount>,
+    lot: u64,
+) -> Option<Amount> {
+    let founding_value = books.founding.lots.get(&LotId(lot)).map(|it| it.value);
+    taken.get(&lot).or(closing.lot_values.get(&lot)).copied().or(founding_value)
 }

@@ -2,6 +2,8 @@
 
 mod claims;
 mod crossings;
+mod deposits;
+mod withdrawals;
 
 use std::collections::BTreeMap;
 

@@ -8,7 +8,8 @@ use ledger::codec;
 use node::Secret;
 use wallet::Public;
 
-use super::{bury, files};
+use super::burial::bury;
+use super::files;
 use crate::configs::{GENESIS_FILE, Site};
 use crate::{Charter, Deed};
 

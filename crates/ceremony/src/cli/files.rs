@@ -1,7 +1,5 @@
 //! The ceremony's public files.
 
-use std::io::Write;
-use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
@@ -23,16 +21,7 @@ pub(super) fn write(path: &Path, contents: &[u8]) -> anyhow::Result<()> {
         ensure!(old == contents, "{} exists and differs; move it away first", path.display());
         return Ok(());
     }
-    let write = || {
-        let path = std::path::absolute(path)?;
-        let folder = path.parent().context("it is in no folder")?;
-        std::fs::create_dir_all(folder)?;
-        let mut file = tempfile::NamedTempFile::new_in(folder)?;
-        file.write_all(contents)?;
-        file.as_file().set_permissions(PermissionsExt::from_mode(0o644))?;
-        file.as_file().sync_all()?;
-        file.persist_noclobber(&path)?;
-        anyhow::Ok(std::fs::File::open(folder)?.sync_all()?)
-    };
-    write().with_context(|| format!("can't write {}", path.display()))
+    let folder = path.parent().map_or(Ok(()), std::fs::create_dir_all);
+    let written = folder.and_then(|()| node::create_file(path, contents, 0o644));
+    written.with_context(|| format!("can't write {}", path.display()))
 }

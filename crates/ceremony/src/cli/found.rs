@@ -8,7 +8,8 @@ use ledger::bridge::Settings;
 use params::Params;
 use wallet::{cli::WalletFile, coins};
 
-use super::{bury, files};
+use super::burial::bury;
+use super::files;
 use crate::{Charter, Deed, Override, Terms};
 
 const LANES: usize = 32;

@@ -1,18 +1,10 @@
 //! `ferry ceremony`: the three steps of founding a bridge.
 
 mod accept;
+mod burial;
 mod card;
 mod files;
 mod found;
-
-use std::time::Duration;
-
-use anyhow::Context;
-
-use crate::Deed;
-use crate::deed::Burial;
-
-const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The steps, in order.
 #[derive(clap::Subcommand)]
@@ -31,23 +23,5 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
         Command::Card(arguments) => card::run(arguments),
         Command::Found(arguments) => found::run(arguments).await,
         Command::Accept(arguments) => accept::run(arguments).await,
-    }
-}
-
-/// Sends the funding whenever Keelchain doesn't have it, until it is deep enough.
-async fn bury(deed: &Deed, keelchain: &keel_client::Client) -> anyhow::Result<Burial> {
-    let txid = deed.funding.compute_txid();
-    let mut is_announced = false;
-    loop {
-        if let Some(burial) = deed.burial(keelchain).await? {
-            return Ok(burial);
-        }
-        if keelchain.transaction(txid).await?.is_none() {
-            keelchain.send(&deed.funding).await.context("Keelchain won't take the funding")?;
-        }
-        if !std::mem::replace(&mut is_announced, true) {
-            eprintln!("Waiting for Keelchain to bury the funding, {txid}...");
-        }
-        tokio::time::sleep(POLL_INTERVAL).await;
     }
 }

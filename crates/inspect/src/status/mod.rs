@@ -4,12 +4,12 @@ mod concerns;
 mod report;
 mod text;
 
-use std::path::PathBuf;
 use std::process::ExitCode;
 
 use futures::StreamExt;
 use report::{Node, Report};
 use wallet::Public;
+use wallet::cli::NetworkOptions;
 use web::overview::Sample;
 
 use crate::caller::Caller;
@@ -22,12 +22,8 @@ const CALLS_AT_ONCE: usize = 128;
 /// The arguments of `ferry status`.
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
-    /// The bridge's public network file.
-    #[arg(long, env = "FERRY_NETWORK", default_value = wallet::cli::NETWORK_FILE)]
-    network: PathBuf,
-    /// Your own Keelchain node [default: the one that the network file names]
-    #[arg(long, value_name = "URL")]
-    keelchain: Option<String>,
+    #[command(flatten)]
+    network: NetworkOptions,
     /// Another node to show, such as your watcher or relay. It may be given many times.
     #[arg(long, value_name = "URL")]
     node: Vec<String>,
@@ -41,8 +37,7 @@ pub struct Arguments {
 
 /// Prints the report, and fails if anything in it needs attention.
 pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let mut public = Public::load(&arguments.network)?;
-    public.keelchain_url = arguments.keelchain.clone().unwrap_or(public.keelchain_url);
+    let public = arguments.network.load()?;
     let mut report = gather(&public, &arguments).await?;
     report.concerns.extend(concerns::of(&report, &public.settings));
     if arguments.json {

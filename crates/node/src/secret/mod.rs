@@ -7,11 +7,13 @@
 mod passphrase;
 
 use std::fmt;
-use std::io::Write;
+
 use std::path::{Path, PathBuf};
 
 pub use passphrase::Passphrase;
 use zeroize::Zeroizing;
+
+use crate::file::create_file;
 
 const AGE_HEADER: &[u8] = b"-----BEGIN AGE ENCRYPTED FILE-----";
 /// Each guess at the passphrase costs 256 MiB and about a second. It is fixed, and not timed on the
@@ -118,15 +120,7 @@ fn read(path: &Path) -> Result<Zeroizing<Vec<u8>>, SecretError> {
     std::fs::read(path).map(Zeroizing::new).map_err(|error| SecretError::Io(path.into(), error))
 }
 
-/// The file appears whole or not at all, and only its owner can read it.
+/// Only its owner can read it.
 fn create(path: &Path, contents: &[u8]) -> Result<(), SecretError> {
-    let folder = path.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(Path::new("."));
-    let write = || {
-        let mut file = tempfile::NamedTempFile::new_in(folder)?;
-        file.write_all(contents)?;
-        file.as_file().sync_all()?;
-        file.persist_noclobber(path)?;
-        std::fs::File::open(folder)?.sync_all()
-    };
-    write().map_err(|error| SecretError::Io(path.into(), error))
+    create_file(path, contents, 0o600).map_err(|error| SecretError::Io(path.into(), error))
 }

@@ -2,6 +2,7 @@
 
 mod crossings;
 mod file;
+mod network;
 mod report;
 mod session;
 mod timeouts;
@@ -13,14 +14,12 @@ use bitcoin::{Address, Amount, Denomination, address::NetworkUnchecked};
 use clap::{Args, Subcommand};
 pub use file::WalletFile;
 use ledger::AccountId;
+pub use network::NetworkOptions;
 use report::Report;
 use serde_json::json;
 use session::Session;
 
-use crate::{Keys, Public, coins};
-
-/// Where `ferry devnet` leaves its network file.
-pub const NETWORK_FILE: &str = ".ferry/devnet/network.json";
+use crate::{Keys, coins};
 
 /// The arguments of `ferry wallet`.
 #[derive(Debug, Args)]
@@ -28,12 +27,9 @@ pub struct Arguments {
     /// The wallet's file.
     #[arg(long, global = true, env = "FERRY_WALLET", default_value = ".ferry/wallet.json")]
     pub wallet: PathBuf,
-    /// The bridge's public network file.
-    #[arg(long, global = true, env = "FERRY_NETWORK", default_value = NETWORK_FILE)]
-    pub network: PathBuf,
-    /// A Keelchain node to use in place of the one that the network file names.
-    #[arg(long, global = true, value_name = "URL")]
-    pub keelchain: Option<String>,
+    /// The bridge.
+    #[command(flatten)]
+    pub network: NetworkOptions,
     /// Print the result, or the error, as one JSON object. Amounts are in units there.
     #[arg(long, global = true)]
     pub json: bool,
@@ -120,9 +116,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
 }
 
 async fn perform(arguments: Arguments) -> anyhow::Result<Report> {
-    let Arguments { wallet, network, keelchain, no_wait, command, .. } = arguments;
-    let public = || Public::load(&network).map(|it| it.with_keelchain(keelchain.clone()));
-    let open = || Session::open(&wallet, public()?, !no_wait);
+    let Arguments { wallet, network, no_wait, command, .. } = arguments;
+    let open = || Session::open(&wallet, network.load()?, !no_wait);
     let online = async || open()?.online().await;
     match command {
         Command::New => {

@@ -76,7 +76,7 @@ struct Claim {
     is_approved: bool,
     /// The block that holds it.
     mined: u32,
-    /// `unanswered`, `released`, `killed` or `taken`.
+    /// `unanswered`, `released`, `killed`, `taken`, or `lapsed` if its lot went another way.
     state: String,
     /// While it is unanswered: the block from which anyone can challenge it.
     challenge_height: Option<u32>,

@@ -1,0 +1,22 @@
+//! What the routes share: their errors, and their client for the nodes behind them.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use serde_json::json;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// An error in the form that Quay's API uses.
+pub fn problem(status: StatusCode, code: &str, message: impl ToString) -> Response {
+    (status, Json(json!({ "code": code, "message": message.to_string() }))).into_response()
+}
+
+/// It follows no redirect, by which a node could send it anywhere.
+pub(crate) fn client() -> reqwest::Client {
+    let builder = reqwest::Client::builder().no_proxy().connect_timeout(CONNECT_TIMEOUT);
+    let builder = builder.redirect(reqwest::redirect::Policy::none());
+    builder.build().expect("a client without TLS has nothing to set up")
+}
