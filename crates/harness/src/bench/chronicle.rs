@@ -14,7 +14,7 @@ use tokio::task::JoinSet;
 
 use super::clock::now_ms;
 use super::stage::Stage;
-use crate::bridge::{Bridge, KEELCHAIN_NODE, OPERATOR, SEQUENCER};
+use crate::bridge::{Bridge, KEELCHAIN_NODE, SEQUENCER, servers};
 use crate::cluster::Disk;
 
 /// For the last blocks to arrive, and for Keelchain to come back if a fault left it dead.
@@ -107,8 +107,7 @@ impl Chronicle {
 
 /// Records a whole state from `seen` or later, and returns its height. A node may fail partway.
 async fn snapshot(bridge: &Bridge, recorder: &Recorder, seen: Height) -> Result<Height, Error> {
-    let servers = [bridge.cluster.nodes_of(SEQUENCER), bridge.cluster.nodes_of(OPERATOR)];
-    let urls = servers.concat().into_iter().map(|id| bridge.cluster.url(id));
+    let urls = servers(&bridge.cluster).into_iter().map(|id| bridge.cluster.url(id));
     let client = Client::new(bridge.public.network.clone(), urls)?;
     let download = async || {
         let mut download = client.snapshot(seen).await?;

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use serde_json::Value;
+use strum::VariantArray;
 
 use super::meter::{HARNESS, ROLES, Reading};
 use crate::bridge::{Blueprint, KEELCHAIN, OPERATOR, SEQUENCER, WATCHER};
@@ -139,7 +140,7 @@ fn own_numbers(
     measured: &Measured,
     crossings: f64,
 ) -> BTreeMap<String, f64> {
-    let (reading, params) = (&measured.reading, &blueprint.settings.params);
+    let reading = &measured.reading;
     let usage = |role| reading.usage.get(role).copied().unwrap_or_default();
     let cpu_ms = |role| usage(role).cpu.as_secs_f64() * 1e3;
     let per_crossing = |total: f64| if crossings > 0.0 { total / crossings } else { 0.0 };
@@ -153,6 +154,24 @@ fn own_numbers(
         ("requests_unfunded", measured.unfunded as f64),
         ("drain_blocks_used", measured.drained_blocks.into()),
         ("load", scenario.load),
+    ];
+    let by_role = [SEQUENCER, OPERATOR, WATCHER, KEELCHAIN, HARNESS].into_iter().flat_map(|role| {
+        [
+            (format!("rss_mib_max_{role}"), usage(role).peak_rss_bytes as f64 / MIB),
+            (format!("cpu_seconds_{role}"), cpu_ms(role) / 1e3),
+        ]
+    });
+    let attempts = How::VARIANTS.iter().map(|how| {
+        (format!("attempts_{how}"), measured.attempts.get(how).copied().unwrap_or(0) as f64)
+    });
+    let named = numbers.into_iter().chain(settings(blueprint));
+    named.map(|(key, number)| (key.to_owned(), number)).chain(by_role).chain(attempts).collect()
+}
+
+/// What the bridge ran with, so that two reports can be compared.
+fn settings(blueprint: &Blueprint) -> Vec<(&'static str, f64)> {
+    let params = &blueprint.settings.params;
+    vec![
         ("burial_blocks", params.burial_blocks.into()),
         ("release_blocks", params.release_blocks.into()),
         ("take_blocks", params.take_blocks.into()),
@@ -163,20 +182,5 @@ fn own_numbers(
         ("deposits_per_sweep", blueprint.settings.deposits_per_sweep.into()),
         ("lanes", blueprint.lanes as f64),
         ("watchers_mirror_one_in", blueprint.mirror_one_in().get().into()),
-    ];
-    let by_role = [SEQUENCER, OPERATOR, WATCHER, KEELCHAIN, HARNESS].into_iter().flat_map(|role| {
-        [
-            (format!("rss_mib_max_{role}"), usage(role).peak_rss_bytes as f64 / MIB),
-            (format!("cpu_seconds_{role}"), cpu_ms(role) / 1e3),
-        ]
-    });
-    let attempts = How::ALL.map(|how| {
-        (format!("attempts_{how}"), measured.attempts.get(&how).copied().unwrap_or(0) as f64)
-    });
-    numbers
-        .map(|(key, number)| (key.to_owned(), number))
-        .into_iter()
-        .chain(by_role)
-        .chain(attempts)
-        .collect()
+    ]
 }

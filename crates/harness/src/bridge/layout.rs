@@ -70,13 +70,9 @@ impl<'a> Layout<'a> {
         for (id, secret) in layout.sequencers.iter().zip(&members.committee.0) {
             layout.add_sequencer(*id, secret, &peers)?;
         }
+        let needs_peers = blueprint.settings.params.veto_operators > 1;
         for (id, secret) in layout.operators.iter().zip(&members.operators) {
-            layout.add_operator(
-                *id,
-                secret,
-                members.veto.as_ref(),
-                blueprint.settings.params.veto_operators > 1,
-            )?;
+            layout.add_operator(*id, secret, members.veto.as_ref(), needs_peers)?;
         }
         let watchers = ids(WATCHER, blueprint.watchers);
         watchers.into_iter().try_for_each(|id| layout.add_watcher(id, blueprint.mirror_one_in()))

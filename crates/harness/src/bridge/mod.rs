@@ -85,10 +85,10 @@ impl Bridge {
         let buried = tip_of(&keelchain).await?;
         controls.mine(u32::from(context.params().burial_blocks) - 1).await?;
         let tip = tip_of(&keelchain).await?;
-        let (plan, signers) = (&blueprint, &members);
+
         let makings = Makings {
-            blueprint: plan,
-            members: signers,
+            blueprint: &blueprint,
+            members: &members,
             context: &context,
             endowment,
             tip,
@@ -98,12 +98,12 @@ impl Bridge {
 
         Layout::add_nodes(&cluster, &blueprint, &members)?;
         let url = |to| layout::routed_url(&cluster, USERS, to, cluster.address(to));
-        let servers = [cluster.nodes_of(SEQUENCER), cluster.nodes_of(OPERATOR)].concat();
+
         let public = Public {
             network: genesis.network(),
             settings: blueprint.settings.clone(),
             roster: context.roster().clone(),
-            quay_urls: servers.into_iter().map(url).collect::<Result<_, _>>()?,
+            quay_urls: servers(&cluster).into_iter().map(url).collect::<Result<_, _>>()?,
             keelchain_url: url(KEELCHAIN_NODE)?,
         };
         std::fs::write(cluster.folder().join(GENESIS_FILE), codec::encode(&genesis))?;
@@ -115,8 +115,7 @@ impl Bridge {
     /// Starts the sequencers, operators and watchers, and waits until all are ready. Keelchain
     /// stands still until [`Bridge::start_mining`].
     pub async fn start_nodes(&self) -> anyhow::Result<()> {
-        let servers = [self.cluster.nodes_of(SEQUENCER), self.cluster.nodes_of(OPERATOR)].concat();
-        for nodes in [servers, self.cluster.nodes_of(WATCHER)] {
+        for nodes in [servers(&self.cluster), self.cluster.nodes_of(WATCHER)] {
             self.cluster.start(&nodes, Disk::Kept)?;
             self.cluster.wait_ready(&nodes, START_TIMEOUT).await?;
         }
@@ -134,6 +133,11 @@ impl Bridge {
         self.controls.set_strangers(background_fill, 1.0).await?;
         self.controls.set_pace(pace).await.context("can't start the miner")
     }
+}
+
+/// The nodes that serve Quay's API: the sequencers, and then the operators.
+pub(crate) fn servers(cluster: &Cluster) -> Vec<NodeId> {
+    [cluster.nodes_of(SEQUENCER), cluster.nodes_of(OPERATOR)].concat()
 }
 
 async fn tip_of(keelchain: &keel_client::Client) -> anyhow::Result<BlockId> {

@@ -28,7 +28,7 @@ impl Wallets {
 
     /// The key of a wallet's account. Ranks past the last give wallets with nothing in them.
     pub fn key(rank: usize) -> AccountKey {
-        AccountKey::from_seed(Digest::of("harness/wallet", &rank).0)
+        crate::quay::Wallets::key(rank)
     }
 
     /// The key that takes a wallet's deposits back.

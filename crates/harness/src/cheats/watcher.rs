@@ -15,7 +15,7 @@ use super::plot::Conspirator;
 pub(super) fn main(config_file: &Path, me: Conspirator) -> anyhow::Result<()> {
     let config = Config::load(config_file)?;
     node::logs::init(&config.log)?;
-    let public: Public = serde_json::from_slice(&std::fs::read(&config.network_file)?)?;
+    let public = Public::load(&config.network_file)?;
     let key_file = config.key_file.as_ref().context("a cheat needs a key")?;
     let secret = Secret::unlock(key_file, public.network.devnet)?;
     let key = AccountKey::from_seed(secret.derive(watcher::KEY_PURPOSE));

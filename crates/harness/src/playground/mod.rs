@@ -10,12 +10,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::ensure;
-use node::logs::LogConfig;
-use node::{Secret, Shutdown};
+use node::Shutdown;
 
-use crate::bridge::{Bridge, GENESIS_FILE, SEQUENCER};
-use crate::cluster::{DATA_FOLDER, Disk, NodeId};
-use crate::quay::RELAY;
+use crate::bridge::{Bridge, SEQUENCER};
+use crate::cluster::{Disk, NodeId};
+use crate::quay::{RELAY, add_relay};
 
 const RELAY_NODE: NodeId = NodeId { role: RELAY, index: 0 };
 const START_TIMEOUT: Duration = Duration::from_secs(120);
@@ -49,17 +48,8 @@ impl Playground {
 
 async fn start_relay(bridge: &Bridge) -> anyhow::Result<String> {
     let cluster = &bridge.cluster;
-    let config = relay::Config {
-        genesis_file: cluster.folder().join(GENESIS_FILE),
-        data_dir: DATA_FOLDER.into(),
-        api_listen: cluster.new_address()?,
-        upstream: cluster.nodes_of(SEQUENCER).into_iter().map(|id| cluster.url(id)).collect(),
-        keelchain_url: Some(bridge.public.keelchain_url.clone()),
-        threads: relay::Config::default_threads(),
-        replica: replica::Options { flush: replica::Flush::Lazily, ..Default::default() },
-        log: LogConfig::default(),
-    };
-    cluster.add(RELAY_NODE, config.api_listen, &Secret::generate(), &config)?;
+    let upstream = cluster.nodes_of(SEQUENCER).into_iter().map(|id| cluster.url(id)).collect();
+    add_relay(cluster, RELAY_NODE, upstream, Some(bridge.public.keelchain_url.clone()))?;
     cluster.start(&[RELAY_NODE], Disk::Kept)?;
     cluster.wait_ready(&[RELAY_NODE], START_TIMEOUT).await?;
     Ok(cluster.url(RELAY_NODE))

@@ -71,14 +71,7 @@ impl Bench {
             Plan { sequencers, wallets, turn_ms, tuning: Tuning::default(), with_links: false };
         let testbed = Testbed::start(&std::env::current_exe()?, folder, plan).await?;
         let mut live = testbed.quay.sequencers.clone();
-        let usages = || {
-            testbed
-                .quay
-                .sequencers
-                .iter()
-                .map(|&id| testbed.cluster.usage(id))
-                .fold(Usage::default(), Usage::and)
-        };
+        let usages = || usage_of_sequencers(&testbed);
         let own_cpu = || Usage::of_process(std::process::id()).cpu;
 
         let traffic = testbed.load(Load {
@@ -117,6 +110,11 @@ impl Bench {
         print_speed(&record, from, to);
         Ok(())
     }
+}
+
+fn usage_of_sequencers(testbed: &Testbed) -> Usage {
+    let each = testbed.quay.sequencers.iter().map(|&id| testbed.cluster.usage(id));
+    each.fold(Usage::default(), Usage::and)
 }
 
 fn print_speed(record: &Record, from: Duration, to: Duration) {

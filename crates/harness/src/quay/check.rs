@@ -83,10 +83,6 @@ fn replay(
     let proposer = *proposer.context("a block has an unknown proposer")?;
     for request in &block.body.requests {
         let (id, from) = (request.id(), request.account);
-        #[allow(
-            irrefutable_let_patterns,
-            reason = "only transfers are modelled, whatever else exists"
-        )]
         let Action::Transfer { to, amount } = request.action else {
             bail!("request {id} is not a transfer");
         };

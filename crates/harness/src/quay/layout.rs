@@ -16,11 +16,9 @@ pub const SEQUENCER: &str = "sequencer";
 /// The role of a relay.
 pub const RELAY: &str = "relay";
 /// The role of a second process with the key of the sequencer of the same index.
-pub const TWIN: &str = "twin";
+const TWIN: &str = "twin";
 /// The genesis, in the cluster's folder.
 pub const GENESIS_FILE: &str = "genesis";
-/// What clients must know of the network, as TOML in the cluster's folder.
-pub const NETWORK_FILE: &str = "network.toml";
 
 /// The sequencers' secrets, which must exist before a genesis can.
 #[derive(Debug, Clone)]
@@ -61,7 +59,6 @@ impl Quay {
     ) -> anyhow::Result<Self> {
         let network = genesis.network();
         std::fs::write(cluster.folder().join(GENESIS_FILE), codec::encode(genesis))?;
-        std::fs::write(cluster.folder().join(NETWORK_FILE), toml::to_string(&network)?)?;
         let sequencers: Vec<_> =
             (0..committee.0.len()).map(|index| NodeId { role: SEQUENCER, index }).collect();
         let seats = seats(cluster, &sequencers)?;
@@ -91,17 +88,7 @@ impl Quay {
     /// Adds a relay that follows `upstream`, without starting it.
     pub fn add_relay(&self, cluster: &Cluster, upstream: &[NodeId]) -> anyhow::Result<NodeId> {
         let id = NodeId { role: RELAY, index: cluster.nodes_of(RELAY).len() };
-        let config = relay::Config {
-            genesis_file: genesis_file(),
-            data_dir: DATA_FOLDER.into(),
-            api_listen: cluster.new_address()?,
-            upstream: cluster.routed_urls(id, upstream)?,
-            keelchain_url: None,
-            threads: relay::Config::default_threads(),
-            replica: replica::Options { flush: Flush::Lazily, ..replica::Options::default() },
-            log: LogConfig::default(),
-        };
-        cluster.add(id, config.api_listen, &Secret::generate(), &config)?;
+        add_relay(cluster, id, cluster.routed_urls(id, upstream)?, None)?;
         Ok(id)
     }
 
@@ -134,6 +121,26 @@ impl Quay {
         };
         cluster.add(id, config.api_listen, &self.committee.0[id.index], &config)
     }
+}
+
+/// Adds a relay that follows the nodes at `upstream`. With a Keelchain node it serves the web app.
+pub(crate) fn add_relay(
+    cluster: &Cluster,
+    id: NodeId,
+    upstream: Vec<String>,
+    keelchain_url: Option<String>,
+) -> anyhow::Result<()> {
+    let config = relay::Config {
+        genesis_file: genesis_file(),
+        data_dir: DATA_FOLDER.into(),
+        api_listen: cluster.new_address()?,
+        upstream,
+        keelchain_url,
+        threads: relay::Config::default_threads(),
+        replica: replica::Options { flush: Flush::Lazily, ..replica::Options::default() },
+        log: LogConfig::default(),
+    };
+    cluster.add(id, config.api_listen, &Secret::generate(), &config)
 }
 
 fn seats(cluster: &Cluster, ids: &[NodeId]) -> anyhow::Result<Vec<(NodeId, SocketAddr)>> {

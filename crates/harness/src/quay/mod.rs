@@ -10,7 +10,8 @@ mod testbed;
 mod traffic;
 mod wallets;
 
-pub use layout::{Committee, GENESIS_FILE, NETWORK_FILE, Quay, RELAY, SEQUENCER, TWIN};
+pub(crate) use layout::add_relay;
+pub use layout::{Committee, GENESIS_FILE, Quay, RELAY, SEQUENCER};
 pub use liar::{Liar, Lie};
 pub use record::{Answer, Reading, Record, Sent};
 pub use testbed::{Plan, Testbed};

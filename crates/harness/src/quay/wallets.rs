@@ -15,8 +15,11 @@ pub struct Wallets {
 impl Wallets {
     /// The first `count` wallets' keys.
     pub fn keys(count: usize) -> Vec<AccountKey> {
-        let key = |rank: usize| AccountKey::from_seed(Digest::of("harness/wallet", &rank).0);
-        (0..count).into_par_iter().map(key).collect()
+        (0..count).into_par_iter().map(Self::key).collect()
+    }
+
+    pub(crate) fn key(rank: usize) -> AccountKey {
+        AccountKey::from_seed(Digest::of("harness/wallet", &rank).0)
     }
 
     /// What the wallet of this rank holds in the genesis.

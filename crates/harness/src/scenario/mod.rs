@@ -4,6 +4,7 @@
 //! that was skipped would be a false pass.
 
 mod fault;
+mod fault_table;
 mod traffic;
 
 use std::collections::BTreeMap;

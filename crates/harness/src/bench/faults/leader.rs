@@ -29,9 +29,12 @@ impl Faults {
     /// Returns as the next turn begins, before its leader has had a block confirmed.
     pub(super) async fn wait_for_handoff(&self) {
         let blueprint = &self.stage.bridge.blueprint;
+        if blueprint.sequencers == 1 {
+            return;
+        }
         let handoff = async {
             let mut outgoing = None;
-            while blueprint.sequencers > 1 {
+            loop {
                 if let Some(leader) = self.named_leader().await
                     && leader != *outgoing.get_or_insert(leader)
                 {

@@ -5,14 +5,14 @@ use std::sync::Arc;
 
 use audit::record::{self, Entry};
 use bitcoin::{Amount, FeeRate, OutPoint, Transaction, TxOut, Txid};
-use graph::{Coin, Context, DepositTerms};
+use graph::{Coin, Context, DepositTerms, RosterId};
 use ledger::bridge::{DepositStatus, Sitting};
 use ledger::keys;
 use params::Height;
 use wallet::DepositAddress;
 
 use super::sight::Sight;
-use super::{Intent, Users, deposit_outpoint};
+use super::{Intent, Users};
 use crate::bench::clock::now_ms;
 use crate::bridge::Wallets;
 
@@ -29,6 +29,8 @@ const MINT_CHECKS_A_BLOCK: u32 = 4;
 pub(super) struct Book {
     open: HashMap<OutPoint, Open>,
     made: u64,
+    /// What `made` was when each wallet last paid its address under a roster.
+    last_uses: HashMap<(RosterId, usize), u64>,
 }
 
 struct Open {
@@ -83,9 +85,9 @@ impl Users {
             let sight = self.sight.read();
             (sight.roster.clone(), (sight.tip(), sight.fee_rate))
         };
-        let account = self.accounts.get(rank).copied().unwrap_or_else(|| Wallets::key(rank).id());
+
         let refund_key = Wallets::refund_key(rank).x_only_public_key().0;
-        let terms = DepositTerms { account: account.0, refund_key };
+        let terms = DepositTerms { account: self.account(rank).0, refund_key };
         let address = DepositAddress::new(roster, context(&sitting), terms);
         let mut open = Open {
             intent,
@@ -103,22 +105,23 @@ impl Users {
         };
         self.sign_payment(&mut open, sent);
         let payment = open.spend.clone();
-        let made = {
-            let mut book = self.deposits.lock();
-            book.open.insert(funding.outpoint, open);
-            book.made += 1;
-            book.made
-        };
-        // Quay forgets an address that many others have been used after.
-        let last_use = self.addresses.lock().insert((roster, rank), made);
-        let remembered = self.settings().addresses_max / 4;
-        let is_open = last_use.is_some_and(|last| made.saturating_sub(last) < remembered);
+        let is_open = self.book_deposit(open);
         let opening = async {
             if !is_open && open_at_depth.is_none() {
                 self.submit(intent, address.opening(&self.signer(rank))).await;
             }
         };
         tokio::join!(self.send(Vec::from_iter(payment)), opening);
+    }
+
+    /// Says whether Quay is sure to know its address: it forgets one that many others were used after.
+    fn book_deposit(&self, open: Open) -> bool {
+        let address = (open.address.roster, open.rank);
+        let mut book = self.deposits.lock();
+        book.open.insert(open.funding.outpoint, open);
+        book.made += 1;
+        let (made, remembered) = (book.made, self.settings().addresses_max / 4);
+        book.last_uses.insert(address, made).is_some_and(|last| made - last < remembered)
     }
 
     /// Turns a depositor against its own payment, if this coin funds one. The transaction that
@@ -267,4 +270,9 @@ impl Users {
 
 fn context(sitting: &Sitting) -> &Context {
     sitting.context().expect("users take up only a roster that has addresses")
+}
+
+/// A deposit is its payment's first output.
+fn deposit_outpoint(payment: Txid) -> OutPoint {
+    OutPoint::new(payment, 0)
 }

@@ -9,7 +9,7 @@ use rand::RngExt;
 
 use super::arrivals::{Random, draw_amount};
 use super::{Intent, Users};
-use crate::bridge::Wallets;
+
 use crate::scenario::Amounts;
 
 /// Scenarios don't size transfers. These are small, so that wallets keep their ranks.
@@ -57,8 +57,7 @@ impl Users {
         (from, to): (usize, usize),
         amount: Amount,
     ) -> bool {
-        let account = self.accounts.get(to).copied().unwrap_or_else(|| Wallets::key(to).id());
-        let action = Action::Transfer { to: account, amount };
+        let action = Action::Transfer { to: self.account(to), amount };
         let outcome = self.submit(intent, self.signer(from).sign(self.quay_fee(), action)).await;
         let is_paid = outcome.is_some_and(|outcome| outcome.is_accepted());
         self.balances.give(if is_paid { to } else { from }, amount);

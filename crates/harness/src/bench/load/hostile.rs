@@ -6,6 +6,7 @@ use ledger::{Action, Nonce, Request, codec};
 use quay_client::wire::{Call, Follow, Lookup, Read, Submit};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
+use strum::VariantArray;
 
 use super::arrivals::Random;
 use super::withdrawals::Order;
@@ -19,7 +20,7 @@ const GARBAGE_PATHS: [&str; 5] =
 const HOSTILE_NONCES: std::ops::Range<u64> = 1 << 60..1 << 61;
 
 /// A kind of bad request.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, VariantArray)]
 pub(super) enum Trick {
     /// A confirmed request, again.
     Replay,
@@ -43,19 +44,7 @@ pub(super) enum Trick {
 
 impl Trick {
     pub fn draw(random: &mut Random) -> Self {
-        use Trick::*;
-        let all = [
-            Replay,
-            DoubleSpend,
-            Overdraft,
-            WrongSignature,
-            DustWithdrawal,
-            DustDeposit,
-            ReplacedDeposit,
-            LateDeposit,
-            Garbage,
-        ];
-        all[random.random_range(0..all.len())]
+        Self::VARIANTS[random.random_range(0..Self::VARIANTS.len())]
     }
 }
 

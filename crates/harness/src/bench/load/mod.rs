@@ -12,7 +12,6 @@ mod lateness;
 mod sight;
 mod withdrawals;
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -20,7 +19,7 @@ use std::time::Duration;
 use arrivals::{Arrival, Kind, Random, Stream, draw_rank};
 use audit::record::Recorder;
 use balances::Balances;
-use bitcoin::{Amount, OutPoint, ScriptBuf};
+use bitcoin::{Amount, ScriptBuf};
 pub(super) use demand::Demand;
 use graph::Coin;
 use keelchain::Purse;
@@ -68,8 +67,6 @@ pub(super) struct Users {
     statuses: everyday::Recent<Blob>,
     /// Recent confirmed requests, to be replayed.
     confirmed: everyday::Recent<Request>,
-    /// The count of deposits when each address was last used.
-    addresses: Mutex<HashMap<(graph::RosterId, usize), u64>>,
     /// Keeps a fork from being recorded by every request that meets it.
     forked: parking_lot::Once,
     errands: TaskTracker,
@@ -107,7 +104,7 @@ impl Users {
             withdrawals: Mutex::default(),
             statuses: everyday::Recent::default(),
             confirmed: everyday::Recent::default(),
-            addresses: Mutex::default(),
+
             forked: parking_lot::Once::new(),
             errands: TaskTracker::new(),
             stop: Shutdown::new(),
@@ -222,6 +219,11 @@ impl Users {
         payer
     }
 
+    /// A rank past the last wallet's is that of an account which a hostile user made up.
+    fn account(&self, rank: usize) -> AccountId {
+        self.accounts.get(rank).copied().unwrap_or_else(|| Wallets::key(rank).id())
+    }
+
     /// A signer for one request. Keeping one for each of millions of wallets would take gigabytes.
     fn signer(&self, rank: usize) -> Signer {
         let nonce = match self.nonces.get(rank) {
@@ -235,9 +237,4 @@ impl Users {
     fn new_stranger(&self) -> usize {
         self.accounts.len() + self.strangers.fetch_add(1, Ordering::Relaxed) as usize
     }
-}
-
-/// A deposit is its payment's first output.
-fn deposit_outpoint(payment: bitcoin::Txid) -> OutPoint {
-    OutPoint::new(payment, 0)
 }
