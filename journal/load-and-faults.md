@@ -32,6 +32,9 @@ An empty branch costs each withdrawal in flight `depth` + 1 of its 12 blocks and
 is the harder case. `drop` double-spends the funding coin with a real transaction, so that the audit can see from
 the blocks alone why a deposit vanished.
 
+The price: reorgs that come no further apart than their depth remove every block that holds anything. With a depth of 3 every
+2 blocks, 27 withdrawals were late. None was lost, and the audit still counts each against promise 3.
+
 ## Victims are drawn ahead
 
 Three things need to know a victim before its fault: an old disk must be copied 5 blocks earlier, a cut needs a proxy on the
@@ -41,6 +44,10 @@ link of the 1,000-process scenario would be over 11,000 listeners, each with two
 
 Only the leader can't be known. If a file strikes it, every sequencer is prepared, and a drawn victim that the leader's fault has
 hit is replaced.
+
+The first version asked the sequencers who leads, and gave up if none could say. A file that kills all four sequencers and then
+pauses the leader and orders a reorg at a handoff had 1 of its 3 faults injected. Waiting for an answer would have moved the fault,
+perhaps past its own end. Now the leader is then whoever made the newest block, and an undoing never overtakes its start.
 
 ## Seeds for a long run
 

@@ -15,6 +15,10 @@ use crate::world::{Conduct, LONG_TURN_MS, SHORT_TURN_MS, World, honest, simulate
 
 pub const CHEATS: [Machine; 3] = [0, 1, 2];
 
+pub fn equivocating() -> Conduct {
+    Arc::new(|node, setup, taps| Arc::new(Equivocator::new(honest(node), setup, taps).unwrap()))
+}
+
 /// Whom `machine` holds evidence against.
 fn accused(world: &World, machine: Machine) -> BTreeSet<Machine> {
     let status = world.running[&machine].chain.status();
@@ -24,9 +28,7 @@ fn accused(world: &World, machine: Machine) -> BTreeSet<Machine> {
 #[test]
 fn three_equivocators_fork_nothing_and_the_evidence_outlives_a_restart() {
     simulate(12, SHORT_TURN_MS, async |mut world| {
-        let conduct: Conduct = Arc::new(|node, setup, taps| {
-            Arc::new(Equivocator::new(honest(node), setup, taps).unwrap())
-        });
+        let conduct = equivocating();
         world.conduct.extend(CHEATS.map(|cheat| (cheat, conduct.clone())));
         world.launch().await;
         world.progress(60).await;

@@ -3,9 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use harness::cheats::sequencer::Equivocator;
-
-use crate::cheats::{CHEATS, Staller};
+use crate::cheats::{CHEATS, Staller, equivocating};
 use crate::world::{Conduct, LONG_TURN_MS, SHORT_TURN_MS, World, honest, simulate};
 
 /// With no cheats, ten seconds hold at most 200 blocks.
@@ -23,9 +21,7 @@ async fn keeps_most_of_its_speed(world: &mut World, conduct: Conduct) {
 #[test]
 fn three_equivocating_leaders_cost_little() {
     simulate(12, SHORT_TURN_MS, async |mut world| {
-        let conduct: Conduct = Arc::new(|node, setup, taps| {
-            Arc::new(Equivocator::new(honest(node), setup, taps).unwrap())
-        });
+        let conduct = equivocating();
         keeps_most_of_its_speed(&mut world, conduct).await;
         world.settle(&CHEATS).await;
     });

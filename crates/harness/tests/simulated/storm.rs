@@ -1,13 +1,11 @@
 //! Every kind of fault, in an order that the seed draws.
 
-use std::sync::Arc;
-
-use harness::cheats::sequencer::Equivocator;
 use rand::RngExt;
 use rand::seq::{IteratorRandom, SliceRandom};
 
+use crate::cheats::equivocating;
 use crate::network::Machine;
-use crate::world::{Conduct, Disk, LONG_TURN_MS, SHORT_TURN_MS, World, honest, simulate};
+use crate::world::{Disk, LONG_TURN_MS, SHORT_TURN_MS, World, simulate};
 
 const CHEATS: [Machine; 3] = [9, 10, 11];
 /// The most that may lose their disks, if three others cheat.
@@ -33,9 +31,7 @@ async fn restart(
 
 fn storm(turn_ms: u64) {
     simulate(12, turn_ms, async |mut world| {
-        let conduct: Conduct = Arc::new(|node, setup, taps| {
-            Arc::new(Equivocator::new(honest(node), setup, taps).unwrap())
-        });
+        let conduct = equivocating();
         world.conduct.extend(CHEATS.map(|cheat| (cheat, conduct.clone())));
         world.launch().await;
         let (mut down, mut old) = (Vec::new(), Vec::new());
