@@ -12,17 +12,21 @@
 
 pub mod chain;
 mod encoding;
+mod error;
 mod ledger;
 pub mod mempool;
 mod node;
 mod rejection;
 mod rpc;
 pub mod script;
+mod service;
 mod transaction;
 
+pub use error::NodeError;
 pub use ledger::{
     FaucetError, Ledger, PackageOutcome, Purse, Reorg, ReorgError, Rules, Strangers, Submission,
 };
-pub use node::{Config, Node, NodeError, Spacing};
+pub use node::{Config, Node};
 pub use rejection::Rejection;
+pub use service::Spacing;
 pub use transaction::{Candidate, Prepared, Verified};

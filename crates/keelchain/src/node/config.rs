@@ -1,30 +1,9 @@
 //! A node's settings.
 
-use super::NodeError;
-use crate::{Rules, Strangers};
+use crate::{NodeError, Rules, Spacing, Strangers};
 use serde::{Deserialize, Serialize};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
-
-/// How the times of blocks are spread.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Spacing {
-    /// Exactly one pace apart.
-    Fixed,
-    /// At random, one pace apart on average, as with proof of work.
-    Poisson,
-    /// Only when the controls ask.
-    OnDemand,
-}
-
-impl std::str::FromStr for Spacing {
-    type Err = serde::de::value::Error;
-
-    fn from_str(name: &str) -> Result<Self, Self::Err> {
-        Self::deserialize(serde::de::value::StrDeserializer::new(name))
-    }
-}
 
 /// A node's settings. The controls can change the pace and the strangers until the next start.
 #[derive(Debug, Clone, Serialize, Deserialize)]

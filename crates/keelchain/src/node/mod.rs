@@ -1,23 +1,16 @@
 //! A running Keelchain: the ledger with a disk, a miner and two ports.
 
-mod cache;
 mod config;
-mod pace;
-mod service;
-mod store;
 
-pub use config::{Config, Spacing};
-pub(crate) use pace::Pace;
-pub(crate) use service::Service;
+pub use config::Config;
 
-use crate::Ledger;
 use crate::rpc::{self, Port};
+use crate::service::{Pace, Schedule, Service, Store};
+use crate::{Ledger, NodeError};
 use axum::Router;
 use axum::serve::ListenerExt;
-use pace::Schedule;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use store::Store;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
@@ -28,26 +21,6 @@ const NETWORK_THREADS: usize = 4;
 const CALL_THREADS: usize = 32;
 /// A thousand followers reconnect at once after a restart.
 const LISTEN_BACKLOG: u32 = 4096;
-
-/// Why a node can't start or go on.
-#[derive(Debug, thiserror::Error)]
-pub enum NodeError {
-    /// A setting is out of range.
-    #[error("{0}")]
-    Config(&'static str),
-    /// A port is taken, or not this machine's.
-    #[error("can't listen on {0}: {1}")]
-    Listen(SocketAddr, std::io::Error),
-    /// The system gave no threads.
-    #[error("can't start the runtime: {0}")]
-    Runtime(std::io::Error),
-    /// The disk failed, or another node has the folder.
-    #[error("can't use the chain's file: {0}")]
-    Store(#[from] redb::Error),
-    /// The file holds something other than this chain.
-    #[error(transparent)]
-    Damaged(#[from] crate::chain::DecodeError),
-}
 
 /// A Keelchain on threads of its own, so it can be started from async and plain code alike.
 /// Dropping it closes its ports and its file.

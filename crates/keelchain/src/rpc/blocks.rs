@@ -3,7 +3,7 @@
 use super::call::{Answer, Call, Code, Fault, answer};
 use super::render::{self, merge};
 use crate::chain::{Block, Chain};
-use crate::node::Service;
+use crate::service::Service;
 use bitcoin::consensus::serialize;
 use bitcoin::{BlockHash, VarInt};
 use serde_json::json;

@@ -3,7 +3,7 @@
 
 use super::call::{Answer, Call, Code, Fault, answer};
 use crate::chain::Block;
-use crate::node::{Pace, Service};
+use crate::service::{Pace, Service};
 use crate::{Reorg, Strangers};
 use bitcoin::{Address, Amount, Network, OutPoint, ScriptBuf, TxOut};
 use serde::Deserialize;

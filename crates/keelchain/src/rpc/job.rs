@@ -2,7 +2,7 @@
 
 use super::call::{Answer, Call, Code};
 use super::{Port, Request, controls, mempool, run_core, submit, write_reply};
-use crate::node::Service;
+use crate::service::Service;
 use bitcoin::Amount;
 use std::sync::Arc;
 use std::time::{Duration, Instant};

@@ -5,7 +5,7 @@ use super::render::{coins, rate};
 use crate::Ledger;
 use crate::mempool::Entry;
 use crate::mempool::policy::{MAX_TRANSACTION_VBYTES, RELAY_UNITS_PER_VBYTE};
-use crate::node::Service;
+use crate::service::Service;
 use bitcoin::SignedAmount;
 use serde_json::{Value, json};
 use std::collections::BTreeMap;

@@ -12,7 +12,7 @@ mod scripts;
 mod submit;
 mod turns;
 
-use crate::node::Service;
+use crate::service::Service;
 use axum::Router;
 use axum::extract::{ConnectInfo, DefaultBodyLimit, State};
 use axum::http::{HeaderMap, StatusCode, header};

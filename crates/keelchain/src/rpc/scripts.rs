@@ -5,7 +5,7 @@ use super::call::{Answer, Call, Code, Fault, answer};
 use super::render::{self, coins, merge};
 use crate::Verified;
 use crate::chain::{Block, Side, Touch};
-use crate::node::Service;
+use crate::service::Service;
 use bitcoin::{Address, BlockHash, Network, ScriptBuf};
 use serde::Deserialize;
 use serde_json::{Value, json};

@@ -3,7 +3,7 @@
 use super::call::{Answer, Call, Code, Fault, answer};
 use super::render::{coins, merge};
 use crate::mempool::policy::MAX_PACKAGE_TRANSACTIONS;
-use crate::node::Service;
+use crate::service::Service;
 use crate::{Ledger, Verified, encoding};
 use bitcoin::{Amount, Transaction};
 use serde_json::{Value, json};

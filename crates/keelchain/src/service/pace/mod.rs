@@ -1,12 +1,32 @@
 //! When the miner's next block is due.
 
-use super::Spacing;
 use bitcoin::secp256k1::rand::rngs::StdRng;
 use bitcoin::secp256k1::rand::{Rng, SeedableRng};
+use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use tokio::time::Instant;
 
 const MAX_BLOCK_MS: u64 = 24 * 60 * 60 * 1000;
+
+/// How the times of blocks are spread.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Spacing {
+    /// Exactly one pace apart.
+    Fixed,
+    /// At random, one pace apart on average, as with proof of work.
+    Poisson,
+    /// Only when the controls ask.
+    OnDemand,
+}
+
+impl std::str::FromStr for Spacing {
+    type Err = serde::de::value::Error;
+
+    fn from_str(name: &str) -> Result<Self, Self::Err> {
+        Self::deserialize(serde::de::value::StrDeserializer::new(name))
+    }
+}
 
 /// How often blocks come.
 #[derive(Debug, Clone, Copy)]
@@ -26,7 +46,7 @@ impl Pace {
 
 /// Each block is due one gap after the last was due, not after it was done, so the pace never
 /// drifts by the time that mining takes.
-pub(super) struct Schedule {
+pub(crate) struct Schedule {
     pace: Pace,
     due: Instant,
     random: StdRng,

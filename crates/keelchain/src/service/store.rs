@@ -1,8 +1,7 @@
 //! The chain on disk: its changes, numbered in order, in one redb table.
 
-use super::NodeError;
-use crate::Ledger;
 use crate::chain::Change;
+use crate::{Ledger, NodeError};
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 use std::path::Path;
 
@@ -11,7 +10,7 @@ const FILE: &str = "chain.redb";
 /// Changes are read once, at start; redb's default would keep a gigabyte of them.
 const CACHE_BYTES: usize = 16 << 20;
 
-pub(super) struct Store {
+pub(crate) struct Store {
     database: Database,
     count: u64,
 }

@@ -2,12 +2,18 @@
 //!
 //! Rayon's threads check signatures and never touch a lock, so a holder may wait for them.
 
-use super::cache::Cache;
-use super::store::Store;
-use super::{NodeError, Pace};
+mod cache;
+mod pace;
+mod store;
+
+pub use pace::Spacing;
+pub(crate) use pace::{Pace, Schedule};
+pub(crate) use store::Store;
+
 use crate::chain::{Block, Change, Touch};
-use crate::{Candidate, Ledger, Rejection, Submission};
+use crate::{Candidate, Ledger, NodeError, Rejection, Submission};
 use bitcoin::{Amount, BlockHash, Transaction, Txid};
+use cache::Cache;
 use parking_lot::{Mutex, RwLock};
 use rayon::prelude::*;
 use std::collections::BTreeSet;
@@ -27,7 +33,7 @@ pub(crate) struct Service {
 }
 
 impl Service {
-    pub(super) fn new(ledger: Ledger, store: Option<Store>, pace: Pace) -> Self {
+    pub fn new(ledger: Ledger, store: Option<Store>, pace: Pace) -> Self {
         Self {
             tip: watch::Sender::new(ledger.chain().tip().clone()),
             pace: watch::Sender::new(pace),

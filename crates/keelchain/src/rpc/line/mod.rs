@@ -64,5 +64,4 @@ impl<T> Line<T> {
 }
 
 #[cfg(test)]
-#[path = "line_tests.rs"]
 mod tests;
