@@ -2,6 +2,7 @@
 //!
 //! The same [`Story`] list is sent to a running Keelchain, checked against Bitcoin's consensus
 //! engine and measured for the size table, so a path can't be in one and missing from another.
+//! [`founding`] gives the same [`Cast`] a whole bridge in memory.
 
 mod cast;
 mod forge;

@@ -5,7 +5,7 @@ use graph::{DepositTerms, Draft, OperatorId, RosterId, output::DepositOutput};
 use ledger::bridge::{Approval, BridgeAction, Member};
 
 use crate::{
-    Seat, TICKS_PER_BLOCK, Trouble, cheats, founding::account, keel::Parcel, quay::Ticket,
+    Seat, TICKS_PER_BLOCK, Trouble, cheats, founding::account, keel::Parcel, quay::RequestNumber,
     stage::Stage,
 };
 
@@ -33,12 +33,12 @@ impl Stage {
         self.tick + if is_late { self.dice.u32(1..=DELAY_TICKS_MAX) } else { self.lags().into() }
     }
 
-    /// Sends a request to Quay once. There is no ticket if it is lost.
+    /// Sends a request to Quay once. It has no number if it is lost.
     pub(crate) fn request(
         &mut self,
         seat: impl Into<Seat>,
         action: BridgeAction,
-    ) -> Option<Ticket> {
+    ) -> Option<RequestNumber> {
         let seat = seat.into();
         let arrival = self.reaches_quay(seat).then(|| self.arrival_tick(seat))?;
         if let (Seat::Member(Member::Operator(id)), BridgeAction::OpenAddress { roster, .. }) =

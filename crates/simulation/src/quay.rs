@@ -23,18 +23,18 @@ pub(crate) struct Confirmed {
 
 /// Names a request that was sent.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Ticket(u64);
+pub(crate) struct RequestNumber(u64);
 
 pub(crate) struct Quay {
     /// By height.
     pub(crate) log: Vec<Confirmed>,
     pub(crate) digest: Digest,
     /// By the tick at which each arrives.
-    pool: BTreeMap<(u32, Ticket), Request>,
+    pool: BTreeMap<(u32, RequestNumber), Request>,
     /// The height at which each request was executed or turned away.
-    answers: BTreeMap<Ticket, usize>,
+    answers: BTreeMap<RequestNumber, usize>,
     nonces: BTreeMap<AccountId, u64>,
-    tickets: u64,
+    posted: u64,
 }
 
 impl Quay {
@@ -42,7 +42,7 @@ impl Quay {
         let (state, proposer) = (Rc::new(state), SequencerIndex(0));
         let (facts, requests, events, pool, answers, nonces) = Default::default();
         let log = vec![Confirmed { state, facts, proposer, requests, events }];
-        Self { log, digest: Digest([0; 32]), pool, answers, nonces, tickets: 0 }
+        Self { log, digest: Digest([0; 32]), pool, answers, nonces, posted: 0 }
     }
 
     pub(crate) fn height(&self) -> usize {
@@ -58,7 +58,7 @@ impl Quay {
         arrival_tick: u32,
         account: AccountId,
         action: impl Into<Action>,
-    ) -> Ticket {
+    ) -> RequestNumber {
         let action = action.into();
         let pays = matches!(
             action,
@@ -66,16 +66,16 @@ impl Quay {
         );
         let fee = if pays { self.state().rules().fee } else { Amount::ZERO };
         let nonce = self.nonces.entry(account).or_default();
-        (*nonce, self.tickets) = (*nonce + 1, self.tickets + 1);
+        (*nonce, self.posted) = (*nonce + 1, self.posted + 1);
         let (nonce, signature) = (Nonce(*nonce), Signature([0; 64]));
         let request = Request { account, nonce, fee, action, signature };
-        self.pool.insert((arrival_tick, Ticket(self.tickets)), request);
-        Ticket(self.tickets)
+        self.pool.insert((arrival_tick, RequestNumber(self.posted)), request);
+        RequestNumber(self.posted)
     }
 
     /// Whether a replica at `height` shows all that will ever come of a request.
-    pub(crate) fn is_answered(&self, ticket: Ticket, height: usize) -> bool {
-        self.answers.get(&ticket).is_some_and(|answered| *answered <= height)
+    pub(crate) fn is_answered(&self, number: RequestNumber, height: usize) -> bool {
+        self.answers.get(&number).is_some_and(|answered| *answered <= height)
     }
 
     pub(crate) fn has_requests(&self, tick: u32) -> bool {
@@ -95,9 +95,9 @@ impl Quay {
         let mut execution = Execution::begin(&self.state(), slot, body.facts.as_ref())
             .expect("a quorum voted for these facts");
         while tick.is_some_and(|tick| self.has_requests(tick))
-            && let Some(((_, ticket), request)) = self.pool.pop_first()
+            && let Some(((_, number), request)) = self.pool.pop_first()
         {
-            self.answers.insert(ticket, self.log.len());
+            self.answers.insert(number, self.log.len());
             if execution.apply(&request).is_ok() {
                 body.requests.push(request);
             }

@@ -2,11 +2,11 @@
 
 use ledger::bridge::{BridgeAction, Member};
 
-use crate::{quay::Ticket, stage::Stage};
+use crate::{quay::RequestNumber, stage::Stage};
 
 /// Requests that the replica may not show yet. Each is sent until Quay has it.
 #[derive(Default)]
-pub(crate) struct Requests(Vec<(BridgeAction, Option<Ticket>)>);
+pub(crate) struct Requests(Vec<(BridgeAction, Option<RequestNumber>)>);
 
 impl Requests {
     pub(crate) fn add(&mut self, action: BridgeAction) {
@@ -18,13 +18,13 @@ impl Requests {
     }
 
     pub(crate) fn send(&mut self, stage: &mut Stage, me: Member) {
-        for (action, ticket) in &mut self.0 {
-            *ticket = ticket.or_else(|| stage.request(me, action.clone()));
+        for (action, number) in &mut self.0 {
+            *number = number.or_else(|| stage.request(me, action.clone()));
         }
     }
 
     pub(crate) fn drop_answered(&mut self, stage: &Stage, me: Member) {
         let height = stage.node(me).height;
-        self.0.retain(|(_, ticket)| ticket.is_none_or(|it| !stage.quay.is_answered(it, height)));
+        self.0.retain(|(_, number)| number.is_none_or(|it| !stage.quay.is_answered(it, height)));
     }
 }

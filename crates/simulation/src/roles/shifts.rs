@@ -8,12 +8,12 @@ use ledger::{
     bridge::{BridgeAction, Member, Newcomer, SeatAction, Statement},
 };
 
-use crate::{Scenario, Shift, founding::account, quay::Ticket, stage::Stage};
+use crate::{Scenario, Shift, founding::account, quay::RequestNumber, stage::Stage};
 
 pub(crate) struct Shifts {
     planned: VecDeque<(u32, Shift)>,
     /// The last request of the change that is under way.
-    awaited: Option<Ticket>,
+    awaited: Option<RequestNumber>,
 }
 
 impl Shifts {
@@ -27,7 +27,7 @@ impl Shifts {
 
     /// A change that Quay refuses is given up.
     pub(crate) fn step(&mut self, stage: &mut Stage) {
-        self.awaited.take_if(|ticket| stage.quay.is_answered(*ticket, stage.quay.height()));
+        self.awaited.take_if(|number| stage.quay.is_answered(*number, stage.quay.height()));
         let is_due = |(tick, _): &mut (u32, Shift)| *tick <= stage.tick && self.awaited.is_none();
         let Some((_, shift)) = self.planned.pop_front_if(is_due) else { return };
         let state = stage.quay.state();
@@ -70,6 +70,6 @@ fn sign(stage: &Stage, state: &State, id: OperatorId, statement: Statement) -> s
     state.latest_sitting().sign(&stage.keypair(Member::Operator(id)), statement)
 }
 
-fn post(stage: &mut Stage, id: OperatorId, action: SeatAction) -> Ticket {
+fn post(stage: &mut Stage, id: OperatorId, action: SeatAction) -> RequestNumber {
     stage.quay.post(stage.tick, account(Member::Operator(id).into()), BridgeAction::Seat(action))
 }
