@@ -21,6 +21,7 @@ pub mod early;
 mod envelope;
 mod feed;
 mod funding;
+mod lobby;
 mod part;
 mod peers;
 mod refusal;

@@ -2,13 +2,13 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use axum::{Router, body::Bytes, extract::DefaultBodyLimit, routing::post};
+use axum::{Router, body::Body, routing::post};
 use ledger::{bridge::Member, codec};
 use parking_lot::Mutex;
 use replica::Replica;
 use tokio::sync::Semaphore;
 
-use crate::{Answer, Envelope, Identity, Refusal, Respond};
+use crate::{Answer, Envelope, Identity, Refusal, Respond, lobby::Lobby};
 
 pub(crate) const PATH: &str = "/v1/cosign";
 /// Twice the nonces of the largest Sweep, which is the largest call or answer.
@@ -22,20 +22,23 @@ struct Door {
     me: Identity,
     replica: Replica,
     responder: Arc<dyn Respond>,
+    lobby: Lobby,
     /// Each member has places of its own, so a flood from one turns away nobody else.
     places: Mutex<BTreeMap<Member, Arc<Semaphore>>>,
 }
 
 /// Serves `responder` to the members of the bridge. Merge it with the node's other routes.
 pub fn routes(me: Identity, replica: Replica, responder: Arc<dyn Respond>) -> Router {
-    let door = Arc::new(Door { me, replica, responder, places: Mutex::default() });
-    let handler = async move |body: Bytes| codec::encode(&door.admit(&body).await);
-    Router::new().route(PATH, post(handler).layer(DefaultBodyLimit::max(BODY_BYTES_MAX)))
+    let (lobby, places) = Default::default();
+    let door = Arc::new(Door { me, replica, responder, lobby, places });
+    let handler = async move |body: Body| codec::encode(&door.admit(body).await);
+    Router::new().route(PATH, post(handler))
 }
 
 impl Door {
-    async fn admit(&self, body: &[u8]) -> Result<Answer, Refusal> {
-        let envelope: Envelope = codec::decode(body).map_err(|_| Refusal::Unauthenticated)?;
+    async fn admit(&self, body: Body) -> Result<Answer, Refusal> {
+        let envelope = codec::decode(&self.lobby.receive(body).await?);
+        let envelope: Envelope = envelope.map_err(|_| Refusal::Unauthenticated)?;
         self.me.authenticate(self.replica.head().state(), &envelope)?;
         let calls_max = match envelope.caller {
             Member::Sequencer(_) => COORDINATOR_CALLS_MAX,

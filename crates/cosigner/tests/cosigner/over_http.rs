@@ -1,6 +1,6 @@
 //! Sequencers' routes on real sockets, each with a replica that starts at the world's state.
 
-use std::{collections::BTreeMap, num::NonZeroUsize, sync::Arc};
+use std::{collections::BTreeMap, num::NonZeroUsize, sync::Arc, time::Duration};
 
 use bitcoin::{Amount, TxOut, Txid, hashes::Hash};
 use cosigner::{
@@ -16,6 +16,10 @@ use ledger::{
 };
 use node::{Monitor, Shutdown};
 use replica::{Options, Replica};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
 
 use crate::{
     table::{feed_of, identities, operator, sequencer},
@@ -147,4 +151,23 @@ async fn a_node_that_is_behind_its_caller_or_not_ready_seals_nothing() {
     assert_eq!(seal(1).await, behind);
     network.monitor.condition("caught_up");
     assert_eq!(seal(0).await, behind);
+}
+
+#[tokio::test]
+async fn strangers_that_never_finish_their_calls_are_dropped_and_keep_no_member_out() {
+    const BODY_BYTES: usize = 256 << 10;
+    let network = Network::start().await;
+    let address = network.urls[1].1.trim_start_matches("http://");
+    let mut unfinished =
+        format!("POST /v1/cosign HTTP/1.1\r\ncontent-length: {BODY_BYTES}\r\n\r\n").into_bytes();
+    unfinished.extend([0; BODY_BYTES - 1]);
+    let mut strangers = Vec::new();
+    for _ in 0..400 {
+        let mut stranger = TcpStream::connect(address).await.unwrap();
+        let _dropped_already = stranger.write_all(&unfinished).await;
+        strangers.push(stranger);
+    }
+    let dropped = tokio::time::timeout(Duration::from_secs(30), strangers[0].read_u8()).await;
+    assert!(dropped.is_ok(), "the node holds 100 MiB for strangers");
+    assert_eq!(network.call(network.operator(), 0, Call::Heartbeat).await, Ok(Answer::Heartbeat));
 }
