@@ -1,6 +1,6 @@
 //! An operator's confirmed coins and seeds, known from Keelchain alone.
 
-use std::collections::BTreeMap;
+use std::{cmp::Reverse, collections::BTreeMap};
 
 use bitcoin::{Amount, OutPoint, ScriptBuf, TxOut};
 use graph::{Claimant, Coin, Context, Draft, OperatorId, SeedTree};
@@ -8,7 +8,12 @@ use ledger::{
     OutputKey,
     bridge::{BlockId, View},
 };
-use params::Height;
+use params::{Height, fee_at};
+
+/// Anyone can add coins to the wallet, and every Payout waits for a call that names them all.
+const COINS_MAX: usize = 1_024;
+/// A coin that can't pay for this much at the normal rate is not worth spending.
+const DUST_VBYTES: u64 = 100;
 
 /// The unspent outputs of one script, each with its value and its block.
 #[derive(Debug, Clone)]
@@ -24,6 +29,7 @@ pub struct Wallet {
     money: Pocket,
     seeds: Pocket,
     tip: Option<BlockId>,
+    dust: Amount,
 }
 
 /// How far a seed is from being spendable.
@@ -45,6 +51,7 @@ impl Wallet {
             money: pocket(context.wallet(operator)?.script_pubkey().to_owned()),
             seeds: pocket(context.seed_script(Claimant::Operator(operator))?.to_owned()),
             tip: None,
+            dust: fee_at(context.params().normal_fee_rate, DUST_VBYTES),
         })
     }
 
@@ -61,6 +68,7 @@ impl Wallet {
             pocket.coins = own.map(|(at, output, height)| (*at, (output.value, *height))).collect();
         }
         self.tip = Some(tip);
+        self.forget_small_coins();
     }
 
     /// Takes in the view's new blocks. Returns whether it needs a scan instead.
@@ -83,7 +91,16 @@ impl Wallet {
             pocket.coins.retain(|outpoint, _| view.spender(outpoint).is_none());
         }
         self.tip = Some(newest);
+        self.forget_small_coins();
         false
+    }
+
+    /// The next scan finds them again, if there is room by then.
+    fn forget_small_coins(&mut self) {
+        let mut coins = Vec::from_iter(std::mem::take(&mut self.money.coins));
+        coins.retain(|(_, (value, _))| *value > self.dust);
+        coins.sort_by_key(|(_, (value, mined))| (Reverse(*value), *mined));
+        self.money.coins.extend(coins.into_iter().take(COINS_MAX));
     }
 
     /// Whether it stands at the view's newest block.

@@ -415,3 +415,17 @@ fn coins_of_which_eight_are_just_short_of_a_full_batch_and_its_fee_are_gathered(
     crew.run(9);
     assert_eq!(crew.paid(), coins(250));
 }
+
+/// Each coin in the wallet is a line of every call that a Payout waits for, and calls have a limit.
+#[test]
+fn dust_in_an_operators_wallet_adds_little_to_what_it_asks_of_keelchain() {
+    let mut crew = Crew::small();
+    crew.keep_only(|id| id == 0);
+    let wallet = crew.world.cast.context.wallet(OperatorId(0)).unwrap();
+    for value in [DUST_VALUE, Amount::from_sat(20_000)] {
+        crew.world.keelchain.faucet(&vec![wallet.holding(value); 2_000]).unwrap();
+    }
+    assert!(crew.stream(3, |_| {}).iter().all(|wait| *wait <= 3));
+    let coins = Vec::from_iter(crew.operators[&0].wallet().coins());
+    assert!(coins.len() <= 1_024 && coins.iter().all(|coin| coin.value > DUST_VALUE));
+}
