@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use axum::Router;
+use axum::{Extension, Router};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::server::graceful::GracefulShutdown;
@@ -13,10 +13,12 @@ use hyper_util::service::TowerToHyperService;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::Semaphore;
+use tower::Layer;
 
 use crate::Shutdown;
+use crate::callers::Callers;
 
-/// Room for a thousand watchers and their reconnections. Further callers wait in the backlog.
+/// Room for a thousand watchers and their reconnections.
 const CONNECTIONS_MAX: usize = 4096;
 /// Room for all those, and as many files and calls of the node's own.
 pub const OPEN_FILES_WANTED: u64 = 2 * CONNECTIONS_MAX as u64;
@@ -51,22 +53,25 @@ fn allow_open_files() -> std::io::Result<()> {
 /// Serves `router` over HTTP/1.1 and cleartext HTTP/2 until `shutdown`, then lets answers finish.
 pub async fn serve(listener: TcpListener, router: Router, shutdown: Shutdown) {
     let protocols = protocols();
-    let service = TowerToHyperService::new(router.with_state(()));
-    let places = Arc::new(Semaphore::new(CONNECTIONS_MAX));
+    let (router, callers) = (router.with_state(()), Arc::<Callers>::default());
+    // The one spare place is for the newcomer that another connection is dropped for.
+    let places = Arc::new(Semaphore::new(CONNECTIONS_MAX + 1));
     let connections = GracefulShutdown::new();
     let accept = async || {
         let place = places.clone().acquire_owned().await.expect("the semaphore is never closed");
-        listener.accept().await.map(|(stream, _)| (stream, place))
+        let (stream, from) = listener.accept().await?;
+        stream.set_nodelay(true).map(|()| (stream, from, place))
     };
     while let Some(accepted) = shutdown.run_until_cancelled(accept()).await {
-        match accepted
-            .and_then(|(stream, place)| stream.set_nodelay(true).map(|()| (stream, place)))
-        {
-            Ok((stream, place)) => {
-                let connection = protocols.serve_connection(TokioIo::new(stream), service.clone());
+        match accepted {
+            Ok((stream, from, place)) => {
+                let caller = callers.admit(from.ip(), CONNECTIONS_MAX);
+                let service = Extension(caller.clone()).layer(router.clone());
+                let connection = protocols
+                    .serve_connection(TokioIo::new(stream), TowerToHyperService::new(service));
                 let connection = connections.watch(connection.into_owned());
                 tokio::spawn(async move {
-                    if let Err(error) = connection.await {
+                    if let Some(Err(error)) = caller.attend(connection).await {
                         tracing::debug!(%error, "a connection ended badly");
                     }
                     drop(place);

@@ -4,6 +4,7 @@
 //! [`Secret`], and [`run`]s a future that [`serve`]s its routes beside its [`Monitor`]'s.
 
 mod alarm;
+mod callers;
 pub mod config;
 mod file;
 mod http;
@@ -14,6 +15,7 @@ mod runtime;
 mod secret;
 
 pub use alarm::Alarm;
+pub use callers::{Caller, Held};
 pub use file::create_file;
 pub use http::{OPEN_FILES_WANTED, listen, serve};
 pub use metrics::{Counter, Gauge, Gauges, Histogram, Metrics};

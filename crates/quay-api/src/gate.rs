@@ -2,6 +2,7 @@
 //!
 //! All calls share one budget of bytes. A call pays for its body as that arrives, and for each
 //! piece of its answer until the piece has left, so neither a flood nor a slow reader adds to it.
+//! When it runs out, an address that holds little takes room from the one that holds most.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,7 +14,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::{Bytes, BytesMut};
 use futures::StreamExt;
 use http_body_util::{BodyStream, StreamBody};
-use node::{Counter, Gauge, Monitor};
+use node::{Caller, Counter, Gauge, Held, Monitor};
 use quay_client::wire::{Code, MAX_CALL_BYTES};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -23,6 +24,8 @@ const BUDGET_BYTES: usize = 128 << 20;
 /// What a call costs before its first byte: its task, its stream and their buffers.
 const CALL_BYTES: usize = 8 << 10;
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
+/// For the calls of a connection that was hung up on to end.
+const ROOM_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(crate) struct Gate {
     monitor: Monitor,
@@ -32,10 +35,22 @@ pub(crate) struct Gate {
     budget_used: Gauge,
 }
 
+/// A part of the budget, which is also held against the caller if the server knows who that is.
+struct Share(OwnedSemaphorePermit, Option<Held>);
+
+impl Share {
+    fn merge(&mut self, Self(permit, held): Self) {
+        self.0.merge(permit);
+        if let Some((own, more)) = self.1.as_mut().zip(held) {
+            own.merge(more);
+        }
+    }
+}
+
 /// Bytes that hold their share of the budget for as long as anything holds them.
 struct Paid {
     bytes: Bytes,
-    _share: OwnedSemaphorePermit,
+    _share: Share,
 }
 
 impl AsRef<[u8]> for Paid {
@@ -71,15 +86,22 @@ impl Gate {
         if !self.monitor.is_ready() && !request.uri().path().ends_with("/handovers") {
             return Err(ApiError::new(Code::Behind, "the node is not caught up: see /health"));
         }
-        let mut share = self.charge(CALL_BYTES)?;
+        let caller = request.extensions().get::<Caller>().cloned();
+        let mut share = self.charge(caller.as_ref(), CALL_BYTES).await?;
         let (parts, body) = request.into_parts();
-        let body = tokio::time::timeout(BODY_TIMEOUT, self.read(body, &mut share)).await;
+        let body = self.read(body, caller.as_ref(), &mut share);
+        let body = tokio::time::timeout(BODY_TIMEOUT, body).await;
         let body = body.map_err(|_| ApiError::new(Code::Busy, "the body came too slowly"))??;
         let response = next.run(Request::from_parts(parts, body.into())).await;
-        Ok(response.map(|body| self.metered(body, share)))
+        Ok(response.map(|body| self.metered(body, caller, share)))
     }
 
-    async fn read(&self, body: Body, share: &mut OwnedSemaphorePermit) -> Result<Bytes, ApiError> {
+    async fn read(
+        &self,
+        body: Body,
+        caller: Option<&Caller>,
+        share: &mut Share,
+    ) -> Result<Bytes, ApiError> {
         let (mut chunks, mut whole) = (body.into_data_stream(), BytesMut::new());
         while let Some(chunk) = chunks.next().await {
             let chunk = chunk.map_err(|error| ApiError::new(Code::Malformed, error))?;
@@ -87,26 +109,35 @@ impl Gate {
                 let message = format!("the body is over the limit of {MAX_CALL_BYTES} bytes");
                 return Err(ApiError::new(Code::TooLarge, message));
             }
-            share.merge(self.charge(chunk.len())?);
+            share.merge(self.charge(caller, chunk.len()).await?);
             whole.extend_from_slice(&chunk);
         }
         Ok(whole.freeze())
     }
 
     /// An answer that the budget can't cover is cut off, and its caller tries another node.
-    fn metered(self: Arc<Self>, body: Body, share: OwnedSemaphorePermit) -> Body {
-        Body::new(StreamBody::new(BodyStream::new(body).map(move |frame| {
-            let _held_to_the_end = &share;
-            let frame = frame?;
-            let size_bytes = frame.data_ref().map_or(0, Bytes::len);
-            let _share = self.charge(size_bytes).map_err(|error| axum::Error::new(error.0))?;
-            Ok::<_, axum::Error>(frame.map_data(|bytes| Bytes::from_owner(Paid { bytes, _share })))
+    fn metered(self: Arc<Self>, body: Body, caller: Option<Caller>, share: Share) -> Body {
+        Body::new(StreamBody::new(BodyStream::new(body).then(move |frame| {
+            let (_held_to_the_end, gate, caller) = (&share, self.clone(), caller.clone());
+            async move {
+                let frame = frame?;
+                let share = gate.charge(caller.as_ref(), frame.data_ref().map_or(0, Bytes::len));
+                let _share = share.await.map_err(|error| axum::Error::new(error.0))?;
+                let paid = |bytes| Bytes::from_owner(Paid { bytes, _share });
+                Ok::<_, axum::Error>(frame.map_data(paid))
+            }
         })))
     }
 
-    fn charge(&self, size_bytes: usize) -> Result<OwnedSemaphorePermit, ApiError> {
-        let size_bytes = u32::try_from(size_bytes).unwrap_or(u32::MAX);
-        let share = self.budget.clone().try_acquire_many_owned(size_bytes);
-        share.map_err(|_| ApiError::new(Code::Busy, "the node has too many calls in progress"))
+    async fn charge(&self, caller: Option<&Caller>, size_bytes: usize) -> Result<Share, ApiError> {
+        let permits = u32::try_from(size_bytes).unwrap_or(u32::MAX);
+        let mut permit = self.budget.clone().try_acquire_many_owned(permits).ok();
+        if permit.is_none() && caller.is_some_and(|caller| caller.make_room(size_bytes)) {
+            // Waiters are served first, so whoever was hung up on can't take the room back.
+            let freed = self.budget.clone().acquire_many_owned(permits);
+            permit = tokio::time::timeout(ROOM_TIMEOUT, freed).await.ok().and_then(Result::ok);
+        }
+        let busy = || ApiError::new(Code::Busy, "the node has too many calls in progress");
+        Ok(Share(permit.ok_or_else(busy)?, caller.map(|caller| caller.hold(size_bytes))))
     }
 }
