@@ -7,9 +7,9 @@
 
 use crate::{Activity, BlockId, Client, Error};
 use bitcoin::block::Header;
-use bitcoin::{BlockHash, ScriptBuf, Transaction};
+use bitcoin::{BlockHash, ScriptBuf, Transaction, Txid};
 use futures::future::try_join_all;
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 use std::time::Duration;
 use tokio::sync::watch;
 
@@ -24,6 +24,9 @@ const LONGEST_RETRY: Duration = Duration::from_millis(500);
 const BLOCKS_AHEAD: usize = 128;
 /// Fewer if they are whole, since each may be megabytes.
 const WHOLE_BLOCKS_AHEAD: usize = 16;
+/// A block that did more than this to a follower's scripts is crowded. A busy node serves a long
+/// batch a little at a time, so such a block is fetched whole, which is one call.
+const CROWDED_ACTIVITY: usize = 256;
 
 /// How much of each block a follower takes.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -85,6 +88,9 @@ pub struct Follower {
     mode: Mode,
     /// The events after the cursor that are already known.
     ahead: VecDeque<Event>,
+    /// Whether the last reading failed or met a crowded block. The next then takes few blocks, each
+    /// in requests of its own, so that they wait at a busy node side by side.
+    is_strained: bool,
     /// Keelchain's tip, if a task of its own waits for that.
     tips: Option<watch::Receiver<BlockId>>,
 }
@@ -92,7 +98,7 @@ pub struct Follower {
 impl Follower {
     /// `cursor` is the last block that the caller has dealt with. It may since have been orphaned.
     pub fn new(client: Client, cursor: BlockId, mode: Mode) -> Self {
-        Self { client, cursor, mode, ahead: VecDeque::new(), tips: None }
+        Self { client, cursor, mode, ahead: VecDeque::new(), is_strained: false, tips: None }
     }
 
     /// Waits for the next block while it fetches the last, over a second connection. That halves
@@ -135,6 +141,9 @@ impl Follower {
             }
             // A reorg can also make the reading fail, by taking a block that was asked about.
             let read = self.read_ahead(tip).await;
+            self.is_strained = read
+                .as_ref()
+                .map_or(true, |blocks| blocks.iter().any(|it| is_crowded(&it.activity)));
             if !read.as_ref().is_ok_and(|blocks| !blocks.is_empty()) {
                 self.ahead = self.find_lost().await?;
             }
@@ -159,7 +168,8 @@ impl Follower {
     /// The next blocks towards `tip`, in a number of round trips that doesn't grow with how many
     /// they are. There are none if the cursor is on another branch.
     async fn read_ahead(&self, tip: BlockId) -> Result<VecDeque<Connected>, Error> {
-        let most = if self.mode == Mode::Full { WHOLE_BLOCKS_AHEAD } else { BLOCKS_AHEAD };
+        let is_heavy = self.mode == Mode::Full || self.is_strained;
+        let most = if is_heavy { WHOLE_BLOCKS_AHEAD } else { BLOCKS_AHEAD };
         let heights = Vec::from_iter((self.cursor.height..=tip.height).skip(1).take(most));
         let ids = if heights == [tip.height] {
             vec![tip]
@@ -171,7 +181,9 @@ impl Follower {
             match &self.mode {
                 Mode::Headers => Ok(vec![Default::default(); hashes.len()]),
                 Mode::Activity(scripts) | Mode::Transactions(scripts) => {
-                    self.filtered(&hashes, scripts).await
+                    let groups = hashes.chunks(if self.is_strained { 1 } else { most });
+                    let read = try_join_all(groups.map(|it| self.filtered(it, scripts))).await?;
+                    Ok(read.into_iter().flatten().collect())
                 }
                 Mode::Full => {
                     let whole =
@@ -203,14 +215,26 @@ impl Follower {
         scripts: &[ScriptBuf],
     ) -> Result<Vec<(Vec<Transaction>, Vec<Activity>)>, Error> {
         let activity = self.client.activity_by_block(blocks, scripts).await?;
-        let txids = |activity: &Vec<Activity>| {
-            let wanted = activity.iter().filter(|_| matches!(self.mode, Mode::Transactions(_)));
-            let mut txids = Vec::from_iter(wanted.map(Activity::txid));
+        let is_wanted = matches!(self.mode, Mode::Transactions(_));
+        let (mut sparse, mut crowded) = (Vec::new(), Vec::new());
+        for (place, (hash, activity)) in blocks.iter().zip(&activity).enumerate() {
+            let mut txids =
+                Vec::from_iter(activity.iter().filter(|_| is_wanted).map(Activity::txid));
             txids.dedup();
-            txids
-        };
-        let wanted = Vec::from_iter(blocks.iter().copied().zip(activity.iter().map(txids)));
-        Ok(self.client.transactions_in(&wanted).await?.into_iter().zip(activity).collect())
+            if is_wanted && is_crowded(activity) {
+                crowded.push((place, *hash, HashSet::<Txid>::from_iter(txids.drain(..))));
+            }
+            sparse.push((*hash, txids));
+        }
+        let mut transactions = self.client.transactions_in(&sparse).await?;
+        for some in crowded.chunks(WHOLE_BLOCKS_AHEAD) {
+            let whole = try_join_all(some.iter().map(|(_, hash, _)| self.client.block(*hash)));
+            for ((place, _, txids), mut block) in some.iter().zip(whole.await?) {
+                block.txdata.retain(|it| txids.contains(&it.compute_txid()));
+                transactions[*place] = block.txdata;
+            }
+        }
+        Ok(transactions.into_iter().zip(activity).collect())
     }
 
     /// Every block from the cursor back that a reorg has taken, newest first.
@@ -229,6 +253,10 @@ impl Follower {
             }
         }
     }
+}
+
+fn is_crowded(activity: &[Activity]) -> bool {
+    activity.len() > CROWDED_ACTIVITY
 }
 
 /// Keeps `tips` at Keelchain's tip, until no follower is left to look.

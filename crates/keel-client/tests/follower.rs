@@ -46,6 +46,28 @@ async fn each_mode_takes_its_share_of_a_block() {
 }
 
 #[tokio::test]
+async fn crowded_blocks_give_the_same_transactions_as_sparse_ones() {
+    let world = World::start(Config::for_tests());
+    let mut coins = world.coins(404).await.into_iter();
+    let cursor = world.client.tip().await.unwrap();
+    let mode = Mode::Transactions(vec![world.purse.script().to_owned()]);
+    let mut follower = Follower::new(world.client.clone(), cursor, mode);
+    // The first reading meets a crowded block unawares, and the second expects one.
+    for _reading in 0..2 {
+        let mut blocks = Vec::new();
+        for count in [1, 200, 1] {
+            let sent = Vec::from_iter(coins.by_ref().take(count).map(|it| world.payment(it, 10)));
+            world.client.send_all(&sent).await.unwrap();
+            world.controls.fund(&[Purse::new("other").output(Amount::ONE_BTC)]).await.unwrap();
+            blocks.push(sent);
+        }
+        for sent in blocks {
+            assert_eq!(connected(&mut follower).await.transactions, sent);
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_saved_cursor_resumes_across_a_reorg_and_a_restart() {
     let folder = tempfile::tempdir().unwrap();
     let config = Config { data: Some(folder.path().into()), ..Config::for_tests() };

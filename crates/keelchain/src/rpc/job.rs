@@ -1,7 +1,8 @@
 //! A request being answered, a turn's worth of its calls at a time and in their order.
 
 use super::call::{Answer, Call, Code};
-use super::{Port, Request, controls, mempool, run_core, submit, write_reply};
+use super::{Port, Request, controls, look_up, mempool, run_core, submit, write_reply};
+use crate::Ledger;
 use crate::service::Service;
 use bitcoin::Amount;
 use std::sync::Arc;
@@ -48,10 +49,14 @@ impl Job {
                 self.write(answers);
                 return brought;
             }
-            self.write(match &self.run_of("prioritisetransaction")[..] {
-                [] => vec![self.answer_next()],
-                payments => mempool::prioritise_all(&self.service, payments),
-            });
+            let payments = self.run_of("prioritisetransaction");
+            if !payments.is_empty() {
+                self.write(mempool::prioritise_all(&self.service, &payments));
+            } else if self.next_look_up().is_some() {
+                self.answer_look_ups();
+            } else {
+                self.write(vec![self.answer_next()]);
+            }
             if started.elapsed() >= TURN {
                 break;
             }
@@ -70,6 +75,25 @@ impl Job {
             has_room
         };
         alike.take(RUN_CALLS).take_while(fits).collect()
+    }
+
+    fn next_look_up(&self) -> Option<impl FnOnce(&Ledger) -> Answer> {
+        let call = self.request.calls.get(self.answered)?.as_ref().ok()?;
+        let is_allowed = self.port == Port::Core && self.reply.len() <= MAX_REPLY_BYTES;
+        let answer = look_up(&call.method).filter(|_| is_allowed)?;
+        Some(move |ledger: &Ledger| answer(ledger, call))
+    }
+
+    /// The wait for the lock isn't counted, or others' writing would cut every turn to one call.
+    fn answer_look_ups(&mut self) {
+        let service = self.service.clone();
+        let (ledger, locked) = (service.ledger.read(), Instant::now());
+        while let Some(answer) = self.next_look_up().map(|look_up| look_up(&ledger)) {
+            self.write(vec![answer]);
+            if locked.elapsed() >= TURN {
+                break;
+            }
+        }
     }
 
     fn answer_next(&self) -> Answer {

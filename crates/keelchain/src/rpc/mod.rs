@@ -12,6 +12,7 @@ mod scripts;
 mod submit;
 mod turns;
 
+use crate::Ledger;
 use crate::service::Service;
 use axum::Router;
 use axum::extract::{ConnectInfo, DefaultBodyLimit, State};
@@ -154,26 +155,33 @@ impl Request {
     }
 }
 
+/// The calls that need nothing but a look at the ledger, so that neighbours can share one lock.
+fn look_up(method: &str) -> Option<fn(&Ledger, &Call) -> Answer> {
+    Some(match method {
+        "getblockcount" => |ledger, _| call::answer(ledger.chain().tip().height),
+        "getbestblockhash" => |ledger, _| call::answer(ledger.chain().tip().hash),
+        "getblockchaininfo" => |ledger, _| blocks::chain_info(ledger.chain()),
+        "getblockhash" => |ledger, call| blocks::hash(ledger.chain(), call),
+        "getblockheader" => |ledger, call| blocks::header(ledger.chain(), call),
+        "getchaintips" => |ledger, _| blocks::tips(ledger.chain()),
+        "waitfornewblock" => |ledger, call| blocks::new_tip(ledger.chain(), call),
+        "getrawtransaction" => coins::transaction,
+        "gettxout" => coins::output,
+        "gettxspendingprevout" => coins::spenders,
+        "getmempoolentry" => mempool::entry,
+        "getrawmempool" => mempool::list,
+        "getmempoolinfo" => |ledger, _| mempool::info(ledger),
+        "estimatesmartfee" => mempool::estimate,
+        _ => return None,
+    })
+}
+
+/// The calls that take the ledger's lock themselves, for only a part of their work.
 fn run_core(service: &Service, call: &Call) -> Answer {
-    let ledger = || service.ledger.read();
     match call.method.as_str() {
-        "getblockcount" => call::answer(ledger().chain().tip().height),
-        "getbestblockhash" => call::answer(ledger().chain().tip().hash),
-        "getblockchaininfo" => blocks::chain_info(ledger().chain()),
-        "getblockhash" => blocks::hash(ledger().chain(), call),
-        "getblockheader" => blocks::header(ledger().chain(), call),
         "getblock" => blocks::block(service, call),
-        "getchaintips" => blocks::tips(ledger().chain()),
-        "waitfornewblock" => blocks::new_tip(ledger().chain(), call),
-        "getrawtransaction" => coins::transaction(&ledger(), call),
-        "gettxout" => coins::output(&ledger(), call),
-        "gettxspendingprevout" => coins::spenders(&ledger(), call),
         "scantxoutset" => scripts::scan(service, call),
         "getdescriptoractivity" => scripts::activity(service, call),
-        "getmempoolentry" => mempool::entry(&ledger(), call),
-        "getrawmempool" => mempool::list(&ledger(), call),
-        "getmempoolinfo" => mempool::info(&ledger()),
-        "estimatesmartfee" => mempool::estimate(&ledger(), call),
         "submitpackage" => submit::package(service, call),
         "testmempoolaccept" => submit::dry_run(service, call),
         _ => Err(Code::UnknownMethod.because("Method not found")),
