@@ -50,6 +50,8 @@ export interface Limits {
   deposit_max: number;
   withdrawal_min: number;
   withdrawal_max: number;
+  /** The most that could be withdrawn now and paid in time. */
+  withdrawal_room: number;
   part_max: number;
   request_fee: number;
   burial_blocks: number;
@@ -79,6 +81,8 @@ export interface WithdrawalQuote {
   expected_blocks: number;
   final_blocks: number;
   promised_blocks: number;
+  /** If not, the withdrawal will probably have to be reclaimed. */
+  operators_paying: boolean;
   reclaim_blocks: number;
 }
 

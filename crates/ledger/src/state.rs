@@ -166,6 +166,11 @@ tables! {
     /// Operators' deposits that wait to pay for a roll.
     61 fares: OutPoint => (),
 
+    /// One row: the batches that wait for the lanes.
+    62 backlog: () => Backlog,
+    /// One row: how well the lanes have kept up.
+    63 pace: () => Pace,
+
     /// One row, while the sequencers are making a FROST key.
     65 seal_formation: () => Arc<signing::frost::Formation>,
     /// Every FROST key so far, with what its holders need to recover their shares.

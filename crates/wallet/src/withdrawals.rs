@@ -50,7 +50,13 @@ impl fmt::Display for WithdrawalProgress {
 
 impl Bridge {
     /// What a withdrawal would cost now, on top of its amount and Quay's fee for any request.
+    /// It fails if the lanes couldn't pay it in time.
     pub async fn quote(&self, script: &Script, amount: Amount) -> Result<Amount, Error> {
+        self.row(&keys::backlog(&()), "backlog").await?.check_room(
+            self.settings(),
+            script,
+            amount,
+        )?;
         Ok(self.settings().quote(self.seen_by_quay().await?.fee_rate, script, amount)?)
     }
 

@@ -41,6 +41,9 @@ export function WithdrawPanel({ account }: { account: Account }) {
       ["Promised within", wait(quote.promised_blocks, blockMs)],
       ["Else reclaimable after", wait(quote.reclaim_blocks, blockMs)],
     ];
+    if (!quote.operators_paying) {
+      rows.push(["Warning", "No operator is paying. You will probably have to reclaim this."]);
+    }
     return { rows, carryOut };
   };
   const onDone = () => {

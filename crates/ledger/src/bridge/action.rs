@@ -90,7 +90,10 @@ impl State {
             return Err(BridgeRefusal::TooLarge);
         }
         match action {
-            Withdraw { .. } => return Ok(self.rules().fee),
+            Withdraw { script, amount, .. } => {
+                self.waiting().check_room(self.settings(), script, *amount)?;
+                return Ok(self.rules().fee);
+            }
             Seat(action) => return self.seat_fee(from, action),
             OpenAddress { roster, refund_key } => self.may_open(*roster, from, *refund_key),
             Reclaim { withdrawal, form } => self.may_reclaim(from, *withdrawal, *form),

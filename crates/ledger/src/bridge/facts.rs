@@ -197,6 +197,9 @@ impl Step<'_> {
             self.judge(&facts.false_claims);
             facts.double_spenders.iter().for_each(|operator| self.bar(*operator));
         }
+        if is_higher {
+            self.note_pace();
+        }
         new_tip
     }
 

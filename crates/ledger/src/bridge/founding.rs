@@ -73,6 +73,7 @@ impl State {
             let lot = self.make_lot((coin, seeds), &signers, LotStatus::Free);
             self.admit_lot(lot);
         }
+        self.count_backlog();
         Ok(())
     }
 }

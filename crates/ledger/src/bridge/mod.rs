@@ -6,7 +6,7 @@
 //! | module | follows |
 //! | --- | --- |
 //! | `addresses`, `deposits`, `planning`, `plans` | a deposit, from its address to its mint |
-//! | `withdrawals`, `lanes`, `payouts` | a withdrawal, from escrow to its payout |
+//! | `backlog`, `withdrawals`, `lanes`, `payouts` | a withdrawal, from escrow to its payout |
 //! | `receipts`, `lots`, `releases`, `bonds` | an operator's credit, from its payout to its Take |
 //! | `reclaims`, `escapes` | the timeout paths |
 //! | `view`, `gathering`, `facts` | Keelchain |
@@ -18,6 +18,7 @@
 mod action;
 mod addresses;
 mod approvals;
+mod backlog;
 mod bench;
 mod bonds;
 mod charter;
@@ -57,6 +58,7 @@ mod withdrawals;
 pub use action::BridgeAction;
 pub use addresses::{Address, AddressId};
 pub use approvals::Approval;
+pub use backlog::{Backlog, Pace};
 pub use bench::{Absence, Member};
 pub use bonds::{Operator, Suspicion};
 pub use charter::{Change, Lineage, Statement};

@@ -59,6 +59,10 @@ pub enum BridgeRefusal {
     BadUrl,
     #[error("comes from an operator whose bond is {} units short", short.to_sat())]
     BondShort { short: Amount },
+    #[error(
+        "can't be paid within 2 hours, as too many withdrawals wait; try again after the next Keelchain block"
+    )]
+    NoRoom,
 }
 
 /// Outcomes are hashed, so they carry no library's wording. A sender that wants the reason can

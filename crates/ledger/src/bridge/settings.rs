@@ -97,9 +97,9 @@ impl Settings {
         self.params.lot_max * LOTS_MAX
     }
 
-    /// The most that one request can withdraw.
-    pub fn withdrawal_max(&self) -> Amount {
-        self.batch_max * PARTS_MAX
+    /// The most that one request can withdraw in so many batches.
+    pub(super) fn withdrawal_in(&self, batches: usize) -> Amount {
+        self.batch_max * PARTS_MAX.min(batches as u64)
     }
 
     /// The whole fee for withdrawing `amount` to `script` while the going rate is `fee_rate`.
@@ -119,17 +119,24 @@ impl Settings {
         script: &Script,
         amount: Amount,
     ) -> Result<Vec<(Amount, Amount)>, BridgeRefusal> {
-        if !is_payable(script) {
-            return Err(BridgeRefusal::UnpayableScript);
-        }
-        let (least, most) = (self.withdrawal_min, self.withdrawal_max());
-        if !(least..=most).contains(&amount) {
-            return Err(BridgeRefusal::AmountOutOfRange { least, most });
-        }
+        self.check_withdrawal(script, amount)?;
         let output = TxOut { value: amount, script_pubkey: script.into() };
         let base = fee_at(fee_rate, PAYOUT_OVERHEAD_VBYTES + output.size() as u64);
         let share = |part: Amount| (part * self.fee_millionths.into()) / 1_000_000;
         Ok(split(amount, self.batch_max).map(|part| (part, base + share(part))).collect())
+    }
+
+    pub(super) fn check_withdrawal(
+        &self,
+        script: &Script,
+        amount: Amount,
+    ) -> Result<(), BridgeRefusal> {
+        if !is_payable(script) {
+            return Err(BridgeRefusal::UnpayableScript);
+        }
+        let (least, most) = (self.withdrawal_min, self.batch_max * PARTS_MAX);
+        let is_in_range = (least..=most).contains(&amount);
+        is_in_range.then_some(()).ok_or(BridgeRefusal::AmountOutOfRange { least, most })
     }
 }
 

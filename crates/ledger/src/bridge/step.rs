@@ -64,6 +64,7 @@ impl Step<'_> {
         if new_tip {
             self.move_batons();
             self.approve_own_attempts();
+            self.count_backlog();
         }
     }
 

@@ -79,6 +79,7 @@ impl Step<'_> {
         let escrow = self.escrow_for(script, amount, fee_max)?;
         let parts = self.settings().parts(self.keelchain().fee_rate, script, amount)?;
         self.debit(account, escrow)?;
+        self.add_to_backlog(script, amount);
         let first = WithdrawalId(self.counters.get(&()).map_or(0, |next| next.withdrawals));
         for (parts_after, (amount, fee)) in (0..parts.len() as u32).rev().zip(parts) {
             let id = WithdrawalId(self.next_number(|counters| &mut counters.withdrawals));

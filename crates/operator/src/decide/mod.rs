@@ -2,7 +2,7 @@
 //!
 //! | module | decides |
 //! | --- | --- |
-//! | `lanes`, `payouts` | which batches to pay, when, and at what fee |
+//! | `lanes`, `order`, `payouts` | which batches to pay, when, and at what fee |
 //! | `credit`, `lots`, `claims` | which lots to claim, and each step to their Takes |
 //! | `vetoes`, `objection`, `late`, `scrutiny` | which claims to kill, and when to stop trusting Quay |
 //! | `wallet`, `funds`, `selection`, `chores`, `seeds`, `upkeep` | which coins pay for what |
@@ -17,6 +17,7 @@ mod lanes;
 mod late;
 mod lots;
 mod objection;
+mod order;
 mod payouts;
 mod scrutiny;
 mod seeds;

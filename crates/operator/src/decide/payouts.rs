@@ -17,6 +17,7 @@ use params::{DUST_VALUE, Height, Params, scale};
 use super::{
     Duty, OpenBatch, Rival, Sight, Spending,
     fees::{Ladder, rate_of, replacing},
+    order::in_order_for,
     seeds,
     selection::Need,
     turn::{Outcome, Turn, report},
@@ -98,9 +99,8 @@ impl Races {
         self.run_each(turn, open);
     }
 
-    fn run_each(&mut self, turn: &mut Turn, mut oldest_first: Vec<OpenBatch>) {
-        oldest_first.sort_by_key(|it| it.id);
-        for open in oldest_first {
+    fn run_each(&mut self, turn: &mut Turn, open: Vec<OpenBatch>) {
+        for open in in_order_for(turn.keys.id, turn.sight.state, open) {
             let fresh = Race { opened: turn.sight.tip(), unattended_since_ms: None, sent: None };
             let race = self.races.entry(open.baton.outpoint).or_insert(fresh);
             if turn.sight.may_pay(turn.keys.id, open.batch) {

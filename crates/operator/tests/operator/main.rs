@@ -13,6 +13,7 @@ mod seating;
 #[path = "../../../ledger/tests/bridge/world.rs"]
 mod world;
 
+mod backlog;
 mod claims;
 mod crew;
 mod guarding;

@@ -101,6 +101,8 @@ pub(super) struct WithdrawalQuote {
     final_blocks: u32,
     /// Blocks within which it is paid if one honest operator is live.
     promised_blocks: u16,
+    /// False when next to nothing has been paid for an hour. It will then probably be reclaimed.
+    operators_paying: bool,
     /// Blocks until it can be reclaimed, if it is not paid.
     reclaim_blocks: u16,
 }
@@ -112,7 +114,7 @@ pub(super) struct WithdrawalQuote {
     params(Withdrawing),
     responses(
         (status = 200, body = WithdrawalQuote),
-        (status = 422, body = Problem, description = "The amount or the address can't be paid"),
+        (status = 422, body = Problem, description = "The amount or the address can't be paid, or not in time"),
         (status = "default", body = Problem),
     ),
 )]
@@ -126,7 +128,8 @@ pub(super) async fn withdrawal_quote(
     let script = to.map_err(|_| rejected("that is not a Keelchain address"))?.script_pubkey();
     let (amount, fee_rate) = (asked.amount, state.keelchain().fee_rate);
     let parts = state.settings().parts(fee_rate, &script, Amount::from_sat(amount));
-    let parts = parts.map_err(refused)?;
+    let (parts, backlog) = (parts.map_err(refused)?, state.waiting());
+    backlog.check_room(state.settings(), &script, Amount::from_sat(amount)).map_err(refused)?;
     let fee = parts.iter().map(|(_, fee)| fee.to_sat()).sum();
     let request_fee = state.rules().fee.to_sat();
     Ok(Json(WithdrawalQuote {
@@ -139,6 +142,7 @@ pub(super) async fn withdrawal_quote(
         expected_blocks: CROSSING_BLOCKS,
         final_blocks: until_buried(params),
         promised_blocks: Params::PAYOUT_BLOCKS,
+        operators_paying: backlog.are_operators_paying(),
         reclaim_blocks: params.reclaim_blocks,
     }))
 }

@@ -54,7 +54,10 @@ pub(super) struct Limits {
     /// Nor is a larger one.
     deposit_max: u64,
     withdrawal_min: u64,
+    /// The most that the lanes can pay in time, with nothing ahead of it.
     withdrawal_max: u64,
+    /// The most that they can take now. It grows again as Keelchain's blocks pay the backlog.
+    withdrawal_room: u64,
     /// A larger withdrawal is paid in several parts, each with its own id and fee.
     part_max: u64,
     /// What Quay takes for a transfer or a withdrawal.
@@ -86,7 +89,8 @@ pub(super) async fn limits(service: Shared) -> Answer<Limits> {
         deposit_min: settings.deposit_min.to_sat(),
         deposit_max: settings.deposit_max().to_sat(),
         withdrawal_min: settings.withdrawal_min.to_sat(),
-        withdrawal_max: settings.withdrawal_max().to_sat(),
+        withdrawal_max: head.state().waiting().withdrawal_max(settings).to_sat(),
+        withdrawal_room: head.state().waiting().withdrawal_room(settings).to_sat(),
         part_max: settings.batch_max.to_sat(),
         request_fee: head.state().rules().fee.to_sat(),
         burial_blocks: params.burial_blocks,
