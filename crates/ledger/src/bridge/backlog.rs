@@ -18,9 +18,9 @@ use crate::State;
 const PACE_BLOCKS: usize = Params::PAYOUT_BLOCKS as usize;
 /// At that pace the backlog must be paid in this many blocks.
 const CLEARING_BLOCKS: usize = PACE_BLOCKS - 2;
-/// There is always room for this many rounds, so that a stall doesn't turn ordinary traffic away. A
-/// lone operator that is pinned in every lane takes 4 blocks for each.
-const ROUNDS_MIN: usize = 3;
+/// There is always room for this share of a round. If a lone operator that had every lane busy dies,
+/// the peak's traffic then fits until the silence shows.
+const ROUND_PERCENT_MIN: usize = 150;
 /// Nobody is paying once this many blocks have moved under half a round between them. It is more
 /// than none so that a stray Payout doesn't shut the timeout path.
 const SILENT_BLOCKS: usize = 6;
@@ -99,7 +99,7 @@ impl Pace {
     /// How many batches may wait, if anyone is paying.
     fn limit(&self, round: usize) -> Option<usize> {
         let cleared = self.over(PACE_BLOCKS, round) * CLEARING_BLOCKS / PACE_BLOCKS;
-        (!self.is_silent(round)).then_some(cleared.max(ROUNDS_MIN * round))
+        (!self.is_silent(round)).then_some(cleared.max(round * ROUND_PERCENT_MIN / 100))
     }
 
     fn is_silent(&self, round: usize) -> bool {
@@ -138,7 +138,7 @@ impl State {
         let round = self.operators_lanes().count();
         // What is confirmed must be paid in time even if the deepest reorg takes its blocks away.
         let rounds = Params::PAYOUT_BLOCKS.saturating_sub(self.params().burial_blocks);
-        let ceiling = round * usize::from(rounds).max(ROUNDS_MIN);
+        let ceiling = round * usize::from(rounds.max(1));
         let limit = self.pace.get(&()).unwrap_or(&Pace::default()).limit(round);
         let cut = self.operators_lanes().flat_map(|lane| &lane.batches);
         let unmined = cut.filter(|id| self.batches.get(id).is_some_and(|it| it.mined.is_none()));
