@@ -8,7 +8,7 @@ One file for each design decision: the problem and how we knew, the options with
 | **Keelchain** | [Checking, mining and saving a block](keelchain-core.md) · [The fee market](keelchain-fee-market.md) · [A thousand followers](keelchain-followers.md) · [Bitcoin's engine as an oracle](kernel-differential.md) |
 | **Quay** | [The engine](engine.md) · [Rejoining](rejoin.md) · [Replacing a sequencer](replacing-a-sequencer.md) · [Timeouts that adapt](pacing.md) · [The state store](state-store.md) · [Replay protection](replay-protection.md) · [The client](quay-client.md) · [Overload](overload.md) |
 | **Deposits** | [How Keelchain's blocks reach Quay](keelchain-facts.md) · [Finding deposits](deposit-addresses.md) · [Signing a plan](signing-rounds.md) · [Benching signers](benching.md) · [The seal: script or FROST](frost-seal.md) · [Notice of seeds](seed-notices.md) |
-| **Withdrawals** | [Racing to pay](payout-racing.md) · [Pinning](pinning.md) · [The last misses of the 2 hours](two-hours.md) · [Which lot to claim](claim-policy.md) · [Repaying at once](early-repayment.md) · [Lots and lanes](lots-and-lanes.md) |
+| **Withdrawals** | [Racing to pay](payout-racing.md) · [Pinning](pinning.md) · [The last misses of the 2 hours](two-hours.md) · [Which lot to claim](claim-policy.md) · [Repaying at once](early-repayment.md) · [Lots and lanes](lots-and-lanes.md) · [Too many withdrawals, too few coins](admission.md) |
 | **Guarding the vault** | [The storm of false claims](claim-storm.md) · [A captured Quay](captured-quay.md) · [Slow links](slow-links.md) · [The security review](security-review.md) |
 | **Running it** | [Founding with no shared secret](ceremony.md) · [Status, doctor and alerts](running-a-node.md) · [Changing the roster](changing-the-roster.md) · [The web app](web-app.md) · [The API and its client](bridge-api.md) |
 | **Speed** | [The baseline](baseline.md) · [Pooling](pooling.md) · [Bottlenecks](bottlenecks.md) · [CPU a crossing](cpu-a-crossing.md) · [Flat memory](memory.md) · [Faults at the peak](faults-at-peak.md) |
