@@ -3,12 +3,14 @@
 //! Quay's planning keeps most of these true by itself. They are checked again because a captured
 //! Quay can feed its state machine false facts, and with the veto on a signer must outlast that.
 
+use bitcoin::TxOut;
 use graph::{Claimant, Coin, Draft};
 use ledger::{
     OutputKey, State,
     bridge::{Approval, Lineage, LotId, Payer, Plan, Signers, View},
     codec,
 };
+use params::Height;
 use signing::Batch;
 
 use crate::Refusal;
@@ -73,14 +75,24 @@ pub fn plan_fits_chain(
             return Err(Refusal::Stale(*id));
         }
     }
-    for (deposit, prevout) in plan.sweep.deposits.iter().zip(sweep.prevouts()) {
-        let key = OutputKey::of(&prevout.script_pubkey);
-        let is_paid = key.is_some_and(|key| view.pays(key, deposit.coin));
-        if !is_paid || view.spender(&deposit.coin.outpoint).is_some() {
-            return Err(Refusal::NoDeposit(deposit.coin.outpoint));
-        }
-    }
-    Ok(())
+    deposits_of(plan, sweep).try_for_each(|deposit| is_unspent(view, deposit))
+}
+
+/// The height up to which the Sweep is in no block, as one unspent input shows. A lot that is in the
+/// vault has a graph already, whatever Quay says and whatever this node has forgotten.
+pub fn sweep_is_unmined(view: &View, plan: &Plan, sweep: &Draft) -> Result<Height, Refusal> {
+    is_unspent(view, deposits_of(plan, sweep).next().ok_or(Refusal::WrongLots)?)?;
+    view.tip().map(|tip| tip.height).ok_or(Refusal::Behind)
+}
+
+fn deposits_of(plan: &Plan, sweep: &Draft) -> impl Iterator<Item = (Coin, TxOut)> {
+    plan.sweep.deposits.iter().map(|deposit| deposit.coin).zip(sweep.prevouts())
+}
+
+fn is_unspent(view: &View, (coin, output): (Coin, TxOut)) -> Result<(), Refusal> {
+    let is_paid = OutputKey::of(&output.script_pubkey).is_some_and(|key| view.pays(key, coin));
+    let is_unspent = is_paid && view.spender(&coin.outpoint).is_none();
+    is_unspent.then_some(()).ok_or(Refusal::NoDeposit(coin.outpoint))
 }
 
 /// Quay holds the lot's graph, with each claimant's signatures valid and under that claimant's name.

@@ -8,21 +8,18 @@ use std::{
 use graph::{Draft, RosterId};
 use ledger::{
     State,
-    bridge::{Approval, Lineage, Member, Plan, PlanId, Sitting, Stage},
+    bridge::{Approval, Lineage, LotId, Member, Plan, PlanId, Sitting, Stage},
 };
 use parking_lot::Mutex;
 use signing::{Nonces, XOnlyPublicKey, frost::KeyShare};
 
 use crate::{
-    Answer, Call, Feed, Identity, Part, Refusal, Task, checks, early, scheme::Secret,
+    Answer, Call, Feed, Identity, Keeper, Part, Refusal, Task, checks, early, scheme::Secret,
     session::Session,
 };
 
 /// Worked out by the first call that needs it.
 type Derived<T> = OnceLock<Result<T, Refusal>>;
-
-/// Saves the graphs of a plan's new lots where no word of Quay's can remove them.
-type Keeper = dyn Fn(&State, &Plan) -> Result<(), Refusal> + Send + Sync;
 
 /// Answers calls, several at once. It remembers only the plans that Quay has open for signing,
 /// which bounds its memory.
@@ -32,7 +29,7 @@ pub struct Cosigner {
     plans: Mutex<BTreeMap<PlanId, Arc<Derived<Arc<Work>>>>>,
     /// Unless it is told the founders, it takes those of the first state that it sees.
     lineage: Mutex<Option<Lineage>>,
-    keeper: Option<Box<Keeper>>,
+    keeper: Option<Box<dyn Keeper>>,
     /// A sequencer's share of each FROST key that it has been asked to sign with.
     shares: Mutex<BTreeMap<XOnlyPublicKey, Result<Arc<KeyShare>, signing::Error>>>,
     early_takes: early::Sessions,
@@ -70,12 +67,8 @@ impl Cosigner {
     }
 
     /// Readies it to outlast a captured Quay: it checks rosters against `founders`, and has `keeper`
-    /// save a roll's graphs before it signs the old lots away.
-    pub fn guarding(
-        self,
-        founders: Arc<Sitting>,
-        keeper: impl Fn(&State, &Plan) -> Result<(), Refusal> + Send + Sync + 'static,
-    ) -> Self {
+    /// save what it is about to sign.
+    pub fn guarding(self, founders: Arc<Sitting>, keeper: impl Keeper) -> Self {
         let lineage = Mutex::new(Some(Lineage::new(founders)));
         Self { lineage, keeper: Some(Box::new(keeper)), ..self }
     }
@@ -102,10 +95,12 @@ impl Cosigner {
             }
             Call::Shares { plan, part, nonces } => {
                 let work = self.work_as_signer(state, caller, *plan)?;
-                if !matches!(part, Part::Graph(_)) {
+                if let Part::Graph(lot) = part {
+                    self.check_graph(state, feed, &work, *lot)?;
+                } else {
                     work.check_sweep(state, feed)?;
-                    if let Some(keep) = self.keeper.as_ref().filter(|_| work.plan.roll.is_some()) {
-                        work.graphs_kept.get_or_init(|| keep(state, &work.plan)).clone()?;
+                    if let Some(keeper) = self.keeper.as_ref().filter(|_| work.plan.roll.is_some()) {
+                        work.graphs_kept.get_or_init(|| keeper.keep_roll(state, &work.plan)).clone()?;
                     }
                 }
                 Ok(Answer::Shares(work.progress(*part)?.session.lock().shares(nonces)?))
@@ -132,6 +127,19 @@ impl Cosigner {
             Call::Seal(approval) => {
                 self.seal(state, &state.approved(*approval).map_err(|_| Refusal::NotApproved)?)
             }
+        }
+    }
+
+    /// The gate before every share of a graph.
+    fn check_graph(&self, state: &State, feed: &Feed, work: &Work, id: LotId) -> Result<(), Refusal> {
+        let unmined_at = checks::sweep_is_unmined(&feed.view(), &work.plan, &work.sweep)?;
+        let Some(keeper) = &self.keeper else { return Ok(()) };
+        let place = (0..).zip(&work.plan.lots).find(|(_, lot)| **lot == id);
+        match (place.and_then(|(vout, _)| work.sweep.coin(vout)), work.task(state, Part::Graph(id))?) {
+            (Some(lot), Task::Covenant(graph)) => {
+                keeper.keep_to_one_graph(lot.outpoint, graph.id(), unmined_at)
+            }
+            _ => Err(Refusal::WrongLots),
         }
     }
 

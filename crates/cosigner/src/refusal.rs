@@ -46,8 +46,10 @@ pub enum Refusal {
     Unsignable(String),
     #[error("the plan's roster doesn't follow from the founders by the operators' own signatures")]
     ForeignRoster,
-    #[error("this node can't keep the new lots' graphs: {0}")]
+    #[error("this node can't save what it would sign: {0}")]
     Unkept(String),
+    #[error("this node has signed another graph for the lot at {0}")]
+    SecondGraph(OutPoint),
 }
 
 impl From<Unknown> for Refusal {

@@ -18,4 +18,4 @@ pub use decide::{
     Sight, Spending, VetoShare, Wallet, open_batches,
 };
 pub use policy::Policy;
-pub use process::{Conduct, Honest, KEY_PURPOSE, Node, SeedCount, account_key, main, run};
+pub use process::{Conduct, Honest, KEY_PURPOSE, Logbook, Node, SeedCount, account_key, main, run};

@@ -2,6 +2,7 @@
 
 mod driver;
 mod gauges;
+mod logbook;
 mod lookout;
 mod performer;
 mod probe;
@@ -16,15 +17,16 @@ use std::{
 };
 
 use anyhow::Context;
-use cosigner::{Cosigner, Desk, Feed, Identity, Peers, Refusal, Respond, Workers};
+use cosigner::{Cosigner, Desk, Feed, Identity, Peers, Respond, Workers};
 pub use driver::{Conduct, Honest};
 use futures::FutureExt;
 pub use gauges::SeedCount;
 use graph::OperatorId;
 use ledger::{
     AccountKey, SequencerIndex, Signer, State,
-    bridge::{Member, Plan},
+    bridge::Member,
 };
+pub use logbook::Logbook;
 use node::{Alarm, Monitor, Secret, Shutdown};
 use replica::Replica;
 use tokio::sync::watch;
@@ -87,6 +89,7 @@ pub struct Node {
     pub shutdown: Shutdown,
     founders: Founders,
     mirror: Mirror,
+    logbook: Logbook,
     shares: shares::Exchange,
     following: tokio::task::JoinHandle<Option<()>>,
 }
@@ -123,6 +126,10 @@ impl Node {
         let until_shutdown = shutdown.clone();
         let feeding = feed.clone().follow(keelchain.clone(), replica.clone(), monitor.clone());
         tokio::spawn(until_shutdown.clone().run_until_cancelled_owned(feeding));
+        let mirror = Mirror::open(&config.data_dir.join("watcher"), NonZero::<u32>::MIN)?;
+        let logbook = Logbook::open(&config.data_dir, mirror.clone())?;
+        let beginning = logbook.clone().begin(keelchain.clone());
+        tokio::spawn(until_shutdown.clone().run_until_cancelled_owned(beginning));
         let following = relay::follow(replica.clone(), quay.clone(), &monitor);
         let alarms = monitor.clone();
         let following = contain(following).map(move |stopped| {
@@ -133,8 +140,9 @@ impl Node {
         Ok(Self {
             following: tokio::spawn(until_shutdown.run_until_cancelled_owned(following)),
             signer: Arc::new(quay.signer(account_key(&secret))),
-            mirror: Mirror::open(&config.data_dir.join("watcher"), NonZero::<u32>::MIN)?,
             shares: shares::Exchange::default(),
+            mirror,
+            logbook,
             founders,
             config,
             keys,
@@ -163,12 +171,8 @@ impl Node {
 
     /// The signer of graphs and Sweeps.
     pub fn desk(&self) -> Desk {
-        let mirror = self.mirror.clone();
-        let keep = move |state: &State, plan: &Plan| {
-            mirror.keep_roll(state, plan).map_err(|error| Refusal::Unkept(error.to_string()))
-        };
-        let cosigner =
-            Cosigner::new(self.identity.clone()).guarding(self.founders.sitting.clone(), keep);
+        let (founders, keeper) = (self.founders.sitting.clone(), self.logbook.clone());
+        let cosigner = Cosigner::new(self.identity.clone()).guarding(founders, keeper);
         Desk {
             cosigner: Arc::new(cosigner),
             replica: self.replica.clone(),

@@ -20,6 +20,7 @@ mod guarding;
 mod heirs;
 mod payouts;
 mod rolls;
+mod second_graphs;
 mod seeds;
 mod snapshots;
 mod trust;

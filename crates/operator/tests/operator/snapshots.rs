@@ -66,7 +66,7 @@ fn a_snapshot_cant_bring_back_a_plan_to_get_a_second_graph_for_its_lot() {
     feed.update(|view| *view = world.view.clone());
     let signer = Cosigner::new(Identity::find(NetworkId([0; 32]), &forged, keypair).unwrap());
     let call = Call::Nonces { plan, part: Part::Graph(lot) };
-    assert!(signer.answer(&forged, &feed, coordinator, &call).is_ok(), "a signer would sign it");
+    assert!(signer.answer(&forged, &feed, coordinator, &call).is_ok(), "a signer takes it up");
     assert!(!installs(&world.state, &forged));
 }
 
