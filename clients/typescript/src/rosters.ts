@@ -1,6 +1,8 @@
 // The rosters that deposit addresses are made under, worked out from the founders.
 
+import { hex } from "@scure/base";
 import { demand, FerryError } from "./errors.ts";
+import type { Board } from "./keelchain/board.ts";
 import { type Signpost, signpostOf } from "./keelchain/scripts.ts";
 import type { Quay } from "./quay/client.ts";
 import { varint } from "./quay/codec.ts";
@@ -8,6 +10,9 @@ import { rosterId, row } from "./quay/rows.ts";
 import { type Change, decodeChange, Lineage } from "./sittings.ts";
 import { Kept, type Storage } from "./storage.ts";
 import type { Public } from "./types.ts";
+
+const nameOf = ({ jointKey, rescueRoot }: Signpost) =>
+  hex.encode(jointKey) + hex.encode(rescueRoot);
 
 export class Rosters {
   readonly #lineage: Lineage;
@@ -47,6 +52,36 @@ export class Rosters {
     const signpost = this.#signpost(roster);
     if (!signpost) throw new FerryError("the bridge has no operators left; don't deposit");
     return { roster, signpost };
+  }
+
+  /**
+   * The roster to make an address under: the newest whose signpost is buried, or the founders'.
+   * A captured Quay could show one user a roster that is never posted, and so never found again.
+   */
+  async toPay(quay: Quay, board: Board): Promise<{ roster: number; signpost: Signpost }> {
+    const { roster: newest } = await this.newest(quay);
+    const postings = newest === 0 ? [] : await board.read();
+    const buried = postings.filter(
+      (it) => it.depth >= this.published.settings.params.burial_blocks,
+    );
+    const names = new Set(buried.map((it) => nameOf(it.signpost)));
+    for (let roster = newest; roster >= 0; roster--) {
+      const signpost = this.#isStillSwept(roster, newest) && this.#signpost(roster);
+      if (signpost && (roster === 0 || names.has(nameOf(signpost)))) return { roster, signpost };
+    }
+    throw new FerryError(
+      "the operators have changed, and Keelchain doesn't show that yet; deposit in a few blocks",
+    );
+  }
+
+  /** An older address takes one of its operators to sweep, or with the veto on, up to all of them. */
+  #isStillSwept(id: number, newest: number): boolean {
+    const { rosters } = this.#lineage;
+    const sitting = Object.keys(rosters[id]!.operators).map(
+      (it) => it in rosters[newest]!.operators,
+    );
+    const vetoIsOn = this.published.settings.params.veto_operators > 0;
+    return vetoIsOn ? sitting.every(Boolean) : sitting.some(Boolean);
   }
 
   #signpost(id: number): Signpost | null {

@@ -58,8 +58,8 @@ export class Wallet {
 
   /** An address that any wallet can pay, any number of times. Quay is looking out for it. */
   async depositAddress(): Promise<string> {
-    const { quay, rosters } = this.bridge;
-    const [{ roster, signpost }, { account, refundKey }] = [await rosters.newest(quay), this.keys];
+    const [{ board, quay, rosters }, { account, refundKey }] = [this.bridge, this.keys];
+    const { roster, signpost } = await rosters.toPay(quay, board);
     const opening = { bridge: { open_address: { roster, refund_key: refundKey } } };
     try {
       await quay.submit(this.sign(opening));
@@ -198,7 +198,7 @@ export class Wallet {
     const { board, keelchain, params, rosters } = this.bridge;
     let boardError: unknown;
     const posted = await board.read().catch((error) => ((boardError = error), []));
-    const outputs = [...rosters.signposts, ...posted].map((signpost) => {
+    const outputs = [...rosters.signposts, ...posted.map((it) => it.signpost)].map((signpost) => {
       const output = this.#outputs.get(signpost) ?? depositOutput(signpost, params, this.keys);
       this.#outputs.set(signpost, output);
       return output;

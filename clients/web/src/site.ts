@@ -27,7 +27,10 @@ export async function loadSite(): Promise<Site> {
   const served = await ask<Public>("network.json");
   if (!served) throw new Error("this server has no network file");
   const keelchain_url = chosenNode() ?? new URL(served.keelchain_url, location.href).href;
-  const parameters = { ...served, quay_urls: [location.origin], keelchain_url };
+  // A server that has no copy of Quay lists a path to each node.
+  const paths = served.quay_urls.length > 0 ? served.quay_urls : [""];
+  const quay_urls = paths.map((path) => location.origin + path);
+  const parameters = { ...served, quay_urls, keelchain_url };
   const isDevnet = parameters.network.devnet;
   const devnet = isDevnet ? await ask<Devnet>("devnet") : null;
   return {

@@ -99,8 +99,11 @@ impl Cosigner {
                     self.check_graph(state, feed, &work, *lot)?;
                 } else {
                     work.check_sweep(state, feed)?;
-                    if let Some(keeper) = self.keeper.as_ref().filter(|_| work.plan.roll.is_some()) {
-                        work.graphs_kept.get_or_init(|| keeper.keep_roll(state, &work.plan)).clone()?;
+                    if let Some(keeper) = self.keeper.as_ref().filter(|_| work.plan.roll.is_some())
+                    {
+                        work.graphs_kept
+                            .get_or_init(|| keeper.keep_roll(state, &work.plan))
+                            .clone()?;
                     }
                 }
                 Ok(Answer::Shares(work.progress(*part)?.session.lock().shares(nonces)?))
@@ -131,11 +134,20 @@ impl Cosigner {
     }
 
     /// The gate before every share of a graph.
-    fn check_graph(&self, state: &State, feed: &Feed, work: &Work, id: LotId) -> Result<(), Refusal> {
+    fn check_graph(
+        &self,
+        state: &State,
+        feed: &Feed,
+        work: &Work,
+        id: LotId,
+    ) -> Result<(), Refusal> {
         let unmined_at = checks::sweep_is_unmined(&feed.view(), &work.plan, &work.sweep)?;
         let Some(keeper) = &self.keeper else { return Ok(()) };
         let place = (0..).zip(&work.plan.lots).find(|(_, lot)| **lot == id);
-        match (place.and_then(|(vout, _)| work.sweep.coin(vout)), work.task(state, Part::Graph(id))?) {
+        match (
+            place.and_then(|(vout, _)| work.sweep.coin(vout)),
+            work.task(state, Part::Graph(id))?,
+        ) {
             (Some(lot), Task::Covenant(graph)) => {
                 keeper.keep_to_one_graph(lot.outpoint, graph.id(), unmined_at)
             }

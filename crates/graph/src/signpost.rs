@@ -5,7 +5,7 @@ use bitcoin::{
     Amount, Script, ScriptBuf, TapNodeHash, TxOut, XOnlyPublicKey, hashes::Hash,
     script::PushBytesBuf,
 };
-use params::{DUST_VALUE, Params};
+use params::Params;
 
 use crate::{
     Coin, Context, DepositTerms, Input, Taproot, commitment, output::OwnPaths,
@@ -23,6 +23,10 @@ pub struct Signpost {
 }
 
 impl Signpost {
+    /// What a posting must pay the board, in the output before its signpost. Each posting is work for
+    /// every wallet for good, and nothing else keeps strangers from posting.
+    pub const PRICE: Amount = Amount::from_sat(100_000);
+
     /// A roster's.
     pub fn of(context: &Context) -> Self {
         Self { covenant: context.covenant().key(), rescue: context.rescue().root }
@@ -40,7 +44,7 @@ impl Signpost {
         let bytes = [self.covenant.serialize(), self.rescue.to_byte_array()].concat();
         let bytes = PushBytesBuf::try_from(bytes).expect("64 bytes can be pushed");
         [
-            TxOut { value: DUST_VALUE, script_pubkey: Self::board(founders) },
+            TxOut { value: Self::PRICE, script_pubkey: Self::board(founders) },
             TxOut { value: Amount::ZERO, script_pubkey: ScriptBuf::new_op_return(bytes) },
         ]
     }

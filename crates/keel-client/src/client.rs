@@ -7,10 +7,10 @@ use crate::{
     Activity, BlockId, Coin, Error, HeaderInfo, Located, MempoolEntry, Scan, Spender, Unspent,
 };
 use bitcoin::block::Header;
-use bitcoin::{Block, BlockHash, FeeRate, OutPoint, ScriptBuf, Transaction, Txid};
+use bitcoin::{Amount, Block, BlockHash, FeeRate, OutPoint, ScriptBuf, Transaction, Txid};
 use serde::Deserialize;
 use serde_json::json;
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -205,16 +205,26 @@ impl Client {
         Ok(Scan { tip: BlockId { height, hash: bestblock }, unspents })
     }
 
-    /// The `OP_RETURN` scripts of the transactions whose payments to `script` are unspent, each after
-    /// the height of its block.
-    pub async fn memos(&self, script: ScriptBuf) -> Result<Vec<(u32, ScriptBuf)>, Error> {
+    /// The `OP_RETURN` scripts that directly follow an unspent payment of `value_min` or more to
+    /// `script`, each after the height of its block.
+    pub async fn memos(
+        &self,
+        script: ScriptBuf,
+        value_min: Amount,
+    ) -> Result<Vec<(u32, ScriptBuf)>, Error> {
         let found = self.scan(&[script]).await?.unspents;
-        let makers = BTreeSet::from_iter(found.iter().map(|it| (it.height, it.outpoint.txid)));
+        let mut makers = BTreeMap::<_, Vec<_>>::new();
+        for paid in found.iter().filter(|it| it.output.value >= value_min) {
+            let next = paid.outpoint.vout as usize + 1;
+            makers.entry((paid.height, paid.outpoint.txid)).or_default().push(next);
+        }
         let mut memos = Vec::new();
-        for (height, txid) in makers {
-            let outputs = self.transaction(txid).await?.map(|it| it.transaction.output);
-            let scripts = outputs.into_iter().flatten().map(|output| output.script_pubkey);
-            memos.extend(scripts.filter(|it| it.is_op_return()).map(|it| (height, it)));
+        for ((height, txid), places) in makers {
+            let Some(maker) = self.transaction(txid).await? else { continue };
+            let outputs = places.into_iter().filter_map(|it| maker.transaction.output.get(it));
+            let scripts =
+                outputs.map(|output| &output.script_pubkey).filter(|it| it.is_op_return());
+            memos.extend(scripts.map(|it| (height, it.clone())));
         }
         Ok(memos)
     }

@@ -3,7 +3,7 @@
 use bitcoin::Amount;
 use graph::{Coin, Context, OperatorId, output::KeyOutput};
 use keelchain::Ledger;
-use ledger::{AccountId, Digest, Genesis, Rules, State, bridge::Member};
+use ledger::{AccountId, AccountKey, Digest, Genesis, Rules, State, bridge::Member};
 use rehearsal::{
     Cast,
     founding::{Endowment, fund, plant_trees},
@@ -19,7 +19,11 @@ const FEE: Amount = Amount::from_sat(10);
 /// Signatures on requests are the sequencer's to check, before the ledger sees them. So an account
 /// here needs no key.
 pub(crate) fn account(seat: Seat) -> AccountId {
-    AccountId(Digest::of("simulation/seat", &format!("{seat:?}")).0)
+    account_key(seat).id()
+}
+
+pub(crate) fn account_key(seat: Seat) -> AccountKey {
+    AccountKey::from_seed(Digest::of("simulation/seat", &format!("{seat:?}")).0)
 }
 
 pub(crate) fn user_account(user: usize) -> AccountId {

@@ -54,7 +54,7 @@ impl Bridge {
         self.row(&keys::keelchain(&()), "bridge").await
     }
 
-    /// The roster that new deposit addresses should be made under.
+    /// The newest roster, on Quay's word.
     pub async fn current_roster(&self) -> Result<RosterId, Error> {
         self.row(&keys::roster_id(&()), "bridge").await
     }

@@ -99,14 +99,14 @@ impl fmt::Display for DepositProgress {
 }
 
 impl Bridge {
-    /// The address for these terms under the current roster, which Quay is looking out for by the
+    /// The address for these terms under [`Bridge::roster_to_pay`]. Quay is looking out for it by the
     /// time this returns. `signer` is the terms' account.
     pub async fn open_address(
         &self,
         signer: &Signer,
         terms: DepositTerms,
     ) -> Result<DepositAddress, Error> {
-        let address = self.address(self.current_roster().await?, terms).await?;
+        let address = self.address(self.roster_to_pay().await?, terms).await?;
         self.open(signer, &address).await?;
         Ok(address)
     }

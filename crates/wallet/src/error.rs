@@ -21,6 +21,10 @@ pub enum Error {
     Missing(&'static str),
     #[error("Quay names a roster that the operators never agreed to; don't deposit")]
     ForeignRoster,
+    #[error(
+        "the operators have changed, and Keelchain doesn't show that yet; deposit in a few blocks"
+    )]
+    Unposted,
     #[error("the wallet has {} confirmed on Keelchain, too little for {} and the fee", coins(*held), coins(*needed))]
     TooFewCoins { held: Amount, needed: Amount },
 }

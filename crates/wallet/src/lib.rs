@@ -12,6 +12,7 @@ mod error;
 mod keys;
 mod paying;
 mod public;
+mod signposts;
 mod withdrawals;
 
 pub use amounts::coins;

@@ -2,11 +2,19 @@
 
 use std::cmp::Reverse;
 
-use bitcoin::{Transaction, TxOut};
+use bitcoin::{FeeRate, Transaction, TxOut};
 use graph::{Coin, Payment};
 use keel_client::Client;
 
 use crate::{Error, Keys};
+
+/// A hundred times the normal rate. Above it a wallet would rather wait than take its node's word.
+const FEE_RATE_MAX: FeeRate = FeeRate::from_sat_per_vb_u32(1_000);
+
+/// The rate that the node suggests, up to a cap.
+pub(crate) async fn fee_rate(keelchain: &Client) -> Result<FeeRate, Error> {
+    Ok(keelchain.fee_rate().await?.min(FEE_RATE_MAX))
+}
 
 pub(crate) async fn coins(keelchain: &Client, keys: &Keys) -> Result<Vec<Coin>, Error> {
     let found = keelchain.scan(&[keys.script()]).await?.unspents;
@@ -25,7 +33,7 @@ pub async fn payment(
     keys: &Keys,
     outputs: Vec<TxOut>,
 ) -> Result<Transaction, Error> {
-    let (coins, fee_rate) = (coins(keelchain, keys).await?, keelchain.fee_rate().await?);
+    let (coins, fee_rate) = (coins(keelchain, keys).await?, fee_rate(keelchain).await?);
     for count in 1..=coins.len() {
         let (funding, outputs) = (coins[..count].to_vec(), outputs.clone());
         match (Payment { funding, outputs, fee_rate }).draft(&keys.output()) {

@@ -22,8 +22,7 @@ impl Arguments {
         node::run(1, async |shutdown| {
             let listener = node::listen(self.listen)?;
             println!("The web app is at http://{}", listener.local_addr()?);
-            let routes = crate::gateway(public.quay_urls.clone()).merge(crate::site(public));
-            node::serve(listener, routes, shutdown).await;
+            node::serve(listener, crate::standalone(public), shutdown).await;
             Ok(())
         })
     }

@@ -35,6 +35,16 @@ pub fn gateway(urls: Vec<String>) -> Router {
     routes.with_state(Arc::new(nodes))
 }
 
+/// A way to each of `urls` by itself, and the path of each. Only the page can tell that a node lies
+/// or lags, so it must be the one to choose.
+pub(crate) fn to_each(urls: &[String]) -> (Router, Vec<String>) {
+    let paths = Vec::from_iter((0..urls.len()).map(|index| format!("/nodes/{index}")));
+    let add = |routes: Router, (path, url): (&String, &String)| {
+        routes.nest(path, gateway(vec![url.clone()]))
+    };
+    (paths.iter().zip(urls).fold(Router::new(), add), paths)
+}
+
 async fn pass(State(nodes): State<Arc<Nodes>>, method: Method, uri: Uri, body: Bytes) -> Response {
     let first = nodes.favourite.load(Ordering::Relaxed);
     for (index, url) in nodes.urls.iter().enumerate().cycle().skip(first).take(nodes.urls.len()) {

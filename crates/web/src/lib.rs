@@ -25,8 +25,18 @@ use wallet::Public;
 /// The app's files, `/network.json` and `/keelchain`. None of them waits for Quay, since a refund
 /// must work without it.
 pub fn site(public: Public) -> Router {
+    site_with(public, Vec::new())
+}
+
+/// The whole app, for a server that has no copy of Quay.
+pub fn standalone(public: Public) -> Router {
+    let (nodes, paths) = gateway::to_each(&public.quay_urls);
+    gateway(public.quay_urls.clone()).merge(nodes).merge(site_with(public, paths))
+}
+
+/// The page is told only paths: the addresses of this node's own sources are nobody else's business.
+fn site_with(public: Public, quay_urls: Vec<String>) -> Router {
     let keelchain = keelchain(&public.keelchain_url);
-    // The addresses of this node's own sources are nobody else's business.
-    let public = Public { quay_urls: Vec::new(), keelchain_url: keelchain::PATH.into(), ..public };
+    let public = Public { quay_urls, keelchain_url: keelchain::PATH.into(), ..public };
     files().merge(keelchain).route("/network.json", get(async move || Json(public)))
 }

@@ -7,6 +7,8 @@ use axum::http::{StatusCode, header};
 use axum::response::Html;
 use axum::routing::get;
 use serde_json::{Value, json};
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
 
 async fn serve(routes: Router) -> String {
     let listener = node::listen(([127, 0, 0, 1], 0).into()).unwrap();
@@ -78,4 +80,47 @@ async fn a_gateway_passes_over_a_failing_node_and_never_serves_a_nodes_page() {
     assert_eq!(answer.status(), StatusCode::OK);
     assert_eq!(answer.headers()[header::CONTENT_TYPE], "application/json");
     assert_eq!(answer.headers()[header::X_CONTENT_TYPE_OPTIONS], "nosniff");
+}
+
+#[tokio::test]
+async fn requests_that_never_finish_arriving_hold_up_no_other() {
+    let node = keelchain::Node::start(keelchain::Config::for_tests()).unwrap();
+    let url = serve(web::keelchain(&node.rpc_url())).await;
+    let mut stalled = Vec::new();
+    for bytes in [100, 100_000].repeat(100) {
+        let mut stream = TcpStream::connect(url.trim_start_matches("http://")).await.unwrap();
+        let head =
+            format!("POST /keelchain HTTP/1.1\r\nhost: a\r\ncontent-length: {bytes}\r\n\r\n");
+        stream.write_all(head.as_bytes()).await.unwrap();
+        stalled.push(stream);
+    }
+    let answer = http().post(url + "/keelchain").json(&json!({ "method": "getblockcount" }));
+    assert_eq!(answer.send().await.unwrap().status(), StatusCode::OK);
+    assert!(stalled.iter().all(|it| it.try_read(&mut [0]).is_err()), "it waited for them to end");
+}
+
+#[tokio::test]
+async fn a_page_can_choose_among_the_nodes_behind_ferry_web() {
+    let mut quay_urls = Vec::new();
+    for name in ["liar", "honest"] {
+        quay_urls.push(serve(Router::new().route("/v1/head", get(async move || name))).await);
+    }
+    let (id, sequencers, fee) = (ledger::NetworkId([0; 32]), Vec::new(), bitcoin::Amount::ZERO);
+    let network = ledger::Network { id, sequencers, turn_ms: 1, fee, devnet: true };
+    let cast = rehearsal::Cast::new(2, 4, 0).unwrap();
+    let url = serve(web::standalone(wallet::Public {
+        network,
+        settings: ledger::bridge::Settings::new(cast.context.params().clone()),
+        roster: cast.context.roster().clone(),
+        quay_urls,
+        keelchain_url: String::new(),
+    }))
+    .await;
+    let read = async |path: &str| http().get(url.clone() + path).send().await.unwrap();
+    let public: wallet::Public = read("/network.json").await.json().await.unwrap();
+    let mut heard = Vec::new();
+    for path in public.quay_urls {
+        heard.push(read(&(path + "/v1/head")).await.text().await.unwrap());
+    }
+    assert_eq!(heard, ["liar", "honest"]);
 }

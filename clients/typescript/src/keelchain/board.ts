@@ -9,34 +9,47 @@ import { boardScript, isPoint, type Signpost, signpostOf } from "./scripts.ts";
 
 const [OP_RETURN, SIGNPOST_BYTES] = [0x6a, 64];
 
-function signpostIn({ script }: { script: Uint8Array }): Signpost[] {
+/** What a posting must pay the board, in the output before its signpost. */
+export const POSTING_PRICE = 100_000;
+
+export interface Posting {
+  signpost: Signpost;
+  /** How many blocks deep it is. */
+  depth: number;
+}
+
+function signpostIn({ script }: { script: Uint8Array }): Signpost | null {
   const [jointKey, rescueRoot] = [script.slice(2, 34), script.slice(34)];
   const isMemo = script[0] === OP_RETURN && script[1] === SIGNPOST_BYTES;
-  return isMemo && rescueRoot.length === 32 && isPoint(jointKey) ? [{ jointKey, rescueRoot }] : [];
+  return isMemo && rescueRoot.length === 32 && isPoint(jointKey) ? { jointKey, rescueRoot } : null;
 }
 
 export class Board {
   #script?: Uint8Array;
-  #postings = new Map<Hex, Signpost[]>();
+  /** What each output holds, of the transactions that paid the price. */
+  #makers = new Map<Hex, (Signpost | null)[]>();
 
   constructor(
     private readonly keelchain: Keelchain,
     private readonly published: Public,
   ) {}
 
-  async read(): Promise<Signpost[]> {
+  async read(): Promise<Posting[]> {
     this.#script ??= boardScript(signpostOf(this.published.roster, this.published.settings.params));
-    const postings = new Map<Hex, Signpost[]>();
-    for (const { txid } of (await this.keelchain.scan([this.#script])).unspents) {
-      const known = postings.get(txid) ?? this.#postings.get(txid);
-      postings.set(txid, known ?? (await this.#fetch(txid)));
+    const { height: tip, unspents } = await this.keelchain.scan([this.#script], POSTING_PRICE);
+    const [makers, postings] = [new Map<Hex, (Signpost | null)[]>(), [] as Posting[]];
+    for (const { txid, vout, height } of unspents) {
+      const outputs = makers.get(txid) ?? this.#makers.get(txid) ?? (await this.#fetch(txid));
+      makers.set(txid, outputs);
+      const signpost = outputs[vout + 1];
+      if (signpost && height !== null) postings.push({ signpost, depth: tip - height + 1 });
     }
-    this.#postings = postings;
-    return [...postings.values()].flat();
+    this.#makers = makers;
+    return postings;
   }
 
-  async #fetch(txid: Hex): Promise<Signpost[]> {
+  async #fetch(txid: Hex): Promise<(Signpost | null)[]> {
     const encoded = await this.keelchain.call<Hex>("getrawtransaction", [txid, 0]);
-    return RawTx.decode(hex.decode(encoded)).outputs.flatMap(signpostIn);
+    return RawTx.decode(hex.decode(encoded)).outputs.map(signpostIn);
   }
 }

@@ -19,6 +19,9 @@ export interface Unspent extends Coin {
 /** Strangers choose how many signposts and outputs there are, and a relay takes 256 KiB a call. */
 const ITEMS_A_CALL = 1_000;
 
+/** A hundred times the normal rate. Above it a wallet would rather wait than take its node's word. */
+const FEE_RATE_MAX = 1_000_000;
+
 /** Asks about a part of `items` at a time. */
 async function inParts<T, A>(items: T[], ask: (part: T[]) => Promise<A>): Promise<A[]> {
   const answers = [];
@@ -65,22 +68,28 @@ export class Keelchain {
     return this.call("getblockcount");
   }
 
-  /** What gets into the next block, in units for 1,000 vbytes. */
+  /** What gets into the next block, in units for 1,000 vbytes, up to a cap. */
   async feeRate(): Promise<number> {
-    return units((await this.call<{ feerate: number }>("estimatesmartfee", [1])).feerate);
+    const { feerate } = await this.call<{ feerate: number }>("estimatesmartfee", [1]);
+    return Math.min(units(feerate), FEE_RATE_MAX);
   }
 
   send(transaction: Transaction): Promise<Hex> {
     return this.call("sendrawtransaction", [hex.encode(transaction.extract())]);
   }
 
-  /** The mined outputs of these scripts, and a height that the chain had reached. */
-  async scan(scripts: Uint8Array[]): Promise<{ height: number; unspents: Unspent[] }> {
+  /** The mined outputs of these scripts, from `valueMin` up, and a height that the chain had reached. */
+  async scan(
+    scripts: Uint8Array[],
+    valueMin = 0,
+  ): Promise<{ height: number; unspents: Unspent[] }> {
     type Found = { txid: Hex; vout: number; amount: number; height: number; scriptPubKey: Hex };
     const scans = await inParts(descriptors(scripts), (part) =>
       this.call<{ height: number; unspents: Found[] }>("scantxoutset", ["start", part]),
     );
-    const found = scans.flatMap((scan) => scan.unspents);
+    const found = scans
+      .flatMap((scan) => scan.unspents)
+      .filter((it) => units(it.amount) >= valueMin);
     const outpoints = found.map(({ txid, vout }) => ({ txid, vout }));
     const spendersOf = (part: typeof outpoints) =>
       this.call<{ spendingtxid?: Hex }[]>("gettxspendingprevout", [part]);

@@ -6,13 +6,14 @@ import { schnorr } from "@noble/curves/secp256k1.js";
 import { hex } from "@scure/base";
 import { RawTx } from "@scure/btc-signer";
 import { Bridge, KeelchainError, Keys, newMnemonic } from "../../src/index.ts";
+import { POSTING_PRICE } from "../../src/keelchain/board.ts";
 import { boardScript, depositOutput, signpostOf } from "../../src/keelchain/scripts.ts";
 import { serve } from "../liar.ts";
 import { vectors } from "../vectors.ts";
 
 /** As in crates/web/src/keelchain.rs. */
 const [BODY_BYTES_MAX, REPLY_BYTES_MAX] = [256 << 10, 2 << 20];
-const [POSTING, DEPOSIT] = ["11".repeat(32), "22".repeat(32)];
+const [POSTING, DEPOSIT, DUST] = ["11".repeat(32), "22".repeat(32), "44".repeat(32)];
 
 const keys = Keys.fromMnemonic(newMnemonic());
 const { params } = vectors.parameters.settings;
@@ -24,17 +25,25 @@ const signpost = (number: number) => ({
 });
 
 /** A wallet behind a relay, with one deposit due under `paid`, and a board that holds this much. */
-async function wallet(context: TestContext, paid = founders, { dust = 1, signposts = 0 }) {
-  const coin = (script: Uint8Array, txid: string, vout: number) => {
-    return { txid, vout, amount: 1, height: 1, scriptPubKey: hex.encode(script) };
+async function wallet(
+  context: TestContext,
+  paid = founders,
+  { dust = 1, signposts = 0, price = POSTING_PRICE, feerate = 0.0001, sent = [] as string[] },
+) {
+  const coin = (script: Uint8Array, txid: string, vout: number, units: number) => {
+    return { txid, vout, amount: units / 1e8, height: 1, scriptPubKey: hex.encode(script) };
   };
   const board = boardScript(founders);
-  const coins = Array.from({ length: dust }, (_, vout) => coin(board, POSTING, vout));
-  coins.push(coin(depositOutput(paid, params, keys).script, DEPOSIT, 0));
+  const coins = Array.from({ length: dust }, (_, vout) => coin(board, DUST, vout, 330));
+  coins.push(coin(depositOutput(paid, params, keys).script, DEPOSIT, 0, 1e8));
   const outputs = Array.from({ length: signposts }, (_, number) => {
+    coins.push(coin(board, POSTING, 2 * number, price));
     const script = Uint8Array.of(0x6a, 64, ...jointKey, ...signpost(number).rescueRoot);
-    return { script, amount: 0n };
-  });
+    return [
+      { script: board, amount: BigInt(price) },
+      { script, amount: 0n },
+    ];
+  }).flat();
   const inputs = [
     { txid: new Uint8Array(32), index: 0, finalScriptSig: new Uint8Array(), sequence: 0 },
   ];
@@ -47,8 +56,8 @@ async function wallet(context: TestContext, paid = founders, { dust = 1, signpos
     gettxspendingprevout: ([outpoints]) => outpoints,
     getdescriptoractivity: () => ({ activity: [] }),
     getrawtransaction: () => hex.encode(posting),
-    estimatesmartfee: () => ({ feerate: 0.0001 }),
-    sendrawtransaction: () => "33".repeat(32),
+    estimatesmartfee: () => ({ feerate }),
+    sendrawtransaction: ([encoded]) => (sent.push(encoded), "33".repeat(32)),
   };
   const keelchain_url = await serve(context, async ({ body }) => {
     const { method, params } = JSON.parse(body);
@@ -77,4 +86,15 @@ for (const [flood, [paid, board]] of Object.entries(floods)) {
 test("with the board unread, it doesn't say that nothing is due", async (context) => {
   const victim = await wallet(context, signpost(0), { dust: 15_000, signposts: 1 });
   await assert.rejects(victim.refund(), KeelchainError);
+});
+
+test("a signpost that didn't pay the board's price costs a wallet nothing", async (context) => {
+  const victim = await wallet(context, signpost(0), { signposts: 1, price: POSTING_PRICE - 1 });
+  assert.deepEqual(await victim.payments(), []);
+});
+
+test("a Refund pays no more than the cap, whatever the node suggests", async (context) => {
+  const sent: string[] = [];
+  await (await wallet(context, founders, { feerate: 5, sent })).refund();
+  assert(RawTx.decode(hex.decode(sent[0]!)).outputs[0]!.amount > 99_800_000n);
 });

@@ -77,7 +77,7 @@ export function useAccount(keys: Keys): Account {
 function addressKeeper(bridge: Bridge, wallet: Wallet): () => Promise<string> {
   let opened: { roster: number; address: string } | undefined;
   return async () => {
-    const { roster } = await bridge.rosters.newest(bridge.quay);
+    const { roster } = await bridge.rosters.toPay(bridge.quay, bridge.board);
     if (opened?.roster !== roster) opened = { roster, address: await wallet.depositAddress() };
     return opened.address;
   };

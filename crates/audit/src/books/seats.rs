@@ -95,7 +95,7 @@ impl Books<'_> {
                 self.seats.get_mut(&id)?.left = Some((at, None));
                 self.accounts.change(payer).due += signed(bond);
             }
-            SeatAction::Rotate { ref heir, signature } => {
+            SeatAction::Rotate { ref heir, signature, .. } => {
                 is_in_a_roster(Change::Rotated { operator: id, key: heir.key, signature })
                     .then_some(())?;
                 let (next, seat) = (self.next_seat(heir.key)?, self.seats.get_mut(&id)?);

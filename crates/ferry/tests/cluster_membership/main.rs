@@ -101,7 +101,8 @@ async fn with_every_member_down_a_newcomers_false_claim_is_killed_and_a_new_addr
     let state = crew.until("a lot is rolled", |it| claimable(it).is_some()).await.unwrap();
     assert_ne!(state.roster_id(), RosterId(0));
     let posted = Signpost::of(state.latest_context());
-    while !(keelchain.memos(Signpost::board(state.founding_context())).await.unwrap().iter())
+    let board = Signpost::board(state.founding_context());
+    while !(keelchain.memos(board.clone(), Signpost::PRICE).await.unwrap().iter())
         .any(|(_, script)| Signpost::read(script) == Some(posted))
     {
         tokio::time::sleep(Duration::from_millis(200)).await;

@@ -1,16 +1,19 @@
 //! Certified snapshots whose rows no execution could have made, to knock the operator out.
 
-use std::{sync::mpsc, time::Duration};
+use std::{
+    sync::{Arc, mpsc},
+    time::Duration,
+};
 
 use bitcoin::{Amount, FeeRate, OutPoint};
-use graph::{Claimant, Coin, Draft, OperatorId, Release};
+use graph::{ClaimGraph, Claimant, Coin, Draft, OperatorId, Release};
 use harness::{
     bridge::OPERATOR,
     cluster::{CONFIG_FILE, Disk, NodeId},
 };
 use ledger::{
     Genesis, SequencerIndex, State,
-    bridge::{Hold, Receipt},
+    bridge::{Hold, LotId, LotStatus, Receipt},
 };
 use node::Shutdown;
 use operator::{Conduct, Duty, Operator, Sight};
@@ -19,7 +22,7 @@ use replica::{Replica, Restore};
 use tokio::runtime::Builder;
 
 use crate::{
-    captors::{Captors, GUARD, LOT, secret, until},
+    captors::{Captors, GUARD, LOT, PATIENCE, secret, until},
     guarded,
 };
 
@@ -73,8 +76,9 @@ fn restart(captors: &Captors) {
 }
 
 /// Mines the accomplice's Claim with a sealed Release, and lets its time for approval pass.
-async fn assert_sealed_claim_is_vetoed(captors: &Captors) {
-    let (bridge, state, lot) = (&captors.bridge, &captors.genesis, captors.lot());
+async fn mine_sealed_claim(captors: &Captors, id: LotId) -> ClaimGraph {
+    let (bridge, state) = (&captors.bridge, &captors.genesis);
+    let lot = state.lots.get(&id).unwrap();
     let (context, graph) = (state.founding_context(), state.claim_graph(lot, ACCOMPLICE).unwrap());
     let keypair = cosigner::keypair(&secret(bridge, NodeId { role: OPERATOR, index: 1 }));
     let sign = |draft: Draft| draft.sign(&keypair).unwrap();
@@ -82,7 +86,9 @@ async fn assert_sealed_claim_is_vetoed(captors: &Captors) {
     let outpoint = bridge.controls.fund(&[receipt.holding(value)]).await.unwrap()[0];
     let (tree, index) = state.seed_of(lot, Claimant::Operator(ACCOMPLICE)).unwrap();
     for branch in tree.branches(context, index).unwrap() {
-        bridge.keelchain.send(&sign(branch).finish().unwrap()).await.unwrap();
+        if bridge.keelchain.transaction(branch.txid()).await.unwrap().is_none() {
+            bridge.keelchain.send(&sign(branch).finish().unwrap()).await.unwrap();
+        }
         bridge.controls.mine(1).await.unwrap();
     }
     bridge.controls.mine(1).await.unwrap();
@@ -91,7 +97,12 @@ async fn assert_sealed_claim_is_vetoed(captors: &Captors) {
     let claim = sign(graph.claim().clone()).finish().unwrap();
     bridge.keelchain.send_package(&[claim, captors.seal(sign(release.unwrap()))]).await.unwrap();
     bridge.controls.mine(state.params().release_blocks.into()).await.unwrap();
+    graph
+}
 
+async fn assert_sealed_claim_is_vetoed(captors: &Captors) {
+    let (bridge, state) = (&captors.bridge, &captors.genesis);
+    let graph = mine_sealed_claim(captors, LOT).await;
     let veto = graph.veto(&state.graphs.get(&LOT).unwrap().claims[&ACCOMPLICE]).unwrap().txid();
     until("a Veto", async || {
         let spenders = bridge.keelchain.spenders(&[graph.gate().outpoint]).await.unwrap();
@@ -123,6 +134,39 @@ async fn veto_on_it_vetoes_a_sealed_claim_after_a_restart() {
     let captors = crashed(1).await;
     restart(&captors);
     assert_sealed_claim_is_vetoed(&captors).await;
+}
+
+/// The Veto of a later claim shows that the sentry has judged the first.
+#[tokio::test(flavor = "multi_thread")]
+async fn veto_on_a_claim_that_was_approved_before_the_crash_stands() {
+    let (mut captors, approved) = (Captors::start(1).await, LotId(1));
+    let released = LotStatus::Released { operator: ACCOMPLICE, gate: OutPoint::null() };
+    push_forged(&mut captors, |state| {
+        state.lots.update(&approved, |lot| Arc::make_mut(lot).status = released);
+    });
+    // An operator that starts believes the state that it finds.
+    captors.start_guard().await;
+    push_forged(&mut captors, overflow_its_credit);
+    captors.until_alarm("only_guarding", "crashed").await;
+
+    let gate = mine_sealed_claim(&captors, approved).await.gate().outpoint;
+    assert_sealed_claim_is_vetoed(&captors).await;
+    assert!(captors.bridge.keelchain.spenders(&[gate]).await.unwrap()[0].is_none());
+}
+
+/// With a Veto by several it reads the others' addresses, and this one parses but takes no path.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_operator_outlives_an_address_that_cant_be_called() {
+    let mut captors = Captors::start(2).await;
+    push_forged(&mut captors, |state| {
+        state.operators.update(&ACCOMPLICE, |it| it.url = Some("mailto:nobody".into()));
+    });
+    captors.start_guard().await;
+    // It reads the addresses on its disk as it starts.
+    restart(&captors);
+    captors.bridge.cluster.wait_ready(&[GUARD], PATIENCE).await.unwrap();
+    let facts = captors.mine_and_look().await;
+    captors.tell(&facts).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

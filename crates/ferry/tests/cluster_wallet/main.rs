@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used, reason = "a test's helpers may panic too")]
 
 mod devnet;
+mod signposts;
 mod user;
 
 use bitcoin::{Address, Amount, TxOut, address::NetworkUnchecked};

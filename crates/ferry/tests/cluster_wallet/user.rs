@@ -28,11 +28,17 @@ pub struct User {
 
 impl Town {
     pub async fn start() -> Self {
+        let town = Self::with_no_blocks().await;
+        town.bridge.start_mining().await.unwrap();
+        town
+    }
+
+    /// Keelchain mines only on demand.
+    pub async fn with_no_blocks() -> Self {
         let folder = tempfile::tempdir().unwrap();
         let cluster = Cluster::new(FERRY, folder.path()).unwrap();
         let (bridge, _) = Bridge::found(cluster, Blueprint::new(4, 4, 1, 500), &[]).await.unwrap();
         bridge.start_nodes().await.unwrap();
-        bridge.start_mining().await.unwrap();
         Self { bridge, folder }
     }
 
@@ -84,7 +90,11 @@ impl User {
     }
 
     pub fn key(&self) -> AccountKey {
-        wallet::cli::WalletFile::load(&self.wallet).unwrap().1.account
+        self.keys().account
+    }
+
+    pub fn keys(&self) -> wallet::Keys {
+        wallet::cli::WalletFile::load(&self.wallet).unwrap().1
     }
 
     pub fn script(&self) -> ScriptBuf {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     BridgeEvent, BridgeRefusal, Change, Hold, Member, Operator, Payer, Signers, Statement, Step,
 };
-use crate::{AccountId, Refusal, State};
+use crate::{AccountId, AccountKey, Digest, Refusal, State, signing::is_signed_digest};
 
 /// How many of each operator's consents Quay keeps. A new one pushes out the oldest.
 const CONSENTS_MAX: usize = 8;
@@ -40,6 +40,18 @@ pub struct Newcomer {
     pub url: String,
 }
 
+impl Newcomer {
+    /// Its account's word that it goes with this key. An heir sends no request of its own, and an
+    /// account has one seat for good, so a cheat could otherwise use up a stranger's.
+    pub fn acceptance(&self, account: &AccountKey) -> crate::Signature {
+        account.sign_digest(self.offer())
+    }
+
+    fn offer(&self) -> Digest {
+        Digest::of("bridge/heir", &self.key)
+    }
+}
+
 /// A request about a seat.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -51,8 +63,9 @@ pub enum SeatAction {
     Join(Newcomer),
     /// A sitting operator: its [`Statement::Leave`].
     Leave(Signature),
-    /// A sitting operator: its [`Statement::Rotate`] to `heir`.
-    Rotate { heir: Box<Newcomer>, signature: Signature },
+    /// A sitting operator: its [`Statement::Rotate`] to `heir`, and the heir's
+    /// [`Newcomer::acceptance`].
+    Rotate { heir: Box<Newcomer>, signature: Signature, acceptance: crate::Signature },
     /// A sitting operator: move this much from its account into its bond.
     Bond(Amount),
     /// An operator: the other members reach it here from now on.
@@ -185,8 +198,12 @@ impl Step<'_> {
         let sender = self.operator_of(from);
         match action {
             SeatAction::Join(newcomer) => return self.join(from, newcomer).map(Some),
-            SeatAction::Rotate { heir, signature } => {
-                return Ok(Some(self.rotate(sender?, heir, *signature)?));
+            SeatAction::Rotate { heir, signature, acceptance } => {
+                let operator = sender?;
+                if !is_signed_digest(heir.account, heir.offer(), acceptance) {
+                    return Err(BridgeRefusal::BadStatement.into());
+                }
+                return Ok(Some(self.rotate(operator, heir, *signature)?));
             }
             SeatAction::Admit { key, consent } => self.consent(sender?, *key, *consent)?,
             SeatAction::Leave(signature) => {

@@ -82,7 +82,12 @@ impl World {
 
     pub fn bequeath(&mut self, operator: u16, heir: Newcomer) -> Answer {
         let signature = self.said(operator, Statement::Rotate(heir.key));
-        self.about_seat(operator, SeatAction::Rotate { heir: Box::new(heir), signature })
+        let id = (0..).find(|id| self.key(*id) == heir.key).unwrap();
+        let acceptance = heir.acceptance(&By::Operator(id).key());
+        self.about_seat(
+            operator,
+            SeatAction::Rotate { heir: Box::new(heir), signature, acceptance },
+        )
     }
 
     fn stock(&mut self, operator: u16) {

@@ -225,15 +225,25 @@ fn with_the_veto_on_a_leaver_stays_to_sweep_the_deposits_that_need_it() {
 }
 
 #[test]
+fn a_cheat_cant_give_its_heir_a_strangers_account() {
+    let mut world = World::new();
+    let ((id, heir), account) = (world.heir(0), By::User.key().id());
+    let proof = world.said(id, Statement::Succeed(world.key(0), account));
+    let answer = world.bequeath(0, ledger::bridge::Newcomer { account, proof, ..heir });
+    assert_eq!(answer, Err(BridgeRefusal::BadStatement));
+}
+
+#[test]
 fn nobody_but_an_operator_can_act_on_its_seat_even_with_a_statement_that_it_signed() {
     let mut world = World::new();
-    let (_, heir) = world.heir(0);
+    let (id, heir) = world.heir(0);
+    let acceptance = heir.acceptance(&By::Operator(id).key());
     let (key, before) = (heir.key, world.seat(0).clone());
     let signature = world.said(0, Statement::Rotate(key));
     let overheard = [
         SeatAction::Admit { key, consent: world.said(0, Statement::Admit(key)) },
         SeatAction::Leave(world.said(0, Statement::Leave)),
-        SeatAction::Rotate { heir: Box::new(heir), signature },
+        SeatAction::Rotate { heir: Box::new(heir), signature, acceptance },
     ];
     for action in &overheard {
         assert_eq!(world.about_seat(1, action.clone()), Err(BridgeRefusal::BadStatement));

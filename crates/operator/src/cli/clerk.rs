@@ -6,7 +6,7 @@ use anyhow::{Context, bail};
 use bitcoin::{Amount, XOnlyPublicKey, secp256k1::schnorr::Signature};
 use graph::OperatorId;
 use ledger::{
-    Key, Outcome, Signer,
+    AccountKey, Key, Outcome, Signer,
     bridge::{BridgeAction, Operator, Settings, Sitting, Statement},
     keys,
 };
@@ -19,6 +19,7 @@ use crate::{Config, account_key, founders::Founders};
 pub(super) struct Clerk {
     pub(super) config: Config,
     pub(super) keypair: Keypair,
+    pub(super) account: AccountKey,
     pub(super) signer: Signer,
     pub(super) quay: quay_client::Client,
     pub(super) settings: Settings,
@@ -34,8 +35,9 @@ impl Clerk {
         let secret = Secret::unlock(&config.key_file, network.devnet)?;
         let quay = quay_client::Client::new(network, &config.sequencers)?;
         quay.refresh().await.context("can't reach Quay")?;
-        let (keypair, signer) = (cosigner::keypair(&secret), quay.signer(account_key(&secret)));
-        Ok(Self { config, keypair, signer, quay, settings, founders: sitting })
+        let (keypair, account) = (cosigner::keypair(&secret), account_key(&secret));
+        let signer = quay.signer(account.clone());
+        Ok(Self { config, keypair, account, signer, quay, settings, founders: sitting })
     }
 
     pub(super) fn key(&self) -> XOnlyPublicKey {

@@ -79,9 +79,9 @@ impl Clerk {
     pub(super) async fn rotate(&self, heir: &Self, url: Option<String>) -> anyhow::Result<()> {
         if self.seat().await?.1.is_sitting() {
             let signature = self.sign(Statement::Rotate(heir.key()));
-            let heir =
-                Box::new(heir.as_newcomer(url, |account| Statement::Succeed(self.key(), account))?);
-            self.ask_free(SeatAction::Rotate { heir, signature }).await?;
+            let newcomer = heir.as_newcomer(url, |it| Statement::Succeed(self.key(), it))?;
+            let (acceptance, heir) = (newcomer.acceptance(&heir.account), Box::new(newcomer));
+            self.ask_free(SeatAction::Rotate { heir, signature, acceptance }).await?;
         }
         let ((id, operator), sitting) = (self.seat().await?, self.sitting().await?);
         let new = sitting.operator_with(heir.key()).filter(|new| operator.heir == Some(*new));

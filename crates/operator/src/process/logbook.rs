@@ -81,7 +81,8 @@ impl Keeper for Logbook {
         if self.began_at.get().is_none_or(|began_at| unmined_at < *began_at) {
             return Err(Refusal::Behind);
         }
-        let is_first = self.enter(lot, graph).map_err(|error| Refusal::Unkept(error.to_string()))?;
+        let is_first =
+            self.enter(lot, graph).map_err(|error| Refusal::Unkept(error.to_string()))?;
         is_first.then_some(()).ok_or(Refusal::SecondGraph(lot))
     }
 

@@ -22,10 +22,7 @@ pub use driver::{Conduct, Honest};
 use futures::FutureExt;
 pub use gauges::SeedCount;
 use graph::OperatorId;
-use ledger::{
-    AccountKey, SequencerIndex, Signer, State,
-    bridge::Member,
-};
+use ledger::{AccountKey, SequencerIndex, Signer, State, bridge::Member};
 pub use logbook::Logbook;
 use node::{Alarm, Monitor, Secret, Shutdown};
 use replica::Replica;

@@ -26,9 +26,8 @@ pub(super) async fn run(
         if wanted.is_empty() || looked == moment {
             continue;
         }
-        let Ok(memos) = keelchain.memos(Signpost::board(state.founding_context())).await else {
-            continue;
-        };
+        let board = Signpost::board(state.founding_context());
+        let Ok(memos) = keelchain.memos(board, Signpost::PRICE).await else { continue };
         for (height, script) in memos {
             let Some(signpost) = Signpost::read(&script).filter(|it| wanted.contains(it)) else {
                 continue;

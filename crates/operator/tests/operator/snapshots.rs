@@ -1,12 +1,15 @@
 //! States that a captured Quay certifies and hands over whole.
 
-use std::sync::Arc;
+use std::{
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::Arc,
+};
 
 use cosigner::{Call, Cosigner, Feed, Identity, Part};
-use graph::{Claimant, RosterId};
+use graph::{Claimant, OperatorId, RosterId};
 use ledger::{
     Genesis, NetworkId, SequencerIndex, State,
-    bridge::{Member, PlanId, Sitting, TreeId},
+    bridge::{LotId, Member, PlanId, Sitting, TreeId},
 };
 use operator::Operator;
 use quay_proof::{Certificate, Run};
@@ -128,4 +131,21 @@ fn veto_on_a_lot_that_only_the_mirror_holds_is_guarded_from_an_operators_claim()
     crew.stale = Some(shown);
     crew.run(24);
     assert!(crew.is_spent(graph.gate()));
+}
+
+/// No row of a lot's own is known to panic, so this one lacks the rosters that it is derived from.
+#[test]
+fn a_claim_whose_graph_panics_shields_no_other() {
+    let (mut crew, absurd) = (Crew::with_veto(1, 1), LotId(1));
+    let mut rows = State::default();
+    rows.lots.insert(absurd, crew.world.state.lots.get(&absurd).unwrap().clone());
+    rows.seed_trees = crew.world.state.seed_trees.clone();
+    let derive = || rows.claim_graph(rows.lots.get(&absurd).unwrap(), OperatorId(3));
+    assert!(catch_unwind(AssertUnwindSafe(derive)).is_err());
+
+    crew.steal(absurd);
+    let gate = crew.escape();
+    crew.operators.get_mut(&0).unwrap().remember_lots(rows);
+    crew.run(1);
+    assert!(crew.is_spent(gate));
 }

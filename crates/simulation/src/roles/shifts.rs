@@ -8,7 +8,12 @@ use ledger::{
     bridge::{BridgeAction, Member, Newcomer, SeatAction, Statement},
 };
 
-use crate::{Scenario, Shift, founding::account, quay::RequestNumber, stage::Stage};
+use crate::{
+    Scenario, Shift,
+    founding::{account, account_key},
+    quay::RequestNumber,
+    stage::Stage,
+};
 
 pub(crate) struct Shifts {
     planned: VecDeque<(u32, Shift)>,
@@ -53,7 +58,8 @@ impl Shifts {
                 let old_key = stage.keypair(Member::Operator(id)).x_only_public_key().0;
                 heir.proof = sign(stage, &state, next, Statement::Succeed(old_key, heir.account));
                 let signature = sign(stage, &state, id, Statement::Rotate(heir.key));
-                post(stage, id, SeatAction::Rotate { heir, signature })
+                let acceptance = heir.acceptance(&account_key(Member::Operator(next).into()));
+                post(stage, id, SeatAction::Rotate { heir, signature, acceptance })
             }
         });
     }

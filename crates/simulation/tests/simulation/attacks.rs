@@ -125,6 +125,32 @@ fn a_void_outbids_a_pin() {
     assert_reached(&run_all((0..4).map(pinned)), &["cheat: pins a baton", "buried: Void"]);
 }
 
+/// A silent operator makes every plan need three of the four sequencers. An honest one earns a long
+/// stay on the bench by crashing again and again, and a cheat that spoils every plan asks to return
+/// just before it does. Deposits made once the crashes are over must still be swept.
+#[test]
+fn a_cheat_cannot_keep_an_honest_sequencer_on_the_bench() {
+    const STORMY_BLOCKS: u32 = 60;
+    let seat = Seat::Member(Member::Sequencer(SequencerIndex(SEQUENCERS - 1)));
+    let crash =
+        Fault::Node { seat, trouble: Trouble::Crashed(Disk::Kept), ticks: 2 * TICKS_PER_BLOCK };
+    let shut_out = |seed| {
+        let mut scenario = staged(seed, sequencers(1), Cheat::BadShares);
+        scenario.cheats.values_mut().for_each(|cheats| cheats.extend([Cheat::Slander]));
+        scenario.cheats.insert(Member::Operator(OperatorId(1)), [Cheat::WithholdShares].into());
+        let ticks = (0..=STORMY_BLOCKS / 6).map(|round| 6 * round * TICKS_PER_BLOCK);
+        let value = scenario.settings.params.lot_max / 10;
+        let deposit = |tick| Deposit { user: 0, value, pay_tick: tick, open_tick: tick };
+        let deposits = ticks.clone().map(deposit).collect();
+        let faults = ticks.rev().skip(1).rev().map(|tick| (tick, crash)).collect();
+        Scenario { stormy_blocks: STORMY_BLOCKS, lag_percent: 0, deposits, faults, ..scenario }
+    };
+    assert_reached(
+        &run_all((0..16).map(shut_out)),
+        &["cheat: slanders", "buried: Sweep by rescue"],
+    );
+}
+
 /// One cheat has imaginary seeds, and the others never restock.
 #[test]
 fn a_burst_of_deposits_leaves_the_honest_operator_out_of_no_lot() {

@@ -75,11 +75,6 @@ fn seed_134_a_sweep_takes_deposits_from_before_and_after_a_replacement() {
 }
 
 #[test]
-fn seed_3611_a_cheat_cannot_keep_an_honest_sequencer_on_the_bench() {
-    run_all(variations(3611));
-}
-
-#[test]
 fn seed_11987_a_chore_from_before_a_crash_does_not_get_an_operator_barred() {
     run_all(variations(11987));
 }

@@ -1,16 +1,22 @@
 //! `refund` and `reclaim`: getting coins back when the bridge didn't carry them.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
+use anyhow::Context;
 use graph::{Coin, Refund, RosterId, Signpost};
 use ledger::bridge::ReclaimForm;
 use params::Height;
 
 use super::{Report, Session, crossings::deposit_line};
-use crate::{DepositProgress, WithdrawalProgress};
+use crate::{DepositProgress, WithdrawalProgress, paying};
 
 /// A refund asks Quay only for rosters that it may not know, and does without if Quay is down.
 const QUAY_PATIENCE: Duration = Duration::from_secs(3);
+/// A relay takes 256 KiB a call.
+const SCRIPTS_A_SCAN: usize = 1_000;
 /// How far back `reclaim` looks in one run.
 const WITHDRAWALS_SEARCHED: usize = 10_000;
 
@@ -23,16 +29,23 @@ impl Session {
         let refund_blocks = self.bridge.settings().params.refund_blocks;
         let (mut lines, mut next) = (Vec::new(), None::<Height>);
         let (params, terms) = (&self.bridge.settings().params, keys.terms());
-        for signpost in self.signposts().await? {
-            let scan = keelchain.scan(&[signpost.address(params, &terms)]).await?;
+        let address = |signpost: Signpost| (signpost.address(params, &terms), signpost);
+        let (mut signposts, posted) = (self.known_signposts(), self.bridge.postings().await);
+        signposts.extend(posted.iter().flatten().map(|(_, signpost)| *signpost));
+        let signposts: BTreeMap<_, _> = signposts.into_iter().map(address).collect();
+        for scripts in Vec::from_iter(signposts.keys().cloned()).chunks(SCRIPTS_A_SCAN) {
+            let scan = keelchain.scan(scripts).await?;
             for unspent in scan.unspents {
+                let Some(&signpost) = signposts.get(&unspent.output.script_pubkey) else {
+                    continue;
+                };
                 let due = Height(unspent.height) + (refund_blocks - 1);
                 if Height(scan.tip.height) < due {
                     next = Some(next.map_or(due, |next| next.min(due)));
                     continue;
                 }
                 let coin = Coin { outpoint: unspent.outpoint, value: unspent.output.value };
-                let (destination, fee_rate) = (keys.script(), keelchain.fee_rate().await?);
+                let (destination, fee_rate) = (keys.script(), paying::fee_rate(keelchain).await?);
                 let draft = Refund { deposit: coin, terms, destination, fee_rate }
                     .draft_by(signpost, params);
                 // One deposit too small to pay its fee must not hold up the others.
@@ -47,6 +60,10 @@ impl Session {
                 }
             }
         }
+        if lines.is_empty() {
+            posted
+                .context("can't read the signposts, so deposits under later rosters may be due")?;
+        }
         let if_none = match next {
             Some(due) => format!("No deposit has timed out. The first will at block {due}."),
             None => "No deposit was refunded.".into(),
@@ -54,13 +71,11 @@ impl Session {
         Ok(Report::list("refunds", lines, &if_none))
     }
 
-    /// Those of the rosters that this wallet knows, and all that are posted on Keelchain.
-    async fn signposts(&self) -> anyhow::Result<BTreeSet<Signpost>> {
-        let (lineage, founders) = (self.bridge.lineage(), self.bridge.roster(RosterId(0)).await?);
+    /// Anyone can flood the board, so the rosters that this wallet knows don't depend on it.
+    fn known_signposts(&self) -> BTreeSet<Signpost> {
+        let lineage = self.bridge.lineage();
         let known = (0..).map_while(|id| lineage.get(RosterId(id)));
-        let known = known.filter_map(|sitting| Some(Signpost::of(sitting.context().ok()?)));
-        let posted = self.bridge.keelchain.memos(Signpost::board(founders.context()?)).await?;
-        Ok(known.chain(posted.iter().filter_map(|(_, script)| Signpost::read(script))).collect())
+        known.filter_map(|sitting| Some(Signpost::of(sitting.context().ok()?))).collect()
     }
 
     pub(super) async fn reclaim(&mut self, from_vault: bool) -> anyhow::Result<Report> {

@@ -1,11 +1,13 @@
 //! A browser's way to Keelchain: the few of Core's calls that a wallet needs, passed to this
 //! node's own Keelchain node.
 
+mod sifting;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::{AppendHeaders, IntoResponse, Response};
@@ -29,13 +31,19 @@ const ALLOWED: [&str; 12] = [
     "getrawtransaction",
     "gettxout",
     "gettxspendingprevout",
-    "scantxoutset",
+    SCAN,
     "sendrawtransaction",
 ];
 const BODY_BYTES_MAX: usize = 256 << 10;
 const REPLY_BYTES_MAX: usize = 2 << 20;
 const BATCH_CALLS_MAX: usize = 256;
+/// Holds a wallet's usual calls. A request that may be larger needs a place just to be read.
+const SMALL_BODY_BYTES: u64 = 8 << 10;
+const LARGE_BODIES_AT_ONCE: usize = 64;
 const REQUESTS_AT_ONCE: usize = 64;
+/// Scans are slow and each takes a thread, so they wait apart from the other calls.
+const SCANS_AT_ONCE: usize = 4;
+const SCAN: &str = "scantxoutset";
 const TIMEOUT: Duration = Duration::from_secs(15);
 
 /// What is passed on is written afresh from this, so Keelchain can't read it in another way.
@@ -57,16 +65,32 @@ enum Calls {
     One(Call),
 }
 
+impl Calls {
+    fn all(&self) -> &[Call] {
+        match self {
+            Self::Batch(calls) => calls,
+            Self::One(call) => std::slice::from_ref(call),
+        }
+    }
+}
+
 struct Passage {
     http: reqwest::Client,
     url: String,
-    places: Semaphore,
+    large_bodies: Semaphore,
+    requests: Semaphore,
+    scans: Semaphore,
 }
 
 /// `POST /keelchain`, in front of the node at `url`. Pages of other origins may use it too.
 pub fn keelchain(url: &str) -> Router {
-    let places = Semaphore::new(REQUESTS_AT_ONCE);
-    let passage = Arc::new(Passage { http: http::client(), url: url.to_owned(), places });
+    let passage = Arc::new(Passage {
+        http: http::client(),
+        url: url.to_owned(),
+        large_bodies: Semaphore::new(LARGE_BODIES_AT_ONCE),
+        requests: Semaphore::new(REQUESTS_AT_ONCE),
+        scans: Semaphore::new(SCANS_AT_ONCE),
+    });
     let open_to_all = async |response: Response| {
         let allowed = [
             (header::ACCESS_CONTROL_ALLOW_ORIGIN, "*"),
@@ -82,9 +106,9 @@ pub fn keelchain(url: &str) -> Router {
 
 async fn handle(State(passage): State<Arc<Passage>>, body: Body) -> Response {
     let in_turn = async {
-        let _place = passage.places.acquire().await;
-        let calls = read(body).await;
-        match calls {
+        let is_small = body.size_hint().upper().is_some_and(|bytes| bytes <= SMALL_BODY_BYTES);
+        let _place = if is_small { None } else { Some(passage.large_bodies.acquire().await) };
+        match read(body).await {
             Ok(calls) => passage.pass(&calls).await.unwrap_or_else(|error| {
                 tracing::debug!(%error, "a call to Keelchain failed");
                 problem(StatusCode::BAD_GATEWAY, "behind", "Keelchain gave no usable answer")
@@ -97,11 +121,8 @@ async fn handle(State(passage): State<Arc<Passage>>, body: Body) -> Response {
 }
 
 async fn read(body: Body) -> anyhow::Result<Calls> {
-    let calls = serde_json::from_slice(&axum::body::to_bytes(body, BODY_BYTES_MAX).await?)?;
-    let all = match &calls {
-        Calls::Batch(calls) => calls,
-        Calls::One(call) => std::slice::from_ref(call),
-    };
+    let calls: Calls = serde_json::from_slice(&axum::body::to_bytes(body, BODY_BYTES_MAX).await?)?;
+    let all = calls.all();
     anyhow::ensure!(all.len() <= BATCH_CALLS_MAX, "a batch holds {BATCH_CALLS_MAX} calls at most");
     let is_allowed = all.iter().all(|call| ALLOWED.contains(&call.method.as_str()));
     anyhow::ensure!(is_allowed, "only these calls are passed on: {}", ALLOWED.join(", "));
@@ -110,12 +131,26 @@ async fn read(body: Body) -> anyhow::Result<Calls> {
 
 impl Passage {
     async fn pass(&self, calls: &Calls) -> anyhow::Result<Response> {
-        let mut answer = self.http.post(&self.url).json(calls).send().await?;
-        let mut reply = Vec::new();
-        while let Some(chunk) = answer.chunk().await? {
-            anyhow::ensure!(reply.len() + chunk.len() <= REPLY_BYTES_MAX, "the reply is too large");
-            reply.extend_from_slice(&chunk);
-        }
-        Ok((answer.status(), [(header::CONTENT_TYPE, "application/json")], reply).into_response())
+        let has_scan = calls.all().iter().any(|call| call.method == SCAN);
+        let _place = if has_scan { &self.scans } else { &self.requests }.acquire().await;
+        let answer = self.http.post(&self.url).json(calls).timeout(TIMEOUT).send().await?;
+        let status = answer.status();
+        let reply = match calls {
+            Calls::One(_) if has_scan => sifting::sift(answer).await?,
+            _ => whole(answer).await?,
+        };
+        anyhow::ensure!(reply.len() <= REPLY_BYTES_MAX, "the reply is too large");
+        Ok((status, [(header::CONTENT_TYPE, "application/json")], reply).into_response())
     }
+}
+
+/// It stops reading once the reply is too large.
+async fn whole(mut answer: reqwest::Response) -> reqwest::Result<Vec<u8>> {
+    let mut reply = Vec::new();
+    while reply.len() <= REPLY_BYTES_MAX
+        && let Some(chunk) = answer.chunk().await?
+    {
+        reply.extend_from_slice(&chunk);
+    }
+    Ok(reply)
 }

@@ -1,0 +1,37 @@
+// A captured Quay can show one user a roster that nobody ever posts.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import type { Board } from "../../src/keelchain/board.ts";
+import { signpostOf } from "../../src/keelchain/scripts.ts";
+import type { Quay } from "../../src/quay/client.ts";
+import { rosterId } from "../../src/quay/rows.ts";
+import { Rosters } from "../../src/rosters.ts";
+import type { Change } from "../../src/sittings.ts";
+import { memoryStorage } from "../../src/storage.ts";
+import { vectors } from "../vectors.ts";
+
+const { parameters } = vectors;
+
+/** The roster that is paid after Quay shows `change`, with its signpost this deep, if it is posted. */
+async function paidAfter(change: Change, depth?: number, veto_operators = 0): Promise<number> {
+  const params = { ...parameters.settings.params, veto_operators };
+  const rosters = new Rosters({ ...parameters, settings: { params } }, memoryStorage());
+  const quay = { get: async (row: unknown) => (row === rosterId ? 1 : change) } as unknown as Quay;
+  const { signpost } = await rosters.newest(quay);
+  assert.notDeepEqual(signpost, signpostOf(parameters.roster, params));
+  const board = { read: async () => (depth ? [{ signpost, depth }] : []) } as unknown as Board;
+  return (await rosters.toPay(quay, board)).roster;
+}
+
+test("an address is under a later roster only once its signpost is buried", async () => {
+  const madeUp = { seal_key: vectors.keys.refundKey };
+  assert.equal(await paidAfter(madeUp), 0);
+  assert.equal(await paidAfter(madeUp, 5), 0);
+  assert.equal(await paidAfter(madeUp, 6), 1);
+});
+
+test("meanwhile there is none, if the older roster's could not be swept", async () => {
+  assert.equal(await paidAfter({ ejected: [0] }), 0);
+  await assert.rejects(paidAfter({ ejected: [0] }, undefined, 2), /in a few blocks/);
+});
