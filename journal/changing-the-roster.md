@@ -73,7 +73,7 @@ lots that the ejected operator signed unrollable, and a leaver then waits until 
 A restored wallet with Quay down knows only the founders, and can't find an address of a later roster. That was true after an
 ejection too, and no test had noticed. The network file could list the rosters, but the user who needs it has an old copy. So each roster's 64
 bytes go on Keelchain, beside a payment that nobody can spend and so a scan always finds. They need no signature: a false signpost
-leads to an empty address. Anyone can add false ones, and each costs a refunding wallet two calls.
+leads to an empty address. Anyone can add false ones, so [posting has a price](signposts.md).
 
 ## What the tests found
 

@@ -263,13 +263,13 @@ Two receipts of the largest amount ended the process, at a sum for a gauge. A sn
 | **A sentry in the process, asleep until deciding crashes or is silent for a minute** | It costs a thread that wakes once a second, and reuses the code that vetoes. |
 
 The sentry raises `only_guarding`, follows Keelchain by itself, and decides on a state made of the mirror and the genesis. Of Quay it keeps only
-the lots' rows as last believed, so that claims approved before the crash should stand. No test covers that, nor a Veto by several in this mode. A crash from a bug of ours looks the
+the lots' rows as last believed, so that claims approved before the crash stand (`veto_on_a_claim_that_was_approved_before_the_crash_stands`). No test covers a Veto by several in this mode. A crash from a bug of ours looks the
 same, so with the veto on it costs later honest claims their stakes until someone restarts the operator, as being cut off from Quay does.
 A benchmark or scenario counts the alarm in a local node's log as a crash, so that the sentry hides no bug.
 
 Starting now reads only the genesis and rows that `could_descend_from` checks. Reading turned up three more ways, which are closed. A snapshot could move the founding
 height into the future, which emptied the view without any crash; that is refused, and tested. A new lot with an absurd row might panic while other claims were being judged, so each
-graph is derived under its own guard. An operator's address that parses but takes no path ended the process. Those two have no test.
+graph is derived under its own guard. An operator's address that parses but takes no path ended the process. Those two are tested by `a_claim_whose_graph_panics_shields_no_other` and `an_operator_outlives_an_address_that_cant_be_called`.
 
 The sentry was first a task among the others, and the test of a hang passed once and then stalled twice. By our reading a hung driver holds the view's lock, and the task that feeds
 the view then blocks a thread of the runtime. The sentry now has its own thread, and the test gives the operator one worker. A hang can still stall challenges and the trading of shares.
@@ -285,11 +285,9 @@ Only 21 has a test, `a_lot_that_isnt_rolled_is_lost_to_an_operator_that_rotates`
 | --- | --- | --- | --- |
 | 21 | **high** | An operator that rotates or joins can claim an older lot only once it is rolled, and any one of its signers can prevent that, as can an ejection. The old key may start no claim. So if the only honest operator rotates or is new, cheats can freeze every such lot. If all of a lot's claimants give up their seats, only an Escape reaches it. | Nobody gains the coins, and the operator is still paid on Quay. The cure is to let an old key spend its heir's credit, which changes receipts, Releases and the audit. |
 | 22 | medium | What [the sentry](#22-absurd-rows) leaves. Forged rows that exhaust memory still stop an operator, as would a disk that won't open. A hang may stop its challenges and shares, though not its own Vetoes. With a Veto by several, false addresses keep their shares apart. | Each takes 9 sequencers and a snapshot, which raises an alarm only with the veto on. No row is known that exhausts memory or hangs, but nobody has searched. A separate process would bound both. |
-| 23 | medium | An operator with an empty disk has only the genesis to compare a snapshot with. One that crashed has lost up to 10 seconds of blocks, and can be shown others. Either may sign a second graph. | Every signer of the lot must be fooled. One that stays running is enough. |
+| 23 | low | [Narrowed](second-graphs.md). An operator with an empty or old disk can sign a second graph for a Sweep that was signed before the loss and is still held back. | Every signer of the lot must be fooled. Such an operator has lost the first graph too, so a captured Quay needs no second one. |
 | 24 | medium | A stored plan that is never mined, and whose deposit is never refunded, keeps its seal in use for good. Then no fourth of that committee can be replaced. | It takes a cheating coordinator that keeps a deposit from every other plan until its timeout, or a reorg that takes a deposit for good. Ignoring such plans would let a withheld Sweep mint against a lot that nobody can seal. |
 | 25 | low | A key that has rotated signs its lots over even if a captured Quay has ejected its heir. | The new lots' signers are operators too, and have saved the graphs. |
-| 26 | low | A cheat can name another's account as its heir's, which keeps that account from any seat. | It gives that account its bond and balance, and the other makes a new key. |
-| 27 | low | 64 slow requests hold the web app's way to Keelchain for 15 seconds. | Wallets can use any other node. |
 
 ## Attacks that failed in the second review
 
@@ -345,16 +343,26 @@ Outputs on the board can't be spent, so they pile up. The client asked about all
 dust outputs, which hold 0.013 coin, or 3,600 false signposts made every refund fail, even under a roster that the wallet knew. Calls now go in parts,
 and known rosters no longer depend on the board. Reading only the oldest signposts would have bounded the work, and let a flood hide every later roster.
 
+## Fixed after the second and third reviews
+
+| # | severity | finding | cure | test |
+| --- | --- | --- | --- | --- |
+| 23 | medium | After a crash, or with an empty disk, an operator could sign a second graph for a lot | [A logbook, and a look at Keelchain](second-graphs.md) | the operator's `second_graphs::*` |
+| 26 | low | A cheat could name a stranger's account as its heir's, which kept it from any seat | The heir's account signs too | `a_cheat_cant_give_its_heir_a_strangers_account` |
+| 27 | low | 64 slow requests held the web app's way to Keelchain | A request takes a place only once it has arrived. Bodies over 8 KiB and scans queue apart, and can still be held up by their like | `requests_that_never_finish_arriving_...` |
+| 34 | medium | Dust on the board slowed every wallet, and broke refunds through a relay | [A price, and a relay that sifts](signposts.md) | `cluster_wallet`: `signposts::*`; `offline/refunds` |
+| 35 | medium | A captured Quay could give one user an address that the twelve words don't find | [Only a posted roster is paid](signposts.md) | the same, and `offline/rosters` |
+| 36 | low | A Keelchain node could set any fee | Wallets pay at most a hundred times the normal rate, and wait if that is too little | the wallet's `fees`; `offline/refunds` |
+| 37 | low | `ferry web` stayed with a node that lied or lagged | Only the page can tell, so it gets a path to each node, and chooses as any client does | `a_page_can_choose_among_the_nodes_...` |
+
 ## Open after the third review
 
 These come from reading.
 
 | # | severity | what is still possible | what bounds it, and why it stays |
 | --- | --- | --- | --- |
-| 34 | medium | A flooded board slows every wallet, and past 2 MiB a relay won't pass it on. A new browser then misses deposits under later rosters while Quay is down. `ferry wallet refund` fails through that relay, and scans once for each signpost anywhere. Dust can do the same to one user's address. | A Keelchain node of one's own has no such limit, and nothing is lost meanwhile. The cure is a board that only operators can post on. |
-| 35 | medium | A captured Quay can show one user a roster that is never posted, with a made-up seal key. Its refund needs that roster, which the twelve words don't hold. | The wallet that made the address keeps the roster. Nobody gains the coins without an operator. |
-| 36 | low | The Keelchain node sets the fee of a payment or a Refund, with no cap, and the app doesn't show it first. | That node is trusted. By default it is the site's, which also serves the code. |
-| 37 | low | `ferry web` stays with the first node that answers, even one that lies or is behind. | The page catches lies and lag, but the user must reorder the network file. |
+| 34 | low | [Narrowed](signposts.md). False signposts that pay the board's price still cost each wallet work, and thousands of them are more than a relay passes on. A client then gives no address under a later roster, and a new one finds none with Quay down. | Each burns 0.001 coin, and no script can refuse a payment. A Keelchain node of one's own has no such limit, and nothing is lost meanwhile. |
+| 36 | low | The app doesn't show a Keelchain fee before it pays it. | The fee is now capped at 1,000 units a vbyte. |
 
 ## Attacks that failed in the third review
 

@@ -66,7 +66,7 @@ export class Rosters {
     );
     const names = new Set(buried.map((it) => nameOf(it.signpost)));
     for (let roster = newest; roster >= 0; roster--) {
-      const signpost = this.#isStillSwept(roster, newest) && this.#signpost(roster);
+      const signpost = this.#canStandIn(roster, newest) && this.#signpost(roster);
       if (signpost && (roster === 0 || names.has(nameOf(signpost)))) return { roster, signpost };
     }
     throw new FerryError(
@@ -74,14 +74,15 @@ export class Rosters {
     );
   }
 
-  /** An older address takes one of its operators to sweep, or with the veto on, up to all of them. */
-  #isStillSwept(id: number, newest: number): boolean {
-    const { rosters } = this.#lineage;
-    const sitting = Object.keys(rosters[id]!.operators).map(
-      (it) => it in rosters[newest]!.operators,
-    );
+  /**
+   * An older roster must hold every operator that sits now, since any might be the one honest one.
+   * With the veto on it must hold no others, or its addresses might not be swept.
+   */
+  #canStandIn(id: number, newest: number): boolean {
+    const operatorsOf = (id: number) => Object.keys(this.#lineage.rosters[id]!.operators);
+    const [then, now] = [operatorsOf(id), operatorsOf(newest)];
     const vetoIsOn = this.published.settings.params.veto_operators > 0;
-    return vetoIsOn ? sitting.every(Boolean) : sitting.some(Boolean);
+    return now.every((it) => then.includes(it)) && (!vetoIsOn || now.length === then.length);
   }
 
   #signpost(id: number): Signpost | null {

@@ -22,6 +22,7 @@ impl Bridge {
             return Ok(newest);
         }
         let (now, params) = (self.roster(newest).await?, &self.settings().params);
+        now.context()?;
         let (postings, tip) = (self.postings().await?, self.keelchain.tip().await?.height);
         let is_buried = |height: u32| height + u32::from(params.burial_blocks) <= tip + 1;
         let buried: BTreeSet<_> =
@@ -30,7 +31,7 @@ impl Bridge {
             let then = self.roster(id).await?;
             let is_posted = then.context().is_ok_and(|it| buried.contains(&Signpost::of(it)));
             if (is_posted || id == RosterId(0))
-                && is_still_swept(then.roster(), now.roster(), params.veto_is_on())
+                && can_stand_in(then.roster(), now.roster(), params.veto_is_on())
             {
                 return Ok(id);
             }
@@ -39,8 +40,9 @@ impl Bridge {
     }
 }
 
-/// An older address takes one of its operators to sweep, or with the veto on, up to all of them.
-fn is_still_swept(then: &Roster, now: &Roster, veto_is_on: bool) -> bool {
-    let sits = |id| now.operators.contains_key(id);
-    if veto_is_on { then.operators.keys().all(sits) } else { then.operators.keys().any(sits) }
+/// An older roster must hold every operator that sits now, since any might be the one honest one.
+/// With the veto on it must hold no others, or its addresses might not be swept.
+fn can_stand_in(then: &Roster, now: &Roster, veto_is_on: bool) -> bool {
+    now.operators.keys().all(|id| then.operators.contains_key(id))
+        && (!veto_is_on || now.operators.len() == then.operators.len())
 }

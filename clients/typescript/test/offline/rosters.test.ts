@@ -35,3 +35,16 @@ test("meanwhile there is none, if the older roster's could not be swept", async 
   assert.equal(await paidAfter({ ejected: [0] }), 0);
   await assert.rejects(paidAfter({ ejected: [0] }, undefined, 2), /in a few blocks/);
 });
+
+test("nor if an operator has joined since, which might be the only honest one", async () => {
+  const { founders, params, steps } = vectors.lineages.find((it: any) =>
+    it.steps.some((step: any) => step.change.admitted),
+  );
+  const changes = steps.map((step: any) => step.change);
+  const newest = changes.findIndex((change: any) => change.admitted) + 1;
+  const get = async (row: unknown) => (row === rosterId ? newest : changes.shift());
+  const published = { ...parameters, roster: founders, settings: { params } };
+  const board = { read: async () => [] } as unknown as Board;
+  const paid = new Rosters(published, memoryStorage()).toPay({ get } as unknown as Quay, board);
+  await assert.rejects(paid, /in a few blocks/);
+});

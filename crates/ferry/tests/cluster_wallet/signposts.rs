@@ -1,14 +1,16 @@
 //! Finding a later roster's address again, with the twelve words and a relay.
 
-use std::time::Duration;
-
 use bitcoin::{Address, Amount, TxOut, address::NetworkUnchecked};
 use graph::{RosterId, Signpost};
-use harness::bridge::{OPERATOR, SEQUENCER};
+use harness::{
+    bridge::{OPERATOR, SEQUENCER},
+    cluster::{CONFIG_FILE, NodeId},
+};
+use tokio::process::Command;
 
 use crate::{
     states,
-    user::{PATIENCE, Town},
+    user::{FERRY, Town},
 };
 
 /// The test plays the operators' part, so that Quay has a roster which nobody else posts.
@@ -19,13 +21,12 @@ async fn an_address_waits_for_its_signpost_and_is_refunded_through_a_relay_despi
     cluster.kill(&cluster.nodes_of(OPERATOR));
     let (carol, bridge) =
         (town.user("carol").await, wallet::Bridge::new(town.bridge.public.clone()).unwrap());
-    let has_a_seal_key = async {
-        while bridge.current_roster().await.unwrap() == RosterId(0) {
-            controls.mine(1).await.unwrap();
-            tokio::time::sleep(Duration::from_millis(500)).await;
-        }
-    };
-    tokio::time::timeout(PATIENCE, has_a_seal_key).await.unwrap();
+    let leaver = cluster.folder_of(NodeId { role: OPERATOR, index: 3 }).join(CONFIG_FILE);
+    let left =
+        Command::new(FERRY).args(["operator", "leave", "--config"]).arg(leaver).status().await;
+    assert!(left.unwrap().success());
+    bridge.quay.refresh().await.unwrap();
+    assert_eq!(bridge.current_roster().await.unwrap(), RosterId(1));
     let shown = async || {
         let address = carol.run("deposit").await["address"].take();
         let address: Address<NetworkUnchecked> = serde_json::from_value(address).unwrap();

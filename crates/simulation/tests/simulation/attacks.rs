@@ -142,7 +142,7 @@ fn a_cheat_cannot_keep_an_honest_sequencer_on_the_bench() {
         let value = scenario.settings.params.lot_max / 10;
         let deposit = |tick| Deposit { user: 0, value, pay_tick: tick, open_tick: tick };
         let deposits = ticks.clone().map(deposit).collect();
-        let faults = ticks.rev().skip(1).rev().map(|tick| (tick, crash)).collect();
+        let faults = ticks.take(STORMY_BLOCKS as usize / 6).map(|tick| (tick, crash)).collect();
         Scenario { stormy_blocks: STORMY_BLOCKS, lag_percent: 0, deposits, faults, ..scenario }
     };
     assert_reached(

@@ -13,7 +13,7 @@ const WITHDRAWALS_SHOWN: usize = 20;
 
 impl Session {
     pub(super) async fn deposit(&mut self, amount: Option<Amount>) -> anyhow::Result<Report> {
-        let address = self.bridge.open_address(&self.signer, self.keys.terms()).await?;
+        let address = self.open_address().await?;
         // The address may be under a roster newer than the last save.
         self.learn_rosters().await?;
         let (shown, least) = (address.address(), self.bridge.settings().deposit_min);

@@ -61,6 +61,21 @@ impl Session {
         self.save()
     }
 
+    /// The address to pay. After a change of operators there may be none for some blocks.
+    pub(super) async fn open_address(&self) -> Result<DepositAddress, Error> {
+        let mut has_said_why = false;
+        loop {
+            match self.bridge.open_address(&self.signer, self.keys.terms()).await {
+                Err(Error::Unposted) if self.waits => {}
+                opened => return opened,
+            }
+            if !std::mem::replace(&mut has_said_why, true) {
+                eprintln!("The operators have changed. Waiting until Keelchain shows that.");
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
     /// This wallet's address under each roster that it knows.
     pub(super) async fn addresses(&self) -> Result<Vec<DepositAddress>, Error> {
         let mut addresses = Vec::new();
