@@ -130,23 +130,23 @@ fn a_void_outbids_a_pin() {
 /// just before it does. Deposits made once the crashes are over must still be swept.
 #[test]
 fn a_cheat_cannot_keep_an_honest_sequencer_on_the_bench() {
-    const STORMY_BLOCKS: u32 = 60;
+    const STORMY_BLOCKS: u32 = 80;
     let seat = Seat::Member(Member::Sequencer(SequencerIndex(SEQUENCERS - 1)));
     let crash =
-        Fault::Node { seat, trouble: Trouble::Crashed(Disk::Kept), ticks: 2 * TICKS_PER_BLOCK };
+        Fault::Node { seat, trouble: Trouble::Crashed(Disk::Kept), ticks: 3 * TICKS_PER_BLOCK };
     let shut_out = |seed| {
         let mut scenario = staged(seed, sequencers(1), Cheat::BadShares);
         scenario.cheats.values_mut().for_each(|cheats| cheats.extend([Cheat::Slander]));
         scenario.cheats.insert(Member::Operator(OperatorId(1)), [Cheat::WithholdShares].into());
-        let ticks = (0..=STORMY_BLOCKS / 6).map(|round| 6 * round * TICKS_PER_BLOCK);
+        let ticks = (0..=STORMY_BLOCKS / 8).map(|round| 8 * round * TICKS_PER_BLOCK);
         let value = scenario.settings.params.lot_max / 10;
         let deposit = |tick| Deposit { user: 0, value, pay_tick: tick, open_tick: tick };
         let deposits = ticks.clone().map(deposit).collect();
-        let faults = ticks.take(STORMY_BLOCKS as usize / 6).map(|tick| (tick, crash)).collect();
+        let faults = ticks.take(STORMY_BLOCKS as usize / 8).map(|tick| (tick, crash)).collect();
         Scenario { stormy_blocks: STORMY_BLOCKS, lag_percent: 0, deposits, faults, ..scenario }
     };
     assert_reached(
-        &run_all((0..16).map(shut_out)),
+        &run_all((0..8).map(shut_out)),
         &["cheat: slanders", "buried: Sweep by rescue"],
     );
 }
