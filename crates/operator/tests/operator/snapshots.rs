@@ -144,8 +144,8 @@ fn a_claim_whose_graph_panics_shields_no_other() {
     assert!(catch_unwind(AssertUnwindSafe(derive)).is_err());
 
     crew.steal(absurd);
-    let gate = crew.escape();
+    let gate = crew.steal(LOT).gate();
     crew.operators.get_mut(&0).unwrap().remember_lots(rows);
-    crew.run(1);
+    crew.run(2);
     assert!(crew.is_spent(gate));
 }

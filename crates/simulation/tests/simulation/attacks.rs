@@ -145,10 +145,7 @@ fn a_cheat_cannot_keep_an_honest_sequencer_on_the_bench() {
         let faults = ticks.take(STORMY_BLOCKS as usize / 8).map(|tick| (tick, crash)).collect();
         Scenario { stormy_blocks: STORMY_BLOCKS, lag_percent: 0, deposits, faults, ..scenario }
     };
-    assert_reached(
-        &run_all((0..8).map(shut_out)),
-        &["cheat: slanders", "buried: Sweep by rescue"],
-    );
+    assert_reached(&run_all((0..8).map(shut_out)), &["cheat: slanders", "buried: Sweep by rescue"]);
 }
 
 /// One cheat has imaginary seeds, and the others never restock.
