@@ -1,7 +1,9 @@
 //! What a sequencer should do, given a confirmed state and its own view. No I/O.
 
 use bitcoin::FeeRate;
-use ledger::bridge::{Approval, BridgeAction, LotStatus, Member, Plan, PlanId, Stage, View};
+use ledger::bridge::{
+    Approval, BlockId, BridgeAction, LotStatus, Member, Plan, PlanId, Stage, View,
+};
 use ledger::{SequencerIndex, State};
 use signing::Keypair;
 
@@ -37,6 +39,12 @@ pub fn seal_key_contribution(
     let formation = state.seal_key_in_the_making()?;
     let is_due = formation.missing().contains(&keypair.x_only_public_key().0);
     is_due.then(|| formation.contribution(keypair).map(BridgeAction::MakeSealKey))
+}
+
+/// A sequencer does its chores whenever this changes: with each Keelchain block, and at a handover,
+/// whose batons must move before any more of their keys are lost.
+pub fn chores_due_at(state: &State) -> (BlockId, usize) {
+    (state.keelchain().tip, state.retired.len())
 }
 
 /// Quay's own transactions that `me` should send in this Keelchain block.

@@ -64,7 +64,9 @@ impl State {
     /// Whether a deposit should be given a plan now.
     pub(super) fn needs_plan(&self, outpoint: &OutPoint, deposit: &Deposit) -> bool {
         deposit.status == DepositStatus::Waiting
-            && deposit.mined.is_some_and(|mined| self.tip() <= self.last_planning_height(mined))
+            && deposit.mined.is_some_and(|mined| {
+                self.tip() <= self.last_planning_height(mined) || self.is_due_a_resweep(deposit)
+            })
             && self.spender(outpoint).is_none()
             && !deposit.plans.iter().any(|plan| self.open_plans.contains(plan))
     }

@@ -157,16 +157,17 @@ impl Step<'_> {
         if self.queued.len() < least {
             return;
         }
-        let free =
-            self.lanes.iter().filter(|(id, lane)| **id != HARBOUR_LANE && self.is_free(lane));
-        let rank = |(id, lane): (&LaneId, &Lane)| {
-            Some((self.keys_lost(lane.roster)?, lane.batches.len(), *id))
-        };
-        let mut free: Vec<_> = free.filter_map(rank).collect();
-        // An earlier committee's seal outlasts fewer outages, so its lanes go last. After a reorg a
-        // lane redoes its unburied batches one a block, so of the rest the emptiest goes first.
+        let is_open = |(id, lane): &(&LaneId, &Lane)| **id != HARBOUR_LANE && self.is_free(lane);
+        let free: Vec<_> = self.lanes.iter().filter(is_open).collect();
+        // An earlier committee's seal outlasts fewer outages, so its lanes are a last resort.
+        let any_has_moved = free.iter().any(|(_, lane)| self.has_moved(lane));
+        let free = free.into_iter().filter(|(_, lane)| {
+            self.has_moved(lane) || (!any_has_moved && self.can_seal_now(lane.roster))
+        });
+        let mut free: Vec<_> = free.map(|(id, lane)| (lane.batches.len(), *id)).collect();
+        // After a reorg a lane redoes its unburied batches one a block, so the emptiest goes first.
         free.sort_unstable();
-        for (.., lane) in free {
+        for (_, lane) in free {
             if self.queued.len() < least {
                 return;
             }

@@ -1,19 +1,24 @@
 //! What replacing a sequencer means on Keelchain, where the seal's keys are written into outputs.
 //!
 //! Such an output can be spent while a quorum of its keys still sit, and no replacement may end
-//! that. So everything moves to the sitting committee in time: a baton or a harbour output with its
-//! next spend, a lot by a roll, and Quay's seeds by being bought anew.
+//! that. So everything moves to the sitting committee in time: a baton by a Void at once, a harbour
+//! output with its next spend, a lot by a roll, and Quay's seeds by being bought anew.
 
 use std::collections::BTreeSet;
 
 use bitcoin::XOnlyPublicKey;
 use graph::{Claimant, RosterId};
 
-use super::{Change, LaneId, Member, Seed, Signers, Sitting, Step, TreeId};
+use super::{
+    Allotment, Change, Deposit, Lane, Member, Plan, Seed, Signers, Sitting, Step, TreeId,
+    lanes::HARBOUR_LANE,
+};
 use crate::{CommitteeRefusal, SequencerIndex, State};
 
-/// An empty batch keeps withdrawals out of its lane for a block, so only a few go at once.
-const BATONS_MOVED_A_BLOCK: usize = 4;
+/// A coordinator that lets a plan lapse rests for four times this, so an honest one soon has a turn.
+const RESWEEP_BLOCKS: u32 = 3;
+/// Each plan that is signed and withheld stays in the state until its deposit is spent.
+const RESWEEP_PLANS_MAX: usize = 128;
 
 impl State {
     /// How many more sequencers the weakest seal in use could do without. At zero, each of its keys
@@ -29,17 +34,30 @@ impl State {
         self.keys_held(roster, self.seal_keys()) >= self.quorum()
     }
 
-    /// How many of the keys in `roster`'s seal have been replaced; `None` if some have, and too few
-    /// of the rest are off the bench to seal anything now.
-    pub(super) fn keys_lost(&self, roster: RosterId) -> Option<usize> {
-        let (then, seats) = (self.sitting(roster).ok()?, self.seal_keys().len());
-        let held = self
-            .sequencers()
-            .map(Member::Sequencer)
-            .filter(|it| then.key_of(*it) == self.key_of(*it));
-        let (benched, present): (Vec<_>, Vec<_>) = held.partition(|it| self.is_benched(*it));
-        let lost = seats - benched.len() - present.len();
-        (lost == 0 || present.len() >= self.quorum()).then_some(lost)
+    /// Whether a lane's next batch would spend a baton of the sitting committee's.
+    pub(super) fn has_moved(&self, lane: &Lane) -> bool {
+        lane.roster >= self.resealed_roster()
+    }
+
+    /// Whether a quorum of the keys in `roster`'s seal both sit and are off the bench.
+    pub(super) fn can_seal_now(&self, roster: RosterId) -> bool {
+        let Ok(then) = self.sitting(roster) else { return false };
+        let is_here = |it: &Member| then.key_of(*it) == self.key_of(*it) && !self.is_benched(*it);
+        self.sequencers().map(Member::Sequencer).filter(is_here).count() >= self.quorum()
+    }
+
+    /// Whether a deposit must be swept though its time is up. A withheld Sweep of it could still make
+    /// a lot under an earlier seal, and only a buried spend of the deposit rules that out.
+    pub(super) fn is_due_a_resweep(&self, deposit: &Deposit) -> bool {
+        let mut plans = deposit.plans.iter().filter_map(|id| self.plans.get(id));
+        deposit.plans.len() < RESWEEP_PLANS_MAX
+            && plans.clone().all(|plan| plan.ordered + RESWEEP_BLOCKS <= self.tip())
+            && plans.any(|plan| self.needs_an_earlier_seal(plan))
+    }
+
+    fn needs_an_earlier_seal(&self, plan: &Plan) -> bool {
+        let mut lots = plan.lots.iter().filter_map(|id| self.lots.get(id));
+        lots.any(|lot| lot.seal_roster() < self.resealed_roster())
     }
 
     /// Whether `key` could take `seat` with nothing left stranded.
@@ -127,10 +145,7 @@ impl State {
     /// counted: their refund needs no seal, and anyone could keep an old address in use for ever.
     fn rosters_in_use(&self) -> BTreeSet<RosterId> {
         let lots = self.lots.iter().flat_map(|(_, lot)| [lot.signers.roster, lot.seed_roster]);
-        let allotted = self.allotments.iter().flat_map(|(_, all)| all.iter());
-        let seeds = allotted.filter_map(|allotment| allotment.seeds.get(&Claimant::Quay));
-        lots.chain(seeds.map(|seed| self.roster_of_tree(seed.tree)))
-            .chain(self.lanes.iter().map(|(_, lane)| lane.roster))
+        lots.chain(self.lanes.iter().map(|(_, lane)| lane.roster))
             .chain(self.batches.iter().map(|(_, batch)| batch.baton_roster))
             .chain(self.harbours.iter().map(|(_, harbour)| harbour.roster))
             .collect()
@@ -147,6 +162,9 @@ impl Step<'_> {
         self.absences.remove(&Member::Sequencer(seat));
         self.rests.remove(&seat);
         self.write_off_seeds();
+        // Those who have just voted are the likeliest to be there to seal these.
+        self.move_batons();
+        self.approve_own_attempts();
         Some(())
     }
 
@@ -157,23 +175,45 @@ impl Step<'_> {
         let mut stocks = self.seed_stocks.get(&key).cloned().unwrap_or_default();
         stocks.retain(|stock| !is_lost(&stock.next));
         let lost: Vec<_> = self.returned(claimant, size).filter(is_lost).collect();
+        let has_lost = |it: &Allotment| it.seeds.get(&claimant).is_some_and(is_lost);
+        let mut allotted: Vec<_> = (self.allotments.iter())
+            .filter(|(_, all)| all.iter().any(has_lost))
+            .map(|(deposit, all)| (*deposit, all.to_vec()))
+            .collect();
+        for allotment in allotted.iter_mut().flat_map(|(_, all)| all).filter(|it| has_lost(it)) {
+            allotment.seeds.remove(&claimant);
+        }
+        for (deposit, all) in allotted {
+            self.allotments.insert(deposit, all.into_iter().collect());
+        }
         self.seed_stocks.update(&key, |old| *old = stocks);
         for seed in lost {
             self.returned_seeds.remove(&(claimant, size, seed));
         }
     }
 
-    /// Gives some idle lanes whose batons are under an earlier committee an empty batch, which Quay
-    /// voids at once. That needs no operator, so the timeout path never waits behind one.
+    /// Queues the deposits of the plans that Quay gave up on, and that keep an earlier seal in use.
+    pub(super) fn order_resweeps(&mut self) {
+        let stale = (self.plans.iter())
+            .filter(|(id, plan)| !self.open_plans.contains(id) && self.needs_an_earlier_seal(plan));
+        let deposits = stale.flat_map(|(_, plan)| &plan.sweep.deposits);
+        for outpoint in deposits.map(|it| it.coin.outpoint).collect::<Vec<_>>() {
+            self.queue_deposit(outpoint);
+        }
+    }
+
+    /// Gives the free lanes whose batons are under an earlier committee an empty batch, which Quay
+    /// voids. That needs no operator, so the timeout path never waits behind one.
+    ///
+    /// Cheats can hold up any batch for some blocks, and two in a row would use up the 2 hours. So one
+    /// lane stays open until another has moved.
     pub(super) fn move_batons(&mut self) {
-        let sitting = self.seal_keys();
-        let stale = self.lanes.iter().filter(|(_, lane)| {
-            lane.batches.is_empty()
-                && self.keys_held(lane.roster, sitting) < sitting.len()
-                && self.is_free(lane)
-        });
-        let stale: Vec<LaneId> = stale.map(|(id, _)| *id).take(BATONS_MOVED_A_BLOCK).collect();
-        for lane in stale {
+        let free = self.lanes.iter().filter(|(_, lane)| self.is_free(lane));
+        let (moved, mut stale): (Vec<_>, Vec<_>) = free.partition(|(_, it)| self.has_moved(it));
+        if moved.is_empty() {
+            stale.pop_if(|(id, _)| **id != HARBOUR_LANE);
+        }
+        for lane in stale.into_iter().map(|(id, _)| *id).collect::<Vec<_>>() {
             let id = self.make_batch(lane, Vec::new(), Vec::new());
             self.batches.update(&id, |batch| batch.is_reclaimed = true);
         }

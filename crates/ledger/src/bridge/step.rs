@@ -57,6 +57,7 @@ impl Step<'_> {
         self.review_plans(new_tip);
         if new_tip {
             self.retire_leavers();
+            self.order_resweeps();
             self.plan_rolls();
         }
         self.plan_sweeps();

@@ -1,16 +1,19 @@
 //! Replacing sequencers. Keelchain checks every seal here against the keys in the output's script.
 
 use bitcoin::Amount;
-use graph::{Claimant, RosterId};
+use graph::{Claimant, Coin, RosterId};
 use ledger::{
     Action, Body, Candidacy, CommitteeRefusal, Execution, NetworkId, Nonce, SequencerIndex, Slot,
     State,
-    bridge::{BridgeAction, BridgeRefusal, LotId, Member, ReclaimForm, WithdrawalStatus},
+    bridge::{
+        BridgeAction, BridgeRefusal, DepositStatus, LotId, Member, ReclaimForm, WithdrawalStatus,
+    },
 };
+use rehearsal::Cast;
 
 use crate::{
     electing::{NEW, seal_keypair},
-    world::{By, World, coins},
+    world::{By, Size, World, coins},
 };
 
 impl World {
@@ -186,6 +189,88 @@ fn a_baton_alone_holds_up_a_replacement() {
     assert_eq!(world.replace(1), Err(CommitteeRefusal::WouldStrand { roster: RosterId(0) }));
     world.mine_with_sequencers(8);
     assert_eq!(world.replace(1), Ok(()));
+}
+
+#[test]
+fn batons_leave_the_old_seal_with_the_handover_so_that_the_next_withdrawal_needs_only_the_new() {
+    let size = Size { lots: vec![coins(100)], lanes: 12, seeds: 16 };
+    let mut world = World::sized(Cast::new(4, 4, 0).unwrap(), |_| {}, &size);
+    world.earn(0, coins(1));
+    let (funding, unburied) = (world.operator_coin(0), world.withdraw(coins(1)));
+    world.mine(2);
+    let payout = world.payout(0, world.batch_of(unburied), funding).unwrap();
+    world.send(&payout);
+    world.mine(1);
+
+    let withdrawal = world.withdraw(coins(5));
+    world.replace(0).unwrap();
+    assert_eq!(world.state.own_approvals().len(), 11, "all but one, before Keelchain's next block");
+    world.mine_with_sequencers(1);
+    let batch = world.state.batches.get(&world.batch_of(withdrawal)).unwrap();
+    assert_eq!(batch.baton_roster, RosterId(1));
+    assert_eq!(world.state.own_approvals().len(), 1);
+}
+
+#[test]
+fn a_withdrawal_does_not_wait_for_voids_that_are_held_back() {
+    let mut world = World::new();
+    world.replace(0).unwrap();
+    world.mine(3);
+    world.earn(0, coins(5));
+}
+
+#[test]
+fn a_withdrawal_stays_queued_while_the_old_seal_cant_move_a_baton() {
+    let mut world = World::new();
+    world.replace(0).unwrap();
+    for accuser in 1..3 {
+        let members = vec![Member::Sequencer(SequencerIndex(3))];
+        world.ask(By::Sequencer(accuser), BridgeAction::Accuse { members }).unwrap();
+    }
+    let withdrawal = world.withdraw(coins(5));
+    world.mine(18);
+    assert_eq!(world.status(withdrawal), WithdrawalStatus::Queued);
+    world.ask(By::User, BridgeAction::Reclaim { withdrawal, form: ReclaimForm::OnQuay }).unwrap();
+    assert!(matches!(world.status(withdrawal), WithdrawalStatus::Reclaimed(_)));
+}
+
+/// A deposit that has timed out unswept, and has not been taken back.
+fn with_a_stale_deposit(is_signed: bool) -> (World, Coin) {
+    let mut world = World::new();
+    world.open().unwrap();
+    let [deposit] = world.deposit([coins(3)]);
+    if is_signed {
+        world.sign_plan(world.plan_of(deposit));
+    }
+    world.mine(60);
+    world.time_ms += 10 * world.state.settings().signing_ms;
+    world.mine(1);
+    assert!(world.state.open_plans.is_empty());
+    world.replace(0).unwrap();
+    world.give_quay_seeds();
+    (world, deposit)
+}
+
+#[test]
+fn a_withheld_sweep_is_beaten_after_its_deposits_timeout_so_that_its_seal_can_go() {
+    let (mut world, deposit) = with_a_stale_deposit(true);
+    world.sweep(deposit);
+    world.mine(6);
+    assert!(matches!(world.row(deposit).status, DepositStatus::Minted { .. }));
+    while world.state.rolls_due(true) > 0 {
+        world.roll(0);
+    }
+    assert_eq!(world.replace(1), Ok(()));
+}
+
+#[test]
+fn seeds_that_were_only_set_aside_for_a_deposit_hold_up_no_replacement() {
+    let (mut world, deposit) = with_a_stale_deposit(false);
+    assert!(world.row(deposit).plans.is_empty());
+    world.roll(0);
+    assert_eq!(world.replace(1), Ok(()));
+    let allotted = world.state.allotments.get(&deposit.outpoint).unwrap();
+    assert!(allotted.iter().all(|it| !it.seeds.contains_key(&Claimant::Quay)));
 }
 
 #[test]

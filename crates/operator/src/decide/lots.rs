@@ -37,7 +37,8 @@ enum Merit {
     Sound,
     /// So is this one, which only an earlier key can claim.
     Inherited,
-    /// It is better than nothing to an operator that is short of coins.
+    /// It is better than nothing to an operator that is short of coins, or a straggler that is
+    /// worth little more than its fees.
     Crumb,
 }
 
@@ -55,6 +56,7 @@ pub(super) struct Choice<'a> {
 /// The least that a lot must hold to have each merit, if it can have it at all.
 struct Bars {
     reach: Amount,
+    fees: Amount,
     straggler: Amount,
     sound: Amount,
     crumb: Option<Amount>,
@@ -72,6 +74,7 @@ impl Bars {
         let crumb = if state.batches.is_empty() { share.max(in_need) } else { in_need };
         Some(Self {
             reach,
+            fees,
             straggler: in_need,
             sound: if is_short { worth_fees } else { worth_fees.max(share) },
             crumb: (is_short && reach >= worth_fees).then_some(crumb),
@@ -88,7 +91,9 @@ impl Bars {
         } else if value >= self.sound {
             Some(if kind.is_own { Merit::Sound } else { Merit::Inherited })
         } else {
-            self.crumb.filter(|least| kind.is_own && value >= *least).map(|_| Merit::Crumb)
+            let tidies_up = kind.is_straggler && value >= self.fees;
+            let is_needed = kind.is_own && self.crumb.is_some_and(|least| value >= least);
+            (tidies_up || is_needed).then_some(Merit::Crumb)
         }
     }
 }

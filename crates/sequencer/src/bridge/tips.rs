@@ -5,13 +5,13 @@ use replica::Head;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use super::Bridge;
+use super::{Bridge, duties};
 
 /// The Keelchain tips that Quay learns of. Those that pass while the caller is busy are skipped.
 pub(super) struct Tips<'a> {
     bridge: &'a Bridge,
     heads: watch::Receiver<Head>,
-    last: Option<BlockId>,
+    last: Option<(BlockId, usize)>,
 }
 
 impl<'a> Tips<'a> {
@@ -19,14 +19,14 @@ impl<'a> Tips<'a> {
         Self { bridge, heads: bridge.desk.replica.watch(), last: None }
     }
 
-    /// Waits for a head that has a new tip and is fit to act on.
+    /// Waits for a head that has a new tip or a new committee, and is fit to act on.
     pub(super) async fn next(&mut self) -> Head {
         loop {
             // A head can become fit with no new Quay block, when this node's own view catches up.
             let _block_or_time = timeout(self.bridge.patience, self.heads.changed()).await;
             let Ok(head) = self.bridge.desk.fit_head() else { continue };
-            let tip = head.state().keelchain().tip;
-            if self.last.replace(tip) != Some(tip) {
+            let due_at = duties::chores_due_at(head.state());
+            if self.last.replace(due_at) != Some(due_at) {
                 return head;
             }
         }

@@ -66,7 +66,7 @@ impl Deadlines {
         let (tip, keelchain) = (stage.keel.tip(), stage.keel.calm_since);
         let stays = |it| matches!(it, Member::Operator(id) if self.stayers.contains(&id));
         let operator = calm_since(stage, stays, 1).max(keelchain);
-        let quorum = sealers_needed(stage);
+        let quorum = stage.quay.state().quorum();
         let quay = calm_since(stage, |it| matches!(it, Member::Sequencer(_)), quorum);
         moves.iter().try_for_each(|it| self.check_gate(stage, *it, quay.max(keelchain)))?;
         if tip.since(operator) >= VETO_BLOCKS {
@@ -189,12 +189,6 @@ impl Deadlines {
         }
         Ok(())
     }
-}
-
-/// So many that a quorum of any seal's keys is among them. An older one has no use for newcomers.
-fn sealers_needed(stage: &Stage) -> usize {
-    let state = stage.quay.state();
-    state.quorum() + stage.successors.len().min(state.cheats_max())
 }
 
 /// The block since which `count` honest members of one kind have had no trouble.

@@ -1,8 +1,11 @@
 //! What must be so once the faults have healed.
 
 use bitcoin::Amount;
-use graph::Claimant;
-use ledger::bridge::{Hold, LotId, LotStatus, Tenure};
+use graph::{Claimant, OperatorId};
+use ledger::{
+    State,
+    bridge::{Hold, Lot, LotId, LotStatus, Tenure, Ties},
+};
 
 use super::Books;
 use crate::{Violation, roles::Users, stage::Stage};
@@ -55,13 +58,11 @@ impl Books {
 
     fn waiting_leaver(&self, stage: &Stage) -> Option<String> {
         let state = stage.quay.state();
-        // Only a cheat, an operator too poor to buy seeds, or the loss of a sequencer that signed it
-        // can keep a lot from being rolled.
-        let must_roll = self.is_liquid
-            && stage.nodes.values().all(|node| node.is_honest())
-            && !state.lots.iter().any(|(_, lot)| state.has_lost_a_stand_in(&lot.signers));
-        let mut operators = state.operators.iter();
-        let (id, _) = operators.find(|(_, it)| must_roll && it.tenure == Tenure::Leaving)?;
+        // Only a cheat, or an operator too poor to buy seeds, can keep a lot from being rolled.
+        let must_roll = self.is_liquid && stage.nodes.values().all(|node| node.is_honest());
+        let (id, _) = state.operators.iter().find(|(id, it)| {
+            must_roll && it.tenure == Tenure::Leaving && !awaits_withdrawals(&state, **id)
+        })?;
         Some(format!("operator {id} waits for {:?}", state.ties_of(*id)))
     }
 
@@ -107,4 +108,25 @@ fn unmerged_receipt(stage: &Stage) -> Option<String> {
     let ((_, receipt), _) = receipts
         .find(|((id, _), it)| stage.is_honest(*id) && matches!(it.hold, Hold::Merge { .. }))?;
     Some(format!("receipt {receipt} is not merged"))
+}
+
+/// Whether all that holds a leaver is lots that have lost a signer's key, and that no claimant has
+/// earned yet. Only a claim can spend such a lot, and only more withdrawals can pay for that.
+fn awaits_withdrawals(state: &State, leaver: OperatorId) -> bool {
+    let credit_of = |key| {
+        let own = state.receipts.iter().filter(|(it, _)| state.heir_of(it.0) == state.heir_of(key));
+        own.map(|(_, receipt)| receipt.credit).sum::<Amount>()
+    };
+    let is_earned = |lot: &Lot| {
+        let mut keys = state.serving_operators();
+        keys.any(|id| lot.is_free_for(Claimant::Operator(id)) && credit_of(id) >= lot.output.value)
+    };
+    let unearned = state.lots.iter().filter(|(_, lot)| {
+        lot.plan().is_none()
+            && lot.seeds.contains_key(&Claimant::Operator(leaver))
+            && state.has_lost_a_stand_in(&lot.signers)
+            && !is_earned(lot)
+    });
+    let lots = unearned.count();
+    lots > 0 && state.ties_of(leaver) == Ties { lots, ..Ties::default() }
 }

@@ -25,7 +25,7 @@ pub(crate) struct SequencerRole {
     index: SequencerIndex,
     life: u32,
     attendance: Attendance,
-    chores_done_for: Option<BlockId>,
+    chores_done_for: Option<(BlockId, usize)>,
     signing: BTreeMap<PlanId, Signing>,
     /// Each with the tick at which it is next sent.
     sweeps: BTreeMap<PlanId, (Transaction, u32)>,
@@ -60,8 +60,8 @@ impl SequencerRole {
         if stage.tick.is_multiple_of(HEARTBEAT_TICKS) {
             self.call_roll(stage, &state);
         }
-        let tip = state.keelchain().tip;
-        if self.chores_done_for.replace(tip) != Some(tip) {
+        let due_at = duties::chores_due_at(&state);
+        if self.chores_done_for.replace(due_at) != Some(due_at) {
             self.do_chores(stage, &state);
             cheats::slander(stage, &state, self.me());
         }
