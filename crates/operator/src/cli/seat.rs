@@ -89,6 +89,10 @@ impl Clerk {
         println!(
             "The new key is operator {new}. Start its node, and keep operator {id}'s running."
         );
+        println!(
+            "If the old key may have been stolen, first set `backs_earlier_keys = false` under \
+             [policy] for the new one, or the thief can claim lots with its credit."
+        );
         Ok(())
     }
 
