@@ -49,9 +49,10 @@ The first version asked the sequencers who leads, and gave up if none could say.
 pauses the leader and orders a reorg at a handoff had 1 of its 3 faults injected. Waiting for an answer would have moved the fault,
 perhaps past its own end. Now the leader is then whoever made the newest block, and an undoing never overtakes its start.
 
-Undoing `equivocate` doesn't mend a sequencer at once: peers that caught it keep it cut off for 10 s, while the audit counts it as
-sound again. A file in which the leader of 7 equivocated, and another every 2 s, had three caught within 4 s. In one of two runs Quay then
-made almost no blocks for about 6 s, which at 500 ms a block made 7 withdrawals late. That is unmended; at 10 minutes a block it costs nothing.
+Undoing `equivocate` didn't mend a sequencer at once: peers that caught it kept it cut off for 10 s, while the audit counted it as sound
+again. So cheats that took turns could leave Quay short of a quorum. `scenarios/check/equivocators-in-turn.toml` plays that with 500 ms blocks. The cut-off is
+now 1 s, since catching a cheat again costs only a handshake and one bad message. On two seeds and a busy machine, the longest confirmation fell from
+7.4 and 9.8 s to 2.2 and 4.9 s, and the second seed's 38 late withdrawals to none.
 
 ## Seeds for a long run
 

@@ -32,7 +32,8 @@ const SILENCE_MAX: Duration = Duration::from_secs(5);
 const DIAL_GAP: Duration = Duration::from_millis(25);
 const REDIAL_GAP: Duration = Duration::from_millis(250);
 /// A peer that breaks the protocol is cut off only briefly: once repaired, its vote may be needed.
-const BLOCKED_FOR: Duration = Duration::from_secs(10);
+/// If it is still a cheat, catching it again costs a handshake and one bad message.
+const BLOCKED_FOR: Duration = Duration::from_secs(1);
 
 /// Where sequencers reach each other.
 #[derive(Clone, Debug)]
