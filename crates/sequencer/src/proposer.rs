@@ -127,6 +127,10 @@ impl<E: Runtime> Proposer<E> {
         if block.header.proposer != blocks::index(leader) {
             return Some(Err("it names another proposer".to_owned()));
         }
+        // Executing goes on after the view has ended, and its bytes alone could hold far more work.
+        if block.body.requests.len() > BLOCK.requests {
+            return Some(Err("it has more requests than a leader may take".to_owned()));
+        }
         let parent = self.execute(ancestry).await?;
         // No block may be older than its parent, so a leader isn't to blame for a parent's time.
         let is_later = block.header.time_ms > parent.header().time_ms;

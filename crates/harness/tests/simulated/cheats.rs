@@ -2,15 +2,20 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use consensus::{Ancestry, Application, Block, Opening, Stage};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use harness::cheats::sequencer::{Censor, Equivocator};
+use ledger::{Action, Amount, Nonce};
 use rand::seq::SliceRandom;
+use replica::Replica;
+use sequencer::blocks;
 
 use crate::network::Machine;
+use crate::traffic::wallets;
 use crate::world::{Conduct, LONG_TURN_MS, SHORT_TURN_MS, World, honest, simulate};
 
 pub const CHEATS: [Machine; 3] = [0, 1, 2];
@@ -124,5 +129,65 @@ fn a_stalling_leader_holds_a_long_turn_for_under_three_seconds() {
         assert_ne!(world.leader(), leader);
         assert!(world.record.longest_stall(since, world.now()) < Duration::from_secs(3));
         world.settle(&[]).await;
+    });
+}
+
+/// As many small requests as make a block that would keep every voter busy for long.
+const STUFFED_REQUESTS: usize = 20_000;
+
+/// Fills one of its blocks with valid requests of its own.
+struct Stuffer {
+    honest: Arc<dyn Application>,
+    replica: Replica,
+    has_stuffed: Arc<AtomicBool>,
+}
+
+impl Application for Stuffer {
+    fn propose(
+        &self,
+        stage: Stage,
+        parent: Ancestry,
+        opening: Opening,
+    ) -> BoxFuture<'_, Option<Block>> {
+        async move {
+            let block = self.honest.propose(stage, parent, opening).await?;
+            if self.has_stuffed.swap(true, Ordering::Relaxed) {
+                return Some(block);
+            }
+            let (header, network) = (blocks::decode(&block).header, self.replica.network());
+            let wallet = wallets().next().unwrap();
+            let action = Action::Transfer { to: wallet.id(), amount: Amount::ZERO };
+            let sign =
+                |nth| wallet.sign(network.id, Nonce(u64::MAX - nth), network.fee, action.clone());
+            let requests = (0..).take(STUFFED_REQUESTS).map(sign);
+            let parent = self.replica.executed(&header.parent).unwrap();
+            let built =
+                self.replica.build(&parent, header.time_ms, header.proposer, None, requests);
+            let stuffed = built.unwrap().block;
+            assert_eq!(stuffed.body.requests.len(), STUFFED_REQUESTS);
+            Some(blocks::encode(&stuffed))
+        }
+        .boxed()
+    }
+
+    fn verify(&self, stage: Stage, ancestry: Ancestry) -> BoxFuture<'_, bool> {
+        self.honest.verify(stage, ancestry)
+    }
+}
+
+#[test]
+fn nobody_executes_a_block_with_more_requests_than_an_honest_leader_takes() {
+    simulate(4, SHORT_TURN_MS, async |mut world| {
+        let (since, stuffed) = (world.now(), Arc::<AtomicBool>::default());
+        let has_stuffed = stuffed.clone();
+        let conduct: Conduct = Arc::new(move |node, setup, _| {
+            let (replica, has_stuffed) = (setup.replica.clone(), has_stuffed.clone());
+            Arc::new(Stuffer { honest: honest(node), replica, has_stuffed })
+        });
+        world.conduct.insert(0, conduct);
+        world.launch().await;
+        world.until("its turn", |_| stuffed.load(Ordering::Relaxed)).await;
+        world.progress(10).await;
+        assert!(world.record.blocks_since(since).iter().all(|it| it.requests < STUFFED_REQUESTS));
     });
 }
