@@ -380,3 +380,107 @@ These were reasoned through against the code, not run, unless an older test cove
 | Run script through a reason, an alarm or an address | The app makes no HTML and no link from data, and its policy forbids inline script |
 | Frame the app, reach it by DNS rebinding, or post to a devnet's controls from another site | Framing is forbidden, another name has another storage, and JSON needs a preflight that is refused |
 | Set the cookie from another port, to choose the Keelchain node | It only widens the policy. The choice itself is in the origin's storage |
+
+# The fourth review
+
+A fourth reviewer, who wrote none of it, went first where nobody had looked, then at how features combine, then over the ledger, the graph and the signers again.
+
+| read | not read |
+| --- | --- |
+| All of `consensus`, `sequencer`, `cosigner` and `graph`; `ledger` but for its tables; the operator's decisions, driver and performer; the watcher; the relay; `quay-api` but for the bridge's JSON routes; the HTTP server; `keel-client`'s follower; the replica's executing and confirming | commonware's engine, which `consensus` wraps; the ledger's tables; the trie and the replica's files; `quay-client`; `signing` but for the making of a FROST key; the operator's commands; Keelchain itself; the clients; the ceremony, `inspect` and `deploy/` |
+
+It was one short reading, and most fixes that others made on the same day came after it. Each fix has a test that was seen to fail without it, but for the two that are marked.
+
+## Fixed in the fourth review
+
+| # | severity | finding | test |
+| --- | --- | --- | --- |
+| 40 | **critical** | The keys of any old roster could rob the vault, even after every lot had been rolled away from them | the ledger's `old_addresses::` |
+| 41 | **high** | One sequencer could make a block that took every voter most of a minute, in each of its turns | `a_block_looks_into_one_endorsement_...`, `nobody_executes_a_block_with_more_requests_...` |
+| 42 | **high** | A stranger could fill any signer's memory with calls that never finish | `strangers_that_never_finish_...` |
+| 43 | medium | Dust could stop an operator from paying | `dust_in_an_operators_wallet_...` |
+| 44 | **high** | One caller with idle streams could shut every node's API, and so keep operators from Quay | `an_address_that_fills_the_nodes_memory_...` |
+
+### 40. A Sweep that nobody honest signed
+
+Quay stored graphs unchecked, because signers check them before they sign the Sweep. But a Sweep needs only the keys of its *deposits*, and anyone may
+pay an address of any roster there has ever been. Such a roster has no honest key if the honest operator joined later, or rotated because its key was stolen.
+Its rescue path has none once 9 of its sequencers cheat or have been replaced, since deposits don't count as using a seal.
+
+So a cheat paid such an address, and Quay planned a lot under the present roster. Honest signers gave the graph to a cheating coordinator, which stored a false one or
+none. The cheats signed the Sweep, Quay minted, and they took the lot, whose Challenge only they held. The test's thief had 400 coins on Quay and
+the same 400 on Keelchain, and could have gone round until the vault was empty. With no cheating coordinator, a Sweep mined before its graph was stored still froze the lot and minted for it.
+
+| option | why, or why not |
+| --- | --- |
+| Sweep no deposit to an old address | Every change of roster would send deposits under way, and saved addresses, to their Refunds. |
+| Give each Sweep an input of the present roster's | It costs block space, and somebody has to keep such coins ready. |
+| Quay verifies every graph | 6.8 ms of CPU a lot at 40 operators (measured), on every node and in the way of each vote. |
+| Verify when the Sweep is buried | One deposit can make 1,024 lots, which would be 7 seconds in one block (derived). |
+| **Mint only for a stored plan, and verify a graph as it is stored if every deposit's roster lacks a sitting member** | It costs nothing until the roster changes, and then only for pools with no deposit to a new address. |
+
+A false graph ends its plan and rests its coordinator. Merely refusing it would have let that coordinator have every node verify one after another. A Sweep that is buried with no
+stored graph counts as its deposits' Refund: whoever could sign it could have taken them anyway.
+
+### 41. Free work
+
+An endorsement is free and takes 362 bytes, and vetting it derives a whole roster's scripts: 4.6 ms at 40 operators (measured). A leader could fit 11,500 in a block, which is 53 seconds
+for each voter (derived). The view times out, but the work goes on, on the 16 threads that also flush votes to disk. And through the pool, a cheat could put 256 in each honest leader's block.
+
+A block now vets one endorsement from each sequencer. Voters refuse a block with more requests than an honest leader takes, where bytes alone allowed nine times as many. A Join that can't
+pay its bond is now refused before its roster is derived; that changes only the time taken, and has no test.
+
+### 42 and 44. Bounds that strangers could fill
+
+The signers' route lay outside the API's budget. It held up to 256 KiB for each of a connection's 1,024 streams, for as long as the caller liked. The API's own budget held, but 17
+connections of idle streams used all of it, and 4,096 idle connections left no room for a member's. A firewall is no cure, because the cheats are members.
+
+| option | why, or why not |
+| --- | --- |
+| A budget and a timeout for the signers' route | Strangers would fill that one too, and the signer would be benched for its silence. |
+| A fixed limit for each address | A busy proxy needs more than any limit that a few addresses couldn't add up past. |
+| A reserve for light callers | Two addresses that take turns fill it. |
+| **The oldest unfinished call to a signer makes room** | A member's call is dropped only if 32 MiB of others arrive before it has. |
+| **The address that holds most makes room in the API, and among the connections** | Nothing changes until room runs out. To keep out a caller, cheats need so many addresses that each holds about as little as it does. |
+
+The limit on connections is tested only without sockets, and so was not seen to fail.
+
+### 43. Dust
+
+Before each Payout an operator asks its Keelchain node, in one call, what spends each of its coins, and anyone can give it coins. About 400,000 outputs, for some 3 coins with their fees, would have put that call
+over the node's limit for good (derived); far fewer would have made it slow. The wallet now ignores what isn't worth spending, and keeps its largest 1,024 coins. The test shows the bound, not the outage.
+
+## Open after the fourth review
+
+These come from reading, and the figures are derived.
+
+| # | severity | what is still possible | what bounds it, and why it stays |
+| --- | --- | --- | --- |
+| 45 | medium | Members' duties are free. One cheat can fill half of every block with refused ones, and take 100 ms of every node's CPU with each. 39 can leave users about a quarter of the requests in a block. | Honest members have queues of their own, so payouts and signing go on. A fee or a ration could stop an honest member in a storm, and needs measuring first. |
+| 46 | medium | A false graph that is stored for a deposit under the present roster is not verified. If its plan is kept alive (finding 24) until that roster has no honest key, finding 40 works once. | By then that roster's unrolled lots can be robbed too, and cheats can already refuse to roll them. |
+| 47 | medium | Whoever has stolen a key that then rotated is sent its heir's credit, and can keep the lots that it claims. | `backs_earlier_keys = false` stops it. Quay can't tell a stolen key from a retired one. |
+| 48 | low | A user whose withdrawal times out can ask for the vault. An operator vetoes that, and the lot has then had its one Escape. | Each try takes a withdrawal that nobody paid for 18 blocks. The user of a later Escape gets another lot, or the coins on Quay. |
+| 49 | low | A harbour payout spends 8 outputs at most, and serves users in order. A large withdrawal among small lots holds up those behind it. | Each of them can still take the coins on Quay. |
+| 50 | low | A roll whose fare a reorg took can be mined at any later time. An honest claim on one of its lots then leaves its stake in the gate, where the operator doesn't collect it. | It takes a reorg and a cheating coordinator. The claimant keeps its credit, and its key can spend the gate. |
+| 51 | low | Cheats can offer Payouts with imaginary coins, some 150 for each batch and block. Each is kept until the batch is settled, and sequencers ask Keelchain about it before they carry an honest one. | The allowance is for each operator, and an honest operator sends its own Payout. |
+| 52 | low | Floods of CPU or bandwidth aren't shared out by address. Free Reclaims queue with free addresses, so a flood of those delays them. | A Reclaim that pays the fee has another queue. |
+
+## Attacks that failed in the fourth review
+
+These were reasoned through against the code, not run.
+
+| attack | why it fails |
+| --- | --- |
+| Name a baton, a ticket or a harbour output as a Payout's or a Release's funding, to get it sealed | A seal covers the script of every input, and Quay writes the operator's own there |
+| Make a Void, a rival's Payout or another batch's share an id with one's own Payout | Each batch has batons of its own, and a Payout's id commits to its operator's receipt |
+| Raise a receipt's credit by naming a Merge after it is buried, also between two keys of one seat | Its first input must be a live receipt, and that went when the Merge was buried |
+| Have a claim cancelled while its Release can still be mined and its lot taken | Every way to cancel spends the gate, the ticket, a receipt of that Release, or the lot |
+| Be repaid twice when a roll beats an early Take, an Escape or a carried Payout, across a reorg | Only a buried spend moves money, and each of these pairs shares an input or is independent |
+| Get a withdrawal paid from the harbour and back on Quay | It can't be reclaimed while in a harbour batch, and such a batch is never voided |
+| Register a tree from which no graph can be derived, to stop every plan | Its size and count are checked, and no branch can then fail |
+| Get the honest operator barred with a coin that one has given it | Only its own key spends that coin, and a Payout of any batch is an innocent spender |
+| Panic execution with a nonce, a fee rate or an amount at its limit | Neighbouring runs can't overflow, and drafts check every sum |
+| Have a restarted sequencer contradict itself, with 3 cheats and 2 lost disks | Of any certificate's 9 signers, one that is honest and remembers is among the 8 that must answer |
+| Stretch every timeout with slow echoes, or end views with votes to skip | The first takes the nearest quorum, and the second one honest vote |
+| Skip a signature check by way of the pool | A voter skips it only for the very same request, signature included |
+| Split voters by a reorg in the middle of a follower's reading | It connects only a block whose parent is its cursor, and facts use only blocks that every voter holds |
