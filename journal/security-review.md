@@ -387,9 +387,9 @@ A fourth reviewer, who wrote none of it, went first where nobody had looked, the
 
 | read | not read |
 | --- | --- |
-| All of `consensus`, `sequencer`, `cosigner` and `graph`; `ledger` but for its tables; the operator's decisions, driver and performer; the watcher; the relay; `quay-api` but for the bridge's JSON routes; the HTTP server; `keel-client`'s follower; the replica's executing and confirming | commonware's engine, which `consensus` wraps; the ledger's tables; the trie and the replica's files; `quay-client`; `signing` but for the making of a FROST key; the operator's commands; Keelchain itself; the clients; the ceremony, `inspect` and `deploy/` |
+| All of `consensus`, `sequencer`, `cosigner` and `graph`; `ledger` but for its tables; the operator's decisions, driver and performer; the watcher; the relay's following and forwarding; `quay-api` but for the bridge's JSON routes; the HTTP server; `keel-client`'s follower; the replica's executing and confirming | commonware's engine, which `consensus` wraps; the ledger's tables; the trie and the replica's files; `quay-client`; `signing` but for the making of a FROST key; the operator's commands; Keelchain itself; the clients; the ceremony, `inspect` and `deploy/` |
 
-It was one short reading, and most fixes that others made on the same day came after it. Each fix has a test that was seen to fail without it, but for the two that are marked.
+It was one short reading, made before most fixes to the second and third reviews' open findings. Each fix has a test that was seen to fail without it, but for the two that are marked.
 
 ## Fixed in the fourth review
 
@@ -456,7 +456,7 @@ These come from reading, and the figures are derived.
 
 | # | severity | what is still possible | what bounds it, and why it stays |
 | --- | --- | --- | --- |
-| 45 | medium | Members' duties are free. One cheat can fill half of every block with refused ones, and take 100 ms of every node's CPU with each. 39 can leave users about a quarter of the requests in a block. | Honest members have queues of their own, so payouts and signing go on. A fee or a ration could stop an honest member in a storm, and needs measuring first. |
+| 45 | medium | Members' duties are free. One cheat can fill half of every block with refused ones, and so add 100 ms of every node's CPU to each block. 39 can leave users about a quarter of the requests in a block. | Honest members have queues of their own, so payouts and signing go on. A fee or a ration could stop an honest member in a storm, and needs measuring first. |
 | 46 | medium | A false graph that is stored for a deposit under the present roster is not verified. If its plan is kept alive (finding 24) until that roster has no honest key, finding 40 works once. | By then that roster's unrolled lots can be robbed too, and cheats can already refuse to roll them. |
 | 47 | medium | Whoever has stolen a key that then rotated is sent its heir's credit, and can keep the lots that it claims. | `backs_earlier_keys = false` stops it. Quay can't tell a stolen key from a retired one. |
 | 48 | low | A user whose withdrawal times out can ask for the vault. An operator vetoes that, and the lot has then had its one Escape. | Each try takes a withdrawal that nobody paid for 18 blocks. The user of a later Escape gets another lot, or the coins on Quay. |
