@@ -66,7 +66,8 @@ Rolling also made two accepted limits dangerous, because they now reached the wh
 
 When the operator has no seed in any lot. We considered letting it prove that by spending its seed trees, which would also free it from
 lots that can't be rolled. Quay would have had to follow every branch of its trees, so we did not build it. **One ejection makes all the
-lots that the ejected operator signed unrollable, and a leaver then waits until they are taken.** That is the largest cost of this design.
+lots that the ejected operator signed unrollable, and a leaver then waits until they are taken.** That is the largest cost of this design, and
+[operators save up](lots-that-never-roll.md) to shorten it.
 
 ## Refunds
 

@@ -106,7 +106,7 @@ Every hand-written test passed before these three came to light.
   operator derives a roll's graphs again from the few rows that its watcher has copied, and got other ones. It is in the
   lot's row now. Only real processes showed this, as a second replacement that was refused for ever.
 - **A lot for which the leaver stood in can never be rolled**, and holds up both the turnover and the bond of any operator
-  that has left. Nothing can sign for it, so operators now claim such lots first. One too small to pay for a claim stays.
+  that has left. Nothing can sign for it, so operators now claim such lots first.
 
 ## A control that rested on luck
 
@@ -131,6 +131,20 @@ committee, whose seal now lacked a quorum. Neither a Payout nor a Void could be 
 counting keys that sit, and not that it could be made *now*. Lanes that have moved now go first, and an old one is passed over while too many of its
 keys are benched: a withdrawal is better off queued, where it can be reclaimed with no seal.
 
+## Moving the batons at once
+
+That cure left a gap. Batons moved four a block from the next Keelchain block on, and only in lanes with nothing unburied. Now the block of the handover approves the Voids, and sequencers send them without
+waiting for Keelchain. The nine that have just voted are enough to seal them, and a sealed Void needs none of its signers again.
+
+Our first version moved every lane, and barred operators from those empty batches so that none could get in a Void's way. With its deadline made strict again, `--replacing` failed on 1 seed of 1,000 (838). Two
+handovers came a block apart, a cheat paid the miner to hold each Void back for 5 blocks or more, and withdrawals stood behind both. Letting operators pay the empty batches didn't help, as cheats delay those too.
+So one lane stays open until another has moved, and takes withdrawals only if no moved lane is free. Then all 1,000 passed.
+
+We also considered refusing a replacement until the last one's batons have moved. One unpaid batch that its user never reclaims would then block it, just when the operators are gone.
+
+What is left takes four of the old twelve to be missing: the one that left, and three more before the Voids are sealed or an earlier batch is paid. A handover in two steps, which ended only once every lane's
+Void was sealed, would close that too. It would also void batches that are being paid, and keep a dead sequencer in its seat meanwhile, and we did not build it.
+
 ## A test that passed by luck
 
 `cluster_committee` demanded that a lot from before the replacement be claimed after it, and once failed with a clean audit. Its founding lots hold
@@ -140,4 +154,4 @@ As a proxy we counted the claims that were not taken early: 1, 0, 0 and 0 in fou
 lots of 50. The scenario is still played unchanged. A second run has lots of 50, and demands three old lots where the first demanded one.
 
 An independent review judged that at least as strict, and pointed out what the failure also shows. Operators never save up for a large lot that
-is left behind. They spend their credit on newer small ones, so under light traffic it can stay for good. That is not mended.
+is left behind. They spend their credit on newer small ones, so under light traffic it can stay for good. [They do now](lots-that-never-roll.md#saving-up).

@@ -279,14 +279,14 @@ before it crashed again. It now claims after the second crash.
 
 ## Open after the second review
 
-Only 21 has a test, `a_lot_that_isnt_rolled_is_lost_to_an_operator_that_rotates`. The rest come from reading.
+These come from reading.
 
 | # | severity | what is still possible | what bounds it, and why it stays |
 | --- | --- | --- | --- |
-| 21 | **high** | An operator that rotates or joins can claim an older lot only once it is rolled, and any one of its signers can prevent that, as can an ejection. The old key may start no claim. So if the only honest operator rotates or is new, cheats can freeze every such lot. If all of a lot's claimants give up their seats, only an Escape reaches it. | Nobody gains the coins, and the operator is still paid on Quay. The cure is to let an old key spend its heir's credit, which changes receipts, Releases and the audit. |
+| 21 | medium | What [its cure](lots-that-never-roll.md#leavers-and-newcomers) leaves. An operator that joins can claim an older lot only once it is rolled, which any signer can prevent. If none of the lot's own claimants is honest, cheats can freeze it. | Nobody gains the coins, and the newcomer is still paid on Quay. A graph can't pay a key that didn't exist when it was signed. |
 | 22 | medium | What [the sentry](#22-absurd-rows) leaves. Forged rows that exhaust memory still stop an operator, as would a disk that won't open. A hang may stop its challenges and shares, though not its own Vetoes. With a Veto by several, false addresses keep their shares apart. | Each takes 9 sequencers and a snapshot, which raises an alarm only with the veto on. No row is known that exhausts memory or hangs, but nobody has searched. A separate process would bound both. |
 | 23 | low | [Narrowed](second-graphs.md). An operator with an empty or old disk can sign a second graph for a Sweep that was signed before the loss and is still held back. | Every signer of the lot must be fooled. Such an operator has lost the first graph too, so a captured Quay needs no second one. |
-| 24 | medium | A stored plan that is never mined, and whose deposit is never refunded, keeps its seal in use for good. Then no fourth of that committee can be replaced. | It takes a cheating coordinator that keeps a deposit from every other plan until its timeout, or a reorg that takes a deposit for good. Ignoring such plans would let a withheld Sweep mint against a lot that nobody can seal. |
+| 24 | medium | What [its cure](lots-that-never-roll.md#a-withheld-sweep) leaves. If a reorg takes a deposit for good after its Sweep was signed, that plan keeps its seal in use. Then no fourth of that committee can be replaced. | Ignoring such plans would let a withheld Sweep mint against a lot that nobody can seal. |
 | 25 | low | A key that has rotated signs its lots over even if a captured Quay has ejected its heir. | The new lots' signers are operators too, and have saved the graphs. |
 
 ## Attacks that failed in the second review
@@ -347,7 +347,9 @@ and known rosters no longer depend on the board. Reading only the oldest signpos
 
 | # | severity | finding | cure | test |
 | --- | --- | --- | --- | --- |
+| 21 | **high** | Cheats could freeze the older lots of an honest operator that rotated or left | [The old key claims with its heir's credit, and a leaver with its own](lots-that-never-roll.md) | the operator's `heirs::*`; `a_lot_that_isnt_rolled_is_claimed_by_the_old_key_...` |
 | 23 | medium | After a crash, or with an empty disk, an operator could sign a second graph for a lot | [A logbook, and a look at Keelchain](second-graphs.md) | the operator's `second_graphs::*` |
+| 24 | medium | A withheld Sweep of a deposit that nobody refunded kept its seal in use for good | [Quay sweeps the deposit again](lots-that-never-roll.md#a-withheld-sweep) | `a_withheld_sweep_is_beaten_after_its_deposits_timeout_...` |
 | 26 | low | A cheat could name a stranger's account as its heir's, which kept it from any seat | The heir's account signs too | `a_cheat_cant_give_its_heir_a_strangers_account` |
 | 27 | low | 64 slow requests held the web app's way to Keelchain | A request takes a place only once it has arrived. Bodies over 8 KiB and scans queue apart, and can still be held up by their like | `requests_that_never_finish_arriving_...` |
 | 34 | medium | Dust on the board slowed every wallet, and broke refunds through a relay | [A price, and a relay that sifts](signposts.md) | `cluster_wallet`: `signposts::*`; `offline/refunds` |

@@ -135,6 +135,19 @@ fn merged_receipts_earn_a_take_and_the_change_is_cashed_in() {
 }
 
 #[test]
+fn an_heirs_payout_earns_its_old_key_a_take() {
+    let mut world = begin();
+    let heir = world.rotate(0);
+    let receipt = world.earn(heir, coins(12));
+    let merge = world.hand_over(heir, receipt, 0).unwrap();
+    let merged = merge.coin(Merge::RECEIPT_VOUT).unwrap();
+    world.send(&merge.finish().unwrap());
+    world.mine(6);
+    world.claim_and_take(0, SMALL_LOT, merged);
+    assert_clean(&Story::of(&world).audit(), &[("claims_reimbursed", 1.0)]);
+}
+
+#[test]
 fn a_false_claim_is_challenged_its_maker_ejected_and_deposits_go_on() {
     let mut world = begin();
     let graph = claim_falsely(&mut world, SMALL_LOT);

@@ -10,6 +10,9 @@ mod honest;
 #[path = "../../../ledger/tests/bridge/moves.rs"]
 mod moves;
 mod plays;
+#[allow(dead_code, reason = "shared with the ledger's tests")]
+#[path = "../../../ledger/tests/bridge/seating.rs"]
+mod seating;
 mod story;
 mod unusable;
 #[allow(dead_code, reason = "shared with the ledger's tests")]

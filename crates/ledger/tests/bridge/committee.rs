@@ -26,12 +26,7 @@ impl World {
 
     fn redeem(&mut self, lot: LotId) {
         let receipt = self.earn(0, self.state.lots.get(&lot).unwrap().output.value);
-        let (graph, claim) = self.claim(0, lot);
-        let release = self.release(0, lot, &[receipt]).unwrap();
-        self.keelchain.submit_package(vec![claim, release]).unwrap();
-        self.mine_with_sequencers(36);
-        self.take(lot, &graph);
-        self.mine(6);
+        self.claim_and_take(0, lot, receipt);
         assert!(!self.state.lots.contains(&lot) && self.state.alarms.is_empty());
     }
 

@@ -207,6 +207,16 @@ impl World {
         self.send(&self.signed(take, graph.operator().0).finish().unwrap());
     }
 
+    /// A whole claim, from its branches to the burial of its Take.
+    pub fn claim_and_take(&mut self, operator: u16, lot: LotId, receipt: Coin) {
+        let (graph, claim) = self.claim(operator, lot);
+        let release = self.release(operator, lot, &[receipt]).unwrap();
+        self.keelchain.submit_package(vec![claim, release]).unwrap();
+        self.mine_with_sequencers(36);
+        self.take(lot, &graph);
+        self.mine(6);
+    }
+
     /// Mines blocks while sequencers send whatever of Quay's own Keelchain will take.
     pub fn mine_with_sequencers(&mut self, blocks: u16) {
         for _ in 0..blocks {

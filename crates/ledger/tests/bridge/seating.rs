@@ -1,11 +1,16 @@
 //! What operators do about their seats, and about rolling lots, one step at a time.
 
 use bitcoin::{Amount, OutPoint, Transaction, XOnlyPublicKey};
-use graph::{Claimant, Coin, DepositTerms, OperatorId, SeedTree, output::DepositOutput};
+use graph::{
+    Claimant, Coin, DepositTerms, Draft, Merge, OperatorId, SeedTree, output::DepositOutput,
+};
 use ledger::bridge::{BridgeAction, BridgeRefusal, Newcomer, Operator, SeatAction, Statement};
 use signing::{Keypair, SECP};
 
-use crate::world::{BOND, By, World};
+use crate::{
+    moves::RATE,
+    world::{BOND, By, World},
+};
 
 pub type Answer = Result<Option<u64>, BridgeRefusal>;
 
@@ -88,6 +93,15 @@ impl World {
             operator,
             SeatAction::Rotate { heir: Box::new(heir), signature, acceptance },
         )
+    }
+
+    /// The heir's signed Merge of one receipt, for the key `to`.
+    pub fn hand_over(&mut self, heir: u16, receipt: Coin, to: u16) -> Result<Draft, BridgeRefusal> {
+        let (operator, to) = (OperatorId(heir), OperatorId(to));
+        let merge =
+            Merge { operator, to, receipts: vec![receipt], funding: vec![], fee_rate: RATE };
+        self.ask(By::Operator(heir), BridgeAction::Merge(merge.clone()))?;
+        Ok(self.signed(merge.draft(self.state.latest_context())?, heir))
     }
 
     fn stock(&mut self, operator: u16) {

@@ -1,13 +1,10 @@
 //! Attacks by way of seats.
 
 use bitcoin::Amount;
-use graph::{Coin, Draft, Merge, OperatorId};
-use ledger::bridge::{BridgeAction, BridgeRefusal, LotId, SeatAction};
+use graph::{Merge, OperatorId};
+use ledger::bridge::{BridgeRefusal, LotId, SeatAction};
 
-use crate::{
-    moves::RATE,
-    world::{BOND, By, World, coins},
-};
+use crate::world::{BOND, By, World, coins};
 
 #[test]
 fn one_operator_cant_fill_the_state_with_rosters_by_rotating() {
@@ -55,14 +52,6 @@ fn a_cheat_cant_adopt_the_key_of_a_newcomer_or_of_anothers_heir() {
     assert!(world.bequeath(0, heir).is_ok());
 }
 
-/// The heir's Merge of one receipt for `to`.
-fn hand_over(world: &mut World, heir: u16, receipt: Coin, to: u16) -> Result<Draft, BridgeRefusal> {
-    let (operator, to) = (OperatorId(heir), OperatorId(to));
-    let merge = Merge { operator, to, receipts: vec![receipt], funding: vec![], fee_rate: RATE };
-    world.ask(By::Operator(heir), BridgeAction::Merge(merge.clone()))?;
-    Ok(world.signed(merge.draft(world.state.latest_context())?, heir))
-}
-
 #[test]
 fn a_lot_that_isnt_rolled_is_claimed_by_the_old_key_with_its_heirs_credit() {
     let mut world = World::new();
@@ -70,9 +59,9 @@ fn a_lot_that_isnt_rolled_is_claimed_by_the_old_key_with_its_heirs_credit() {
     let value = world.state.lots.get(&LotId(0)).unwrap().output.value;
     let receipt = world.earn(heir, value);
     assert_eq!(world.release(heir, LotId(0), &[receipt]), Err(BridgeRefusal::LotUnavailable));
-    assert_eq!(hand_over(&mut world, heir, receipt, 1).err(), Some(BridgeRefusal::NotYours));
+    assert_eq!(world.hand_over(heir, receipt, 1).err(), Some(BridgeRefusal::NotYours));
 
-    let (earned, merge) = (world.credit(heir), hand_over(&mut world, heir, receipt, 0).unwrap());
+    let (earned, merge) = (world.credit(heir), world.hand_over(heir, receipt, 0).unwrap());
     let merged = merge.coin(Merge::RECEIPT_VOUT).unwrap();
     world.send(&merge.finish().unwrap());
     world.mine(5);
@@ -80,12 +69,7 @@ fn a_lot_that_isnt_rolled_is_claimed_by_the_old_key_with_its_heirs_credit() {
     world.mine(1);
     assert_eq!((world.credit(heir), world.credit(0)), (Amount::ZERO, earned));
 
-    let (graph, claim) = world.claim(0, LotId(0));
-    let release = world.release(0, LotId(0), &[merged]).unwrap();
-    world.keelchain.submit_package(vec![claim, release]).unwrap();
-    world.mine(36);
-    world.take(LotId(0), &graph);
-    world.mine(6);
+    world.claim_and_take(0, LotId(0), merged);
     assert!(!world.state.lots.contains(&LotId(0)) && world.state.alarms.is_empty());
     assert_eq!((world.seat(heir).bond, world.credit(0)), (BOND, earned - value));
 }
@@ -95,7 +79,7 @@ fn credit_that_reaches_an_old_key_after_it_has_gone_is_paid_to_its_heir() {
     let mut world = World::new();
     let heir = world.rotate(0);
     let receipt = world.earn(heir, coins(5));
-    let (earned, merge) = (world.credit(heir), hand_over(&mut world, heir, receipt, 0).unwrap());
+    let (earned, merge) = (world.credit(heir), world.hand_over(heir, receipt, 0).unwrap());
     world.roll(1);
     world.send(&merge.finish().unwrap());
     world.mine(6);
