@@ -100,6 +100,7 @@ fn of_event(parent: &State, state: &State, event: &BridgeEvent) -> Option<&'stat
 
 fn of_action(action: &BridgeAction) -> Option<&'static str> {
     Some(match action {
+        BridgeAction::Merge(it) if it.to != it.operator => "quay: an heir sends its old key credit",
         BridgeAction::Pass { .. } => "quay: a batch is passed on",
         BridgeAction::AddSeeds(_) => "quay: seeds are added",
         BridgeAction::Accuse { .. } => "quay: an accusation",

@@ -42,6 +42,7 @@ fn a_slice_of_seeds_keeps_every_promise_while_operators_come_and_go() {
         &[
             "quay: seats a newcomer",
             "quay: rotates a key",
+            "quay: an heir sends its old key credit",
             "quay: lets an operator go",
             "quay: a lot is rolled",
             "quay: a lot is rolled by a plan that it had given up",
