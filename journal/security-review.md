@@ -391,7 +391,7 @@ A fourth reviewer, who wrote none of it, went first where nobody had looked, the
 | --- | --- |
 | All of `consensus`, `sequencer`, `cosigner` and `graph`; `ledger` but for its tables; the operator's decisions, driver and performer; the watcher; the relay's following and forwarding; `quay-api` but for the bridge's JSON routes; the HTTP server; `keel-client`'s follower; the replica's executing and confirming | commonware's engine, which `consensus` wraps; the ledger's tables; the trie and the replica's files; `quay-client`; `signing` but for the making of a FROST key; the operator's commands; Keelchain itself; the clients; the ceremony, `inspect` and `deploy/` |
 
-It was one short reading, made before most fixes to the second and third reviews' open findings. Each fix has a test that was seen to fail without it, but for the two that are marked.
+It was one short reading. Of the later fixes to findings 21 to 26 and the admission of withdrawals, only the changes to the ledger and the signers were read. Each fix has a test that was seen to fail without it, but for the two that are marked.
 
 ## Fixed in the fourth review
 
@@ -402,6 +402,7 @@ It was one short reading, made before most fixes to the second and third reviews
 | 42 | **high** | A stranger could fill any signer's memory with calls that never finish | `strangers_that_never_finish_...` |
 | 43 | medium | Dust could stop an operator from paying | `dust_in_an_operators_wallet_...` |
 | 44 | **high** | One caller with idle streams could shut every node's API, and so keep operators from Quay | `an_address_that_fills_the_nodes_memory_...` |
+| 53 | **high** | After a sequencer was replaced, one timed-out deposit could stop all others for good | the cosigner's `resweeps::` |
 
 ### 40. A Sweep that nobody honest signed
 
@@ -451,6 +452,15 @@ The limit on connections is tested only without sockets, and so was not seen to 
 
 Before each Payout an operator asks its Keelchain node, in one call, what spends each of its coins, and anyone can give it coins. About 400,000 outputs, for some 3 coins with their fees, would have put that call
 over the node's limit for good (derived); far fewer would have made it slow. The wallet now ignores what isn't worth spending, and keeps its largest 1,024 coins. The test shows the bound, not the outage.
+
+### 53. A deposit that no signer could see
+
+The cure for finding 24 sweeps a deposit after its timeout. But a signer's view reaches back only as far as that timeout, and it signs for no deposit that it can't see. Quay would have
+planned the old deposit again for ever, first in its pool, and so spoilt the plans of the deposits beside it. The ledger's test passed because it signs without the signers' checks.
+
+Such a deposit now waits for a newer one to share its Sweep. That one shows signers that the Sweep is unmined, and they take the old one on Quay's word: if it is made up, the Sweep can't be mined.
+Asking Keelchain about it would have needed no companion, but adds a call to every check. An old deposit that fills a pool by itself is therefore never swept again, and one that is
+refunded during the signing delays its pool by a plan.
 
 ## Open after the fourth review
 

@@ -75,13 +75,22 @@ pub fn plan_fits_chain(
             return Err(Refusal::Stale(*id));
         }
     }
-    deposits_of(plan, sweep).try_for_each(|deposit| is_unspent(view, deposit))
+    sweep_is_unmined(view, plan, sweep)?;
+    // One that is swept again after its timeout may be older than the view. If Quay has made it
+    // up, the Sweep can't be mined.
+    let is_too_old = |coin: &Coin| {
+        let mined = state.deposits.get(&coin.outpoint).and_then(|deposit| deposit.mined);
+        mined.is_some_and(|at| at < view.first()) && view.spender(&coin.outpoint).is_none()
+    };
+    let mut seen = deposits_of(plan, sweep).filter(|(coin, _)| !is_too_old(coin));
+    seen.try_for_each(|deposit| is_unspent(view, deposit))
 }
 
 /// The height up to which the Sweep is in no block, as one unspent input shows. A lot that is in the
 /// vault has a graph already, whatever Quay says and whatever this node has forgotten.
 pub fn sweep_is_unmined(view: &View, plan: &Plan, sweep: &Draft) -> Result<Height, Refusal> {
-    is_unspent(view, deposits_of(plan, sweep).next().ok_or(Refusal::WrongLots)?)?;
+    // Deposits are in the order of their blocks, so the last is the likeliest to be in the view.
+    is_unspent(view, deposits_of(plan, sweep).last().ok_or(Refusal::WrongLots)?)?;
     view.tip().map(|tip| tip.height).ok_or(Refusal::Behind)
 }
 

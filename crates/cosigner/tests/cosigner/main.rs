@@ -3,6 +3,9 @@
 #![allow(clippy::unwrap_used, reason = "a test's helpers may panic too")]
 
 #[allow(dead_code, reason = "the ledger's tests use the rest")]
+#[path = "../../../ledger/tests/bridge/electing.rs"]
+mod electing;
+#[allow(dead_code, reason = "the ledger's tests use the rest")]
 #[path = "../../../ledger/tests/bridge/moves.rs"]
 mod moves;
 #[allow(dead_code, reason = "the ledger's tests use the rest")]
@@ -17,6 +20,7 @@ mod early;
 mod frost;
 mod over_http;
 mod refusals;
+mod resweeps;
 mod rolls;
 mod table;
 mod workers;

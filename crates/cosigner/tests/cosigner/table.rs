@@ -39,6 +39,7 @@ pub struct Table {
     pub deposit: Coin,
     pub id: PlanId,
     pub lot: LotId,
+    coordinator: Member,
     signers: BTreeMap<Member, Cosigner>,
 }
 
@@ -57,8 +58,9 @@ impl Table {
     /// Around the newest plan of a deposit that has been made.
     pub fn at(world: World, deposit: Coin) -> Self {
         let id = world.plan_of(deposit);
-        let lot = world.state.plans.get(&id).unwrap().lots[0];
-        let mut table = Self { world, deposit, id, lot, signers: BTreeMap::new() };
+        let plan = world.state.plans.get(&id).unwrap();
+        let (lot, coordinator) = (plan.lots[0], Member::Sequencer(plan.coordinator));
+        let mut table = Self { world, deposit, id, lot, coordinator, signers: BTreeMap::new() };
         table.restart_all();
         table
     }
@@ -73,7 +75,7 @@ impl Table {
     }
 
     pub fn ask(&self, member: Member, call: &Call) -> Result<Answer, Refusal> {
-        self.ask_as(COORDINATOR, member, call)
+        self.ask_as(self.coordinator, member, call)
     }
 
     pub fn ask_as(&self, caller: Member, member: Member, call: &Call) -> Result<Answer, Refusal> {
@@ -111,6 +113,6 @@ impl Table {
         let mut signatures = graph.assemble(&self.sign(Part::Graph(lot)).unwrap()).unwrap();
         tamper(&mut signatures);
         let action = BridgeAction::StoreGraph { lot, signatures: Arc::new(signatures) };
-        self.world.ask(By::Sequencer(0), action).unwrap();
+        self.world.ask(self.world.holder(self.plan().coordinator), action).unwrap();
     }
 }

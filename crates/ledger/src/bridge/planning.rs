@@ -132,6 +132,9 @@ impl Step<'_> {
     ) -> Option<()> {
         let (fee_rate, lot_max) = (pool.fee_rate?, self.params().lot_max);
         let first = pool.deposits.first()?.coin.outpoint;
+        // Signers must see the newest deposit unspent, and their views reach back only so far.
+        let newest = self.deposits.get(&pool.deposits.last()?.coin.outpoint)?.mined?;
+        (newest > self.first_needed_block()).then_some(())?;
         let harbours = self.harbours_to_sweep();
         let (roll, rolled) = pool.roll.clone().unzip();
         let from_vault = harbours

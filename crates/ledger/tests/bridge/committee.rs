@@ -249,6 +249,9 @@ fn with_a_stale_deposit(is_signed: bool) -> (World, Coin) {
 #[test]
 fn a_withheld_sweep_is_beaten_after_its_deposits_timeout_so_that_its_seal_can_go() {
     let (mut world, deposit) = with_a_stale_deposit(true);
+    assert!(world.state.open_plans.is_empty(), "no signer could see that deposit");
+    world.open().unwrap();
+    world.deposit([coins(1)]);
     world.sweep(deposit);
     world.mine(6);
     assert!(matches!(world.row(deposit).status, DepositStatus::Minted { .. }));
