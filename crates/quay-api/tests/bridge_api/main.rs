@@ -6,6 +6,7 @@ mod heads;
 #[path = "../../../ledger/tests/bridge/moves.rs"]
 mod moves;
 mod pages;
+mod room;
 mod served;
 mod stories;
 mod vectors;

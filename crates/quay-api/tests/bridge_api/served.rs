@@ -35,7 +35,11 @@ pub struct Served {
 impl Served {
     /// The user's deposit address is open.
     pub fn new() -> Self {
-        let (mut world, folder) = (World::new(), tempfile::tempdir().unwrap());
+        Self::of(World::new())
+    }
+
+    pub fn of(mut world: World) -> Self {
+        let folder = tempfile::tempdir().unwrap();
         world.played = Some(Vec::new());
         world.open().unwrap();
         let options = Options { background_checkpoints: false, ..Options::default() };
