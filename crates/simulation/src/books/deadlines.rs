@@ -26,9 +26,12 @@ const JAMMED_BLOCKS: u32 = 42;
 const SEED_BLOCKS: u32 = 20;
 
 pub(super) struct Deadlines {
-    /// What the lanes can pay in a third of the 2 hours. A longer queue is a matter of capacity.
+    /// What the lanes can pay in a third of the 2 hours.
     backlog_max: Amount,
-    /// The last block at which the queue was longer.
+    /// Whether the queue has been longer ever since a time when nobody paid. Quay sets it no limit
+    /// then, so only such a queue excuses a late payout.
+    is_swollen: bool,
+    /// The last block at which it was swollen.
     congested: Height,
     /// The last block at which some honest operator had been live for [`VETO_BLOCKS`].
     guarded: Height,
@@ -47,6 +50,7 @@ impl Deadlines {
         let (congested, guarded, abandoned, reclaims) = Default::default();
         Self {
             backlog_max: scenario.settings.batch_max * batches,
+            is_swollen: false,
             congested,
             guarded,
             abandoned,
@@ -184,7 +188,9 @@ impl Deadlines {
                 return Err(Violation::Late { withdrawal, since });
             }
         }
-        if backlog > self.backlog_max {
+        self.is_swollen |= !state.waiting().are_operators_paying();
+        self.is_swollen &= backlog > self.backlog_max;
+        if self.is_swollen {
             self.congested = tip;
         }
         Ok(())
