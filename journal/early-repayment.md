@@ -71,9 +71,9 @@ The CPU that this adds is too little to see. The early runs used less only becau
 The 900 and the first 500 passed on seed 2 as well. The coins owed fall by three fifths, but the capital needed by less than half. An operator must be able to front a lot before it can claim one, so
 what is left depends on [the lot's size](lots-and-lanes.md).
 
-**Too little is a cliff.** With 450 coins in place of 500, two fifths of the withdrawals timed out and were reclaimed, and operators had a mean of only
-8,099 coins out, against 12,972. At 800 with the window, a fifth timed out. No coin was lost, and only the 2 hours were broken. We have not found
-why a tenth less capital costs so much more than a tenth of the payouts.
+**Too little was a cliff.** With 450 coins in place of 500, two fifths of the withdrawals timed out and were reclaimed, and operators had a mean of only
+8,099 coins out, against 12,972. At 800 with the window, a fifth timed out. No coin was lost, and only the 2 hours were broken. The cause was that
+[every operator raced for the same late batch](admission.md#the-cliff-in-capital), and it is mended.
 
 ## With one operator dead
 
@@ -94,7 +94,7 @@ than came in while an operator was dead, the new lots would run out, and everyon
 
 - **Any one signer can take the saving away, for free.** Nobody is accused over an early Take, so a signer that does all else properly is never benched for
   refusing. `cargo test --release -p ferry --test cluster_repayment` has one withhold its share and one spoil it, and the window repays. Operators that
-  held only 500 coins would then go over the cliff. So [the sizing guide](../docs/sizing.md#coins-to-front) still sizes for the window: the saving is in coins that
+  held only 500 coins would then run out. So [the sizing guide](../docs/sizing.md#coins-to-front) still sizes for the window: the saving is in coins that
   are idle and can be called on, not in coins that operators need not own.
 - **Nothing with the veto on**, since a veto needs the whole window.
 - **Little while fees are high.** The fee is fixed at twice the normal rate, so an early Take waits out a spike, until the operator's own Take replaces it (reasoned).
