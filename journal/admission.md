@@ -81,18 +81,19 @@ These are `scenarios/trade-offs/least-capital.toml`, with 149,919 withdrawals.
 | 450 | before | 7,408 | 0 | 63,886 | 16, 21 |
 | 450 | dealt, with a floor of 3 rounds | 15,669 | 0 | 0 | 3, 15 |
 | 400 | dealt, with a floor of 3 rounds | 13,945 | 0 | 25,498 | 14, 20 |
-ROW500
+| 500 | **now** | 13,231 | 0 | 0 | 1, 2 |
 | 450 | **now** | 15,760 | 1,747 | 0 | 3, 16 |
 | 400 | **now** | 13,899 | 12,921 | 17,974 | 12, 20 |
-ROW800
+| 800, with no early Takes; a fifth timed out before | **now** | 29,438 | 0 | 0 | 3, 10 |
 
-Operators now have seven eighths of their coins out. What remains is a real shortage, and both 450 and 400 still miss the 2 hours. An operator with less than a lot can never claim a full one, and at 400 most of them sat on
+Operators now have seven eighths of their coins out. What remains is a real shortage, and only 500 keeps the 2 hours: 627 were late at 800, 4,184 at 450 and 72,471 at 400. An operator with less than a lot can never claim a full one, and at 400 most of them sat on
 320 to 400 coins of credit, waiting for a deposit to make a lot that small.
 
 ## What is left
 
 - **The pace is hindsight.** A burst that fills 6 rounds just as the operators dwindle to one, which is then pinned, would be late (reasoned).
 - **Operators that pay only 2 or 3 batches a block look like none**, so the limit comes and goes. That is the likely reason why withdrawals still timed out at 400 coins.
+- **A batch is cut without regard to what operators hold.** With 60 coins each, in `thin-operators`, most withdrawals time out, and nobody is turned away.
 - **What was confirmed while nobody paid** may be more than returning operators can clear in 12 blocks. It can be reclaimed.
 - **If the operators die with the queue full, the door stays shut for 6 or 7 blocks.** Cheats that go on paying half a round an hour can keep it shut behind a queue that they never clear, but any live operator could veto an Escape anyway.
 - **The simulation's seeds hardly overload the lanes.** It now excuses a long queue only if that grew while nobody paid, and 1,500 seeds pass, but 1,000 also pass with the limit taken out.
