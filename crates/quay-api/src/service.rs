@@ -31,6 +31,8 @@ pub(crate) struct Service {
     pub(crate) desk: Desk,
     rows_read: Counter,
     slow_jobs: Arc<Semaphore>,
+    /// Blocks have their own queue: a signer that got them after users' proofs would be benched.
+    block_jobs: Arc<Semaphore>,
 }
 
 impl Service {
@@ -43,6 +45,7 @@ impl Service {
             desk: Desk::new(),
             rows_read: metrics.counter("api_rows_read", "Rows read with a proof"),
             slow_jobs: Arc::new(Semaphore::new(MAX_SLOW_JOBS)),
+            block_jobs: Arc::new(Semaphore::new(MAX_SLOW_JOBS)),
         }
     }
 
@@ -102,14 +105,23 @@ impl Service {
 
     /// The next portion of blocks above `after`: none, if there are none yet.
     pub(crate) async fn runs(&self, after: Height) -> Result<Vec<Run>, ApiError> {
-        Ok(self.slowly(move |replica| replica.runs_after(after, PORTION_BYTES)).await??)
+        let read = move |replica: &Replica| replica.runs_after(after, PORTION_BYTES);
+        Ok(self.in_turn(&self.block_jobs, read).await??)
     }
 
     pub(crate) async fn slowly<T: Send + 'static>(
         &self,
         job: impl FnOnce(&Replica) -> T + Send + 'static,
     ) -> Result<T, ApiError> {
-        let place = self.slow_jobs.clone().acquire_owned().await.expect("it is never closed");
+        self.in_turn(&self.slow_jobs, job).await
+    }
+
+    async fn in_turn<T: Send + 'static>(
+        &self,
+        places: &Arc<Semaphore>,
+        job: impl FnOnce(&Replica) -> T + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let place = places.clone().acquire_owned().await.expect("it is never closed");
         let replica = self.replica.clone();
         let done = tokio::task::spawn_blocking(move || {
             let _place = place;

@@ -104,7 +104,7 @@ impl Reader {
                 }
             };
             if source.owed.0 <= self.after {
-                source.owed = (core.heads.floor(), CHECK_INTERVAL);
+                source.owed = (core.heads.floor(), core.reads.at_least(CHECK_INTERVAL));
             }
             let (node, deadline) = (source.node, Instant::now() + source.owed.1);
             let frame = timeout_at(deadline, source.frames.expect()).await;
@@ -134,7 +134,7 @@ impl Reader {
             core.keep_up(node, &run.verify_links().map_err(Failure::lied)?).await?;
             Ok((this.check(node, run)?, frames))
         };
-        let (run, frames) = core.race(CHECK_INTERVAL, first_run).await?;
+        let (run, frames) = core.race(core.reads.at_least(CHECK_INTERVAL), first_run).await?;
         self.source = Some(Source { node: run.evidence.node, frames, owed: Default::default() });
         Ok(self.advance(run))
     }

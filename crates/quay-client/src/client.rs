@@ -11,6 +11,7 @@ use tokio::sync::mpsc;
 use crate::error::Failure;
 use crate::heads::Heads;
 use crate::nodes::Nodes;
+use crate::patience::Patience;
 use crate::submit::{self, Pending};
 use crate::tally::Jury;
 use crate::transport::Transport;
@@ -19,9 +20,10 @@ use crate::{Error, Evidence};
 /// Whom a client asks, and how long it waits. The defaults suit nodes up to about 100 ms away.
 #[derive(Debug, Clone, Copy)]
 pub struct Options {
-    /// How long one node has to answer a read before another is asked as well.
+    /// The least time that one node has to answer a read before another is asked as well. It has
+    /// longer while all reads are slow.
     pub read_patience: Duration,
-    /// How long one node has to confirm a request before it is sent to another as well.
+    /// The same for confirming a request.
     pub submit_patience: Duration,
     /// When a call gives up with [`Error::Unavailable`].
     pub timeout: Duration,
@@ -59,6 +61,8 @@ pub(crate) struct Core {
     pub(crate) nodes: Nodes,
     pub(crate) jury: Jury,
     pub(crate) heads: Heads,
+    pub(crate) reads: Patience,
+    pub(crate) submissions: Patience,
 }
 
 impl Client {
@@ -96,7 +100,18 @@ impl Client {
         };
         let (nodes, heads) = (Nodes::new(jury.nodes, options.first_choices), Heads::default());
         let succession = RwLock::new(Arc::new(Succession::new(network.clone())));
-        let core = Arc::new(Core { network, succession, options, transport, nodes, jury, heads });
+        let (reads, submissions) = (Patience::new(options.timeout), Patience::new(options.timeout));
+        let core = Arc::new(Core {
+            network,
+            succession,
+            options,
+            transport,
+            nodes,
+            jury,
+            heads,
+            reads,
+            submissions,
+        });
         Ok(Self { outbox: submit::spawn_courier(core.clone()), core })
     }
 

@@ -22,6 +22,7 @@ mod evidence;
 mod handovers;
 mod heads;
 mod nodes;
+mod patience;
 mod race;
 mod reads;
 mod snapshot;

@@ -1,8 +1,9 @@
 //! Which node to ask next. Nodes that let the client down are shunned for a while.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 const FIRST_SHUNNING: Duration = Duration::from_secs(1);
 /// Shunning doubles with each lapse in a row, up to 16 s.
@@ -46,6 +47,19 @@ impl Nodes {
         if standing.shunned_until <= now {
             standing.shunned_until = now + FIRST_SHUNNING * (1 << standing.lapses);
             standing.lapses = (standing.lapses + 1).min(MAX_DOUBLINGS);
+        }
+    }
+
+    /// A lapse, unless half of the first choices are shunned already. Then it is Quay that is slow,
+    /// and going round by the reserves would only give it more to do.
+    pub(crate) fn was_slow(&self, node: usize) {
+        let (standings, now) = (self.0.lock(), Instant::now());
+        let first_choices = standings.iter().filter(|standing| !standing.is_reserve);
+        let shunned = first_choices.clone().filter(|standing| standing.shunned_until > now).count();
+        let stands_out = standings[node].is_reserve || 2 * shunned < first_choices.count();
+        drop(standings);
+        if stands_out {
+            self.lapsed(node);
         }
     }
 

@@ -22,6 +22,24 @@ const FIRST_REST: Duration = Duration::from_millis(25);
 const MAX_REST: Duration = Duration::from_millis(400);
 
 impl Core {
+    /// A [race](Self::race) with the patience that recent reads call for.
+    pub(crate) async fn race_to_read<T, F>(&self, attempt: impl Fn(usize) -> F) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Failure>>,
+    {
+        let patience = self.reads.at_least(self.options.read_patience);
+        self.reads.time(self.race(patience, attempt)).await
+    }
+
+    /// A [race](Self::race) with the patience that recent confirmations call for.
+    pub(crate) async fn race_to_submit<F>(&self, attempt: impl Fn(usize) -> F) -> Result<(), Error>
+    where
+        F: Future<Output = Result<(), Failure>>,
+    {
+        let patience = self.submissions.at_least(self.options.submit_patience);
+        self.submissions.time(self.race(patience, attempt)).await
+    }
+
     /// Makes `attempt`s at nodes until one succeeds, enough refuse, or the timeout passes.
     pub(crate) async fn race<T, F>(
         &self,
@@ -62,7 +80,7 @@ impl Core {
                         Ok(value) => {
                             self.nodes.answered(node);
                             let overtaken = running.iter().take_while(|(earlier, _)| *earlier != node);
-                            overtaken.for_each(|(earlier, _)| self.nodes.lapsed(*earlier));
+                            overtaken.for_each(|(earlier, _)| self.nodes.was_slow(*earlier));
                             return Ok(value);
                         }
                         Err(failure) => failure,
@@ -79,14 +97,14 @@ impl Core {
                 }
                 () = sleep_until(next_start.unwrap_or(deadline).min(deadline)) => {
                     if !running.is_empty() {
-                        patience = (patience * 3 / 2).min(MAX_PATIENCE);
+                        patience = (patience * 3 / 2).min(MAX_PATIENCE).max(patience);
                     }
                     // Enough attempts are kept running for one of them to be at an honest node.
                     if running.len() > self.jury.cheats
                         && let Some((oldest, handle)) = running.pop_front()
                     {
                         handle.abort();
-                        self.nodes.lapsed(oldest);
+                        self.nodes.was_slow(oldest);
                     }
                     next_start = None;
                 }

@@ -53,7 +53,7 @@ impl Client {
     /// As [`Client::read_many`], for rows of different tables. [`codec::decode`] gives their values.
     pub async fn read_encoded(&self, keys: Vec<Blob>) -> Result<Proven<Rows>, Error> {
         let (core, call) = (&self.core, Read { min_height: self.floor(), keys });
-        core.race(core.options.read_patience, |node| core.read_at(node, &call)).await
+        core.race_to_read(|node| core.read_at(node, &call)).await
     }
 
     /// Reads a row again and again until it is as `wanted`. Only a failed read ends the wait.

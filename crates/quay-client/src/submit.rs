@@ -21,6 +21,10 @@ use crate::{Client, Error, Evidence, Proven};
 
 /// The pause after a batch leaves, in which the next one gathers. A lone request never waits.
 const GATHERING: Duration = Duration::from_millis(2);
+/// The pause grows to keep about this many batches on their way. Each holds a stream open until it
+/// is confirmed, and a connection that is full of those has no room for reads.
+const BATCHES_WAITING: u32 = 32;
+const GATHERING_MAX: Duration = Duration::from_millis(250);
 /// A batch closes at this size, which leaves room for one more request of any size.
 const FULL_BATCH_BYTES: usize = MAX_CALL_BYTES - 2 * MAX_REQUEST_BYTES;
 
@@ -64,7 +68,7 @@ impl Client {
             let (_, value) = found.ok_or_else(|| Failure::lied("another request's outcome"))?;
             Ok(Proven { value, evidence })
         };
-        match core.race(core.options.read_patience, look_up).await {
+        match core.race(core.reads.at_least(core.options.read_patience), look_up).await {
             Err(Error::Refused(problem)) if problem.code == Code::NotFound => Ok(None),
             found => found.map(Some),
         }
@@ -87,7 +91,8 @@ pub(crate) fn spawn_courier(core: Arc<Core>) -> mpsc::Sender<Pending> {
             }
             tokio::spawn(Delivery::new(core.clone(), batch).run());
             if queue.is_empty() {
-                tokio::time::sleep(GATHERING).await;
+                let pause = core.submissions.usual() / BATCHES_WAITING;
+                tokio::time::sleep(pause.clamp(GATHERING, GATHERING_MAX)).await;
             }
         }
     });
@@ -113,8 +118,7 @@ impl Delivery {
     }
 
     async fn run(self) {
-        let patience = self.core.options.submit_patience;
-        if let Err(error) = self.core.race(patience, |node| self.attempt(node)).await {
+        if let Err(error) = self.core.race_to_submit(|node| self.attempt(node)).await {
             self.waiting.lock().iter_mut().for_each(|place| answer(place, Err(error.clone())));
         }
     }

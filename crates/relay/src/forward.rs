@@ -3,17 +3,19 @@
 //! The verdict is the relay's own. Passing on a sequencer's would let one liar speak through every
 //! honest relay, and checking here keeps floods of bad requests away from consensus.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
-use ledger::{Rejection, Request};
+use ledger::{Rejection, Request, RequestId};
+use parking_lot::Mutex;
 use quay_api::{Sink, TurnedAway};
 use quay_client::Client;
 use replica::Replica;
 use tokio::sync::Semaphore;
 
 /// The memory that requests on their way upstream may take.
-const BUDGET_BYTES: usize = 64 << 20;
+const BUDGET_BYTES: usize = 16 << 20;
 /// What each costs besides its own size: a task, and its copies in the client.
 const OVERHEAD_BYTES: usize = 1024;
 const MAX_SIGNATURE_JOBS: usize = 2;
@@ -23,6 +25,8 @@ pub struct Forwarder {
     replica: Replica,
     upstream: Client,
     budget: Arc<Semaphore>,
+    /// A request that its sender repeats is passed on once, since that is done until it lands.
+    on_their_way: Arc<Mutex<HashSet<RequestId>>>,
     signature_jobs: Semaphore,
 }
 
@@ -30,7 +34,8 @@ impl Forwarder {
     /// Checks them against `replica`, and passes them to the nodes of `upstream`.
     pub fn new(replica: Replica, upstream: Client) -> Self {
         let budget = Arc::new(Semaphore::new(BUDGET_BYTES));
-        Self { replica, upstream, budget, signature_jobs: Semaphore::new(MAX_SIGNATURE_JOBS) }
+        let signature_jobs = Semaphore::new(MAX_SIGNATURE_JOBS);
+        Self { replica, upstream, budget, on_their_way: Arc::default(), signature_jobs }
     }
 
     fn forward(&self, request: Request) -> Result<(), TurnedAway> {
@@ -38,12 +43,17 @@ impl Forwarder {
         let cost_bytes = (request.size_bytes() + OVERHEAD_BYTES) as u32;
         let share =
             self.budget.clone().try_acquire_many_owned(cost_bytes).map_err(|_| TurnedAway::Busy)?;
-        let upstream = self.upstream.clone();
+        let (id, upstream, on_their_way) =
+            (request.id(), self.upstream.clone(), self.on_their_way.clone());
+        if !on_their_way.lock().insert(id) {
+            return Ok(());
+        }
         tokio::spawn(async move {
             // The caller hears of the outcome from this relay's replica.
             if let Err(error) = upstream.submit(request).await {
                 tracing::debug!(%error, "a forwarded request was not confirmed");
             }
+            on_their_way.lock().remove(&id);
             drop(share);
         });
         Ok(())

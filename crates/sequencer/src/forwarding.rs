@@ -24,10 +24,6 @@ const CHECK_GAP: Duration = Duration::from_millis(30);
 /// A request that has waited this long may have missed the leader, and is sent again.
 const OVERDUE: Duration = Duration::from_millis(500);
 const TEND_EVERY: Duration = Duration::from_millis(250);
-/// With this many in the pool, requests are overdue because they queue and not because they were
-/// lost. Going over them at the usual pace would take the CPU that is needed to clear them.
-const BACKLOG_REQUESTS: usize = 4096;
-const BACKLOG_TEND_EVERY: Duration = Duration::from_secs(2);
 const RESENT: Budget = Budget { requests: 512, ..MESSAGE };
 const SWEPT_A_QUEUE: usize = 512;
 /// No honest sequencer forwards a forgery, and each one costs a batch its speed.
@@ -58,8 +54,7 @@ pub(crate) async fn send_new(context: impl Runtime, intake: Intake, outbox: Outb
 /// Drops requests that can no longer land, and resends this node's that are overdue.
 pub(crate) async fn tend(context: impl Runtime, intake: Intake, outbox: Outbox) {
     loop {
-        let has_backlog = intake.pool().len() >= BACKLOG_REQUESTS;
-        context.sleep(if has_backlog { BACKLOG_TEND_EVERY } else { TEND_EVERY }).await;
+        context.sleep(TEND_EVERY).await;
         let cutoff = context.current().checked_sub(OVERDUE).unwrap_or(std::time::UNIX_EPOCH);
         intake.sweep(cutoff, SWEPT_A_QUEUE);
         let mut budget = RESENT;

@@ -115,8 +115,7 @@ impl Node {
         );
         let urls = (0..=u8::MAX).map(SequencerIndex).map(Member::Sequencer).zip(&config.sequencers);
         let sequencers = Peers::new(identity.clone(), urls)?;
-        let options = quay_client::Options { follows_seats: true, ..Default::default() };
-        let quay = quay_client::Client::with_options(network, &config.sequencers, options)?;
+        let quay = sequencers_client(&config, &replica)?;
         let keelchain = keel_client::Client::new(&config.keelchain).with_timeout(KEELCHAIN_TIMEOUT);
         let (feed, monitor) = (Feed::new(state), Monitor::new("operator"));
         monitor.show("operator", id.0);
@@ -185,7 +184,9 @@ impl Node {
 
     /// Starts serving Quay's API, `/health` and `/metrics`, with `signer` answering coordinators.
     pub fn serve(&self, signer: Arc<dyn Respond>) -> anyhow::Result<()> {
-        let sink = Arc::new(relay::Forwarder::new(self.replica.clone(), self.quay.clone()));
+        // Users' requests get connections of their own, so that no duty waits behind them.
+        let upstream = sequencers_client(&self.config, &self.replica)?;
+        let sink = Arc::new(relay::Forwarder::new(self.replica.clone(), upstream));
         let router = quay_api::router(self.replica.clone(), sink, &self.monitor)
             .merge(self.shares.routes())
             .merge(cosigner::routes(self.identity.clone(), self.replica.clone(), signer));
@@ -241,6 +242,11 @@ impl Node {
             tokio::time::sleep(ADDRESS_PAUSE).await;
         }
     }
+}
+
+fn sequencers_client(config: &Config, replica: &Replica) -> anyhow::Result<quay_client::Client> {
+    let options = quay_client::Options { follows_seats: true, ..Default::default() };
+    Ok(quay_client::Client::with_options(replica.network().clone(), &config.sequencers, options)?)
 }
 
 /// Turns a panic into an error. Code that reads Quay's state may lean on rules that only execution

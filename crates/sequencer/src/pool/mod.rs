@@ -10,10 +10,17 @@ use std::collections::{BTreeMap, HashMap};
 use std::time::SystemTime;
 
 use consensus::Seat;
-use ledger::{AccountId, Amount, Nonce, Request, State};
+use ledger::bridge::BridgeAction;
+use ledger::{AccountId, Action, Amount, Nonce, Request, State};
 
 /// What a request's indexes take, on top of its encoding.
 const OVERHEAD_BYTES: usize = 320;
+/// So many of the bridge's chores go in a block before any other request. It is half of what the
+/// smallest block takes, so cheats can't keep users out with chores of their own.
+const CHORES_FIRST: usize = 128;
+/// Behind so many that blocks have yet to reach, a request is only waiting its turn. Checking it or
+/// sending it again would cost more the longer the queue is, and so keep the queue long.
+const FRONT_REQUESTS: usize = 16;
 
 /// Of two requests with the same one, only one can land.
 type Ticket = (AccountId, Nonce);
@@ -49,6 +56,8 @@ impl Budget {
 enum Source {
     /// An operator's or a sequencer's duties. They are free, so each member has its own queue.
     Member(AccountId),
+    /// Reclaims that came in through this sequencer. Their owners have waited long enough.
+    Reclaiming(Seat),
     /// Requests that pay the fee and came in through this sequencer.
     Paying(Seat),
     /// The free requests that anyone may send, through this sequencer.
@@ -57,7 +66,9 @@ enum Source {
 
 impl Source {
     fn of(request: &Request, origin: Seat, state: &State) -> Self {
-        if request.fee >= state.rules().fee {
+        if matches!(request.action, Action::Bridge(BridgeAction::Reclaim { .. })) {
+            Self::Reclaiming(origin)
+        } else if request.fee >= state.rules().fee {
             Self::Paying(origin)
         } else if state.member(request.account).is_ok() {
             Self::Member(request.account)
@@ -66,12 +77,16 @@ impl Source {
         }
     }
 
-    /// With 12 sequencers and 40 operators, all queues together hold 26.5 times `paying_bytes`.
+    fn is_chore(self) -> bool {
+        matches!(self, Self::Member(_) | Self::Reclaiming(_))
+    }
+
+    /// With 12 sequencers and 40 operators, all queues together hold 28 times `paying_bytes`.
     fn share_bytes(self, paying_bytes: usize) -> usize {
         match self {
             Self::Member(_) => paying_bytes / 4,
             Self::Paying(_) => paying_bytes,
-            Self::Free(_) => paying_bytes / 8,
+            Self::Reclaiming(_) | Self::Free(_) => paying_bytes / 8,
         }
     }
 }
@@ -85,6 +100,16 @@ struct Waiting {
 struct Queue {
     by_arrival: BTreeMap<u64, Waiting>,
     bytes: usize,
+    /// The latest arrival that a block has taken. Earlier ones that still wait were passed over.
+    reached: u64,
+}
+
+impl Queue {
+    /// Its requests that have waited since `cutoff`, oldest first, each with its arrival.
+    fn overdue(&self, cutoff: SystemTime) -> impl Iterator<Item = (u64, &Request)> {
+        let old = self.by_arrival.iter().take_while(move |(_, waiting)| waiting.since <= cutoff);
+        old.map(|(&arrival, waiting)| (arrival, &waiting.request))
+    }
 }
 
 pub(crate) struct Pool {
@@ -155,16 +180,26 @@ impl Pool {
 
     /// Drops whichever request has the nonce that `confirmed` spent.
     pub fn retire(&mut self, confirmed: &Request) {
+        if let Some((source, arrival)) = self.places.get(&ticket(confirmed)) {
+            self.queues
+                .entry(*source)
+                .and_modify(|queue| queue.reached = queue.reached.max(*arrival));
+        }
         self.remove(ticket(confirmed));
     }
 
-    /// The oldest requests of each queue in turn that `parent` admits. They stay in the pool,
-    /// because the block may never be confirmed.
+    /// Chores, and then the oldest requests of each queue in turn, that `parent` admits. They stay
+    /// in the pool, because the block may never be confirmed.
     pub fn select(&self, parent: &State, mut budget: Budget) -> Vec<Request> {
-        let mut queues: Vec<_> = self.queues.values().map(|q| q.by_arrival.values()).collect();
+        let mut queues: Vec<_> =
+            self.queues.iter().map(|(source, it)| (source, it.by_arrival.values())).collect();
         let mut selected = Vec::new();
-        while !queues.is_empty() {
-            queues.retain_mut(|queue| {
+        while let Some((first, _)) = queues.first() {
+            let is_chores_turn = first.is_chore() && selected.len() < CHORES_FIRST;
+            queues.retain_mut(|(source, queue)| {
+                if is_chores_turn && (!source.is_chore() || selected.len() >= CHORES_FIRST) {
+                    return true;
+                }
                 let next = queue.find(|waiting| parent.admit(&waiting.request).is_ok());
                 let next = next.filter(|waiting| budget.spend(&waiting.request));
                 selected.extend(next.map(|waiting| waiting.request.clone()));
@@ -175,17 +210,41 @@ impl Pool {
     }
 
     /// Drops requests that have waited since `cutoff` and that `confirmed` no longer admits. It
-    /// makes at most `checks` in each queue.
+    /// makes at most `checks` in each queue, and none behind its front.
     pub fn sweep(&mut self, confirmed: &State, cutoff: SystemTime, checks: usize) {
-        let queues = self.queues.values();
-        let old = queues.flat_map(|queue| overdue(queue.by_arrival.values(), cutoff).take(checks));
-        let dead: Vec<_> = old.filter(|old| confirmed.admit(old).is_err()).map(ticket).collect();
+        let mut dead = Vec::new();
+        for queue in self.queues.values() {
+            let mut front = 0;
+            for (arrival, request) in queue.overdue(cutoff).take(checks) {
+                match confirmed.admit(request) {
+                    Ok(()) => front += usize::from(arrival > queue.reached),
+                    Err(_) => dead.push(ticket(request)),
+                }
+                if front == FRONT_REQUESTS {
+                    break;
+                }
+            }
+        }
         dead.into_iter().for_each(|ticket| self.remove(ticket));
     }
 
-    /// This sequencer's requests that have waited since `cutoff`, oldest first.
+    /// This sequencer's requests that have waited since `cutoff` and that leaders may lack: those
+    /// that were passed over, and the front of each queue. Chores come first.
     pub fn own_overdue(&self, cutoff: SystemTime) -> impl Iterator<Item = &Request> {
-        overdue(self.own.iter().map(|(&arrival, &source)| self.at((source, arrival))), cutoff)
+        let is_fed_here = |source: &Source| match *source {
+            Source::Member(_) => true,
+            Source::Reclaiming(seat) | Source::Paying(seat) | Source::Free(seat) => {
+                seat == self.seat
+            }
+        };
+        let queues = self.queues.iter().filter(move |(source, _)| is_fed_here(source));
+        queues.flat_map(move |(_, queue)| {
+            let own = queue.overdue(cutoff).filter(|(arrival, _)| self.own.contains_key(arrival));
+            own.scan(0, |front, (arrival, request)| {
+                *front += usize::from(arrival > queue.reached);
+                (*front <= FRONT_REQUESTS).then_some(request)
+            })
+        })
     }
 
     /// This sequencer's requests after the one that `cursor` marks, each with its own mark.
@@ -215,13 +274,6 @@ impl Pool {
             }
         }
     }
-}
-
-fn overdue<'a>(
-    by_arrival: impl Iterator<Item = &'a Waiting>,
-    cutoff: SystemTime,
-) -> impl Iterator<Item = &'a Request> {
-    by_arrival.take_while(move |waiting| waiting.since <= cutoff).map(|waiting| &waiting.request)
 }
 
 fn ticket(request: &Request) -> Ticket {

@@ -3,7 +3,9 @@ use std::time::{Duration, SystemTime};
 use consensus::Seat;
 use ledger::{AccountKey, Action, Amount, Genesis, NetworkId, Nonce, Request, Rules, State};
 
-use super::{Budget, Pool, Unpooled, cost_bytes};
+use super::{
+    BridgeAction, Budget, CHORES_FIRST, FRONT_REQUESTS, Pool, Source, Unpooled, cost_bytes,
+};
 
 const FEE: Amount = Amount::from_sat(10);
 const NOW: SystemTime = SystemTime::UNIX_EPOCH;
@@ -93,4 +95,44 @@ fn strangers_duties_and_paying_requests_each_have_their_own_room() {
     assert_eq!(fill(9, Amount::ZERO), 10);
     assert_eq!(fill(1, FEE), 80);
     assert_eq!(fill(0, Amount::ZERO), 20);
+}
+
+#[test]
+fn chores_go_ahead_of_a_backlog_but_cannot_fill_a_block() {
+    let (mut pool, state) = (pool_of(2_000), rich());
+    let mut add = |wallet, fee| {
+        let requests = (0..200).map(|nonce| Request { fee, ..transfer(wallet, nonce, 1) });
+        requests.for_each(|request| assert!(pool.insert((Seat(0), NOW), request, &state).unwrap()));
+    };
+    add(1, FEE);
+    add(0, Amount::ZERO);
+    // At no fee the sequencer's own transfers stand for its duties.
+    let mut free = state.clone();
+    free.rules.insert((), Rules { fee: Amount::ZERO, ..state.rules().clone() }.into());
+    let block = pool.select(&free, Budget { requests: 2 * CHORES_FIRST, bytes: 1 << 20 });
+    let is_chore = |request: &&Request| request.fee == Amount::ZERO;
+    assert_eq!(block.iter().take_while(is_chore).count(), CHORES_FIRST + 1);
+    assert_eq!(block.iter().filter(is_chore).count(), CHORES_FIRST * 3 / 2);
+}
+
+#[test]
+fn a_reclaim_is_a_chore() {
+    let form = ledger::bridge::ReclaimForm::OnQuay;
+    let reclaim = BridgeAction::Reclaim { withdrawal: ledger::bridge::WithdrawalId(0), form };
+    let request = Request { action: reclaim.into(), ..transfer(1, 0, 1) };
+    assert!(Source::of(&request, Seat(0), &rich()).is_chore());
+}
+
+#[test]
+fn of_a_long_queue_only_the_front_and_what_was_passed_over_is_sent_again() {
+    let (mut pool, state) = (pool_of(2_000), rich());
+    let requests: Vec<_> = (0..1_000).map(|nonce| transfer(1, nonce, 1)).collect();
+    for request in &requests {
+        pool.insert((Seat(0), NOW), request.clone(), &state).unwrap();
+    }
+    assert!(pool.own_overdue(NOW).eq(&requests[..FRONT_REQUESTS]));
+    pool.retire(&requests[100]);
+    assert!(
+        pool.own_overdue(NOW).eq(requests[..100].iter().chain(&requests[101..][..FRONT_REQUESTS]))
+    );
 }
