@@ -39,7 +39,7 @@ impl Applied {
 
 fn outcome_tree(outcomes: &[(RequestId, Outcome)]) -> Tree {
     let row = |(id, outcome): &(RequestId, Outcome)| Row::new(&id.0, Some(&codec::encode(outcome)));
-    Tree::default().with(outcomes.iter().map(row).collect())
+    Tree::default().with(Row::each(outcomes, row))
 }
 
 /// A valid block's header with the state after it: something to build on.
@@ -158,8 +158,8 @@ impl Executed {
     /// A `claimed` header is taken at its word for whatever is slow to hash.
     fn child(&self, slot: Slot, claimed: Option<&Header>, body: Body, effects: Effects) -> Self {
         let Effects { state, writes, outcomes, events, successor } = effects;
-        let rows = writes.iter().map(|write| Row::new(&write.key, write.value.as_deref()));
-        let tree = self.tree.with(rows.collect());
+        let rows = Row::each(&writes, |write| Row::new(&write.key, write.value.as_deref()));
+        let tree = self.tree.with(rows.into());
         let (body_digest, state_root, state_bytes) = match claimed {
             Some(header) => (header.body, header.state_root, header.state_bytes),
             None => {

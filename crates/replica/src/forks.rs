@@ -3,6 +3,7 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use ledger::{Digest, Height};
+use parking_lot::Mutex;
 
 use crate::Executed;
 
@@ -12,6 +13,19 @@ const MAX_FORKS: usize = 64;
 /// Oldest first.
 #[derive(Default)]
 pub(crate) struct Forks(VecDeque<Arc<Executed>>);
+
+/// A lock for each block that is being executed. A vote and a confirmation often want the same one at
+/// once, and the second then waits for the first's result.
+#[derive(Default)]
+pub(crate) struct Executions(Vec<(Digest, Arc<Mutex<()>>)>);
+
+impl Executions {
+    pub(crate) fn lock_for(&mut self, digest: Digest) -> Arc<Mutex<()>> {
+        self.0.retain(|(_, lock)| Arc::strong_count(lock) > 1);
+        let held = self.0.iter().find(|(block, _)| *block == digest).map(|(_, lock)| lock.clone());
+        held.unwrap_or_else(|| self.0.push_mut((digest, Arc::default())).1.clone())
+    }
+}
 
 impl Forks {
     pub(crate) fn get(&self, digest: &Digest) -> Option<Arc<Executed>> {

@@ -11,15 +11,19 @@ use quay_proof::Succession;
 use tokio::sync::{broadcast, watch};
 
 use crate::{
-    Applied, Built, ConfirmError, Executed, Head, InvalidBlock, Options, confirm::Writer,
-    forks::Forks, history::History, log::Log, pins::Pins,
+    Applied, Built, ConfirmError, Executed, Head, InvalidBlock, Options,
+    confirm::Writer,
+    forks::{Executions, Forks},
+    history::History,
+    log::Log,
+    pins::Pins,
 };
 
 /// A copy of Quay. Clones share it; it closes its files when the last is dropped.
 #[derive(Clone)]
 pub struct Replica(pub(crate) Arc<Shared>);
 
-/// Only `writer` is held while taking another lock or waiting for the disk.
+/// Only `writer` and the lock of a block in `executions` are held while taking another lock or waiting for the disk.
 pub(crate) struct Shared {
     pub(crate) network: Network,
     pub(crate) succession: Mutex<Arc<Succession>>,
@@ -28,6 +32,7 @@ pub(crate) struct Shared {
     pub(crate) writer: Mutex<Writer>,
     pub(crate) history: Mutex<History>,
     pub(crate) forks: Mutex<Forks>,
+    pub(crate) executions: Mutex<Executions>,
     pub(crate) pins: Mutex<Pins>,
     pub(crate) head: watch::Sender<Head>,
     pub(crate) applied: broadcast::Sender<Arc<Applied>>,
@@ -107,6 +112,15 @@ impl Replica {
         block: Block,
         already_checked: impl Fn(&Request) -> bool,
     ) -> Result<Arc<Executed>, InvalidBlock> {
+        let digest = block.digest();
+        let lock = self.0.executions.lock().lock_for(digest);
+        let _alone = lock.lock();
+        if let Some(executed) = self.executed(&digest)
+            && block.header.parent == parent.digest()
+            && block.is_intact()
+        {
+            return Ok(executed);
+        }
         let executed = Arc::new(parent.execute(self.0.network.id, block, already_checked)?);
         executed.tree()?;
         self.0.forks.lock().insert(&executed);

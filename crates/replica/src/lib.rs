@@ -10,6 +10,7 @@
 
 mod checkpoints;
 mod confirm;
+mod crew;
 mod error;
 mod executed;
 mod forks;

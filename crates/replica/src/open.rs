@@ -72,6 +72,7 @@ impl Replica {
             log,
             writer: Mutex::new(Writer::new(checkpoints)),
             history: Mutex::new(history),
+            executions: Mutex::default(),
             forks: Mutex::default(),
             pins: Mutex::default(),
             durable_height: head.height().0.into(),

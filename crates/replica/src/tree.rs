@@ -13,11 +13,13 @@ use nomt_core::{
 };
 use quay_proof::{Hasher, Leaf, Proof};
 
+use crate::crew;
+
 /// Subtries this small are hashed afresh when they change. Caching them would double the memory.
 const MAX_BUCKET_LEAVES: usize = 8;
 
 /// One key's place in the trie and its new content.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct Row {
     path: KeyPath,
     value_hash: [u8; 32],
@@ -31,6 +33,13 @@ impl Row {
         let size_bytes = value.map_or(0, |value| key.len() + value.len());
         let size_bytes = size_bytes.try_into().expect("a row is far smaller than 4 GiB");
         Self { path: path.0, value_hash: value_hash.0, size_bytes }
+    }
+
+    /// A row for each of `items`.
+    pub(crate) fn each<T: Sync>(items: &[T], row: impl Fn(&T) -> Self + Sync) -> Vec<Self> {
+        let mut rows = vec![Self::default(); items.len()];
+        crew::fill(&mut rows, items, &row);
+        rows
     }
 }
 
@@ -77,7 +86,7 @@ impl Tree {
         changes.sort_by_key(|row| Digest(row.path));
         changes.dedup_by_key(|row| row.path);
         self.size_bytes += total_bytes(&changes);
-        self.top.absorb(0, &changes, &mut self.size_bytes);
+        self.size_bytes -= self.top.absorb(0, &changes);
     }
 
     /// This trie with `changes` made.
@@ -142,19 +151,23 @@ impl Subtrie {
         if rows.len() <= MAX_BUCKET_LEAVES {
             return Self { hash: hash_rows(rows, depth), node: Node::Bucket(rows.into()) };
         }
-        let children = split(rows, depth).map(|half| Self::build(depth + 1, half));
+        let [left, right] = split(rows, depth).map(|half| move || Self::build(depth + 1, half));
+        let children = crew::both(rows.len(), left, right).into();
         Self { hash: hash_branch(&children), node: Node::Branch(Arc::new(children)) }
     }
 
-    /// Applies sorted changes, and takes the rows that they replace off `size_bytes`.
-    fn absorb(&mut self, depth: usize, changes: &[Row], size_bytes: &mut u64) {
+    /// Applies sorted changes, and returns the size of the rows that they replace.
+    fn absorb(&mut self, depth: usize, changes: &[Row]) -> u64 {
         match &mut self.node {
-            _ if changes.is_empty() => {}
+            _ if changes.is_empty() => 0,
             Node::Branch(children) => {
                 let children = Arc::make_mut(children);
-                for (child, half) in children.iter_mut().zip(split(changes, depth)) {
-                    child.absorb(depth + 1, half, size_bytes);
-                }
+                let ([left, right], halves) = (&mut *children, split(changes, depth));
+                let replaced_bytes = crew::both(
+                    changes.len(),
+                    || left.absorb(depth + 1, halves[0]),
+                    || right.absorb(depth + 1, halves[1]),
+                );
                 match (&children[0].node, &children[1].node) {
                     (Node::Bucket(left), Node::Bucket(right))
                         if left.len() + right.len() <= MAX_BUCKET_LEAVES =>
@@ -163,18 +176,21 @@ impl Subtrie {
                     }
                     _ => self.hash = hash_branch(children),
                 }
+                replaced_bytes.0 + replaced_bytes.1
             }
             Node::Bucket(old) if old.is_empty() && changes.iter().all(|row| row.size_bytes > 0) => {
                 *self = Self::build(depth, changes);
+                0
             }
             Node::Bucket(old) => {
                 let mut rows = Vec::with_capacity(old.len() + changes.len());
                 let kept = |row: &&Row| changes.iter().all(|change| change.path != row.path);
                 rows.extend(old.iter().filter(kept));
-                *size_bytes -= total_bytes(old) - total_bytes(&rows);
+                let replaced_bytes = total_bytes(old) - total_bytes(&rows);
                 rows.extend(changes.iter().filter(|change| change.size_bytes > 0));
                 rows.sort_unstable_by_key(|row| Digest(row.path));
                 *self = Self::build(depth, &rows);
+                replaced_bytes
             }
         }
     }

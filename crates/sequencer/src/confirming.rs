@@ -3,11 +3,13 @@
 //! The engine has flushed a block to disk before it is read here, and keeps it until the replica has
 //! too. So a crash at any point loses nothing: this starts again from the replica's own height.
 
+use std::sync::Arc;
+
 use anyhow::Context;
 use consensus::{Chain, Runtime};
 use ledger::Block;
 use quay_proof::Run;
-use replica::Replica;
+use replica::{Executed, Replica};
 
 use crate::herald::Herald;
 use crate::{Intake, blocks, offload};
@@ -46,6 +48,7 @@ impl Confirming {
             };
             let (replica, intake) = (self.replica.clone(), self.intake.clone());
             let confirm = move || {
+                execute_ahead(&replica, &intake, &run);
                 let spent: Vec<_> = run.blocks.iter().map(|b| b.body.requests.clone()).collect();
                 replica.confirm(vec![run]).map(|_| intake.retire(spent.iter().flatten()))
             };
@@ -71,4 +74,13 @@ impl Confirming {
             }
         }
     }
+}
+
+/// Executes the blocks that this node hasn't finished voting on. Confirming would check all their
+/// signatures again, and start over on one that is half done. It reports any that is invalid.
+fn execute_ahead(replica: &Replica, intake: &Intake, run: &Run) -> Option<Arc<Executed>> {
+    run.blocks.iter().try_fold(replica.head().executed, |parent, block| {
+        let execute = || replica.execute(&parent, block.clone(), |it| intake.pool().holds(it)).ok();
+        replica.executed(&block.digest()).or_else(execute)
+    })
 }

@@ -18,11 +18,11 @@ use crate::{Intake, Witness, blocks, offload};
 
 /// Half of the body is left for facts.
 const BLOCK: Budget = Budget { requests: 4096, bytes: MAX_BODY_BYTES / 2 };
-/// A block takes no more requests once it has been this long in the making, which leaves most of
-/// the shortest leader's timeout for hashing and sending it. Otherwise a backlog would make every
-/// leader's block late, and never shrink.
+/// A block takes requests for only this long, which leaves most of the shortest leader's timeout for
+/// its facts and for hashing and sending it. Otherwise a backlog would make every leader's block
+/// late, and never shrink. It is doubled whenever the timeouts are.
 const FILLING_TIME: Duration = Duration::from_millis(100);
-/// But it takes this many, so that slow facts can't keep requests out.
+/// But it takes this many, however slow the machine.
 const REQUESTS_MIN: usize = 256;
 /// A block with this many requests shows that Quay is busy, and the next one gathers for longer:
 /// every node pays for a block's votes, flushes and copying however little it holds.
@@ -79,7 +79,7 @@ impl<E: Runtime> Proposer<E> {
         if parent.requests() >= BUSY_REQUESTS {
             let gathered =
                 SystemTime::UNIX_EPOCH + Duration::from_millis(parent.header().time_ms) + BUSY_GAP;
-            self.context.sleep_until(gathered.min(opening.until)).await;
+            self.gather(parent.state(), gathered.min(opening.until)).await;
         }
         let (mut arrivals, mut sightings) = (self.intake.arrivals(), self.witness.changes());
         let (facts, requests) = loop {
@@ -104,8 +104,9 @@ impl<E: Runtime> Proposer<E> {
         let (clock, began) = (self.context.child("filling"), self.context.current());
         let (time_ms, unsent) = (unix_ms(began), self.unsent.clone());
         let (replica, me) = (self.replica.clone(), blocks::index(self.intake.seat()));
+        let filling_time = FILLING_TIME * (1 << self.chain.status().borrow().backoff);
         let build = move || {
-            let timely = || timely(&requests, began, || clock.current());
+            let timely = || timely(&requests, filling_time, || clock.current());
             let with = |facts| replica.build(&parent, time_ms, me, facts, timely());
             // Every honest leader would be given the same facts, so failing here would halt Quay.
             let built = with(facts).or_else(|error| {
@@ -119,6 +120,19 @@ impl<E: Runtime> Proposer<E> {
         let block = offload(&self.context, build).await;
         self.unsent.lock().take();
         block
+    }
+
+    /// Lets requests gather until `until`, or until there is news of Keelchain: a plan's time to be
+    /// signed begins with its facts.
+    async fn gather(&self, parent: &State, until: SystemTime) {
+        let mut sightings = self.witness.changes();
+        while self.context.current() < until && self.witness.facts(parent).is_none() {
+            tokio::select! {
+                biased;
+                () = self.context.sleep_until(until) => {}
+                Ok(()) = sightings.changed() => {}
+            }
+        }
     }
 
     /// `None` if this node is in no position to say.
@@ -194,10 +208,15 @@ impl<E: Runtime> Proposer<E> {
 /// The requests that there is time for, if each is executed before the next is taken.
 fn timely<T: Clone>(
     requests: &[T],
-    began: SystemTime,
+    time: Duration,
     now: impl Fn() -> SystemTime,
 ) -> impl Iterator<Item = T> {
-    let has_time = move |(nth, _): &_| *nth < REQUESTS_MIN || now() < began + FILLING_TIME;
+    // The time begins when the first is taken, which is after the facts.
+    let mut until = None;
+    let has_time = move |(nth, _): &_| {
+        let now = now();
+        now < *until.get_or_insert(now + time) || *nth < REQUESTS_MIN
+    };
     requests.iter().enumerate().take_while(has_time).map(|(_, request)| request.clone())
 }
 

@@ -1,6 +1,6 @@
 //! Decides how long timeouts are, and which views to give up at once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
 
 use commonware_consensus::types::View;
@@ -48,6 +48,8 @@ pub(crate) struct Pacer {
     /// Turns that outlasted the leader's timeout since a block was last confirmed.
     failed_turns: usize,
     quick_views: u32,
+    /// The leaders whose latest block took longer than the timeout to be made and agreed on.
+    slow_leaders: BTreeSet<Seat>,
 }
 
 impl Pacer {
@@ -66,6 +68,7 @@ impl Pacer {
             stretch_for_distance: 1,
             failed_turns: 0,
             quick_views: 0,
+            slow_leaders: BTreeSet::new(),
         }
     }
 
@@ -132,7 +135,20 @@ impl Pacer {
     }
 
     fn time_block(&mut self, took: Duration) {
-        self.turn.iter_mut().for_each(|turn| turn.has_block = true);
+        let is_slow = took > self.leader_timeout();
+        if let Some(turn) = &mut self.turn {
+            turn.has_block = true;
+            match is_slow {
+                true => self.slow_leaders.insert(turn.leader),
+                false => self.slow_leaders.remove(&turn.leader),
+            };
+        }
+        // On starved machines some blocks get through, but the next leader is often still executing
+        // one when its time is up. That wastes all the work on its own.
+        if self.slow_leaders.len() > self.spare {
+            self.slow_leaders.clear();
+            self.stretch = (self.stretch() * 2).min(STRETCH_MAX);
+        }
         let fits_half = self.stretch > 1 && took < self.leader_timeout() / 2;
         self.quick_views = if fits_half { self.quick_views + 1 } else { 0 };
         if self.quick_views == QUICK_VIEWS_TO_SHRINK {

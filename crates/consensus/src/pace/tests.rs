@@ -77,3 +77,17 @@ fn timeouts_fit_a_far_quorum_at_once_but_not_a_far_minority() {
     assert_eq!([3, 4, 0].map(|far_peers| stretch_with(far_peers, now)), [1, 8, 1]);
     assert_eq!(stretch_with(11, now + Duration::from_secs(1)), 1, "silence is not distance");
 }
+
+#[test]
+fn timeouts_grow_to_fit_slow_blocks_unless_only_cheats_make_them() {
+    let stretch_with = |slow_leaders| {
+        let (mut pacer, mut now) = (pacer(), SystemTime::UNIX_EPOCH);
+        for view in 1..=5 * SEQUENCERS + 3 {
+            pacer.enter(View::new(view), Seat((view % SEQUENCERS) as u16), true, now);
+            pacer.confirmed();
+            now += Duration::from_millis(if view % SEQUENCERS < slow_leaders { 1_500 } else { 10 });
+        }
+        pacer.stretch()
+    };
+    assert_eq!([3, 12].map(stretch_with), [1, 4]);
+}

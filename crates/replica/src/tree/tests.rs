@@ -48,3 +48,20 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn a_change_that_threads_share_gives_the_trie_that_one_thread_does() {
+    let keys = Vec::from_iter(0..10_000_u32);
+    let row = |round: u32| {
+        move |key: &u32| {
+            let is_kept = !(key + round).is_multiple_of(3);
+            Row::new(&key.to_be_bytes(), is_kept.then_some(&round.to_be_bytes()[..]))
+        }
+    };
+    let (mut shared, mut alone) = (Tree::default(), Tree::default());
+    for round in 0..3 {
+        shared.absorb(Row::each(&keys, row(round)));
+        keys.chunks(100).for_each(|few| alone.absorb(few.iter().map(row(round)).collect()));
+        assert_eq!((shared.root(), shared.size_bytes()), (alone.root(), alone.size_bytes()));
+    }
+}

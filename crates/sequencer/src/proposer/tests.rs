@@ -6,7 +6,7 @@ use super::*;
 fn taken(each: Duration) -> usize {
     let (began, pool) = (SystemTime::UNIX_EPOCH, vec![(); BLOCK.requests]);
     let now = Cell::new(began);
-    timely(&pool, began, || now.get()).inspect(|()| now.set(now.get() + each)).count()
+    timely(&pool, FILLING_TIME, || now.get()).inspect(|()| now.set(now.get() + each)).count()
 }
 
 #[test]

@@ -1,0 +1,42 @@
+//! Threads that share the hashing of a large block, which is on the way of every block after it.
+
+use std::sync::LazyLock;
+
+use rayon::{ThreadPool, ThreadPoolBuilder};
+
+/// Fewer rows than this are hashed sooner than another thread wakes.
+const SHARED_ROWS_MIN: usize = 1024;
+/// A fixed number, since many nodes may share a machine.
+const THREADS: usize = 4;
+
+/// Started by the first large block. A node that can have no more threads does without.
+static CREW: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
+    ThreadPoolBuilder::new().num_threads(THREADS).thread_name(|_| "hashing".into()).build().ok()
+});
+
+/// Runs both jobs, side by side if the `rows` that they cover are worth it. Neither may take a lock,
+/// because a thread that waits here takes on other callers' jobs meanwhile.
+pub(crate) fn both<A: Send, B: Send>(
+    rows: usize,
+    one: impl FnOnce() -> A + Send,
+    other: impl FnOnce() -> B + Send,
+) -> (A, B) {
+    match (rows >= SHARED_ROWS_MIN).then(|| CREW.as_ref()).flatten() {
+        Some(crew) => crew.join(one, other),
+        None => (one(), other()),
+    }
+}
+
+/// Sets each of `results` from the item in the same place.
+pub(crate) fn fill<T: Sync, R: Send>(
+    results: &mut [R],
+    items: &[T],
+    make: &(impl Fn(&T) -> R + Sync),
+) {
+    if items.len() < SHARED_ROWS_MIN {
+        return results.iter_mut().zip(items).for_each(|(result, item)| *result = make(item));
+    }
+    let half = items.len() / 2;
+    let ((first, second), (one, other)) = (results.split_at_mut(half), items.split_at(half));
+    both(items.len(), || fill(first, one, make), || fill(second, other, make));
+}
