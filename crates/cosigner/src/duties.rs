@@ -1,5 +1,7 @@
 //! What a sequencer should do, given a confirmed state and its own view. No I/O.
 
+use std::collections::BTreeSet;
+
 use bitcoin::FeeRate;
 use ledger::bridge::{
     Approval, BlockId, BridgeAction, LotStatus, Member, Plan, PlanId, Stage, View,
@@ -15,6 +17,13 @@ pub fn plans_to_sign(state: &State, me: SequencerIndex) -> impl Iterator<Item = 
     let signing = state.open_plans.iter().filter(|(_, it)| matches!(it, Stage::Signing { .. }));
     let is_mine = move |id: &_| state.plans.get(id).is_some_and(|plan| plan.coordinator == me);
     signing.map(|(id, _)| *id).filter(is_mine)
+}
+
+/// The signers, sealers and coordinators of all the plans that are being signed.
+pub fn awaited_signers(state: &State) -> BTreeSet<Member> {
+    let signing = state.open_plans.iter().filter(|(_, it)| matches!(it, Stage::Signing { .. }));
+    let plans = signing.filter_map(|(id, _)| state.plans.get(id));
+    plans.flat_map(|plan| plan.depends_on().chain([Member::Sequencer(plan.coordinator)])).collect()
 }
 
 /// Whether a plan's signed Sweep could go in the next block: neither it nor a rival is mined.

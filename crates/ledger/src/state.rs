@@ -128,6 +128,8 @@ tables! {
     38 slow_start: () => u32,
     /// The newest payments that can't be swept, oldest first. Only these have rows.
     39 unsweepable: (Height, OutPoint) => (); by 1,
+    /// One row, while signing is slow: how many plans may be being signed at once.
+    49 congestion: () => u32,
 
     /// Lots in the vault, and those of live plans.
     40 lots: LotId => Arc<Lot>,

@@ -1,6 +1,7 @@
 //! Whom to accuse for missing heartbeats. No I/O.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use ledger::bridge::Member;
 
@@ -23,6 +24,21 @@ pub struct Attendance {
 /// off, behind or starved itself, and knows nothing about anyone else.
 pub fn is_in_touch(answered: &BTreeSet<Member>, quorum: usize) -> bool {
     answered.iter().filter(|member| matches!(member, Member::Sequencer(_))).count() >= quorum
+}
+
+/// Those of `needed` who are to be accused for one miss, given how long each answer took.
+///
+/// Waiting for a second miss would cost the plans that need them a Keelchain block or two. But
+/// silence stands out only if all the others were prompt: where some were slow, it may be slowness.
+pub fn holding_up(
+    needed: impl IntoIterator<Item = Member>,
+    answered: &BTreeMap<Member, Duration>,
+    quorum: usize,
+    patience: Duration,
+) -> Vec<Member> {
+    let stands_out = is_in_touch(&answered.keys().copied().collect(), quorum)
+        && answered.values().all(|took| *took < patience / 2);
+    needed.into_iter().filter(|member| stands_out && !answered.contains_key(member)).collect()
 }
 
 impl Attendance {

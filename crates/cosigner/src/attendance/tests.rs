@@ -39,3 +39,15 @@ fn a_member_that_is_still_starting_gets_longer_but_not_for_ever() {
     }
     assert_eq!(beat(&mut attendance, 4, false), [OPERATOR]);
 }
+
+#[test]
+fn one_miss_is_enough_for_a_needed_member_only_if_a_quorum_and_all_others_were_prompt() {
+    let accused = |took_ms: &[u64]| {
+        let sequencers = (0..).map(SequencerIndex).map(Member::Sequencer);
+        let answered = sequencers.zip(took_ms.iter().copied().map(Duration::from_millis)).collect();
+        holding_up([OPERATOR], &answered, QUORUM, Duration::from_secs(1))
+    };
+    assert_eq!(accused(&[5, 10, 400]), [OPERATOR]);
+    assert_eq!(accused(&[5, 10]), []);
+    assert_eq!(accused(&[5, 10, 20, 600]), []);
+}

@@ -22,6 +22,7 @@ mod backlog;
 mod bench;
 mod bonds;
 mod charter;
+mod congestion;
 mod deposits;
 mod descent;
 mod escapes;

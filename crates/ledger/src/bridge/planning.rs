@@ -48,13 +48,13 @@ impl Pool {
 impl Step<'_> {
     /// Plans the oldest deposits first, and never waits for a Sweep to fill.
     pub(super) fn plan_sweeps(&mut self) {
-        let (signing, most) = (self.plans_being_signed(), self.settings().signing_plans_max);
-        if self.unplanned.is_empty() || signing >= most as usize {
+        let (signing, most) = (self.plans_being_signed(), self.signing_window());
+        if self.unplanned.is_empty() || signing >= most {
             return;
         }
         let mut from = (Height(0), OutPoint { vout: 0, ..OutPoint::null() });
         let coordinators = self.coordinators();
-        while self.plans_being_signed() < most as usize
+        while self.plans_being_signed() < most
             && self.slow_start_has_room()
             && let Some((coordinator, signers)) =
                 coordinators.iter().cycle().nth(self.plans_being_signed() - signing)
@@ -213,7 +213,7 @@ impl Step<'_> {
 }
 
 impl State {
-    fn plans_being_signed(&self) -> usize {
+    pub(super) fn plans_being_signed(&self) -> usize {
         self.open_plans.iter().filter(|(_, stage)| matches!(stage, Stage::Signing { .. })).count()
     }
 

@@ -156,6 +156,9 @@ impl Step<'_> {
         if !self.is_stored(self.plan_being_signed(by, id)?) {
             return Err(BridgeRefusal::Unbuildable);
         }
+        if let Some(&Stage::Signing { until_ms }) = self.open_plans.get(&id) {
+            self.judge_pace(until_ms);
+        }
         let until = self.tip() + MINING_BLOCKS;
         self.open_plans.insert(id, Stage::Sent { until });
         self.gather_speed();
@@ -177,6 +180,9 @@ impl Step<'_> {
                 // A reorg that takes the Sweep out leaves it one more block to get back in.
                 self.open_plans.insert(id, Stage::Sent { until: tip + MINING_BLOCKS });
             } else if is_late {
+                if let Stage::Signing { until_ms } = stage {
+                    self.judge_pace(until_ms);
+                }
                 self.rests.insert(plan.coordinator, tip + REST_BLOCKS);
                 self.abandon_plan(id, &plan);
             } else if matches!(stage, Stage::Signing { .. })

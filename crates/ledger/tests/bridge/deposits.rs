@@ -3,7 +3,7 @@ use graph::{Coin, OperatorId, Refund, SweepPath};
 use keelchain::Reorg;
 use ledger::{
     SequencerIndex,
-    bridge::{Arrival, BridgeAction, BridgeRefusal, DepositStatus, Member, PlanId, Unknown},
+    bridge::{Arrival, BridgeAction, BridgeRefusal, DepositStatus, Member, PlanId, Stage, Unknown},
 };
 
 use crate::{
@@ -281,4 +281,26 @@ fn a_coordinator_that_sits_on_that_first_plan_holds_up_the_others_for_one_block(
     let mut world = after_a_standstill();
     world.mine(1);
     assert_eq!(world.state.open_plans.len(), 2);
+}
+
+#[test]
+fn plans_that_lapse_are_replaced_a_few_at_a_time_until_signing_is_prompt_again() {
+    let mut world = World::with(|settings| settings.deposits_per_sweep = 1);
+    world.open().unwrap();
+    world.deposit([coins(1); 7]);
+    let signing = |world: &World| {
+        let open = world.state.open_plans.iter();
+        Vec::from_iter(open.filter(|(_, it)| matches!(it, Stage::Signing { .. })).map(|it| *it.0))
+    };
+    assert_eq!(signing(&world).len(), 7);
+
+    world.time_ms += 2 * world.state.settings().signing_ms;
+    world.mine(1);
+    for open in [3, 4, 5] {
+        assert_eq!(signing(&world).len(), open);
+        let plan = signing(&world)[0];
+        world.sign_plan(plan);
+        let coordinator = world.holder(world.state.plans.get(&plan).unwrap().coordinator);
+        world.ask(coordinator, BridgeAction::SweepSent { plan }).unwrap();
+    }
 }

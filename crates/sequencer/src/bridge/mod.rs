@@ -33,6 +33,7 @@ use cosigner::{Cosigner, Desk, Feed, Identity, Peers, Respond, Workers, attendan
 use ledger::bridge::{BridgeAction, Member};
 use ledger::{Action, Amount, Request, SequencerIndex, Signer};
 use parking_lot::Mutex;
+use tokio::sync::watch;
 
 pub use config::{Config, Tuning};
 use lateness::Strain;
@@ -54,6 +55,7 @@ pub struct Bridge {
     operator_urls: Vec<String>,
     patience: Duration,
     strain: Mutex<Strain>,
+    status: watch::Receiver<consensus::Status>,
     signer: Signer,
     intake: Intake,
 }
@@ -127,6 +129,7 @@ impl Bridge {
             operator_urls: config.operator_urls.clone(),
             patience: Duration::from_millis(config.tuning.patience_ms.get()),
             strain: Mutex::default(),
+            status: node.sequencer.chain.status(),
             signer: Signer::new(account_key(secret), network, now_micros),
             intake: node.sequencer.intake.clone(),
         })

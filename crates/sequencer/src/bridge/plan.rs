@@ -1,15 +1,16 @@
 //! Getting one plan signed. The coordinator adds up what others sign, and is trusted with nothing.
 //!
 //! ```text
-//! each lot:  nonces ─ shares ─ StoreGraph confirmed ─┬─ shares of the Sweep ─┬─ finished
-//! the Sweep: nonces ─────────────────────────────────┤─ rescuers' signatures ┤
-//!                                                    └─ the seal in script ──┘
+//! each lot:  nonces ─ shares ─┬─ StoreGraph confirmed ─┬─ shares of the Sweep ─┬─ finished
+//! the Sweep:                  └─ nonces ───────────────┤─ rescuers' signatures ┤
+//!                                                      └─ the seal in script ──┘
 //! ```
 //!
+//! A large Sweep's nonces are the most work of all, so signers draw them while Quay stores the graphs.
 //! A FROST seal is among the Sweep's nonces and shares, so it adds no round.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant, SystemTime};
 
 use bitcoin::{Transaction, XOnlyPublicKey};
 use cosigner::{Answer, Call, Collector, Part, by_key, checks};
@@ -18,12 +19,14 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use graph::{Draft, SweepPath};
 use ledger::State;
-use ledger::bridge::{Approval, BridgeAction, LotId, Member, Plan, PlanId};
+use ledger::bridge::{Approval, BridgeAction, LotId, Member, Plan, PlanId, Stage};
 use replica::Head;
 use signing::{AggregatedNonces, Signature};
+use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use super::Bridge;
+use super::lateness::TimeLeft;
 
 /// All the lots of a pooled plan. Only one very large deposit makes more.
 const LOTS_AT_ONCE: usize = 8;
@@ -65,11 +68,15 @@ pub(super) async fn sign(
 
 impl Signing {
     async fn run(&self) -> anyhow::Result<Transaction> {
-        let graphs = stream::iter(self.plan.lots.clone()).map(|lot| self.store_graph(lot));
+        let is_signed = Notify::new();
+        let graphs =
+            stream::iter(self.plan.lots.clone()).map(|lot| self.store_graph(lot, &is_signed));
         let graphs = graphs.buffer_unordered(LOTS_AT_ONCE).try_collect::<()>();
-        let begun = try_join_all(
-            Part::of_sweep(self.head.state(), &self.plan).map(|part| self.begin(part)),
-        );
+        let begun = async {
+            is_signed.notified().await;
+            let parts = Part::of_sweep(self.head.state(), &self.plan);
+            try_join_all(parts.map(|part| self.begin(part))).await
+        };
         let ((), begun) = tokio::try_join!(graphs, begun)?;
 
         let parts = try_join_all(begun.into_iter().map(|begun| self.finish(begun)));
@@ -80,13 +87,16 @@ impl Signing {
             .finish()?)
     }
 
-    async fn store_graph(&self, lot: LotId) -> anyhow::Result<()> {
+    /// Notifies `is_signed` once the signers have done their part of the graph.
+    async fn store_graph(&self, lot: LotId, is_signed: &Notify) -> anyhow::Result<()> {
         let is_stored = |head: &Head| head.state().graphs.contains(&lot);
         let mut heads = self.bridge.desk.replica.watch();
         if is_stored(&heads.borrow()) {
+            is_signed.notify_one();
             return Ok(());
         }
         let (_, signatures) = self.finish(self.begin(Part::Graph(lot)).await?).await?;
+        is_signed.notify_one();
         let assemble = move |state: &State| {
             let row = state.lots.get(&lot).ok_or(cosigner::Refusal::WrongLots)?;
             anyhow::Ok(Arc::new(state.lot_graph(row)?.assemble(&signatures)?))
@@ -173,6 +183,17 @@ impl Signing {
             }
             sleep(self.bridge.patience / 4).await;
         }
+    }
+
+    pub(super) fn time_left(&self, call: &Call) -> TimeLeft {
+        let until_ms = match self.head.state().open_plans.get(&self.id) {
+            Some(Stage::Signing { until_ms }) => *until_ms,
+            Some(Stage::Sent { .. }) | None => 0,
+        };
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let is_last_round =
+            !matches!(call, Call::Nonces { .. } | Call::Shares { part: Part::Graph(_), .. });
+        TimeLeft { left: Duration::from_millis(until_ms).saturating_sub(now), is_last_round }
     }
 
     async fn work<T: Send + 'static>(&self, job: impl FnOnce(&State) -> T + Send + 'static) -> T {

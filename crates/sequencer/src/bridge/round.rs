@@ -24,6 +24,7 @@ impl Signing {
     pub(super) async fn ask_all(&self, members: &[Member], call: Call) -> Vec<(Member, Answer)> {
         let Self { bridge, .. } = self;
         let height = bridge.desk.replica.head().height();
+        let time = self.time_left(&call);
         let ask = async |member, failures: u32| {
             if failures > 0 {
                 sleep(RETRY_STEP * failures).await;
@@ -56,7 +57,9 @@ impl Signing {
                 _ = ticks.tick() => {
                     waited += TICK;
                     let limit = lateness::limit(bridge.patience, &bridge.strain.lock(), &answered_at);
-                    let is_late = limit.is_some_and(|limit| waited > limit);
+                    let is_late = limit.zip(answered_at.first()).is_some_and(|(limit, first)| {
+                        waited > lateness::fit(limit, bridge.patience, *first, time)
+                    });
                     let culprits = missing.iter().filter(|(it, _)| is_late || broken.contains(*it));
                     if waited >= next_blame && let Some(reason) = describe(culprits.clone(), waited) {
                         self.blame(culprits.map(|(member, _)| *member).collect(), &reason).await;
@@ -65,6 +68,8 @@ impl Signing {
                 }
             }
         }
+        let (first, last) = (answered_at.first(), answers.last().map(|(member, _)| member));
+        tracing::debug!(plan = ?call.plan(), ?first, ?waited, ?last, "a round is over");
         answers
     }
 }

@@ -30,6 +30,26 @@ pub fn limit(patience: Duration, strain: &Strain, answered: &[Duration]) -> Opti
     Some(by_latest.min(patience * patiences + *answered.first()? * TIMES_THE_FIRST))
 }
 
+/// Cuts a round's `limit` so that the rounds to come still fit in the `left` that the plan had when
+/// this one began. Otherwise signers that trickle could make it lapse with nobody to blame.
+///
+/// The last round leaves one patience for Quay to hear of it, and any other takes two fifths at
+/// most. But every signer gets one patience more than the first to answer took.
+pub fn fit(limit: Duration, patience: Duration, first: Duration, time: TimeLeft) -> Duration {
+    let share =
+        if time.is_last_round { time.left.saturating_sub(patience) } else { time.left * 2 / 5 };
+    limit.min(share.max(first + patience))
+}
+
+/// What a plan has left as one of its rounds begins.
+#[derive(Clone, Copy, Debug)]
+pub struct TimeLeft {
+    /// Until Quay gives the plan up.
+    pub left: Duration,
+    /// Whether the Sweep is signed once this round is over.
+    pub is_last_round: bool,
+}
+
 /// How much longer this node's own arithmetic has lately taken than the CPU time that it needed.
 /// No peer can fake that.
 #[derive(Debug, Default)]

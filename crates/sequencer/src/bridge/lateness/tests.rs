@@ -45,3 +45,25 @@ fn patience_grows_with_the_nodes_own_strain_and_recovers() {
     (0..50).for_each(|_| strain.record(job, job));
     assert!(strain.stretch(PATIENCE) < PATIENCE * 101 / 100);
 }
+
+#[test]
+fn all_rounds_fit_a_plan_however_busy_its_coordinator_and_however_signers_trickle() {
+    let signing_ms = ledger::bridge::Settings::new(params::Params::test()).signing_ms;
+    for strain_percent in [100, 125, 129, 200, 1_000, 10_000] {
+        for first_ms in [0, 20, 200, 500] {
+            let mut left = Duration::from_millis(signing_ms);
+            for is_last_round in [false, false, false, true] {
+                let limit = limit_ms(strain_percent, &[first_ms, signing_ms]).unwrap();
+                let [limit, first] = [limit as u64, first_ms].map(Duration::from_millis);
+                left -= fit(limit, PATIENCE, first, TimeLeft { left, is_last_round });
+            }
+            assert!(left >= PATIENCE, "{left:?} at {strain_percent}% and {first_ms} ms");
+        }
+    }
+}
+
+#[test]
+fn a_plan_that_is_out_of_time_blames_nobody_who_keeps_up_with_the_first() {
+    let (first, time) = (PATIENCE / 2, TimeLeft { left: Duration::ZERO, is_last_round: true });
+    assert_eq!(fit(PATIENCE * 9, PATIENCE, first, time), first + PATIENCE);
+}
