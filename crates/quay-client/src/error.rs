@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use ledger::Rejection;
+use quay_proof::CertifiedHeader;
 
-use crate::Fork;
 use crate::wire::Problem;
 
 /// Why a call has no proven answer.
@@ -32,6 +32,19 @@ impl Error {
     pub(crate) fn stopped() -> Self {
         Self::Unavailable("the client's runtime has stopped".into())
     }
+}
+
+/// Two certified headers that can't be on one chain: proof that too many sequencers cheat.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "Quay has forked: block {} at height {} and block {} at height {} are both certified",
+    first.header.digest(), first.header.height, second.header.digest(), second.header.height
+)]
+pub struct Fork {
+    /// The one that the client saw first.
+    pub first: Arc<CertifiedHeader>,
+    /// The one that contradicts it.
+    pub second: Arc<CertifiedHeader>,
 }
 
 /// Why one attempt at one node failed.

@@ -7,23 +7,10 @@ use ledger::Height;
 use parking_lot::RwLock;
 use quay_proof::{CertifiedHeader, Succession};
 
-use crate::error::Failure;
+use crate::error::{Failure, Fork};
 
 /// About a megabyte, and at full speed half a minute of blocks.
 const MAX_HEADS: usize = 1024;
-
-/// Two certified headers that can't be on one chain: proof that too many sequencers cheat.
-#[derive(Debug, thiserror::Error)]
-#[error(
-    "Quay has forked: block {} at height {} and block {} at height {} are both certified",
-    first.header.digest(), first.header.height, second.header.digest(), second.header.height
-)]
-pub struct Fork {
-    /// The one that the client saw first.
-    pub first: Arc<CertifiedHeader>,
-    /// The one that contradicts it.
-    pub second: Arc<CertifiedHeader>,
-}
 
 #[derive(Default)]
 pub(crate) struct Heads {

@@ -17,14 +17,17 @@
 
 mod blocks;
 mod client;
+mod courier;
 mod error;
 mod evidence;
 mod handovers;
 mod heads;
 mod nodes;
+mod options;
 mod patience;
 mod race;
 mod reads;
+mod shared;
 mod snapshot;
 mod submit;
 mod tally;
@@ -32,8 +35,8 @@ mod transport;
 pub mod wire;
 
 pub use blocks::Blocks;
-pub use client::{Client, Options};
-pub use error::Error;
+pub use client::Client;
+pub use error::{Error, Fork};
 pub use evidence::{Evidence, Proven};
-pub use heads::Fork;
+pub use options::Options;
 pub use snapshot::SnapshotDownload;

@@ -5,15 +5,15 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::{AbortHandle, abortable};
+use futures::future::{AbortHandle, Aborted, abortable};
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep_until};
 
 use crate::Error;
-use crate::client::Core;
 use crate::error::Failure;
+use crate::shared::Core;
 use crate::tally::Tally;
-use crate::wire::Code;
+use crate::wire::{Code, Problem};
 
 /// Patience grows by half with each node that joins, so that a stalled network isn't flooded.
 const MAX_PATIENCE: Duration = Duration::from_secs(4);
@@ -43,7 +43,7 @@ impl Core {
     /// Makes `attempt`s at nodes until one succeeds, enough refuse, or the timeout passes.
     pub(crate) async fn race<T, F>(
         &self,
-        mut patience: Duration,
+        patience: Duration,
         attempt: impl Fn(usize) -> F,
     ) -> Result<T, Error>
     where
@@ -52,65 +52,27 @@ impl Core {
         self.check_no_fork()?;
         let deadline = Instant::now() + self.options.timeout;
         let mut attempts = FuturesUnordered::new();
-        let mut running: VecDeque<(usize, AbortHandle)> = VecDeque::new();
-        let mut tried = vec![false; self.jury.nodes];
-        let mut refusals = Tally::new();
-        let mut trouble = "no node answered".to_owned();
-        let (mut next_start, mut rest) = (None, FIRST_REST);
+        let mut race = Race::new(self, patience);
         loop {
-            if next_start.is_none() {
-                let idle = |node| running.iter().all(|(busy, _)| *busy != node);
-                if let Some(node) = self.nodes.pick(|node| !tried[node] && idle(node)) {
-                    tried[node] = true;
-                    let (attempt, handle) = abortable(attempt(node));
-                    attempts.push(async move { (node, attempt.await) });
-                    running.push_back((node, handle));
-                    next_start = Some(Instant::now() + patience);
-                } else {
-                    tried.fill(false);
-                    next_start = Some(Instant::now() + rest);
-                    rest = (rest * 2).min(MAX_REST);
-                }
+            if let Some(node) = race.next_runner() {
+                let (attempt, handle) = abortable(attempt(node));
+                attempts.push(async move { (node, attempt.await) });
+                race.running.push_back((node, handle));
             }
             tokio::select! {
                 biased;
-                Some((node, ended)) = attempts.next() => {
-                    let Ok(result) = ended else { continue };
-                    let failure = match result {
-                        Ok(value) => {
-                            self.nodes.answered(node);
-                            let overtaken = running.iter().take_while(|(earlier, _)| *earlier != node);
-                            overtaken.for_each(|(earlier, _)| self.nodes.was_slow(*earlier));
-                            return Ok(value);
-                        }
-                        Err(failure) => failure,
-                    };
-                    running.retain(|(busy, _)| *busy != node);
-                    trouble = self.blame(node, &failure)?;
-                    if let Failure::Refused(problem) = failure
-                        && !is_the_nodes_fault(problem.code)
-                        && let Some(verdict) = refusals.add(self.jury, node, problem)
-                    {
-                        return Err(Error::Refused(verdict));
+                Some((node, ended)) = attempts.next() => match ended {
+                    Ok(Ok(value)) => {
+                        race.won(node);
+                        return Ok(value);
                     }
-                    next_start = None;
-                }
-                () = sleep_until(next_start.unwrap_or(deadline).min(deadline)) => {
-                    if !running.is_empty() {
-                        patience = (patience * 3 / 2).min(MAX_PATIENCE).max(patience);
-                    }
-                    // Enough attempts are kept running for one of them to be at an honest node.
-                    if running.len() > self.jury.cheats
-                        && let Some((oldest, handle)) = running.pop_front()
-                    {
-                        handle.abort();
-                        self.nodes.was_slow(oldest);
-                    }
-                    next_start = None;
-                }
+                    Ok(Err(failure)) => race.failed(node, failure)?,
+                    Err(Aborted) => continue,
+                },
+                () = sleep_until(race.next_start.unwrap_or(deadline).min(deadline)) => race.waited(),
             }
             if Instant::now() >= deadline {
-                return Err(Error::Unavailable(trouble));
+                return Err(Error::Unavailable(race.trouble));
             }
         }
     }
@@ -131,6 +93,89 @@ impl Core {
             Failure::Refused(_) | Failure::Unsettled => {}
         }
         Ok(trouble)
+    }
+}
+
+/// Who has been asked in one call, and when to ask another.
+struct Race<'a> {
+    core: &'a Core,
+    /// Oldest first.
+    running: VecDeque<(usize, AbortHandle)>,
+    /// By node, since the last rest.
+    tried: Vec<bool>,
+    refusals: Tally<Problem>,
+    /// The last failure, for the caller.
+    trouble: String,
+    patience: Duration,
+    rest: Duration,
+    /// `None` if another node may be asked at once.
+    next_start: Option<Instant>,
+}
+
+impl<'a> Race<'a> {
+    fn new(core: &'a Core, patience: Duration) -> Self {
+        Self {
+            core,
+            running: VecDeque::new(),
+            tried: vec![false; core.jury.nodes],
+            refusals: Tally::new(),
+            trouble: "no node answered".into(),
+            patience,
+            rest: FIRST_REST,
+            next_start: None,
+        }
+    }
+
+    /// The node to ask now, if any.
+    fn next_runner(&mut self) -> Option<usize> {
+        if self.next_start.is_some() {
+            return None;
+        }
+        let is_idle = |node| self.running.iter().all(|(busy, _)| *busy != node);
+        let Some(node) = self.core.nodes.pick(|node| !self.tried[node] && is_idle(node)) else {
+            self.tried.fill(false);
+            self.next_start = Some(Instant::now() + self.rest);
+            self.rest = (self.rest * 2).min(MAX_REST);
+            return None;
+        };
+        self.tried[node] = true;
+        self.next_start = Some(Instant::now() + self.patience);
+        Some(node)
+    }
+
+    fn won(&self, node: usize) {
+        self.core.nodes.answered(node);
+        let overtaken = self.running.iter().take_while(|(earlier, _)| *earlier != node);
+        overtaken.for_each(|(earlier, _)| self.core.nodes.was_slow(*earlier));
+    }
+
+    /// Fails if that settles the call.
+    fn failed(&mut self, node: usize, failure: Failure) -> Result<(), Error> {
+        self.running.retain(|(busy, _)| *busy != node);
+        self.trouble = self.core.blame(node, &failure)?;
+        if let Failure::Refused(problem) = failure
+            && !is_the_nodes_fault(problem.code)
+            && let Some(verdict) = self.refusals.add(self.core.jury, node, problem)
+        {
+            return Err(Error::Refused(verdict));
+        }
+        self.next_start = None;
+        Ok(())
+    }
+
+    /// Patience, or a rest, has run out.
+    fn waited(&mut self) {
+        if !self.running.is_empty() {
+            self.patience = (self.patience * 3 / 2).min(MAX_PATIENCE).max(self.patience);
+        }
+        // Enough attempts are kept running for one of them to be at an honest node.
+        if self.running.len() > self.core.jury.cheats
+            && let Some((oldest, handle)) = self.running.pop_front()
+        {
+            handle.abort();
+            self.core.nodes.was_slow(oldest);
+        }
+        self.next_start = None;
     }
 }
 

@@ -1,18 +1,14 @@
 //! Proven reads of any table.
 
-use std::time::Duration;
-
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use ledger::{Account, AccountId, Blob, Header, Height, Key, codec, keys};
 use serde::de::DeserializeOwned;
 
-use crate::client::Core;
 use crate::error::Failure;
+use crate::shared::Core;
 use crate::wire::{Code, Problem, Read};
 use crate::{Client, Error, Proven};
-
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Encoded values in the order of their keys; `None` where a row is proven absent.
 type Rows = Vec<Option<Blob>>;
@@ -54,21 +50,6 @@ impl Client {
     pub async fn read_encoded(&self, keys: Vec<Blob>) -> Result<Proven<Rows>, Error> {
         let (core, call) = (&self.core, Read { min_height: self.floor(), keys });
         core.race_to_read(|node| core.read_at(node, &call)).await
-    }
-
-    /// Reads a row again and again until it is as `wanted`. Only a failed read ends the wait.
-    pub async fn read_until<V: DeserializeOwned>(
-        &self,
-        key: &Key<V>,
-        wanted: impl Fn(Option<&V>) -> bool,
-    ) -> Result<Proven<Option<V>>, Error> {
-        loop {
-            let row = self.read(key).await?;
-            if wanted(row.value.as_ref()) {
-                return Ok(row);
-            }
-            tokio::time::sleep(POLL_INTERVAL).await;
-        }
     }
 
     /// One node's newest header, which is at the floor or above.

@@ -1,0 +1,32 @@
+//! A client's settings.
+
+use std::time::Duration;
+
+/// Whom a client asks, and how long it waits. The defaults suit nodes up to about 100 ms away.
+#[derive(Debug, Clone, Copy)]
+pub struct Options {
+    /// The least time that one node has to answer a read before another is asked as well. It has
+    /// longer while all reads are slow.
+    pub read_patience: Duration,
+    /// The same for confirming a request.
+    pub submit_patience: Duration,
+    /// When a call gives up with [`Error::Unavailable`].
+    pub timeout: Duration,
+    /// How many of the URLs, from the first, share the calls. The rest are asked when those fail.
+    pub first_choices: usize,
+    /// Says that the nodes are the sequencers in the order of their seats. When one is replaced, the
+    /// client then calls its successor instead.
+    pub follows_seats: bool,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            read_patience: Duration::from_millis(250),
+            submit_patience: Duration::from_millis(750),
+            timeout: Duration::from_secs(30),
+            first_choices: usize::MAX,
+            follows_seats: false,
+        }
+    }
+}
