@@ -33,6 +33,11 @@ use turns::{Place, Turns};
 /// A full block of transactions in hexadecimal fits four times.
 const MAX_REQUEST_BYTES: usize = 32 << 20;
 const MAX_BATCH_CALLS: usize = 20_000;
+/// More would only queue at the ledger's lock, which knows nothing of fairness.
+const HEAVY_TURNS: usize = 8;
+/// On a starved machine a slight turn is spent waiting for threads to be scheduled, so it takes
+/// many at once to keep up with users who send one transaction each.
+const SLIGHT_TURNS: usize = 64;
 
 /// Which calls a port serves.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -45,7 +50,10 @@ struct Server {
     service: Arc<Service>,
     port: Port,
     has_controls: bool,
-    turns: Turns,
+    /// Each kind of request has turns of its own, so that no follower waits behind senders.
+    reads: Turns,
+    lone_writes: Turns,
+    batched_writes: Turns,
 }
 
 /// A request's calls. One that can't be read keeps its place, to be answered with the reason.
@@ -55,7 +63,9 @@ struct Request {
 }
 
 pub(crate) fn router(service: Arc<Service>, port: Port, has_controls: bool) -> Router {
-    let server = Server { service, port, has_controls, turns: Turns::new() };
+    let [reads, lone_writes, batched_writes] =
+        [SLIGHT_TURNS, SLIGHT_TURNS, HEAVY_TURNS].map(Turns::new);
+    let server = Server { service, port, has_controls, reads, lone_writes, batched_writes };
     let calls = match port {
         Port::Core => post(handle).options(async || ()).layer(map_response(open_to_pages)),
         Port::Controls => post(handle),
@@ -81,10 +91,17 @@ async fn handle(
     headers: HeaderMap,
     body: Bytes,
 ) -> Response {
-    let Some(place) = server.turns.enter(caller.ip()) else {
+    let request = Request::parse(&body);
+    let writes = request.as_ref().is_ok_and(Request::writes);
+    let turns = match &request {
+        Ok(request) if writes && request.calls.len() == 1 => &server.lone_writes,
+        _ if writes => &server.batched_writes,
+        _ => &server.reads,
+    };
+    let Some(place) = turns.enter(caller.ip()) else {
         return (StatusCode::SERVICE_UNAVAILABLE, "Work queue depth exceeded").into_response();
     };
-    let reply = match Request::parse(&body) {
+    let reply = match request {
         // Any site can have its visitor's browser post to loopback, but not hide that it did.
         Ok(request)
             if request.steers(server.port)
@@ -98,7 +115,6 @@ async fn handle(
                     blocks::wait_for_new_block(&server.service, call).await;
                 }
             }
-            let writes = request.writes();
             let work = work(Job::new(server.service.clone(), server.port, request), place);
             // A sender that tires of waiting has still sent. A reader that does is forgotten.
             let reply = if writes { tokio::spawn(work).await.flatten() } else { work.await };

@@ -8,8 +8,6 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use tokio::sync::oneshot;
 
-/// More would only queue at the ledger's lock, which knows nothing of fairness.
-const TURNS_AT_ONCE: usize = 8;
 /// Each follower holds one while it waits for a block.
 const REQUESTS_MAX: usize = 16_384;
 /// Beyond that, an address is let in only while it has fewer than this many, up to as many again in
@@ -37,10 +35,10 @@ pub(super) struct Place {
 pub(super) struct Turn(Option<Turns>);
 
 impl Turns {
-    pub fn new() -> Self {
+    pub fn new(at_once: usize) -> Self {
         Self(Arc::new(Mutex::new(Books {
             line: Line::new(),
-            free_turns: TURNS_AT_ONCE,
+            free_turns: at_once,
             places: 0,
             places_by_caller: HashMap::new(),
         })))
