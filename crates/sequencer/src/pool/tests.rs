@@ -108,7 +108,7 @@ fn chores_go_ahead_of_a_backlog_but_cannot_fill_a_block() {
     add(0, Amount::ZERO);
     // At no fee the sequencer's own transfers stand for its duties.
     let mut free = state.clone();
-    free.rules.insert((), Rules { fee: Amount::ZERO, ..state.rules().clone() }.into());
+    free.rules.insert((), Rules { fee: Amount::ZERO, ..state.rules().clone() });
     let block = pool.select(&free, Budget { requests: 2 * CHORES_FIRST, bytes: 1 << 20 });
     let is_chore = |request: &&Request| request.fee == Amount::ZERO;
     assert_eq!(block.iter().take_while(is_chore).count(), CHORES_FIRST + 1);
