@@ -21,6 +21,8 @@ A captured Quay could show a restarted operator the same Sweep with other seeds,
 
 We built the last two. The logbook maps a lot's outpoint to the hash of all that its graph signs, so it covers seeds, trees and rosters without naming them.
 
+With both, `bad-week` and `operators-wiped` passed on seed 1, once each on a quiet 8-core machine. The write's cost at the peak was not measured.
+
 ## Wrong guesses
 
 The look at Keelchain seemed to be one line, since signers made it before a Sweep already. But a node's view starts where Quay says. Shown an old state, an

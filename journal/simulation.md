@@ -32,6 +32,8 @@ nodes never lagged. With those changed, and the worst mix of cheats in a quarter
 gave bad shares got back first, which made a plan possible again, so the honest sequencer was told to serve its stay. The cheat
 spoiled the plan, was benched, and did it again, until deposits timed out. Its false accusations had lengthened that stay, too. Now the first early
 return ends every stay. And the bench counts as stopping plans when no more coordinators are left than can cheat, since a cheat doesn't accuse its friends.
+The simulation later changed so that no drawn seed found this bug, and it is now staged. A first try crashed the honest sequencer for 60 blocks, and passed with the bug planted, presumably
+because the stay was still shorter than a deposit may wait. With 40 blocks, none of 48 runs caught it. With 80, all 48 did.
 
 **Seed 11987: barred for a payment from an earlier life.** An operator signed a split of its coin and crashed. A reorg undid the
 split. Back with no memory, it offered the coin for a Payout, and a second reorg mined the split. That looks just like cycling.
