@@ -72,13 +72,12 @@ We had bounded the storm by block space alone. An independent check then played 
 was robbed**: 4,011 lots on one of them. Blocks were not full. They held about 3,300 Claims each and at most 2,000 Challenges, in steps of 1,000, which is
 the size of a watcher's call. So the Challenges were not reaching the mempool.
 
-Every node in a test shares one Keelchain process. It was saturated and served calls in turn, and a watcher had one call in flight against those of 39
+Every node in a test shares one Keelchain process. It served calls in turn, and a watcher had one call in flight against those of 39
 cheats. Each round also looks up every open ticket first, so a backlog made the rounds longer. An earlier commit showed the same backlog, and its passes
 had been luck: the margin of 23 blocks that we had reported said nothing of how near this cliff was.
 
-A watcher now has 16 calls in flight. Open claims then peaked under 49,000 in the first seven runs, against 86,000 to 100,000 when it was robbed;
-[the results](../docs/results.md) have every run. That buys a larger share, and no guarantee. The real defence is a Keelchain node of the watcher's own, which
-tests with one shared node can't show. Sending before looking up, and looking up only what a block changed, would also shorten the round; neither is built.
+The first cure gave a watcher 16 calls in flight. Open claims then peaked under 49,000 in seven runs, against 86,000 to 100,000 when it was robbed;
+[the results](../docs/results.md) have every run. That bought only a larger share. [A swamped node](swamped-node.md) tells what replaced it.
 
 ## What it still costs
 
