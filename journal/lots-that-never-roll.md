@@ -59,6 +59,8 @@ We looked for a way to free a leaver with no withdrawals at all, and kept none:
 Quay can't forget such a plan, or a Sweep mined later would make a lot that nobody can seal. But it can beat it. If a plan that Quay gave up on needs an earlier seal, its deposits are planned again although
 they have timed out, and whichever spend is buried ends the old plan. The user's Refund may race it, which is as safe as any other time. Attempts are 3 blocks apart and 128 at most, since each one that is withheld stays in the state.
 
+At first real signers refused such a deposit once it was older than their views, and it spoilt every pool that it was in. It now [waits for a newer deposit](security-review.md#53-a-deposit-that-no-signer-could-see) to share its Sweep.
+
 Reading for this showed a wider hole that needed no cheat. The seeds set aside for a deposit counted as a use of their seal even when no plan was left, until the deposit's row was forgotten. They no longer count, and
 are struck out when their seal is lost.
 
