@@ -42,7 +42,7 @@ A *round* is a batch for each lane.
 | Before | 0 | 41,898 | 8,203 | 31,118 | 14, 20 |
 | **After** | 15,690 | 34,411 | **0** | **0** | **6, 11** |
 
-A request that is in a pool when the room runs out waits there for the next Keelchain block, so the slowest confirmation took a block, 2 s against 0.3.
+A request that is in a pool when the room runs out waits there for the next Keelchain block, so the slowest confirmation took 2 s against 0.3, and 3.7 s in a later run, which both checkers passed.
 
 Nothing was turned away in `lights-out` or `claim-storm` with the peak's 1,000 withdrawals a block, or in `bank-run` at `--load 20`. In `lights-out`, 25,220 were confirmed that nobody would pay, and all were reclaimed.
 `cargo test --release -p operator backlog` has the edges: a reorg of 5 with a full queue, a lone operator, and an Escape that is asked for behind a full queue.
