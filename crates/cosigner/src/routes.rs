@@ -12,7 +12,7 @@ use crate::{Answer, Envelope, Identity, Refusal, Respond, lobby::Lobby};
 
 pub(crate) const PATH: &str = "/v1/cosign";
 /// Twice the nonces of the largest Sweep, which is the largest call or answer.
-pub(crate) const BODY_BYTES_MAX: usize = 256 << 10;
+pub(crate) const BODY_BYTES_MAX: usize = 512 << 10;
 /// Room for one coordinator to run every open plan, several lots at a time.
 const COORDINATOR_CALLS_MAX: usize = 512;
 /// An operator asks only for seals, a few for each lane.

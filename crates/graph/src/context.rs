@@ -7,7 +7,7 @@ use params::Params;
 
 use crate::{
     Claimant, Coin, Condition, Covenant, Error, Input, Leaf, OperatorId, Roster, Sealer,
-    output::{DepositKeys, KeyOutput, RescueTree, SealedOutput},
+    output::{KeyOutput, RescueTree, SealedOutput},
 };
 
 /// The scripts that one operator alone can spend.
@@ -40,7 +40,6 @@ pub struct Context {
     covenant: Covenant,
     operators: BTreeMap<OperatorId, Operator>,
     rescue: RescueTree,
-    pub(crate) deposit_keys: DepositKeys,
     baton: SealedOutput,
     harbour: SealedOutput,
     quay_seed: SealedOutput,
@@ -60,7 +59,6 @@ impl Context {
                 .map(|(id, key)| (*id, Operator::new(*key, &params)))
                 .collect(),
             rescue: RescueTree::new(&roster, &params, &sealer)?,
-            deposit_keys: DepositKeys::default(),
             baton: SealedOutput::baton(&sealer),
             harbour: SealedOutput::harbour(&sealer),
             quay_seed: SealedOutput::quay_seed(&sealer),

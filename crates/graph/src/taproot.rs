@@ -11,7 +11,7 @@ use bitcoin::{
     script::Builder,
     taproot::{LeafVersion, TAPROOT_LEAF_TAPSCRIPT},
 };
-use signing::SECP;
+use signing::{KeySet, SECP};
 
 use crate::{Coin, Input, Leaf, input::Path};
 
@@ -30,6 +30,16 @@ impl Taproot {
         let (output_key, parity) = key.tap_tweak(&SECP, tree);
         let tweak = TapTweakHash::from_key_and_tweak(key, tree);
         Self { key, tweak, parity, script_pubkey: ScriptBuf::new_p2tr_tweaked(output_key) }
+    }
+
+    /// The same under the joint key of `signers`, who remember the tweak for when they sign.
+    pub(crate) fn remembered(signers: &KeySet, tree: TapNodeHash) -> Self {
+        let key = signers.joint_key();
+        let tweak = TapTweakHash::from_key_and_tweak(key, Some(tree));
+        let (output_key, parity) =
+            signers.output_key(tweak).expect("nobody can find a hash that is no tweak");
+        let script_pubkey = ScriptBuf::new_p2tr_tweaked(output_key.dangerous_assume_tweaked());
+        Self { key, tweak, parity, script_pubkey }
     }
 
     /// The script that the output pays.

@@ -5,6 +5,7 @@
 //! and making a share has none. So here the caller says when, with [`blind_afresh`]. The arithmetic
 //! is the library's, and the tests hold the results equal to the crate's own.
 
+mod nonces;
 #[cfg(test)]
 mod tests;
 
@@ -14,6 +15,8 @@ use secp256k1::{
     musig::{KeyAggCache, PartialSignature, SecretNonce, Session},
     with_raw_global_context,
 };
+
+pub use nonces::{NONCE_BYTES, read_nonce, read_sum, write_sum};
 
 /// Changes the blinding of this thread's secret multiplications.
 pub fn blind_afresh() {
@@ -27,14 +30,13 @@ pub fn draw_nonce(
     keypair: &Keypair,
     joint: &KeyAggCache,
     message: &[u8; 32],
-) -> (SecretNonce, [u8; 66]) {
+) -> (SecretNonce, [u8; NONCE_BYTES]) {
     let (secret_key, public_key) = (keypair.secret_key(), keypair.public_key());
     let mut secret = SecretNonce::dangerous_from_bytes([0; ffi::MUSIG_SECNONCE_SIZE]);
-    let mut public = std::mem::MaybeUninit::<ffi::MusigPubNonce>::uninit();
-    let mut bytes = [0; 66];
+    let mut public = nonces::blank_nonce();
     let is_done = with_raw_global_context(
         // SAFETY: every pointer is to a live value of the type or length that the library expects,
-        // and the extra input may be null. `public` is read only after it has been filled.
+        // and the extra input may be null.
         |context| unsafe {
             ffi::secp256k1_musig_nonce_gen(
                 context.as_ptr(),
@@ -47,16 +49,11 @@ pub fn draw_nonce(
                 joint.as_ptr(),
                 std::ptr::null(),
             ) == 1
-                && ffi::secp256k1_musig_pubnonce_serialize(
-                    context.as_ptr(),
-                    bytes.as_mut_ptr(),
-                    public.as_ptr(),
-                ) == 1
         },
         None,
     );
     assert!(is_done, "the library refuses only randomness that is all zeros");
-    (secret, bytes)
+    (secret, nonces::write_nonce(&public))
 }
 
 /// `keypair`'s share of the session's signature. `nonce` must have been drawn for that key.

@@ -45,12 +45,8 @@ impl Aggregator {
         if self.aggregated.is_some() {
             return Err(Error::NoncesChanged(*sender));
         }
-        let parsed = wire::parse_all(
-            &nonces.bytes,
-            self.batch.messages().len(),
-            PublicNonce::from_byte_array,
-        )
-        .ok_or(Error::BadNonces(*sender))?;
+        let parsed = wire::parse_all(&nonces.bytes, self.batch.messages().len(), musig::read_nonce)
+            .ok_or(Error::BadNonces(*sender))?;
         self.nonces[signer] = Some((nonces.clone(), parsed));
         Ok(())
     }
@@ -65,7 +61,7 @@ impl Aggregator {
             AggregatedNonce::new(&nonces.iter().map(|(_, own)| &own[message]).collect::<Vec<_>>())
         };
         let sums: Vec<_> = (0..self.batch.messages().len()).map(sum).collect();
-        let bytes = sums.iter().flat_map(AggregatedNonce::serialize).collect();
+        let bytes = sums.iter().flat_map(musig::write_sum).collect();
         let aggregated = AggregatedNonces { batch: self.batch.id(), bytes };
         self.aggregated = Some((aggregated.clone(), sums));
         Ok(aggregated)
@@ -81,11 +77,9 @@ impl Aggregator {
             (Some((own, _)), Some((sums, _))) if shares.answers == wire::answers(own, sums) => {}
             _ => return Err(Error::OtherNonces(*sender)),
         }
-        let parsed = wire::parse_all(
-            &shares.bytes,
-            self.batch.messages().len(),
-            PartialSignature::from_byte_array,
-        )
+        let parsed = wire::parse_all(&shares.bytes, self.batch.messages().len(), |share| {
+            PartialSignature::from_byte_array(share).ok()
+        })
         .ok_or_else(|| Error::BadShares(vec![*sender]))?;
         self.shares[signer] = Some(parsed);
         Ok(())

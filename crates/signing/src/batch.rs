@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use bitcoin::hashes::Hash;
-use secp256k1::{Scalar, musig::KeyAggCache, schnorr};
+use secp256k1::{musig::KeyAggCache, schnorr};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -27,10 +27,7 @@ pub struct Batch {
 impl Batch {
     /// Each signer builds the batch from messages that it derived itself, never from a peer's.
     pub fn new(signers: &KeySet, messages: Vec<Message>) -> Result<Self, Error> {
-        let tweaked = tweak_each(signers.cache, &messages, |mut cache, tweak| {
-            cache.pubkey_xonly_tweak_add(&Scalar::from_be_bytes(tweak).ok()?).ok()?;
-            Some(cache)
-        })?;
+        let tweaked = tweak_each(signers.cache, &messages, |_, tweak| signers.tweaked(tweak))?;
         let mut contents = signers.joint_key().serialize().to_vec();
         for (message, cache) in messages.iter().zip(&tweaked) {
             contents.extend(message.sighash.to_byte_array());

@@ -1,12 +1,13 @@
 use std::sync::Arc;
 
 use bitcoin::{
+    TapTweakHash,
     hashes::{Hash, HashEngine, sha256},
     secp256k1::{Parity, Scalar, SecretKey},
 };
 use secp256k1::{PublicKey, musig::KeyAggCache};
 
-use crate::{Error, Keypair, SECP, XOnlyPublicKey};
+use crate::{Error, Keypair, SECP, XOnlyPublicKey, tweaks::Tweaks};
 
 /// Keys that sign together, and their MuSig2 key. The order in which they are given is immaterial.
 #[derive(Clone, Debug)]
@@ -15,6 +16,7 @@ pub struct KeySet {
     pub(crate) points: Arc<[PublicKey]>,
     pub(crate) cache: KeyAggCache,
     joint_key: XOnlyPublicKey,
+    tweaks: Arc<Tweaks>,
 }
 
 impl KeySet {
@@ -32,7 +34,7 @@ impl KeySet {
         let cache = KeyAggCache::new(&points.iter().collect::<Vec<_>>());
         let joint_key = XOnlyPublicKey::from_slice(&cache.agg_pk().to_byte_array())
             .expect("both versions of the library encode keys alike");
-        Ok(Self { keys: keys.into(), points, cache, joint_key })
+        Ok(Self { keys: keys.into(), points, cache, joint_key, tweaks: Arc::default() })
     }
 
     /// The key that only all of the signers together can sign for.
@@ -43,6 +45,29 @@ impl KeySet {
     /// The signers, sorted.
     pub fn keys(&self) -> &[XOnlyPublicKey] {
         &self.keys
+    }
+
+    /// The joint key under `tweak`. It is remembered for a while, by every clone, so that asking
+    /// again or signing for it takes no multiplication. `None` for a tweak that no hash gives.
+    pub fn output_key(&self, tweak: TapTweakHash) -> Option<(XOnlyPublicKey, Parity)> {
+        let tweaked = self
+            .tweaks
+            .get(tweak)
+            .or_else(|| self.tweak(tweak).inspect(|tweaked| self.tweaks.keep(tweak, *tweaked)))?;
+        let point = tweaked.agg_pk_full().serialize_uncompressed();
+        let point = bitcoin::secp256k1::PublicKey::from_slice(&point)
+            .expect("both versions of the library encode points alike");
+        Some(point.x_only_public_key())
+    }
+
+    pub(crate) fn tweaked(&self, tweak: TapTweakHash) -> Option<KeyAggCache> {
+        self.tweaks.get(tweak).or_else(|| self.tweak(tweak))
+    }
+
+    fn tweak(&self, tweak: TapTweakHash) -> Option<KeyAggCache> {
+        let (mut cache, tweak) =
+            (self.cache, secp256k1::Scalar::from_be_bytes(tweak.to_byte_array()));
+        cache.pubkey_xonly_tweak_add(&tweak.ok()?).ok().map(|_| cache)
     }
 
     pub(crate) fn position(&self, key: &XOnlyPublicKey) -> Result<usize, Error> {

@@ -21,6 +21,7 @@ pub mod frost;
 mod key_set;
 mod signer;
 mod single;
+mod tweaks;
 mod wire;
 
 use std::sync::LazyLock;
@@ -32,6 +33,7 @@ pub use aggregator::Aggregator;
 pub use batch::{Batch, BatchId};
 pub use error::Error;
 pub use key_set::KeySet;
+pub use musig::NONCE_BYTES;
 pub use signer::{SecretNonces, entropy};
 pub use single::{Message, sign, verify};
 pub use wire::{AggregatedNonces, Nonces, Shares};

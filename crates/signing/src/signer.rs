@@ -1,7 +1,7 @@
 //! A signer's side of a session.
 
 use secp256k1::{
-    musig::{AggregatedNonce, SecretNonce, Session},
+    musig::{SecretNonce, Session},
     rand,
 };
 
@@ -69,12 +69,8 @@ impl SecretNonces {
         if aggregated.batch != self.batch.id() {
             return Err(Error::OtherBatch);
         }
-        let sums = wire::parse_all(
-            &aggregated.bytes,
-            self.secrets.len(),
-            AggregatedNonce::from_byte_array,
-        )
-        .ok_or(Error::BadAggregatedNonces)?;
+        let sums = wire::parse_all(&aggregated.bytes, self.secrets.len(), musig::read_sum)
+            .ok_or(Error::BadAggregatedNonces)?;
         let mut bytes = Vec::new();
         for (((sighash, cache), sum), secret) in self.batch.entries().zip(sums).zip(self.secrets) {
             let session = Session::new(cache, sum, sighash);

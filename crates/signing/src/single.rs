@@ -19,7 +19,7 @@ pub struct Message {
 /// Signs each message with one key.
 pub fn sign(keypair: &Keypair, messages: &[Message]) -> Result<Vec<Signature>, Error> {
     let keypairs = tweak_each(*keypair, messages, |keypair, tweak| {
-        keypair.add_xonly_tweak(&SECP, &Scalar::from_be_bytes(tweak).ok()?).ok()
+        keypair.add_xonly_tweak(&SECP, &scalar(tweak)?).ok()
     })?;
     let sign = |(message, keypair): (&Message, &Keypair)| {
         SECP.sign_schnorr_no_aux_rand(&message.sighash.into(), keypair)
@@ -34,11 +34,15 @@ pub fn verify(
     signatures: &[Signature],
 ) -> Result<(), Error> {
     let keys = tweak_each(*key, messages, |key, tweak| {
-        Some(key.add_tweak(&SECP, &Scalar::from_be_bytes(tweak).ok()?).ok()?.0)
+        Some(key.add_tweak(&SECP, &scalar(tweak)?).ok()?.0)
     })?;
     verify_each(messages, signatures, |index, signature| {
         SECP.verify_schnorr(signature, &messages[index].sighash.into(), &keys[index]).is_ok()
     })
+}
+
+fn scalar(tweak: TapTweakHash) -> Option<Scalar> {
+    Scalar::from_be_bytes(tweak.to_byte_array()).ok()
 }
 
 pub(crate) fn verify_each(
@@ -60,13 +64,13 @@ pub(crate) fn verify_each(
 pub(crate) fn tweak_each<Key: Copy>(
     key: Key,
     messages: &[Message],
-    apply: impl Fn(Key, [u8; 32]) -> Option<Key>,
+    apply: impl Fn(Key, TapTweakHash) -> Option<Key>,
 ) -> Result<Vec<Key>, Error> {
     let mut known = HashMap::new();
     let tweaked = |(index, message): (usize, &Message)| match message.tweak {
         None => Ok(key),
         Some(tweak) => {
-            let tweaked = known.entry(tweak).or_insert_with(|| apply(key, tweak.to_byte_array()));
+            let tweaked = known.entry(tweak).or_insert_with(|| apply(key, tweak));
             tweaked.ok_or(Error::BadTweak(index))
         }
     };

@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{BatchId, key_set::tagged_hash};
 
-/// A signer's public nonces, 66 bytes for each message.
+/// A signer's public nonces: for each message, two whole points for MuSig2 and two compressed ones
+/// for FROST.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Nonces {
     /// The batch that they are for.
@@ -22,7 +23,7 @@ pub struct Nonces {
 pub struct AggregatedNonces {
     /// The batch that they are for.
     pub batch: BatchId,
-    /// 66 bytes each, in the order of the messages.
+    /// In the order of the messages.
     pub bytes: Bytes,
 }
 
@@ -43,14 +44,14 @@ pub(crate) fn answers(own: &Nonces, aggregated: &AggregatedNonces) -> [u8; 32] {
 }
 
 /// Splits `bytes` into exactly `count` items; `None` if the length or any item is wrong.
-pub(crate) fn parse_all<const SIZE: usize, Item, Refusal>(
+pub(crate) fn parse_all<const SIZE: usize, Item>(
     bytes: &[u8],
     count: usize,
-    parse: impl Fn(&[u8; SIZE]) -> Result<Item, Refusal>,
+    parse: impl Fn(&[u8; SIZE]) -> Option<Item>,
 ) -> Option<Vec<Item>> {
     let (chunks, rest) = bytes.as_chunks::<SIZE>();
     if chunks.len() != count || !rest.is_empty() {
         return None;
     }
-    chunks.iter().map(|chunk| parse(chunk).ok()).collect()
+    chunks.iter().map(parse).collect()
 }

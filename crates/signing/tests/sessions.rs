@@ -142,7 +142,7 @@ fn strangers_and_other_batches_are_refused() {
     assert_eq!(session.aggregator.add_nonces(&stranger, nonces), Err(Error::NotASigner(stranger)));
     assert_eq!(session.aggregator.add_nonces(&other.keys[0], nonces), Err(Error::OtherBatch));
     assert_eq!(secrets.remove(0).sign(&other_sums), Err(Error::OtherBatch));
-    let cut_short = AggregatedNonces { bytes: sums.bytes.slice(66..), ..sums };
+    let cut_short = AggregatedNonces { bytes: sums.bytes.slice(signing::NONCE_BYTES..), ..sums };
     assert_eq!(secrets.remove(0).sign(&cut_short), Err(Error::BadAggregatedNonces));
 }
 

@@ -75,7 +75,8 @@ fn nonces_sign_once_and_a_restart_forgets_them() {
     let (plan, part) = (table.id, Part::Graph(table.lot));
     let (_, nonces) = table.first_round(part);
     let mut other = nonces.clone();
-    other.bytes = [&nonces.bytes[66..], &nonces.bytes[..66]].concat().into();
+    let (first, rest) = nonces.bytes.split_at(signing::NONCE_BYTES);
+    other.bytes = [rest, first].concat().into();
     let (call, other) =
         (Call::Shares { plan, part, nonces }, Call::Shares { plan, part, nonces: other });
     let drawn = table.ask(operator(0), &Call::Nonces { plan, part }).unwrap();

@@ -69,8 +69,7 @@ impl<'a> DepositOutput<'a> {
     pub fn new(context: &'a Context, terms: &DepositTerms) -> Self {
         let own = OwnPaths::new(context.params(), terms);
         let tree = own.tree(context.rescue().root);
-        let derive = || Taproot::new(context.covenant().key(), Some(tree));
-        let taproot = context.deposit_keys.get_or(tree, derive);
+        let taproot = Taproot::remembered(context.covenant().signers(), tree);
         Self { taproot, context, own }
     }
 

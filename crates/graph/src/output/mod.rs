@@ -2,7 +2,6 @@
 
 pub mod anchor;
 mod deposit;
-mod deposit_keys;
 mod escape_gate;
 mod gate;
 mod key;
@@ -12,7 +11,6 @@ mod ticket;
 
 pub use deposit::{DepositOutput, DepositTerms};
 pub(crate) use deposit::{OwnPaths, RescueTree};
-pub(crate) use deposit_keys::DepositKeys;
 pub use escape_gate::EscapeGateOutput;
 pub use gate::GateOutput;
 pub use key::KeyOutput;

@@ -62,7 +62,7 @@ impl Aggregator {
             (Some((own, _)), Some(all)) if shares.answers == wire::answers(own, all) => {}
             _ => return Err(Error::OtherNonces(*sender)),
         }
-        let parse = |share: &[u8; 32]| SignatureShare::deserialize(share);
+        let parse = |share: &[u8; 32]| SignatureShare::deserialize(share).ok();
         let parsed = wire::parse_all(&shares.bytes, self.batch.sighashes.len(), parse);
         self.shares.insert(*sender, parsed.ok_or_else(|| Error::BadShares(vec![*sender]))?);
         Ok(())

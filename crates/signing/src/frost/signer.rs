@@ -118,7 +118,7 @@ impl SecretNonces {
 pub(super) fn parse_nonces(bytes: &[u8], count: usize) -> Option<Vec<SigningCommitments>> {
     wire::parse_all(bytes, count, |nonce: &[u8; NONCE_BYTES]| {
         let (hiding, binding) = nonce.split_at(POINT_BYTES);
-        let binding = NonceCommitment::deserialize(binding)?;
-        NonceCommitment::deserialize(hiding).map(|hiding| SigningCommitments::new(hiding, binding))
+        let binding = NonceCommitment::deserialize(binding).ok()?;
+        Some(SigningCommitments::new(NonceCommitment::deserialize(hiding).ok()?, binding))
     })
 }

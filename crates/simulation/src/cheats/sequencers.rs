@@ -8,10 +8,7 @@ use ledger::{
 };
 use signing::AggregatedNonces;
 
-use crate::{Cheat, stage::Stage};
-
-/// The size of one of a nonce's two points.
-const POINT_BYTES: usize = 33;
+use crate::{Cheat, signed::nonce_bytes, stage::Stage};
 
 /// True facts with one lie in them, if the dice find something to lie about.
 pub(crate) fn falsify(stage: &mut Stage, state: &State, true_facts: Facts) -> Facts {
@@ -60,7 +57,8 @@ pub(crate) fn fish_for_nonces(
     mut nonces: AggregatedNonces,
 ) {
     let mut bytes = nonces.bytes.to_vec();
-    bytes.rotate_left(POINT_BYTES);
+    // By one point, so that the sums are others but still well formed.
+    bytes.rotate_left(nonce_bytes(part) / 2);
     nonces.bytes = bytes.into();
     for &member in members {
         stage.call(me, member, &Call::Nonces { plan, part });
