@@ -57,7 +57,7 @@ def open_address(key, roster, refund_key):
     action = b"\x01\x00" + varint(roster) + refund_key
     fields = blob(account) + varint(nonce) + varint(0) + action
     request_id = hashlib.sha256(blob(b"quay/request") + fields).digest()
-    message = b"ferrybridge/quay/request" + bytes.fromhex(PUBLIC["network"]["id"]) + request_id
+    message = blob(b"ferrybridge/quay/request") + bytes.fromhex(PUBLIC["network"]["id"]) + request_id
     return {
         "account": account.hex(),
         "nonce": nonce,

@@ -10,7 +10,8 @@ use ed25519_zebra::{SigningKey, VerificationKeyBytes, batch};
 
 use crate::{AccountId, Action, Digest, NetworkId, Nonce, Request, Signature};
 
-const NAMESPACE: &[u8] = b"ferrybridge/quay/request";
+/// A signed message starts with the length of this, in one byte, and then this.
+pub const REQUEST_NAMESPACE: &[u8] = b"ferrybridge/quay/request";
 
 /// The y-coordinates of the curve's eight points of small order, as they are sent: 0, 1, -1, those
 /// of order 8, and the two that can also be written with the modulus added.
@@ -43,7 +44,7 @@ impl AccountId {
 }
 
 fn signed_message(network: NetworkId, request: &Request) -> Vec<u8> {
-    [NAMESPACE, &network.0, &request.id().0].concat()
+    [&[REQUEST_NAMESPACE.len() as u8], REQUEST_NAMESPACE, &request.signed_bytes(network)].concat()
 }
 
 /// An account's secret key.
@@ -115,6 +116,11 @@ fn batch_item(network: NetworkId, request: &Request) -> batch::Item {
 }
 
 impl Request {
+    /// What its signature covers, after the [`REQUEST_NAMESPACE`].
+    pub fn signed_bytes(&self, network: NetworkId) -> Vec<u8> {
+        [network.0, self.id().0].concat()
+    }
+
     /// Whether the account signed this request for `network`.
     pub fn is_signed(&self, network: NetworkId) -> bool {
         batch_item(network, self).verify_single().is_ok()
@@ -130,11 +136,4 @@ pub fn all_signed<'a>(network: NetworkId, requests: impl IntoIterator<Item = &'a
     let mut verifier = batch::Verifier::new();
     requests.into_iter().for_each(|request| verifier.queue(batch_item(network, request)));
     verifier.verify(rand::rng()).is_ok()
-}
-
-/// Whether each request [is signed](Request::is_signed). Forgeries can make this cost one batch
-/// and one single check for each request, and no more.
-pub fn check_signatures(network: NetworkId, requests: &[Request]) -> Vec<bool> {
-    let all = all_signed(network, requests);
-    requests.iter().map(|request| all || request.is_signed(network)).collect()
 }

@@ -97,7 +97,8 @@ fn a_signature_covers_every_field_and_the_network() {
         Request { fee: Amount::ZERO, ..good.clone() },
         Request { action: transfer(0, 0, 2, 1).action, ..good.clone() },
     ];
-    assert_eq!(check_signatures(NETWORK, &requests), [true, false, false, false, false, false]);
+    let verdicts = requests.each_ref().map(|request| request.is_signed(NETWORK));
+    assert_eq!(verdicts, [true, false, false, false, false, false]);
     assert!(all_signed(NETWORK, [&good, &transfer(1, 0, 0, 1)]));
     assert!(!all_signed(NETWORK, [&good, &requests[3]]));
     assert!(!good.is_signed(NetworkId([8; 32])));

@@ -56,8 +56,8 @@ impl Submission {
         if !old.is_empty() {
             // An id leaves the signature out, so a forgery can share one with a real request.
             let (places, old): (Vec<_>, Vec<_>) = old.into_iter().unzip();
-            let signed =
-                service.slowly(move |replica| ledger::check_signatures(replica.network().id, &old));
+            let signed = service
+                .slowly(move |replica| replica::check_signatures(replica.network().id, &old));
             for (place, signed) in places.into_iter().zip(signed.await?) {
                 submission.note(
                     place,

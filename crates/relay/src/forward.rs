@@ -65,7 +65,7 @@ impl Sink for Forwarder {
         Box::pin(async move {
             let (network, count) = (self.replica.network().id, requests.len());
             let _place = self.signature_jobs.acquire().await;
-            let check = move || (ledger::check_signatures(network, &requests), requests);
+            let check = move || (replica::check_signatures(network, &requests), requests);
             let Ok((signed, requests)) = tokio::task::spawn_blocking(check).await else {
                 return vec![Err(TurnedAway::Busy); count];
             };

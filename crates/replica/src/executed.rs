@@ -147,7 +147,7 @@ impl Executed {
         }
         let Block { header, body } = block;
         let unchecked = body.requests.iter().filter(|request| !already_checked(request));
-        if !ledger::all_signed(network, unchecked) {
+        if !crate::all_signed(network, unchecked) {
             return Err(InvalidBlock::BadSignature);
         }
         let effects = Execution::run(&self.state, header.slot(), &body)?;

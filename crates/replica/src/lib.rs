@@ -22,6 +22,7 @@ mod open;
 mod options;
 mod pins;
 mod reads;
+mod signatures;
 mod snapshot;
 mod tree;
 
@@ -29,4 +30,5 @@ pub use error::{ConfirmError, HistoryError, InvalidBlock, SnapshotError, StoreEr
 pub use executed::{Applied, Built, Executed, Head};
 pub use handle::Replica;
 pub use options::{Flush, Options};
+pub use signatures::{all_signed, check_signatures};
 pub use snapshot::{Restore, Snapshot};

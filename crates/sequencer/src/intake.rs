@@ -94,7 +94,7 @@ impl Intake {
         if unchecked.is_empty() {
             return results;
         }
-        let signed = ledger::check_signatures(self.0.replica.network().id, &unchecked);
+        let signed = replica::check_signatures(self.0.replica.network().id, &unchecked);
         let now = (self.0.clock)();
         self.change(|pool| {
             for ((request, is_signed), (position, origin)) in

@@ -55,7 +55,7 @@ export function signRequest(
 ): SignedRequest {
   const request = { account: keys.account, ...terms };
   const namespace = utf8ToBytes("ferrybridge/quay/request");
-  const message = join(namespace, raw32(network), raw32(requestId(request)));
+  const message = join(blob(namespace), raw32(network), raw32(requestId(request)));
   return { ...request, signature: hex.encode(keys.signForQuay(message)) };
 }
 

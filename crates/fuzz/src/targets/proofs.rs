@@ -105,7 +105,7 @@ pub fn peer_messages() -> Target {
         1 => {
             let requests: Vec<Request> = codec::decode(&tape.bytes(&forwarded)).unwrap_or_default();
             let head = chain.replica.head();
-            let verdicts = ledger::check_signatures(chain.replica.network().id, &requests);
+            let verdicts = replica::check_signatures(chain.replica.network().id, &requests);
             for (request, is_signed) in requests.iter().zip(verdicts) {
                 assert_eq!(is_signed, chain.requests.contains(request));
                 drop(head.state().screen(request));

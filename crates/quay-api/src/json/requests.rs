@@ -30,7 +30,7 @@ pub(super) struct SignedRequest {
     /// What to do.
     #[schema(value_type = schema::Action)]
     action: Action,
-    /// Over `ferrybridge/quay/request`, the network's id and the request's id.
+    /// Over the byte 24, `ferrybridge/quay/request`, the network's id and the request's id.
     #[schema(value_type = Hex64)]
     signature: Signature,
 }
