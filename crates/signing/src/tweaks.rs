@@ -1,7 +1,7 @@
 //! The tweaks of one joint key that were worked out lately.
 //!
 //! A signer tweaks the joint key when a deposit's address is opened, and needs the result twice more
-//! to sweep it. Each tweak is a multiplication on the curve.
+//! to sweep it; and likewise for each gate of a graph. Each tweak is a multiplication on the curve.
 
 use std::collections::HashMap;
 
@@ -9,7 +9,7 @@ use bitcoin::TapTweakHash;
 use parking_lot::Mutex;
 use secp256k1::musig::KeyAggCache;
 
-/// Over an hour of the peak's deposits, in just over a megabyte.
+/// Six blocks of the peak's deposits and gates, in just over a megabyte.
 const GENERATION_MAX: usize = 3_584;
 
 /// When the newer generation is full the older is dropped.

@@ -31,7 +31,7 @@ impl GateOutput {
         let veto_leaf = context.params().veto_is_on().then(|| covenant.veto_leaf().clone());
         let lot_node = lot.commitment();
         let beside_take = veto_leaf.as_ref().map_or(lot_node, |veto| join(veto.node(), lot_node));
-        let taproot = Taproot::new(covenant.key(), Some(join(take_leaf.node(), beside_take)));
+        let taproot = Taproot::remembered(covenant.signers(), join(take_leaf.node(), beside_take));
         let take_blocks = context.params().take_blocks;
         Ok(Self { taproot, take_blocks, take_leaf, veto_leaf, lot_node, beside_take })
     }
