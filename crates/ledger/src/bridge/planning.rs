@@ -34,6 +34,7 @@ pub(super) struct Pool {
     fee_rate: Option<FeeRate>,
     value: Amount,
     vbytes: u64,
+    is_full: bool,
     roll: Option<(Roll, RolledLots)>,
 }
 
@@ -47,7 +48,11 @@ impl Pool {
 
 impl Step<'_> {
     /// Plans the oldest deposits first, and never waits for a Sweep to fill.
-    pub(super) fn plan_sweeps(&mut self) {
+    ///
+    /// An address that is opened beside a Keelchain block's facts may have been paid in that block,
+    /// and its deposit would get a lot to itself in Quay's next. So a pool with room waits that long
+    /// for it, if signers have another plan to be going on with.
+    pub(super) fn plan_sweeps(&mut self, new_tip: bool) {
         let (signing, most) = (self.plans_being_signed(), self.signing_window());
         if self.unplanned.is_empty() || signing >= most {
             return;
@@ -60,7 +65,11 @@ impl Step<'_> {
                 coordinators.iter().cycle().nth(self.plans_being_signed() - signing)
         {
             let pool = self.next_pool(*coordinator, signers, &mut from);
-            if pool.deposits.is_empty() {
+            let awaits_stragglers = new_tip
+                && !pool.is_full
+                && !self.unscanned.is_empty()
+                && self.plans_being_signed() > signing;
+            if pool.deposits.is_empty() || awaits_stragglers {
                 break;
             }
             // A pool that can't be planned yet stays queued, and holds up no other.
@@ -104,15 +113,17 @@ impl Step<'_> {
                 None => stale.push(*key),
                 Some(None) => {}
                 Some(Some((swept, fee_rate, vbytes))) => {
-                    let is_full = pool.deposits.len() >= deposits_max
+                    let is_full = pool.is_full
                         || (pool.deposits.len() >= deposits_max / 2
                             && lots(pool.value + swept.coin.value) > lots(pool.value))
                         || pool.value + swept.coin.value > value_max
                         || pool.vbytes + vbytes > INPUT_VBYTES_MAX;
                     if is_full && !pool.deposits.is_empty() {
+                        pool.is_full = true;
                         break;
                     }
                     pool.deposits.push(swept);
+                    pool.is_full = pool.deposits.len() >= deposits_max;
                     pool.fee_rate = pool.fee_rate.max(Some(fee_rate));
                     (pool.value, pool.vbytes) =
                         (pool.value + swept.coin.value, pool.vbytes + vbytes);

@@ -60,7 +60,7 @@ impl Step<'_> {
             self.order_resweeps();
             self.plan_rolls();
         }
-        self.plan_sweeps();
+        self.plan_sweeps(new_tip);
         self.cut_batches(new_tip);
         if new_tip {
             self.move_batons();

@@ -1,5 +1,5 @@
 use bitcoin::{Amount, OutPoint};
-use graph::{Coin, OperatorId, Refund, SweepPath};
+use graph::{Coin, DepositTerms, OperatorId, Refund, SweepPath, output::DepositOutput};
 use keelchain::Reorg;
 use ledger::{
     SequencerIndex,
@@ -146,6 +146,31 @@ fn a_pool_that_is_half_full_closes_rather_than_start_another_lot() {
     assert_eq!(pools(1), [(1, 1); 4]);
     assert_eq!(pools(4), [(2, 1); 2]);
     assert_eq!(pools(100), [(4, 2)]);
+}
+
+#[test]
+fn a_crowded_blocks_last_pool_waits_one_quay_block_for_addresses_opened_beside_it() {
+    let pools = |known: usize, stragglers: usize| {
+        let mut world = World::with(|settings| settings.deposits_per_sweep = 3);
+        world.open().unwrap();
+        let refund_key = rehearsal::keypair("late").x_only_public_key().0;
+        let late = DepositTerms { refund_key, ..world.terms() };
+        let paid = [vec![world.terms(); known], vec![late; stragglers]].concat();
+        let pay = |terms| DepositOutput::new(&world.cast.context, terms).holding(coins(1));
+        world.keelchain.faucet(&Vec::from_iter(paid.iter().map(pay))).unwrap();
+        let sizes = |world: &World| {
+            Vec::from_iter(world.state.plans.iter().map(|(_, plan)| plan.sweep.deposits.len()))
+        };
+        let roster = world.state.roster_id();
+        world.mine_beside(By::User, BridgeAction::OpenAddress { roster, refund_key });
+        let at_once = sizes(&world);
+        world.pass();
+        (at_once, sizes(&world))
+    };
+    assert_eq!(pools(4, 1), (vec![3], vec![3, 2]));
+    assert_eq!(pools(4, 0), (vec![3], vec![3, 1]));
+    assert_eq!(pools(6, 1), (vec![3, 3], vec![3, 3, 1]));
+    assert_eq!(pools(1, 1), (vec![1], vec![1, 1]));
 }
 
 #[test]

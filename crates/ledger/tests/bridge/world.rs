@@ -178,6 +178,22 @@ impl World {
         }
     }
 
+    /// Mines a block, and makes one Quay block of its facts and a request.
+    pub fn mine_beside(&mut self, by: By, action: BridgeAction) {
+        self.keelchain.mine(self.time_ms);
+        self.follow();
+        let facts = self.view.news(&self.state).unwrap().map(|it| codec::encode(&it).into());
+        let request =
+            by.key().sign(NetworkId([0; 32]), Nonce(self.blocks), Amount::ZERO, action.into());
+        self.execute(Body { facts, requests: vec![request] });
+    }
+
+    /// Makes a Quay block of whatever facts there are, even if none.
+    pub fn pass(&mut self) {
+        let facts = self.view.news(&self.state).unwrap().map(|it| codec::encode(&it).into());
+        self.execute(Body { facts, requests: Vec::new() });
+    }
+
     /// Brings the view, but not Quay, up to date.
     pub fn follow(&mut self) {
         let chain = self.keelchain.chain();
