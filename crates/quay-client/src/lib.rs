@@ -25,6 +25,7 @@ mod heads;
 mod nodes;
 mod options;
 mod patience;
+mod pooled_reads;
 mod race;
 mod reads;
 mod shared;

@@ -87,6 +87,7 @@ impl Core {
                 self.nodes.lied(node);
             }
             Failure::Unreachable(_) => self.nodes.lapsed(node),
+            Failure::Refused(problem) if problem.code == Code::Behind => self.nodes.was_slow(node),
             Failure::Refused(problem) if is_the_nodes_fault(problem.code) => {
                 self.nodes.lapsed(node)
             }
