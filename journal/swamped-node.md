@@ -75,7 +75,7 @@ Every run, each on an 8-core virtual machine. Slack is the fewest blocks that a 
 | | `check/keelchain-far-and-gone` | passed | | 10 |
 
 The four flooded runs of `b36c500` were of its change on top of `37f8d8d`, without the unrelated commits between. Its two `check` runs shared a machine.
-One robbed run reported a slack of 16, so that figure alone is no proof of safety. On four cores the new code did no better than the old.
+One robbed run reported a slack of 16, because the audit then counted only the claims that were challenged. It now counts the others too, and a robbery makes it negative. On four cores the new code did no better than the old.
 
 The flood comes from the same address as everyone else, so taking addresses in turn does nothing for these runs. It slows the cheats too, and
 **the old code was not robbed in any of them**: these machines didn't reproduce the robbery, even on four cores. The flood test is the evidence that the

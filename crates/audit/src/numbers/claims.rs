@@ -3,10 +3,10 @@
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::ops::RangeInclusive;
 
-use bitcoin::{Amount, OutPoint, SignedAmount};
-use graph::{ClaimTag, Claimant, OperatorId};
-use ledger::bridge::LotId;
+use bitcoin::{Amount, SignedAmount};
+use graph::OperatorId;
 
+use super::gates::{Claim, Fate, mined_claims};
 use super::{Numbers, second_half, wait_blocks};
 use crate::books::Books;
 use crate::chain::Kind;
@@ -28,11 +28,15 @@ impl Numbers {
         self.set("operator_credit_coins_end", closing.credit.to_btc());
 
         let taken = self.add_takes(books, vault);
-        let stakes_lost = self.add_gates(books, closing, &taken);
+        let claims = mined_claims(books, vault, closing, &taken);
+        self.add_gates(books, &claims);
+        self.leave_standing(books, closing, &claims);
         let is_honest = |id: &OperatorId| books.notes.faults.is_honest(*id);
         let slashed = books.slashings.iter().filter(|(id, _)| is_honest(id));
         let bonds = slashed.map(|(_, slashing)| signed(slashing.bond));
         let underpaid = closing.underpaid.iter().filter(|(id, _)| is_honest(id)).map(|it| *it.1);
+        let killed = claims.iter().filter(|it| matches!(it.fate, Fate::Killed(_)));
+        let stakes_lost = killed.filter(|it| is_honest(&it.operator)).map(|it| it.stake).sum();
         let loss = bonds.chain(underpaid).sum::<SignedAmount>() + signed(stakes_lost);
         self.set("honest_operator_loss_coins", loss.to_btc());
     }
@@ -74,57 +78,36 @@ impl Numbers {
         taken
     }
 
-    /// Follows each Claim's gate. Returns the stakes that honest operators lost.
-    fn add_gates(
-        &mut self,
-        books: &Books,
-        closing: &Closing,
-        taken: &HashMap<u64, Amount>,
-    ) -> Amount {
-        let (chain, notes) = (books.chain, books.notes);
-        let take_blocks = i64::from(books.founding.settings.params.take_blocks);
-        let (mut false_claims, mut slacks, mut stakes_lost) = (0, Vec::new(), Amount::ZERO);
-        let mut early = 0;
+    fn add_gates(&mut self, books: &Books, claims: &[Claim]) {
+        let take_blocks = books.founding.settings.params.take_blocks.into();
+        let is_early =
+            |it: &&Claim| matches!(it.fate, Fate::Taken(at) if at - it.mined < take_blocks);
+        self.set_count("claims_reimbursed_early", claims.iter().filter(is_early).count());
+        self.set_count("false_claims_mined", claims.iter().filter(|it| it.is_false).count());
+        let slacks =
+            claims.iter().filter_map(|it| it.slack_blocks(take_blocks, books.chain.height()));
+        self.set("challenge_slack_blocks_min", slacks.min().unwrap_or_default() as f64);
+    }
+
+    /// No false claim may stand at the end, and no honest one or promise of a lot may be left open.
+    fn leave_standing(&mut self, books: &Books, closing: &Closing, claims: &[Claim]) {
         let mut open: BTreeSet<_> = closing.promised.iter().copied().collect();
-        for (height, index) in chain.mined() {
-            let claim = &chain[index];
-            let Kind::Claim(ClaimTag { lot, claimant: Claimant::Operator(operator) }) = claim.kind
-            else {
-                continue;
-            };
-            let value = lot_value(books, closing, taken, lot);
-            let is_false = !books.is_backed(operator, lot, value.unwrap_or(Amount::ONE_SAT));
-            false_claims += usize::from(is_false);
-            match chain.spend_of(&OutPoint::new(claim.txid, 0)) {
-                // A claim on a lot that another has taken can do nothing more.
-                None if taken.contains_key(&lot) => {}
-                None if is_false => {
+        for &Claim { operator, lot, is_false, fate, .. } in claims {
+            match fate {
+                Fate::Overtaken => {}
+                Fate::Standing if is_false => {
                     let id = operator.0;
                     self.leave_unfinished(format!(
                         "operator {id}'s false claim on lot {lot} stands"
                     ));
                 }
-                None => _ = open.insert((operator, lot)),
-                Some((spender, spent)) => {
-                    open.remove(&(operator, lot));
-                    let is_take = matches!(chain[spender].kind, Kind::Take { .. });
-                    early += usize::from(is_take && i64::from(spent - height) < take_blocks);
-                    // A Challenge or a Veto burns the stake; any other spend is the operator's own.
-                    let kept: Amount = chain[spender].outputs.iter().map(|it| it.value).sum();
-                    if kept <= params::ANCHOR_VALUE {
-                        slacks.push(i64::from(height) + take_blocks - 1 - i64::from(spent));
-                        if notes.faults.is_honest(operator) {
-                            stakes_lost += claim.outputs[0].value;
-                        }
-                    }
+                Fate::Standing => _ = open.insert((operator, lot)),
+                Fate::Taken(_) | Fate::Killed(_) | Fate::Dropped => {
+                    _ = open.remove(&(operator, lot))
                 }
             }
         }
         self.leave_untaken(books, open);
-        self.set_count("claims_reimbursed_early", early);
-        self.set_count("false_claims_mined", false_claims);
-        self.set("challenge_slack_blocks_min", slacks.into_iter().min().unwrap_or_default() as f64);
-        stakes_lost
     }
 
     /// An honest operator that is up must have taken the lots that it claimed or was promised.
@@ -137,15 +120,4 @@ impl Numbers {
             self.leave_unfinished(format!("operator {} has not taken lot {lot}", operator.0));
         }
     }
-}
-
-/// From whichever knows of the lot: a Take, the last snapshot or the genesis.
-fn lot_value(
-    books: &Books,
-    closing: &Closing,
-    taken: &HashMap<u64, Amount>,
-    lot: u64,
-) -> Option<Amount> {
-    let founding_value = books.founding.lots.get(&LotId(lot)).map(|it| it.value);
-    taken.get(&lot).or(closing.lot_values.get(&lot)).copied().or(founding_value)
 }

@@ -3,6 +3,7 @@
 mod claims;
 mod crossings;
 mod deposits;
+mod gates;
 mod withdrawals;
 
 use std::collections::BTreeMap;

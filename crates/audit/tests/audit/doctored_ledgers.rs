@@ -205,6 +205,27 @@ fn promise_4_with_no_watcher_a_false_claim_takes_a_lot() {
 }
 
 #[test]
+fn a_false_claim_that_nobody_challenges_counts_against_the_slack_of_those_that_were() {
+    let slack = |world: &crate::world::World| Story::of(world).audit().numbers["challenge_slack_blocks_min"];
+    let mut world = begin();
+    world.must_be_solvent = false;
+    let challenged = claim_falsely(&mut world, SMALL_LOT);
+    world.mine(11);
+    challenge(&mut world, SMALL_LOT, &challenged);
+    world.mine(1);
+    assert_eq!(slack(&world), 23.0);
+
+    let (missed, claim) = world.claim(3, LARGE_LOT);
+    world.mine_alone(&claim);
+    world.mine(30);
+    assert_eq!(slack(&world), 4.0, "it still stands");
+    world.mine(5);
+    world.take(LARGE_LOT, &missed);
+    world.mine(1);
+    assert_eq!(slack(&world), -1.0, "the vault is robbed");
+}
+
+#[test]
 fn promise_4_a_lot_that_quay_released_against_credit_that_it_made_up() {
     let mut world = begin();
     world.must_be_solvent = false;
