@@ -2,10 +2,9 @@
 
 use ledger::{Action, Amount, Blob, Genesis, Nonce, Request, SequencerIndex, bridge::LotId, keys};
 use quay_proof::{Certificate, Run};
+use rehearsal::world::{By, World, coins};
 use replica::{Options, Replica};
 use tempfile::TempDir;
-
-use crate::world::{By, World, coins};
 
 pub(crate) const SEEDS: [[u8; 32]; 4] = [[0; 32], [1; 32], [2; 32], [3; 32]];
 

@@ -7,11 +7,7 @@ use ledger::{
     Body, SequencerIndex, State,
     bridge::{BridgeAction, LotId, Member, ReclaimForm, SeatAction, View},
 };
-
-use crate::{
-    moves::RATE,
-    world::{By, World, coins},
-};
+use rehearsal::world::{By, RATE, World, coins};
 
 /// One run.
 pub(crate) struct History {

@@ -2,20 +2,13 @@
 //! tables in `journal/payout-racing.md` and `journal/claim-policy.md` come from here.
 //!
 //!     cargo run --release -p operator --example policies
-#![allow(clippy::unwrap_used, dead_code, reason = "it borrows the tests' helpers")]
-
-#[path = "../tests/operator/crew.rs"]
-mod crew;
-#[path = "../../ledger/tests/bridge/moves.rs"]
-mod moves;
-#[path = "../../ledger/tests/bridge/world.rs"]
-mod world;
+#![allow(clippy::unwrap_used, reason = "it plays as the tests do")]
 
 use bitcoin::Amount;
 use crew::Crew;
 use ledger::bridge::{BridgeAction, WithdrawalId};
 use operator::Policy;
-use world::coins;
+use rehearsal::world::coins;
 
 const OPERATORS: u16 = 40;
 

@@ -2,13 +2,14 @@
 //!
 //! The same [`Story`] list is sent to a running Keelchain, checked against Bitcoin's consensus
 //! engine and measured for the size table, so a path can't be in one and missing from another.
-//! [`founding`] gives the same [`Cast`] a whole bridge in memory.
+//! [`founding`] gives the same [`Cast`] a whole bridge in memory, and [`world`] plays it by hand.
 
 mod cast;
 mod forge;
 pub mod founding;
 mod size_table;
 mod stories;
+pub mod world;
 
 use bitcoin::{Transaction, TxOut};
 use graph::{Draft, Error};

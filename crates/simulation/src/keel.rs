@@ -2,15 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use bitcoin::{Amount, Block, FeeRate, OutPoint, SignedAmount, Transaction, Txid};
+use bitcoin::{Block, FeeRate, OutPoint, SignedAmount, Transaction, Txid};
+use crew::probe;
 use graph::ClaimTag;
 use keelchain::{
     Ledger, Strangers,
     chain::{Chain, Mined},
-    mempool::Bid,
 };
 use ledger::bridge::BlockId;
-use operator::{Mempool, Rival, Spending};
+use operator::{Mempool, Spending};
 use params::{Height, Params};
 
 /// A block that no reorg of the simulation removes. It is not read from the bridge's settings.
@@ -84,26 +84,11 @@ impl Keel {
 
     /// The answer to an operator's questions.
     pub(crate) fn mempool(&self, questions: &[OutPoint]) -> Mempool {
-        let spendings = questions.iter().map(|it| (*it, self.spending(it))).collect();
-        Mempool { fee_rate: self.fee_rate(1), spendings }
+        probe::mempool(&self.ledger, questions)
     }
 
     pub(crate) fn spending(&self, outpoint: &OutPoint) -> Spending {
-        let mempool = self.ledger.mempool();
-        let Some(txid) = mempool.spender(outpoint) else {
-            return self.chain().spender(outpoint).map_or(Spending::Unspent, |_| Spending::Mined);
-        };
-        let [own, family] = [mempool.with_ancestors([txid]), mempool.with_descendants([txid])]
-            .map(|txids| mempool.bid_of(&txids));
-        let fee = |bid: Bid| Amount::from_sat(bid.fee_units.try_into().unwrap_or(0));
-        let (vbytes, family_vbytes) = (own.vbytes, family.vbytes);
-        Spending::Waiting(Rival {
-            txid,
-            vbytes,
-            fee: fee(own),
-            family_vbytes,
-            family_fee: fee(family),
-        })
+        probe::spending(&self.ledger, outpoint)
     }
 
     pub(crate) fn post(&mut self, arrival_tick: u32, parcel: Parcel) {

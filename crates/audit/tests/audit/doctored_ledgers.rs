@@ -7,10 +7,10 @@ use graph::{Draft, OperatorId, output::DepositOutput};
 use keelchain::Reorg;
 use ledger::bridge::{DepositStatus, Facts, Mined, ReclaimForm, WithdrawalId, WithdrawalStatus};
 use ledger::{State, codec};
+use rehearsal::world::{By, coins};
 
 use crate::plays::*;
 use crate::story::{Story, assert_broke, assert_clean, assert_numbers};
-use crate::world::{By, coins};
 
 const FIRST: WithdrawalId = WithdrawalId(0);
 
@@ -206,7 +206,7 @@ fn promise_4_with_no_watcher_a_false_claim_takes_a_lot() {
 
 #[test]
 fn a_false_claim_that_nobody_challenges_counts_against_the_slack_of_those_that_were() {
-    let slack = |world: &crate::world::World| Story::of(world).audit().numbers["challenge_slack_blocks_min"];
+    let slack = |world: &rehearsal::world::World| Story::of(world).audit().numbers["challenge_slack_blocks_min"];
     let mut world = begin();
     world.must_be_solvent = false;
     let challenged = claim_falsely(&mut world, SMALL_LOT);

@@ -4,11 +4,10 @@ use audit::record::{Entry, FaultKind};
 use graph::{Merge, OperatorId};
 use keelchain::Reorg;
 use ledger::bridge::{BridgeAction, Member, ReclaimForm};
+use rehearsal::world::{By, RATE, coins};
 
-use crate::moves::RATE;
 use crate::plays::*;
 use crate::story::{BLOCK_MS, Story, assert_clean, assert_numbers};
-use crate::world::{By, coins};
 
 fn cheat() -> FaultKind {
     FaultKind::Cheat { how: vec!["false_claims".into()] }

@@ -6,15 +6,6 @@ mod doctored_answers;
 mod doctored_ledgers;
 mod doctored_waits;
 mod honest;
-#[allow(dead_code, reason = "shared with the ledger's tests")]
-#[path = "../../../ledger/tests/bridge/moves.rs"]
-mod moves;
 mod plays;
-#[allow(dead_code, reason = "shared with the ledger's tests")]
-#[path = "../../../ledger/tests/bridge/seating.rs"]
-mod seating;
 mod story;
 mod unusable;
-#[allow(dead_code, reason = "shared with the ledger's tests")]
-#[path = "../../../ledger/tests/bridge/world.rs"]
-mod world;

@@ -3,10 +3,9 @@
 use bitcoin::Transaction;
 use graph::{ClaimGraph, Coin, Refund};
 use ledger::bridge::{BridgeAction, LotId, ReclaimForm, Settings, WithdrawalId};
+use rehearsal::world::{By, RATE, World, coins};
 
-use crate::moves::RATE;
 use crate::story::Story;
-use crate::world::{By, World, coins};
 
 /// It holds 10 coins.
 pub const SMALL_LOT: LotId = LotId(0);

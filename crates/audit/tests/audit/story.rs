@@ -7,8 +7,7 @@ use bitcoin::ScriptBuf;
 use graph::{Coin, DepositTerms, RosterId};
 use ledger::{Block, Digest, Genesis, Header, Height, Network, State, codec, keys};
 use quay_proof::{Certificate, CertifiedHeader, Hasher, Leaf, Run, SnapshotChunk};
-
-use crate::world::{By, Played, World};
+use rehearsal::world::{By, Played, World};
 
 pub const BLOCK_MS: u64 = 1_000;
 

@@ -5,8 +5,7 @@ use cosigner::carriage::{loads, signed_payout};
 use graph::OperatorId;
 use keelchain::Reorg;
 use ledger::bridge::{BatchId, BridgeAction, Offer, Payer};
-
-use crate::world::{By, World, coins};
+use rehearsal::world::{By, World, coins};
 
 /// A batch that any operator may pay, and the world around it.
 fn open_batch() -> (World, BatchId) {

@@ -9,11 +9,9 @@ use ledger::{
     NetworkId, SequencerIndex,
     bridge::{Lot, LotId, LotStatus, Member, Settings},
 };
+use rehearsal::world::{World, coins};
 
-use crate::{
-    table::{COORDINATOR, feed_of, identities, operator, sequencer},
-    world::{World, coins},
-};
+use crate::table::{COORDINATOR, feed_of, identities, operator, sequencer};
 
 /// It holds 10 coins.
 const LOT: LotId = LotId(0);

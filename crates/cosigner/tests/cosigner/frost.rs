@@ -7,11 +7,9 @@ use ledger::{
     bridge::{BridgeAction, BridgeRefusal, Change, DepositStatus, Member},
 };
 use rehearsal::Cast;
+use rehearsal::world::{By, World, coins};
 
-use crate::{
-    table::{Table, operator, sequencer},
-    world::{By, World, coins},
-};
+use crate::table::{Table, operator, sequencer};
 
 const SEAL: Part = Part::Seal { sealing: 0, first: 0 };
 

@@ -1,19 +1,6 @@
-//! What a signer signs and what it refuses, on the ledger tests' world of 4 operators and 4
+//! What a signer signs and what it refuses, on rehearsal's world of 4 operators and 4
 //! sequencers. Each refusal is shown beside the same call succeeding.
 #![allow(clippy::unwrap_used, reason = "a test's helpers may panic too")]
-
-#[allow(dead_code, reason = "the ledger's tests use the rest")]
-#[path = "../../../ledger/tests/bridge/electing.rs"]
-mod electing;
-#[allow(dead_code, reason = "the ledger's tests use the rest")]
-#[path = "../../../ledger/tests/bridge/moves.rs"]
-mod moves;
-#[allow(dead_code, reason = "the ledger's tests use the rest")]
-#[path = "../../../ledger/tests/bridge/seating.rs"]
-mod seating;
-#[allow(dead_code, reason = "the ledger's tests use the rest")]
-#[path = "../../../ledger/tests/bridge/world.rs"]
-mod world;
 
 mod carriage;
 mod early;

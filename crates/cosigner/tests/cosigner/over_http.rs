@@ -15,16 +15,14 @@ use ledger::{
     bridge::{Approval, BatchId, Member},
 };
 use node::{Monitor, Shutdown};
+use rehearsal::world::{World, coins};
 use replica::{Options, Replica};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
 };
 
-use crate::{
-    table::{feed_of, identities, operator, sequencer},
-    world::{World, coins},
-};
+use crate::table::{feed_of, identities, operator, sequencer};
 
 /// Answers at once with a share that is well formed and wrong.
 struct Forger(Identity);

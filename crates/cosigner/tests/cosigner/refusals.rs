@@ -9,11 +9,9 @@ use ledger::{
     bridge::{Approval, BridgeAction, DepositStatus, Member, Signers},
 };
 use rehearsal::Cast;
+use rehearsal::world::{By, World};
 
-use crate::{
-    table::{SWEEP, Table, operator, sequencer},
-    world::{By, World},
-};
+use crate::table::{SWEEP, Table, operator, sequencer};
 
 fn stored() -> Table {
     let mut table = Table::new();

@@ -1,11 +1,9 @@
 //! Sweeping a deposit that is older than any signer's view, to beat a withheld Sweep of it.
 
 use cosigner::Part;
+use rehearsal::world::{World, coins};
 
-use crate::{
-    table::Table,
-    world::{World, coins},
-};
+use crate::table::Table;
 
 #[test]
 fn a_deposit_that_is_too_old_to_see_is_swept_with_a_new_one_and_holds_none_up() {

@@ -5,11 +5,9 @@ use std::sync::Arc;
 use cosigner::{Call, Part, Refusal};
 use graph::{OperatorId, RosterId, SweptDeposit};
 use ledger::bridge::{Change, Sitting};
+use rehearsal::world::World;
 
-use crate::{
-    table::{Table, operator},
-    world::World,
-};
+use crate::table::{Table, operator};
 
 /// Operator 3 has left, and the founders' lots are about to be rolled.
 fn after_a_departure() -> Table {

@@ -8,9 +8,8 @@ use ledger::{
     NetworkId, SequencerIndex,
     bridge::{BridgeAction, LotId, Member, Plan, PlanId},
 };
+use rehearsal::world::{By, World, coins};
 use signing::{AggregatedNonces, Signature};
-
-use crate::world::{By, World, coins};
 
 pub const COORDINATOR: Member = sequencer(0);
 pub const SWEEP: Part = Part::Sweep(RosterId(0));

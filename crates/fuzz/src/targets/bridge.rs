@@ -8,13 +8,9 @@ use ledger::{
     codec,
 };
 use operator::{Keys, Mempool, Operator, Policy, Sight, Spending};
+use rehearsal::world::{By, RATE, coins};
 
-use crate::{
-    Tape, Target,
-    history::History,
-    moves::RATE,
-    world::{By, coins},
-};
+use crate::{Tape, Target, history::History};
 
 const BLOCKS_MAX: usize = 24;
 const SENDERS: [By; 7] = [

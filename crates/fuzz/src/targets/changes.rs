@@ -6,13 +6,13 @@ use graph::{RosterId, Signpost};
 use ledger::{Header, Height, SequencerIndex, Successor, bridge::Lineage, codec};
 use node::Secret;
 use quay_proof::{Certificate, CertifiedHeader, Succession};
+use rehearsal::world::{By, World};
 use serde_json::json;
 
 use crate::{
     Target,
     chain::{Chain, SEEDS},
     history::{History, seats},
-    world::{By, World},
 };
 
 /// A damaged change of roster admits no key that the operators didn't, and a signpost is only read.

@@ -7,9 +7,10 @@ use graph::{
     SweptDeposit, Void,
 };
 use rehearsal::Cast;
+use rehearsal::world::RATE;
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::{Tape, Target, moves::RATE};
+use crate::{Tape, Target};
 
 const OPERATOR: OperatorId = OperatorId(0);
 const ROSTER: RosterId = RosterId(0);

@@ -3,19 +3,18 @@
 use std::sync::Arc;
 
 use cosigner::{Answer, Call, Cosigner, Feed, Identity, Part};
+use crew::Crew;
 use graph::{OperatorId, Release};
 use ledger::{
     Height, NetworkId, State,
     bridge::{Approval, LotId, Member, PlanId},
 };
+use rehearsal::world::{RATE, coins};
 use signing::{Aggregator, Batch, frost};
 
 use crate::{
     Target,
-    crew::Crew,
     history::{History, deposits},
-    moves::RATE,
-    world::coins,
 };
 
 /// A coordinator's calls while a plan is being signed, to an operator and to a sequencer.

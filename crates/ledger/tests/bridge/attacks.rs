@@ -12,37 +12,31 @@ use ledger::{
     bridge::{BridgeAction, LotId, Mined, Subject, Watch},
     codec,
 };
-
-use crate::{
-    moves::RATE,
-    world::{By, World, coins},
-};
+use rehearsal::world::{By, RATE, World, coins};
 
 const THIEF: OperatorId = OperatorId(2);
 const HONEST: Claimant = Claimant::Operator(OperatorId(0));
 
-impl World {
-    fn let_plans_lapse(&mut self) {
-        self.time_ms += 60_000;
-        self.mine(1);
-    }
+fn let_plans_lapse(world: &mut World) {
+    world.time_ms += 60_000;
+    world.mine(1);
+}
 
-    fn earn_and_take(&mut self, operator: u16, lot: LotId) {
-        let receipt = self.earn(operator, coins(100));
-        let (graph, claim) = self.claim(operator, lot);
-        let release = self.release(operator, lot, &[receipt]).unwrap();
-        self.keelchain.submit_package(vec![claim, release]).unwrap();
-        self.mine(36);
-        self.take(lot, &graph);
-        self.mine(6);
-        assert!(!self.state.lots.contains(&lot));
-    }
+fn earn_and_take(world: &mut World, operator: u16, lot: LotId) {
+    let receipt = world.earn(operator, coins(100));
+    let (graph, claim) = world.claim(operator, lot);
+    let release = world.release(operator, lot, &[receipt]).unwrap();
+    world.keelchain.submit_package(vec![claim, release]).unwrap();
+    world.mine(36);
+    world.take(lot, &graph);
+    world.mine(6);
+    assert!(!world.state.lots.contains(&lot));
+}
 
-    fn assert_no_seed_is_shared(&self) {
-        let mut seen = BTreeSet::new();
-        let mut seeds = self.state.lots.iter().flat_map(|(_, lot)| lot.seeds.values());
-        assert!(seeds.all(|seed| seen.insert((seed.tree, seed.index))));
-    }
+fn assert_no_seed_is_shared(world: &World) {
+    let mut seen = BTreeSet::new();
+    let mut seeds = world.state.lots.iter().flat_map(|(_, lot)| lot.seeds.values());
+    assert!(seeds.all(|seed| seen.insert((seed.tree, seed.index))));
 }
 
 /// The coordinator has a graph signed but keeps it from Quay, so no watcher has its Challenges.
@@ -58,7 +52,7 @@ fn a_graph_that_was_signed_and_never_stored_takes_nothing_from_the_next_plan() {
     let kept = world.cast.sign_graph(&covenant, &graph).unwrap().claims[&THIEF];
     let (graph, claim) = world.claim(THIEF.0, plan.lots[0]);
 
-    world.let_plans_lapse();
+    let_plans_lapse(&mut world);
     world.sweep(deposit);
     world.mine(6);
     world.mine_alone(&claim);
@@ -76,7 +70,7 @@ fn the_graph_that_quay_keeps_is_that_of_the_plan_whose_sweep_was_signed() {
     let [deposit] = world.deposit([coins(2)]);
     for _ in 0..5 {
         world.sign_plan(world.plan_of(deposit));
-        world.let_plans_lapse();
+        let_plans_lapse(&mut world);
     }
     let signed = world.state.plans.get(&world.plan_of(deposit)).unwrap().lots[0];
     world.sweep(deposit);
@@ -94,7 +88,7 @@ fn spoiling_plans_does_not_use_up_the_honest_operators_seeds() {
         if round % 2 == 0 {
             world.sign_plan(world.plan_of(deposit));
         }
-        world.let_plans_lapse();
+        let_plans_lapse(&mut world);
     }
     let lots = world.state.plans.get(&world.plan_of(deposit)).unwrap().lots.clone();
     world.sweep(deposit);
@@ -102,7 +96,7 @@ fn spoiling_plans_does_not_use_up_the_honest_operators_seeds() {
     for lot in lots.iter().map(|lot| world.state.lots.get(lot).unwrap()) {
         assert!(lot.is_free_for(HONEST) && lot.is_free_for(Claimant::Quay));
     }
-    world.assert_no_seed_is_shared();
+    assert_no_seed_is_shared(&world);
 }
 
 /// Two deposits of a pool that was given up can each be swept without the other.
@@ -114,11 +108,11 @@ fn plans_that_can_both_be_mined_share_no_seed() {
     assert_eq!(world.plan_of(deposits[0]), world.plan_of(deposits[1]));
     world.sign_plan(world.plan_of(deposits[0]));
     world.state.settings.update(&(), |settings| settings.deposits_per_sweep = 1);
-    world.let_plans_lapse();
+    let_plans_lapse(&mut world);
     deposits.into_iter().for_each(|deposit| world.sweep(deposit));
     world.mine(6);
     assert_eq!(world.state.lots.len(), 3 + 2);
-    world.assert_no_seed_is_shared();
+    assert_no_seed_is_shared(&world);
     assert!(world.state.allotments.is_empty());
 }
 
@@ -197,8 +191,8 @@ fn coins_that_go_round_do_not_use_up_the_honest_operators_seeds() {
         let lot = world.state.plans.get(&world.plan_of(deposit)).unwrap().lots[0];
         world.sweep(deposit);
         world.mine(6);
-        world.assert_no_seed_is_shared();
-        world.earn_and_take(THIEF.0, lot);
+        assert_no_seed_is_shared(&world);
+        earn_and_take(&mut world, THIEF.0, lot);
     }
     assert_eq!(left(&world), (honest, quay, thief - 3));
 
@@ -206,7 +200,7 @@ fn coins_that_go_round_do_not_use_up_the_honest_operators_seeds() {
     let lot = world.state.plans.get(&world.plan_of(deposit)).unwrap().lots[0];
     world.sweep(deposit);
     world.mine(6);
-    world.earn_and_take(0, lot);
+    earn_and_take(&mut world, 0, lot);
 }
 
 #[test]
@@ -216,7 +210,7 @@ fn a_deposit_that_is_never_swept_gives_its_seeds_back() {
     let size = world.state.params().seed_size_for(coins(100)).unwrap();
     let before = world.state.seeds_left(HONEST, size);
     world.deposit([coins(100)]);
-    (0..world.state.settings().history_blocks).for_each(|_| world.let_plans_lapse());
+    (0..world.state.settings().history_blocks).for_each(|_| let_plans_lapse(&mut world));
     assert_eq!(world.state.seeds_left(HONEST, size), before);
 }
 
@@ -232,10 +226,10 @@ fn a_deposit_that_can_not_pay_its_share_does_not_hold_up_its_pool() {
     let [victim] = world.deposit([coins(2)]);
     for _ in 0..3 {
         world.sign_plan(world.plan_of(victim));
-        world.let_plans_lapse();
+        let_plans_lapse(&mut world);
     }
     let [small] = world.deposit([world.state.settings().deposit_min]);
-    world.let_plans_lapse();
+    let_plans_lapse(&mut world);
     assert!(world.row(victim).plans.last().is_some_and(|it| world.state.open_plans.contains(it)));
     world.mine(1);
     assert_ne!(world.plan_of(small), world.plan_of(victim));

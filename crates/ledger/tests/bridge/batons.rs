@@ -2,31 +2,27 @@
 
 use bitcoin::Amount;
 use ledger::bridge::{BridgeAction, LaneId, ReclaimForm, WithdrawalId, WithdrawalStatus};
+use rehearsal::world::{By, World, coins};
 
-use crate::world::{By, World, coins};
+/// Withdraws and reclaims, with a miner that holds each Void back until its fee is at its height.
+fn reclaim_dearly(world: &mut World) -> WithdrawalId {
+    let withdrawal = world.withdraw(coins(1));
+    world.mine(18);
+    world.ask(By::User, BridgeAction::Reclaim { withdrawal, form: ReclaimForm::OnQuay }).unwrap();
+    world.mine(7);
+    world.mine_with_sequencers(7);
+    withdrawal
+}
 
-impl World {
-    /// Withdraws and reclaims, with a miner that holds each Void back until its fee is at its height.
-    fn reclaim_dearly(&mut self) -> WithdrawalId {
-        let withdrawal = self.withdraw(coins(1));
-        self.mine(18);
-        self.ask(By::User, BridgeAction::Reclaim { withdrawal, form: ReclaimForm::OnQuay })
-            .unwrap();
-        self.mine(7);
-        self.mine_with_sequencers(7);
-        withdrawal
-    }
-
-    fn baton_value(&self, lane: LaneId) -> Amount {
-        self.state.lanes.get(&lane).unwrap().baton.value
-    }
+fn baton_value(world: &World, lane: LaneId) -> Amount {
+    world.state.lanes.get(&lane).unwrap().baton.value
 }
 
 /// A small baton only shortens the attack.
 fn drained() -> World {
     let mut world = World::with(|settings| settings.baton_value = Amount::from_sat(400_000));
     for round in 0..24 {
-        let id = world.reclaim_dearly();
+        let id = reclaim_dearly(&mut world);
         assert!(matches!(world.status(id), WithdrawalStatus::Reclaimed(_)), "in round {round}");
     }
     world
@@ -53,6 +49,6 @@ fn an_operator_that_returns_refills_a_baton_and_pays_in_the_next_block() {
     world.send(&payout);
     world.mine(6);
     assert!(matches!(world.status(id), WithdrawalStatus::Paid(_)));
-    assert_eq!(world.baton_value(lane), world.state.settings().baton_value);
+    assert_eq!(baton_value(&world, lane), world.state.settings().baton_value);
     assert_eq!(world.state.receipts.len(), 1);
 }

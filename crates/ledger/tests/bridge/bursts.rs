@@ -2,60 +2,56 @@
 
 use graph::{Claimant, OperatorId, SeedTree, output::DepositOutput};
 use ledger::bridge::{BridgeAction, PlanId, Settings};
-
-use crate::world::{By, World, coins};
+use rehearsal::world::{By, World, coins};
 
 const HONEST: Claimant = Claimant::Operator(OperatorId(0));
 /// The test world's 16 seeds of a size, less the two that its large lots have.
 const STOCK: u64 = 14;
 const NOTICE_BLOCKS: u16 = 18;
 
-impl World {
-    /// Quay asks for no proof of a tree, so these needn't be on Keelchain.
-    fn add_large_seeds(&mut self, operator: u16, count: u32) {
-        let root = self.fund(self.user_script(), coins(1)).outpoint;
-        let owner = Claimant::Operator(OperatorId(operator));
-        let tree = SeedTree { owner, root, seed_size: self.large_seed(), count };
-        self.ask(By::Operator(operator), BridgeAction::AddSeeds(tree)).unwrap();
-    }
+/// Quay asks for no proof of a tree, so these needn't be on Keelchain.
+fn add_large_seeds(world: &mut World, operator: u16, count: u32) {
+    let root = world.fund(world.user_script(), coins(1)).outpoint;
+    let owner = Claimant::Operator(OperatorId(operator));
+    let tree = SeedTree { owner, root, seed_size: large_seed(world), count };
+    world.ask(By::Operator(operator), BridgeAction::AddSeeds(tree)).unwrap();
+}
 
-    fn large_seed(&self) -> bitcoin::Amount {
-        self.state.params().seed_size_for(coins(500)).unwrap()
-    }
+fn large_seed(world: &World) -> bitcoin::Amount {
+    world.state.params().seed_size_for(coins(500)).unwrap()
+}
 
-    /// What an honest operator does, if it has the coins.
-    fn heed_the_notices(&mut self) {
-        let size = self.large_seed();
-        let short =
-            self.state.seeds_wanted(size).saturating_sub(self.state.seeds_left(HONEST, size));
-        if short > 0 {
-            self.add_large_seeds(0, short.max(12) as u32);
+/// What an honest operator does, if it has the coins.
+fn heed_the_notices(world: &mut World) {
+    let size = large_seed(world);
+    let short = world.state.seeds_wanted(size).saturating_sub(world.state.seeds_left(HONEST, size));
+    if short > 0 {
+        add_large_seeds(world, 0, short.max(12) as u32);
+    }
+}
+
+fn lots_closed_to_the_honest(world: &World) -> usize {
+    world.state.lots.iter().filter(|(_, lot)| !lot.seeds.contains_key(&HONEST)).count()
+}
+
+/// Waits until the deposit has a plan, sweeps it, and returns how many blocks it waited.
+fn sweep_when_planned(world: &mut World, deposit: graph::Coin) -> u32 {
+    while world.row(deposit).plans.is_empty() {
+        heed_the_notices(world);
+        assert!(world.state.tip().since(world.row(deposit).mined.unwrap()) < 36);
+        if world.row(deposit).plans.is_empty() {
+            world.mine(1);
         }
     }
-
-    fn lots_closed_to_the_honest(&self) -> usize {
-        self.state.lots.iter().filter(|(_, lot)| !lot.seeds.contains_key(&HONEST)).count()
-    }
-
-    /// Waits until the deposit has a plan, sweeps it, and returns how many blocks it waited.
-    fn sweep_when_planned(&mut self, deposit: graph::Coin) -> u32 {
-        while self.row(deposit).plans.is_empty() {
-            self.heed_the_notices();
-            assert!(self.state.tip().since(self.row(deposit).mined.unwrap()) < 36);
-            if self.row(deposit).plans.is_empty() {
-                self.mine(1);
-            }
-        }
-        self.sweep(deposit);
-        self.state.tip().since(self.row(deposit).mined.unwrap())
-    }
+    world.sweep(deposit);
+    world.state.tip().since(world.row(deposit).mined.unwrap())
 }
 
 /// Operators 1 and 3 never restock, and operator 2 has seeds without end.
 fn with_cheats() -> World {
     let mut world = World::new();
     world.open().unwrap();
-    world.add_large_seeds(2, 1_000);
+    add_large_seeds(&mut world, 2, 1_000);
     world.mine(NOTICE_BLOCKS);
     world
 }
@@ -64,9 +60,9 @@ fn with_cheats() -> World {
 fn a_burst_larger_than_an_operators_stock_waits_until_it_could_restock() {
     let mut world = with_cheats();
     let [burst] = world.deposit([coins(500 * (STOCK + 2))]);
-    let waited_blocks = world.sweep_when_planned(burst);
+    let waited_blocks = sweep_when_planned(&mut world, burst);
     world.mine(6);
-    assert_eq!(world.lots_closed_to_the_honest(), 0);
+    assert_eq!(lots_closed_to_the_honest(&world,), 0);
     assert_eq!((waited_blocks, world.state.lots.len()), (NOTICE_BLOCKS.into(), 3 + 16));
 }
 
@@ -74,9 +70,9 @@ fn a_burst_larger_than_an_operators_stock_waits_until_it_could_restock() {
 fn a_burst_waits_no_longer_than_it_takes_everyone_to_restock() {
     let mut world = with_cheats();
     let [burst] = world.deposit([coins(500 * (STOCK + 2))]);
-    [0, 1, 3].into_iter().for_each(|operator| world.add_large_seeds(operator, 12));
-    assert_eq!(world.sweep_when_planned(burst), 4);
-    assert_eq!(world.lots_closed_to_the_honest(), 0);
+    [0, 1, 3].into_iter().for_each(|operator| add_large_seeds(&mut world, operator, 12));
+    assert_eq!(sweep_when_planned(&mut world, burst), 4);
+    assert_eq!(lots_closed_to_the_honest(&world,), 0);
 }
 
 #[test]
@@ -85,7 +81,7 @@ fn a_burst_that_waits_holds_up_no_other_deposit() {
     world.state.settings.update(&(), |settings| settings.signing_plans_max = 1);
     let [burst] = world.deposit([coins(500 * (STOCK + 2))]);
     let [other] = world.deposit([coins(400)]);
-    assert_eq!(world.sweep_when_planned(other), 0);
+    assert_eq!(sweep_when_planned(&mut world, other), 0);
     assert!(world.row(burst).plans.is_empty());
 }
 
@@ -95,12 +91,12 @@ fn operators_with_no_seeds_do_not_delay_steady_traffic() {
     let mut world = with_cheats();
     for _ in 0..3 * STOCK {
         let [deposit] = world.deposit([coins(400)]);
-        assert_eq!(world.sweep_when_planned(deposit), 0);
+        assert_eq!(sweep_when_planned(&mut world, deposit), 0);
         world.mine(1);
-        world.heed_the_notices();
+        heed_the_notices(&mut world);
     }
-    assert_eq!(world.state.seeds_left(Claimant::Operator(OperatorId(1)), world.large_seed()), 0);
-    assert_eq!(world.lots_closed_to_the_honest(), 0);
+    assert_eq!(world.state.seeds_left(Claimant::Operator(OperatorId(1)), large_seed(&world,)), 0);
+    assert_eq!(lots_closed_to_the_honest(&world,), 0);
 }
 
 /// The designed peak's 500 deposits and 600 coins a block, from a standing start.
@@ -110,8 +106,8 @@ fn no_deposit_waits_for_seeds_at_the_peak_though_two_operators_have_none() {
         settings.seed_stock_min = Settings::new(settings.params.clone()).seed_stock_min;
     });
     world.open().unwrap();
-    world.add_large_seeds(2, 1_000);
-    world.heed_the_notices();
+    add_large_seeds(&mut world, 2, 1_000);
+    heed_the_notices(&mut world);
     for size in world.state.params().seed_sizes() {
         for operator in [1, 3] {
             world.state.seed_stocks.remove(&(Claimant::Operator(OperatorId(operator)), size));
@@ -122,7 +118,7 @@ fn no_deposit_waits_for_seeds_at_the_peak_though_two_operators_have_none() {
     for block in 0..2 * NOTICE_BLOCKS + 4 {
         world.keelchain.faucet(&vec![deposit.clone(); 500]).unwrap();
         let first = world.state.counters.get(&()).unwrap().plans;
-        world.heed_the_notices();
+        heed_the_notices(&mut world);
         if world.state.counters.get(&()).unwrap().plans == first {
             world.mine(1);
         }
@@ -133,7 +129,7 @@ fn no_deposit_waits_for_seeds_at_the_peak_though_two_operators_have_none() {
         }
     }
     assert_eq!(world.state.counters.get(&()).unwrap().lots, 3 + 2 * 40);
-    assert_eq!(world.lots_closed_to_the_honest(), 0);
+    assert_eq!(lots_closed_to_the_honest(&world,), 0);
 }
 
 #[test]
@@ -141,13 +137,13 @@ fn a_second_burst_of_the_same_size_does_not_wait() {
     let mut world = with_cheats();
     for expected_blocks in [NOTICE_BLOCKS.into(), 0, 0] {
         let [burst] = world.deposit([coins(500 * (STOCK + 2))]);
-        assert_eq!(world.sweep_when_planned(burst), expected_blocks);
+        assert_eq!(sweep_when_planned(&mut world, burst), expected_blocks);
         for _ in 0..2 * NOTICE_BLOCKS {
             world.mine(1);
-            world.heed_the_notices();
+            heed_the_notices(&mut world);
         }
     }
-    assert_eq!(world.lots_closed_to_the_honest(), 0);
+    assert_eq!(lots_closed_to_the_honest(&world,), 0);
 }
 
 /// With no signer that has the seeds, only the notice tells operators that the deposit is there.
@@ -156,8 +152,8 @@ fn a_deposit_that_needs_more_seeds_than_anyone_has_is_swept() {
     let mut world = World::new();
     world.open().unwrap();
     let [burst] = world.deposit([coins(500 * (STOCK + 2))]);
-    world.sweep_when_planned(burst);
-    assert_eq!(world.lots_closed_to_the_honest(), 0);
+    sweep_when_planned(&mut world, burst);
+    assert_eq!(lots_closed_to_the_honest(&world,), 0);
 }
 
 /// What is left of the finding: Quay can't tell an operator with no coins from one that is stalling.
@@ -167,5 +163,5 @@ fn an_operator_that_does_not_heed_a_notice_is_left_out() {
     let [burst] = world.deposit([coins(500 * (STOCK + 2))]);
     world.mine(NOTICE_BLOCKS);
     world.sweep(burst);
-    assert_eq!(world.lots_closed_to_the_honest(), 2);
+    assert_eq!(lots_closed_to_the_honest(&world,), 2);
 }

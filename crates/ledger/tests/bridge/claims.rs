@@ -2,11 +2,7 @@ use bitcoin::Amount;
 use graph::{ClaimGraph, Coin, Merge, OperatorId};
 use keelchain::Reorg;
 use ledger::bridge::{Alarm, BridgeAction, BridgeRefusal, LotId, LotStatus};
-
-use crate::{
-    moves::RATE,
-    world::{BOND, By, World, coins},
-};
+use rehearsal::world::{BOND, By, RATE, World, coins};
 
 /// It holds 10 coins.
 const SMALL_LOT: LotId = LotId(0);

@@ -10,35 +10,29 @@ use ledger::{
     },
 };
 use rehearsal::Cast;
+use rehearsal::world::{By, NEW, Size, World, coins, seal_keypair};
 
-use crate::{
-    electing::{NEW, seal_keypair},
-    world::{By, Size, World, coins},
-};
+fn give_quay_seeds(world: &mut World) {
+    let (_, price) = world.state.gift_trees()[0];
+    let script = world.state.latest_context().seed_script(Claimant::Quay).unwrap().into();
+    world.fund(script, price);
+    world.mine_with_sequencers(7);
+}
 
-impl World {
-    fn give_quay_seeds(&mut self) {
-        let (_, price) = self.state.gift_trees()[0];
-        let script = self.state.latest_context().seed_script(Claimant::Quay).unwrap().into();
-        self.fund(script, price);
-        self.mine_with_sequencers(7);
-    }
+fn redeem(world: &mut World, lot: LotId) {
+    let receipt = world.earn(0, world.state.lots.get(&lot).unwrap().output.value);
+    world.claim_and_take(0, lot, receipt);
+    assert!(!world.state.lots.contains(&lot) && world.state.alarms.is_empty());
+}
 
-    fn redeem(&mut self, lot: LotId) {
-        let receipt = self.earn(0, self.state.lots.get(&lot).unwrap().output.value);
-        self.claim_and_take(0, lot, receipt);
-        assert!(!self.state.lots.contains(&lot) && self.state.alarms.is_empty());
-    }
-
-    fn pay_from_the_vault(&mut self) {
-        let withdrawal = self.withdraw(coins(5));
-        self.mine_with_sequencers(18);
-        let form = ReclaimForm::FromVault;
-        self.ask(By::User, BridgeAction::Reclaim { withdrawal, form }).unwrap();
-        self.mine_with_sequencers(60);
-        assert!(matches!(self.status(withdrawal), WithdrawalStatus::Paid(_)));
-        assert!(self.state.alarms.is_empty());
-    }
+fn pay_from_the_vault(world: &mut World) {
+    let withdrawal = world.withdraw(coins(5));
+    world.mine_with_sequencers(18);
+    let form = ReclaimForm::FromVault;
+    world.ask(By::User, BridgeAction::Reclaim { withdrawal, form }).unwrap();
+    world.mine_with_sequencers(60);
+    assert!(matches!(world.status(withdrawal), WithdrawalStatus::Paid(_)));
+    assert!(world.state.alarms.is_empty());
 }
 
 #[test]
@@ -59,7 +53,7 @@ fn a_seat_passes_only_when_a_quorum_backs_the_same_candidate_at_once() {
     assert!(world.state.endorsements.is_empty());
     assert_eq!(world.endorse(By::Sequencer(3), Some(&rival)), Err(CommitteeRefusal::NotSitting));
     assert_eq!(world.endorse(By::Sequencer(0), Some(&candidacy)), Err(CommitteeRefusal::WrongSeat));
-    let report = || BridgeAction::ReportFeeRate(crate::moves::RATE);
+    let report = || BridgeAction::ReportFeeRate(rehearsal::world::RATE);
     assert_eq!(world.ask(By::Sequencer(3), report()), Err(BridgeRefusal::NotASequencer));
     assert!(world.ask(By::Sequencer(NEW + 3), report()).is_ok());
 }
@@ -96,7 +90,7 @@ fn a_lot_from_before_is_claimed_without_the_lost_key() {
     let mut world = World::new();
     world.replace(0).unwrap();
     assert_eq!(world.state.lots.get(&LotId(0)).unwrap().signers.roster, RosterId(0));
-    world.redeem(LotId(0));
+    redeem(&mut world, LotId(0));
 }
 
 #[test]
@@ -118,7 +112,7 @@ fn a_payout_that_was_sealed_before_the_change_is_mined_after_it() {
 fn with_no_operator_an_old_lot_escapes_and_its_change_is_swept_under_the_new_seal() {
     let mut world = World::new();
     world.replace(2).unwrap();
-    world.pay_from_the_vault();
+    pay_from_the_vault(&mut world);
     assert!(world.state.harbours.iter().all(|(_, harbour)| harbour.roster == RosterId(1)));
     world.open().unwrap();
     let [deposit] = world.deposit([coins(1)]);
@@ -135,7 +129,7 @@ fn a_new_lot_escapes_by_a_seed_from_before() {
     let [deposit] = world.deposit([coins(400)]);
     world.sweep(deposit);
     world.mine_with_sequencers(8);
-    world.pay_from_the_vault();
+    pay_from_the_vault(&mut world);
     assert!(world.state.harbours.iter().all(|(_, harbour)| harbour.value > coins(390)));
 }
 
@@ -151,7 +145,7 @@ fn a_replacement_is_refused_until_batons_seeds_and_lots_have_all_moved() {
     assert_eq!(world.endorse(By::Sequencer(1), Some(&again)), Ok(1));
 
     assert_eq!(world.state.rolls_due(true), 0, "a roll must wait for new seeds of Quay's");
-    world.give_quay_seeds();
+    give_quay_seeds(&mut world);
     assert_eq!(world.replace(1), stranded);
     world.roll(0);
     assert_eq!((world.state.seal_margin(), world.replace(1)), (1, Ok(())));
@@ -242,7 +236,7 @@ fn with_a_stale_deposit(is_signed: bool) -> (World, Coin) {
     world.mine(1);
     assert!(world.state.open_plans.is_empty());
     world.replace(0).unwrap();
-    world.give_quay_seeds();
+    give_quay_seeds(&mut world);
     (world, deposit)
 }
 
@@ -276,7 +270,7 @@ fn the_whole_committee_turns_over_and_every_way_out_of_the_vault_still_works() {
     let mut world = World::new();
     for seat in 0..4 {
         world.replace(seat).unwrap();
-        world.give_quay_seeds();
+        give_quay_seeds(&mut world);
         world.roll(0);
     }
     let rolled = *world.state.lots.iter().next().unwrap().0;
@@ -284,15 +278,15 @@ fn the_whole_committee_turns_over_and_every_way_out_of_the_vault_still_works() {
     let [deposit] = world.deposit([coins(60)]);
     world.sweep(deposit);
     world.mine_with_sequencers(6);
-    world.redeem(rolled);
-    world.pay_from_the_vault();
+    redeem(&mut world, rolled);
+    pay_from_the_vault(&mut world);
 }
 
 #[test]
 fn the_rows_that_a_watcher_copies_are_enough_to_derive_a_new_lot() {
     let mut world = World::new();
     world.replace(0).unwrap();
-    world.give_quay_seeds();
+    give_quay_seeds(&mut world);
     world.roll(0);
     let State { settings, rosters, seed_trees, .. } = world.state.clone();
     let copy = State { settings, rosters, seed_trees, ..State::default() };

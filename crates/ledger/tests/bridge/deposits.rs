@@ -5,11 +5,7 @@ use ledger::{
     SequencerIndex,
     bridge::{Arrival, BridgeAction, BridgeRefusal, DepositStatus, Member, PlanId, Stage, Unknown},
 };
-
-use crate::{
-    moves::RATE,
-    world::{By, OPENING_BALANCE, World, coins},
-};
+use rehearsal::world::{By, OPENING_BALANCE, RATE, World, coins};
 
 fn minted(world: &World, deposit: Coin) -> Amount {
     let DepositStatus::Minted { amount, .. } = world.row(deposit).status else {

@@ -5,8 +5,7 @@ use ledger::{
     codec,
 };
 use params::Height;
-
-use crate::world::World;
+use rehearsal::world::World;
 
 #[test]
 fn facts_that_no_chain_could_give_make_a_block_invalid() {

@@ -1,5 +1,5 @@
 //! The bridge's rules, played by hand against a Keelchain in memory with real transactions.
-//! After every Quay block, [`world::World`] checks that the vault covers all that Quay owes.
+//! After every Quay block, [`rehearsal::world::World`] checks that the vault covers all that Quay owes.
 #![allow(clippy::unwrap_used, reason = "a test's helpers may panic too")]
 
 mod attacks;
@@ -8,14 +8,10 @@ mod bursts;
 mod claims;
 mod committee;
 mod deposits;
-mod electing;
 mod facts;
-mod moves;
 mod old_addresses;
 mod rolls;
-mod seating;
 mod seats;
 mod stocks;
 mod turnover;
 mod withdrawals;
-mod world;

@@ -5,11 +5,7 @@ use std::sync::Arc;
 use bitcoin::Transaction;
 use graph::{Coin, GraphSignatures, OperatorId, RosterId, SweepPath, output::DepositOutput};
 use ledger::bridge::{BridgeAction, DepositStatus, Plan, PlanId};
-
-use crate::{
-    moves::RATE,
-    world::{By, OPENING_BALANCE, World, coins},
-};
+use rehearsal::world::{By, OPENING_BALANCE, RATE, World, coins};
 
 const FOUNDERS: RosterId = RosterId(0);
 const THIEF: OperatorId = OperatorId(2);

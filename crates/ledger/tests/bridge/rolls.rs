@@ -5,11 +5,7 @@ use graph::{Claimant, OperatorId};
 use keelchain::Reorg;
 use ledger::bridge::{BridgeRefusal, DepositStatus, LotId, LotStatus};
 use rehearsal::Cast;
-
-use crate::{
-    seating::FARE,
-    world::{By, Size, World, coins},
-};
+use rehearsal::world::{By, FARE, Size, World, coins};
 
 fn vault(world: &World) -> Vec<(LotId, Amount)> {
     let lots = world.state.lots.iter().filter(|(_, lot)| lot.plan().is_none());

@@ -10,8 +10,7 @@ use ledger::bridge::{
     Statement, Tenure,
 };
 use rehearsal::Cast;
-
-use crate::world::{BOND, By, World, coins};
+use rehearsal::world::{BOND, By, World, coins};
 
 fn founders(world: &World) -> Lineage {
     Lineage::new(world.state.rosters.get(&RosterId(0)).unwrap().clone())

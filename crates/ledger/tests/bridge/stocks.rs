@@ -4,8 +4,7 @@ use bitcoin::{Amount, OutPoint, TxOut};
 use graph::{Claimant, Coin, OperatorId, SeedTree, output::DepositOutput};
 use keelchain::Reorg;
 use ledger::bridge::{BridgeAction, BridgeRefusal, DepositStatus, ReclaimForm, WithdrawalStatus};
-
-use crate::world::{By, Size, World, coins};
+use rehearsal::world::{By, Size, World, coins};
 
 #[test]
 fn a_flood_of_dust_leaves_a_bounded_number_of_rows() {
@@ -35,26 +34,24 @@ fn a_tree_of_one_seed_is_refused() {
     assert_eq!(answer, Err(BridgeRefusal::Unbuildable));
 }
 
-impl World {
-    fn quay_seeds_left(&self) -> u64 {
-        self.state.seeds_left(Claimant::Quay, self.state.params().quay_seed_size())
-    }
+fn quay_seeds_left(world: &World) -> u64 {
+    world.state.seeds_left(Claimant::Quay, world.state.params().quay_seed_size())
+}
 
-    fn quay_root(&self, count: u32) -> TxOut {
-        let (owner, seed_size) = (Claimant::Quay, self.state.params().quay_seed_size());
-        let tree = SeedTree { owner, root: OutPoint::null(), seed_size, count };
-        let script_pubkey = self.cast.context.seed_script(owner).unwrap().into();
-        TxOut { value: tree.root_value(&self.cast.context).unwrap(), script_pubkey }
-    }
+fn quay_root(world: &World, count: u32) -> TxOut {
+    let (owner, seed_size) = (Claimant::Quay, world.state.params().quay_seed_size());
+    let tree = SeedTree { owner, root: OutPoint::null(), seed_size, count };
+    let script_pubkey = world.cast.context.seed_script(owner).unwrap().into();
+    TxOut { value: tree.root_value(&world.cast.context).unwrap(), script_pubkey }
+}
 
-    fn escape(&mut self, amount: Amount) {
-        let withdrawal = self.withdraw(amount);
-        self.mine(18);
-        let form = ReclaimForm::FromVault;
-        self.ask(By::User, BridgeAction::Reclaim { withdrawal, form }).unwrap();
-        self.mine_with_sequencers(55);
-        assert!(matches!(self.status(withdrawal), WithdrawalStatus::Paid(_)));
-    }
+fn escape(world: &mut World, amount: Amount) {
+    let withdrawal = world.withdraw(amount);
+    world.mine(18);
+    let form = ReclaimForm::FromVault;
+    world.ask(By::User, BridgeAction::Reclaim { withdrawal, form }).unwrap();
+    world.mine_with_sequencers(55);
+    assert!(matches!(world.status(withdrawal), WithdrawalStatus::Paid(_)));
 }
 
 #[test]
@@ -62,20 +59,20 @@ fn anyone_can_give_quay_seeds_and_a_lot_escapes_by_one() {
     let size = Size { lots: vec![coins(50); 3], lanes: 3, seeds: 3 };
     let mut world = World::sized(rehearsal::Cast::new(4, 4, 0).unwrap(), |_| {}, &size);
     world.open().unwrap();
-    let root = world.quay_root(12);
+    let root = quay_root(&world, 12);
     world.fund(root.script_pubkey.clone(), root.value + Amount::ONE_SAT);
     world.fund(root.script_pubkey, root.value);
     world.mine(4);
-    assert_eq!(world.quay_seeds_left(), 0, "the root is only 5 deep");
+    assert_eq!(quay_seeds_left(&world,), 0, "the root is only 5 deep");
     world.mine(1);
     world.reorg(Reorg { depth: 3, ..Reorg::default() });
-    assert_eq!(world.quay_seeds_left(), 12);
+    assert_eq!(quay_seeds_left(&world,), 12);
 
     let [deposit]: [Coin; 1] = world.deposit([coins(400)]);
     world.sweep(deposit);
     world.mine(6);
-    world.escape(coins(5));
-    assert_eq!(world.quay_seeds_left(), 11);
+    escape(&mut world, coins(5));
+    assert_eq!(quay_seeds_left(&world,), 11);
     assert!(world.state.harbours.iter().all(|(_, harbour)| harbour.value > coins(390)));
 }
 
@@ -84,8 +81,8 @@ fn anyone_can_give_quay_seeds_and_a_lot_escapes_by_one() {
 fn a_branch_of_one_of_quays_trees_is_not_taken_for_a_new_root() {
     let size = Size { lots: vec![coins(100)], lanes: 3, seeds: 28 };
     let mut world = World::sized(rehearsal::Cast::new(4, 4, 0).unwrap(), |_| {}, &size);
-    world.escape(coins(5));
-    let root = world.quay_root(12);
+    escape(&mut world, coins(5));
+    let root = quay_root(&world, 12);
     assert!(world.keelchain.chain().coins_of(&root.script_pubkey).any(|it| *it.1 == root));
-    assert_eq!(world.quay_seeds_left(), 27);
+    assert_eq!(quay_seeds_left(&world,), 27);
 }

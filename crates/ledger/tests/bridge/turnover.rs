@@ -3,8 +3,7 @@
 use bitcoin::Amount;
 use graph::{Merge, OperatorId};
 use ledger::bridge::{BridgeRefusal, LotId, SeatAction};
-
-use crate::world::{BOND, By, World, coins};
+use rehearsal::world::{BOND, By, World, coins};
 
 #[test]
 fn one_operator_cant_fill_the_state_with_rosters_by_rotating() {

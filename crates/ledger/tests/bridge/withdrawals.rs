@@ -4,11 +4,7 @@ use keelchain::Reorg;
 use ledger::bridge::{
     BridgeAction, BridgeRefusal, LotId, ReclaimForm, WithdrawalId, WithdrawalStatus,
 };
-
-use crate::{
-    moves::RATE,
-    world::{By, OPENING_BALANCE, World, coins},
-};
+use rehearsal::world::{By, OPENING_BALANCE, RATE, World, coins};
 
 const QUAY_FEE: Amount = Amount::from_sat(10);
 

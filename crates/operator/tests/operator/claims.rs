@@ -1,135 +1,130 @@
 use bitcoin::{Amount, OutPoint, SignedAmount, Txid};
+use crew::Crew;
 use graph::{Claimant, OperatorId};
 use keelchain::{Reorg, Strangers};
 use ledger::bridge::{BridgeAction, LotId, LotStatus, Member};
-
-use crate::{
-    crew::Crew,
-    world::{By, coins},
-};
+use rehearsal::world::{By, coins};
 
 /// From a batch to its lot's burial as taken, with a few blocks to spare.
 const REPAID_BLOCKS: u32 = 56;
 const FEES_MAX: Amount = Amount::from_sat(2_000_000);
 
-impl Crew {
-    /// Operator 0, alone, with a lot reserved.
-    fn claiming() -> (Self, LotId) {
-        let mut crew = Self::small();
-        crew.keep_only(|id| id == 0);
-        crew.batch(coins(120));
-        crew.run(7);
-        let mut lots = crew.world.state.lots.iter();
-        let (&id, _) = lots.find(|(_, it)| matches!(it.status, LotStatus::Reserved(_))).unwrap();
-        drop(lots);
-        (crew, id)
-    }
+/// Operator 0, alone, with a lot reserved.
+fn claiming() -> (Crew, LotId) {
+    let mut crew = Crew::small();
+    crew.keep_only(|id| id == 0);
+    crew.batch(coins(120));
+    crew.run(7);
+    let mut lots = crew.world.state.lots.iter();
+    let (&id, _) = lots.find(|(_, it)| matches!(it.status, LotStatus::Reserved(_))).unwrap();
+    drop(lots);
+    (crew, id)
+}
 
-    /// An enemy pays the miner to take the Claim alone, just as fees jump. Returns the ticket, and
-    /// the Release that is left in the mempool.
-    fn with_claim_mined_alone() -> (Self, OutPoint, Txid) {
-        let (mut crew, lot) = Self::claiming();
-        crew.work();
-        let graph = crew.graph(lot);
-        let release = crew.waiting_spender(graph.ticket().outpoint).unwrap();
-        let keelchain = &mut crew.world.keelchain;
-        keelchain.prioritise(graph.claim().txid(), SignedAmount::from_sat(100_000)).unwrap();
-        keelchain.set_strangers(Strangers::new(1.2, 10.0).unwrap());
-        crew.world.mine(1);
-        assert!(crew.world.keelchain.chain().transaction(&graph.claim().txid()).is_some());
-        assert_eq!(crew.mined_spender(graph.ticket().outpoint), None);
-        (crew, graph.ticket().outpoint, release.compute_txid())
-    }
+/// An enemy pays the miner to take the Claim alone, just as fees jump. Returns the ticket, and
+/// the Release that is left in the mempool.
+fn with_claim_mined_alone() -> (Crew, OutPoint, Txid) {
+    let (mut crew, lot) = claiming();
+    crew.work();
+    let graph = graph(&crew, lot);
+    let release = crew.waiting_spender(graph.ticket().outpoint).unwrap();
+    let keelchain = &mut crew.world.keelchain;
+    keelchain.prioritise(graph.claim().txid(), SignedAmount::from_sat(100_000)).unwrap();
+    keelchain.set_strangers(Strangers::new(1.2, 10.0).unwrap());
+    crew.world.mine(1);
+    assert!(crew.world.keelchain.chain().transaction(&graph.claim().txid()).is_some());
+    assert_eq!(crew.mined_spender(graph.ticket().outpoint), None);
+    (crew, graph.ticket().outpoint, release.compute_txid())
+}
 
-    fn assert_repaid(&self, lot: LotId) {
-        assert!(!self.world.state.lots.contains(&lot));
-        // The stake came out of a seed, and goes back to the wallet.
-        let stake = self.world.state.params().seed_size_for(coins(100)).unwrap();
-        assert!(self.balance(0) >= coins(980) + stake - FEES_MAX);
-        self.assert_in_good_standing();
-    }
+fn assert_repaid(crew: &Crew, lot: LotId) {
+    assert!(!crew.world.state.lots.contains(&lot));
+    // The stake came out of a seed, and goes back to the wallet.
+    let stake = crew.world.state.params().seed_size_for(coins(100)).unwrap();
+    assert!(crew.balance(0) >= coins(980) + stake - FEES_MAX);
+    crew.assert_in_good_standing();
+}
 
-    fn graph(&self, lot: LotId) -> graph::ClaimGraph {
-        let state = &self.world.state;
-        state.claim_graph(state.lots.get(&lot).unwrap(), OperatorId(0)).unwrap()
-    }
+fn graph(crew: &Crew, lot: LotId) -> graph::ClaimGraph {
+    let state = &crew.world.state;
+    state.claim_graph(state.lots.get(&lot).unwrap(), OperatorId(0)).unwrap()
 }
 
 #[test]
 fn a_payout_is_repaid_from_a_lot_and_the_rest_stays_as_credit() {
-    let (mut crew, lot) = Crew::claiming();
+    let (mut crew, lot) = claiming();
     crew.run(REPAID_BLOCKS);
-    crew.assert_repaid(lot);
+    assert_repaid(&crew, lot);
     assert!((coins(20)..coins(21)).contains(&crew.world.credit(0)));
 }
 
 #[test]
 fn an_operator_that_restarts_in_every_block_is_repaid_all_the_same() {
-    let (mut crew, lot) = Crew::claiming();
+    let (mut crew, lot) = claiming();
     for _ in 0..REPAID_BLOCKS {
         crew.restart(0);
         crew.run(1);
     }
-    crew.assert_repaid(lot);
+    assert_repaid(&crew, lot);
 }
 
 #[test]
 fn an_operator_that_was_away_longer_than_its_view_still_takes() {
-    let (mut crew, lot) = Crew::claiming();
+    let (mut crew, lot) = claiming();
     crew.run(2);
     crew.world.mine(100);
     crew.restart(0);
     crew.run(8);
-    crew.assert_repaid(lot);
+    assert_repaid(&crew, lot);
 }
 
 #[test]
 fn a_claim_survives_a_reorg_at_any_stage() {
     for stage in 0..44 {
-        let (mut crew, lot) = Crew::claiming();
+        let (mut crew, lot) = claiming();
         crew.run(stage);
         crew.world.reorg(Reorg { depth: 3, ..Reorg::default() });
         crew.run(REPAID_BLOCKS - stage);
-        crew.assert_repaid(lot);
+        assert_repaid(&crew, lot);
     }
 }
 
 #[test]
 fn a_claim_whose_every_block_is_orphaned_goes_on_when_that_ends() {
-    let (mut crew, lot) = Crew::claiming();
+    let (mut crew, lot) = claiming();
     for _ in 0..14 {
         crew.run(3);
         crew.world.reorg(Reorg { depth: 3, ..Reorg::default() });
     }
-    assert!(crew.world.keelchain.chain().transaction(&crew.graph(lot).claim().txid()).is_none());
+    assert!(crew.world.keelchain.chain().transaction(&graph(&crew, lot).claim().txid()).is_none());
     // One block for the branches, one for the Claim, its wait, and the Take's burial.
     crew.run(2 + 36 + 5);
-    crew.assert_repaid(lot);
+    assert_repaid(&crew, lot);
 }
 
 #[test]
 fn no_claim_is_sent_without_its_sealed_release() {
-    let (mut crew, lot) = Crew::claiming();
+    let (mut crew, lot) = claiming();
     crew.is_sealing = false;
-    let claim = crew.graph(lot).claim().txid();
+    let claim = graph(&crew, lot).claim().txid();
     crew.world.keelchain.prioritise(claim, SignedAmount::from_sat(100_000)).unwrap();
     crew.run(20);
     assert!(crew.world.keelchain.chain().transaction(&claim).is_none());
     crew.is_sealing = true;
     crew.run(REPAID_BLOCKS);
-    crew.assert_repaid(lot);
+    assert_repaid(&crew, lot);
 }
 
 #[test]
 fn a_release_left_behind_by_its_claim_is_bumped_in_long_before_the_challenge() {
-    let (mut crew, ticket, release) = Crew::with_claim_mined_alone();
+    let (mut crew, ticket, release) = with_claim_mined_alone();
     crew.run(1);
     assert_ne!(crew.mined_spender(ticket).unwrap(), release);
 }
 
 #[test]
 fn a_release_left_behind_while_quay_is_silent_is_pushed_in_by_a_child() {
-    let (mut crew, ticket, release) = Crew::with_claim_mined_alone();
+    let (mut crew, ticket, release) = with_claim_mined_alone();
     crew.stale = Some(crew.world.state.clone());
     crew.run(2);
     assert_eq!(crew.mined_spender(ticket), Some(release));

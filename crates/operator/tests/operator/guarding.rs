@@ -1,6 +1,7 @@
 use std::sync::Arc;
 
 use bitcoin::{Amount, OutPoint, Txid, hashes::Hash};
+use crew::Crew;
 use graph::{ClaimGraph, Claimant, Coin, OperatorId, Release, Void};
 use keelchain::Strangers;
 use ledger::{
@@ -10,76 +11,67 @@ use ledger::{
 };
 use operator::{Breach, Operator, Scrutiny};
 use params::DUST_VALUE;
+use rehearsal::world::{RATE, coins};
 use watcher::OpenClaim;
-
-use crate::{crew::Crew, moves::RATE, world::coins};
 
 pub const LOT: LotId = LotId(0);
 
-impl Crew {
-    pub fn with_veto(veto_operators: u16, honest: u16) -> Self {
-        let mut crew = Self::new(4, veto_operators, vec![coins(100); 4], coins(1_000));
-        crew.keep_only(|id| id < honest);
-        crew
-    }
+/// Operator 3 claims a lot, and a captured Quay seals a Release that it never approved.
+pub fn steal(crew: &mut Crew, lot: LotId) -> ClaimGraph {
+    let context = &crew.world.cast.context;
+    let script = context.receipt(OperatorId(3)).unwrap().script_pubkey().into();
+    let forged = crew.world.fund(script, DUST_VALUE * 100);
+    let (graph, claim) = crew.world.claim(3, lot);
+    let release = Release { receipts: vec![forged], funding: Vec::new(), fee_rate: RATE };
+    let draft = crew.world.cast.seal(release.draft(&crew.world.cast.context, &graph).unwrap());
+    let release = crew.world.signed(draft.unwrap(), 3).finish().unwrap();
+    crew.world.keelchain.submit_package(vec![claim, release]).unwrap();
+    crew.world.mine(1);
+    assert!(crew.mined_spender(graph.ticket().outpoint).is_some());
+    graph
+}
 
-    /// Operator 3 claims a lot, and a captured Quay seals a Release that it never approved.
-    pub fn steal(&mut self, lot: LotId) -> ClaimGraph {
-        let context = &self.world.cast.context;
-        let script = context.receipt(OperatorId(3)).unwrap().script_pubkey().into();
-        let forged = self.world.fund(script, DUST_VALUE * 100);
-        let (graph, claim) = self.world.claim(3, lot);
-        let release = Release { receipts: vec![forged], funding: Vec::new(), fee_rate: RATE };
-        let draft = self.world.cast.seal(release.draft(&self.world.cast.context, &graph).unwrap());
-        let release = self.world.signed(draft.unwrap(), 3).finish().unwrap();
-        self.world.keelchain.submit_package(vec![claim, release]).unwrap();
-        self.world.mine(1);
-        assert!(self.mined_spender(graph.ticket().outpoint).is_some());
-        graph
+/// Sequencers claim a lot for Quay, with no word of it in Quay's state. Returns the gate.
+pub fn escape(crew: &mut Crew) -> Coin {
+    let (state, cast) = (crew.world.state.clone(), &crew.world.cast);
+    let lot = state.lots.get(&LOT).unwrap();
+    let (graph, (tree, index)) =
+        (state.escape_graph(lot).unwrap(), state.seed_of(lot, Claimant::Quay).unwrap());
+    let drafts =
+        tree.branches(&cast.context, index).unwrap().into_iter().chain([graph.claim().clone()]);
+    for sealed in Vec::from_iter(drafts.map(|it| cast.seal(it).unwrap().finish().unwrap())) {
+        crew.world.send(&sealed);
+        crew.world.mine(1);
     }
+    graph.gate()
+}
 
-    /// Sequencers claim a lot for Quay, with no word of it in Quay's state. Returns the gate.
-    pub fn escape(&mut self) -> Coin {
-        let (state, cast) = (self.world.state.clone(), &self.world.cast);
-        let lot = state.lots.get(&LOT).unwrap();
-        let (graph, (tree, index)) =
-            (state.escape_graph(lot).unwrap(), state.seed_of(lot, Claimant::Quay).unwrap());
-        let drafts =
-            tree.branches(&cast.context, index).unwrap().into_iter().chain([graph.claim().clone()]);
-        for sealed in Vec::from_iter(drafts.map(|it| cast.seal(it).unwrap().finish().unwrap())) {
-            self.world.send(&sealed);
-            self.world.mine(1);
-        }
-        graph.gate()
-    }
-
-    pub fn is_spent(&self, gate: Coin) -> bool {
-        self.mined_spender(gate.outpoint).is_some()
-    }
+pub fn is_spent(crew: &Crew, gate: Coin) -> bool {
+    crew.mined_spender(gate.outpoint).is_some()
 }
 
 #[test]
 fn quays_claim_is_vetoed_in_the_next_block() {
     let mut crew = Crew::with_veto(0, 1);
-    let gate = crew.escape();
+    let gate = escape(&mut crew);
     crew.run(1);
-    assert!(crew.is_spent(gate));
+    assert!(is_spent(&crew, gate));
 }
 
 #[test]
 fn a_claim_of_quays_from_before_the_view_is_found_by_its_gate() {
     let mut crew = Crew::with_veto(0, 0);
-    let gate = crew.escape();
+    let gate = escape(&mut crew);
     crew.world.mine(60);
     crew.restart(0);
     crew.run(2);
-    assert!(!crew.is_spent(gate));
+    assert!(!is_spent(&crew, gate));
     let gates = Operator::escape_gates(&crew.world.state).into_iter();
     let open =
         Vec::from_iter(gates.filter(|(_, it)| crew.world.keelchain.chain().coin(it).is_some()));
     crew.operators.get_mut(&0).unwrap().remember_claims(open);
     crew.run(1);
-    assert!(crew.is_spent(gate));
+    assert!(is_spent(&crew, gate));
 }
 
 #[test]
@@ -88,9 +80,9 @@ fn a_released_claim_is_vetoed_by_as_many_operators_as_the_setting_asks_and_no_fe
         [(0, 3, false), (1, 1, true), (3, 2, false), (3, 3, true)]
     {
         let mut crew = Crew::with_veto(veto_operators, honest);
-        let graph = crew.steal(LOT);
+        let graph = steal(&mut crew, LOT);
         crew.run(1);
-        assert_eq!(crew.is_spent(graph.gate()), is_vetoed, "{honest} of {veto_operators}");
+        assert_eq!(is_spent(&crew, graph.gate()), is_vetoed, "{honest} of {veto_operators}");
         assert!(matches!(crew.operators[&0].breach(), Some(Breach::RogueSeal(_))));
     }
 }
@@ -98,11 +90,11 @@ fn a_released_claim_is_vetoed_by_as_many_operators_as_the_setting_asks_and_no_fe
 #[test]
 fn an_operator_that_has_stopped_fronting_passes_and_still_vetoes() {
     let mut crew = Crew::with_veto(1, 1);
-    crew.steal(LOT);
+    steal(&mut crew, LOT);
     crew.batch(coins(1));
-    let second = crew.steal(LotId(1));
+    let second = steal(&mut crew, LotId(1));
     crew.run(3);
-    assert!(crew.is_spent(second.gate()));
+    assert!(is_spent(&crew, second.gate()));
     assert_eq!((crew.offers(), crew.paid()), (0, Amount::ZERO));
 }
 
@@ -119,11 +111,11 @@ fn an_honest_claim_is_not_vetoed() {
 fn an_operator_cut_off_from_quay_waits_as_long_as_is_safe_and_then_vetoes() {
     let mut crew = Crew::with_veto(1, 1);
     crew.stale = Some(crew.world.state.clone());
-    let graph = crew.steal(LOT);
+    let graph = steal(&mut crew, LOT);
     crew.run(12);
-    assert!(!crew.is_spent(graph.gate()));
+    assert!(!is_spent(&crew, graph.gate()));
     crew.run(6);
-    assert!(crew.is_spent(graph.gate()));
+    assert!(is_spent(&crew, graph.gate()));
 }
 
 #[test]
@@ -163,12 +155,12 @@ fn a_challenge_that_its_stake_does_not_get_mined_is_bumped() {
     crew.world.keelchain.set_strangers(Strangers::new(1.2, 200.0).unwrap());
     crew.world.send(&challenge);
     crew.world.mine(3);
-    assert!(!crew.is_spent(graph.gate()));
+    assert!(!is_spent(&crew, graph.gate()));
     let (txid, challenge) = (claim.compute_txid(), Some(Arc::new(challenge)));
     crew.open_claims =
         vec![OpenClaim { txid, lot: LOT, operator: OperatorId(3), mined, challenge }];
     crew.run(1);
-    assert!(crew.is_spent(graph.gate()));
+    assert!(is_spent(&crew, graph.gate()));
 }
 
 #[test]

@@ -1,57 +1,52 @@
 //! Lots that no roll moves. Nobody signs a plan in these tests, as if one signer always refused.
 
 use bitcoin::Amount;
+use crew::Crew;
 use graph::OperatorId;
 use ledger::bridge::{BridgeAction, LotId, Tenure};
-
-use crate::{
-    crew::Crew,
-    world::{By, coins},
-};
+use rehearsal::world::{By, coins};
 
 /// From a batch to its lot's burial as taken, by way of a Merge.
 const REPAID_BLOCKS: u32 = 64;
 
-impl Crew {
-    /// Operator 3 is ejected, so no lot of the founders' can ever be rolled.
-    fn after_an_ejection(lots: Vec<Amount>) -> Self {
-        let mut crew = Self::new(4, 0, lots, coins(2_000));
-        let (_, claim) = crew.world.claim(3, LotId(0));
-        crew.world.mine_alone(&claim);
-        crew.world.mine(6);
-        assert!(crew.world.seat(3).ejected);
-        // Nobody could otherwise withdraw the share of the lots that backs the bonds.
-        crew.world.must_be_solvent = false;
-        crew.world.state.credit(By::User.key().id(), coins(50));
-        crew
-    }
+/// Operator 3 is ejected, so no lot of the founders' can ever be rolled.
+fn after_an_ejection(lots: Vec<Amount>) -> Crew {
+    let mut crew = Crew::new(4, 0, lots, coins(2_000));
+    let (_, claim) = crew.world.claim(3, LotId(0));
+    crew.world.mine_alone(&claim);
+    crew.world.mine(6);
+    assert!(crew.world.seat(3).ejected);
+    // Nobody could otherwise withdraw the share of the lots that backs the bonds.
+    crew.world.must_be_solvent = false;
+    crew.world.state.credit(By::User.key().id(), coins(50));
+    crew
+}
 
-    fn start_with_coins(&mut self, id: u16) {
-        let wallet = self.world.state.latest_context().wallet(OperatorId(id)).unwrap();
-        self.world.fund(wallet.script_pubkey().into(), coins(2_000));
-        self.restart(id);
-        self.run(3);
-    }
+fn start_with_coins(crew: &mut Crew, id: u16) {
+    let wallet = crew.world.state.latest_context().wallet(OperatorId(id)).unwrap();
+    crew.world.fund(wallet.script_pubkey().into(), coins(2_000));
+    crew.restart(id);
+    crew.run(3);
+}
 
-    /// The only honest operator, which has rotated. Returns its new key.
-    fn rotated(backs_earlier_keys: bool) -> (Self, u16) {
-        let mut crew = Self::after_an_ejection(vec![coins(100); 3]);
-        crew.keep_only(|id| id == 0);
-        crew.policy.backs_earlier_keys = backs_earlier_keys;
-        let heir = crew.world.rotate(0);
-        crew.start_with_coins(heir);
-        (crew, heir)
-    }
+/// The only honest operator, which has rotated. Returns its new key.
+fn rotated(backs_earlier_keys: bool) -> (Crew, u16) {
+    let mut crew = after_an_ejection(vec![coins(100); 3]);
+    crew.keep_only(|id| id == 0);
+    crew.policy.backs_earlier_keys = backs_earlier_keys;
+    let heir = crew.world.rotate(0);
+    start_with_coins(&mut crew, heir);
+    (crew, heir)
+}
 
-    fn merges_by(&self, id: u16) -> usize {
-        let own = self.requests.iter().filter(|(by, ..)| *by == id);
-        own.filter(|(_, action, _)| matches!(action, BridgeAction::Merge(_))).count()
-    }
+fn merges_by(crew: &Crew, id: u16) -> usize {
+    let own = crew.requests.iter().filter(|(by, ..)| *by == id);
+    own.filter(|(_, action, _)| matches!(action, BridgeAction::Merge(_))).count()
 }
 
 #[test]
 fn an_heir_is_repaid_from_every_lot_of_its_old_key_which_is_then_gone() {
-    let (mut crew, heir) = Crew::rotated(true);
+    let (mut crew, heir) = rotated(true);
     let before = crew.balance(heir);
     for _ in 0..3 {
         crew.batch(coins(100));
@@ -66,7 +61,7 @@ fn an_heir_is_repaid_from_every_lot_of_its_old_key_which_is_then_gone() {
 
 #[test]
 fn an_old_key_that_has_stopped_claiming_is_sent_one_lots_worth_and_no_more() {
-    let (mut crew, heir) = Crew::rotated(true);
+    let (mut crew, heir) = rotated(true);
     crew.keep_only(|id| id == heir);
     for _ in 0..3 {
         crew.batch(coins(100));
@@ -77,15 +72,15 @@ fn an_old_key_that_has_stopped_claiming_is_sent_one_lots_worth_and_no_more() {
 
 #[test]
 fn an_old_key_that_is_not_backed_is_sent_nothing() {
-    let (mut crew, heir) = Crew::rotated(false);
+    let (mut crew, heir) = rotated(false);
     crew.batch(coins(100));
     crew.run(14);
-    assert_eq!(crew.merges_by(heir), 0);
+    assert_eq!(merges_by(&crew, heir), 0);
 }
 
 #[test]
 fn a_leaver_that_is_a_lots_last_honest_claimant_fronts_for_it_and_is_then_gone() {
-    let mut crew = Crew::after_an_ejection(vec![coins(100)]);
+    let mut crew = after_an_ejection(vec![coins(100)]);
     crew.keep_only(|id| id == 0);
     crew.world.leave(0).unwrap();
     crew.batch(coins(100));
@@ -105,7 +100,7 @@ fn a_leaver_whose_lots_can_be_rolled_fronts_nothing() {
 
 #[test]
 fn an_operator_saves_up_for_a_large_lot_that_holds_a_leavers_bond() {
-    let mut crew = Crew::after_an_ejection(vec![coins(200)]);
+    let mut crew = after_an_ejection(vec![coins(200)]);
     crew.keep_only(|id| id == 0);
     crew.world.leave(2).unwrap();
     let (roster, params) = (crew.world.state.latest_sitting().roster(), crew.world.state.params());

@@ -1,84 +1,75 @@
 use bitcoin::{Amount, FeeRate, ScriptBuf, SignedAmount, Transaction, TxOut, script::PushBytesBuf};
+use crew::Crew;
 use graph::{Coin, Draft, OperatorId, Payment};
 use keelchain::{Reorg, Strangers};
 use ledger::bridge::{Approval, BatchId, BridgeAction, Offer, Payer, WithdrawalId};
 use params::DUST_VALUE;
-
-use crate::{
-    crew::Crew,
-    world::{By, coins},
-};
+use rehearsal::world::{By, coins};
 
 fn forty() -> Crew {
     Crew::new(40, 0, vec![coins(500); 4], coins(5_000))
 }
 
-impl Crew {
-    /// One withdrawal a block, with `meddle` called at the start of each. Returns their waits.
-    fn stream(&mut self, blocks: u32, mut meddle: impl FnMut(&mut Self)) -> Vec<u32> {
-        let mut ids: Vec<WithdrawalId> = Vec::new();
-        for block in 0..blocks + 18 {
-            ids.extend((block < blocks).then(|| self.world.withdraw(coins(1))));
-            meddle(self);
-            self.run(1);
-        }
-        assert_eq!(self.paid(), coins(blocks.into()));
-        self.assert_in_good_standing();
-        ids.iter().map(|id| self.wait_blocks(*id)).collect()
+/// One withdrawal a block, with `meddle` called at the start of each. Returns their waits.
+fn stream(crew: &mut Crew, blocks: u32, mut meddle: impl FnMut(&mut Crew)) -> Vec<u32> {
+    let mut ids: Vec<WithdrawalId> = Vec::new();
+    for block in 0..blocks + 18 {
+        ids.extend((block < blocks).then(|| crew.world.withdraw(coins(1))));
+        meddle(crew);
+        crew.run(1);
     }
+    assert_eq!(crew.paid(), coins(blocks.into()));
+    crew.assert_in_good_standing();
+    ids.iter().map(|id| crew.wait_blocks(*id)).collect()
+}
 
-    fn open(&self) -> Vec<(BatchId, Coin)> {
-        let open = operator::open_batches(&self.world.state, &self.world.view);
-        open.iter().map(|it| (it.id, it.baton)).collect()
-    }
+fn open(crew: &Crew) -> Vec<(BatchId, Coin)> {
+    let open = operator::open_batches(&crew.world.state, &crew.world.view);
+    open.iter().map(|it| (it.id, it.baton)).collect()
+}
 
-    /// A cheat's approved and sealed Payout, if Quay lets it have one, and its funding.
-    fn rival(&mut self, cheat: u16, batch: BatchId, rate: u32) -> Option<(Draft, Coin)> {
-        let (state, id) = (&self.world.state, OperatorId(cheat));
-        let script = self.world.cast.context.wallet(id).unwrap().script_pubkey();
-        let mut own = self.world.keelchain.chain().coins_of(script);
-        let (outpoint, output, _) = own.find(|(at, output, _)| {
-            output.value > coins(10) && !state.pledges.contains(&(id, *at))
-        })?;
-        let funding = Coin { outpoint, value: output.value };
-        let offer = Offer {
-            baton: state.baton_for(batch)?,
-            funding: vec![funding],
-            receipt_value: DUST_VALUE,
-            fee_rate: FeeRate::from_sat_per_vb_u32(rate),
-            signatures: Vec::new(),
-        };
-        let payer = Payer::Operator(id, offer.clone());
-        let txid = state.attempt_draft(state.batches.get(&batch)?, &payer).unwrap().txid();
-        drop(own);
-        self.world.ask(By::Operator(cheat), BridgeAction::Pay { batch, offer }).ok()?;
-        let draft = self.world.state.approved(Approval::Attempt { batch, txid }).unwrap().remove(0);
-        Some((self.world.signed(self.world.cast.seal(draft).unwrap(), cheat), funding))
-    }
+/// A cheat's approved and sealed Payout, if Quay lets it have one, and its funding.
+fn rival(crew: &mut Crew, cheat: u16, batch: BatchId, rate: u32) -> Option<(Draft, Coin)> {
+    let (state, id) = (&crew.world.state, OperatorId(cheat));
+    let script = crew.world.cast.context.wallet(id).unwrap().script_pubkey();
+    let mut own = crew.world.keelchain.chain().coins_of(script);
+    let (outpoint, output, _) = own
+        .find(|(at, output, _)| output.value > coins(10) && !state.pledges.contains(&(id, *at)))?;
+    let funding = Coin { outpoint, value: output.value };
+    let offer = Offer {
+        baton: state.baton_for(batch)?,
+        funding: vec![funding],
+        receipt_value: DUST_VALUE,
+        fee_rate: FeeRate::from_sat_per_vb_u32(rate),
+        signatures: Vec::new(),
+    };
+    let payer = Payer::Operator(id, offer.clone());
+    let txid = state.attempt_draft(state.batches.get(&batch)?, &payer).unwrap().txid();
+    drop(own);
+    crew.world.ask(By::Operator(cheat), BridgeAction::Pay { batch, offer }).ok()?;
+    let draft = crew.world.state.approved(Approval::Attempt { batch, txid }).unwrap().remove(0);
+    Some((crew.world.signed(crew.world.cast.seal(draft).unwrap(), cheat), funding))
+}
 
-    /// Parks a Payout and the largest child, both at `rate`. Returns whether they got in.
-    fn pin(&mut self, cheat: u16, batch: BatchId, rate: u32) -> bool {
-        let Some((payout, _)) = self.rival(cheat, batch, rate) else { return false };
-        let wallet = self.world.cast.context.wallet(OperatorId(cheat)).unwrap();
-        let change = payout.coin(payout.unsigned().output.len() as u32 - 1).unwrap();
-        let padding = ScriptBuf::new_op_return(PushBytesBuf::try_from(vec![0; 860]).unwrap());
-        let outputs = vec![
-            wallet.holding(change.value - Amount::from_sat(1_000 * u64::from(rate))),
-            TxOut { value: Amount::ZERO, script_pubkey: padding },
-        ];
-        let child =
-            self.world.signed(Draft::v3(vec![wallet.spend(change)], outputs).unwrap(), cheat);
-        [payout, child]
-            .into_iter()
-            .all(|it| self.world.keelchain.submit(it.finish().unwrap()).is_ok())
-    }
+/// Parks a Payout and the largest child, both at `rate`. Returns whether they got in.
+fn pin(crew: &mut Crew, cheat: u16, batch: BatchId, rate: u32) -> bool {
+    let Some((payout, _)) = rival(crew, cheat, batch, rate) else { return false };
+    let wallet = crew.world.cast.context.wallet(OperatorId(cheat)).unwrap();
+    let change = payout.coin(payout.unsigned().output.len() as u32 - 1).unwrap();
+    let padding = ScriptBuf::new_op_return(PushBytesBuf::try_from(vec![0; 860]).unwrap());
+    let outputs = vec![
+        wallet.holding(change.value - Amount::from_sat(1_000 * u64::from(rate))),
+        TxOut { value: Amount::ZERO, script_pubkey: padding },
+    ];
+    let child = crew.world.signed(Draft::v3(vec![wallet.spend(change)], outputs).unwrap(), cheat);
+    [payout, child].into_iter().all(|it| crew.world.keelchain.submit(it.finish().unwrap()).is_ok())
+}
 
-    fn double_spend(&self, cheat: u16, coin: Coin, rate: u32) -> Transaction {
-        let fee_rate = FeeRate::from_sat_per_vb_u32(rate);
-        let payment = Payment { funding: vec![coin], outputs: Vec::new(), fee_rate };
-        let draft = payment.draft(self.world.cast.context.wallet(OperatorId(cheat)).unwrap());
-        self.world.signed(draft.unwrap(), cheat).finish().unwrap()
-    }
+fn double_spend(crew: &Crew, cheat: u16, coin: Coin, rate: u32) -> Transaction {
+    let fee_rate = FeeRate::from_sat_per_vb_u32(rate);
+    let payment = Payment { funding: vec![coin], outputs: Vec::new(), fee_rate };
+    let draft = payment.draft(crew.world.cast.context.wallet(OperatorId(cheat)).unwrap());
+    crew.world.signed(draft.unwrap(), cheat).finish().unwrap()
 }
 
 fn longest(waits: &[u32]) -> u32 {
@@ -89,7 +80,7 @@ fn longest(waits: &[u32]) -> u32 {
 #[test]
 fn on_a_quiet_day_each_batch_is_offered_once_and_mined_in_the_next_block() {
     let mut crew = forty();
-    assert_eq!(longest(&crew.stream(20, |_| {})), 2);
+    assert_eq!(longest(&stream(&mut crew, 20, |_| {})), 2);
     assert_eq!(crew.offers(), 20);
 }
 
@@ -98,7 +89,7 @@ fn a_batch_is_paid_without_waiting_for_keelchain_to_answer() {
     let mut crew = Crew::small();
     crew.run(8);
     crew.is_answering = false;
-    assert_eq!(longest(&crew.stream(8, |_| {})), 2);
+    assert_eq!(longest(&stream(&mut crew, 8, |_| {})), 2);
     assert_eq!(crew.offers(), 8);
 }
 
@@ -142,7 +133,7 @@ fn payouts_that_a_deep_reorg_takes_are_all_in_the_next_block() {
 fn a_dead_operators_batch_loses_one_block_and_draws_no_stampede() {
     let mut crew = forty();
     crew.keep_only(|id| id % 4 != 0);
-    assert_eq!(longest(&crew.stream(40, |_| {})), 3);
+    assert_eq!(longest(&stream(&mut crew, 40, |_| {})), 3);
     println!("offers: {}", crew.offers());
     assert!(crew.offers() <= 50);
 }
@@ -151,7 +142,7 @@ fn a_dead_operators_batch_loses_one_block_and_draws_no_stampede() {
 fn one_live_operator_of_forty_pays_everything() {
     let mut crew = forty();
     crew.keep_only(|id| id == 30);
-    let waits = crew.stream(30, |_| {});
+    let waits = stream(&mut crew, 30, |_| {});
     assert!(longest(&waits) <= 6);
     assert!(longest(&waits[10..]) <= 3, "once it has stood in, it goes first");
 }
@@ -202,12 +193,12 @@ fn one_honest_operator_outbids_pins_at_ten_times_the_fees() {
     crew.keep_only(|id| id == 30);
     crew.world.keelchain.set_strangers(Strangers::new(1.2, 10.0).unwrap());
     let mut pins = 0;
-    let waits = crew.stream(12, |crew| {
-        for (batch, baton) in crew.open() {
+    let waits = stream(&mut crew, 12, |crew| {
+        for (batch, baton) in open(&crew) {
             let assigned = crew.world.state.batches.get(&batch).unwrap().assigned.unwrap().0;
             if assigned != 30 && crew.waiting_spender(baton.outpoint).is_none() {
                 // Just under the cheapest stranger: as costly to replace as it can be, unmined.
-                pins += u32::from(crew.pin(assigned, batch, 85));
+                pins += u32::from(pin(crew, assigned, batch, 85));
             }
         }
     });
@@ -220,7 +211,7 @@ fn a_payout_that_miners_are_paid_to_leave_out_makes_up_the_difference() {
     let mut crew = Crew::small();
     crew.keep_only(|id| id == 0);
     let id = crew.batch(coins(5));
-    let (baton, mut bribed) = (crew.open()[0].1, std::collections::BTreeSet::new());
+    let (baton, mut bribed) = (open(&crew)[0].1, std::collections::BTreeSet::new());
     for _ in 0..14 {
         for _ in 0..10 {
             crew.ticks(2);
@@ -243,13 +234,13 @@ fn an_evicted_payout_is_back_before_the_block_and_the_cycler_is_barred() {
     let id = crew.batch(coins(5));
     crew.run(1);
     crew.ticks(12);
-    let (batch, baton) = crew.open()[0];
+    let (batch, baton) = open(&crew)[0];
     let honest = crew.waiting_spender(baton.outpoint).unwrap();
     for (cheat, rate) in [(0, 20), (1, 30)] {
-        let (rival, funding) = crew.rival(cheat, batch, rate).unwrap();
+        let (rival, funding) = rival(&mut crew, cheat, batch, rate).unwrap();
         crew.world.send(&rival.finish().unwrap());
         crew.ticks(2);
-        crew.world.send(&crew.double_spend(cheat, funding, 10 * rate));
+        crew.world.send(&double_spend(&crew, cheat, funding, 10 * rate));
         assert_eq!(crew.waiting_spender(baton.outpoint), None);
         crew.ticks(2);
         assert_eq!(
@@ -270,9 +261,9 @@ fn losing_every_race_to_a_late_payer_costs_no_coins_and_no_standing() {
     for block in 0..30 {
         crew.world.withdraw(coins(1));
         crew.work();
-        for (batch, baton) in crew.open() {
+        for (batch, baton) in open(&crew) {
             if crew.waiting_spender(baton.outpoint).is_some()
-                && let Some((rival, _)) = crew.rival(block % 3, batch, 40)
+                && let Some((rival, _)) = rival(&mut crew, block % 3, batch, 40)
             {
                 crew.world.send(&rival.finish().unwrap());
                 stolen += 1;
@@ -294,9 +285,9 @@ fn a_reorg_that_revives_a_lost_race_does_not_get_the_loser_barred() {
     crew.batch(coins(5));
     crew.run(1);
     crew.work();
-    let (batch, baton) = crew.open()[0];
+    let (batch, baton) = open(&crew)[0];
     let lost = crew.waiting_spender(baton.outpoint).unwrap();
-    let (rival, _) = crew.rival(0, batch, 40).unwrap();
+    let (rival, _) = rival(&mut crew, 0, batch, 40).unwrap();
     crew.world.send(&rival.finish().unwrap());
     crew.batch(coins(7));
     crew.run(1);
@@ -313,7 +304,7 @@ fn a_reorg_that_revives_a_lost_race_does_not_get_the_loser_barred() {
 fn lanes_are_redone_after_reorgs_of_three_blocks() {
     let mut crew = forty();
     let mut block = 0;
-    let waits = crew.stream(30, |crew| {
+    let waits = stream(&mut crew, 30, |crew| {
         block += 1;
         if block % 7 == 0 && block < 35 {
             crew.world.reorg(Reorg { depth: 3, ..Reorg::default() });
@@ -327,7 +318,7 @@ fn lanes_are_redone_after_reorgs_of_three_blocks() {
 fn operators_that_keep_losing_their_memory_pay_each_batch_once() {
     let mut crew = Crew::small();
     let mut ticks = 0;
-    let waits = crew.stream(24, |crew| {
+    let waits = stream(&mut crew, 24, |crew| {
         ticks = (ticks + 1) % 6;
         crew.ticks(ticks);
         (0..4).for_each(|id| crew.restart(id));
@@ -425,7 +416,7 @@ fn dust_in_an_operators_wallet_adds_little_to_what_it_asks_of_keelchain() {
     for value in [DUST_VALUE, Amount::from_sat(20_000)] {
         crew.world.keelchain.faucet(&vec![wallet.holding(value); 2_000]).unwrap();
     }
-    assert!(crew.stream(3, |_| {}).iter().all(|wait| *wait <= 3));
+    assert!(stream(&mut crew, 3, |_| {}).iter().all(|wait| *wait <= 3));
     let coins = Vec::from_iter(crew.operators[&0].wallet().coins());
     assert!(coins.len() <= 1_024 && coins.iter().all(|coin| coin.value > DUST_VALUE));
 }

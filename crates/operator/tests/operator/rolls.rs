@@ -3,9 +3,8 @@
 use std::{num::NonZero, sync::Arc};
 
 use graph::OperatorId;
+use rehearsal::world::World;
 use watcher::Mirror;
-
-use crate::world::World;
 
 #[test]
 fn the_graphs_of_a_signed_roll_are_kept_and_quay_cant_replace_them() {

@@ -9,10 +9,9 @@ use ledger::{
     bridge::{Member, PlanId, View},
 };
 use operator::Logbook;
+use rehearsal::world::{World, coins};
 use tempfile::{TempDir, tempdir};
 use watcher::Mirror;
-
-use crate::world::{World, coins};
 
 struct Captured {
     world: World,

@@ -1,14 +1,11 @@
 //! Heeding Quay's notices, and keeping back the coins to do so.
 
 use bitcoin::OutPoint;
+use crew::Crew;
 use graph::{Claimant, OperatorId, SeedTree};
 use keelchain::Reorg;
 use ledger::bridge::BridgeAction;
-
-use crate::{
-    crew::Crew,
-    world::{By, coins},
-};
+use rehearsal::world::{By, coins};
 
 const HONEST: Claimant = Claimant::Operator(OperatorId(0));
 

@@ -6,6 +6,7 @@ use std::{
 };
 
 use cosigner::{Call, Cosigner, Feed, Identity, Part};
+use crew::Crew;
 use graph::{Claimant, OperatorId, RosterId};
 use ledger::{
     Genesis, NetworkId, SequencerIndex, State,
@@ -13,13 +14,12 @@ use ledger::{
 };
 use operator::Operator;
 use quay_proof::{Certificate, Run};
+use rehearsal::world::{World, coins};
 use replica::{ConfirmError, Options, Replica, Restore};
 
-use crate::{
-    crew::Crew,
-    guarding::LOT,
-    world::{World, coins},
-};
+use crate::guarding::LOT;
+
+use crate::guarding::{is_spent, steal};
 
 const SEEDS: [[u8; 32]; 3] = [[0; 32], [1; 32], [2; 32]];
 
@@ -125,12 +125,12 @@ fn veto_on_a_lot_that_only_the_mirror_holds_is_guarded_from_an_operators_claim()
     let (mirrored, mut shown) = (crew.world.state.clone(), crew.world.state.clone());
     shown.lots.remove(&LOT);
     shown.graphs.remove(&LOT);
-    let graph = crew.steal(LOT);
+    let graph = steal(&mut crew, LOT);
     assert_eq!(Operator::lots_to_recall(&shown, &crew.world.view), [LOT]);
     crew.operators.get_mut(&0).unwrap().remember_lots(mirrored);
     crew.stale = Some(shown);
     crew.run(24);
-    assert!(crew.is_spent(graph.gate()));
+    assert!(is_spent(&crew, graph.gate()));
 }
 
 /// No row of a lot's own is known to panic, so this one lacks the rosters that it is derived from.
@@ -143,9 +143,9 @@ fn a_claim_whose_graph_panics_shields_no_other() {
     let derive = || rows.claim_graph(rows.lots.get(&absurd).unwrap(), OperatorId(3));
     assert!(catch_unwind(AssertUnwindSafe(derive)).is_err());
 
-    crew.steal(absurd);
-    let gate = crew.steal(LOT).gate();
+    steal(&mut crew, absurd);
+    let gate = steal(&mut crew, LOT).gate();
     crew.operators.get_mut(&0).unwrap().remember_lots(rows);
     crew.run(2);
-    assert!(crew.is_spent(gate));
+    assert!(is_spent(&crew, gate));
 }

@@ -2,6 +2,7 @@
 //! the map. Of this world's 4 sequencers, 3 are a quorum.
 
 use bitcoin::{Amount, OutPoint, Transaction};
+use crew::Crew;
 use graph::{ClaimGraph, Draft, OperatorId, Refund};
 use keel_client::Spender;
 use ledger::{
@@ -10,80 +11,76 @@ use ledger::{
     codec,
 };
 use operator::Breach;
+use rehearsal::world::{BOND, By, RATE, coins};
 use watcher::Guard;
 
-use crate::{
-    crew::Crew,
-    guarding::LOT,
-    moves::RATE,
-    world::{BOND, By, coins},
-};
+use crate::guarding::LOT;
+
+use crate::guarding::{is_spent, steal};
 
 const THIEF: u16 = 3;
 
-impl Crew {
-    fn lot_outpoint(&self, lot: LotId) -> OutPoint {
-        self.world.state.lots.get(&lot).unwrap().output.outpoint
-    }
+fn lot_outpoint(crew: &Crew, lot: LotId) -> OutPoint {
+    crew.world.state.lots.get(&lot).unwrap().output.outpoint
+}
 
-    fn take_of(&self, graph: &ClaimGraph) -> Transaction {
-        let signatures = self.world.state.graphs.get(&LOT).unwrap().claims[&graph.operator()];
-        let take = graph.take(&signatures, &self.world.user_script(), RATE).unwrap();
-        self.world.signed(take, graph.operator().0).finish().unwrap()
-    }
+fn take_of(crew: &Crew, graph: &ClaimGraph) -> Transaction {
+    let signatures = crew.world.state.graphs.get(&LOT).unwrap().claims[&graph.operator()];
+    let take = graph.take(&signatures, &crew.world.user_script(), RATE).unwrap();
+    crew.world.signed(take, graph.operator().0).finish().unwrap()
+}
 
-    /// Runs until an honest operator's Release is mined, and returns its lot and claim.
-    fn run_to_a_release(&mut self, after: Option<LotId>) -> (LotId, ClaimGraph) {
-        for _ in 0..40 {
-            self.run(1);
-            let state = &self.world.state;
-            for (id, lot) in state.lots.iter().filter(|(id, _)| Some(**id) != after) {
-                if let LotStatus::Reserved(held) = &lot.status
-                    && self.mined_spender(held.ticket).is_some()
-                {
-                    return (*id, state.claim_graph(lot, held.operator).unwrap());
-                }
+/// Runs until an honest operator's Release is mined, and returns its lot and claim.
+fn run_to_a_release(crew: &mut Crew, after: Option<LotId>) -> (LotId, ClaimGraph) {
+    for _ in 0..40 {
+        crew.run(1);
+        let state = &crew.world.state;
+        for (id, lot) in state.lots.iter().filter(|(id, _)| Some(**id) != after) {
+            if let LotStatus::Reserved(held) = &lot.status
+                && crew.mined_spender(held.ticket).is_some()
+            {
+                return (*id, state.claim_graph(lot, held.operator).unwrap());
             }
         }
-        panic!("no operator claimed a lot");
     }
+    panic!("no operator claimed a lot");
+}
 
-    /// Mines a block that Quay never hears of, and plays a watcher's round.
-    fn mine_without_quay(&mut self, guard: &mut Guard) {
-        self.work();
-        let (world, state) = (&mut self.world, self.stale.as_ref().unwrap());
-        let block = world.keelchain.mine(world.time_ms);
-        world.follow();
-        let mined = Vec::from_iter(block.transactions.iter().map(|it| it.body.clone()));
-        guard.connect(params::Height(block.height), &mined);
-        for ticket in guard.tickets_to_check() {
-            let spend = world.keelchain.chain().spender(&ticket);
-            let spender =
-                spend.map(|it| Spender { txid: it.transaction.txid, block: Some(block.hash) });
-            guard.saw(ticket, spender, guard.tip());
-        }
-        guard.arm(|claim| {
-            let rows = (&**state.lots.get(&claim.lot)?, &**state.graphs.get(&claim.lot)?);
-            Some(watcher::challenge(state, rows, claim))
-        });
-        guard.due().iter().for_each(|challenge| world.send(challenge));
+/// Mines a block that Quay never hears of, and plays a watcher's round.
+fn mine_without_quay(crew: &mut Crew, guard: &mut Guard) {
+    crew.work();
+    let (world, state) = (&mut crew.world, crew.stale.as_ref().unwrap());
+    let block = world.keelchain.mine(world.time_ms);
+    world.follow();
+    let mined = Vec::from_iter(block.transactions.iter().map(|it| it.body.clone()));
+    guard.connect(params::Height(block.height), &mined);
+    for ticket in guard.tickets_to_check() {
+        let spend = world.keelchain.chain().spender(&ticket);
+        let spender =
+            spend.map(|it| Spender { txid: it.transaction.txid, block: Some(block.hash) });
+        guard.saw(ticket, spender, guard.tip());
     }
+    guard.arm(|claim| {
+        let rows = (&**state.lots.get(&claim.lot)?, &**state.graphs.get(&claim.lot)?);
+        Some(watcher::challenge(state, rows, claim))
+    });
+    guard.due().iter().for_each(|challenge| world.send(challenge));
+}
 
-    fn assert_robbed(&mut self) {
-        self.world.must_be_solvent = false;
-        self.run(6);
-        let alarm = self.world.state.alarms.iter().next().map(|(_, alarm)| alarm);
-        assert!(matches!(alarm, Some(Alarm::LotStolen { .. })));
-        assert!(self.paid() > coins(99), "the thief has the lot");
-        assert_eq!(self.world.margin(), None, "Quay owes more than the vault holds");
-    }
+fn assert_robbed(crew: &mut Crew) {
+    crew.world.must_be_solvent = false;
+    crew.run(6);
+    let alarm = crew.world.state.alarms.iter().next().map(|(_, alarm)| alarm);
+    assert!(matches!(alarm, Some(Alarm::LotStolen { .. })));
+    assert!(crew.paid() > coins(99), "the thief has the lot");
+    assert_eq!(crew.world.margin(), None, "Quay owes more than the vault holds");
 }
 
 #[test]
 fn quay_halted_mints_and_payouts_wait_while_refunds_challenges_and_released_claims_go_on() {
     let mut crew = Crew::with_veto(0, 1);
     crew.batch(coins(110));
-    let (released, _) = crew.run_to_a_release(None);
+    let (released, _) = run_to_a_release(&mut crew, None);
     let coveted = LotId((released.0 + 1) % 4);
     let (false_graph, false_claim) = crew.world.claim(THIEF, coveted);
     crew.world.open().unwrap();
@@ -97,18 +94,18 @@ fn quay_halted_mints_and_payouts_wait_while_refunds_challenges_and_released_clai
     crew.world.keelchain.prioritise(false_claim.compute_txid(), bribe).unwrap();
     crew.world.send(&false_claim);
     let (mut guard, paid) = (Guard::new(crew.world.state.params().clone()), crew.paid());
-    (0..48).for_each(|_| crew.mine_without_quay(&mut guard));
+    (0..48).for_each(|_| mine_without_quay(&mut crew, &mut guard));
     assert_eq!(crew.paid(), paid, "the withdrawal waits");
     assert_eq!(crew.world.row(swept).status, DepositStatus::Waiting, "the mint waits");
-    assert!(crew.mined_spender(crew.lot_outpoint(released)).is_some(), "the honest Take");
-    assert!(crew.is_spent(false_graph.gate()), "the Challenge");
-    assert!(crew.mined_spender(crew.lot_outpoint(coveted)).is_none());
+    assert!(crew.mined_spender(lot_outpoint(&crew, released)).is_some(), "the honest Take");
+    assert!(is_spent(&crew, false_graph.gate()), "the Challenge");
+    assert!(crew.mined_spender(lot_outpoint(&crew, coveted)).is_none());
 
     let (terms, destination) = (crew.world.terms(), crew.world.user_script());
     let refund = Refund { deposit: unswept, terms, destination, fee_rate: RATE };
     let refund = refund.draft(&crew.world.cast.context).unwrap().sign(&crew.world.cast.user);
     crew.world.send(&refund.unwrap().finish().unwrap());
-    crew.mine_without_quay(&mut guard);
+    mine_without_quay(&mut crew, &mut guard);
     assert!(crew.paid() - paid > Amount::from_sat(299_000_000), "the Refund");
 
     (crew.stale, crew.is_sealing) = (None, true);
@@ -175,29 +172,29 @@ fn quay_captured_an_honest_operators_bond_is_taken() {
 #[test]
 fn quay_captured_with_one_operator_the_vault_is_robbed_past_all_the_honest_ones() {
     let mut crew = Crew::with_veto(0, THIEF);
-    let graph = crew.steal(LOT);
+    let graph = steal(&mut crew, LOT);
     crew.run(36);
-    crew.world.send(&crew.take_of(&graph));
-    crew.assert_robbed();
+    crew.world.send(&take_of(&crew, &graph));
+    assert_robbed(&mut crew);
 }
 
 #[test]
 fn veto_on_one_honest_operator_stops_that_robbery() {
     let mut crew = Crew::with_veto(1, 1);
-    let graph = crew.steal(LOT);
+    let graph = steal(&mut crew, LOT);
     crew.run(36);
-    assert!(crew.world.keelchain.submit(crew.take_of(&graph)).is_err());
-    assert!(crew.mined_spender(crew.lot_outpoint(LOT)).is_none());
+    assert!(crew.world.keelchain.submit(take_of(&crew, &graph)).is_err());
+    assert!(crew.mined_spender(lot_outpoint(&crew, LOT)).is_none());
 }
 
 #[test]
 fn veto_on_one_cheat_freezes_the_vault() {
     let mut crew = Crew::with_veto(1, 1);
-    let lots = Vec::from_iter((0..4).map(|lot| crew.lot_outpoint(LotId(lot))));
+    let lots = Vec::from_iter((0..4).map(|lot| lot_outpoint(&crew, LotId(lot))));
     crew.batch(coins(110));
     let mut vetoed = None;
     for _ in 0..2 {
-        let (lot, graph) = crew.run_to_a_release(vetoed);
+        let (lot, graph) = run_to_a_release(&mut crew, vetoed);
         let signatures = crew.world.state.graphs.get(&lot).unwrap().claims[&graph.operator()];
         let veto = graph.veto(&signatures).unwrap().sign(&crew.world.cast.veto).unwrap();
         crew.world.send(&veto.finish().unwrap());
@@ -226,6 +223,6 @@ fn all_operators_colluding_rob_the_vault_with_or_without_the_veto() {
         let theft = Draft::v2(vec![covenant.lot().spend(lot.coin())], vec![loot]).unwrap();
         let theft = cast.sign_by_covenant(theft).unwrap().finish().unwrap();
         crew.world.send(&theft);
-        crew.assert_robbed();
+        assert_robbed(&mut crew);
     }
 }

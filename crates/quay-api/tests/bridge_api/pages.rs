@@ -3,10 +3,10 @@
 use axum::body::BodyDataStream;
 use futures::StreamExt;
 use keelchain::Reorg;
+use rehearsal::world::{By, coins};
 use serde_json::{Value, json};
 
 use crate::served::Served;
-use crate::world::{By, coins};
 
 /// One field of every item, read in pages of two.
 async fn list(served: &mut Served, by: By, kind: &str, field: &str) -> Value {

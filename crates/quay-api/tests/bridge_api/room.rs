@@ -2,9 +2,9 @@
 
 use axum::body::to_bytes;
 use axum::http::StatusCode;
+use rehearsal::world::{World, coins};
 
 use crate::served::Served;
-use crate::world::{World, coins};
 
 const QUOTE: &str =
     "quotes/withdrawal?amount=100000000&address=bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080";

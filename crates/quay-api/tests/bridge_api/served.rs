@@ -8,11 +8,10 @@ use futures::future::BoxFuture;
 use ledger::Request;
 use quay_api::{Sink, TurnedAway};
 use quay_proof::{Certificate, Run};
+use rehearsal::world::World;
 use replica::{Options, Replica};
 use serde_json::Value;
 use tower::ServiceExt;
-
-use crate::world::World;
 
 /// The seeds of the world's sequencers.
 pub const SEEDS: [[u8; 32]; 4] = [[0; 32], [1; 32], [2; 32], [3; 32]];

@@ -4,11 +4,10 @@ use graph::{Coin, Refund};
 use keelchain::Reorg;
 use ledger::Amount;
 use ledger::bridge::{BridgeAction, ReclaimForm, WithdrawalId};
+use rehearsal::world::{By, RATE, coins};
 use serde_json::Value;
 
-use crate::moves::RATE;
 use crate::served::Served;
-use crate::world::{By, coins};
 
 /// The proven answer at each step.
 pub async fn all() -> Vec<Value> {

@@ -6,14 +6,13 @@ use bitcoin::OutPoint;
 use graph::{Coin, Context, OperatorId, Roster, RosterId};
 use ledger::bridge::{BridgeAction, Change, ReclaimForm, Sitting, Statement, WithdrawalId};
 use ledger::{Action, Amount, Blob, Digest, Network, Nonce, codec};
+use rehearsal::world::{RATE, coins};
 use rehearsal::{Cast, keypair};
 use serde_json::{Value, json};
 use wallet::{DepositAddress, Keys};
 
-use crate::moves::RATE;
 use crate::served::Served;
 use crate::stories;
-use crate::world::coins;
 
 const MNEMONIC: &str =
     "legal winner thank year wave sausage worth useful legal winner thank yellow";

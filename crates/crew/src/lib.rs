@@ -1,21 +1,28 @@
-//! Operators at work in the ledger tests' world. Time moves in ticks. All of them look at the same
+//! Operators at work in a [`World`], for tests. Time moves in ticks. All of them look at the same
 //! moment, and what they decide takes effect a tick later, so they can race as real ones do.
+#![allow(
+    clippy::unwrap_used,
+    missing_docs,
+    reason = "these are tests' steps, named for what they do"
+)]
+
+pub mod probe;
 
 use std::collections::BTreeMap;
 
-use bitcoin::{Amount, FeeRate, OutPoint, Transaction, TxOut, Txid};
+use bitcoin::{Amount, OutPoint, Transaction, TxOut, Txid};
 use graph::OperatorId;
-use keelchain::{Ledger, mempool::Bid};
 use ledger::{
     State,
     bridge::{BridgeAction, BridgeRefusal, WithdrawalId, WithdrawalStatus},
 };
-use operator::{Duty, Keys, Mempool, Operator, Policy, Rival, Sight, Spending};
+use operator::{Duty, Keys, Mempool, Operator, Policy, Sight};
 use params::Height;
-use rehearsal::Cast;
+use rehearsal::{
+    Cast,
+    world::{By, Size, World, coins},
+};
 use watcher::OpenClaim;
-
-use crate::world::{By, Size, World, coins};
 
 const TICK_MS: u64 = 100;
 const TICKS_A_BLOCK: u32 = 20;
@@ -43,6 +50,13 @@ impl Crew {
     /// Four operators with 1,000 coins each, and lots of 100.
     pub fn small() -> Self {
         Self::new(4, 0, vec![coins(100); 12], coins(1_000))
+    }
+
+    /// Four operators under a veto of `veto_operators`, of which only the first `honest` are at work.
+    pub fn with_veto(veto_operators: u16, honest: u16) -> Self {
+        let mut crew = Self::new(4, veto_operators, vec![coins(100); 4], coins(1_000));
+        crew.keep_only(|id| id < honest);
+        crew
     }
 
     pub fn new(operators: u16, veto_operators: u16, lots: Vec<Amount>, each: Amount) -> Self {
@@ -136,7 +150,8 @@ impl Crew {
                     .for_each(|(from, shares)| operator.hear_veto_shares(state, *from, shares));
             }
             let duties = if self.is_answering {
-                let mempool = operator.questions(&sight).map(|asked| answer(keelchain, &asked));
+                let mempool =
+                    operator.questions(&sight).map(|asked| probe::mempool(keelchain, &asked));
                 let duties = operator.step(&sight, mempool.as_ref());
                 self.answers.extend(mempool.map(|it| (*id, it)));
                 duties
@@ -224,29 +239,5 @@ impl Crew {
                 (Height(0), false, None)
             );
         }
-    }
-}
-
-fn answer(keelchain: &Ledger, questions: &[OutPoint]) -> Mempool {
-    let mempool = keelchain.mempool();
-    let fee = |bid: Bid| Amount::from_sat(bid.fee_units.max(0) as u64);
-    let spending = |outpoint: &OutPoint| match mempool.spender(outpoint) {
-        None if keelchain.chain().spender(outpoint).is_some() => Spending::Mined,
-        None => Spending::Unspent,
-        Some(txid) => {
-            let own = mempool.bid_of(&mempool.with_ancestors([txid]));
-            let family = mempool.bid_of(&mempool.with_descendants([txid]));
-            Spending::Waiting(Rival {
-                txid,
-                vbytes: own.vbytes,
-                fee: fee(own),
-                family_vbytes: family.vbytes,
-                family_fee: fee(family),
-            })
-        }
-    };
-    Mempool {
-        fee_rate: FeeRate::from_sat_per_vb(keelchain.estimate_units_per_vbyte()).unwrap(),
-        spendings: questions.iter().map(|outpoint| (*outpoint, spending(outpoint))).collect(),
     }
 }

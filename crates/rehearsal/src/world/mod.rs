@@ -1,4 +1,14 @@
-//! Both ledgers in one thread: 4 operators, 4 sequencers and one user.
+//! Both ledgers in one thread: 4 operators, 4 sequencers and one user. Tests play the bridge in it by
+//! hand, and after every Quay block it checks that the vault covers all that Quay owes.
+#![allow(
+    clippy::unwrap_used,
+    missing_docs,
+    reason = "these are tests' steps, named for what they do"
+)]
+
+mod electing;
+mod moves;
+mod seating;
 
 use bitcoin::{Amount, OutPoint, Transaction, TxOut, consensus};
 use graph::{Coin, OperatorId};
@@ -11,7 +21,13 @@ use ledger::{
     },
     codec,
 };
-use rehearsal::{
+
+pub use self::{
+    electing::{NEW, seal_keypair},
+    moves::RATE,
+    seating::{Answer, FARE},
+};
+use crate::{
     Cast,
     founding::{self, Endowment, START_MS},
 };
@@ -53,7 +69,6 @@ pub struct Size {
 
 /// A Quay block that was made, with all that an audit's record of it needs.
 #[derive(Clone)]
-#[allow(dead_code, reason = "only the audit's tests read it")]
 pub struct Played {
     pub body: Body,
     pub proposer: SequencerIndex,
@@ -76,6 +91,12 @@ pub struct World {
     /// Every Quay block from when a test sets this.
     pub played: Option<Vec<Played>>,
     blocks: u64,
+}
+
+impl Default for World {
+    fn default() -> Self {
+        Self::new()
+    }
 }
 
 impl World {

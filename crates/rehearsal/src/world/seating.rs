@@ -7,10 +7,7 @@ use graph::{
 use ledger::bridge::{BridgeAction, BridgeRefusal, Newcomer, Operator, SeatAction, Statement};
 use signing::{Keypair, SECP};
 
-use crate::{
-    moves::RATE,
-    world::{BOND, By, World},
-};
+use super::{BOND, By, RATE, World};
 
 pub type Answer = Result<Option<u64>, BridgeRefusal>;
 

@@ -12,7 +12,7 @@ use ledger::bridge::{
     WithdrawalId, WithdrawalStatus,
 };
 
-use crate::world::{By, World, coins};
+use super::{By, World, coins};
 
 pub const RATE: FeeRate = FeeRate::from_sat_per_vb_u32(10);
 

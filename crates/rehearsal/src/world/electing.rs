@@ -4,13 +4,13 @@ use bitcoin::Amount;
 use ledger::{AccountKey, Action, Candidacy, CommitteeRefusal, Outcome, Refusal, SequencerIndex};
 use signing::Keypair;
 
-use crate::world::{By, World};
+use super::{By, World};
 
 /// The newcomer to a seat has the seat's number and this.
 pub const NEW: u8 = 50;
 
 pub fn seal_keypair(name: u8) -> Keypair {
-    rehearsal::keypair(&format!("newcomer {name}"))
+    crate::keypair(&format!("newcomer {name}"))
 }
 
 impl World {

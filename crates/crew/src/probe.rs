@@ -1,0 +1,27 @@
+//! An operator's questions, answered by a Keelchain in memory as its node would answer them.
+
+use bitcoin::{Amount, FeeRate, OutPoint};
+use keelchain::{Ledger, mempool::Bid};
+use operator::{Mempool, Rival, Spending};
+
+/// The answer to [`operator::Operator::questions`].
+pub fn mempool(keelchain: &Ledger, questions: &[OutPoint]) -> Mempool {
+    let fee_rate = FeeRate::from_sat_per_vb(keelchain.estimate_units_per_vbyte());
+    Mempool {
+        fee_rate: fee_rate.expect("no block is bid up that far"),
+        spendings: questions.iter().map(|it| (*it, spending(keelchain, it))).collect(),
+    }
+}
+
+/// What spends one output.
+pub fn spending(keelchain: &Ledger, outpoint: &OutPoint) -> Spending {
+    let mempool = keelchain.mempool();
+    let Some(txid) = mempool.spender(outpoint) else {
+        return keelchain.chain().spender(outpoint).map_or(Spending::Unspent, |_| Spending::Mined);
+    };
+    let [own, family] = [mempool.with_ancestors([txid]), mempool.with_descendants([txid])]
+        .map(|txids| mempool.bid_of(&txids));
+    let fee = |bid: Bid| Amount::from_sat(bid.fee_units.try_into().unwrap_or(0));
+    let (vbytes, family_vbytes) = (own.vbytes, family.vbytes);
+    Spending::Waiting(Rival { txid, vbytes, fee: fee(own), family_vbytes, family_fee: fee(family) })
+}
