@@ -15,6 +15,7 @@
 //! | `books`, `signed`, `violation` | the promises, checked from Keelchain's transactions, users' requests and signers' answers |
 
 mod books;
+mod calls;
 mod cheats;
 mod coverage;
 mod faults;

@@ -7,7 +7,6 @@ mod sequencers;
 mod stocks;
 
 use bitcoin::Transaction;
-use cosigner::{Answer, Call, checks};
 use graph::{Draft, OperatorId};
 use ledger::bridge::{Approval, BridgeAction, Member};
 use operator::Duty;
@@ -81,36 +80,4 @@ fn is_paying(duty: &Duty) -> bool {
 /// Adds an operator's signature, if that is all that the draft lacks.
 fn signed(stage: &Stage, id: OperatorId, draft: Draft) -> Option<Transaction> {
     draft.sign(&stage.keypair(Member::Operator(id))).and_then(Draft::finish).ok()
-}
-
-/// What `member` makes of the answer that its honest signer gave.
-pub(crate) fn spoil(
-    stage: &mut Stage,
-    (member, call): (Member, &Call),
-    mut answer: Answer,
-) -> Option<Answer> {
-    if let Call::Seal(approval) = call
-        && stage.node(member).does(Cheat::StarvePayouts)
-        && !checks::funding(&stage.state_of(member), *approval).is_empty()
-    {
-        return None;
-    }
-    if matches!(answer, Answer::Heartbeat | Answer::Nonces(_)) {
-        return Some(answer);
-    }
-    if stage.node(member).does(Cheat::WithholdShares) {
-        stage.coverage.reach("cheat: withholds a share");
-        return None;
-    }
-    if stage.node(member).does(Cheat::BadShares) {
-        stage.coverage.reach("cheat: gives a bad share");
-        let junk = signing::Signature::from_slice(&[7; 64]).expect("it has 64 bytes");
-        match &mut answer {
-            Answer::Shares(shares) => shares.bytes = vec![7; shares.bytes.len()].into(),
-            Answer::Rescue(signatures) => signatures.fill(junk),
-            Answer::Seal(shares) => shares.iter_mut().for_each(|it| it.signatures.fill(junk)),
-            Answer::Heartbeat | Answer::Nonces(_) => {}
-        }
-    }
-    Some(answer)
 }

@@ -53,27 +53,8 @@ impl Payouts {
             if self.held.contains_key(&open.baton.outpoint) {
                 continue;
             }
-            let approved = state.attempts_at(open.id).find_map(|(txid, it)| match &it.payer {
-                Payer::Operator(by, offer) if *by == id && !self.sealed.contains(&txid) => {
-                    Some((txid, *offer.funding.first()?)).filter(|_| offer.baton == open.baton)
-                }
-                _ => None,
-            });
-            if let Some((txid, funding)) = approved {
-                let approval = Approval::Attempt { batch: open.id, txid };
-                let sealed =
-                    state.approved(approval).ok().and_then(|it| stage.seal(me, approval, it));
-                if let Some(payout) = sealed.and_then(|mut it| signed(stage, id, it.pop()?)) {
-                    let wait = if cheat == Cheat::PayLate && stage.dice.bool() {
-                        stage.dice.u32(1..=LATE_BLOCKS_MAX)
-                    } else {
-                        0
-                    };
-                    stage.keel.leak(&payout);
-                    self.sealed.insert(txid);
-                    let held = Held { cheat, payout, funding, due: stage.keel.tip() + wait };
-                    self.held.insert(open.baton.outpoint, held);
-                }
+            if let Some(approved) = self.unsealed(&state, id, open) {
+                self.seal_and_hold(stage, &state, (id, cheat), (open, approved));
             } else if state.may_pay(id, open.batch).is_ok()
                 && !requests.pending().iter().any(|it| matches!(it, BridgeAction::Pay { .. }))
                 && let Some(offer) = offer(stage, &state, (id, cheat), open)
@@ -84,6 +65,34 @@ impl Payouts {
                 }
             }
         }
+    }
+
+    /// An approved Payout of this cheat's that has no seal yet, with its funding.
+    fn unsealed(&self, state: &State, id: OperatorId, open: OpenBatch) -> Option<(Txid, Coin)> {
+        state.attempts_at(open.id).find_map(|(txid, it)| match &it.payer {
+            Payer::Operator(by, offer) if *by == id && !self.sealed.contains(&txid) => {
+                Some((txid, *offer.funding.first()?)).filter(|_| offer.baton == open.baton)
+            }
+            _ => None,
+        })
+    }
+
+    fn seal_and_hold(
+        &mut self,
+        stage: &mut Stage,
+        state: &State,
+        (id, cheat): (OperatorId, Cheat),
+        (open, (txid, funding)): (OpenBatch, (Txid, Coin)),
+    ) {
+        let (me, approval) = (Member::Operator(id), Approval::Attempt { batch: open.id, txid });
+        let sealed = state.approved(approval).ok().and_then(|it| stage.seal(me, approval, it));
+        let Some(payout) = sealed.and_then(|mut it| signed(stage, id, it.pop()?)) else { return };
+        let is_late = cheat == Cheat::PayLate && stage.dice.bool();
+        let wait_blocks = if is_late { stage.dice.u32(1..=LATE_BLOCKS_MAX) } else { 0 };
+        stage.keel.leak(&payout);
+        self.sealed.insert(txid);
+        let held = Held { cheat, payout, funding, due: stage.keel.tip() + wait_blocks };
+        self.held.insert(open.baton.outpoint, held);
     }
 
     pub(super) fn strike(&mut self, stage: &mut Stage, id: OperatorId) {
