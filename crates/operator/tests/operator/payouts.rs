@@ -194,7 +194,7 @@ fn one_honest_operator_outbids_pins_at_ten_times_the_fees() {
     crew.world.keelchain.set_strangers(Strangers::new(1.2, 10.0).unwrap());
     let mut pins = 0;
     let waits = stream(&mut crew, 12, |crew| {
-        for (batch, baton) in open(&crew) {
+        for (batch, baton) in open(crew) {
             let assigned = crew.world.state.batches.get(&batch).unwrap().assigned.unwrap().0;
             if assigned != 30 && crew.waiting_spender(baton.outpoint).is_none() {
                 // Just under the cheapest stranger: as costly to replace as it can be, unmined.
