@@ -9,6 +9,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::DeserializeOwned};
 
 const ALWAYS_ENCODES: &str = "the ledger's types have known lengths and encode into memory";
+/// Room for a key, an account, or what a transfer's id is taken of.
+const USUAL_BYTES: usize = 128;
 
 /// Why bytes are not a value of the expected type.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -23,7 +25,14 @@ pub enum DecodeError {
 
 /// Encodes a value.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    postcard::to_extend(value, Vec::with_capacity(64)).expect(ALWAYS_ENCODES)
+    let mut bytes = Vec::with_capacity(USUAL_BYTES);
+    append(&mut bytes, value);
+    bytes
+}
+
+/// Encodes a value at the end of `bytes`.
+pub(crate) fn append<T: Serialize + ?Sized>(bytes: &mut Vec<u8>, value: &T) {
+    *bytes = postcard::to_extend(value, std::mem::take(bytes)).expect(ALWAYS_ENCODES);
 }
 
 /// The length of [`encode`]'s result, without allocating it.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use crate::{
     AccountId, Action, Blob, Body, Candidacy, CommitteeRefusal, Event, MAX_BODY_BYTES, Outcome,
-    Refusal, Rejection, Request, RequestId, SequencerIndex, Slot, State, Successor, Write,
+    Refusal, Rejection, Request, RequestId, SequencerIndex, Slot, State, Successor, Writes,
     bridge::{Facts, Step},
     codec,
 };
@@ -28,7 +28,7 @@ pub struct Effects {
     /// The state after it.
     pub state: State,
     /// The rows that it changed.
-    pub writes: Vec<Write>,
+    pub writes: Writes,
     /// One for each request, in order.
     pub outcomes: Vec<(RequestId, Outcome)>,
     /// In the order that they happened.
@@ -93,9 +93,9 @@ impl Execution {
         self.room_bytes =
             self.room_bytes.checked_sub(request.size_bytes()).ok_or(InvalidBody::TooLarge)?;
 
-        let is_stranger = !self.state.accounts.contains(&request.account)
-            && matches!(&request.action, Action::Bridge(action) if action.is_open_to_strangers());
-        if !is_stranger {
+        let is_open =
+            matches!(&request.action, Action::Bridge(action) if action.is_open_to_strangers());
+        if !is_open || self.state.accounts.contains(&request.account) {
             self.state.accounts.upsert(request.account, |account| {
                 account.nonces.spend(request.nonce);
                 account.balance -= request.fee;

@@ -19,6 +19,7 @@ mod request;
 mod signing;
 mod state;
 mod table;
+mod writes;
 
 pub use accounts::Account;
 pub use admission::Rejection;
@@ -36,4 +37,5 @@ pub use outcome::{Event, Outcome, Refusal};
 pub use request::{Action, MAX_REQUEST_BYTES, Request};
 pub use signing::{AccountKey, REQUEST_NAMESPACE, Signer, all_signed};
 pub use state::{State, keys, neighbourhood};
-pub use table::{Entry, EntryError, Holder, Key, Table, Write};
+pub use table::{Entry, EntryError, Holder, Key, Table};
+pub use writes::{Write, Writes};

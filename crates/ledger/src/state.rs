@@ -6,7 +6,9 @@ use bitcoin::{Amount, OutPoint, Txid, XOnlyPublicKey, secp256k1::schnorr::Signat
 use graph::{Claimant, GraphSignatures, OperatorId, RosterId, SeedTree};
 use params::Height;
 
-use crate::{Account, AccountId, Blob, Entry, EntryError, Key, Rules, Table, Write, table::Stored};
+use crate::{
+    Account, AccountId, Blob, Entry, EntryError, Key, Rules, Table, Writes, table::Stored,
+};
 use crate::{Candidacy, OutputKey, SequencerIndex, Successor, bridge::*};
 
 /// Declares [`State`] and [`keys`] from lines of the form `prefix name: Key => Value,`. A table
@@ -253,8 +255,8 @@ impl State {
     }
 
     /// The rows changed since the last call, each once.
-    pub fn take_writes(&mut self) -> Vec<Write> {
-        let mut writes = Vec::new();
+    pub fn take_writes(&mut self) -> Writes {
+        let mut writes = Writes::default();
         for &prefix in PREFIXES {
             let table = self.table_mut(prefix).expect("every listed prefix has a table");
             table.take_writes(prefix, &mut writes);

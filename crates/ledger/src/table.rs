@@ -10,6 +10,7 @@ use std::{
 use imbl::{OrdMap, ordmap::DiffItem};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
+use crate::Writes;
 use crate::codec::{self, Blob, DecodeError};
 
 /// One row of a table in its stored form.
@@ -19,15 +20,6 @@ pub struct Entry {
     pub key: Blob,
     /// The encoded value.
     pub value: Blob,
-}
-
-/// A change to one row.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Write {
-    /// As in [`Entry`].
-    pub key: Blob,
-    /// The new value, or `None` if the row is gone.
-    pub value: Option<Blob>,
 }
 
 /// Why stored bytes are not a row of any table.
@@ -199,7 +191,7 @@ pub(crate) trait Stored {
 
     fn entries_after(&self, prefix: u8, key: Option<&[u8]>) -> Result<Entries<'_>, DecodeError>;
 
-    fn take_writes(&mut self, prefix: u8, writes: &mut Vec<Write>);
+    fn take_writes(&mut self, prefix: u8, writes: &mut Writes);
 }
 
 pub(crate) type Entries<'a> = Box<dyn Iterator<Item = Entry> + 'a>;
@@ -230,13 +222,10 @@ where
         })))
     }
 
-    fn take_writes(&mut self, prefix: u8, writes: &mut Vec<Write>) {
+    fn take_writes(&mut self, prefix: u8, writes: &mut Writes) {
         let mut changed = std::mem::take(&mut self.changed);
         changed.sort_unstable();
         changed.dedup();
-        writes.extend(changed.iter().map(|key| Write {
-            key: stored_key(prefix, key),
-            value: self.get(key).map(|value| codec::encode(value).into()),
-        }));
+        changed.iter().for_each(|key| writes.push(&(prefix, key), self.get(key)));
     }
 }

@@ -196,7 +196,9 @@ proptest! {
                 }
             }
             let effects = execution.finish();
-            stored.extend(effects.writes.into_iter().map(|row| (row.key, row.value.unwrap())));
+            for row in effects.writes.iter() {
+                stored.insert(row.key.to_vec().into(), row.value.unwrap().to_vec().into());
+            }
             state = effects.state;
             prop_assert_eq!(state.total_balance(), Amount::from_sat(300));
         }

@@ -43,9 +43,15 @@ impl Leaf {
     pub fn path_of(key: &[u8]) -> Digest {
         let mut path = Sha256::hash(key);
         if let Some(neighbourhood) = ledger::neighbourhood(key) {
-            path[..2].copy_from_slice(&Digest::of("quay/neighbourhood", &neighbourhood).0[..2]);
+            path[..2].copy_from_slice(&Self::start_of(neighbourhood));
         }
         Digest(path)
+    }
+
+    /// The bytes that all the paths in a neighbourhood start with.
+    pub fn start_of(neighbourhood: (u8, u64)) -> [u8; 2] {
+        let [first, second, ..] = Digest::of("quay/neighbourhood", &neighbourhood).0;
+        [first, second]
     }
 }
 

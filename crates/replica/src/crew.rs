@@ -26,17 +26,3 @@ pub(crate) fn both<A: Send, B: Send>(
         None => (one(), other()),
     }
 }
-
-/// Sets each of `results` from the item in the same place.
-pub(crate) fn fill<T: Sync, R: Send>(
-    results: &mut [R],
-    items: &[T],
-    make: &(impl Fn(&T) -> R + Sync),
-) {
-    if items.len() < SHARED_ROWS_MIN {
-        return results.iter_mut().zip(items).for_each(|(result, item)| *result = make(item));
-    }
-    let half = items.len() / 2;
-    let ((first, second), (one, other)) = (results.split_at_mut(half), items.split_at(half));
-    both(items.len(), || fill(first, one, make), || fill(second, other, make));
-}

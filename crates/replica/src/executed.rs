@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use ledger::{
     Blob, Block, Body, Digest, Effects, Event, Execution, Header, Height, InvalidBody, NetworkId,
-    Outcome, Rejection, Request, RequestId, SequencerIndex, Slot, State, codec,
+    Outcome, Rejection, Request, RequestId, SequencerIndex, Slot, State, Writes,
 };
 use quay_proof::{Certificate, CertifiedHeader};
 
@@ -38,8 +38,9 @@ impl Applied {
 }
 
 fn outcome_tree(outcomes: &[(RequestId, Outcome)]) -> Tree {
-    let row = |(id, outcome): &(RequestId, Outcome)| Row::new(&id.0, Some(&codec::encode(outcome)));
-    Tree::default().with(Row::each(outcomes, row))
+    let mut writes = Writes::default();
+    outcomes.iter().for_each(|(id, outcome)| writes.push(&id.0, Some(outcome)));
+    Tree::default().with(Row::each(&mut Vec::from_iter(writes.iter())))
 }
 
 /// A valid block's header with the state after it: something to build on.
@@ -158,7 +159,7 @@ impl Executed {
     /// A `claimed` header is taken at its word for whatever is slow to hash.
     fn child(&self, slot: Slot, claimed: Option<&Header>, body: Body, effects: Effects) -> Self {
         let Effects { state, writes, outcomes, events, successor } = effects;
-        let rows = Row::each(&writes, |write| Row::new(&write.key, write.value.as_deref()));
+        let rows = Row::each(&mut Vec::from_iter(writes.iter()));
         let tree = self.tree.with(rows.into());
         let (body_digest, state_root, state_bytes) = match claimed {
             Some(header) => (header.body, header.state_root, header.state_bytes),

@@ -2,7 +2,7 @@
 
 use std::{collections::HashMap, path::Path, sync::Arc};
 
-use ledger::{Blob, Execution, Genesis, Header, Network, State};
+use ledger::{Execution, Genesis, Header, Network, State};
 use parking_lot::Mutex;
 use quay_proof::Certificate;
 use redb::{Builder, Database, StorageBackend};
@@ -112,7 +112,7 @@ struct Replay {
     certificate: Option<Certificate>,
     state: State,
     tree: Tree,
-    changes: HashMap<Blob, Row>,
+    changes: HashMap<Vec<u8>, Row>,
     history: Option<History>,
     replayed_bytes: u64,
 }
@@ -141,9 +141,8 @@ impl Replay {
         if is_new {
             let effects = Execution::run(&self.state, block.header.slot(), &block.body)
                 .map_err(StoreError::damaged)?;
-            for write in effects.writes {
-                let row = Row::new(&write.key, write.value.as_deref());
-                self.changes.insert(write.key, row);
+            for write in effects.writes.iter() {
+                self.changes.insert(write.key.to_vec(), Row::new(write.key, write.value));
             }
             self.state = effects.state;
             self.header = block.header.clone();

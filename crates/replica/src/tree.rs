@@ -4,6 +4,9 @@
 //! only on the entries, never on their history, so this cache is not saved. It is rebuilt at each
 //! start, and an old version is freed when its last holder lets go. See `journal/state-store.md`.
 
+mod hashing;
+mod rows;
+
 use std::sync::Arc;
 
 use ledger::{Digest, Entry};
@@ -13,35 +16,14 @@ use nomt_core::{
 };
 use quay_proof::{Hasher, Leaf, Proof};
 
+use self::hashing::STALE;
+pub(crate) use self::rows::Row;
 use crate::crew;
 
 /// Subtries this small are hashed afresh when they change. Caching them would double the memory.
 const MAX_BUCKET_LEAVES: usize = 8;
-
-/// One key's place in the trie and its new content.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Row {
-    path: KeyPath,
-    value_hash: [u8; 32],
-    /// The size of the key and value. Zero marks a removal, and a key is never empty.
-    size_bytes: u32,
-}
-
-impl Row {
-    pub(crate) fn new(key: &[u8], value: Option<&[u8]>) -> Self {
-        let Leaf { path, value_hash } = Leaf::new(key, value.unwrap_or_default());
-        let size_bytes = value.map_or(0, |value| key.len() + value.len());
-        let size_bytes = size_bytes.try_into().expect("a row is far smaller than 4 GiB");
-        Self { path: path.0, value_hash: value_hash.0, size_bytes }
-    }
-
-    /// A row for each of `items`.
-    pub(crate) fn each<T: Sync>(items: &[T], row: impl Fn(&T) -> Self + Sync) -> Vec<Self> {
-        let mut rows = vec![Self::default(); items.len()];
-        crew::fill(&mut rows, items, &row);
-        rows
-    }
-}
+/// The changes that are hashed together: enough to fill a level, and few enough to stay in a cache.
+const ROWS_AT_ONCE: usize = 512;
 
 #[derive(Clone, Default)]
 struct Subtrie {
@@ -87,6 +69,7 @@ impl Tree {
         changes.dedup_by_key(|row| row.path);
         self.size_bytes += total_bytes(&changes);
         self.size_bytes -= self.top.absorb(0, &changes);
+        self.top.rehash(0);
     }
 
     /// This trie with `changes` made.
@@ -147,26 +130,44 @@ impl TreeBuilder {
 }
 
 impl Subtrie {
+    /// It may be left [`STALE`].
     fn build(depth: usize, rows: &[Row]) -> Self {
         if rows.len() <= MAX_BUCKET_LEAVES {
-            return Self { hash: hash_rows(rows, depth), node: Node::Bucket(rows.into()) };
+            let hash = if rows.is_empty() { TERMINATOR } else { STALE };
+            return Self { hash, node: Node::Bucket(rows.into()) };
         }
-        let [left, right] = split(rows, depth).map(|half| move || Self::build(depth + 1, half));
+        let [left, right] = split(rows, depth).map(|half| {
+            move || {
+                let mut child = Self::build(depth + 1, half);
+                if rows.len() > ROWS_AT_ONCE {
+                    child.rehash(depth + 1);
+                }
+                child
+            }
+        });
         let children = crew::both(rows.len(), left, right).into();
-        Self { hash: hash_branch(&children), node: Node::Branch(Arc::new(children)) }
+        Self { hash: STALE, node: Node::Branch(Arc::new(children)) }
     }
 
-    /// Applies sorted changes, and returns the size of the rows that they replace.
+    /// Applies sorted changes, and returns the size of the rows that they replace. It may be left
+    /// [`STALE`].
     fn absorb(&mut self, depth: usize, changes: &[Row]) -> u64 {
         match &mut self.node {
             _ if changes.is_empty() => 0,
             Node::Branch(children) => {
                 let children = Arc::make_mut(children);
                 let ([left, right], halves) = (&mut *children, split(changes, depth));
+                let absorb = |child: &mut Self, half| {
+                    let replaced_bytes = child.absorb(depth + 1, half);
+                    if changes.len() > ROWS_AT_ONCE {
+                        child.rehash(depth + 1);
+                    }
+                    replaced_bytes
+                };
                 let replaced_bytes = crew::both(
                     changes.len(),
-                    || left.absorb(depth + 1, halves[0]),
-                    || right.absorb(depth + 1, halves[1]),
+                    || absorb(left, halves[0]),
+                    || absorb(right, halves[1]),
                 );
                 match (&children[0].node, &children[1].node) {
                     (Node::Bucket(left), Node::Bucket(right))
@@ -174,7 +175,7 @@ impl Subtrie {
                     {
                         *self = Self::build(depth, &[&left[..], &right[..]].concat());
                     }
-                    _ => self.hash = hash_branch(children),
+                    _ => self.hash = STALE,
                 }
                 replaced_bytes.0 + replaced_bytes.1
             }
@@ -194,10 +195,6 @@ impl Subtrie {
             }
         }
     }
-}
-
-fn hash_branch([left, right]: &[Subtrie; 2]) -> [u8; 32] {
-    Hasher::hash_internal(&InternalData { left: left.hash, right: right.hash })
 }
 
 fn total_bytes(rows: &[Row]) -> u64 {

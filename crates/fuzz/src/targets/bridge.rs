@@ -163,10 +163,9 @@ impl Fork {
         assert_eq!(owed_units(&effects.state), owed_units(&self.state), "{request:?}");
         if !effects.outcomes[0].1.is_accepted() {
             let accounts = ledger::keys::accounts(&request.account).bytes()[0];
-            let bridge = |writes: Vec<ledger::Write>| {
-                Vec::from_iter(writes.into_iter().filter(|write| write.key[0] != accounts))
-            };
-            assert_eq!(bridge(effects.writes), bridge(idle.writes), "refused: {request:?}");
+            let [written, idle] = [&effects.writes, &idle.writes]
+                .map(|writes| Vec::from_iter(writes.iter().filter(|it| it.key[0] != accounts)));
+            assert_eq!(written, idle, "refused: {request:?}");
             let paid = self.state.balance(&request.account) - request.fee;
             assert!(effects.state.balance(&request.account) >= paid, "refused: {request:?}");
         }

@@ -1,13 +1,13 @@
 use std::collections::BTreeMap;
 
+use ledger::{Write, Writes};
 use proptest::prelude::*;
 
 use super::*;
 
 /// The root as the library computes it from nothing, with no cache.
-fn plain_root(model: &BTreeMap<u8, Vec<u8>>) -> Digest {
-    let mut rows: Vec<_> =
-        model.iter().map(|(key, value)| Row::new(&[*key], Some(value))).collect();
+fn plain_root(rows: impl Iterator<Item = Row>) -> Digest {
+    let mut rows = Vec::from_iter(rows);
     rows.sort_by_key(|row| row.path);
     let leaves = rows.iter().map(|row| (row.path, row.value_hash));
     Digest(nomt_core::update::build_trie::<Hasher>(0, leaves, |_| ()))
@@ -36,7 +36,8 @@ proptest! {
             versions.push((tree, model));
         }
         for (tree, model) in versions {
-            prop_assert_eq!(tree.root(), plain_root(&model));
+            let rows = model.iter().map(|(key, value)| Row::new(&[*key], Some(value)));
+            prop_assert_eq!(tree.root(), plain_root(rows));
             let size_bytes: usize = model.values().map(|value| 1 + value.len()).sum();
             prop_assert_eq!(tree.size_bytes(), size_bytes as u64);
             for key in 0..64 {
@@ -51,17 +52,35 @@ proptest! {
 
 #[test]
 fn a_change_that_threads_share_gives_the_trie_that_one_thread_does() {
-    let keys = Vec::from_iter(0..10_000_u32);
-    let row = |round: u32| {
-        move |key: &u32| {
-            let is_kept = !(key + round).is_multiple_of(3);
-            Row::new(&key.to_be_bytes(), is_kept.then_some(&round.to_be_bytes()[..]))
-        }
-    };
+    let keys = Vec::from_iter((0..10_000_u32).map(u32::to_be_bytes));
     let (mut shared, mut alone) = (Tree::default(), Tree::default());
     for round in 0..3 {
-        shared.absorb(Row::each(&keys, row(round)));
-        keys.chunks(100).for_each(|few| alone.absorb(few.iter().map(row(round)).collect()));
+        let write = |(number, key): (usize, _)| {
+            let value = (!(number + round).is_multiple_of(3)).then_some(&keys[round][..]);
+            Write { key: <[u8; 4]>::as_slice(key), value }
+        };
+        let mut writes = Vec::from_iter(keys.iter().enumerate().map(write));
+        writes.chunks_mut(100).for_each(|few| alone.absorb(Row::each(few)));
+        shared.absorb(Row::each(&mut writes));
         assert_eq!((shared.root(), shared.size_bytes()), (alone.root(), alone.size_bytes()));
+
+        let kept = writes.iter().filter(|write| write.value.is_some());
+        assert_eq!(shared.root(), plain_root(kept.map(|write| Row::new(write.key, write.value))));
     }
+}
+
+#[test]
+fn rows_made_together_are_those_made_alone() {
+    let mut writes = Writes::default();
+    for number in 0..2_000_u64 {
+        let value = (number % 7 > 0).then(|| vec![1_u8; number as usize % 5 * 40]);
+        let queued = ledger::keys::queued(&ledger::bridge::WithdrawalId(0)).bytes()[0];
+        let table = if number % 11 == 0 { 1 } else { queued };
+        writes.push(&(table, number), value.as_ref());
+    }
+    let mut alone = Vec::from_iter(writes.iter().map(|write| Row::new(write.key, write.value)));
+    let mut together = Row::each(&mut Vec::from_iter(writes.iter()));
+    alone.sort_by_key(|row| row.path);
+    together.sort_by_key(|row| row.path);
+    assert_eq!(together, alone);
 }
