@@ -40,7 +40,7 @@ MuSig2 stays safe with a lying aggregator, which can only spoil the session. Wha
 the aggregator sees the shares, so its accusation is not evidence. That is enough to bench an operator, and not enough to slash one.
 
 Five sixths of the aggregator's time goes on nonces, which arrive as 9,840 compressed points that each need a square root. The
-library reads no other form.
+library reads no other form. (They [now travel whole](cpu-a-crossing.md#the-operators-curve-work); the table is from before that.)
 
 After a failure the aggregator checks the shares of the first bad signature only, 40 checks instead of 4,920. A second cheat who
 broke a later signature is named in the next session.

@@ -26,6 +26,8 @@ The first setting was a flat 250. At the peak's mean of 1.2 coins that is about 
 costs the same full or empty. Now a pool that is half full closes when its next deposit would start another lot. That gives about 400
 deposits to a lot (derived). The rule's gain was not measured by itself.
 
+A crowded block's last pool now waits one Quay block [for stragglers](cpu-a-crossing.md#the-operators-curve-work).
+
 ## What it gained, and what it cost
 
 | | a graph for each deposit, `first-light.toml` | pooled, `peak.toml` at load 2.05 |

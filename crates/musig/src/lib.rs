@@ -4,6 +4,8 @@
 //! much as the steps themselves. The C library asks for that only every few secret multiplications,
 //! and making a share has none. So here the caller says when, with [`blind_afresh`]. The arithmetic
 //! is the library's, and the tests hold the results equal to the crate's own.
+//!
+//! Nonces travel as whole points, which are quicker to read than the library's compressed ones.
 
 mod nonces;
 #[cfg(test)]

@@ -30,7 +30,7 @@ pub fn check_signatures(network: NetworkId, requests: &[Request]) -> Vec<bool> {
     requests.iter().map(|request| all || request.is_signed(network)).collect()
 }
 
-/// Without them the second library is the slower.
+/// On other x86 processors the second library has no vector code, and the ledger's has AVX2.
 fn has_wide_lanes() -> bool {
     #[cfg(target_arch = "x86_64")]
     return is_x86_feature_detected!("avx512ifma") && is_x86_feature_detected!("avx512vl");
