@@ -2,12 +2,10 @@
 
 use crate::error::found;
 use crate::transport::Transport;
-use crate::types::{Coins, Hex};
-use crate::{
-    Activity, BlockId, Coin, Error, HeaderInfo, Located, MempoolEntry, Scan, Spender, Unspent,
-};
+use crate::types::Hex;
+use crate::{Activity, BlockId, Coin, Error, HeaderInfo, Located, Scan, Unspent};
 use bitcoin::block::Header;
-use bitcoin::{Amount, Block, BlockHash, FeeRate, OutPoint, ScriptBuf, Transaction, Txid};
+use bitcoin::{Amount, Block, BlockHash, OutPoint, ScriptBuf, Transaction, Txid};
 use serde::Deserialize;
 use serde_json::json;
 use std::collections::BTreeMap;
@@ -176,21 +174,6 @@ impl Client {
         self.transport.batch("gettxout", calls).await?.into_iter().collect()
     }
 
-    /// What spends each outpoint, in the mempool or the best chain, all at one moment.
-    pub async fn spenders(&self, outpoints: &[OutPoint]) -> Result<Vec<Option<Spender>>, Error> {
-        #[derive(Deserialize)]
-        struct Spending {
-            spendingtxid: Option<Txid>,
-            blockhash: Option<BlockHash>,
-        }
-        let asked =
-            Vec::from_iter(outpoints.iter().map(|it| json!({ "txid": it.txid, "vout": it.vout })));
-        let found: Vec<Spending> =
-            self.transport.call("gettxspendingprevout", json!([asked])).await?;
-        let spender = |it: Spending| Some(Spender { txid: it.spendingtxid?, block: it.blockhash });
-        Ok(found.into_iter().map(spender).collect())
-    }
-
     /// The confirmed coins of these scripts.
     pub async fn scan(&self, scripts: &[ScriptBuf]) -> Result<Scan, Error> {
         #[derive(Deserialize)]
@@ -239,25 +222,6 @@ impl Client {
     ) -> Result<Vec<Activity>, Error> {
         let params = json!([blocks, descriptors(scripts), with_mempool]);
         Ok(self.transport.call::<FoundActivity>("getdescriptoractivity", params).await?.activity)
-    }
-
-    /// The ids of all waiting transactions.
-    pub async fn mempool(&self) -> Result<Vec<Txid>, Error> {
-        self.transport.call("getrawmempool", json!([])).await
-    }
-
-    /// A waiting transaction's fees and relatives.
-    pub async fn mempool_entry(&self, txid: Txid) -> Result<Option<MempoolEntry>, Error> {
-        found(self.transport.call("getmempoolentry", json!([txid])).await)
-    }
-
-    /// The going rate: what should get a transaction into the next block.
-    pub async fn fee_rate(&self) -> Result<FeeRate, Error> {
-        #[derive(Deserialize)]
-        struct Estimate {
-            feerate: Coins,
-        }
-        Ok(self.transport.call::<Estimate>("estimatesmartfee", json!([1])).await?.feerate.as_rate())
     }
 }
 

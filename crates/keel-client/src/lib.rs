@@ -7,6 +7,7 @@ mod client;
 mod controls;
 mod error;
 mod follower;
+mod mempool;
 mod submit;
 mod transport;
 mod types;
@@ -15,6 +16,7 @@ pub use client::Client;
 pub use controls::{Controls, Pace, Reorg, Reorged, Tenure};
 pub use error::{Error, Refusal};
 pub use follower::{Connected, Event, Follower, Mode};
+pub use mempool::Glance;
 pub use types::{
     Activity, BlockId, Coin, HeaderInfo, Located, MempoolEntry, Scan, Spender, Unspent,
 };

@@ -58,7 +58,15 @@ impl Transport {
         method: &str,
         params: impl IntoIterator<Item = Value>,
     ) -> Result<Vec<Result<T, Error>>, Error> {
-        let calls = params.into_iter().enumerate().map(|(id, params)| request(id, method, params));
+        self.mixed_batch(Vec::from_iter(params.into_iter().map(|params| (method, params)))).await
+    }
+
+    /// The same for any methods.
+    pub async fn mixed_batch<T: DeserializeOwned>(
+        &self,
+        calls: Vec<(&str, Value)>,
+    ) -> Result<Vec<Result<T, Error>>, Error> {
+        let calls = calls.into_iter().enumerate().map(|(id, call)| request(id, call.0, call.1));
         let calls = Vec::from_iter(calls);
         let mut replies: Vec<Reply<T>> = Vec::with_capacity(calls.len());
         for chunk in calls.chunks(MAX_BATCH_CALLS) {

@@ -42,6 +42,11 @@ async fn a_payment_is_seen_in_the_mempool_and_then_in_a_block() {
     assert_eq!(client.activity(&[], from_ref(&script), true).await.unwrap().len(), 2);
     let waiting = Some(Spender { txid, block: None });
     assert_eq!(client.spenders(&[coin, change]).await.unwrap(), [waiting, None]);
+    let (txids, entry) = ([coin.txid, txid], client.mempool_entry(txid).await.unwrap());
+    let glance = client.glance(&[coin, change], &txids).await.unwrap();
+    assert_eq!(glance.fee_rate, client.fee_rate().await.unwrap());
+    assert_eq!((glance.spenders, &glance.entries), (vec![waiting, None], &vec![None, entry]));
+    assert_eq!(client.mempool_entries(&txids).await.unwrap(), glance.entries);
 
     let block = Some(world.controls.mine(2).await.unwrap()[0]);
     let located = client.transaction(txid).await.unwrap().unwrap();

@@ -110,10 +110,16 @@ pub(super) fn choose<'a>(turn: &Turn<'a>, reach: Amount) -> Option<Choice<'a>> {
     let (bars, keys) = (Bars::new(turn, reach)?, claimants(turn));
     let (stragglers, willing) = (Stragglers::new(state), Willing::new(state));
     let judge = |lot: &'a Lot| {
-        let (claimant, held) = *keys.iter().find(|it| lot.is_free_for(Claimant::Operator(it.0)))?;
-        let cost = lot.output.value.checked_sub(held).filter(|it| *it > Amount::ZERO)?;
-        let kind = Kind { is_straggler: stragglers.includes(lot), is_own: claimant == me };
-        let merit = bars.merit(lot.output.value, cost, kind)?;
+        let is_straggler = stragglers.includes(lot);
+        let terms = |&(claimant, held): &(OperatorId, Amount)| {
+            let cost = lot.output.value.checked_sub(held).filter(|it| *it > Amount::ZERO)?;
+            let kind = Kind { is_straggler, is_own: claimant == me };
+            Some((claimant, cost, bars.merit(lot.output.value, cost, kind)?))
+        };
+        // Its value rules out most of the vault, and is much quicker to read than its seeds.
+        keys.iter().find_map(terms)?;
+        let (claimant, cost, merit) =
+            terms(keys.iter().find(|it| lot.is_free_for(Claimant::Operator(it.0)))?)?;
         // While a signer is away, only the lots that were made without it can be taken early.
         let is_prompt = lot.signers.operators.contains(&me) && willing.can_repay(lot);
         (!may_be_rolled_away(state, lot)).then_some(Choice {

@@ -195,7 +195,9 @@ impl<'a, C: Conduct> Driver<'a, C> {
         questions: &[OutPoint],
     ) -> Option<Look> {
         let node = self.node;
-        let mut asking = pin!(probe::mempool(&node.keelchain, questions));
+        let expected = self.last_look.as_ref().map(|last| probe::rivals_in(&last.mempool));
+        let expected = expected.unwrap_or_default();
+        let mut asking = pin!(probe::mempool(&node.keelchain, questions, &expected));
         let mut patience = SLOW_PROBE;
         loop {
             if let Ok(answers) = tokio::time::timeout(patience, &mut asking).await {

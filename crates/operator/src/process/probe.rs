@@ -1,11 +1,13 @@
 //! What an operator asks of its Keelchain node.
 
-use std::{collections::HashMap, time::Duration};
+use std::{
+    collections::{BTreeSet, HashMap},
+    time::Duration,
+};
 
 use bitcoin::{OutPoint, Txid};
-use futures::future::try_join_all;
 use graph::ClaimTag;
-use keel_client::{Client, Error, Spender};
+use keel_client::{Client, Error, Glance, MempoolEntry, Spender};
 use ledger::bridge::BlockId;
 use params::Height;
 use replica::Head;
@@ -17,14 +19,17 @@ const RETRY: Duration = Duration::from_secs(1);
 const CALL_ITEMS: usize = 500;
 
 /// Answers [`Operator::questions`]. A spender that leaves the mempool between two calls is left
-/// unanswered, for the next look.
-pub(super) async fn mempool(keelchain: &Client, questions: &[OutPoint]) -> Result<Mempool, Error> {
-    let (fee_rate, spenders) =
-        tokio::try_join!(keelchain.fee_rate(), keelchain.spenders(questions))?;
-    let waiting = spenders.iter().flatten().filter(|it| it.block.is_none());
-    let waiting = std::collections::BTreeSet::from_iter(waiting.map(|it| it.txid));
-    let rivals = try_join_all(waiting.into_iter().map(|txid| rival(keelchain, txid))).await?;
-    let rivals: HashMap<_, _> = rivals.into_iter().flatten().map(|it| (it.txid, it)).collect();
+/// unanswered, for the next look. It takes one round trip if the rivals are among those `expected`.
+pub(super) async fn mempool(
+    keelchain: &Client,
+    questions: &[OutPoint],
+    expected: &[Txid],
+) -> Result<Mempool, Error> {
+    let Glance { fee_rate, spenders, entries } = keelchain.glance(questions, expected).await?;
+    let mut rivals = HashMap::<_, _>::from_iter(rivals_among(expected, entries));
+    let waiting = spenders.iter().flatten().filter(|it| it.block.is_none()).map(|it| it.txid);
+    let new = Vec::from_iter(BTreeSet::from_iter(waiting.filter(|it| !rivals.contains_key(it))));
+    rivals.extend(rivals_among(&new, keelchain.mempool_entries(&new).await?));
     let spending = |spender| match spender {
         None => Some(Spending::Unspent),
         Some(Spender { block: Some(_), .. }) => Some(Spending::Mined),
@@ -34,14 +39,30 @@ pub(super) async fn mempool(keelchain: &Client, questions: &[OutPoint]) -> Resul
     Ok(Mempool { fee_rate, spendings: answers.collect() })
 }
 
-async fn rival(keelchain: &Client, txid: Txid) -> Result<Option<Rival>, Error> {
-    Ok(keelchain.mempool_entry(txid).await?.map(|entry| Rival {
-        txid,
-        vbytes: entry.ancestor_vbytes,
-        fee: entry.ancestor_fee,
-        family_vbytes: entry.descendant_vbytes,
-        family_fee: entry.descendant_fee,
-    }))
+/// The rivals that `mempool` found, which the next look is likely to find again.
+pub(super) fn rivals_in(mempool: &Mempool) -> Vec<Txid> {
+    let txid = |spending: &Spending| match spending {
+        Spending::Waiting(rival) => Some(rival.txid),
+        Spending::Unspent | Spending::Mined => None,
+    };
+    Vec::from_iter(BTreeSet::from_iter(mempool.spendings.values().filter_map(txid)))
+}
+
+fn rivals_among(
+    txids: &[Txid],
+    entries: Vec<Option<MempoolEntry>>,
+) -> impl Iterator<Item = (Txid, Rival)> {
+    txids.iter().zip(entries).filter_map(|(&txid, entry)| {
+        let entry = entry?;
+        let rival = Rival {
+            txid,
+            vbytes: entry.ancestor_vbytes,
+            fee: entry.ancestor_fee,
+            family_vbytes: entry.descendant_vbytes,
+            family_fee: entry.descendant_fee,
+        };
+        Some((txid, rival))
+    })
 }
 
 pub(super) async fn scan(keelchain: &Client, wallet: &mut Wallet) -> Result<(), Error> {

@@ -1,0 +1,101 @@
+//! What waits to be mined, and at what rate.
+
+use crate::error::found;
+use crate::types::Coins;
+use crate::{Client, Error, MempoolEntry, Spender};
+use bitcoin::{BlockHash, FeeRate, OutPoint, Txid};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use serde_json::value::RawValue;
+use serde_json::{Value, json};
+
+/// The answers to [`Client::glance`].
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Glance {
+    /// As [`Client::fee_rate`].
+    pub fee_rate: FeeRate,
+    /// As [`Client::spenders`].
+    pub spenders: Vec<Option<Spender>>,
+    /// As [`Client::mempool_entries`].
+    pub entries: Vec<Option<MempoolEntry>>,
+}
+
+#[derive(Deserialize)]
+struct Estimate {
+    feerate: Coins,
+}
+
+#[derive(Deserialize)]
+struct Spending {
+    spendingtxid: Option<Txid>,
+    blockhash: Option<BlockHash>,
+}
+
+impl Client {
+    /// The ids of all waiting transactions.
+    pub async fn mempool(&self) -> Result<Vec<Txid>, Error> {
+        self.transport.call("getrawmempool", json!([])).await
+    }
+
+    /// A waiting transaction's fees and relatives.
+    pub async fn mempool_entry(&self, txid: Txid) -> Result<Option<MempoolEntry>, Error> {
+        let (method, params) = entry_call(&txid);
+        found(self.transport.call(method, params).await)
+    }
+
+    /// `mempool_entry` for many transactions, in one round trip.
+    pub async fn mempool_entries(
+        &self,
+        txids: &[Txid],
+    ) -> Result<Vec<Option<MempoolEntry>>, Error> {
+        let answers = self.transport.mixed_batch(txids.iter().map(entry_call).collect()).await?;
+        answers.into_iter().map(found).collect()
+    }
+
+    /// The going rate: what should get a transaction into the next block.
+    pub async fn fee_rate(&self) -> Result<FeeRate, Error> {
+        let (method, params) = estimate_call();
+        Ok(self.transport.call::<Estimate>(method, params).await?.feerate.as_rate())
+    }
+
+    /// What spends each outpoint, in the mempool or the best chain, all at one moment.
+    pub async fn spenders(&self, outpoints: &[OutPoint]) -> Result<Vec<Option<Spender>>, Error> {
+        let (method, params) = spenders_call(outpoints);
+        self.transport.call(method, params).await.map(spenders_of)
+    }
+
+    /// The going rate, the spenders of `outpoints` and then the entries of `txids`, in one round trip.
+    pub async fn glance(&self, outpoints: &[OutPoint], txids: &[Txid]) -> Result<Glance, Error> {
+        let mut calls = vec![estimate_call(), spenders_call(outpoints)];
+        calls.extend(txids.iter().map(entry_call));
+        let mut answers = self.transport.mixed_batch(calls).await?.into_iter();
+        let mut next = || answers.next().expect("a batch has an answer for each call");
+        Ok(Glance {
+            fee_rate: read::<Estimate>(next())?.feerate.as_rate(),
+            spenders: spenders_of(read(next())?),
+            entries: txids.iter().map(|_| found(read(next()))).collect::<Result<_, _>>()?,
+        })
+    }
+}
+
+fn entry_call(txid: &Txid) -> (&'static str, Value) {
+    ("getmempoolentry", json!([txid]))
+}
+
+fn estimate_call() -> (&'static str, Value) {
+    ("estimatesmartfee", json!([1]))
+}
+
+fn spenders_call(outpoints: &[OutPoint]) -> (&'static str, Value) {
+    let asked = outpoints.iter().map(|it| json!({ "txid": it.txid, "vout": it.vout }));
+    ("gettxspendingprevout", Value::Array(vec![asked.collect()]))
+}
+
+fn spenders_of(spendings: Vec<Spending>) -> Vec<Option<Spender>> {
+    let spender = |it: Spending| Some(Spender { txid: it.spendingtxid?, block: it.blockhash });
+    spendings.into_iter().map(spender).collect()
+}
+
+fn read<T: DeserializeOwned>(answer: Result<Box<RawValue>, Error>) -> Result<T, Error> {
+    serde_json::from_str(answer?.get()).map_err(Error::malformed)
+}
