@@ -7,8 +7,9 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
+use ::signing::SECP;
 use bitcoin::XOnlyPublicKey;
-use bitcoin::secp256k1::{Keypair, Message, Secp256k1, schnorr};
+use bitcoin::secp256k1::{Keypair, Message, schnorr};
 use serde::{Deserialize, Serialize};
 
 use crate::{AccountId, AccountKey, Digest, SequencerIndex, Signature, State, signing};
@@ -84,8 +85,8 @@ impl Candidacy {
             Successor { seat, key: key.id(), peer_address: peer_address.to_string(), url };
         let seal_key = seal_keypair.x_only_public_key().0;
         let digest = terms(outgoing, &successor, seal_key);
-        let seal_signature = Secp256k1::signing_only()
-            .sign_schnorr_no_aux_rand(&Message::from_digest(digest.0), seal_keypair);
+        let seal_signature =
+            SECP.sign_schnorr_no_aux_rand(&Message::from_digest(digest.0), seal_keypair);
         Self { outgoing, successor, seal_key, signature: key.sign_digest(digest), seal_signature }
     }
 
@@ -98,9 +99,7 @@ impl Candidacy {
         let digest = self.digest();
         let message = Message::from_digest(digest.0);
         signing::is_signed_digest(self.successor.key, digest, &self.signature)
-            && Secp256k1::verification_only()
-                .verify_schnorr(&self.seal_signature, &message, &self.seal_key)
-                .is_ok()
+            && SECP.verify_schnorr(&self.seal_signature, &message, &self.seal_key).is_ok()
     }
 
     fn is_reachable(&self) -> bool {

@@ -67,12 +67,6 @@ impl Network {
         };
         Block { header, body }
     }
-
-    /// The seat of the founder with this key.
-    pub fn sequencer_index(&self, key: &AccountId) -> Option<SequencerIndex> {
-        let position = self.sequencers.iter().position(|sequencer| sequencer == key)?;
-        position.try_into().ok().map(SequencerIndex)
-    }
 }
 
 /// Why a network can't start from a genesis.

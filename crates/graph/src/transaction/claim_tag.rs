@@ -1,6 +1,7 @@
-use bitcoin::{Sequence, Transaction, TxOut, absolute::LockTime};
+use bitcoin::{OutPoint, Sequence, Transaction, TxOut, Txid, absolute::LockTime};
 use serde::{Deserialize, Serialize};
 
+use super::claim::{GATE_VOUT, TICKET_VOUT};
 use crate::{Claimant, Draft, Error, Input, OperatorId, draft::V3};
 
 /// Each of the two fields carries this many bits, under a four-bit marker.
@@ -27,6 +28,16 @@ pub struct ClaimTag {
 impl ClaimTag {
     /// The highest lot number that fits.
     pub const LOT_MAX: u64 = (1 << (2 * FIELD_BITS - u16::BITS)) - 1;
+
+    /// The gate of the Claim with this id, an operator's or Quay's.
+    pub fn gate_of(claim: Txid) -> OutPoint {
+        OutPoint::new(claim, GATE_VOUT)
+    }
+
+    /// The ticket of the operator's Claim with this id.
+    pub fn ticket_of(claim: Txid) -> OutPoint {
+        OutPoint::new(claim, TICKET_VOUT)
+    }
 
     /// The tag of a transaction that is shaped like a Claim, an operator's or Quay's.
     pub fn read(transaction: &Transaction) -> Option<Self> {

@@ -56,7 +56,7 @@ impl State {
     ) -> Result<(), BridgeRefusal> {
         self.context(roster).map_err(|_| BridgeRefusal::Unknown)?;
         let id = AddressId::of(roster, &DepositTerms { account: account.0, refund_key });
-        let opened = self.counters.get(&()).map_or(0, |counters| counters.addresses);
+        let opened = self.next_numbers().addresses;
         match self.addresses.get(&id) {
             Some(address) if opened - address.serial <= self.settings().addresses_max / 2 => {
                 Err(BridgeRefusal::AlreadyDone)

@@ -3,15 +3,14 @@
 //! Silence can't be proved. So an accusation benches a signer only for the plans that its accuser
 //! coordinates, until more sequencers agree than can cheat. See `journal/benching.md`.
 
-use std::{collections::BTreeSet, fmt};
+use std::collections::BTreeSet;
 
 use bitcoin::XOnlyPublicKey;
-use graph::OperatorId;
 use params::Height;
 use serde::{Deserialize, Serialize};
 
-use super::{BridgeRefusal, Signers, Step};
-use crate::{AccountId, SequencerIndex, State};
+use super::{BridgeRefusal, Member, Signers, Step};
+use crate::{SequencerIndex, State};
 
 /// A first stay on the bench: longer than a restart, shorter than a deposit's wait.
 const FIRST_STAY_BLOCKS: u32 = 2;
@@ -20,25 +19,6 @@ const DOUBLINGS_MAX: u8 = 7;
 /// The same while its accusers might all be cheats. With none, signers that each spoil only a few
 /// coordinators' plans come back faster than they can be benched.
 const UNCONFIRMED_DOUBLINGS_MAX: u8 = 3;
-
-/// Someone who signs graphs.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Member {
-    /// An operator.
-    Operator(OperatorId),
-    /// A sequencer, which may stand in.
-    Sequencer(SequencerIndex),
-}
-
-impl fmt::Display for Member {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Operator(id) => write!(formatter, "operator {id}"),
-            Self::Sequencer(index) => write!(formatter, "sequencer {index}"),
-        }
-    }
-}
 
 /// What sequencers have said of one member.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,17 +75,6 @@ impl State {
         self.latest_sitting().key_of(member)
     }
 
-    /// Every operator that sits or is leaving, and every sequencer.
-    pub fn members(&self) -> impl Iterator<Item = Member> {
-        let operators = self.serving_operators().map(Member::Operator);
-        operators.chain(self.sequencers().map(Member::Sequencer))
-    }
-
-    /// Every sequencer's index.
-    pub fn sequencers(&self) -> impl Iterator<Item = SequencerIndex> + Clone + use<> {
-        (0..=u8::MAX).take(self.rules().sequencers.len()).map(SequencerIndex)
-    }
-
     /// Who would sign a plan of `coordinator`'s, if enough are present for it to be safe.
     pub(super) fn signers_for(&self, coordinator: SequencerIndex) -> Option<Signers> {
         let present = |member| !self.is_benched_by(member, coordinator);
@@ -148,36 +117,6 @@ impl State {
 
     fn is_forgiven(&self, absence: &Absence) -> bool {
         absence.accusers.is_empty() && self.tip() >= absence.until + self.params().take_blocks
-    }
-
-    pub(crate) fn sequencer_of(&self, account: AccountId) -> Result<SequencerIndex, BridgeRefusal> {
-        let mut sequencers = self.sequencers().zip(&self.rules().sequencers);
-        let found = sequencers.find(|(_, key)| **key == account);
-        found.map(|(index, _)| index).ok_or(BridgeRefusal::NotASequencer)
-    }
-
-    /// The signer that sends requests from this account.
-    pub fn member(&self, account: AccountId) -> Result<Member, BridgeRefusal> {
-        let sequencer = self.sequencer_of(account).map(Member::Sequencer);
-        sequencer.or_else(|_| self.operator_of(account).map(Member::Operator))
-    }
-
-    /// How many sequencers make a seal, or stand in.
-    pub fn quorum(&self) -> usize {
-        params::quorum(self.rules().sequencers.len())
-    }
-
-    /// How many sequencers may cheat.
-    pub fn cheats_max(&self) -> usize {
-        self.rules().sequencers.len() - self.quorum()
-    }
-}
-
-impl Signers {
-    /// Everyone who signs.
-    pub fn members(&self) -> impl Iterator<Item = Member> {
-        let operators = self.operators.iter().copied().map(Member::Operator);
-        operators.chain(self.stand_ins.iter().copied().map(Member::Sequencer))
     }
 }
 

@@ -19,7 +19,7 @@ impl Step<'_> {
     ///
     /// A slow plan takes one place off those in use and a prompt one adds one, so honest coordinators
     /// outweigh the cheats.
-    pub(super) fn judge_pace(&mut self, until_ms: u64) {
+    pub(super) fn resize_signing_window(&mut self, until_ms: u64) {
         let (signing_ms, window) = (self.settings().signing_ms, self.signing_window());
         let is_prompt = until_ms.saturating_sub(self.slot.time_ms) > signing_ms / 2;
         let window = match is_prompt {

@@ -19,8 +19,7 @@ impl State {
         if self.settings.get(&()) != earlier.settings.get(&()) {
             return false;
         }
-        let [now, then] =
-            [self, earlier].map(|state| state.counters.get(&()).cloned().unwrap_or_default());
+        let [now, then] = [self, earlier].map(Self::next_numbers);
         let has_counted_on =
             |count: fn(&Counters) -> u64| (count(&then)..NUMBER_MAX).contains(&count(&now));
         let is_plan_sound = |id: &PlanId, plan: &Plan| {

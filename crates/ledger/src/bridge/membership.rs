@@ -3,12 +3,10 @@
 //! An id names one key for good. To rotate is to leave, with a new id as heir to seat and bond.
 
 use bitcoin::{Amount, XOnlyPublicKey, secp256k1::schnorr::Signature};
-use graph::{Claimant, OperatorId, RosterId};
+use graph::OperatorId;
 use serde::{Deserialize, Serialize};
 
-use super::{
-    BridgeEvent, BridgeRefusal, Change, Hold, Member, Operator, Payer, Signers, Statement, Step,
-};
+use super::{BridgeEvent, BridgeRefusal, Change, Member, Operator, Statement, Step};
 use crate::{AccountId, AccountKey, Digest, Refusal, State, signing::is_signed_digest};
 
 /// How many of each operator's consents Quay keeps. A new one pushes out the oldest.
@@ -72,21 +70,6 @@ pub enum SeatAction {
     Announce(String),
 }
 
-/// What keeps a leaving operator from being gone.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize)]
-pub struct Ties {
-    /// Lots that it could claim, or that can't be rolled without it. Planned ones count until their
-    /// deposits have timed out.
-    pub lots: usize,
-    /// Its approved Payouts that could still be mined.
-    pub payouts: usize,
-    /// Its earlier keys that are still leaving, and for which its bond answers.
-    pub earlier_keys: usize,
-    /// With the veto on, a deposit needs most of its address' operators. This is how long one that
-    /// was made as the operator left could still need it.
-    pub deposit_blocks: u32,
-}
-
 impl State {
     /// The operators that sit or are leaving: they sign, and a false claim costs them a bond.
     pub fn serving_operators(&self) -> impl Iterator<Item = OperatorId> {
@@ -117,38 +100,6 @@ impl State {
             let (_, consent) = self.consents.get(&id)?.iter().find(|(other, _)| *other == key)?;
             Some((id, *consent))
         })
-    }
-
-    /// What still depends on an operator.
-    pub fn ties_of(&self, id: OperatorId) -> Ties {
-        let lots = self.lots.iter().filter(|(_, lot)| {
-            (lot.seeds.contains_key(&Claimant::Operator(id)) || lot.signers.operators.contains(&id))
-                && !lot.plan().is_some_and(|plan| self.is_forlorn(plan))
-        });
-        let attempts = self.attempts.iter().map(|(_, attempt)| &attempt.payer);
-        let payouts = attempts.filter(|it| matches!(it, Payer::Operator(by, _) if *by == id));
-        let left_at = self.operators.get(&id).and_then(|it| it.left_at);
-        let needed_until = left_at.map(|at| at + self.params().refund_blocks);
-        let needed_until = needed_until.filter(|_| self.params().veto_is_on());
-        Ties {
-            lots: lots.count(),
-            payouts: payouts.count(),
-            earlier_keys: self.earlier_keys(id).count(),
-            deposit_blocks: needed_until.map_or(0, |until| until.since(self.tip())),
-        }
-    }
-
-    /// The leaving operators that help to sweep a deposit of `roster`, if `signers` are too few.
-    pub(super) fn leavers_needed(&self, roster: RosterId, signers: &Signers) -> Vec<OperatorId> {
-        let Ok(sitting) = self.sitting(roster) else { return Vec::new() };
-        let owners = &sitting.roster().operators;
-        let present = signers.operators.iter().filter(|id| owners.contains_key(id)).count();
-        let lacking = self.params().assisting_operators(owners.len()).saturating_sub(present);
-        let can_help = |id: &OperatorId| {
-            self.operators.get(id).is_some_and(|it| it.is_serving() && !it.is_sitting())
-                && self.absences.get(&Member::Operator(*id)).is_none_or(|it| it.accusers.is_empty())
-        };
-        owners.keys().copied().filter(can_help).take(lacking).collect()
     }
 
     /// The least fee for `action`, or why `from` may not send it. Only a stranger pays one.
@@ -285,12 +236,6 @@ impl Step<'_> {
         Ok(id)
     }
 
-    fn begin_leaving(&mut self, id: OperatorId, heir: Option<OperatorId>) {
-        self.consents.remove(&id);
-        let leaving = (Tenure::Leaving, heir, Some(self.tip()));
-        self.operators.update(&id, |it| (it.tenure, it.heir, it.left_at) = leaving);
-    }
-
     fn add_to_bond(&mut self, id: OperatorId, amount: Amount) -> Result<(), Refusal> {
         let Operator { account, bond, .. } = *self.check_sitting(id)?;
         let (least, most) = (Amount::ONE_SAT, self.settings().bond.checked_sub(bond));
@@ -302,31 +247,5 @@ impl Step<'_> {
         self.operators.update(&id, |operator| operator.bond += amount);
         self.emit(BridgeEvent::Bonded { operator: id, amount });
         Ok(())
-    }
-
-    /// Pays off each leaving operator on which nothing depends any more. A lot's row lasts until
-    /// its spend is buried, so no reorg can bring back a lot that the operator could claim.
-    pub(super) fn retire_leavers(&mut self) {
-        let is_leaving = |id: &OperatorId| self.check_sitting(*id).is_err();
-        for id in self.serving_operators().filter(is_leaving).collect::<Vec<_>>() {
-            if self.ties_of(id) != Ties::default() {
-                continue;
-            }
-            let receipts =
-                self.receipts_of(id).filter(|(_, it)| !matches!(it.hold, Hold::Release(_)));
-            for receipt in receipts.map(|(coin, _)| coin.outpoint).collect::<Vec<_>>() {
-                let credit = self.remove_receipt(id, receipt);
-                self.pay_on_quay(id, credit);
-            }
-            let paid = self.operators.update(&id, |operator| {
-                operator.tenure = Tenure::Gone;
-                (operator.account, std::mem::take(&mut operator.bond))
-            });
-            let Some((account, bond)) = paid else { continue };
-            self.credit(account, bond);
-            self.absences.remove(&Member::Operator(id));
-            self.coins_aside.remove(&id);
-            self.emit(BridgeEvent::Retired { operator: id, bond });
-        }
     }
 }

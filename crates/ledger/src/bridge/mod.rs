@@ -5,15 +5,18 @@
 //!
 //! | module | follows |
 //! | --- | --- |
-//! | `addresses`, `deposits`, `planning`, `plans` | a deposit, from its address to its mint |
+//! | `action`, `step` | a block: what can be asked, and the order in which work is done. Start here |
+//! | `addresses`, `deposits`, `sweeping`, `planning`, `plans` | a deposit, from its address to its mint |
+//! | `congestion`, `slow_start` | how many plans are signed at once |
 //! | `backlog`, `withdrawals`, `lanes`, `payouts` | a withdrawal, from escrow to its payout |
 //! | `receipts`, `lots`, `releases`, `bonds` | an operator's credit, from its payout to its Take |
 //! | `reclaims`, `escapes` | the timeout paths |
 //! | `view`, `gathering`, `facts` | Keelchain |
-//! | `rosters`, `bench`, `seeds`, `notices` | who signs, and who can claim |
-//! | `charter`, `membership`, `turnover`, `rolls` | operators that come and go, and the lots that follow them |
+//! | `members`, `rosters`, `bench`, `seeds`, `notices` | who signs, and who can claim |
+//! | `charter`, `membership`, `leavers`, `turnover` | operators that come and go |
+//! | `resealing`, `rolls`, `stragglers` | the coins that must follow a change of keys |
 //! | `approvals`, `seal_keys` | what a sequencer may seal, and the FROST key for rescues |
-//! | `descent` | what a snapshot may not change |
+//! | `founding`, `settings`, `history`, `descent` | the first state, what is forgotten, and what a snapshot may not change |
 
 mod action;
 mod addresses;
@@ -32,7 +35,9 @@ mod founding;
 mod gathering;
 mod history;
 mod lanes;
+mod leavers;
 mod lots;
+mod members;
 mod membership;
 mod notices;
 mod numbers;
@@ -52,6 +57,7 @@ mod settings;
 mod slow_start;
 mod step;
 mod stragglers;
+mod sweeping;
 mod turnover;
 mod view;
 mod withdrawals;
@@ -60,7 +66,7 @@ pub use action::BridgeAction;
 pub use addresses::{Address, AddressId};
 pub use approvals::Approval;
 pub use backlog::{Backlog, Pace};
-pub use bench::{Absence, Member};
+pub use bench::Absence;
 pub use bonds::{Operator, Suspicion};
 pub use charter::{Change, Lineage, Statement};
 pub use deposits::{Deposit, DepositStatus};
@@ -71,8 +77,10 @@ pub use founding::Founding;
 pub use gathering::Unknown;
 pub use history::Record;
 pub use lanes::{Batch, Lane, Turn};
+pub use leavers::Ties;
 pub use lots::{Lot, LotStatus};
-pub use membership::{Newcomer, SeatAction, Tenure, Ties};
+pub use members::Member;
+pub use membership::{Newcomer, SeatAction, Tenure};
 pub use notices::Notices;
 pub use numbers::{BatchId, Counters, LaneId, LotId, PlanId, TreeId, WithdrawalId};
 pub use payouts::{Attempt, FUNDING_COINS_MAX, Offer, Payer, Pledge};

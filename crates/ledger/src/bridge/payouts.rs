@@ -73,6 +73,14 @@ pub struct Pledge {
 }
 
 impl Payer {
+    /// The offer, if this is a Payout of `operator`'s.
+    pub fn offer_by(&self, operator: OperatorId) -> Option<&Offer> {
+        match self {
+            Self::Operator(by, offer) if *by == operator => Some(offer),
+            _ => None,
+        }
+    }
+
     /// The baton that the attempt spends.
     pub fn baton(&self) -> Coin {
         match self {

@@ -3,12 +3,11 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use bitcoin::{Amount, FeeRate, OutPoint};
-use graph::{Claimant, Coin, RolledLots, Sweep, SweepPath, SweptDeposit};
-use params::{ANCHOR_VALUE, Height, fee_at, scale};
+use graph::{Claimant, Coin, RolledLots, Sweep, SweptDeposit};
+use params::{ANCHOR_VALUE, Height, fee_at};
 
 use super::{
-    BridgeEvent, Deposit, LotStatus, Member, Plan, PlanId, Roll, Signers, Stage, Step,
-    settings::split,
+    BridgeEvent, LotStatus, Member, Plan, PlanId, Roll, Signers, Stage, Step, settings::split,
 };
 use crate::{SequencerIndex, State};
 
@@ -16,12 +15,6 @@ use crate::{SequencerIndex, State};
 const INPUT_VBYTES_MAX: u64 = 90_000;
 /// Deposits stop joining a plan at this many lots, so that each plan is signed quickly.
 const POOLED_LOTS_MAX: u64 = 8;
-/// A Sweep can't be replaced cheaply, so it starts a little above the going rate.
-const FIRST_FEE_PERCENT: u64 = 125;
-/// A plan must outbid an earlier one for the same deposit to replace it in the mempool.
-const RETRY_FEE_PERCENT: u64 = 150;
-/// But failing on purpose must not let a coordinator burn a deposit in fees.
-const FEE_PERCENT_MAX: u64 = 400;
 /// The share of a plan's time that each further lot adds.
 const LOTS_PER_DEADLINE: u64 = 8;
 /// And each plan ahead of it, since signers take the oldest first.
@@ -65,11 +58,11 @@ impl Step<'_> {
                 coordinators.iter().cycle().nth(self.plans_being_signed() - signing)
         {
             let pool = self.next_pool(*coordinator, signers, &mut from);
-            let awaits_stragglers = new_tip
+            let awaits_latecomers = new_tip
                 && !pool.is_full
                 && !self.unscanned.is_empty()
                 && self.plans_being_signed() > signing;
-            if pool.deposits.is_empty() || awaits_stragglers {
+            if pool.deposits.is_empty() || awaits_latecomers {
                 break;
             }
             // A pool that can't be planned yet stays queued, and holds up no other.
@@ -135,39 +128,16 @@ impl Step<'_> {
         pool
     }
 
+    /// Makes a plan of `pool`, unless it can't be paid for, seeded or sealed just now.
     pub(super) fn order_sweep(
         &mut self,
         coordinator: SequencerIndex,
         signers: &Signers,
         pool: Pool,
     ) -> Option<()> {
-        let (fee_rate, lot_max) = (pool.fee_rate?, self.params().lot_max);
-        let first = pool.deposits.first()?.coin.outpoint;
-        // Signers must see the newest deposit unspent, and their views reach back only so far.
-        let newest = self.deposits.get(&pool.deposits.last()?.coin.outpoint)?.mined?;
-        (newest > self.first_needed_block()).then_some(())?;
-        let harbours = self.harbours_to_sweep();
-        let (roll, rolled) = pool.roll.clone().unzip();
-        let from_vault = harbours
-            .iter()
-            .map(|(_, coin)| coin)
-            .chain(rolled.iter().flat_map(|rolled| &rolled.coins));
-        let gross = pool.value + from_vault.map(|coin| coin.value).sum();
-        let lots = split(gross, lot_max).collect();
-        let plan = self.counters.get(&()).map_or(0, |next| next.plans);
-        let mut sweep =
-            Sweep { plan, roster: signers.roster, deposits: pool.deposits, harbours, lots, rolled };
-        let count = sweep.deposits.len() as u64;
-        let cost = fee_at(fee_rate, self.sweep_vbytes(&sweep)?) + ANCHOR_VALUE;
-        let fee_each = Amount::from_sat(cost.to_sat().div_ceil(count));
-        sweep.deposits.retain(|deposit| deposit.coin.value > fee_each);
-        if (sweep.deposits.len() as u64) < count {
-            // Those that can't pay a share stay queued, for a pool at a lower rate.
-            let value = sweep.deposits.iter().map(|deposit| deposit.coin.value).sum();
-            let rest = Pool { deposits: sweep.deposits, value, ..pool };
-            return self.order_sweep(coordinator, signers, rest);
-        }
-        sweep.lots = split(gross - fee_each * count, lot_max).collect();
+        let (fee_rate, (roll, _)) = (pool.fee_rate?, pool.roll.clone().unzip());
+        let (sweep, fee_each) = self.priced_sweep(signers, pool)?;
+        let first = sweep.deposits.first()?.coin.outpoint;
         if self.await_seeds(first, &sweep.lots) {
             // A fare waits in a queue of its own.
             let held = sweep.deposits.iter().filter(|_| roll.is_none());
@@ -183,23 +153,7 @@ impl Step<'_> {
             .zip(&sweep.lots)
             .map(|(vout, value)| Coin { outpoint: OutPoint::new(txid, vout), value: *value });
         let seeded = coins.zip(self.allot_to_plan(first, &sweep.lots));
-        let lots: Vec<_> =
-            seeded.map(|lot| self.make_lot(lot, signers, LotStatus::Planned(id))).collect();
-        for outpoint in sweep.deposits.iter().map(|deposit| deposit.coin.outpoint) {
-            let mined = self.deposits.update(&outpoint, |deposit| {
-                deposit.plans.push(id);
-                deposit.mined
-            });
-            self.unplanned.remove(&(mined.flatten().unwrap_or_default(), outpoint));
-        }
-        for (_, coin) in &sweep.harbours {
-            self.harbours.update(&coin.outpoint, |harbour| harbour.plans.push(id));
-        }
-        let signing_ms = self.settings().signing_ms;
-        let extra_ms = signing_ms * (lots.len() as u64 - 1) / LOTS_PER_DEADLINE
-            + signing_ms * self.plans_being_signed() as u64 / PLANS_PER_DEADLINE;
-        let until_ms = self.slot.time_ms.saturating_add(signing_ms + extra_ms);
-        self.open_plans.insert(id, Stage::Signing { until_ms });
+        let lots = seeded.map(|lot| self.make_lot(lot, signers, LotStatus::Planned(id))).collect();
         let rosters: BTreeSet<_> = sweep.deposits.iter().map(|deposit| deposit.roster).collect();
         let leavers = rosters.into_iter().flat_map(|id| self.leavers_needed(id, signers)).collect();
         let (signers, ordered) = (signers.clone(), self.tip());
@@ -216,86 +170,72 @@ impl Step<'_> {
             ordered,
             leavers,
         };
+        self.open_plan(id, plan);
+        Some(())
+    }
+
+    /// Ties a new plan's inputs to it, and gives its coordinator a deadline.
+    fn open_plan(&mut self, id: PlanId, plan: Plan) {
+        for outpoint in plan.sweep.deposits.iter().map(|deposit| deposit.coin.outpoint) {
+            let mined = self.deposits.update(&outpoint, |deposit| {
+                deposit.plans.push(id);
+                deposit.mined
+            });
+            self.unplanned.remove(&(mined.flatten().unwrap_or_default(), outpoint));
+        }
+        for (_, coin) in &plan.sweep.harbours {
+            self.harbours.update(&coin.outpoint, |harbour| harbour.plans.push(id));
+        }
         self.hold_rolled(id, &plan);
+
+        let signing_ms = self.settings().signing_ms;
+        let extra_ms = signing_ms * (plan.lots.len() as u64 - 1) / LOTS_PER_DEADLINE
+            + signing_ms * self.plans_being_signed() as u64 / PLANS_PER_DEADLINE;
+        let until_ms = self.slot.time_ms.saturating_add(signing_ms + extra_ms);
+        self.open_plans.insert(id, Stage::Signing { until_ms });
         self.plans.insert(id, Arc::new(plan));
         self.emit(BridgeEvent::Planned { plan: id });
-        Some(())
     }
 }
 
 impl State {
+    /// The plans that are being signed, oldest first.
+    pub fn signing_plans(&self) -> impl Iterator<Item = PlanId> {
+        let signing = self.open_plans.iter().filter(|(_, it)| matches!(it, Stage::Signing { .. }));
+        signing.map(|(id, _)| *id)
+    }
+
     pub(super) fn plans_being_signed(&self) -> usize {
-        self.open_plans.iter().filter(|(_, stage)| matches!(stage, Stage::Signing { .. })).count()
+        self.signing_plans().count()
     }
 
-    /// How these signers would sweep a deposit, the rate that it needs and the size of its input;
-    /// nothing if they can't, or if fees are too high for it just now.
-    pub(super) fn sweepable(
-        &self,
-        outpoint: OutPoint,
-        deposit: &Deposit,
-        coordinator: SequencerIndex,
-        signers: &Signers,
-    ) -> Option<(SweptDeposit, FeeRate, u64)> {
-        let owners = &self.sitting(deposit.roster).ok()?.roster().operators;
-        let leavers = self.leavers_needed(deposit.roster, signers);
-        let sitting = signers.operators.iter().filter(|id| owners.contains_key(id));
-        let present: Vec<_> = sitting.chain(&leavers).collect();
-        let path = if present.len() == owners.len() {
-            SweepPath::Covenant
-        } else if present.len() >= self.params().assisting_operators(owners.len())
-            && self.can_seal(deposit.roster)
-            && self.can_seal_rescue(deposit.roster, coordinator)
-        {
-            SweepPath::Rescue(**present.first()?)
-        } else {
-            return None;
-        };
-        let coin = Coin { outpoint, value: deposit.value };
-        let swept = SweptDeposit { roster: deposit.roster, terms: deposit.terms, coin, path };
-
-        let going = self.keelchain().fee_rate;
-        let last = deposit.plans.last().and_then(|id| self.plans.get(id));
-        let retry = last.map_or(FeeRate::ZERO, |plan| scale(plan.fee_rate, RETRY_FEE_PERCENT));
-        let ceiling = scale(going, FEE_PERCENT_MAX);
-        let fee_rate = retry.clamp(scale(going, FIRST_FEE_PERCENT), ceiling);
-
-        let (roster, deposits) = (signers.roster, vec![swept]);
-        let alone = Sweep {
-            plan: 0,
-            roster,
-            deposits,
-            harbours: Vec::new(),
-            lots: vec![deposit.value],
-            rolled: None,
-        };
-        let vbytes = self.sweep_vbytes(&alone)?;
-        let is_worth_it = fee_at(fee_rate, vbytes) + ANCHOR_VALUE <= deposit.value * 3 / 4;
-        let frame_vbytes = self.sweep_vbytes(&Sweep { deposits: Vec::new(), ..alone })?;
-        is_worth_it.then_some((swept, fee_rate, vbytes - frame_vbytes))
-    }
-
-    /// What a deposit would pay at the going rate, alone in a Sweep that every operator signs.
-    pub fn deposit_fee(&self, value: Amount) -> Result<Amount, super::BridgeRefusal> {
-        let (roster, settings) = (self.roster_id(), self.settings());
-        // A Sweep's size depends on neither the terms nor the coin.
-        let refund_key = self.context(roster)?.covenant().key();
-        let terms = graph::DepositTerms { account: [0; 32], refund_key };
-        let coin = Coin { outpoint: OutPoint::null(), value };
-        let deposits = vec![SweptDeposit { roster, terms, coin, path: SweepPath::Covenant }];
-        let most = settings.deposit_max();
-        let lots = split(value.clamp(settings.deposit_min, most), self.params().lot_max).collect();
-        let alone = Sweep { plan: 0, roster, deposits, harbours: Vec::new(), lots, rolled: None };
-        let vbytes = self.sweep_vbytes(&alone).ok_or(super::BridgeRefusal::Unbuildable)?;
-        let fee =
-            fee_at(scale(self.keelchain().fee_rate, FIRST_FEE_PERCENT), vbytes) + ANCHOR_VALUE;
-        let least = settings.deposit_min.max(fee * 4 / 3 + Amount::ONE_SAT);
-        let in_range = (least..=most).contains(&value).then_some(fee);
-        in_range.ok_or(super::BridgeRefusal::AmountOutOfRange { least, most })
-    }
-
-    fn sweep_vbytes(&self, sweep: &Sweep) -> Option<u64> {
-        sweep.vbytes(|roster| self.context(roster).ok().map(Arc::as_ref)).ok()
+    /// The Sweep of those of the pool's deposits that can pay their share of its fee, and that share.
+    fn priced_sweep(&self, signers: &Signers, pool: Pool) -> Option<(Sweep, Amount)> {
+        let (fee_rate, lot_max) = (pool.fee_rate?, self.params().lot_max);
+        // Signers must see the newest deposit unspent, and their views reach back only so far.
+        let newest = self.deposits.get(&pool.deposits.last()?.coin.outpoint)?.mined?;
+        (newest > self.first_needed_block()).then_some(())?;
+        let harbours = self.harbours_to_sweep();
+        let (_, rolled) = pool.roll.clone().unzip();
+        let from_vault = harbours
+            .iter()
+            .map(|(_, coin)| coin)
+            .chain(rolled.iter().flat_map(|rolled| &rolled.coins));
+        let gross = pool.value + from_vault.map(|coin| coin.value).sum();
+        let (plan, lots) = (self.next_numbers().plans, split(gross, lot_max).collect());
+        let mut sweep =
+            Sweep { plan, roster: signers.roster, deposits: pool.deposits, harbours, lots, rolled };
+        let count = sweep.deposits.len() as u64;
+        let cost = fee_at(fee_rate, self.sweep_vbytes(&sweep)?) + ANCHOR_VALUE;
+        let fee_each = Amount::from_sat(cost.to_sat().div_ceil(count));
+        sweep.deposits.retain(|deposit| deposit.coin.value > fee_each);
+        if (sweep.deposits.len() as u64) < count {
+            // Those that can't pay a share stay queued, for a pool at a lower rate.
+            let value = sweep.deposits.iter().map(|deposit| deposit.coin.value).sum();
+            return self.priced_sweep(signers, Pool { deposits: sweep.deposits, value, ..pool });
+        }
+        sweep.lots = split(gross - fee_each * count, lot_max).collect();
+        Some((sweep, fee_each))
     }
 
     /// Whether some signer has seeds for all of the lots. A lot that nobody can claim is frozen.

@@ -157,7 +157,7 @@ impl Step<'_> {
             return Err(BridgeRefusal::Unbuildable);
         }
         if let Some(&Stage::Signing { until_ms }) = self.open_plans.get(&id) {
-            self.judge_pace(until_ms);
+            self.resize_signing_window(until_ms);
         }
         let until = self.tip() + MINING_BLOCKS;
         self.open_plans.insert(id, Stage::Sent { until });
@@ -181,7 +181,7 @@ impl Step<'_> {
                 self.open_plans.insert(id, Stage::Sent { until: tip + MINING_BLOCKS });
             } else if is_late {
                 if let Stage::Signing { until_ms } = stage {
-                    self.judge_pace(until_ms);
+                    self.resize_signing_window(until_ms);
                 }
                 self.rests.insert(plan.coordinator, tip + REST_BLOCKS);
                 self.abandon_plan(id, &plan);

@@ -157,8 +157,8 @@ impl Step<'_> {
     pub(crate) fn reseal(&mut self, seat: SequencerIndex, key: XOnlyPublicKey) -> Option<()> {
         let next = self.resealed(seat, key)?;
         self.begin_sitting(next);
-        let (roster, next_tree) = (self.roster_id(), self.counters.get(&()).map(|it| it.trees));
-        self.tree_rosters.insert(TreeId(next_tree.unwrap_or_default()), roster);
+        let (roster, next_tree) = (self.roster_id(), TreeId(self.next_numbers().trees));
+        self.tree_rosters.insert(next_tree, roster);
         self.absences.remove(&Member::Sequencer(seat));
         self.rests.remove(&seat);
         self.write_off_seeds();

@@ -4,16 +4,14 @@
 //! queued meanwhile. Planning the whole queue would have everyone sign it in vain in every block. So
 //! one plan goes first, and each that is signed makes room for two. See `journal/faults-at-peak.md`.
 
-use super::{Stage, Step};
+use super::Step;
 use crate::State;
 
 impl State {
     /// Only the plans of this Keelchain block count, so that a coordinator which sits on one holds
     /// up the others for a block at most.
     pub(super) fn slow_start_has_room(&self) -> bool {
-        let open = self.open_plans.iter();
-        let signing = open.filter(|(_, stage)| matches!(stage, Stage::Signing { .. }));
-        let plans = signing.filter_map(|(id, _)| self.plans.get(id));
+        let plans = self.signing_plans().filter_map(|id| self.plans.get(&id));
         let new = plans.filter(|plan| plan.ordered == self.tip() && plan.roll.is_none());
         self.slow_start.get(&()).is_none_or(|most| new.count() < *most as usize)
     }

@@ -77,22 +77,12 @@ impl View {
 
     /// Whether these blocks pay `coin` to `key`.
     pub fn pays(&self, key: OutputKey, coin: Coin) -> bool {
-        self.blocks.iter().rev().any(|block| {
-            block.paying(key).any(|output| {
-                let outpoint = OutPoint::new(block.txid(output.transaction), output.vout);
-                coin == Coin { outpoint, value: output.value }
-            })
-        })
+        self.blocks.iter().rev().any(|block| block.coins_of(key).any(|paid| paid == coin))
     }
 
     /// What the block at `height` pays to `key`.
     pub fn payments(&self, height: Height, key: OutputKey) -> impl Iterator<Item = Coin> {
-        self.block(height).into_iter().flat_map(move |block| {
-            block.paying(key).map(|output| Coin {
-                outpoint: OutPoint::new(block.txid(output.transaction), output.vout),
-                value: output.value,
-            })
-        })
+        self.block(height).into_iter().flat_map(move |block| block.coins_of(key))
     }
 
     /// The transactions that say they are Claims, oldest first.
@@ -180,6 +170,13 @@ impl View {
 impl Summary {
     pub(super) fn txid(&self, transaction: u32) -> Txid {
         self.txids[transaction as usize]
+    }
+
+    fn coins_of(&self, key: OutputKey) -> impl Iterator<Item = Coin> {
+        self.paying(key).map(|output| Coin {
+            outpoint: OutPoint::new(self.txid(output.transaction), output.vout),
+            value: output.value,
+        })
     }
 
     pub(super) fn paying(&self, key: OutputKey) -> impl Iterator<Item = &Output> {

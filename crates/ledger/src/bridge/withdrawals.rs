@@ -80,7 +80,7 @@ impl Step<'_> {
         let parts = self.settings().parts(self.keelchain().fee_rate, script, amount)?;
         self.debit(account, escrow)?;
         self.add_to_backlog(script, amount);
-        let first = WithdrawalId(self.counters.get(&()).map_or(0, |next| next.withdrawals));
+        let first = WithdrawalId(self.next_numbers().withdrawals);
         for (parts_after, (amount, fee)) in (0..parts.len() as u32).rev().zip(parts) {
             let id = WithdrawalId(self.next_number(|counters| &mut counters.withdrawals));
             let earlier = self.newest_withdrawals.insert(account, id);

@@ -1,0 +1,90 @@
+//! An operator that has given up its seat: what still needs it, and paying it off once nothing does.
+
+use graph::{Claimant, OperatorId, RosterId};
+use serde::Serialize;
+
+use super::{BridgeEvent, Hold, Member, Signers, Step, Tenure};
+use crate::State;
+
+/// What keeps a leaving operator from being gone.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize)]
+pub struct Ties {
+    /// Lots that it could claim, or that can't be rolled without it. Planned ones count until their
+    /// deposits have timed out.
+    pub lots: usize,
+    /// Its approved Payouts that could still be mined.
+    pub payouts: usize,
+    /// Its earlier keys that are still leaving, and for which its bond answers.
+    pub earlier_keys: usize,
+    /// With the veto on, a deposit needs most of its address' operators. This is how long one that
+    /// was made as the operator left could still need it.
+    pub deposit_blocks: u32,
+}
+
+impl State {
+    /// What still depends on an operator.
+    pub fn ties_of(&self, id: OperatorId) -> Ties {
+        let lots = self.lots.iter().filter(|(_, lot)| {
+            (lot.seeds.contains_key(&Claimant::Operator(id)) || lot.signers.operators.contains(&id))
+                && !lot.plan().is_some_and(|plan| self.is_forlorn(plan))
+        });
+        let attempts = self.attempts.iter().map(|(_, attempt)| &attempt.payer);
+        let payouts = attempts.filter(|it| it.offer_by(id).is_some());
+        let left_at = self.operators.get(&id).and_then(|it| it.left_at);
+        let needed_until = left_at.map(|at| at + self.params().refund_blocks);
+        let needed_until = needed_until.filter(|_| self.params().veto_is_on());
+        Ties {
+            lots: lots.count(),
+            payouts: payouts.count(),
+            earlier_keys: self.earlier_keys(id).count(),
+            deposit_blocks: needed_until.map_or(0, |until| until.since(self.tip())),
+        }
+    }
+
+    /// The leaving operators that help to sweep a deposit of `roster`, if `signers` are too few.
+    pub(super) fn leavers_needed(&self, roster: RosterId, signers: &Signers) -> Vec<OperatorId> {
+        let Ok(sitting) = self.sitting(roster) else { return Vec::new() };
+        let owners = &sitting.roster().operators;
+        let present = signers.operators.iter().filter(|id| owners.contains_key(id)).count();
+        let lacking = self.params().assisting_operators(owners.len()).saturating_sub(present);
+        let can_help = |id: &OperatorId| {
+            self.operators.get(id).is_some_and(|it| it.is_serving() && !it.is_sitting())
+                && self.absences.get(&Member::Operator(*id)).is_none_or(|it| it.accusers.is_empty())
+        };
+        owners.keys().copied().filter(can_help).take(lacking).collect()
+    }
+}
+
+impl Step<'_> {
+    pub(super) fn begin_leaving(&mut self, id: OperatorId, heir: Option<OperatorId>) {
+        self.consents.remove(&id);
+        let leaving = (Tenure::Leaving, heir, Some(self.tip()));
+        self.operators.update(&id, |it| (it.tenure, it.heir, it.left_at) = leaving);
+    }
+
+    /// Pays off each leaving operator on which nothing depends any more. A lot's row lasts until
+    /// its spend is buried, so no reorg can bring back a lot that the operator could claim.
+    pub(super) fn retire_leavers(&mut self) {
+        let is_leaving = |id: &OperatorId| self.check_sitting(*id).is_err();
+        for id in self.serving_operators().filter(is_leaving).collect::<Vec<_>>() {
+            if self.ties_of(id) != Ties::default() {
+                continue;
+            }
+            let receipts =
+                self.receipts_of(id).filter(|(_, it)| !matches!(it.hold, Hold::Release(_)));
+            for receipt in receipts.map(|(coin, _)| coin.outpoint).collect::<Vec<_>>() {
+                let credit = self.remove_receipt(id, receipt);
+                self.pay_on_quay(id, credit);
+            }
+            let paid = self.operators.update(&id, |operator| {
+                operator.tenure = Tenure::Gone;
+                (operator.account, std::mem::take(&mut operator.bond))
+            });
+            let Some((account, bond)) = paid else { continue };
+            self.credit(account, bond);
+            self.absences.remove(&Member::Operator(id));
+            self.coins_aside.remove(&id);
+            self.emit(BridgeEvent::Retired { operator: id, bond });
+        }
+    }
+}
