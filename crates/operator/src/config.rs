@@ -5,10 +5,19 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use node::{config::ConfigError, logs::LogConfig};
+use ledger::AccountKey;
+use node::{Secret, config::ConfigError, logs::LogConfig};
 use serde::{Deserialize, Serialize};
 
 use crate::Policy;
+
+/// Names the key of the account that signs an operator's requests.
+pub const KEY_PURPOSE: &str = "quay operator";
+
+/// The key of an operator's account on Quay.
+pub fn account_key(secret: &Secret) -> AccountKey {
+    AccountKey::from_seed(secret.derive(KEY_PURPOSE))
+}
 
 /// An operator's configuration.
 #[derive(Debug, Clone, Serialize, Deserialize)]

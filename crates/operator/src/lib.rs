@@ -12,10 +12,10 @@ mod founders;
 mod policy;
 mod process;
 
-pub use config::Config;
+pub use config::{Config, KEY_PURPOSE, account_key};
 pub use decide::{
     Breach, Duty, Keys, Mempool, OBJECTIONS_MAX, OpenBatch, Operator, Rival, Scrutiny, SeedStatus,
     Sight, Spending, VetoShare, Wallet, open_batches,
 };
 pub use policy::Policy;
-pub use process::{Conduct, Honest, KEY_PURPOSE, Logbook, Node, SeedCount, account_key, main, run};
+pub use process::{Conduct, Honest, Logbook, Node, SeedCount, main, run};

@@ -15,8 +15,6 @@ use ledger::{
 };
 use params::{Height, Params};
 
-/// Where a Claim has its ticket.
-const TICKET_VOUT: u32 = 1;
 /// A Challenge that has missed this many blocks is being outbid, or was never sent.
 const OVERDUE_BLOCKS: u32 = 2;
 
@@ -142,7 +140,7 @@ impl Guard {
         };
         let mut wanted = Vec::from_iter(self.claims.values().filter(is_wanted));
         wanted.sort_by_key(|it| (it.ticket != Ticket::Unchecked, !it.is_open(), it.claim.mined));
-        wanted.iter().map(|it| OutPoint::new(it.claim.txid, TICKET_VOUT)).collect()
+        wanted.iter().map(|it| ClaimTag::ticket_of(it.claim.txid)).collect()
     }
 
     /// Notes what spends a ticket. `tip` is Keelchain's height at the look-up.

@@ -56,7 +56,7 @@ impl Chores {
         if self.awaits_forgotten(turn) {
             outputs.clear();
         }
-        let next_batch = BatchId(state.counters.get(&()).map_or(0, |it| it.batches));
+        let next_batch = BatchId(state.next_numbers().batches);
         let first_own = *self.first_own_batch.get_or_insert(next_batch);
         let is_busy = self.under_way.iter().any(|(it, _)| turn.wallet.has(&it.funding))
             || state.batches.range(..first_own).any(|(_, batch)| batch.mined.is_none());

@@ -1,10 +1,11 @@
 //! Bumping the Challenges and Vetoes that are running late, oldest first.
 
-use bitcoin::{Amount, FeeRate, OutPoint, hashes::Hash};
+use bitcoin::{Amount, FeeRate, hashes::Hash};
+use graph::ClaimTag;
 use params::{ANCHOR_VALUE, Height};
 use watcher::OpenClaim;
 
-use super::{bumps::Bumps, fees::Ladder, objection::Objection, turn::Turn, vetoes::GATE_VOUT};
+use super::{bumps::Bumps, fees::Ladder, objection::Objection, turn::Turn};
 
 /// A stake already pays a hundred times the normal rate, so this matters only when the block is
 /// full of other stakes. The going rate is then theirs.
@@ -20,8 +21,7 @@ pub(super) fn bump<'a>(
     objections: impl Iterator<Item = &'a Objection>,
 ) {
     let (sight, release_blocks) = (turn.sight, turn.sight.state.params().release_blocks);
-    let is_open =
-        |it: &&OpenClaim| sight.view.spender(&OutPoint::new(it.txid, GATE_VOUT)).is_none();
+    let is_open = |it: &&OpenClaim| sight.view.spender(&ClaimTag::gate_of(it.txid)).is_none();
     let challenges = sight.open_claims.iter().filter(is_open).filter_map(|claim| {
         let due = claim.mined + release_blocks;
         rate(turn, due)?;

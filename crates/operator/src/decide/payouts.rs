@@ -6,20 +6,17 @@
 
 use std::collections::BTreeMap;
 
-use bitcoin::{Amount, FeeRate, OutPoint, Txid};
-use graph::{Coin, OperatorId};
-use ledger::{
-    State,
-    bridge::{Approval, Batch, BatchId, BridgeAction, FUNDING_COINS_MAX, Member, Offer, Payer},
-};
-use params::{DUST_VALUE, Height, Params, scale};
+use bitcoin::{FeeRate, OutPoint, Txid};
+use graph::OperatorId;
+use ledger::bridge::{Approval, Payer};
+use params::{Height, Params, scale};
 
 use super::{
-    Duty, OpenBatch, Rival, Sight, Spending,
+    OpenBatch, Rival, Spending,
     fees::{Ladder, rate_of, replacing},
+    offers::{best_offer, least_vbytes, make_offer},
     order::in_order_for,
-    seeds,
-    selection::Need,
+    stagger::delay_ms,
     turn::{Outcome, Turn, report},
 };
 
@@ -29,8 +26,6 @@ const LADDER: Ladder = Ladder { calm_blocks: 1, step_percent: 200, steps_max: 5 
 /// The top of that ladder when fees are ten times normal, as a share of the normal rate.
 const CEILING_PERCENT: u64 = 32_000;
 
-/// After this many blocks nobody waits for its rank.
-const STAGGER_BLOCKS: u32 = 4;
 /// A batch this old is late, however recently this operator started or a reorg reopened it.
 const LATE_BLOCKS: u32 = Params::PAYOUT_BLOCKS as u32 / 3;
 /// A Payout that was just sent needs a moment to show in the mempool.
@@ -70,7 +65,7 @@ impl Handicap {
         }
         if let Some(Spending::Waiting(rival)) = turn.mempool.spendings.get(&open.baton.outpoint)
             && let Some(attempt) = turn.sight.state.attempts.get(&(open.id, rival.txid))
-            && let Some(offer) = offer_by(turn.keys.id, &attempt.payer)
+            && let Some(offer) = attempt.payer.offer_by(turn.keys.id)
         {
             let counted = rate_of(rival.fee, rival.vbytes).to_sat_per_kwu();
             let lost = offer.fee_rate.to_sat_per_kwu().saturating_sub(counted);
@@ -182,7 +177,7 @@ fn funds_own_payouts(turn: &Turn, open: OpenBatch, rival: &Rival) -> bool {
     let is_change =
         |(owner, coin): &(OperatorId, OutPoint)| *owner == me && coin.txid == rival.txid;
     let attempt = state.attempts.get(&(open.id, rival.txid));
-    attempt.is_some_and(|it| offer_by(me, &it.payer).is_some())
+    attempt.is_some_and(|it| it.payer.offer_by(me).is_some())
         && state.pledges.iter().any(|(coin, _)| is_change(coin))
 }
 
@@ -190,7 +185,7 @@ fn funds_own_payouts(turn: &Turn, open: OpenBatch, rival: &Rival) -> bool {
 /// on the side to leave it out. Whoever paid will pay as much against the next one.
 fn making_up(turn: &Turn, open: OpenBatch, rival: Rival, needed: FeeRate) -> FeeRate {
     let attempt = turn.sight.state.attempts.get(&(open.id, rival.txid));
-    let Some(own) = attempt.and_then(|it| offer_by(turn.keys.id, &it.payer)) else {
+    let Some(own) = attempt.and_then(|it| it.payer.offer_by(turn.keys.id)) else {
         return FeeRate::ZERO;
     };
     let shortfall = needed.to_sat_per_kwu().saturating_sub(rival.mining_rate().to_sat_per_kwu());
@@ -204,119 +199,4 @@ fn climbed(going: FeeRate, normal: FeeRate, waited_blocks: u32) -> u32 {
     let ceiling = scale(normal, CEILING_PERCENT);
     let top = waited_blocks.min(LADDER.calm_blocks + LADDER.steps_max);
     (0..=top).rfind(|blocks| LADDER.needed(going, *blocks) <= ceiling).unwrap_or(0)
-}
-
-/// How long this operator leaves an unattended batch to others.
-fn delay_ms(turn: &Turn, open: OpenBatch, waited_blocks: u32) -> u64 {
-    let (state, me) = (turn.sight.state, turn.keys.id);
-    let is_mine = open.batch.assigned == Some(me)
-        || state.attempts_at(open.id).any(|(_, it)| offer_by(me, &it.payer).is_some());
-    if is_mine || waited_blocks >= STAGGER_BLOCKS || has_just_stood_in(state, me) {
-        return 0;
-    }
-    let haste = u64::from(waited_blocks.max(1).pow(2));
-    rank(turn.sight, me, open).saturating_mul(turn.policy.stagger_ms) / haste
-}
-
-/// An operator that has had to pay for others goes first, so that a lone honest one doesn't wait
-/// out 39 ranks for every batch.
-fn has_just_stood_in(state: &State, me: OperatorId) -> bool {
-    state.batches.iter().filter(|(_, batch)| batch.assigned != Some(me)).any(|(id, batch)| {
-        let winner = batch.mined.and_then(|mined| state.attempts.get(&(*id, mined.txid)));
-        winner.is_some_and(|attempt| offer_by(me, &attempt.payer).is_some())
-    })
-}
-
-/// This operator's place in line for a batch. The line starts somewhere else for each batch, and
-/// leaves out those who are known to be unable.
-fn rank(sight: &Sight, me: OperatorId, open: OpenBatch) -> u64 {
-    let state = sight.state;
-    let is_able = |id: &OperatorId| {
-        Some(*id) != open.batch.assigned
-            && !state.is_benched(Member::Operator(*id))
-            && sight.may_pay(*id, open.batch)
-    };
-    let line: Vec<_> = state.sitting_operators().filter(is_able).collect();
-    let length = line.len() as u64;
-    let place = line.iter().position(|id| *id == me);
-    place.map_or(length, |place| (place as u64 + open.id.0 % length) % length)
-}
-
-fn offer_by(operator: OperatorId, payer: &Payer) -> Option<&Offer> {
-    match payer {
-        Payer::Operator(by, offer) if *by == operator => Some(offer),
-        _ => None,
-    }
-}
-
-/// This operator's best-paying approved Payout that could be mined on this branch.
-fn best_offer<'a>(turn: &Turn<'a>, open: OpenBatch) -> Option<(Txid, &'a Offer)> {
-    let (state, me) = (turn.sight.state, turn.keys.id);
-    let is_still_funded = |coin: &Coin| {
-        state.pledges.get(&(me, coin.outpoint)).is_some_and(|pledge| pledge.batch == open.id)
-            && turn.funds.is_clear_for(state, coin, open.id)
-    };
-    let own =
-        state.attempts_at(open.id).filter_map(|(txid, it)| Some((txid, offer_by(me, &it.payer)?)));
-    own.filter(|(_, offer)| offer.baton == open.baton && offer.funding.iter().all(is_still_funded))
-        .max_by_key(|(_, offer)| offer.fee_rate)
-}
-
-/// The size of this batch's Payout with one funding coin.
-fn least_vbytes(turn: &Turn, open: OpenBatch) -> Result<u64, graph::Error> {
-    let ample = Coin { outpoint: OutPoint::null(), value: open.batch.amount + Amount::ONE_BTC };
-    let payer = Payer::Operator(turn.keys.id, offer(open, vec![ample], FeeRate::ZERO));
-    Ok(turn.sight.state.attempt_draft(open.batch, &payer)?.vbytes())
-}
-
-fn offer(open: OpenBatch, funding: Vec<Coin>, fee_rate: FeeRate) -> Offer {
-    Offer {
-        baton: open.baton,
-        funding,
-        receipt_value: DUST_VALUE,
-        fee_rate,
-        signatures: Vec::new(),
-    }
-}
-
-fn make_offer(turn: &mut Turn, open: OpenBatch, vbytes: u64, fee_rate: FeeRate) -> Outcome {
-    if turn.is_pending(|it| matches!(it, BridgeAction::Pay { batch, .. } if *batch == open.id)) {
-        return Ok(());
-    }
-    // A whole baton's worth is more than a Payout ever has to put back into one.
-    let amount = open.batch.amount + DUST_VALUE + turn.sight.state.settings().baton_value;
-    let need = Need { amount, vbytes, fee_rate, coins_max: FUNDING_COINS_MAX };
-    let funding = turn.funds.for_payout(open.id).iter().find_map(|coins| need.select(coins));
-    match funding.filter(|funding| leaves_enough(turn, open, funding, amount)) {
-        Some(funding) => {
-            let offer = signed(turn, open, offer(open, funding, fee_rate))?;
-            turn.request(BridgeAction::Pay { batch: open.id, offer });
-        }
-        None => turn.duties.extend(pass(turn.sight, turn.keys.id, open.id, open.batch)),
-    }
-    Ok(())
-}
-
-/// The signatures are of no use without the seal, and Quay gives that only with its approval.
-fn signed(turn: &Turn, open: OpenBatch, offer: Offer) -> Result<Offer, graph::Error> {
-    let (payer, keypair) = (Payer::Operator(turn.keys.id, offer.clone()), &turn.keys.keypair);
-    let draft = turn.sight.state.attempt_draft(open.batch, &payer)?;
-    let signatures = signing::sign(keypair, &draft.messages(&keypair.x_only_public_key().0))?;
-    Ok(Offer { signatures, ..offer })
-}
-
-/// Whether seeds can still be bought after `amount` is paid. A race that is begun is seen through.
-fn leaves_enough(turn: &Turn, open: OpenBatch, funding: &[Coin], amount: Amount) -> bool {
-    let others = turn.funds.idle().filter(|coin| !funding.contains(coin));
-    let held: Amount = others.chain(funding.iter().copied()).map(|coin| coin.value).sum();
-    let mut attempts = turn.sight.state.attempts_at(open.id);
-    held >= amount + seeds::kept_back(turn)
-        || attempts.any(|(_, it)| offer_by(turn.keys.id, &it.payer).is_some())
-}
-
-/// Hands a batch on, if it is this operator's alone and so would otherwise lose a block.
-pub(super) fn pass(sight: &Sight, me: OperatorId, id: BatchId, batch: &Batch) -> Option<Duty> {
-    let action = BridgeAction::Pass { batch: id };
-    let is_exclusive = batch.assigned == Some(me) && batch.made >= sight.state.tip();
-    (is_exclusive && !sight.pending.contains(&action)).then_some(Duty::Request(action))
 }

@@ -26,6 +26,16 @@ pub(super) struct Turn<'a> {
 }
 
 impl<'a> Turn<'a> {
+    pub(super) fn new(
+        keys: &'a Keys,
+        policy: &'a Policy,
+        sight: &'a Sight<'a>,
+        (wallet, mempool): (&'a Wallet, &'a Mempool),
+    ) -> Self {
+        let funds = Funds::new(keys.id, sight, (wallet, mempool));
+        Self { keys, policy, sight, wallet, mempool, funds, duties: Vec::new() }
+    }
+
     pub(super) fn context(&self) -> &'a Context {
         self.sight.state.latest_context()
     }

@@ -6,7 +6,7 @@ use std::{
     panic::{AssertUnwindSafe, catch_unwind},
 };
 
-use bitcoin::{OutPoint, Txid, XOnlyPublicKey};
+use bitcoin::{Txid, XOnlyPublicKey};
 use graph::{ClaimTag, Claimant, OperatorId};
 use ledger::{
     State,
@@ -17,8 +17,6 @@ use super::{Breach, Keys, Sight, VetoShare, objection::Objection};
 
 /// About a block's worth of the smallest Vetoes. More would not be mined any sooner.
 pub const OBJECTIONS_MAX: usize = 6_000;
-pub(super) const GATE_VOUT: u32 = 0;
-const TICKET_VOUT: u32 = 1;
 
 /// What an operator remembers of the claims whose gates are unspent.
 #[derive(Debug, Default)]
@@ -56,7 +54,7 @@ impl std::fmt::Debug for Copies {
 impl Vetoes {
     /// Judges every open claim again. Returns a breach if one has a Release that it shouldn't.
     pub(super) fn review(&mut self, keys: &Keys, sight: &Sight, doubt_ms: u64) -> Option<Breach> {
-        let gate_spend = |claim: &Mined| sight.view.spender(&OutPoint::new(claim.txid, GATE_VOUT));
+        let gate_spend = |claim: &Mined| sight.view.spender(&ClaimTag::gate_of(claim.txid));
         let buried = sight.checked.keelchain().buried.height;
         self.older.retain(|(_, claim)| gate_spend(claim).is_none_or(|it| it.height > buried));
         let mut last = std::mem::take(self);
@@ -110,7 +108,7 @@ impl Vetoes {
             return Verdict { is_condemned: true, rogue: None };
         };
         let (params, checked) = (sight.state.params(), sight.checked);
-        let release = sight.view.spender(&OutPoint::new(claim.txid, TICKET_VOUT));
+        let release = sight.view.spender(&ClaimTag::ticket_of(claim.txid));
         if is_approved(checked, (LotId(tag.lot), operator), release) {
             return Verdict::default();
         }

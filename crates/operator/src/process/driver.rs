@@ -19,7 +19,7 @@ use tokio::sync::{broadcast, watch};
 use watcher::OpenClaim;
 
 use super::{
-    Node, gauges::Gauges, lookout, performer::Performer, probe, recall_lots, sentry::Pulse,
+    Node, gauges::Gauges, lookout, performer::Performer, probe, recall::recall_lots, sentry::Pulse,
     signposts,
 };
 use crate::{Duty, Mempool, Operator, Scrutiny, Sight};

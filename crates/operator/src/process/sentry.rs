@@ -14,7 +14,9 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use watcher::Mirror;
 
-use super::{KEELCHAIN_TIMEOUT, Node, lookout, performer, recall_lots, shares::Exchange};
+use super::{
+    Node, assembly::KEELCHAIN_TIMEOUT, lookout, performer, recall::recall_lots, shares::Exchange,
+};
 use crate::{Duty, Keys, Operator, Policy, Sight};
 
 const TICK: Duration = Duration::from_secs(1);

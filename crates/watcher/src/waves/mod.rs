@@ -57,5 +57,4 @@ impl Waves {
 }
 
 #[cfg(test)]
-#[path = "waves_tests.rs"]
 mod tests;

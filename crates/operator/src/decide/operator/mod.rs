@@ -1,0 +1,239 @@
+//! One step of an operator's deciding: guarding, then paying, then the round of claims and chores.
+
+mod guarding;
+
+use bitcoin::OutPoint;
+use graph::{Merge, Signpost};
+use ledger::{
+    State,
+    bridge::{BlockId, BridgeAction, Member},
+};
+
+use super::{
+    Breach, Duty, Keys, Mempool, OpenBatch, Sight, Spending, Wallet, bumps, chores, claims, credit,
+    late, offers, open_batches, payouts,
+    turn::{Turn, report},
+    vetoes,
+};
+use crate::Policy;
+
+/// Work that follows blocks is also done this often, in case a call failed.
+const REPEAT_MS: u64 = 2_000;
+
+/// The blocks for which some work was last done, and when.
+#[derive(Debug, Clone, Copy, Default)]
+struct Done(Option<(Option<BlockId>, BlockId, u64)>);
+
+impl Done {
+    fn at(sight: &Sight) -> Self {
+        Self(Some((sight.view.tip(), sight.checked.keelchain().tip, sight.now_ms)))
+    }
+
+    fn is_stale(self, sight: &Sight) -> bool {
+        self.0.is_none_or(|(own_tip, quay_tip, at_ms)| {
+            (own_tip, quay_tip) != (sight.view.tip(), sight.checked.keelchain().tip)
+                || sight.now_ms >= at_ms + REPEAT_MS
+        })
+    }
+}
+
+/// One operator's judgement. What it remembers only saves time and fees.
+///
+/// Whenever either ledger moves, and every few tens of milliseconds while it has questions: bring
+/// the [`Wallet`] level, ask Keelchain its [`questions`](Self::questions), and [`step`](Self::step).
+#[derive(Debug)]
+pub struct Operator {
+    keys: Keys,
+    policy: Policy,
+    wallet: Wallet,
+    races: payouts::Races,
+    claims: claims::Claims,
+    bumps: bumps::Bumps,
+    chores: chores::Chores,
+    vetoes: vetoes::Vetoes,
+    merge: Option<Merge>,
+    breach: Option<Breach>,
+    guarded: Done,
+    tended: Done,
+    /// Whether its last round left requests whose answers call for another.
+    awaits_answers: bool,
+    /// Whether it has left, and no lot waits for it to earn the credit for a claim.
+    is_done_paying: bool,
+}
+
+impl Operator {
+    /// An operator that knows nothing but who it is.
+    pub fn new(keys: Keys, policy: Policy, state: &State) -> Result<Self, graph::Error> {
+        Ok(Self {
+            wallet: Wallet::new(state.latest_context(), keys.id)?,
+            keys,
+            policy,
+            races: Default::default(),
+            claims: Default::default(),
+            bumps: Default::default(),
+            chores: Default::default(),
+            vetoes: Default::default(),
+            merge: None,
+            breach: None,
+            guarded: Done::default(),
+            tended: Done::default(),
+            awaits_answers: false,
+            is_done_paying: false,
+        })
+    }
+
+    /// Who it is.
+    pub fn keys(&self) -> &Keys {
+        &self.keys
+    }
+
+    /// Its coins.
+    pub fn wallet(&self) -> &Wallet {
+        &self.wallet
+    }
+
+    /// Its coins, to bring them level with the view.
+    pub fn wallet_mut(&mut self) -> &mut Wallet {
+        &mut self.wallet
+    }
+
+    /// Why it has stopped fronting for good, if it found a reason itself.
+    pub fn breach(&self) -> Option<&Breach> {
+        self.breach.as_ref()
+    }
+
+    /// Takes the signposts of rosters that Keelchain lacks, to post them in its turn.
+    pub fn remember_unposted(&mut self, signposts: &[Signpost]) {
+        self.chores.unposted = signposts.to_vec();
+    }
+
+    /// The outputs whose spenders it needs to know now, if it needs the mempool at all.
+    pub fn questions(&self, sight: &Sight) -> Option<Vec<OutPoint>> {
+        if !self.wallet.is_level_with(sight.view) {
+            return None;
+        }
+        let open = if self.is_fronting(sight) { self.to_pay(sight) } else { Vec::new() };
+        let payable = open.iter().filter(|it| sight.may_pay(self.keys.id, it.batch));
+        let mut questions: Vec<_> = payable.map(|it| it.baton.outpoint).collect();
+        if questions.is_empty() && !self.is_round_due(sight) {
+            return None;
+        }
+        questions.extend(self.wallet.coins().map(|coin| coin.outpoint));
+        Some(questions)
+    }
+
+    /// Whether every open batch is another operator's, and has missed one block at most. All the
+    /// operators watch such a batch, so none of them need look often.
+    pub fn is_bystander(&self, sight: &Sight) -> bool {
+        let is_anothers = |batch: &ledger::bridge::Batch| {
+            batch.assigned.is_some_and(|id| id != self.keys.id)
+                && sight.tip().since(batch.made) <= 1
+        };
+        open_batches(sight.state, sight.view).iter().all(|open| is_anothers(open.batch))
+    }
+
+    /// What to do now. `mempool` answers its questions about this same sight, if it had any and
+    /// Keelchain replied.
+    pub fn step(&mut self, sight: &Sight, mempool: Option<&Mempool>) -> Vec<Duty> {
+        let mut duties = Vec::from_iter(self.guard(sight));
+        let is_behind = sight.state.tip().since(sight.tip()) > 1;
+        if sight.is_caught_up && (is_behind || self.is_stopped(sight)) {
+            let batches = sight.state.batches.iter();
+            duties
+                .extend(batches.filter_map(|(id, it)| offers::pass(sight, self.keys.id, *id, it)));
+        }
+        if let Some(mempool) = mempool.filter(|_| self.wallet.is_level_with(sight.view)) {
+            duties.extend(self.spend(sight, mempool));
+        }
+        duties
+    }
+
+    /// What to do while Keelchain is slow to answer, going by its `last` answers. A baton that those
+    /// don't cover is taken to be unspent: a wrong guess costs an offer, and a wait costs blocks.
+    pub fn step_ahead(&mut self, sight: &Sight, last: &Mempool) -> Vec<Duty> {
+        if !self.is_fronting(sight) || !self.wallet.is_level_with(sight.view) {
+            return Vec::new();
+        }
+        let (open, mut guess) = (self.to_pay(sight), last.clone());
+        for batch in &open {
+            guess.spendings.entry(batch.baton.outpoint).or_insert(Spending::Unspent);
+        }
+        let mut turn = Turn::new(&self.keys, &self.policy, sight, (&self.wallet, &guess));
+        self.chores.hold_coins(&mut turn);
+        self.races.enter(&mut turn, open);
+        turn.duties
+    }
+
+    fn to_pay<'a>(&self, sight: &Sight<'a>) -> Vec<OpenBatch<'a>> {
+        if self.is_done_paying { Vec::new() } else { open_batches(sight.state, sight.view) }
+    }
+
+    fn is_stopped(&self, sight: &Sight) -> bool {
+        sight.is_betrayed || self.breach.is_some()
+    }
+
+    fn is_fronting(&self, sight: &Sight) -> bool {
+        sight.is_near() && !self.is_stopped(sight)
+    }
+
+    fn is_round_due(&self, sight: &Sight) -> bool {
+        self.tended.is_stale(sight)
+            || (self.awaits_answers && !sight.pending.iter().any(is_of_a_round))
+    }
+
+    fn spend(&mut self, sight: &Sight, mempool: &Mempool) -> Vec<Duty> {
+        let (is_fronting, is_round_due) = (self.is_fronting(sight), self.is_round_due(sight));
+        let turn = &mut Turn::new(&self.keys, &self.policy, sight, (&self.wallet, mempool));
+        self.chores.hold_coins(turn);
+        if is_fronting {
+            let open = self.to_pay(sight);
+            self.races.run(turn, &open);
+        }
+        if !is_round_due {
+            return std::mem::take(&mut turn.duties);
+        }
+        self.merge.iter().for_each(|merge| turn.funds.take(&merge.funding));
+        self.bumps.begin(turn);
+        if sight.is_current() {
+            self.claims.run(turn, &mut self.bumps);
+        }
+        late::bump(turn, &mut self.bumps, self.vetoes.objections.values());
+        if is_fronting && sight.is_current() {
+            report("merge", credit::finish_merge(turn, self.merge.as_ref()));
+            credit::spend(turn);
+            report("chores", self.chores.run(turn));
+            if sight.state.may_return(Member::Operator(self.keys.id))
+                && !sight.pending.contains(&BridgeAction::Return)
+            {
+                turn.request(BridgeAction::Return);
+            }
+        }
+        let duties = std::mem::take(&mut turn.duties);
+        self.note_round(sight, &duties);
+        duties
+    }
+
+    fn note_round(&mut self, sight: &Sight, duties: &[Duty]) {
+        self.tended = Done::at(sight);
+        self.awaits_answers = sight.pending.iter().any(is_of_a_round);
+        for duty in duties {
+            let Duty::Request(action) = duty else { continue };
+            self.awaits_answers |= is_of_a_round(action);
+            if let BridgeAction::Merge(merge) = action {
+                self.merge = Some(merge.clone());
+            }
+        }
+    }
+}
+
+/// Whether the answer to a request opens the way to more of a round's work.
+fn is_of_a_round(action: &BridgeAction) -> bool {
+    matches!(
+        action,
+        BridgeAction::Release { .. }
+            | BridgeAction::Merge(_)
+            | BridgeAction::CashIn { .. }
+            | BridgeAction::SetAside(_)
+            | BridgeAction::OpenAddress { .. }
+    )
+}
