@@ -20,7 +20,7 @@ use commonware_utils::ordered::{Quorum, Set};
 use commonware_utils::{N3f1, Participant};
 use serde::{Deserialize, Serialize};
 
-use crate::{Finalization, Handover};
+use crate::Finalization;
 
 /// A sequencer's place in the network file's list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -45,6 +45,21 @@ pub struct Finality {
     pub digest: [u8; 32],
     /// In the order of seats.
     pub signatures: Vec<(Seat, [u8; 64])>,
+}
+
+/// The confirmed block that ends an epoch, and the seat that changes hands after it.
+#[derive(Clone, Debug)]
+pub struct Handover {
+    /// The block's height.
+    pub height: u64,
+    /// The votes that confirmed it. The caller must have checked them.
+    pub finality: Finality,
+    /// The seat.
+    pub seat: Seat,
+    /// Its new key.
+    pub key: [u8; 32],
+    /// Where its new holder listens.
+    pub address: SocketAddr,
 }
 
 /// Why keys don't make a committee.

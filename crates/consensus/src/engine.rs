@@ -1,7 +1,6 @@
 //! Puts the engine's parts together.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use commonware_broadcast::buffered;
 use commonware_consensus::Reporter;
@@ -10,12 +9,9 @@ use commonware_cryptography::Signer;
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::{Blocker, Provider, Receiver, Sender};
 use commonware_parallel::Sequential;
-use commonware_runtime::{Clock, Metrics, Spawner, Storage};
-use commonware_storage::{archive, journal};
 use commonware_utils::NonZeroDuration;
 use futures::future::BoxFuture;
 use futures::{FutureExt, future};
-use rand_core::CryptoRng;
 use tokio::sync::watch;
 
 use crate::closing::Closing;
@@ -23,22 +19,15 @@ use crate::epochs::Tenure;
 use crate::links::{Switchboard, by_seat};
 use crate::pace::{Pace, Paced};
 use crate::stores::{MAILBOX_MESSAGES, Marshal, Stores};
+use crate::timing::{FETCH_RETRY, FETCH_TIMEOUT};
 use crate::voter::Voter;
 use crate::{
     Activity, Application, Block, BlockFormat, Chain, Channel, Epochs, Evidence, Inbox, Links,
-    Member, Outbox, Status, Taps, Timing,
+    Member, Outbox, Runtime, StartError, Status, Taps, Timing,
 };
 
-/// How long one peer gets to supply a missing block or certificate, before another is asked.
-pub(crate) const FETCH_TIMEOUT: Duration = Duration::from_millis(500);
-pub(crate) const FETCH_RETRY: Duration = Duration::from_millis(50);
 /// Proposals held from each peer until their view comes.
 const BLOCKS_HELD_A_PEER: usize = 4;
-
-/// The clock, disk, tasks and randomness that the engine runs on: tokio's, or the simulator's.
-pub trait Runtime: Clock + CryptoRng + Metrics + Spawner + Storage {}
-
-impl<E: Clock + CryptoRng + Metrics + Spawner + Storage> Runtime for E {}
 
 /// What the engine needs to start.
 pub struct Config {
@@ -56,17 +45,6 @@ pub struct Config {
     pub disk: String,
     /// Evidence that earlier runs saved.
     pub evidence: Vec<Evidence>,
-}
-
-/// Why the engine can't start.
-#[derive(Debug, thiserror::Error)]
-pub enum StartError {
-    /// The log of votes is damaged.
-    #[error("can't read the log of votes: {0}")]
-    Votes(#[from] journal::Error),
-    /// The store of blocks is damaged.
-    #[error("can't open the store of blocks: {0}")]
-    Blocks(#[from] archive::Error),
 }
 
 /// Rejoins the network and votes, in each epoch that this sequencer sits in. The future ends only
@@ -110,26 +88,9 @@ where
     let evidence = Arc::new(config.evidence.clone());
     let status = watch::Sender::new(Status { evidence, ..Status::default() });
 
-    let spreading = buffered::Config {
-        public_key: me.clone(),
-        mailbox_size: MAILBOX_MESSAGES,
-        deque_size: BLOCKS_HELD_A_PEER,
-        priority: true,
-        codec_config: config.format,
-        peer_provider: links.peers.clone(),
-        strategy: Sequential,
-    };
+    let spreading = spreading(me.clone(), config.format, links.peers.clone());
     let (spreader, proposals) = buffered::Engine::new(context.child("proposals"), spreading);
-    let repairing = repair::Config {
-        public_key: me,
-        peer_provider: links.peers.clone(),
-        blocker: links.blocker.clone(),
-        mailbox_size: MAILBOX_MESSAGES,
-        fetch_timeout: NonZeroDuration::new_panic(FETCH_TIMEOUT),
-        fetch_retry_delay: FETCH_RETRY,
-        priority_requests: false,
-        priority_responses: false,
-    };
+    let repairing = repairing(me, links.peers.clone(), links.blocker.clone());
     let pace = Pace::new(context.current());
     let paced = Paced::new(context.child("repair"), pace.clone());
     let repairer = repair::init(paced, repairing, links.take(Channel::BlockRepair));
@@ -158,6 +119,41 @@ where
         .boxed()
     });
     Ok(Started { chain, requests, snapshots, taps, run })
+}
+
+/// How proposed blocks are sent to everyone.
+fn spreading<P: Provider<PublicKey = PublicKey>>(
+    me: PublicKey,
+    format: BlockFormat,
+    peers: P,
+) -> buffered::Config<PublicKey, BlockFormat, P, Sequential> {
+    buffered::Config {
+        public_key: me,
+        mailbox_size: MAILBOX_MESSAGES,
+        deque_size: BLOCKS_HELD_A_PEER,
+        priority: true,
+        codec_config: format,
+        peer_provider: peers,
+        strategy: Sequential,
+    }
+}
+
+/// How missing blocks are fetched.
+fn repairing<P: Provider<PublicKey = PublicKey>, B: Blocker<PublicKey = PublicKey>>(
+    me: PublicKey,
+    peers: P,
+    blocker: B,
+) -> repair::Config<PublicKey, P, B> {
+    repair::Config {
+        public_key: me,
+        peer_provider: peers,
+        blocker,
+        mailbox_size: MAILBOX_MESSAGES,
+        fetch_timeout: NonZeroDuration::new_panic(FETCH_TIMEOUT),
+        fetch_retry_delay: FETCH_RETRY,
+        priority_requests: false,
+        priority_responses: false,
+    }
 }
 
 /// What outlasts the epochs.

@@ -1,6 +1,5 @@
 //! The committees that have sat so far, in the forms that the engine asks for.
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 
 use commonware_consensus::types::{Epoch, EpochInfo, Epocher, Height};
@@ -8,25 +7,10 @@ use commonware_cryptography::certificate::{Provider, Scoped};
 use parking_lot::RwLock;
 use tokio::sync::Notify;
 
-use crate::{Committee, CommitteeError, Finality, Finalization, Member, Scheme, Seat};
+use crate::{Committee, CommitteeError, Finality, Finalization, Handover, Member, Scheme};
 
 /// Stands for the end of an epoch that has none yet. An epoch's length must fit in a height.
 pub(crate) const ENDLESS: Height = Height::new(u64::MAX - 1);
-
-/// The confirmed block that ends an epoch, and the seat that changes hands after it.
-#[derive(Clone, Debug)]
-pub struct Handover {
-    /// The block's height.
-    pub height: u64,
-    /// The votes that confirmed it. The caller must have checked them.
-    pub finality: Finality,
-    /// The seat.
-    pub seat: Seat,
-    /// Its new key.
-    pub key: [u8; 32],
-    /// Where its new holder listens.
-    pub address: SocketAddr,
-}
 
 /// One committee's time in office.
 pub(crate) struct Tenure {

@@ -38,6 +38,19 @@ pub enum Channel {
 }
 
 impl Channel {
+    /// In the order of their numbers.
+    const ALL: [Self; 9] = [
+        Self::Votes,
+        Self::Certificates,
+        Self::CertificateRepair,
+        Self::Blocks,
+        Self::BlockRepair,
+        Self::Rejoin,
+        Self::Requests,
+        Self::Snapshots,
+        Self::Echoes,
+    ];
+
     /// The channels on which each message starts with its epoch. The engine cuts off a peer whose
     /// vote is from another epoch, and at a handover every honest one would be.
     pub const BY_EPOCH: [Self; 5] =
@@ -76,19 +89,8 @@ impl<S, R, P, B> Links<S, R, P, B> {
         admit: impl FnMut(&Committee) + Send + Sync + 'static,
         mut open: impl FnMut(Channel) -> F,
     ) -> Self {
-        use Channel::*;
         let mut channels = Vec::new();
-        for channel in [
-            Votes,
-            Certificates,
-            CertificateRepair,
-            Blocks,
-            BlockRepair,
-            Rejoin,
-            Requests,
-            Snapshots,
-            Echoes,
-        ] {
+        for channel in Channel::ALL {
             channels.push(Some(open(channel).await));
         }
         Self { channels, peers, blocker, admit: Box::new(admit) }

@@ -18,7 +18,8 @@ use crate::closing::Closing;
 use crate::evidence::CrossCheck;
 use crate::pace::{Pace, Pacer};
 use crate::rejoin::{Guard, Standing};
-use crate::{Activity, Certificate, Committee, Evidence, Member, Scheme, Status, Timing};
+use crate::sitting::Sitting;
+use crate::{Activity, Certificate, Committee, Evidence, Scheme, Status};
 
 /// One piece is enough to convict, and a cheat could otherwise fill the disk with more.
 const EVIDENCE_A_SEQUENCER_MAX: usize = 4;
@@ -38,12 +39,13 @@ pub(crate) struct Observer<R> {
 
 impl<R: Clock + CryptoRng> Observer<R> {
     pub fn new(
-        (context, pace): (R, Pace),
-        (member, timing): (&Member, Timing),
-        (guard, standing): (Guard, Arc<Mutex<Standing>>),
-        (closing, status): (Closing, watch::Sender<Status>),
+        context: R,
+        sitting: Sitting,
+        standing: Arc<Mutex<Standing>>,
+        status: watch::Sender<Status>,
     ) -> Self {
-        let committee = member.committee.clone();
+        let Sitting { member, timing, closing, guard, pace } = sitting;
+        let committee = member.committee;
         let rotation = Config::<Scheme>::build(timing.rotation(), committee.participants());
         let cross_check = CrossCheck::default();
         let pacer = Pacer::new(timing, member.seat, committee.seats().len(), committee.quorum());

@@ -19,9 +19,8 @@ use commonware_utils::{NZU32, NZUsize};
 use futures::FutureExt;
 use futures::future::{BoxFuture, select};
 
-use crate::engine::StartError;
 use crate::stores::MAILBOX_MESSAGES;
-use crate::{Block, Committee, Config, Links, Member, Scheme, Seat, Started};
+use crate::{Block, Committee, Config, Links, Member, Scheme, Seat, StartError, Started};
 
 /// Disk flushes and block execution, of which only a few run at once.
 const BLOCKING_THREADS_MAX: usize = 16;

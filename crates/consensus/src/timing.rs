@@ -13,6 +13,10 @@ const LEADER_TIMEOUT_MAX: Duration = Duration::from_millis(1200);
 /// What a block may take to be spread and executed, beyond the wait for its proposal.
 const EXECUTION_ALLOWANCE: Duration = Duration::from_millis(1200);
 
+/// How long one peer gets to supply a missing block or certificate, before another is asked.
+pub(crate) const FETCH_TIMEOUT: Duration = Duration::from_millis(500);
+pub(crate) const FETCH_RETRY: Duration = Duration::from_millis(50);
+
 /// How long things may take.
 #[derive(Clone, Copy, Debug)]
 pub struct Timing {

@@ -21,12 +21,13 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::closing::Closing;
-use crate::engine::{FETCH_RETRY, FETCH_TIMEOUT};
 use crate::links::{Subchannel, VotingChannels, by_seat};
 use crate::observer::{Observer, Shared};
 use crate::pace::{Pace, Paced, measure_round_trips};
 use crate::rejoin::{Doubt, Exchange, Guard, Primed, Standing};
+use crate::sitting::Sitting;
 use crate::stores::{BUFFER_BYTES, MAILBOX_MESSAGES, Marshal, Stores, VIEWS_KEPT};
+use crate::timing::{FETCH_RETRY, FETCH_TIMEOUT};
 use crate::turns::Turns;
 use crate::{Application, Epochs, Member, Runtime, Scheme, StartError, Status, Timing};
 
@@ -61,35 +62,15 @@ impl Voter {
         else {
             return Ok(());
         };
-        let Self {
-            member,
-            epochs,
-            timing,
-            base,
-            closing,
-            application,
-            pace,
-            stores,
-            marshal,
-            status,
-        } = self;
-        let committee = &member.committee;
-
-        let turns = Turns::new(
-            application,
-            (committee.clone(), closing.clone()),
-            guard.clone(),
-            (timing, pace.clone()),
-        );
-        let inline = Inline::new(context.child("blocks"), turns, marshal, closing.clone());
-        let observer = Observer::new(
-            (context.child("observer"), pace.clone()),
-            (&member, timing),
-            (guard.clone(), standing),
-            (closing, status),
-        );
+        let Self { member, timing, closing, pace, .. } = self;
+        let sitting = Sitting { member, timing, closing, guard, pace };
+        let Sitting { member, closing, guard, pace, .. } = sitting.clone();
+        let (committee, stores) = (&member.committee, self.stores);
+        let turns = Turns::new(self.application, sitting.clone());
+        let inline = Inline::new(context.child("blocks"), turns, self.marshal, closing);
+        let observer = Observer::new(context.child("observer"), sitting, standing, self.status);
         let observer = Arc::new(Mutex::new(observer));
-        let (echoes, listener) = (by_seat(&epochs, echoes), observer.clone());
+        let (echoes, listener) = (by_seat(&self.epochs, echoes), observer.clone());
         let (quorum, report) = (committee.quorum(), move |trip| listener.lock().measured(trip));
         let measure = move |clock| measure_round_trips(clock, echoes, quorum, report);
         let measuring = context.child("echoes").spawn(measure);
@@ -109,7 +90,7 @@ impl Voter {
             epoch: Epoch::new(committee.epoch()),
             floor: match proven.finalization() {
                 Some(finalization) => Floor::Finalized(finalization.clone()),
-                None => Floor::Genesis(base.into()),
+                None => Floor::Genesis(self.base.into()),
             },
             replay_buffer: BUFFER_BYTES,
             write_buffer: BUFFER_BYTES,

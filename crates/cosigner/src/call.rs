@@ -7,6 +7,10 @@ use signing::{AggregatedNonces, Nonces, Shares, Signature};
 
 use crate::Part;
 
+pub(crate) const PATH: &str = "/v1/cosign";
+/// Twice the nonces of the largest Sweep, which is the largest call or answer.
+pub(crate) const BODY_BYTES_MAX: usize = 512 << 10;
+
 /// A request to one signer. Repeating one is harmless and gets the same answer.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant's comment describes its fields")]

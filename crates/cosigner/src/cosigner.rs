@@ -99,12 +99,7 @@ impl Cosigner {
                     self.check_graph(state, feed, &work, *lot)?;
                 } else {
                     work.check_sweep(state, feed)?;
-                    if let Some(keeper) = self.keeper.as_ref().filter(|_| work.plan.roll.is_some())
-                    {
-                        work.graphs_kept
-                            .get_or_init(|| keeper.keep_roll(state, &work.plan))
-                            .clone()?;
-                    }
+                    self.keep_roll(state, &work)?;
                 }
                 Ok(Answer::Shares(work.progress(*part)?.session.lock().shares(nonces)?))
             }
@@ -153,6 +148,14 @@ impl Cosigner {
             }
             _ => Err(Refusal::WrongLots),
         }
+    }
+
+    /// Saves a roll's graphs, once, before any share of its Sweep.
+    fn keep_roll(&self, state: &State, work: &Work) -> Result<(), Refusal> {
+        let Some(keeper) = self.keeper.as_ref().filter(|_| work.plan.roll.is_some()) else {
+            return Ok(());
+        };
+        work.graphs_kept.get_or_init(|| keeper.keep_roll(state, &work.plan)).clone()
     }
 
     fn draw_nonces(&self, task: &Task) -> Result<(Secret, Nonces), Refusal> {
@@ -211,7 +214,7 @@ impl Cosigner {
         }
         let slot = {
             // A call that runs on an older state must not drop the plans of a newer one.
-            let next = PlanId(state.counters.get(&()).map_or(0, |counters| counters.plans));
+            let next = PlanId(state.next_numbers().plans);
             let mut plans = self.plans.lock();
             plans.retain(|id, _| *id >= next || is_signing(*id));
             plans.entry(id).or_default().clone()

@@ -3,9 +3,7 @@
 use std::collections::BTreeSet;
 
 use bitcoin::FeeRate;
-use ledger::bridge::{
-    Approval, BlockId, BridgeAction, LotStatus, Member, Plan, PlanId, Stage, View,
-};
+use ledger::bridge::{Approval, BlockId, BridgeAction, LotStatus, Member, Plan, PlanId, View};
 use ledger::{SequencerIndex, State};
 use signing::Keypair;
 
@@ -14,15 +12,13 @@ const FEE_MOVE_PERCENT: u64 = 10;
 
 /// The plans that `me` must get signed now.
 pub fn plans_to_sign(state: &State, me: SequencerIndex) -> impl Iterator<Item = PlanId> {
-    let signing = state.open_plans.iter().filter(|(_, it)| matches!(it, Stage::Signing { .. }));
     let is_mine = move |id: &_| state.plans.get(id).is_some_and(|plan| plan.coordinator == me);
-    signing.map(|(id, _)| *id).filter(is_mine)
+    state.signing_plans().filter(is_mine)
 }
 
 /// The signers, sealers and coordinators of all the plans that are being signed.
 pub fn awaited_signers(state: &State) -> BTreeSet<Member> {
-    let signing = state.open_plans.iter().filter(|(_, it)| matches!(it, Stage::Signing { .. }));
-    let plans = signing.filter_map(|(id, _)| state.plans.get(id));
+    let plans = state.signing_plans().filter_map(|id| state.plans.get(&id));
     plans.flat_map(|plan| plan.depends_on().chain([Member::Sequencer(plan.coordinator)])).collect()
 }
 

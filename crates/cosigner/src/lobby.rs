@@ -9,7 +9,7 @@ use axum::body::Body;
 use futures::StreamExt;
 use tokio::sync::watch;
 
-use crate::{Refusal, routes::BODY_BYTES_MAX};
+use crate::{Refusal, call::BODY_BYTES_MAX};
 
 /// The lobby holds only what arrived in this generation and the last.
 const GENERATION_BYTES: usize = 32 << 20;

@@ -8,7 +8,7 @@ use reqwest::{RequestBuilder, Url};
 
 use crate::{
     Answer, Call, Identity, Refusal,
-    routes::{BODY_BYTES_MAX, PATH},
+    call::{BODY_BYTES_MAX, PATH},
     workers::joined,
 };
 

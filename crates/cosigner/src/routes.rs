@@ -8,11 +8,8 @@ use parking_lot::Mutex;
 use replica::Replica;
 use tokio::sync::Semaphore;
 
-use crate::{Answer, Envelope, Identity, Refusal, Respond, lobby::Lobby};
+use crate::{Answer, Envelope, Identity, Refusal, Respond, call::PATH, lobby::Lobby};
 
-pub(crate) const PATH: &str = "/v1/cosign";
-/// Twice the nonces of the largest Sweep, which is the largest call or answer.
-pub(crate) const BODY_BYTES_MAX: usize = 512 << 10;
 /// Room for one coordinator to run every open plan, several lots at a time.
 const COORDINATOR_CALLS_MAX: usize = 512;
 /// An operator asks only for seals, a few for each lane.

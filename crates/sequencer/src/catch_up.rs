@@ -6,14 +6,13 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use consensus::{Chain, Inbox, Member, Outbox, Runtime, Seat};
 use futures::StreamExt;
-use ledger::{Blob, Height, codec};
+use ledger::{Height, codec};
 use node::Counter;
-use quay_proof::{CertifiedHeader, SnapshotChunk};
 use replica::{Replica, Restore};
-use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
 use crate::herald::Herald;
+use crate::messages::{Answer, Message, Question};
 use crate::{blocks, offload};
 
 const CHECK_EVERY: Duration = Duration::from_millis(250);
@@ -27,28 +26,6 @@ const QUESTION_GAP: Duration = Duration::from_millis(10);
 /// A peer slower than this overall is dropped, so that a cheat can't drip chunks for ever.
 const BYTES_A_SECOND_MIN: u64 = 1 << 20;
 pub(crate) const ANSWERS_QUEUED_MAX: usize = 16;
-
-#[derive(Serialize, Deserialize)]
-pub(crate) enum Message {
-    Question(u64, Question),
-    Answer(u64, Answer),
-    /// The newest that the sender knows. A peer that knows more sends the handovers since.
-    Epoch(u64),
-    Handovers(Vec<CertifiedHeader>),
-}
-
-#[derive(Serialize, Deserialize)]
-pub(crate) enum Question {
-    Offer,
-    Chunk { height: Height, after: Option<Blob> },
-}
-
-#[derive(Serialize, Deserialize)]
-pub(crate) enum Answer {
-    Offer(Box<CertifiedHeader>),
-    Chunk(SnapshotChunk),
-    Unavailable,
-}
 
 /// A peer's answer to the question with this number.
 type Received = (Seat, u64, Answer);

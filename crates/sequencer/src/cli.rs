@@ -43,7 +43,7 @@ pub enum Command {
 /// Carries out `command` for the node that `config_file` describes.
 pub async fn run(config_file: &Path, command: Command) -> anyhow::Result<()> {
     let config = Config::load(config_file)?;
-    let network = config.genesis()?.network();
+    let network = relay::read_genesis(&config.genesis_file)?.network();
     let secret = || Secret::unlock(&config.key_file, network.devnet);
     let own_url = format!("http://{}", config.api_listen);
     let urls = config.member_urls().chain([&own_url]);
@@ -60,17 +60,7 @@ pub async fn run(config_file: &Path, command: Command) -> anyhow::Result<()> {
                 }
                 (peer, url) => (peer.unwrap_or(config.peer_listen), url.unwrap_or(own_url)),
             };
-            let outgoing = quay.succession().sitting().get(usize::from(seat)).copied();
-            let outgoing = outgoing.with_context(|| format!("there is no seat {seat}"))?;
-            let secret = secret()?;
-            let keys = (&account_key(&secret), &cosigner::keypair(&secret));
-            let candidacy =
-                Candidacy::sign((SequencerIndex(seat), outgoing), keys, peer_address, url);
-            std::fs::write(&out, serde_json::to_vec_pretty(&candidacy)?)
-                .with_context(|| format!("can't write {}", out.display()))?;
-            println!("{}\nWrote {}.", describe(&candidacy), out.display());
-            println!("Start this node now: it follows Quay, and votes once it has the seat.");
-            Ok(())
+            apply(&quay, &secret()?, (seat, peer_address, url), &out)
         }
         Command::Replace { candidacy: file } => {
             let read = || anyhow::Ok(serde_json::from_slice(&std::fs::read(&file)?)?);
@@ -85,6 +75,25 @@ pub async fn run(config_file: &Path, command: Command) -> anyhow::Result<()> {
         }
         Command::Retract => endorse(&quay, &secret()?, None).await,
     }
+}
+
+/// Signs a candidacy for `seat` at these addresses, and writes it to `out`.
+fn apply(
+    quay: &Client,
+    secret: &Secret,
+    (seat, peer_address, url): (u8, SocketAddr, String),
+    out: &Path,
+) -> anyhow::Result<()> {
+    let outgoing = quay.succession().sitting().get(usize::from(seat)).copied();
+    let outgoing = outgoing.with_context(|| format!("there is no seat {seat}"))?;
+
+    let keys = (&account_key(secret), &cosigner::keypair(secret));
+    let candidacy = Candidacy::sign((SequencerIndex(seat), outgoing), keys, peer_address, url);
+    std::fs::write(out, serde_json::to_vec_pretty(&candidacy)?)
+        .with_context(|| format!("can't write {}", out.display()))?;
+    println!("{}\nWrote {}.", describe(&candidacy), out.display());
+    println!("Start this node now: it follows Quay, and votes once it has the seat.");
+    Ok(())
 }
 
 fn is_unspecified(address: &SocketAddr) -> bool {

@@ -4,8 +4,7 @@ use std::net::SocketAddr;
 use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
-use ledger::{AccountKey, Genesis, codec};
+use ledger::AccountKey;
 use node::Secret;
 use node::config::ConfigError;
 use node::logs::LogConfig;
@@ -91,11 +90,6 @@ impl Config {
         let Self { key_file, genesis_file, data_dir, .. } = &mut config;
         node::config::resolve(path, [key_file, genesis_file, data_dir]);
         Ok(config)
-    }
-
-    pub(crate) fn genesis(&self) -> anyhow::Result<Genesis> {
-        let read = || anyhow::Ok(codec::decode(&std::fs::read(&self.genesis_file)?)?);
-        read().with_context(|| format!("can't read {}", self.genesis_file.display()))
     }
 
     /// The APIs that the `[bridge]` section lists: the sequencers' by seat, then the operators'.

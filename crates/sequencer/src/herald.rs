@@ -11,7 +11,7 @@ use quay_proof::CertifiedHeader;
 use replica::Replica;
 
 use crate::blocks;
-use crate::catch_up::Message;
+use crate::messages::Message;
 
 const ASK_EVERY: Duration = Duration::from_millis(250);
 /// Longer than an idle leader waits between blocks.

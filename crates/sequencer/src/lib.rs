@@ -19,6 +19,7 @@ mod founding;
 mod herald;
 mod intake;
 mod joining;
+mod messages;
 mod pool;
 mod process;
 mod proposer;

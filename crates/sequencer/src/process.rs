@@ -121,7 +121,7 @@ fn check_addresses(config: &Config, setup: &Setup) -> anyhow::Result<()> {
 }
 
 fn open(config: &Config) -> anyhow::Result<Setup> {
-    let genesis = config.genesis()?;
+    let genesis = relay::read_genesis(&config.genesis_file)?;
     // The engine has flushed each block already.
     let options = Options { flush: Flush::Lazily, ..Options::default() };
     let replica = Replica::open(&config.data_dir.join("replica"), &genesis, options)

@@ -26,6 +26,7 @@ use parking_lot::Mutex;
 use crate::closing::Closing;
 use crate::pace::Pace;
 use crate::rejoin::Guard;
+use crate::sitting::Sitting;
 use crate::{Block, Committee, Scheme, Seat, Timing};
 
 /// A block, then its parent, and so on back. Some of them may not be confirmed yet.
@@ -125,13 +126,9 @@ pub(crate) struct Turns {
 }
 
 impl Turns {
-    pub fn new(
-        application: Arc<dyn Application>,
-        (committee, closing): (Committee, Closing),
-        guard: Guard,
-        (timing, pace): (Timing, Pace),
-    ) -> Self {
-        let never = SystemTime::UNIX_EPOCH;
+    pub fn new(application: Arc<dyn Application>, sitting: Sitting) -> Self {
+        let Sitting { member, timing, closing, guard, pace } = sitting;
+        let (committee, never) = (member.committee, SystemTime::UNIX_EPOCH);
         let clock = TurnClock { timing, turn: View::zero(), began: never, last_block: never };
         Self { application, committee, closing, guard, pace, clock: Arc::new(Mutex::new(clock)) }
     }

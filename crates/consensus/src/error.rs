@@ -1,0 +1,14 @@
+//! What keeps the engine from starting.
+
+use commonware_storage::{archive, journal};
+
+/// Why the engine can't start.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    /// The log of votes is damaged.
+    #[error("can't read the log of votes: {0}")]
+    Votes(#[from] journal::Error),
+    /// The store of blocks is damaged.
+    #[error("can't open the store of blocks: {0}")]
+    Blocks(#[from] archive::Error),
+}
