@@ -23,8 +23,8 @@ The heir ranks its old key's lots with its own, and sends what one of them costs
 An early Take can pay nobody but the claimant, so sequencers start none for such a key. The audit and the simulation keep promise 4 for each operator, not for each key.
 
 The heir sends more only when the old key couldn't pay for the lot with what it has and what is on its way. So a dead key ties up about one lot's worth, and claims
-by an old key come one in 7 blocks at most (derived). A *stolen* key is another matter: the thief's Takes pay the thief, and the heir would go on sending. `backs_earlier_keys`
-turns it off. It is on by default because a planned rotation is the usual one, and `rotate` says when to change it.
+by an old key come one in 7 blocks at most (derived). A *stolen* key is another matter: the thief's Takes pay the thief, and the heir would go on sending. So it backs
+only the keys in its `retired_keys`, and `rotate` [makes the owner say](security-review.md#47-retired-or-stolen) which kind the old one is.
 
 ## Leavers and newcomers
 

@@ -1,5 +1,6 @@
 //! The choices that are each operator's own. Operators need not agree on them.
 
+use graph::OperatorId;
 use serde::{Deserialize, Serialize};
 
 /// How an operator trades fees against idle coins, and haste against wasted work.
@@ -17,9 +18,9 @@ pub struct Policy {
     /// With the veto on, how long a claim may be overdue for Quay's approval before it is vetoed
     /// unheard. It lets an operator that was away catch up with Quay first.
     pub doubt_ms: u64,
-    /// Whether to send credit to this seat's earlier keys, for the lots that only they can claim.
-    /// Whoever holds such a key can keep what it claims.
-    pub backs_earlier_keys: bool,
+    /// This seat's earlier keys that nobody else holds. Only these are sent credit for the lots that
+    /// they alone can claim, since whoever holds such a key can keep what it claims.
+    pub retired_keys: Vec<OperatorId>,
 }
 
 impl Default for Policy {
@@ -29,7 +30,7 @@ impl Default for Policy {
             coins: 32,
             lot_per_fee: 10_000,
             doubt_ms: 8_000,
-            backs_earlier_keys: true,
+            retired_keys: Vec::new(),
         }
     }
 }

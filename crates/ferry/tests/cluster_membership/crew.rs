@@ -36,7 +36,7 @@ impl Crew {
 
     /// Seats a new key with the consent of `admitters`. Its node is started first, and waits.
     pub async fn join(&self, id: u16, admitters: &[u16]) -> anyhow::Result<()> {
-        let secret = self.enrol(id)?;
+        let secret = self.enrol(id, Vec::new())?;
         let (key, account) =
             (self.keypair(id)?.x_only_public_key().0, operator::account_key(&secret));
         self.pay(self.wallet_of(id)?, self.bridge.blueprint.operator_coins).await?;
@@ -57,7 +57,7 @@ impl Crew {
 
     /// Moves a seat to a new key, which has coins of its own.
     pub async fn rotate(&self, old: u16, new: u16) -> anyhow::Result<()> {
-        self.enrol(new)?;
+        self.enrol(new, vec![OperatorId(old)])?;
         self.operator(old, &format!("rotate --to {}", self.config_of(new).display())).await?;
         self.pay(self.wallet_of(new)?, self.bridge.blueprint.operator_coins).await?;
         self.bridge.cluster.wait_ready(&[node(new)], PATIENCE).await
@@ -118,13 +118,14 @@ impl Crew {
     }
 
     /// Starts a node with a new key. No other node is told of it.
-    fn enrol(&self, id: u16) -> anyhow::Result<Secret> {
+    fn enrol(&self, id: u16, retired_keys: Vec<OperatorId>) -> anyhow::Result<Secret> {
         let (cluster, secret) = (&self.bridge.cluster, Secret::generate());
         let like = operator::Config::load(&self.config_of(0))?;
         let config = operator::Config {
             key_file: KEY_FILE.into(),
             data_dir: harness::cluster::DATA_FOLDER.into(),
             api_listen: cluster.new_address()?,
+            policy: operator::Policy { retired_keys, ..like.policy },
             ..like
         };
         cluster.add(node(id), config.api_listen, &secret, &config)?;

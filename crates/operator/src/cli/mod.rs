@@ -43,6 +43,10 @@ pub enum Command {
         /// Where the other members reach that node [default: its api_listen]
         #[arg(long)]
         url: Option<String>,
+        /// Someone else may hold this key, so the new one is to send it no credit. Without this, the
+        /// new configuration must list it in `retired_keys`.
+        #[arg(long)]
+        stolen: bool,
     },
     /// Withdraw from this operator's account on Quay.
     Withdraw {
@@ -73,7 +77,9 @@ pub async fn run(config_file: &Path, command: Command) -> anyhow::Result<()> {
         Command::Bond => clerk.fill_bond().await,
         Command::Announce { url } => clerk.announce(url).await,
         Command::Leave => clerk.leave().await,
-        Command::Rotate { to, url } => clerk.rotate(&Clerk::open(&to).await?, url).await,
+        Command::Rotate { to, url, stolen } => {
+            clerk.rotate(&Clerk::open(&to).await?, url, stolen).await
+        }
         Command::Withdraw { coins, address } => clerk.withdraw(coins, address).await,
         Command::Drain { address } => clerk.drain(address).await,
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use bitcoin::{Amount, XOnlyPublicKey};
 use graph::OperatorId;
 use ledger::{
@@ -76,8 +76,26 @@ impl Clerk {
         Ok(())
     }
 
-    pub(super) async fn rotate(&self, heir: &Self, url: Option<String>) -> anyhow::Result<()> {
-        if self.seat().await?.1.is_sitting() {
+    pub(super) async fn rotate(
+        &self,
+        heir: &Self,
+        url: Option<String>,
+        is_stolen: bool,
+    ) -> anyhow::Result<()> {
+        let (id, operator) = self.seat().await?;
+        match (heir.config.policy.retired_keys.contains(&id), is_stolen) {
+            (false, false) => bail!(
+                "say what becomes of this key. If nobody else holds it, put `retired_keys = [{id}]` \
+                 under [policy] in the new configuration and restart that node, so that older lots \
+                 can still be claimed. Otherwise pass --stolen"
+            ),
+            (true, true) => bail!(
+                "take {id} out of `retired_keys` in the new configuration and restart that node, or \
+                 the thief can claim lots with its credit"
+            ),
+            (true, false) | (false, true) => {}
+        }
+        if operator.is_sitting() {
             let signature = self.sign(Statement::Rotate(heir.key()));
             let newcomer = heir.as_newcomer(url, |it| Statement::Succeed(self.key(), it))?;
             let (acceptance, heir) = (newcomer.acceptance(&heir.account), Box::new(newcomer));
@@ -88,10 +106,6 @@ impl Clerk {
         let new = new.with_context(|| format!("operator {id} is {}", standing(&operator)))?;
         println!(
             "The new key is operator {new}. Start its node, and keep operator {id}'s running."
-        );
-        println!(
-            "If the old key may have been stolen, first set `backs_earlier_keys = false` under \
-             [policy] for the new one, or the thief can claim lots with its credit."
         );
         Ok(())
     }

@@ -143,7 +143,7 @@ pub(super) fn choose<'a>(turn: &Turn<'a>, reach: Amount) -> Option<Choice<'a>> {
 fn claimants(turn: &Turn) -> Vec<(OperatorId, Amount)> {
     let (state, me) = (turn.sight.state, turn.keys.id);
     let is_backed = |id: &OperatorId| {
-        turn.policy.backs_earlier_keys && !state.is_benched(Member::Operator(*id))
+        turn.policy.retired_keys.contains(id) && !state.is_benched(Member::Operator(*id))
     };
     let held_by = |id| {
         let free = state.receipts_of(id).filter(|(_, it)| it.hold == Hold::Free);

@@ -30,10 +30,12 @@ fn start_with_coins(crew: &mut Crew, id: u16) {
 }
 
 /// The only honest operator, which has rotated. Returns its new key.
-fn rotated(backs_earlier_keys: bool) -> (Crew, u16) {
+fn rotated(is_retired: bool) -> (Crew, u16) {
     let mut crew = after_an_ejection(vec![coins(100); 3]);
     crew.keep_only(|id| id == 0);
-    crew.policy.backs_earlier_keys = backs_earlier_keys;
+    if is_retired {
+        crew.policy.retired_keys.push(OperatorId(0));
+    }
     let heir = crew.world.rotate(0);
     start_with_coins(&mut crew, heir);
     (crew, heir)
@@ -71,7 +73,7 @@ fn an_old_key_that_has_stopped_claiming_is_sent_one_lots_worth_and_no_more() {
 }
 
 #[test]
-fn an_old_key_that_is_not_backed_is_sent_nothing() {
+fn an_old_key_is_sent_nothing_by_default() {
     let (mut crew, heir) = rotated(false);
     crew.batch(coins(100));
     crew.run(14);

@@ -34,7 +34,8 @@ impl OperatorRole {
         let (node, state) = (stage.node(me), stage.state_of(me));
         let veto = stage.cast.context.roster().veto_key.map(|_| stage.cast.veto);
         let keys = Keys { id, keypair: stage.keypair(me), veto };
-        let policy = Policy { coins: wallet_coins, ..Policy::default() };
+        let retired_keys = stage.quay.state().earlier_keys(id).collect();
+        let policy = Policy { coins: wallet_coins, retired_keys, ..Policy::default() };
         Self {
             operator: Operator::new(keys, policy, &stage.quay.state()).expect("it has had a seat"),
             scrutiny: Scrutiny::new(State::clone(&state)),
