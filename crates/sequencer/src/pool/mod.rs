@@ -18,6 +18,9 @@ const OVERHEAD_BYTES: usize = 320;
 /// So many of the bridge's chores go in a block before any other request. It is half of what the
 /// smallest block takes, so cheats can't keep users out with chores of their own.
 const CHORES_FIRST: usize = 128;
+/// Duties are free, so a block takes only this many of one member's, and the rest wait for the next.
+/// That is two for each of 32 lanes. Refused ones count no extra, as some duties are never refused.
+const DUTIES_MAX: usize = 64;
 /// Behind so many that blocks have yet to reach, a request is only waiting its turn. Checking it or
 /// sending it again would cost more the longer the queue is, and so keep the queue long.
 const FRONT_REQUESTS: usize = 16;
@@ -79,6 +82,10 @@ impl Source {
 
     fn is_chore(self) -> bool {
         matches!(self, Self::Member(_) | Self::Reclaiming(_))
+    }
+
+    fn requests_a_block(self) -> usize {
+        if let Self::Member(_) = self { DUTIES_MAX } else { usize::MAX }
     }
 
     /// With 12 sequencers and 40 operators, all queues together hold 28 times `paying_bytes`.
@@ -190,20 +197,27 @@ impl Pool {
 
     /// Chores, and then the oldest requests of each queue in turn, that `parent` admits. They stay
     /// in the pool, because the block may never be confirmed.
+    ///
+    /// Users' turns are as long as it takes to match the members', however many of those are busy.
     pub fn select(&self, parent: &State, mut budget: Budget) -> Vec<Request> {
-        let mut queues: Vec<_> =
-            self.queues.iter().map(|(source, it)| (source, it.by_arrival.values())).collect();
-        let mut selected = Vec::new();
+        let is_admitted = |waiting: &&Waiting| parent.admit(&waiting.request).is_ok();
+        let due = self.queues.iter().map(|(source, it)| {
+            (source, it.by_arrival.values().filter(is_admitted).take(source.requests_a_block()))
+        });
+        let (mut queues, mut selected) = (Vec::from_iter(due), Vec::new());
         while let Some((first, _)) = queues.first() {
             let is_chores_turn = first.is_chore() && selected.len() < CHORES_FIRST;
+            let members = queues.iter().filter(|it| matches!(it.0, Source::Member(_))).count();
+            let users = queues.iter().filter(|it| !it.0.is_chore()).count();
             queues.retain_mut(|(source, queue)| {
                 if is_chores_turn && (!source.is_chore() || selected.len() >= CHORES_FIRST) {
                     return true;
                 }
-                let next = queue.find(|waiting| parent.admit(&waiting.request).is_ok());
-                let next = next.filter(|waiting| budget.spend(&waiting.request));
-                selected.extend(next.map(|waiting| waiting.request.clone()));
-                next.is_some()
+                let turn = if source.is_chore() { 1 } else { members.div_ceil(users).max(1) };
+                let before = selected.len();
+                let taken = queue.take(turn).take_while(|it| budget.spend(&it.request));
+                selected.extend(taken.map(|waiting| waiting.request.clone()));
+                selected.len() - before == turn
             });
         }
         selected

@@ -4,7 +4,8 @@ use consensus::Seat;
 use ledger::{AccountKey, Action, Amount, Genesis, NetworkId, Nonce, Request, Rules, State};
 
 use super::{
-    BridgeAction, Budget, CHORES_FIRST, FRONT_REQUESTS, Pool, Source, Unpooled, cost_bytes,
+    BridgeAction, Budget, CHORES_FIRST, DUTIES_MAX, FRONT_REQUESTS, Pool, Source, Unpooled,
+    cost_bytes,
 };
 
 const FEE: Amount = Amount::from_sat(10);
@@ -97,22 +98,45 @@ fn strangers_duties_and_paying_requests_each_have_their_own_room() {
     assert_eq!(fill(0, Amount::ZERO), 20);
 }
 
+/// The largest block of a pool in which `members` sequencers and one user each have a long queue.
+/// At no fee a sequencer's own transfers stand for its duties.
+fn block_beside_floods_of(members: u8, requests: usize) -> Vec<Request> {
+    let (mut pool, mut state) = (pool_of(8_000), state_funding(&[99], Amount::ONE_BTC));
+    let sequencers = (0..members).map(|it| AccountKey::from_seed([it; 32]).id()).collect();
+    state.rules.insert((), Rules { sequencers, ..state.rules().clone() });
+    for (wallet, fee) in (0..members).map(|it| (it, Amount::ZERO)).chain([(99, FEE)]) {
+        let sample = Request { fee, ..transfer(wallet, 0, 1) };
+        for request in (0..1_000).map(|it| Request { nonce: Nonce(it), ..sample.clone() }) {
+            assert!(pool.insert((Seat(0), NOW), request, &state).unwrap());
+        }
+    }
+    state.rules.insert((), Rules { fee: Amount::ZERO, ..state.rules().clone() });
+    pool.select(&state, Budget { requests, bytes: 1 << 20 })
+}
+
+fn is_chore(request: &&Request) -> bool {
+    request.fee == Amount::ZERO
+}
+
 #[test]
 fn chores_go_ahead_of_a_backlog_but_cannot_fill_a_block() {
-    let (mut pool, state) = (pool_of(2_000), rich());
-    let mut add = |wallet, fee| {
-        let requests = (0..200).map(|nonce| Request { fee, ..transfer(wallet, nonce, 1) });
-        requests.for_each(|request| assert!(pool.insert((Seat(0), NOW), request, &state).unwrap()));
-    };
-    add(1, FEE);
-    add(0, Amount::ZERO);
-    // At no fee the sequencer's own transfers stand for its duties.
-    let mut free = state.clone();
-    free.rules.insert((), Rules { fee: Amount::ZERO, ..state.rules().clone() });
-    let block = pool.select(&free, Budget { requests: 2 * CHORES_FIRST, bytes: 1 << 20 });
-    let is_chore = |request: &&Request| request.fee == Amount::ZERO;
-    assert_eq!(block.iter().take_while(is_chore).count(), CHORES_FIRST + 1);
+    let block = block_beside_floods_of(4, 2 * CHORES_FIRST);
+    assert_eq!(block.iter().take_while(is_chore).count(), CHORES_FIRST + 4);
     assert_eq!(block.iter().filter(is_chore).count(), CHORES_FIRST * 3 / 2);
+}
+
+#[test]
+fn one_member_has_only_its_ration_of_a_block() {
+    let block = block_beside_floods_of(1, 1_000);
+    assert_eq!((block.iter().filter(is_chore).count(), block.len()), (DUTIES_MAX, 1_000));
+}
+
+#[test]
+fn many_members_leave_users_half_of_what_follows_the_first_chores_and_each_is_served() {
+    let block = block_beside_floods_of(32, CHORES_FIRST + 640);
+    assert_eq!(block.iter().filter(is_chore).count(), CHORES_FIRST + 320);
+    let first = block.iter().filter(|it| it.account == block[0].account);
+    assert_eq!(first.count(), (CHORES_FIRST + 320) / 32);
 }
 
 #[test]
