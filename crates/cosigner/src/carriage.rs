@@ -10,6 +10,10 @@ use graph::{Coin, Draft};
 use ledger::State;
 use ledger::bridge::{BatchId, Member, Offer, Payer, View};
 
+/// Each costs a question to Keelchain, and a cheat can make many with imaginary coins. The second is
+/// for an operator whose best has lost its funding.
+const OFFERS_AN_OPERATOR: usize = 2;
+
 /// A batch that could be paid in the next block with no more from any operator.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Load {
@@ -17,7 +21,7 @@ pub struct Load {
     pub batch: BatchId,
     /// What its Payouts spend.
     pub baton: OutPoint,
-    /// Those that came with signatures, best-paying first.
+    /// Each operator's best that came with signatures, best-paying first.
     pub payouts: Vec<(Txid, FeeRate)>,
 }
 
@@ -31,9 +35,13 @@ pub fn loads(state: &State, view: &View) -> Vec<Load> {
                 state.pledges.get(&(*operator, coin.outpoint)).is_some_and(|it| it.batch == batch)
             };
             let is_whole = !offer.signatures.is_empty() && offer.funding.iter().all(is_pledged);
-            (is_whole && offer.baton == baton).then_some((txid, offer.fee_rate))
+            (is_whole && offer.baton == baton).then_some((*operator, Reverse(offer.fee_rate), txid))
         });
-        let mut payouts = Vec::from_iter(signed);
+        let mut signed = Vec::from_iter(signed);
+        signed.sort();
+        let by_operator = signed.chunk_by(|one, other| one.0 == other.0);
+        let best = by_operator.flat_map(|offers| offers.iter().take(OFFERS_AN_OPERATOR));
+        let mut payouts = Vec::from_iter(best.map(|(_, rate, txid)| (*txid, rate.0)));
         payouts.sort_by_key(|(_, rate)| Reverse(*rate));
         (!payouts.is_empty()).then_some(Load { batch, baton: baton.outpoint, payouts })
     };

@@ -62,3 +62,12 @@ fn richer_offers_with_false_signatures_or_none_do_not_hide_a_good_one() {
     assert!(signed_payout(&world.state, batch, forged).is_none());
     assert_eq!(Vec::from_iter(load.outbidding(&world.state, Some(good))), [forged]);
 }
+
+#[test]
+fn a_flood_of_one_operators_offers_puts_only_two_ahead_of_a_good_one() {
+    let (mut world, batch) = open_batch();
+    let good = offer(&mut world, batch, 0, Some(0));
+    (0..10).for_each(|_| _ = offer(&mut world, batch, 1, Some(0)));
+    let load = loads(&world.state, &world.view).remove(0);
+    assert_eq!(load.outbidding(&world.state, None).position(|txid| txid == good), Some(2));
+}
