@@ -114,7 +114,10 @@ impl Step<'_> {
         let coins = self.largest_harbours(|it| it.batch.is_none() && it.plans.is_empty());
         let room_bytes = USER_BYTES_MAX - coins.len() * HARBOUR_INPUT_VBYTES;
         let held = coins.iter().map(|coin| coin.value).sum();
-        let withdrawals = self.fill(self.waiting_for_harbour(), held, room_bytes);
+        // Enough is on its way for everyone, so one that must wait for more need hold up no other.
+        let is_covered = |id: &_| self.withdrawals.get(id).is_some_and(|it| it.amount <= held);
+        let withdrawals =
+            self.fill(self.waiting_for_harbour().filter(is_covered), held, room_bytes);
         if !withdrawals.is_empty() {
             let id = self.make_batch(HARBOUR_LANE, withdrawals, coins.clone());
             for coin in coins {

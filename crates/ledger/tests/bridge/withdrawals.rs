@@ -161,6 +161,21 @@ fn with_no_operator_a_user_is_paid_out_of_the_vault_and_the_change_returns_to_a_
 }
 
 #[test]
+fn a_withdrawal_that_the_harbour_can_not_pay_yet_holds_up_no_other() {
+    let mut world = World::new();
+    let [large, small] = [coins(150), coins(5)].map(|amount| world.withdraw(amount));
+    world.mine(18);
+    reclaim(&mut world, small, ReclaimForm::FromVault).unwrap();
+    world.mine_with_sequencers(20);
+    reclaim(&mut world, large, ReclaimForm::FromVault).unwrap();
+    world.mine_with_sequencers(35);
+    assert_eq!(world.status(large), WithdrawalStatus::Escaping);
+    assert!(matches!(world.status(small), WithdrawalStatus::Paid(_)));
+    world.mine_with_sequencers(20);
+    assert_eq!(received(&world), coins(155));
+}
+
+#[test]
 fn a_vetoed_escape_sends_the_user_back_to_quay() {
     let mut world = World::new();
     let id = world.withdraw(coins(5));
