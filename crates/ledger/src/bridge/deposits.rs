@@ -138,9 +138,10 @@ impl Step<'_> {
 
     pub(super) fn bury_deposit_spend(&mut self, outpoint: OutPoint, by: Mined) {
         let Some(deposit) = self.deposits.get(&outpoint) else { return };
-        // Whoever could sign a Sweep before its graphs were stored may take its lots unchallenged.
+        // Whoever could sign a Sweep with no true graphs stored may take its lots unchallenged.
         let is_sweep = |id: &&PlanId| {
-            self.plans.get(id).is_some_and(|plan| plan.txid == by.txid && self.is_stored(plan))
+            let plan = self.plans.get(id).filter(|plan| plan.txid == by.txid);
+            plan.is_some_and(|plan| self.has_sound_graphs(**id, plan))
         };
         if let Some(plan) = deposit.plans.iter().find(is_sweep) {
             return self.bury_sweep(*plan);

@@ -7,7 +7,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use bitcoin::{Amount, FeeRate, Txid};
-use graph::{Draft, GraphSignatures, OperatorId, Sweep};
+use graph::{Draft, GraphSignatures, OperatorId, RosterId, Sweep};
 use params::Height;
 use serde::{Deserialize, Serialize};
 
@@ -97,16 +97,30 @@ impl State {
         })
     }
 
-    /// Whether one of a plan's deposits can't be spent without the members of its own roster, who
+    /// Whether one of a plan's deposits can't be spent without the members of `roster`, who
     /// check the stored graphs first. An older address may be under keys that are all cheats' by
     /// now, and they could sign the Sweep by themselves.
-    fn needs_an_honest_signer(&self, plan: &Plan) -> bool {
-        let Ok(now) = self.sitting(plan.signers.roster).map(Sitting::roster) else { return false };
+    fn needs_an_honest_signer(&self, plan: &Plan, roster: RosterId) -> bool {
+        let Ok(now) = self.sitting(roster).map(Sitting::roster) else { return false };
         let earlier = plan.sweep.deposits.iter().filter_map(|it| self.sitting(it.roster).ok());
         earlier.map(Sitting::roster).any(|then| {
             then.sequencers == now.sequencers
                 && now.operators.keys().all(|id| then.operators.contains_key(id))
         })
+    }
+
+    /// Whether a plan's Sweep may be minted for. Graphs that went in on trust are verified after all
+    /// if the Sweep was held back until the members who vouched for them had changed.
+    pub(super) fn has_sound_graphs(&self, id: PlanId, plan: &Plan) -> bool {
+        let is_valid = |lot: &LotId| {
+            let graph = self.lots.get(lot).and_then(|row| self.lot_graph(row).ok());
+            graph.zip(self.graphs.get(lot)).is_some_and(|(graph, it)| graph.verify(it).is_ok())
+        };
+        self.is_stored(plan)
+            && (self.open_plans.contains(&id)
+                || self.needs_an_honest_signer(plan, self.roster_id())
+                || !self.needs_an_honest_signer(plan, plan.signers.roster)
+                || plan.lots.iter().all(is_valid))
     }
 
     fn is_mined(&self, plan: &Plan) -> bool {
@@ -137,7 +151,7 @@ impl Step<'_> {
             return Err(BridgeRefusal::AlreadyDone);
         }
         let is_valid = || self.lot_graph(row).and_then(|graph| graph.verify(signatures)).is_ok();
-        if self.needs_an_honest_signer(plan) || is_valid() {
+        if self.needs_an_honest_signer(plan, plan.signers.roster) || is_valid() {
             self.graphs.insert(lot, signatures.clone());
         } else {
             // Refusing would let its coordinator have every node check one false graph after another.

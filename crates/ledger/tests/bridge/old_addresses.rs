@@ -57,6 +57,13 @@ impl Heist {
         let _whatever_quay_says = self.world.ask(self.world.holder(self.plan.coordinator), action);
     }
 
+    fn lapse_and_rotate(&mut self) {
+        self.world.time_ms += 2 * self.world.state.settings().signing_ms;
+        self.world.mine(1);
+        assert!(!self.world.state.open_plans.contains(&PlanId(self.plan.sweep.plan)));
+        self.world.rotate(0);
+    }
+
     /// Buries `sweep`, and takes its lot, which nobody else can challenge.
     fn finish(mut self, sweep: &Transaction, claim: (graph::ClaimGraph, Transaction)) {
         let world = &mut self.world;
@@ -99,4 +106,24 @@ fn a_false_graph_ends_the_plan_of_a_deposit_under_an_earlier_committee() {
     world.sweep(deposit);
     world.mine(6);
     assert!(matches!(world.row(deposit).status, DepositStatus::Minted { .. }));
+}
+
+/// The graph goes in unchecked, since the founders still sit, and honest signers refuse its Sweep.
+#[test]
+fn nothing_is_minted_for_a_false_graph_whose_plan_was_kept_until_its_roster_was_old() {
+    let mut heist = Heist::after(|_| {});
+    heist.store_a_graph_with_no_challenge();
+    heist.lapse_and_rotate();
+    let (sweep, claim) = (heist.own_sweep(), heist.world.claim(THIEF.0, heist.plan.lots[0]));
+    heist.finish(&sweep, claim);
+}
+
+#[test]
+fn a_true_sweep_that_was_withheld_until_then_is_still_minted() {
+    let mut heist = Heist::after(|_| {});
+    let sweep = heist.world.sign_plan(PlanId(heist.plan.sweep.plan));
+    heist.lapse_and_rotate();
+    heist.world.send(&sweep);
+    heist.world.mine(6);
+    assert!(matches!(heist.world.row(heist.deposit).status, DepositStatus::Minted { .. }));
 }
