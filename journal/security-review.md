@@ -462,20 +462,54 @@ Such a deposit now waits for a newer one to share its Sweep. That one shows sign
 Asking Keelchain about it would have needed no companion, but adds a call to every check. An old deposit that fills a pool by itself is therefore never swept again, and one that is
 refunded during the signing delays its pool by a plan.
 
+## Fixed after the fourth review
+
+Each test was seen to fail without its fix. What each fix leaves is in the next table.
+
+| # | severity | finding | test |
+| --- | --- | --- | --- |
+| 45 | medium | One member's free duties could fill half of every block, and 39 members' three quarters | the pool's `one_member_has_only_its_ration_...`, `many_members_leave_users_half_...` |
+| 46 | medium | A false graph, stored on trust and kept until its roster was old, was minted for | `nothing_is_minted_for_a_false_graph_whose_plan_was_kept_...` |
+| 47 | medium | By default an heir sent credit to its old key, stolen or not | `an_old_key_is_sent_nothing_by_default` |
+| 49 | low | A withdrawal too large for the harbour's coins held up those behind it | `a_withdrawal_that_the_harbour_can_not_pay_yet_...` |
+| 51 | low | Sequencers asked Keelchain about every offer with imaginary coins before they carried an honest Payout | `a_flood_of_one_operators_offers_...` |
+
+### 45. Free duties
+
+| option | why, or why not |
+| --- | --- |
+| A fee, or a ration in the ledger | An honest member with an empty account or a spent ration would be stopped, in the very storm that spent it. |
+| A refused duty costs its sender its share | A cheat would send `SetAside` or `ReportFeeRate`, which aren't refused. Honest operators that lose a race are. |
+| **A leader takes 64 duties of a member's in a block, and gives users as many turns as all members** | Chosen. Nothing is dropped, no rule of the ledger changes, and the first 128 chores still go first. |
+
+### 46. Graphs that went in on trust
+
+Verifying each plan that lapses would add work just when signers are starved, and verifying all open ones at a change of roster would add it to a peak. So Quay verifies at burial, and only
+a plan that it had given up on, whose deposits' rosters all lack a sitting member. That takes a Sweep which was held back across a change. It costs 6.8 ms a lot, once.
+
+### 47. Retired or stolen
+
+| option | why, or why not |
+| --- | --- |
+| Turn backing off by default | An owner who didn't read on would silently lose the cure for finding 21. |
+| The signed rotation says which | It changes what every wallet replays, and can't be corrected when a theft is noticed later. |
+| Stop at the first Take that pays someone else | The thief keeps one lot, and another after each lost disk. |
+| **The heir lists its retired keys, and `rotate` wants either that or `--stolen`** | Chosen. The default is safe, and a seat that rotates twice can back one key and not the other. |
+
 ## Open after the fourth review
 
 These come from reading, and the figures are derived.
 
 | # | severity | what is still possible | what bounds it, and why it stays |
 | --- | --- | --- | --- |
-| 45 | medium | Members' duties are free. One cheat can fill half of every block with refused ones, and so add 100 ms of every node's CPU to each block. 39 can leave users about a quarter of the requests in a block. | Honest members have queues of their own, so payouts and signing go on. A fee or a ration could stop an honest member in a storm, and needs measuring first. |
-| 46 | medium | A false graph that is stored for a deposit under the present roster is not verified. If its plan is kept alive (finding 24) until that roster has no honest key, finding 40 works once. | By then that roster's unrolled lots can be robbed too, and cheats can already refuse to roll them. |
-| 47 | medium | Whoever has stolen a key that then rotated is sent its heir's credit, and can keep the lots that it claims. | `backs_earlier_keys = false` stops it. Quay can't tell a stolen key from a retired one. |
-| 48 | low | A user whose withdrawal times out can ask for the vault. An operator vetoes that, and the lot has then had its one Escape. | Each try takes a withdrawal that nobody paid for 18 blocks. The user of a later Escape gets another lot, or the coins on Quay. |
-| 49 | low | A harbour payout spends 8 outputs at most, and serves users in order. A large withdrawal among small lots holds up those behind it. | Each of them can still take the coins on Quay. |
-| 50 | low | A roll whose fare a reorg took can be mined at any later time. An honest claim on one of its lots then leaves its stake in the gate, where the operator doesn't collect it. | It takes a reorg and a cheating coordinator. The claimant keeps its credit, and its key can spend the gate. |
-| 51 | low | Cheats can offer Payouts with imaginary coins, some 150 for each batch and block. Each is kept until the batch is settled, and sequencers ask Keelchain about it before they carry an honest one. | The allowance is for each operator, and an honest operator sends its own Payout. |
-| 52 | low | Floods of CPU or bandwidth aren't shared out by address. Free Reclaims queue with free addresses, so a flood of those delays them. | A Reclaim that pays the fee has another queue. |
+| 45 | low | 39 cheats can still keep each block busy for its 100 ms, and take half of what follows its first 128 requests. A cheating leader can fill its own blocks. | Honest members have turns of their own, and users have the other half. |
+| 46 | medium | A Sweep with a *true* graph can be held back too. If every key that signed its lot is a cheat's by the time it is buried, they are minted for a lot that they can rob. | It is then an unrolled lot of that roster, and cheats can already refuse to roll those. Refusing to mint would lose an honest user's deposit whose Sweep was withheld. |
+| 47 | low | A key that is listed as retired and stolen later is sent credit until it is struck from the list. A stolen key's unrolled lots have one honest claimant fewer. | Only its owner can know. The old key gets one lot's worth at a time. |
+| 48 | low | A user whose withdrawal times out can ask for the vault. An operator vetoes that, and the lot has then had its one Escape. | Each try takes a withdrawal that nobody paid for 18 blocks. The user of a later Escape gets another lot, or the coins on Quay. A second Escape would need a second seed and more signatures in every graph. |
+| 49 | low | A harbour payout spends 8 outputs at most, so a withdrawal larger than any 8 of them waits. Later, smaller ones go past it, and each delays it until more lots have come. | Each of those takes its own coins out of the vault, and the large one can still take the coins on Quay. |
+| 50 | low | A roll whose fare a reorg took can be mined at any later time. An honest claim on one of its lots then leaves its stake in the gate, where the operator doesn't collect it. | It takes a reorg and a cheating coordinator. The claimant keeps its credit, and its key can spend the gate. Quay forgets the lot with the roll, so collecting would need a new record, for a loss of one stake. |
+| 51 | low | Cheats' offers with imaginary coins are kept until their batch is settled, and two of each cheat's are looked into before an honest Payout is carried. | The allowance is for each operator, and an honest operator sends its own Payout. |
+| 52 | low | Floods of CPU or bandwidth aren't shared out by address. | That is for a proxy in front of the node. Reclaims now have a queue of their own, which goes ahead with the chores (`a_reclaim_is_a_chore`). |
 
 ## Attacks that failed in the fourth review
 
