@@ -4,7 +4,7 @@
 //! counts upwards has one run, however much it has sent; each request that is late or lost leaves
 //! a gap. See `journal/replay-protection.md`.
 
-use std::{ops::Deref, sync::Arc};
+use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error as _};
 
@@ -30,33 +30,36 @@ pub struct Nonces {
 }
 
 /// A write to one account clones its neighbours too. Nearly all have one run or none, and those
-/// are copied without touching other memory.
+/// are copied without touching other memory. At 16 bytes, a node of accounts fits in a kibibyte.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 enum Runs {
     #[default]
     None,
-    One(Run),
-    Many(Arc<[Run]>),
+    One {
+        first: u64,
+        extent: u32,
+    },
+    Many(Arc<Vec<Run>>),
 }
 
 impl From<Vec<Run>> for Runs {
     fn from(runs: Vec<Run>) -> Self {
         match *runs {
             [] => Self::None,
-            [run] => Self::One(run),
+            [Run { first, last }] if let Ok(extent) = u32::try_from(last - first) => {
+                Self::One { first, extent }
+            }
             _ => Self::Many(runs.into()),
         }
     }
 }
 
-impl Deref for Runs {
-    type Target = [Run];
-
-    fn deref(&self) -> &[Run] {
-        match self {
-            Self::None => &[],
-            Self::One(run) => std::slice::from_ref(run),
-            Self::Many(runs) => runs,
+impl Runs {
+    fn read<T>(&self, read: impl FnOnce(&[Run]) -> T) -> T {
+        match *self {
+            Self::None => read(&[]),
+            Self::One { first, extent } => read(&[Run { first, last: first + u64::from(extent) }]),
+            Self::Many(ref runs) => read(runs),
         }
     }
 }
@@ -64,42 +67,47 @@ impl Deref for Runs {
 impl Nonces {
     /// Whether `nonce` was used, or given up on.
     pub fn is_spent(&self, nonce: Nonce) -> bool {
-        self.runs.get(self.position(nonce)).is_some_and(|run| run.first <= nonce.0)
+        self.runs
+            .read(|runs| runs.get(position(runs, nonce)).is_some_and(|run| run.first <= nonce.0))
     }
 
     /// The highest nonce used so far. Every one above it is free.
     pub fn highest(&self) -> Option<Nonce> {
-        self.runs.last().map(|run| Nonce(run.last))
+        self.runs.read(|runs| runs.last().map(|run| Nonce(run.last)))
     }
 
     /// Marks `nonce` as spent.
     pub fn spend(&mut self, nonce: Nonce) {
-        if self.is_spent(nonce) {
-            return;
+        if !self.is_spent(nonce) {
+            self.runs = self.runs.read(|runs| with_spent(runs, nonce)).into();
         }
-        let (mut before, mut after) = self.runs.split_at(self.position(nonce));
-        let mut run = Run { first: nonce.0, last: nonce.0 };
-        if let [rest @ .., below] = before
-            && below.last + 1 == nonce.0
-        {
-            (run.first, before) = (below.first, rest);
-        }
-        if let [above, rest @ ..] = after
-            && above.first - 1 == nonce.0
-        {
-            (run.last, after) = (above.last, rest);
-        }
-        let mut runs = [before, &[run], after].concat();
-        if runs.len() > MAX_NONCE_RUNS {
-            runs[0].first = runs.remove(0).first;
-        }
-        self.runs = runs.into();
     }
+}
 
-    /// The index of the first run that doesn't end below `nonce`.
-    fn position(&self, nonce: Nonce) -> usize {
-        self.runs.partition_point(|run| run.last < nonce.0)
+/// `runs`, and a nonce that is in none of them.
+fn with_spent(runs: &[Run], nonce: Nonce) -> Vec<Run> {
+    let (mut before, mut after) = runs.split_at(position(runs, nonce));
+    let mut run = Run { first: nonce.0, last: nonce.0 };
+    if let [rest @ .., below] = before
+        && below.last + 1 == nonce.0
+    {
+        (run.first, before) = (below.first, rest);
     }
+    if let [above, rest @ ..] = after
+        && above.first - 1 == nonce.0
+    {
+        (run.last, after) = (above.last, rest);
+    }
+    let mut runs = [before, &[run], after].concat();
+    if runs.len() > MAX_NONCE_RUNS {
+        runs[0].first = runs.remove(0).first;
+    }
+    runs
+}
+
+/// The index of the first run that doesn't end below `nonce`.
+fn position(runs: &[Run], nonce: Nonce) -> usize {
+    runs.partition_point(|run| run.last < nonce.0)
 }
 
 /// Each run is encoded as (distance from the last run, length less one). Nonces are large and
@@ -107,11 +115,9 @@ impl Nonces {
 impl Serialize for Nonces {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let mut last = 0;
-        serializer.collect_seq(
-            self.runs.iter().map(|run| {
-                (run.first - std::mem::replace(&mut last, run.last), run.last - run.first)
-            }),
-        )
+        let step =
+            |run: &Run| (run.first - std::mem::replace(&mut last, run.last), run.last - run.first);
+        self.runs.read(|runs| serializer.collect_seq(runs.iter().map(step)))
     }
 }
 

@@ -201,15 +201,15 @@ impl State {
 
     /// Adds stored keys and values, without counting them as changes.
     ///
-    /// Rows that arrive sorted would leave each of a table's nodes half empty. Holding every third
-    /// back until its neighbours are in fills the nodes to three quarters.
+    /// Rows that arrive sorted would leave each of a table's nodes half empty. Holding 7 of every
+    /// 15 back until their neighbours are in leaves room for one more row in each node.
     pub fn restore_more<'a>(
         &mut self,
         entries: impl IntoIterator<Item = (&'a [u8], &'a [u8])>,
     ) -> Result<(), EntryError> {
         let mut held_back = Vec::new();
         for (position, (key, value)) in entries.into_iter().enumerate() {
-            if position % 3 == 2 {
+            if position % 15 % 2 == 1 {
                 held_back.push((key, value));
             } else {
                 self.restore_entry(key, value)?;

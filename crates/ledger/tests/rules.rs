@@ -155,6 +155,16 @@ fn thousands_of_nonces_land_in_the_worst_order_and_shrink_to_one_run() {
 }
 
 #[test]
+fn a_run_outgrows_32_bits() {
+    let (first, last) = (5, 5 + u64::from(u32::MAX));
+    let mut nonces: Nonces = codec::decode(&codec::encode(&vec![(first, last - first)])).unwrap();
+    nonces.spend(Nonce(last + 1));
+    let spent = [first - 1, first, last, last + 1, last + 2].map(|it| nonces.is_spent(Nonce(it)));
+    assert_eq!(spent, [false, true, true, true, false]);
+    assert_eq!(codec::encode(&nonces), codec::encode(&vec![(first, last + 1 - first)]));
+}
+
+#[test]
 fn lost_requests_block_nothing_and_the_oldest_are_given_up() {
     let mut nonces = Nonces::default();
     for nonce in (0..20_000).step_by(2).map(Nonce) {
