@@ -70,3 +70,52 @@ kept every operator from restarting. So the check and the flush became one act.
 - **Operators trusting the certificate for requests' signatures:** about 7% (derived). They would no longer notice a forged withdrawal.
 - **Changing tables in place.** Copying and freeing shared nodes is still about a fifth of every node. Forks, readers and the operator's last checked state all hold old versions.
 - **Gathering reads into batches in the client.** The benchmark's users share one client and real ones don't, so the gain would have been the benchmark's alone.
+
+## The operators' curve work
+
+The 40 operators were still three fifths of the cluster. In a healthy one, a third went on signing and 18% on checking requests' signatures.
+No check was dropped or moved, and no signer: each step does the same sums fewer times, or on wider registers.
+
+| step | how we knew | gain | what it costs |
+| --- | --- | --- | --- |
+| **Requests' signatures are checked eight at a time**, by `commonware-cryptography-curve25519`, where the processor has AVX-512 IFMA. | The profile of a healthy run. | 15.7 to 5.5 µs a signature in a batch of 350, and 18.3 to 6.9 in one of 50 (`cargo run --release -p replica --example signature_cost`, on a busy Xeon). | See below. **Other processors gain nothing.** |
+| **Nonces travel as whole points.** | Each compressed point took a square root to read: 2 a signature at a signer, and 80 at the coordinator. | 2.4% of an operator. Reading and summing a graph's nonces takes the coordinator 3.8 ms, of which the roots had added 42 (derived from 4.3 µs each). | 128 bytes a nonce instead of 66: a coordinator takes in 2.7 MB for a full lot's plan instead of 1.4 (derived). That is 100 ms more at 100 Mbit/s. |
+| **A deposit's key is tweaked once**, and a gate's too. | The address was derived with one version of libsecp256k1 and signed for with another, which wouldn't take the first one's result. Now the second derives both, and its result is kept. | 3.9% of an operator. | Up to 2.4 MB for each set of signers in use (derived). |
+| **A crowded block's last pool waits one Quay block**, if addresses were opened beside that block's facts. | We listed each block's Sweeps. 18 blocks of 23 had a third, of 20 deposits or fewer, whose addresses were opened a moment too late. Each took a whole graph. | 60 to 64 lots in 30 blocks, from 75 to 84. 103.6 vbytes a crossing, from 104.2. | That pool's signing starts about 200 ms later, while signers have the first one to do. The p99 wait stayed at 7 blocks. A block with one pool never waits. |
+| **A look at the mempool is one call.** It asks at once about the rivals that the last look found. And lots are sifted by value before their seeds are read. | A look was a call for the rate, one for spenders and one for each rival. | The driver fell from 8.4 to about 7% of an operator. | Nothing that we found. |
+
+These are `peak.toml` cut to 30 blocks, on the same four 8-core EPYC virtual machines, which have AVX-512. They are in the order in which they ran, and all passed.
+
+| build | ms a crossing | operators, s | sequencers, s |
+| --- | ---: | ---: | ---: |
+| before | 13.85 | 376 | 242 |
+| whole nonces, and one tweak a deposit | 13.13 | 355 | 232 |
+| and signatures eight at a time | 11.76 | 310 | 215 |
+| before | 14.12 | 383 | 248 |
+| and the stragglers and gates | 11.98 | 313 | 222 |
+| before | 13.83 | 376 | 242 |
+| and one call a look | **11.49** | 301 | 212 |
+
+The last two new builds also have the changes for a Quay that is short of CPU, which landed meanwhile. So **the gain of a quarter fewer lots doesn't show by itself**: its row is no better than the new
+build before it, and we didn't find whether noise or the other work hid it. By the sessions' cost it is about 3% of an operator (derived).
+
+### Trusting a second library
+
+Its authors call it alpha, and a signature that it wrongly accepted would be a theft. So it is never the only judge of a refusal, and the tests hold it to the old library's verdict on every
+changed bit of a key or signature, on a scalar that isn't reduced, and on all 196 pairs of points of small order. Both follow ZIP 215, so nodes on different processors agree. Single checks, and the
+audit, still use the old one. It frames a message with its namespace's length, so **what a request's signature covers gained one byte**, in every client.
+
+Whole nonces lean on something that libsecp256k1 doesn't promise: that it keeps a nonce as a tag and two public keys. The library still checks that each point is on the curve, and `musig` checks
+the layout before its first use, so a version that changed it would fail every test.
+
+### Wrong guesses, and what is left
+
+- **The first profile came from a run that had collapsed.** Few requests were getting through, so it put ed25519 at 6% and a client's retries at 3.6%. In a healthy run they were 18% and nothing.
+- **Stragglers were ruled out too soon**, [above](#what-didnt-work), when a count found two plans a block. This time it was 2.8, perhaps because fuller Quay blocks had come in between.
+- **libsecp256k1's build has nothing to give.** It already has its largest tables. With `-O2` or `-O3`, its assembly, AVX2 or no vectorising, a nonce took 30.2 to 31.5 µs and a session 28.3 to 28.9
+  (best of 150, on a busy Xeon). Its SHA-256 could be swapped for the processor's, but is 1% of an operator.
+- **A graph can't be smaller.** The Challenge needs both signatures: without the gate's anyone could kill an honest claim, and without the ticket's a cheat could spend its own ticket.
+- **Not built: leaving each Take to its owner to verify.** It would save 1% of an operator (derived), and a benched claimant or a rescued Sweep would each need an exception.
+- **Not built: carrying a block's last pool over to the next block.** That would make 1.25 lots a block instead of 2 (derived), and a fifth of the deposits would wait a block more.
+
+Signing is now 27% of an operator: two secret multiplications and a public one for each of 750 signatures a block, and a check of each graph. Only fewer signers would cut that much.
