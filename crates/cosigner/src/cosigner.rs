@@ -1,9 +1,6 @@
 //! A signer's decisions. It has no sockets, clock or disk.
 
-use std::{
-    collections::BTreeMap,
-    sync::{Arc, OnceLock},
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use graph::{Draft, RosterId};
 use ledger::{
@@ -14,12 +11,10 @@ use parking_lot::Mutex;
 use signing::{Nonces, XOnlyPublicKey, frost::KeyShare};
 
 use crate::{
-    Answer, Call, Feed, Identity, Keeper, Part, Refusal, Task, checks, early, scheme::Secret,
-    session::Session,
+    Answer, Call, Feed, Identity, Keeper, Part, Refusal, Task, checks, early,
+    scheme::Secret,
+    work::{Derived, Work},
 };
-
-/// Worked out by the first call that needs it.
-type Derived<T> = OnceLock<Result<T, Refusal>>;
 
 /// Answers calls, several at once. It remembers only the plans that Quay has open for signing,
 /// which bounds its memory.
@@ -33,22 +28,6 @@ pub struct Cosigner {
     /// A sequencer's share of each FROST key that it has been asked to sign with.
     shares: Mutex<BTreeMap<XOnlyPublicKey, Result<Arc<KeyShare>, signing::Error>>>,
     early_takes: early::Sessions,
-}
-
-/// What this signer has derived of one plan.
-struct Work {
-    plan: Arc<Plan>,
-    sweep: Draft,
-    parts: BTreeMap<Part, Progress>,
-    /// Stored graphs never change, so one verdict on them serves every call.
-    graphs_valid: Derived<()>,
-    graphs_kept: Derived<()>,
-}
-
-#[derive(Default)]
-struct Progress {
-    task: Derived<Task>,
-    session: Mutex<Session>,
 }
 
 impl Cosigner {
@@ -228,41 +207,5 @@ impl Cosigner {
         let mut lineage = self.lineage.lock();
         let lineage = lineage.get_or_insert_with(|| Lineage::new(founders.clone()));
         checks::roster_is_lawful(state, lineage, plan)
-    }
-}
-
-impl Work {
-    fn new(state: &State, plan: &Arc<Plan>) -> Result<Self, Refusal> {
-        checks::signers_suffice(state, &plan.signers)?;
-        let sweep = state.sweep_draft(plan)?;
-        checks::lots_match(state, plan, &sweep)?;
-        let parts = plan.lots.iter().copied().map(Part::Graph).chain(Part::of_sweep(state, plan));
-        let parts = parts.map(|part| (part, Progress::default())).collect();
-        let (graphs_valid, graphs_kept) = Default::default();
-        Ok(Self { plan: plan.clone(), sweep, parts, graphs_valid, graphs_kept })
-    }
-
-    fn progress(&self, part: Part) -> Result<&Progress, Refusal> {
-        self.parts.get(&part).ok_or(Refusal::NotMine)
-    }
-
-    fn task(&self, state: &State, part: Part) -> Result<&Task, Refusal> {
-        let task =
-            self.progress(part)?.task.get_or_init(|| part.task(state, &self.plan, &self.sweep));
-        task.as_ref().map_err(Clone::clone)
-    }
-
-    /// The gate before every signature on a Sweep, whichever path it is for.
-    fn check_sweep(&self, state: &State, feed: &Feed) -> Result<(), Refusal> {
-        let lots = &self.plan.lots;
-        if let Some(lot) = lots.iter().find(|lot| !state.graphs.contains(lot)) {
-            return Err(Refusal::GraphNotStored(*lot));
-        }
-        let check = |lot: &_| match self.task(state, Part::Graph(*lot))? {
-            Task::Covenant(batch) => checks::graph_is_valid(state, *lot, batch),
-            Task::Seal(_) => Err(Refusal::GraphInvalid(*lot)),
-        };
-        self.graphs_valid.get_or_init(|| lots.iter().try_for_each(check)).clone()?;
-        checks::plan_fits_chain(state, &feed.view(), &self.plan, &self.sweep)
     }
 }

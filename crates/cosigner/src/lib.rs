@@ -30,6 +30,7 @@ mod routes;
 mod scheme;
 mod seals;
 mod session;
+mod work;
 mod workers;
 
 pub use call::{Answer, Call};

@@ -8,7 +8,7 @@
 //! | `action`, `step` | a block: what can be asked, and the order in which work is done. Start here |
 //! | `addresses`, `deposits`, `sweeping`, `planning`, `plans` | a deposit, from its address to its mint |
 //! | `congestion`, `slow_start` | how many plans are signed at once |
-//! | `backlog`, `withdrawals`, `lanes`, `payouts` | a withdrawal, from escrow to its payout |
+//! | `backlog`, `withdrawals`, `lanes`, `payouts`, `pledges` | a withdrawal, from escrow to its payout |
 //! | `receipts`, `lots`, `releases`, `bonds` | an operator's credit, from its payout to its Take |
 //! | `reclaims`, `escapes` | the timeout paths |
 //! | `view`, `gathering`, `facts` | Keelchain |
@@ -44,6 +44,7 @@ mod numbers;
 mod payouts;
 mod planning;
 mod plans;
+mod pledges;
 mod receipts;
 mod reclaims;
 mod refusal;
@@ -83,8 +84,9 @@ pub use members::Member;
 pub use membership::{Newcomer, SeatAction, Tenure};
 pub use notices::Notices;
 pub use numbers::{BatchId, Counters, LaneId, LotId, PlanId, TreeId, WithdrawalId};
-pub use payouts::{Attempt, FUNDING_COINS_MAX, Offer, Payer, Pledge};
+pub use payouts::{Attempt, FUNDING_COINS_MAX, Offer, Payer};
 pub use plans::{Plan, Stage};
+pub use pledges::Pledge;
 pub use receipts::{Hold, Receipt};
 pub use reclaims::ReclaimForm;
 pub use refusal::BridgeRefusal;

@@ -8,7 +8,7 @@ use params::fee_at;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Alarm, Batch, BatchId, BridgeEvent, BridgeRefusal, LaneId, Mined, Step, Subject,
+    Alarm, Batch, BatchId, BridgeEvent, BridgeRefusal, LaneId, Mined, Pledge, Step, Subject,
     WithdrawalStatus,
 };
 use crate::State;
@@ -21,9 +21,6 @@ const ATTEMPTS_PER_BLOCK: u32 = 4;
 const ATTEMPT_BLOCKS_MAX: u32 = 32;
 /// What each Payout puts back into a baton that timeouts have drawn on, as a size at the normal rate.
 const REFILL_VBYTES: u64 = 100;
-/// An operator makes one payment of its own a block at most, from 64 coins of its float at most.
-/// This outlasts their burial.
-const COINS_ASIDE_MAX: usize = 512;
 
 /// What an operator chooses about its Payout. Quay fills in the users.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,16 +57,6 @@ pub struct Attempt {
     pub payer: Payer,
     /// The baton that it makes.
     pub next_baton: Coin,
-}
-
-/// An operator's coin that funds an attempt. Spending it another way while that attempt could
-/// still be mined is how a cheat would keep an honest Payout out, so it gets the operator barred.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Pledge {
-    /// The batch that it is for.
-    pub batch: BatchId,
-    /// The attempt's baton. Once that is spent, the coin may fund another batch.
-    pub baton: OutPoint,
 }
 
 impl Payer {
@@ -150,17 +137,6 @@ impl State {
             Some(assigned) if assigned != operator => self.wait_for(batch.made + 1u32),
             _ => Ok(()),
         }
-    }
-
-    /// Whether an operator's coin may fund a Payout of `batch`.
-    pub fn may_fund(&self, operator: OperatorId, coin: OutPoint, batch: BatchId) -> bool {
-        let pledge = self.pledges.get(&(operator, coin));
-        pledge.is_none_or(|it| it.batch == batch || self.spender(&it.baton).is_some())
-    }
-
-    /// The coins that an operator may have signed away in payments of its own.
-    pub fn coins_aside_by(&self, operator: OperatorId) -> &[OutPoint] {
-        self.coins_aside.get(&operator).map_or(&[], |coins| coins)
     }
 
     /// Any attempt at the previous batch will do: the operator may see a newer branch than Quay.
@@ -281,18 +257,5 @@ impl Step<'_> {
                 }
             }
         }
-    }
-
-    /// Quay only remembers these, for an operator that restarts with no disk. Anyone may have kept
-    /// the payment, and could get its signer barred if one of its coins went on to fund a Payout.
-    pub(super) fn set_aside(&mut self, operator: OperatorId, coins: &[OutPoint]) {
-        let all = [self.coins_aside_by(operator), coins].concat();
-        self.coins_aside.insert(operator, all[all.len().saturating_sub(COINS_ASIDE_MAX)..].into());
-    }
-
-    /// Long enough to outlast the 2 hours of every batch that it could have been cycling.
-    pub(super) fn bar(&mut self, operator: OperatorId) {
-        let until = self.tip() + 2 * params::Params::PAYOUT_BLOCKS;
-        self.operators.update(&operator, |operator| operator.barred_until = until);
     }
 }

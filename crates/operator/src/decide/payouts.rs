@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use bitcoin::{FeeRate, OutPoint, Txid};
 use graph::OperatorId;
-use ledger::bridge::{Approval, Payer};
+use ledger::bridge::{Approval, Offer, Payer};
 use params::{Height, Params, scale};
 
 use super::{
@@ -147,7 +147,12 @@ impl Race {
             let fee_rate = handicap.over(LADDER.bid(going, climbed_blocks).max(entry_rate), going);
             make_offer(turn, open, vbytes, fee_rate)?;
         }
-        let Some((txid, offer)) = best else { return Ok(()) };
+        best.map_or(Ok(()), |best| self.send(turn, open, best))
+    }
+
+    /// Has an approved offer sealed and sent, unless it has just been.
+    fn send(&mut self, turn: &mut Turn, open: OpenBatch, (txid, offer): (Txid, &Offer)) -> Outcome {
+        let now_ms = turn.sight.now_ms;
         if self.sent.is_some_and(|(sent, at_ms)| sent == txid && now_ms < at_ms + RESEND_MS) {
             return Ok(());
         }

@@ -1,0 +1,67 @@
+//! A plan as one signer has derived and checked it, kept while Quay has it open for signing.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+};
+
+use graph::Draft;
+use ledger::{State, bridge::Plan};
+use parking_lot::Mutex;
+
+use crate::{Feed, Part, Refusal, Task, checks, session::Session};
+
+/// Worked out by the first call that needs it.
+pub(crate) type Derived<T> = OnceLock<Result<T, Refusal>>;
+
+/// What this signer has derived of one plan.
+pub(crate) struct Work {
+    pub(crate) plan: Arc<Plan>,
+    pub(crate) sweep: Draft,
+    parts: BTreeMap<Part, Progress>,
+    /// Stored graphs never change, so one verdict on them serves every call.
+    graphs_valid: Derived<()>,
+    pub(crate) graphs_kept: Derived<()>,
+}
+
+#[derive(Default)]
+pub(crate) struct Progress {
+    task: Derived<Task>,
+    pub(crate) session: Mutex<Session>,
+}
+
+impl Work {
+    pub(crate) fn new(state: &State, plan: &Arc<Plan>) -> Result<Self, Refusal> {
+        checks::signers_suffice(state, &plan.signers)?;
+        let sweep = state.sweep_draft(plan)?;
+        checks::lots_match(state, plan, &sweep)?;
+        let parts = plan.lots.iter().copied().map(Part::Graph).chain(Part::of_sweep(state, plan));
+        let parts = parts.map(|part| (part, Progress::default())).collect();
+        let (graphs_valid, graphs_kept) = Default::default();
+        Ok(Self { plan: plan.clone(), sweep, parts, graphs_valid, graphs_kept })
+    }
+
+    pub(crate) fn progress(&self, part: Part) -> Result<&Progress, Refusal> {
+        self.parts.get(&part).ok_or(Refusal::NotMine)
+    }
+
+    pub(crate) fn task(&self, state: &State, part: Part) -> Result<&Task, Refusal> {
+        let task =
+            self.progress(part)?.task.get_or_init(|| part.task(state, &self.plan, &self.sweep));
+        task.as_ref().map_err(Clone::clone)
+    }
+
+    /// The gate before every signature on a Sweep, whichever path it is for.
+    pub(crate) fn check_sweep(&self, state: &State, feed: &Feed) -> Result<(), Refusal> {
+        let lots = &self.plan.lots;
+        if let Some(lot) = lots.iter().find(|lot| !state.graphs.contains(lot)) {
+            return Err(Refusal::GraphNotStored(*lot));
+        }
+        let check = |lot: &_| match self.task(state, Part::Graph(*lot))? {
+            Task::Covenant(batch) => checks::graph_is_valid(state, *lot, batch),
+            Task::Seal(_) => Err(Refusal::GraphInvalid(*lot)),
+        };
+        self.graphs_valid.get_or_init(|| lots.iter().try_for_each(check)).clone()?;
+        checks::plan_fits_chain(state, &feed.view(), &self.plan, &self.sweep)
+    }
+}
