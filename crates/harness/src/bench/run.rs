@@ -23,7 +23,7 @@ use super::stage::Stage;
 use crate::bridge::{Blueprint, Bridge, Override};
 use crate::cheats::{self, Corruptible};
 use crate::cluster::{Cluster, HostList};
-use crate::scenario::Scenario;
+use crate::scenario::{Effect, Fault, Scenario, Victims};
 
 const CLUSTER_FOLDER: &str = "cluster";
 
@@ -64,13 +64,19 @@ impl Run {
         Self { keeps_disks, ..self }
     }
 
-    /// The same run, with its nodes on other machines.
+    /// The same run, with its nodes on other machines. Faults fall on those that stay on this one.
     pub fn on_hosts(self, hosts: HostList) -> anyhow::Result<Self> {
+        let needs_others = |fault: &Fault| {
+            fault.victims == Victims::Leader
+                || matches!(fault.effect, Effect::Cut { .. } | Effect::Slow(_) | Effect::Replace)
+        };
         ensure!(
-            self.scenario.faults.iter().all(|fault| fault.victims.role().is_none()),
-            "with --hosts only `reorg` and `fees` can be played; do other faults to the machines"
+            !self.scenario.faults.iter().any(needs_others),
+            "with --hosts there is no `cut`, `slow`, `replace` or `who`; do those to the machines"
         );
-        Ok(Self { hosts: Some(hosts), ..self })
+        let plan = Plan::draw_among(&self.scenario, |id| hosts.host_of(id).is_none())
+            .context("with --hosts, faults fall only on the nodes that no host has room for")?;
+        Ok(Self { plan, hosts: Some(hosts), ..self })
     }
 
     /// Plays the scenario on nodes that run `program`, and audits it. `folder` gets the record, the

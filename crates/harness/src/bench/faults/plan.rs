@@ -56,6 +56,14 @@ pub struct Plan {
 impl Plan {
     /// Fails if the file asks for more victims than there are, or for too many cheats.
     pub fn draw(scenario: &Scenario) -> anyhow::Result<Self> {
+        Self::draw_among(scenario, |_| true)
+    }
+
+    /// As [`Plan::draw`], with only the nodes that are `in_reach` for victims.
+    pub fn draw_among(
+        scenario: &Scenario,
+        in_reach: impl Fn(NodeId) -> bool,
+    ) -> anyhow::Result<Self> {
         let last_block = scenario.blocks + scenario.drain_blocks;
         let mut starts: Vec<_> = (scenario.faults.iter())
             .flat_map(|fault| starts(fault, scenario.blocks).map(move |start| (start, fault)))
@@ -68,7 +76,8 @@ impl Plan {
         for (start, fault) in starts {
             ensure!(start < last_block, "`at_block` {start} is after the end of the drain");
             let role = fault.victims.role();
-            let all = role.map_or_else(Vec::new, |role| scenario.nodes_of(role));
+            let mut all = role.map_or_else(Vec::new, |role| scenario.nodes_of(role));
+            all.retain(|id| in_reach(*id));
             let busy = occurrences.iter().filter(|it| it.is_on_at(start)).flat_map(|it| &it.drawn);
             let drawn = match fault.victims {
                 Victims::Drawn(_, count) => {

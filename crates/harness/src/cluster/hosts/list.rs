@@ -45,7 +45,7 @@ impl HostList {
     }
 
     /// Each role's nodes fill the hosts in the file's order.
-    pub(super) fn host_of(&self, id: NodeId) -> Option<&str> {
+    pub(crate) fn host_of(&self, id: NodeId) -> Option<&str> {
         let mut placed = 0;
         let host = self.hosts.iter().find(|host| {
             placed += match id.role {
