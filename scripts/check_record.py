@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A second opinion on the five promises, which shares no rule with `ferry audit`.
+"""A second opinion on the promises, which shares no rule with `ferry audit`.
 
     dump_record DIR | scripts/check_record.py [--doctor]
 
@@ -8,444 +8,18 @@ and holds it against Keelchain's raw inputs and outputs. With --doctor it also s
 once for each check, and fails unless that check then does.
 """
 
-import bisect
-import json
 import sys
-from collections import Counter, defaultdict
 
-PAYOUT_BLOCKS = 12
-STALL_MS_MAX = 20_000
-WAIT_MS_MAX = 30_000
-ANCHOR = "51024e73"
-OUTAGES = ("Kill", "Pause", "Cut", "Cheat")
-ENDINGS = ("minted", "refunded", "paid", "reclaimed")
+sys.dont_write_bytecode = True
 
-
-def variant(value):
-    """The name and fields of an enum, as serde writes one."""
-    return (value, None) if isinstance(value, str) else next(iter(value.items()))
-
-
-def tables(rows):
-    found = defaultdict(dict)
-    for table, key, value in filter(None, rows):
-        found[table][tuple(key) if isinstance(key, list) else key] = value
-    return found
-
-
-class Run:
-    """The record, indexed."""
-
-    def __init__(self, lines):
-        self.lines, self.broken, self.counts = lines, defaultdict(list), Counter()
-        self.founding = lines["founding"][0]
-        self.params, self.opening = self.founding["params"], tables(self.founding["rows"])
-        self.blocks = lines["keelchain"]
-        self.connected_ms = [block["connected_ms"] for block in self.blocks]
-        self.final = [block for block in self.blocks if block["disconnected_ms"] is None]
-        self.homes, self.spender, self.paid = defaultdict(list), {}, defaultdict(list)
-        self.mined = {}
-        for block in self.blocks:
-            for transaction in block["transactions"]:
-                self.homes[transaction["txid"]].append(block)
-        for height, transaction in self.transactions(self.final):
-            self.mined[transaction["txid"]] = height
-            self.spender.update(dict.fromkeys(transaction["spends"], transaction))
-            for output in transaction["outputs"]:
-                self.paid[output["script_pubkey"]].append((height, output["value"]))
-        self.deposits = {it["coin"]["outpoint"]: it for it in lines["deposit"]}
-        self.refunds = set(lines["refund"])
-        self.confirmed = {}
-        for entry in sorted(lines["submission"], key=lambda it: it["sent"]["ended_ms"]):
-            if "Confirmed" in entry["sent"]["answer"]:
-                self.confirmed.setdefault(entry["id"], entry["sent"])
-        self.withdrawals = [
-            (sent, fields) for sent, kind, fields in self.accepted() if kind == "withdraw"
-        ]
-        self.index_rows()
-        self.closing = tables(lines["state"][-1][1])
-        rosters = list(filter(None, self.closing["roster"].values()))
-        operators = [it for roster in rosters for it in roster["operators"]]
-        self.harbours = {it["harbour"] for it in rosters}
-        self.by_wallet = {it["wallet"]: it["id"] for it in operators}
-        self.by_receipt = {it["receipt"]: it["id"] for it in operators}
-
-    def index_rows(self):
-        """Every version of a deposit's or withdrawal's row that a client saw, oldest first."""
-        sights = [(it["proof"]["height"], it["ended_ms"], it["rows"])
-                  for it in self.lines["read"] if it["proof"]]
-        sights += [(head["height"], head["time_ms"], rows) for head, rows in self.lines["state"]]
-        self.seen = defaultdict(lambda: defaultdict(list))
-        for _, at_ms, rows in sorted(sights, key=lambda sight: sight[:2]):
-            for table, key, value in filter(None, rows):
-                if value and table in ("deposit", "withdrawal"):
-                    self.seen[table][key].append((at_ms, value))
-        self.parts = defaultdict(list)
-        for versions in self.seen["withdrawal"].values():
-            self.parts[versions[-1][1]["script"]].append(versions[-1][1])
-
-    @staticmethod
-    def transactions(blocks):
-        return ((block["height"], it) for block in blocks for it in block["transactions"])
-
-    def accepted(self):
-        for sent in self.confirmed.values():
-            if "accepted" in sent["answer"]["Confirmed"]["outcome"]:
-                kind, fields = variant(sent["request"]["action"])
-                yield (sent, *(variant(fields) if kind == "bridge" else (kind, fields)))
-
-    def tip(self, at_ms):
-        """The greatest height reached by then. A reorg always ends higher than it began."""
-        count = bisect.bisect_right(self.connected_ms, at_ms)
-        return max(block["height"] for block in self.blocks[max(0, count - 8):count])
-
-    def is_buried(self, txid, at_ms):
-        depth = self.tip(at_ms) - self.mined.get(txid, 1 << 32) + 1
-        return depth >= self.params["burial_blocks"]
-
-    def expect(self, promise, holds, text):
-        self.counts[promise] += 1
-        if not holds:
-            self.broken[promise].append(text)
-
-    def vault(self, blocks):
-        """Yields each transaction with the vault coins that it spends, and the vault after it."""
-        coins = {it["output"]["outpoint"]: it["output"]["value"]
-                 for it in self.opening["lot"].values()}
-        outside = {ANCHOR, *self.by_wallet, *(it["script"] for _, it in self.withdrawals)}
-        # No client pays an operator's fare, so only Quay's rows name those.
-        deposits = self.deposits.keys() | self.seen["deposit"].keys()
-        for height, transaction in self.transactions(blocks):
-            spends, txid = transaction["spends"], transaction["txid"]
-            taken = sum(coins.pop(outpoint, 0) for outpoint in spends)
-            scripts = [output["script_pubkey"] for output in transaction["outputs"]]
-            is_sweep = scripts[-1] == ANCHOR and not deposits.isdisjoint(spends)
-            is_sweep &= txid not in self.refunds
-            kept = 0
-            for vout, output in enumerate(transaction["outputs"]):
-                is_kept = is_sweep or taken and scripts[vout] in self.harbours
-                if is_kept and scripts[vout] not in outside:
-                    coins[f"{txid}:{vout}"] = output["value"]
-                    kept += output["value"]
-            yield height, transaction, taken - kept, coins
-
-
-def backed(run):
-    """1: no mint before its Sweep is buried, and no state that owes more than the buried vault."""
-    for outpoint, versions in run.seen["deposit"].items():
-        for at_ms, row in versions:
-            kind, mint = variant(row["status"])
-            if kind == "minted":
-                run.expect(1, run.is_buried(mint["sweep"], at_ms), f"{outpoint} minted early")
-    for head, rows in run.lines["state"]:
-        state = tables(rows)
-        buried = state["keelchain"][None]["buried"]["height"]
-        depth = run.tip(head["time_ms"]) - buried + 1
-        run.expect(1, depth >= run.params["burial_blocks"], f"block {buried} isn't buried")
-        owed = sum(it["balance"] for it in state["account"].values())
-        owed += sum(it["bond"] for it in state["operator"].values())
-        owed += sum(it["credit"] for it in state["receipt"].values())
-        owed += sum(it["output"]["value"] for it in state["lot"].values()
-                    if variant(it["status"])[0] == "released")
-        owed += sum(it["amount"] + it["fee"] for it in state["withdrawal"].values()
-                    if variant(it["status"])[0] not in ENDINGS)
-        *_, (_, _, _, coins) = run.vault(run.final[:buried + 1])
-        spare = sum(coins.values()) - owed
-        run.expect(1, spare >= 0, f"Quay block {head['height']} owes {-spare} units too many")
-
-
-def accounted(run):
-    """1: Quay's lots are the buried vault's coins, so no Sweep or roll has put any elsewhere."""
-    buried = run.closing["keelchain"][None]["buried"]["height"]
-    *_, (_, _, _, coins) = run.vault(run.final[:buried + 1])
-    scripts = {f"{it['txid']}:{vout}": output["script_pubkey"] for _, it in run.transactions(run.final)
-               for vout, output in enumerate(it["outputs"])}
-    real = {it for it in coins.items() if scripts[it[0]] not in run.harbours}
-    said = {(it["output"]["outpoint"], it["output"]["value"]) for it in run.closing["lot"].values()
-            if variant(it["status"])[0] != "planned"}
-    for coin in real | said:
-        run.expect(1, coin in real and coin in said, f"only one ledger has the lot {coin[0]}")
-
-
-def endings(run, table, promise):
-    """An ending, once shown, never changes."""
-    for key, versions in run.seen[table].items():
-        statuses = [row["status"] for _, row in versions]
-        ended = [nth for nth, it in enumerate(statuses) if variant(it)[0] in ENDINGS]
-        stays = not ended or all(it == statuses[ended[0]] for it in statuses[ended[0]:])
-        run.expect(promise, stays, f"{table} {key} changed its ending")
-
-
-def minted_once(run):
-    """2: each mined deposit has the one ending that Keelchain gave it, and was credited once."""
-    endings(run, "deposit", 2)
-    for outpoint, deposit in run.deposits.items():
-        mined, spender = run.mined.get(outpoint.split(":")[0]), run.spender.get(outpoint)
-        versions = run.seen["deposit"].get(outpoint)
-        kind, fields = variant(versions[-1][1]["status"]) if versions else (None, None)
-        if mined is None:
-            run.expect(2, kind != "minted", f"{outpoint} vanished, and was minted")
-        elif spender is None:
-            run.expect(2, deposit["hostile"] and kind != "minted", f"{outpoint} has no ending")
-        elif spender["txid"] in run.refunds:
-            waited = run.mined[spender["txid"]] - mined
-            holds = kind != "minted" and waited >= run.params["refund_blocks"]
-            run.expect(2, holds, f"{outpoint} was refunded after {waited} blocks, and is {kind}")
-        else:
-            holds = kind == "minted" and fields["sweep"] == spender["txid"]
-            holds = holds and 0 < fields["amount"] <= deposit["coin"]["value"]
-            run.expect(2, holds, f"{outpoint} was swept, and is {kind}")
-    balances(run)
-
-
-def balances(run):
-    """Each user's closing balance is its opening one plus exactly what it was told."""
-    change, doubt = Counter(), Counter()
-    for sent in run.confirmed.values():
-        change[sent["request"]["account"]] -= sent["request"]["fee"]
-    for sent, kind, fields in run.accepted():
-        if kind == "transfer":
-            change[sent["request"]["account"]] -= fields["amount"]
-            change[fields["to"]] += fields["amount"]
-    for sent, fields in run.withdrawals:
-        account, parts = sent["request"]["account"], run.parts[fields["script"]]
-        for part in parts:
-            if variant(part["status"])[0] != "reclaimed":
-                change[account] -= part["amount"] + part["fee"]
-                # No operator earns the fee of a payment out of the vault.
-                doubt[account] += part["fee"] if part["reclaim"] else 0
-    for outpoint in run.deposits.keys() & run.seen["deposit"].keys():
-        row = run.seen["deposit"][outpoint][-1][1]
-        kind, mint = variant(row["status"])
-        change[bytes(row["terms"]["account"]).hex()] += mint["amount"] if kind == "minted" else 0
-
-    landed = {it for blocks in run.lines["quay"] for block in blocks for it in block["requests"]}
-    for entry in run.lines["submission"]:
-        if entry["id"] in landed and entry["id"] not in run.confirmed:
-            request = entry["sent"]["request"]
-            if request["fee"]:
-                change.pop(request["account"], None)
-                change.pop(request["action"].get("transfer", {}).get("to"), None)
-    for account, units in change.items():
-        before, after = (it.get(account, {"balance": 0})["balance"]
-                         for it in (run.opening["account"], run.closing["account"]))
-        extra = after - before - units
-        run.expect(2, 0 <= extra <= doubt[account], f"account {account} is off by {extra}")
-
-
-def wallets(run):
-    """What each operator's wallet holds after each block."""
-    coins, held, history = {}, Counter(), []
-    for block in run.final:
-        for transaction in block["transactions"]:
-            for owner, value in filter(None, (coins.pop(it, None) for it in transaction["spends"])):
-                held[owner] -= value
-            for vout, output in enumerate(transaction["outputs"]):
-                if (owner := run.by_wallet.get(output["script_pubkey"])) is not None:
-                    coins[f"{transaction['txid']}:{vout}"] = owner, output["value"]
-                    held[owner] += output["value"]
-        history.append(held.copy())
-    return history
-
-
-def is_excused(run, from_ms, until_ms, funded):
-    """Whether Quay lacked a quorum at some moment, or no funded operator was sound throughout."""
-    faults = [it for it in run.lines["fault"]
-              if variant(it["kind"])[0] in OUTAGES
-              and it["from_ms"] <= until_ms and (it["until_ms"] or until_ms) >= from_ms]
-
-    def victims(role, at_ms=None):
-        return {victim for it in faults for victim in it["victims"] if it["role"] == role
-                and (at_ms is None or it["from_ms"] <= at_ms <= (it["until_ms"] or at_ms))}
-
-    spare = (run.founding["sequencers"] - 1) // 3
-    return funded <= victims("operator") or any(
-        len(victims("sequencer", max(from_ms, it["from_ms"]))) > spare for it in faults)
-
-
-def never_lost(run):
-    """3: what reached the address and what came back add up to the request, in time."""
-    endings(run, "withdrawal", 3)
-    held, demand = wallets(run), Counter()
-    for sent, fields in run.withdrawals:
-        demand[run.tip(sent["ended_ms"])] += fields["amount"]
-    for sent, fields in run.withdrawals:
-        script, asked = fields["script"], run.tip(sent["ended_ms"])
-        payments, parts = run.paid.get(script, []), run.parts[script]
-        back = [it for it in parts if variant(it["status"])[0] == "reclaimed"]
-        total = sum(value for _, value in payments) + sum(it["amount"] for it in back)
-        run.expect(3, total == fields["amount"], f"{script} got {total} of {fields['amount']}")
-        run.expect(3, sum(it["fee"] for it in parts) <= fields["fee_max"], f"{script} overpaid")
-        run.expect(3, all(it["reclaim"] for it in back), f"{script} was sent back unasked")
-        deadline = asked + PAYOUT_BLOCKS
-        if deadline < len(run.final) and (back or any(at > deadline for at, _ in payments)):
-            window = range(asked, deadline + 1)
-            needed = sum(demand[height] for height in window)
-            funded = {operator for operator in held[asked]
-                      if all(held[height][operator] > needed for height in window)}
-            excused = is_excused(run, sent["ended_ms"], run.final[deadline]["connected_ms"], funded)
-            run.counts["late, excused"] += excused
-            run.expect(3, excused, f"{script} wasn't paid by block {deadline}")
-
-
-def has_quorum_for(run, from_ms, until_ms, limit_ms):
-    """Whether, for over `limit_ms` on end in this span, a quorum of sequencers had no fault."""
-    faults = [it for it in run.lines["fault"]
-              if it["role"] == "sequencer" and variant(it["kind"])[0] in OUTAGES]
-
-    def is_short(at_ms):
-        down = {victim for it in faults for victim in it["victims"]
-                if it["from_ms"] <= at_ms <= (it["until_ms"] or at_ms)}
-        return len(down) > (run.founding["sequencers"] - 1) // 3
-
-    starts = [from_ms] + [it["until_ms"] + 1 for it in faults if it["until_ms"]]
-    return any(
-        not is_short(start) and not any(
-            is_short(it["from_ms"]) for it in faults if start <= it["from_ms"] <= start + limit_ms)
-        for start in starts if from_ms <= start < until_ms - limit_ms)
-
-
-def live(run):
-    """3: the 2 hours start at a confirmation, so a quorum must not keep clients waiting for one."""
-    sent = [it["sent"] for it in run.lines["submission"]]
-    told = sorted(it["ended_ms"] for it in sent if "Confirmed" in it["answer"])
-    for it in sent:
-        if it["hostile"] or "Rejected" in it["answer"]:
-            continue
-        due_ms, ended_ms = it["due_ms"], it["ended_ms"]
-        is_left_out = has_quorum_for(run, due_ms, ended_ms, WAIT_MS_MAX)
-        run.expect(3, not is_left_out, f"a request stayed unconfirmed for {ended_ms - due_ms} ms")
-        if ended_ms - due_ms > STALL_MS_MAX:
-            others = told[bisect.bisect_right(told, due_ms):bisect.bisect_left(told, ended_ms)]
-            gaps = zip([due_ms] + others, others + [ended_ms])
-            is_stalled = any(has_quorum_for(run, *gap, STALL_MS_MAX)
-                             for gap in gaps if gap[1] - gap[0] > STALL_MS_MAX)
-            run.expect(3, not is_stalled, f"Quay confirmed nothing for long after {due_ms}")
-
-
-def earned(run):
-    """4: coins leave the vault only to users, or to an operator that has paid users as much."""
-    by_receipt, by_wallet = run.by_receipt, run.by_wallet
-    fees = {it["script"]: sum(part["fee"] for part in run.parts[it["script"]]) / it["amount"]
-            for _, it in run.withdrawals}
-    owed = Counter()
-    for _, transaction, left, _ in run.vault(run.final):
-        outputs = [(it["script_pubkey"], it["value"]) for it in transaction["outputs"]]
-        to_users = [(script, value) for script, value in outputs if script in fees]
-        payers = [by_receipt[script] for script, _ in outputs if script in by_receipt]
-        run.counts["takes"] += left > 0 and not to_users
-        if left <= 0:
-            for payer in payers[:1]:
-                owed[payer] += sum(value + round(value * fees[it]) + 1 for it, value in to_users)
-        elif to_users:
-            holds = left <= sum(value for _, value in to_users)
-            run.expect(4, holds, f"{transaction['txid']} takes more than it pays users")
-        else:
-            taker = next((by_wallet[it] for it, _ in outputs if it in by_wallet), None)
-            owed[taker] -= left
-            run.expect(4, owed[taker] >= 0, f"{transaction['txid']} overpays operator {taker}")
-
-
-def final(run):
-    """5: one chain holds every answer, and a read shows all that its client had been told."""
-    blocks = [block for blocks in run.lines["quay"] for block in blocks]
-    for parent, child in zip(blocks, blocks[1:]):
-        run.expect(5, child["header"]["parent"] == parent["digest"], "Quay's chain breaks")
-    run.expect(5, not run.lines["fork"], "a client saw a fork")
-    by_height = {it["header"]["height"]: (it["digest"], set(it["requests"])) for it in blocks}
-    told = []
-    answers = [(it["id"], it["sent"]) for it in run.lines["submission"]]
-    for request, sent in answers:
-        if answer := sent["answer"].get("Confirmed"):
-            holds = request in by_height.get(answer["height"], (None, ()))[1]
-            holds = holds and by_height[answer["proof"]["height"]][0] == answer["proof"]["header"]
-            run.expect(5, holds, f"request {request} left block {answer['height']}")
-            told.append((sent["ended_ms"], answer["height"], sent["request"]))
-    told.sort(key=lambda it: -it[0])
-    floor, nonces = 0, defaultdict(list)
-    reads = [it for it in run.lines["read"] if it["proof"]]
-    for read in sorted(reads, key=lambda it: it["sent_ms"]):
-        while told and told[-1][0] < read["sent_ms"]:
-            _, height, request = told.pop()
-            floor = max(floor, height)
-            if request["fee"]:
-                nonces[request["account"]].append(request["nonce"])
-        height = read["proof"]["height"]
-        holds = height >= floor and by_height[height][0] == read["proof"]["header"]
-        run.expect(5, holds, f"a read came from block {height}, with the floor at {floor}")
-        for table, account, row in filter(None, read["rows"]):
-            if table == "account" and nonces[account]:
-                holds = row and is_spent(row["nonces"], nonces[account][-1])
-                run.expect(5, holds, f"account {account} doesn't show its own request")
-
-
-def is_spent(steps, nonce):
-    """Spent nonces are written as runs: the distance from the last run, and the length less one."""
-    start = 0
-    for gap, span in steps:
-        if start + gap <= nonce <= start + gap + span:
-            return True
-        start += gap + span
-    return False
-
-
-CHECKS = (backed, accounted, minted_once, never_lost, live, earned, final)
-
-
-def doctor(run, check):
-    """Spoils the record so that it fails one check."""
-    if check is backed:
-        rows = filter(None, run.lines["state"][-1][1])
-        next(value for table, _, value in rows if table == "account")["balance"] += 1 << 50
-    elif check is accounted:
-        lots = run.closing["lot"]
-        del lots[next(it for it in lots if variant(lots[it]["status"])[0] != "planned")]
-    elif check is minted_once:
-        spenders = (run.spender[it]["txid"] for it in run.deposits if it in run.spender)
-        run.refunds ^= {next(spenders)}
-    elif check is never_lost:
-        script = next(it["script"] for _, it in run.withdrawals if it["script"] in run.paid)
-        run.paid[script] *= 2
-    elif check is live:
-        # After the run, when no fault can excuse it, one more request gets no answer.
-        due_ms = max(it["sent"]["ended_ms"] for it in run.lines["submission"])
-        sent = {"hostile": False, "answer": {"Failed": ""}, "due_ms": due_ms,
-                "ended_ms": due_ms + STALL_MS_MAX + 1}
-        run.lines = {**run.lines, "fault": [], "submission": [{"sent": sent}]}
-    elif check is earned:
-        # A lot goes to an operator that has paid nobody, in a transaction shaped like a roll.
-        *_, (_, _, _, coins) = run.vault(run.final)
-        run.by_wallet["thief"] = -1
-        lot = max(coins, key=coins.get)
-        outputs = [{"script_pubkey": "thief", "value": coins[lot]},
-                   {"script_pubkey": ANCHOR, "value": 0}]
-        theft = {"txid": "theft", "spends": [lot, *run.deposits], "outputs": outputs}
-        run.final.append({"height": len(run.final), "transactions": [theft]})
-    else:
-        next(it for blocks in run.lines["quay"] for it in blocks
-             if run.confirmed.keys() & it["requests"])["requests"].clear()
-
-
-def load(stream):
-    lines, rows = defaultdict(list), []
-    for kind, value in map(json.loads, stream):
-        if kind == "snapshot":
-            head, rows = value, []
-        elif kind == "chunk":
-            rows += value["rows"]
-            if value["last"]:
-                lines["state"].append((head, rows))
-        else:
-            lines[kind].append(value)
-    if not (lines["state"] and lines["keelchain"]):
-        sys.exit("the record is incomplete")
-    return lines
+from checker import promises, terms
+from checker.record import Run, load
 
 
 def main():
     lines = load(sys.stdin)
     run = Run(lines)
-    for check in CHECKS:
+    for check in promises.CHECKS + terms.CHECKS:
         check(run)
     print("checks:", dict(run.counts))
     for promise, texts in run.broken.items():
@@ -454,14 +28,24 @@ def main():
         sys.exit(1)
     if "--doctor" in sys.argv:
         # A run with no clients has no answers to spoil.
-        for check in CHECKS if run.confirmed else (backed, accounted, earned):
+        silent = (promises.backed, promises.accounted, promises.earned)
+        for check, spoil in terms.SPOILERS if run.confirmed else ():
+            undo = spoil(run)
+            demand_failure(run, check, spoil.__name__)
+            undo()
+        for check in promises.CHECKS if run.confirmed else silent:
             spoiled = Run(lines)
-            doctor(spoiled, check)
-            check(spoiled)
-            if not spoiled.broken:
-                sys.exit(f"a record that should fail `{check.__name__}` passed")
+            promises.doctor(spoiled, check)
+            demand_failure(spoiled, check, check.__name__)
         print("each doctored record was caught")
-    print("all five promises held")
+    print("every promise held")
+
+
+def demand_failure(run, check, name):
+    run.broken.clear()
+    check(run)
+    if not run.broken:
+        sys.exit(f"a record that should fail `{name}` passed")
 
 
 if __name__ == "__main__":

@@ -11,7 +11,7 @@ use anyhow::{Context as _, Result};
 use audit::record::{self, Entry, GENESIS_FILE};
 use bitcoin::OutPoint;
 use graph::{OperatorId, RosterId};
-use ledger::bridge::{self, LotId, WithdrawalId};
+use ledger::bridge::{self, LaneId, LotId, WithdrawalId};
 use ledger::{Account, AccountId, Genesis, codec, keys};
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::{Value, json};
@@ -36,7 +36,10 @@ fn founding(genesis: &Genesis) -> Result<Value> {
     };
     let settings: bridge::Settings = codec::decode(&find(keys::settings(&()).bytes())?)?;
     let rows = genesis.rows().map(|(key, value)| row(key, Some(value)));
+    let lanes = keys::lanes(&LaneId(0)).bytes()[0];
     Ok(json!({
+        "lanes": genesis.rows().filter(|(key, _)| key[0] == lanes).count(),
+        "deposits_per_sweep": settings.deposits_per_sweep,
         "sequencers": genesis.network().sequencers.len(),
         "params": settings.params,
         "rows": rows.collect::<Result<Vec<_>>>()?,

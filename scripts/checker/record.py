@@ -1,0 +1,140 @@
+"""A run's record, as `dump_record` prints it, with the indexes that the checks share."""
+
+import bisect
+import json
+import sys
+from collections import Counter, defaultdict
+
+ANCHOR = "51024e73"
+
+
+def variant(value):
+    """The name and fields of an enum, as serde writes one."""
+    return (value, None) if isinstance(value, str) else next(iter(value.items()))
+
+
+def tables(rows):
+    found = defaultdict(dict)
+    for table, key, value in filter(None, rows):
+        found[table][tuple(key) if isinstance(key, list) else key] = value
+    return found
+
+
+class Run:
+    """The record, indexed."""
+
+    def __init__(self, lines):
+        self.lines, self.broken, self.counts = lines, defaultdict(list), Counter()
+        self.founding = lines["founding"][0]
+        self.params, self.opening = self.founding["params"], tables(self.founding["rows"])
+        self.blocks = lines["keelchain"]
+        self.connected_ms = [block["connected_ms"] for block in self.blocks]
+        self.final = [block for block in self.blocks if block["disconnected_ms"] is None]
+        self.homes, self.spender, self.paid = defaultdict(list), {}, defaultdict(list)
+        self.mined = {}
+        for block in self.blocks:
+            for transaction in block["transactions"]:
+                self.homes[transaction["txid"]].append(block)
+        for height, transaction in self.transactions(self.final):
+            self.mined[transaction["txid"]] = height
+            self.spender.update(dict.fromkeys(transaction["spends"], transaction))
+            for output in transaction["outputs"]:
+                self.paid[output["script_pubkey"]].append((height, output["value"]))
+        self.deposits = {it["coin"]["outpoint"]: it for it in lines["deposit"]}
+        self.refunds = set(lines["refund"])
+        self.confirmed = {}
+        for entry in sorted(lines["submission"], key=lambda it: it["sent"]["ended_ms"]):
+            if "Confirmed" in entry["sent"]["answer"]:
+                self.confirmed.setdefault(entry["id"], entry["sent"])
+        self.withdrawals = [
+            (sent, fields) for sent, kind, fields in self.accepted() if kind == "withdraw"
+        ]
+        self.index_rows()
+        self.closing = tables(lines["state"][-1][1])
+        rosters = list(filter(None, self.closing["roster"].values()))
+        operators = [it for roster in rosters for it in roster["operators"]]
+        self.harbours = {it["harbour"] for it in rosters}
+        self.by_wallet = {it["wallet"]: it["id"] for it in operators}
+        self.by_receipt = {it["receipt"]: it["id"] for it in operators}
+        self.quay = [block for blocks in lines["quay"] for block in blocks]
+        self.landed = Counter(it for block in self.quay for it in block["requests"])
+
+    def seat(self, operator):
+        """The last key of an operator that may have rotated."""
+        heir = self.closing["operator"].get(operator, {}).get("heir")
+        return operator if heir is None else self.seat(heir)
+
+    def index_rows(self):
+        """Every version of a deposit's or withdrawal's row that a client saw, oldest first."""
+        sights = [(it["proof"]["height"], it["ended_ms"], it["rows"])
+                  for it in self.lines["read"] if it["proof"]]
+        sights += [(head["height"], head["time_ms"], rows) for head, rows in self.lines["state"]]
+        self.seen = defaultdict(lambda: defaultdict(list))
+        for _, at_ms, rows in sorted(sights, key=lambda sight: sight[:2]):
+            for table, key, value in filter(None, rows):
+                if value and table in ("deposit", "withdrawal"):
+                    self.seen[table][key].append((at_ms, value))
+        self.parts = defaultdict(list)
+        for versions in self.seen["withdrawal"].values():
+            self.parts[versions[-1][1]["script"]].append(versions[-1][1])
+
+    @staticmethod
+    def transactions(blocks):
+        return ((block["height"], it) for block in blocks for it in block["transactions"])
+
+    def accepted(self):
+        for sent in self.confirmed.values():
+            if "accepted" in sent["answer"]["Confirmed"]["outcome"]:
+                kind, fields = variant(sent["request"]["action"])
+                yield (sent, *(variant(fields) if kind == "bridge" else (kind, fields)))
+
+    def tip(self, at_ms):
+        """The greatest height reached by then. A reorg always ends higher than it began."""
+        count = bisect.bisect_right(self.connected_ms, at_ms)
+        return max(block["height"] for block in self.blocks[max(0, count - 8):count])
+
+    def is_buried(self, txid, at_ms):
+        depth = self.tip(at_ms) - self.mined.get(txid, 1 << 32) + 1
+        return depth >= self.params["burial_blocks"]
+
+    def expect(self, promise, holds, text):
+        self.counts[promise] += 1
+        if not holds:
+            self.broken[promise].append(text)
+
+    def vault(self, blocks):
+        """Yields each transaction with the vault coins that it spends, and the vault after it."""
+        coins = {it["output"]["outpoint"]: it["output"]["value"]
+                 for it in self.opening["lot"].values()}
+        outside = {ANCHOR, *self.by_wallet, *(it["script"] for _, it in self.withdrawals)}
+        # No client pays an operator's fare, so only Quay's rows name those.
+        deposits = self.deposits.keys() | self.seen["deposit"].keys()
+        for height, transaction in self.transactions(blocks):
+            spends, txid = transaction["spends"], transaction["txid"]
+            taken = sum(coins.pop(outpoint, 0) for outpoint in spends)
+            scripts = [output["script_pubkey"] for output in transaction["outputs"]]
+            is_sweep = scripts[-1] == ANCHOR and not deposits.isdisjoint(spends)
+            is_sweep &= txid not in self.refunds
+            kept = 0
+            for vout, output in enumerate(transaction["outputs"]):
+                is_kept = is_sweep or taken and scripts[vout] in self.harbours
+                if is_kept and scripts[vout] not in outside:
+                    coins[f"{txid}:{vout}"] = output["value"]
+                    kept += output["value"]
+            yield height, transaction, taken - kept, coins
+
+
+def load(stream):
+    lines, rows = defaultdict(list), []
+    for kind, value in map(json.loads, stream):
+        if kind == "snapshot":
+            head, rows = value, []
+        elif kind == "chunk":
+            rows += value["rows"]
+            if value["last"]:
+                lines["state"].append((head, rows))
+        else:
+            lines[kind].append(value)
+    if not (lines["state"] and lines["keelchain"]):
+        sys.exit("the record is incomplete")
+    return lines

@@ -1,0 +1,212 @@
+"""What the documents promise beyond the five. `SPOILERS` has ways to make a record fail each check."""
+
+from collections import Counter, defaultdict
+from functools import lru_cache
+
+from .record import variant
+
+NO_ROOM = {"Rejected": {"would_be_refused": {"bridge": "no_room"}}}
+FORGED = {"Rejected": "bad_signature"}
+BLOCK_REQUESTS_MAX = 4_096
+BATCH_WITHDRAWALS = 209
+DEPOSIT_MIN = 100_000
+# How far behind Keelchain the nodes that turn a withdrawal away may be.
+LAG_BLOCKS = 2
+NEVER = 1 << 32
+
+
+def answered(run, answer):
+    return (it for it in run.lines["submission"] if it["sent"]["answer"] == answer)
+
+
+def turned_away(run):
+    """A withdrawal with no room, or a forgery, is in no block, so it costs nothing and isn't paid."""
+    for entry in answered(run, NO_ROOM):
+        script = entry["sent"]["request"]["action"]["bridge"]["withdraw"]["script"]
+        holds = not (entry["id"] in run.landed or run.paid.get(script) or run.parts.get(script))
+        run.expect("turned away", holds, f"{entry['id']} had no room, and was carried out")
+    for entry in answered(run, FORGED):
+        run.expect("forged", entry["id"] not in run.landed, f"{entry['id']} is forged, and landed")
+
+
+def had_no_room(run):
+    """A Quay that refused everything would never be late, so a refusal needs a queue behind it.
+
+    The least limit is a round and a half. One round of that may be empty batches, which no client
+    sees. A batch closes when it is full of withdrawals or half full of coins, or with a block.
+    """
+    spans = [(run.tip(sent["ended_ms"]), it["amount"],
+              max((height for height, _ in run.paid.get(it["script"], ())), default=NEVER))
+             for sent, it in run.withdrawals]
+
+    def batches(count, units):
+        return count / BATCH_WITHDRAWALS + units / (run.params["lot_max"] / 4)
+
+    @lru_cache(maxsize=None)
+    def waiting(first, last):
+        unpaid = [it for it in spans if it[0] <= last and it[2] > first - LAG_BLOCKS]
+        return batches(len(unpaid), sum(it[1] for it in unpaid)) + len({it[0] for it in unpaid})
+
+    for entry in answered(run, NO_ROOM):
+        sent = entry["sent"]
+        own = batches(1, sent["request"]["action"]["bridge"]["withdraw"]["amount"])
+        ahead = waiting(run.tip(sent["due_ms"]), run.tip(sent["ended_ms"]))
+        holds = ahead + own >= (run.founding["lanes"] - 1) / 2
+        run.expect("no room", holds, f"{entry['id']} was turned away behind {ahead:.1f} batches")
+
+
+def answered_once(run):
+    """A request has one place and one outcome, however often it is sent, and a nonce pays once."""
+    nonces = Counter((it["request"]["account"], it["request"]["nonce"])
+                     for it in run.confirmed.values() if it["request"]["fee"])
+    run.expect("once", max(nonces.values(), default=1) == 1, "a nonce was spent twice")
+    for entry in run.lines["submission"]:
+        if answer := entry["sent"]["answer"].get("Confirmed"):
+            first = run.confirmed[entry["id"]]["answer"]["Confirmed"]
+            holds = all(answer[it] == first[it] for it in ("height", "outcome"))
+            holds = holds and run.landed[entry["id"]] == 1
+            run.expect("once", holds, f"request {entry['id']} has two places or outcomes")
+
+
+def bounded(run):
+    """Blocks, Sweeps and lots keep to their limits."""
+    for parent, block in zip(run.quay, run.quay[1:]):
+        holds = len(block["requests"]) <= BLOCK_REQUESTS_MAX
+        holds = holds and block["header"]["time_ms"] >= parent["header"]["time_ms"]
+        run.expect("bounds", holds, f"Quay block {block['header']['height']} is too large or early")
+    for number, lot in run.closing["lot"].items():
+        run.expect("bounds", lot["output"]["value"] <= run.params["lot_max"], f"lot {number}")
+    swept = Counter(run.spender[it]["txid"] for it in run.deposits
+                    if it in run.spender and run.spender[it]["txid"] not in run.refunds)
+    for txid, count in swept.items():
+        run.expect("bounds", count <= run.founding["deposits_per_sweep"], f"Sweep {txid} is too large")
+
+
+def as_asked(run):
+    """A withdrawal's parts are numbered on from its answer, are its owner's, and add up to it."""
+    for sent, fields in run.withdrawals:
+        first = sent["answer"]["Confirmed"]["outcome"]["accepted"]["number"]
+        count = len(run.parts[fields["script"]])
+        parts = [run.seen["withdrawal"].get(it, [(0, None)])[-1][1] for it in range(first, first + count)]
+        holds = all(it and it["account"] == sent["request"]["account"]
+                    and it["script"] == fields["script"]
+                    and it["amount"] <= run.params["lot_max"] // 2 for it in parts)
+        holds = holds and sum(it["amount"] for it in parts) == fields["amount"]
+        run.expect("as asked", holds, f"withdrawal {first} is not what was asked for")
+    for outpoint in run.deposits.keys() & run.seen["deposit"].keys():
+        deposit, row = run.deposits[outpoint], run.seen["deposit"][outpoint][-1][1]
+        is_dust = deposit["coin"]["value"] < DEPOSIT_MIN
+        holds = row["terms"] == deposit["terms"] and not (is_dust and "minted" in row["status"])
+        run.expect("as asked", holds, f"{outpoint} is another's, or is dust and was minted")
+
+
+def sights(run, table, ending):
+    """Each time that a client was shown this ending."""
+    for key, versions in run.seen[table].items():
+        for at_ms, row in versions:
+            kind, fields = variant(row["status"])
+            if kind == ending:
+                yield key, at_ms, row, fields
+
+
+def final_states(run):
+    """`paid` and `refunded` are shown only once buried, and `reclaimed` only after the timeout."""
+    for key, at_ms, row, payout in sights(run, "withdrawal", "paid"):
+        payment = (run.mined.get(payout["txid"]), row["amount"])
+        holds = run.is_buried(payout["txid"], at_ms) and payment in run.paid.get(row["script"], ())
+        run.expect("final", holds, f"withdrawal {key} was shown as paid with no buried payout")
+    for key, at_ms, row, _ in sights(run, "withdrawal", "reclaimed"):
+        holds = run.tip(at_ms) >= row["requested"] + run.params["reclaim_blocks"]
+        run.expect("final", holds, f"withdrawal {key} was reclaimed before its timeout")
+    for key, at_ms, _, fields in sights(run, "deposit", "refunded"):
+        is_spender = run.spender.get(key, {}).get("txid") == fields["refund"]
+        holds = is_spender and run.is_buried(fields["refund"], at_ms)
+        run.expect("final", holds, f"{key} was shown as refunded with no buried Refund")
+
+
+def no_skimming(run):
+    """A Sweep's deposits are minted exactly what the vault gained by it."""
+    minted = defaultdict(dict)
+    for outpoint, _, _, mint in sights(run, "deposit", "minted"):
+        minted[mint["sweep"]][outpoint] = mint["amount"]
+    for _, transaction, left, _ in run.vault(run.final):
+        if mints := minted.get(transaction["txid"]):
+            surplus = -left - sum(mints.values())
+            run.expect("no skimming", surplus == 0, f"{transaction['txid']} is off by {surplus}")
+
+
+def cheats(run):
+    faults = [it for it in run.lines["fault"] if variant(it["kind"])[0] == "Cheat"]
+    return {run.seat(victim) for it in faults if it["role"] == "operator" for victim in it["victims"]}
+
+
+def seats_kept(run):
+    """Only a cheat is ejected."""
+    guilty = cheats(run)
+    for number, operator in run.closing["operator"].items():
+        holds = not operator["ejected"] or run.seat(number) in guilty
+        run.expect("seats", holds, f"honest operator {number} was ejected")
+
+
+CHECKS = (turned_away, had_no_room, answered_once, bounded, as_asked, final_states, no_skimming,
+          seats_kept)
+
+
+def swap(holder, key, value):
+    """Makes one change, and returns what undoes it."""
+    old, holder[key] = holder[key], value
+    return lambda: holder.__setitem__(key, old)
+
+
+def tell_of_no_room(run, sent, **times):
+    entry = next(it for it in run.lines["submission"] if it["sent"] is sent)
+    return swap(entry, "sent", {**sent, "answer": NO_ROOM, **times})
+
+
+def paid_though_turned_away(run):
+    return tell_of_no_room(run, run.withdrawals[0][0])
+
+
+def turned_away_when_idle(run):
+    sent, at_ms = min(run.withdrawals, key=lambda it: it[1]["amount"])[0], run.connected_ms[0]
+    return tell_of_no_room(run, sent, due_ms=at_ms, ended_ms=at_ms)
+
+
+def landed_twice(run):
+    return swap(run.landed, next(iter(run.confirmed)), 2)
+
+
+def stuffed_block(run):
+    return swap(run.quay[-1], "requests", [""] * (BLOCK_REQUESTS_MAX + 1))
+
+
+def anothers_withdrawal(run):
+    return swap(run.parts[run.withdrawals[0][1]["script"]][0], "account", "thief")
+
+
+def paid_before_it_was_mined(run):
+    key, _, row, payout = next(sights(run, "withdrawal", "paid"))
+    early_ms = run.final[run.mined[payout["txid"]]]["connected_ms"] - 1
+    return swap(run.seen["withdrawal"], key, [(early_ms, row)])
+
+
+def minted_a_unit_short(run):
+    *_, (_, _, _, mint) = sights(run, "deposit", "minted")
+    return swap(mint, "amount", mint["amount"] - 1)
+
+
+def honest_one_ejected(run):
+    operators = run.closing["operator"]
+    return swap(operators[next(it for it in operators if run.seat(it) not in cheats(run))], "ejected", True)
+
+
+SPOILERS = (
+    (turned_away, paid_though_turned_away),
+    (had_no_room, turned_away_when_idle),
+    (answered_once, landed_twice),
+    (bounded, stuffed_block),
+    (as_asked, anothers_withdrawal),
+    (final_states, paid_before_it_was_mined),
+    (no_skimming, minted_a_unit_short),
+    (seats_kept, honest_one_ejected),
+)
