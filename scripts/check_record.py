@@ -29,10 +29,10 @@ def main():
     if "--doctor" in sys.argv:
         # A run with no clients has no answers to spoil.
         silent = (promises.backed, promises.accounted, promises.earned)
-        for check, spoil in terms.SPOILERS if run.confirmed else ():
-            undo = spoil(run)
-            demand_failure(run, check, spoil.__name__)
-            undo()
+        for check, spoil in terms.SPOILERS if run.withdrawals else ():
+            if undo := spoil(run):
+                demand_failure(run, check, spoil.__name__)
+                undo()
         for check in promises.CHECKS if run.confirmed else silent:
             spoiled = Run(lines)
             promises.doctor(spoiled, check)

@@ -153,7 +153,7 @@ CHECKS = (turned_away, had_no_room, answered_once, bounded, as_asked, final_stat
 
 
 def swap(holder, key, value):
-    """Makes one change, and returns what undoes it."""
+    """Makes one change, and returns what undoes it. A spoiler with nothing to spoil returns None."""
     old, holder[key] = holder[key], value
     return lambda: holder.__setitem__(key, old)
 
@@ -185,19 +185,21 @@ def anothers_withdrawal(run):
 
 
 def paid_before_it_was_mined(run):
-    key, _, row, payout = next(sights(run, "withdrawal", "paid"))
-    early_ms = run.final[run.mined[payout["txid"]]]["connected_ms"] - 1
-    return swap(run.seen["withdrawal"], key, [(early_ms, row)])
+    for key, _, row, payout in sights(run, "withdrawal", "paid"):
+        early_ms = run.final[run.mined[payout["txid"]]]["connected_ms"] - 1
+        return swap(run.seen["withdrawal"], key, [(early_ms, row)])
 
 
 def minted_a_unit_short(run):
-    *_, (_, _, _, mint) = sights(run, "deposit", "minted")
-    return swap(mint, "amount", mint["amount"] - 1)
+    for _, _, _, mint in list(sights(run, "deposit", "minted"))[-1:]:
+        return swap(mint, "amount", mint["amount"] - 1)
 
 
 def honest_one_ejected(run):
     operators = run.closing["operator"]
-    return swap(operators[next(it for it in operators if run.seat(it) not in cheats(run))], "ejected", True)
+    for number in operators:
+        if run.seat(number) not in cheats(run):
+            return swap(operators[number], "ejected", True)
 
 
 SPOILERS = (

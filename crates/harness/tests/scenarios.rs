@@ -139,3 +139,17 @@ fn the_search_ends_within_a_tenth_below_the_true_capacity() {
     }
     assert_eq!(found(0.0), 0.0);
 }
+
+#[test]
+fn no_fault_falls_on_a_node_that_is_out_of_reach() {
+    let scenario = shipped("check/full-peak-spoilers");
+    let first_here = |role| match role {
+        "sequencer" => 9,
+        "operator" => 32,
+        _ => 0,
+    };
+    let plan = Plan::draw_among(&scenario, |id| id.index >= first_here(id.role)).unwrap();
+    let mut victims = plan.occurrences.iter().flat_map(|it| it.drawn.iter().chain(&it.possible));
+    assert!(victims.all(|id| id.index >= first_here(id.role)));
+    assert!(Plan::draw_among(&scenario, |id| id.index > first_here(id.role)).is_err());
+}
