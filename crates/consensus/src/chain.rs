@@ -23,6 +23,8 @@ pub struct Status {
     pub view: u64,
     /// Who leads that view.
     pub leader: Option<Seat>,
+    /// Whose turn comes after that leader's.
+    pub next_leader: Option<Seat>,
     /// The view that peers proved when this node entered the epoch, once enough of them have answered.
     pub frontier: Option<u64>,
     /// The height of the newest block that it knows to be confirmed. It may lack earlier ones.

@@ -201,7 +201,8 @@ where
         let (committee, member) = (&tenure.committee, self.config.member.among(&tenure.committee));
         self.status.send_modify(|status| {
             (status.epoch, status.is_replaced) = (committee.epoch(), member.is_none());
-            (status.view, status.leader, status.frontier) = (0, None, None);
+            (status.view, status.frontier) = (0, None);
+            (status.leader, status.next_leader) = (None, None);
         });
         let mut base = self.config.genesis.id.digest;
         if let Some(handover) = &tenure.opened_by {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use commonware_actor::Feedback;
 use commonware_consensus::simplex::elector::{Config, Elector, RoundRobinElector};
 use commonware_consensus::simplex::types::Attributable;
-use commonware_consensus::types::{Epoch, Round};
+use commonware_consensus::types::{Epoch, Round, TermLength, View};
 use commonware_consensus::{Reporter, Viewable};
 use commonware_parallel::Sequential;
 use commonware_runtime::Clock;
@@ -19,7 +19,7 @@ use crate::evidence::CrossCheck;
 use crate::pace::{Pace, Pacer};
 use crate::rejoin::{Guard, Standing};
 use crate::sitting::Sitting;
-use crate::{Activity, Certificate, Committee, Evidence, Scheme, Status};
+use crate::{Activity, Certificate, Committee, Evidence, Scheme, Seat, Status};
 
 /// One piece is enough to convict, and a cheat could otherwise fill the disk with more.
 const EVIDENCE_A_SEQUENCER_MAX: usize = 4;
@@ -27,6 +27,7 @@ const EVIDENCE_A_SEQUENCER_MAX: usize = 4;
 pub(crate) struct Observer<R> {
     committee: Committee,
     rotation: RoundRobinElector<Scheme>,
+    views_a_turn: TermLength,
     cross_check: CrossCheck,
     context: R,
     pacer: Pacer,
@@ -52,6 +53,7 @@ impl<R: Clock + CryptoRng> Observer<R> {
         Self {
             committee,
             rotation,
+            views_a_turn: timing.views_a_turn(),
             cross_check,
             context,
             pacer,
@@ -109,9 +111,8 @@ impl<R: Clock + CryptoRng> Observer<R> {
         let by_block = !matches!(certificate, Certificate::Nullification(_));
         let mut standing = self.standing.lock();
         standing.learn(certificate);
-        let (epoch, view) = (Epoch::new(self.committee.epoch()), standing.view());
-        let leader = self.rotation.elect(Round::new(epoch, view), ());
-        let leader = self.committee.seat_of(leader).expect("leaders are in the committee");
+        let view = standing.view();
+        let leader = self.leader_of(view);
         if self.status.borrow().view == view.get() {
             return;
         }
@@ -120,8 +121,14 @@ impl<R: Clock + CryptoRng> Observer<R> {
         self.pace.set_stretch(self.pacer.stretch(), now);
         self.status.send_modify(|status| {
             (status.view, status.leader) = (view.get(), Some(leader));
+            status.next_leader = Some(self.leader_of(view.next_term_start(self.views_a_turn)));
             status.backoff = self.pacer.stretch().ilog2();
         });
+    }
+
+    fn leader_of(&self, view: View) -> Seat {
+        let leader = self.rotation.elect(Round::new(Epoch::new(self.committee.epoch()), view), ());
+        self.committee.seat_of(leader).expect("leaders are in the committee")
     }
 
     /// The engine checks signatures only when it needs them, so a conflict may be a forgery.

@@ -99,8 +99,8 @@ impl<E: Runtime> Sequencer<E> {
         let mut duties = Duties { context: &context, running: Vec::new() };
 
         let (outbox, inbox) = requests;
-        let (door, peers) = (intake.clone(), outbox.clone());
-        duties.spawn("forwarding", |context| forwarding::send_new(context, door, peers));
+        let (door, turns, peers) = (intake.clone(), chain.clone(), outbox.clone());
+        duties.spawn("forwarding", |context| forwarding::send_new(context, door, turns, peers));
         let door = intake.clone();
         duties.spawn("tending", |context| forwarding::tend(context, door, outbox));
         let door = intake.clone();

@@ -1,15 +1,14 @@
-//! Passes requests from the sequencer that took them to all the others.
-//!
-//! Sending only to the leader would save bandwidth, but a turn can be shorter than the trip, and
-//! every sequencer has to check each signature anyway. This way it does so before the block comes.
+//! Passes requests from the sequencer that took them to the others.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
-use consensus::{Inbox, Outbox, Runtime};
+use bytes::Bytes;
+use consensus::{Chain, Inbox, Outbox, Runtime};
 use futures::StreamExt;
 use ledger::{MAX_REQUEST_BYTES, Request, codec};
 
+use crate::audience::{Audience, Signs};
 use crate::pool::Budget;
 use crate::{Intake, offload};
 
@@ -29,33 +28,52 @@ const SWEPT_A_QUEUE: usize = 512;
 /// No honest sequencer forwards a forgery, and each one costs a batch its speed.
 const FORGER_IGNORED_FOR: Duration = Duration::from_secs(10);
 
-/// Sends on each request that this node takes.
-pub(crate) async fn send_new(context: impl Runtime, intake: Intake, outbox: Outbox) {
-    let mut cursor = 0;
+/// Sends on each request that this node takes, to its [`Audience`].
+pub(crate) async fn send_new(context: impl Runtime, intake: Intake, chain: Chain, outbox: Outbox) {
+    let (mut audience, status) = (Audience::default(), chain.status());
+    let (mut sent_to_all, mut sent_to) = (0, BTreeMap::new());
     loop {
-        let mut budget = MESSAGE;
-        let mut batch = Vec::new();
-        for (mark, request) in intake.pool().own_after(cursor) {
-            if !budget.spend(request) {
-                break;
+        let now = context.current();
+        let is_overdue = intake.pool().own_overdue(overdue_cutoff(now)).next().is_some();
+        let is_busy = intake.is_quay_busy();
+        let leaders =
+            audience.leaders(&Signs { status: &status.borrow(), is_busy, is_overdue }, now);
+        if let Some(leaders) = leaders {
+            for leader in leaders.into_iter().filter(|leader| *leader != intake.seat()) {
+                let cursor = sent_to.entry(leader).or_insert(0);
+                *cursor = sent_to_all.max(*cursor);
+                if let Some(message) = next_message(&intake, cursor) {
+                    outbox.send(leader, message);
+                }
             }
-            batch.push(request.clone());
-            cursor = mark;
-        }
-        if batch.is_empty() {
-            intake.submitted().await;
+        } else if let Some(message) = next_message(&intake, &mut sent_to_all) {
+            outbox.broadcast(message);
         } else {
-            outbox.broadcast(codec::encode(&batch).into());
-            context.sleep(GATHER).await;
+            intake.submitted().await;
+            continue;
         }
+        context.sleep(GATHER).await;
     }
+}
+
+/// This node's waiting requests after `cursor`, which moves past them.
+fn next_message(intake: &Intake, cursor: &mut u64) -> Option<Bytes> {
+    let (pool, mut budget) = (intake.pool(), MESSAGE);
+    let fitting = pool.own_after(*cursor).take_while(|(_, request)| budget.spend(request));
+    let (marks, batch): (Vec<_>, Vec<_>) = fitting.unzip();
+    *cursor = *marks.last()?;
+    Some(codec::encode(&batch).into())
+}
+
+fn overdue_cutoff(now: SystemTime) -> SystemTime {
+    now.checked_sub(OVERDUE).unwrap_or(SystemTime::UNIX_EPOCH)
 }
 
 /// Drops requests that can no longer land, and resends this node's that are overdue.
 pub(crate) async fn tend(context: impl Runtime, intake: Intake, outbox: Outbox) {
     loop {
         context.sleep(TEND_EVERY).await;
-        let cutoff = context.current().checked_sub(OVERDUE).unwrap_or(std::time::UNIX_EPOCH);
+        let cutoff = overdue_cutoff(context.current());
         intake.sweep(cutoff, SWEPT_A_QUEUE);
         let mut budget = RESENT;
         let pool = intake.pool();

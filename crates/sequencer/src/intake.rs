@@ -15,6 +15,7 @@ use replica::Replica;
 use tokio::sync::{Notify, watch};
 
 use crate::pool::{Pool, Unpooled};
+use crate::proposer::BUSY_REQUESTS;
 
 /// Checking this few signatures is quicker than moving to another thread.
 const CHECKED_IN_PLACE_MAX: usize = 8;
@@ -121,6 +122,11 @@ impl Intake {
     pub(crate) fn sweep(&self, cutoff: SystemTime, checks: usize) {
         let head = self.0.replica.head();
         self.change(|pool| pool.sweep(head.state(), cutoff, checks));
+    }
+
+    /// Whether the newest confirmed block had [`BUSY_REQUESTS`].
+    pub(crate) fn is_quay_busy(&self) -> bool {
+        self.0.replica.head().executed.requests() >= BUSY_REQUESTS
     }
 
     pub(crate) fn seat(&self) -> Seat {

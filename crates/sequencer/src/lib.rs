@@ -8,6 +8,7 @@
 //! the seeded simulator. The [`bridge`] joins in through a [`Witness`].
 
 mod assembly;
+mod audience;
 pub mod blocks;
 pub mod bridge;
 mod catch_up;

@@ -26,7 +26,7 @@ const FILLING_TIME: Duration = Duration::from_millis(100);
 const REQUESTS_MIN: usize = 256;
 /// A block with this many requests shows that Quay is busy, and the next one gathers for longer:
 /// every node pays for a block's votes, flushes and copying however little it holds.
-const BUSY_REQUESTS: usize = 64;
+pub(crate) const BUSY_REQUESTS: usize = 64;
 const BUSY_GAP: Duration = Duration::from_millis(200);
 /// How far a block's time may be ahead of the voter's clock.
 const CLOCK_DRIFT_MAX: Duration = Duration::from_secs(2);

@@ -77,12 +77,23 @@ fn three_pairs_of_twins_fork_nothing() {
 
 #[test]
 fn a_censor_delays_a_transfer_only_until_an_honest_turn() {
-    simulate(12, SHORT_TURN_MS, async |mut world| {
+    outlast_censors(false);
+}
+
+/// Requests then go only to those about to lead.
+#[test]
+fn a_censor_delays_a_transfer_no_longer_on_a_busy_quay() {
+    outlast_censors(true);
+}
+
+fn outlast_censors(is_busy: bool) {
+    simulate(12, SHORT_TURN_MS, async move |mut world| {
         let conduct: Conduct =
             Arc::new(|node, setup, _| Arc::new(Censor::new(honest(node), setup)));
         world.conduct.extend(CHEATS.map(|cheat| (cheat, conduct.clone())));
         world.launch().await;
         world.traffic.lock().never_resends = true;
+        world.traffic.lock().is_busy = is_busy;
         let since = world.now();
         for _ in 0..30 {
             world.pass_ms(100).await;

@@ -19,6 +19,8 @@ pub const FEE: Amount = Amount::from_sat(10);
 /// 100 transfers a second. All the sequencers of a test share one thread, and each checks them all.
 const GAP: Duration = Duration::from_millis(50);
 const TRANSFERS_AT_ONCE: usize = 5;
+/// Enough that every block is a busy one.
+const BUSY_TRANSFERS_AT_ONCE: usize = 70;
 const RESEND_AFTER: Duration = Duration::from_secs(2);
 
 pub fn wallets() -> impl Iterator<Item = AccountKey> {
@@ -32,6 +34,7 @@ pub struct Traffic {
     /// What isn't confirmed yet, with when it was last sent.
     pub waiting: Vec<(Request, SystemTime)>,
     pub is_paused: bool,
+    pub is_busy: bool,
     pub never_resends: bool,
 }
 
@@ -45,7 +48,7 @@ pub async fn run(
     loop {
         context.sleep(GAP).await;
         let now = context.current();
-        let Traffic { doors, waiting, is_paused, never_resends } = &mut *shared.lock();
+        let Traffic { doors, waiting, is_paused, is_busy, never_resends } = &mut *shared.lock();
         let Some(door) = doors.values().choose(&mut context) else { continue };
         waiting.retain(|(request, _)| !record.facts().landed.contains_key(&request.id()));
         let overdue =
@@ -56,7 +59,8 @@ pub async fn run(
                 request.clone()
             })
             .collect();
-        for _ in 0..if *is_paused { 0 } else { TRANSFERS_AT_ONCE } {
+        let at_once = if *is_busy { BUSY_TRANSFERS_AT_ONCE } else { TRANSFERS_AT_ONCE };
+        for _ in 0..if *is_paused { 0 } else { at_once } {
             let [from, to] = [(); 2].map(|()| &wallets[context.random_range(0..wallets.len())]);
             let amount = Amount::from_sat(context.random_range(1..1000));
             let request = from.sign(FEE, Action::Transfer { to: to.id(), amount });

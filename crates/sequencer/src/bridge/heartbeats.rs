@@ -39,10 +39,13 @@ pub(super) async fn run(bridge: Arc<Bridge>) {
     let offset = period * u32::from(bridge.index.0) / seats;
     let mut ticks = interval_at(Instant::now() + period + offset, period);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    let (mut all_answered, mut has_rested) = (false, false);
     loop {
         let RollCall { began, asked, answered } = tokio::select! {
             _ = ticks.tick() => {
-                if let Ok(head) = bridge.desk.fit_head() {
+                // Every sequencer calls every member, so while all is well half as often will do.
+                has_rested = all_answered && roll_calls.is_empty() && !has_rested;
+                if !has_rested && let Ok(head) = bridge.desk.fit_head() {
                     roll_calls.push_back(bridge.call_roll(head));
                 }
                 continue;
@@ -52,6 +55,7 @@ pub(super) async fn run(bridge: Arc<Bridge>) {
         let head = bridge.desk.replica.head();
         let state = head.state();
         let expected = asked.into_iter().filter(|it| !state.is_benched_by(*it, bridge.index));
+        all_answered = expected.clone().all(|member| answered.contains_key(&member));
         let awaited = duties::awaited_signers(state);
         let needed = expected.clone().filter(|member| awaited.contains(member));
         let late = holding_up(needed, &answered, state.quorum(), bridge.patience);
