@@ -43,11 +43,11 @@ pub struct Addresses {
     pub peers: BTreeMap<Seat, SocketAddr>,
 }
 
-/// A tokio runtime of `threads` workers, whose stores are in `folder`.
-pub fn runner(folder: &Path, threads: NonZeroUsize) -> Runner {
+/// A tokio runtime with one worker, whose stores are in `folder`.
+pub fn runner(folder: &Path) -> Runner {
     let config = tokio::Config::new()
         .with_storage_directory(folder)
-        .with_worker_threads(threads.get())
+        .with_worker_threads(1)
         .with_max_blocking_threads(BLOCKING_THREADS_MAX)
         .with_read_write_timeout(SILENCE_MAX)
         .with_tcp_nodelay(Some(true))

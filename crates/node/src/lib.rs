@@ -20,5 +20,5 @@ pub use file::create_file;
 pub use http::{OPEN_FILES_WANTED, listen, serve};
 pub use metrics::{Counter, Gauge, Gauges, Histogram, Metrics};
 pub use monitor::{Condition, Health, Monitor};
-pub use runtime::{Shutdown, run, shutdown_on_signal};
+pub use runtime::{Shutdown, run, runtime, shutdown_on_signal};
 pub use secret::{Passphrase, Secret, SecretError};

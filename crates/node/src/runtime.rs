@@ -1,12 +1,13 @@
 //! A small runtime that stops on a signal.
 
 use anyhow::Context;
+use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 /// Tells a node's tasks to stop. Clones share it.
 pub use tokio_util::sync::CancellationToken as Shutdown;
 
-/// Blocking work is disk access, which gains nothing from more threads than this.
-const BLOCKING_THREADS_MAX: usize = 8;
+/// Enough for a signer's workers beside the API's slow jobs. They are started only as needed.
+const BLOCKING_THREADS_MAX: usize = 16;
 
 /// Runs a role on a fixed number of threads: a thousand nodes may share a machine, so the number of
 /// cores is no guide. The role returns when it fails, or soon after its [`Shutdown`] fires.
@@ -14,16 +15,21 @@ pub fn run<T>(
     threads: usize,
     role: impl AsyncFnOnce(Shutdown) -> anyhow::Result<T>,
 ) -> anyhow::Result<T> {
+    let runtime = runtime(threads)?;
+    let result = runtime.block_on(async { role(shutdown_on_signal()?).await });
+    runtime.shutdown_background();
+    result
+}
+
+/// The runtime that [`run`] uses, for a role that has more than one.
+pub fn runtime(threads: usize) -> anyhow::Result<Runtime> {
     anyhow::ensure!(threads > 0, "a node needs at least one thread");
-    let runtime = tokio::runtime::Builder::new_multi_thread()
+    Builder::new_multi_thread()
         .worker_threads(threads)
         .max_blocking_threads(BLOCKING_THREADS_MAX)
         .enable_all()
         .build()
-        .context("can't start the runtime")?;
-    let result = runtime.block_on(async { role(shutdown_on_signal()?).await });
-    runtime.shutdown_background();
-    result
+        .context("can't start the runtime")
 }
 
 /// A [`Shutdown`] that fires on SIGINT or SIGTERM, for a role that brings its own tokio runtime.

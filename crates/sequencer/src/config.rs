@@ -60,7 +60,7 @@ pub struct Peer {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
-    /// Threads for links, votes and the API. Execution and disk flushes take a few more.
+    /// Threads for the API and for calling other members. Votes, execution and disk flushes have others.
     pub threads: NonZeroUsize,
     /// How long to wait for a proposal. By default four turns, but from 400 to 1,200 ms.
     pub leader_timeout_ms: Option<NonZeroU64>,
@@ -75,7 +75,7 @@ pub struct Tuning {
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            threads: NonZeroUsize::MIN.saturating_add(1),
+            threads: NonZeroUsize::MIN,
             leader_timeout_ms: None,
             pool_bytes_a_sequencer: 16 << 20,
             history_blocks: 2048,

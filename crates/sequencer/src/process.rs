@@ -63,8 +63,8 @@ pub fn main(config_file: &Path) -> anyhow::Result<()> {
     })
 }
 
-/// Runs a sequencer until it fails or gets a signal. `extend` is called inside its tokio runtime,
-/// and may spawn tasks there.
+/// Runs a sequencer until it fails or gets a signal. `extend` is called inside the tokio runtime
+/// that serves calls, and may spawn tasks there.
 pub fn run(
     config: &Config,
     extend: impl AsyncFnOnce(Node<'_>) -> anyhow::Result<Extension>,
@@ -81,25 +81,35 @@ pub fn run(
     let peers = config.peers.iter().map(|peer| (Seat(peer.index.into()), peer.address));
     let addresses = Addresses { listen: config.peer_listen, peers: peers.collect() };
 
-    tcp::runner(&config.data_dir.join("engine"), config.tuning.threads).start(async |context| {
+    // Threads that share a runtime wake each other for every message. Apart, the engine and the
+    // calls each sleep until they have work, and no flood of calls stands in front of a vote.
+    let calls = node::runtime(config.tuning.threads.get())?;
+    let ended = tcp::runner(&config.data_dir.join("engine")).start(async |context| {
         let shutdown = node::shutdown_on_signal()?;
-        let listener = node::listen(config.api_listen)?;
+        let listener = {
+            let _in_calls = calls.enter();
+            node::listen(config.api_listen)?
+        };
         let registry = context.child("metrics");
         setup.monitor.metrics().add_source(move || registry.encode());
         let engine = tcp::start(context.child("engine"), engine, addresses).await?;
         let taps = engine.taps.clone();
         let sequencer = Sequencer::start(context.child("sequencer"), &setup, engine)?;
+        let in_calls = calls.enter();
         if let Some(client) = joining::client(config, &setup.replica)? {
             tokio::spawn(joining::enquire(client, sequencer.herald.clone()));
         }
         let node = Node { setup: &setup, sequencer: &sequencer, taps: &taps, shutdown: &shutdown };
         let Extension { proposer, routes } = extend(node).await?;
         let serving = tokio::spawn(node::serve(listener, routes, shutdown));
+        drop(in_calls);
         tokio::select! {
             served = serving => served.context("the API failed"),
             failure = sequencer.run(proposer) => Err(failure),
         }
-    })
+    });
+    calls.shutdown_background();
+    ended
 }
 
 /// This comes before a candidate waits, so that it can't be voted in and then fail to start.
