@@ -4,7 +4,7 @@
 //! and one certified header from any of them proves that block 1 has been made already.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use consensus::{Ancestry, Application, Block, Opening, Stage};
 use futures::future::{BoxFuture, Shared};
@@ -58,6 +58,10 @@ impl Application for Founder {
         opening: Opening,
     ) -> BoxFuture<'_, Option<Block>> {
         async move { self.inner.propose(stage, self.admit(parent, 0).await, opening).await }.boxed()
+    }
+
+    fn linger(&self, parent: Ancestry, until: SystemTime) -> BoxFuture<'_, ()> {
+        self.inner.linger(parent, until)
     }
 
     fn verify(&self, stage: Stage, ancestry: Ancestry) -> BoxFuture<'_, bool> {

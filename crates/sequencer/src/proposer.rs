@@ -27,7 +27,10 @@ const REQUESTS_MIN: usize = 256;
 /// A block with this many requests shows that Quay is busy, and the next one gathers for longer:
 /// every node pays for a block's votes, flushes and copying however little it holds.
 pub(crate) const BUSY_REQUESTS: usize = 64;
-const BUSY_GAP: Duration = Duration::from_millis(200);
+const BUSY_GAP: Duration = Duration::from_millis(300);
+/// Beside this many requests those costs are small, and a longer gap would only lower the capacity.
+const CROWDED_REQUESTS: usize = 1024;
+const CROWDED_GAP: Duration = Duration::from_millis(200);
 /// How far a block's time may be ahead of the voter's clock.
 const CLOCK_DRIFT_MAX: Duration = Duration::from_secs(2);
 /// A node with more confirmed blocks than this to execute leaves the work to the others.
@@ -54,6 +57,16 @@ impl<E: Runtime> Application for Proposer<E> {
         self.build(parent, opening).boxed()
     }
 
+    fn linger(&self, parent: Ancestry, until: SystemTime) -> BoxFuture<'_, ()> {
+        async move {
+            let parent = self.execute(parent).await;
+            if let Some(parent) = parent.filter(|it| it.requests() < CROWDED_REQUESTS) {
+                self.gather(&parent, until).await;
+            }
+        }
+        .boxed()
+    }
+
     fn verify(&self, Stage { leader, view, .. }: Stage, ancestry: Ancestry) -> BoxFuture<'_, bool> {
         async move {
             match self.judge(leader, ancestry).await {
@@ -76,11 +89,7 @@ impl<E: Runtime> Proposer<E> {
         if let Some(block) = unsent.filter(|block| block.id.parent == parent.digest().0) {
             return Some(block);
         }
-        if parent.requests() >= BUSY_REQUESTS {
-            let gathered =
-                SystemTime::UNIX_EPOCH + Duration::from_millis(parent.header().time_ms) + BUSY_GAP;
-            self.gather(parent.state(), gathered.min(opening.until)).await;
-        }
+        self.gather(&parent, opening.until).await;
         let (mut arrivals, mut sightings) = (self.intake.arrivals(), self.witness.changes());
         let (facts, requests) = loop {
             arrivals.mark_unchanged();
@@ -122,9 +131,16 @@ impl<E: Runtime> Proposer<E> {
         block
     }
 
-    /// Lets requests gather until `until`, or until there is news of Keelchain: a plan's time to be
-    /// signed begins with its facts.
-    async fn gather(&self, parent: &State, until: SystemTime) {
+    /// Lets requests gather after a busy block, but not past `latest` or news of Keelchain: a plan's
+    /// time to be signed begins with its facts.
+    async fn gather(&self, parent: &Executed, latest: SystemTime) {
+        let gap = match parent.requests() {
+            ..BUSY_REQUESTS => return,
+            BUSY_REQUESTS..CROWDED_REQUESTS => BUSY_GAP,
+            CROWDED_REQUESTS.. => CROWDED_GAP,
+        };
+        let made = SystemTime::UNIX_EPOCH + Duration::from_millis(parent.header().time_ms);
+        let (parent, until) = (parent.state(), latest.min(made + gap));
         let mut sightings = self.witness.changes();
         while self.context.current() < until && self.witness.facts(parent).is_none() {
             tokio::select! {

@@ -64,6 +64,12 @@ pub trait Application: Send + Sync + 'static {
         opening: Opening,
     ) -> BoxFuture<'_, Option<Block>>;
 
+    /// Holds on to a turn that has run out, at most until `until`, so that work gathers for the next
+    /// block. The next leader alone can wait for only half of its timeout.
+    fn linger(&self, _parent: Ancestry, _until: SystemTime) -> BoxFuture<'_, ()> {
+        Box::pin(std::future::ready(()))
+    }
+
     /// Whether the first block of `ancestry` deserves a vote. It stays pending while that may change.
     fn verify(&self, stage: Stage, ancestry: Ancestry) -> BoxFuture<'_, bool>;
 }
@@ -104,6 +110,11 @@ impl TurnClock {
 
     fn next_slot(&self, now: SystemTime) -> SystemTime {
         self.last_block.min(now) + self.timing.slot()
+    }
+
+    /// When a leader must let go of a turn that has run out. That is far short of wasting it.
+    fn last_call(&self, now: SystemTime) -> SystemTime {
+        self.last_block.min(now) + self.timing.heartbeat() / 2
     }
 
     /// An honest leader's last block may be late by as long as any proposal may take.
@@ -160,7 +171,12 @@ impl<E: Clock> commonware_consensus::Application<E> for Turns {
         if self.closing.note(&parent.inner().id, view) || !self.guard.may_endorse(view) {
             return None;
         }
-        let opening = self.clock.lock().opening(view, now, self.pace.stretch())?;
+        let opening = self.clock.lock().opening(view, now, self.pace.stretch());
+        let Some(opening) = opening else {
+            let until = self.clock.lock().last_call(now);
+            self.application.linger(erase([parent], ancestry), until).await;
+            return None;
+        };
         let next_slot = self.clock.lock().next_slot(now);
         runtime.sleep_until(next_slot).await;
         let block = self
