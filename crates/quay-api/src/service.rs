@@ -90,6 +90,12 @@ impl Service {
         if ids.is_empty() {
             return Ok(Vec::new());
         }
+        // The newest block is in memory, with its outcomes hashed.
+        let newest = Some(self.replica.head().height());
+        if ids.len() <= MAX_QUICK_KEYS && ids.iter().all(|id| self.replica.height_of(id) == newest)
+        {
+            return Ok(self.replica.outcomes(&ids)?);
+        }
         Ok(self.slowly(move |replica| replica.outcomes(&ids)).await??)
     }
 
