@@ -8,11 +8,12 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::routing::post;
 use bytes::Bytes;
-use futures::{Stream, TryStreamExt, stream};
+use futures::{Stream, TryStreamExt};
 use ledger::codec;
 use quay_client::wire::{
     self, Call, Code, Follow, Handovers, Lookup, Read, Snapshot, SnapshotPart, Submit, SubmitNews,
 };
+use quay_proof::{CertifiedHeader, ProvenOutcomes, ProvenRead};
 
 use crate::TurnedAway;
 use crate::error::ApiError;
@@ -29,11 +30,11 @@ impl<C: Call, S: Stream<Item = Result<Vec<C::Frame>, ApiError>> + Send + 'static
 
 pub(crate) fn routes() -> Router<Arc<Service>> {
     route(submit)
-        .merge(route(read))
-        .merge(route(lookup))
+        .merge(route_once(read))
+        .merge(route_once(lookup))
         .merge(route(follow))
         .merge(route(snapshot))
-        .merge(route(handovers))
+        .merge(route_once(handovers))
 }
 
 fn route<C, F, S>(answer: fn(Arc<Service>, C) -> F) -> Router<Arc<Service>>
@@ -47,6 +48,20 @@ where
         drop(body);
         let frames = answer(service, call).await?.map_ok(|frames| wire::frames(&frames));
         Ok::<_, ApiError>(Body::from_stream(frames.map_err(|error| error.0)))
+    };
+    Router::new().route(C::PATH, post(handler))
+}
+
+/// A call whose answer is one frame, which then leaves in one piece with the end of the stream.
+fn route_once<C, F>(answer: fn(Arc<Service>, C) -> F) -> Router<Arc<Service>>
+where
+    C: Call,
+    F: Future<Output = Result<C::Frame, ApiError>> + Send + 'static,
+{
+    let handler = move |State(service), body: Bytes| async move {
+        let call = codec::decode(&body)?;
+        drop(body);
+        Ok::<_, ApiError>(Body::from(wire::frames(&[answer(service, call).await?])))
     };
     Router::new().route(C::PATH, post(handler))
 }
@@ -72,19 +87,19 @@ async fn submit(service: Arc<Service>, call: Submit) -> Result<impl Frames<Submi
     })
 }
 
-async fn read(service: Arc<Service>, call: Read) -> Result<impl Frames<Read>, ApiError> {
-    Ok(stream::iter([Ok(vec![service.read(call.min_height, call.keys).await?])]))
+async fn read(service: Arc<Service>, call: Read) -> Result<ProvenRead, ApiError> {
+    service.read(call.min_height, call.keys).await
 }
 
-async fn lookup(service: Arc<Service>, call: Lookup) -> Result<impl Frames<Lookup>, ApiError> {
-    Ok(stream::iter([Ok(vec![service.outcome(call.min_height, call.id).await?])]))
+async fn lookup(service: Arc<Service>, call: Lookup) -> Result<ProvenOutcomes, ApiError> {
+    service.outcome(call.min_height, call.id).await
 }
 
 async fn handovers(
     service: Arc<Service>,
-    Handovers { from }: Handovers,
-) -> Result<impl Frames<Handovers>, ApiError> {
-    Ok(stream::iter([Ok(vec![service.replica.succession().page(from)])]))
+    call: Handovers,
+) -> Result<Vec<CertifiedHeader>, ApiError> {
+    Ok(service.replica.succession().page(call.from))
 }
 
 async fn follow(

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::Body;
+use axum::body::{Body, HttpBody, to_bytes};
 use axum::extract::{Request, State};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
@@ -93,7 +93,14 @@ impl Gate {
         let body = tokio::time::timeout(BODY_TIMEOUT, body).await;
         let body = body.map_err(|_| ApiError::new(Code::Busy, "the body came too slowly"))??;
         let response = next.run(Request::from_parts(parts, body.into())).await;
-        Ok(response.map(|body| self.metered(body, caller, share)))
+        if response.body().size_hint().exact().is_none() {
+            return Ok(response.map(|body| self.metered(body, caller, share)));
+        }
+        let (parts, body) = response.into_parts();
+        let bytes =
+            to_bytes(body, usize::MAX).await.map_err(|it| ApiError::new(Code::Internal, it))?;
+        share.merge(self.charge(caller.as_ref(), bytes.len()).await?);
+        Ok(Response::from_parts(parts, Bytes::from_owner(Paid { bytes, _share: share }).into()))
     }
 
     async fn read(
