@@ -6,6 +6,8 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 
 /// Fewer rows than this are hashed sooner than another thread wakes.
 const SHARED_ROWS_MIN: usize = 1024;
+/// The threads spin for a while after each job, so a block must be this large to wake them at all.
+const WAKING_ROWS_MIN: usize = 4096;
 /// A fixed number, since many nodes may share a machine.
 const THREADS: usize = 4;
 
@@ -21,7 +23,9 @@ pub(crate) fn both<A: Send, B: Send>(
     one: impl FnOnce() -> A + Send,
     other: impl FnOnce() -> B + Send,
 ) -> (A, B) {
-    match (rows >= SHARED_ROWS_MIN).then(|| CREW.as_ref()).flatten() {
+    let is_awake = rayon::current_thread_index().is_some();
+    let rows_min = if is_awake { SHARED_ROWS_MIN } else { WAKING_ROWS_MIN };
+    match (rows >= rows_min).then(|| CREW.as_ref()).flatten() {
         Some(crew) => crew.join(one, other),
         None => (one(), other()),
     }
