@@ -25,7 +25,9 @@ A *round* is a batch for each lane.
 
 - **At most 6 rounds**, because the deepest reorg takes the other 6 blocks. With 32 lanes that is 38,874 withdrawals, or 39 blocks of the peak at once, or 46,500 coins (derived).
   A burst of 7 to 11 rounds would be paid in time if there were no reorg, and part of it now has to wait outside. One request can't be larger either; it could be 1,024,000 coins before.
-- **Less if the lanes are slow**: what they would clear in 10 blocks, at their pace of the last 12. A lone operator, for one, gets each lane only every second block.
+- **Less if the lanes are slow**: what they would clear in 6 blocks, at their pace of the last 12. A lone operator, for one, gets each lane only every second block.
+  We first allowed 10 blocks, and the runs below had that. The independent check's `peak-turned-away` showed it to be wrong: cheating payers cut the pace by a third, the queue
+  stood at 9 blocks, and one 3-deep reorg made 627 withdrawals late. A reorg costs the same blocks however slow the lanes are.
   Counting Payouts would make a quiet day look like a slow one, so the pace counts the lanes that have nothing unmined after a block.
 - **At least a round and a half.** We began with 3 rounds, to be safe from refusing ordinary traffic. That let operators who were short of coins fall 20 blocks behind with nobody turned away.
 - **No limit once 6 blocks have moved under half a round.** A single Payout doesn't count as paying, or one cheat could keep the door shut with one an hour. Nor does a lane that a Void has freed.

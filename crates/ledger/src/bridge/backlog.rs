@@ -16,8 +16,6 @@ use crate::State;
 
 /// The lanes' pace is taken over the last 2 hours.
 const PACE_BLOCKS: usize = Params::PAYOUT_BLOCKS as usize;
-/// At that pace the backlog must be paid in this many blocks.
-const CLEARING_BLOCKS: usize = PACE_BLOCKS - 2;
 /// There is always room for this share of a round. If a lone operator that had every lane busy dies,
 /// the peak's traffic then fits until the silence shows.
 const ROUND_PERCENT_MIN: usize = 150;
@@ -96,9 +94,9 @@ impl Backlog {
 }
 
 impl Pace {
-    /// How many batches may wait, if anyone is paying.
-    fn limit(&self, round: usize) -> Option<usize> {
-        let cleared = self.over(PACE_BLOCKS, round) * CLEARING_BLOCKS / PACE_BLOCKS;
+    /// How many batches the lanes would clear in `blocks`, if anyone is paying.
+    fn limit(&self, round: usize, blocks: usize) -> Option<usize> {
+        let cleared = self.over(PACE_BLOCKS, round) * blocks / PACE_BLOCKS;
         (!self.is_silent(round)).then_some(cleared.max(round * ROUND_PERCENT_MIN / 100))
     }
 
@@ -137,9 +135,9 @@ impl State {
     pub(super) fn count_backlog(&mut self) {
         let round = self.operators_lanes().count();
         // What is confirmed must be paid in time even if the deepest reorg takes its blocks away.
-        let rounds = Params::PAYOUT_BLOCKS.saturating_sub(self.params().burial_blocks);
-        let ceiling = round * usize::from(rounds.max(1));
-        let limit = self.pace.get(&()).unwrap_or(&Pace::default()).limit(round);
+        let blocks = Params::PAYOUT_BLOCKS.saturating_sub(self.params().burial_blocks).max(1);
+        let ceiling = round * usize::from(blocks);
+        let limit = self.pace.get(&()).unwrap_or(&Pace::default()).limit(round, blocks.into());
         let cut = self.operators_lanes().flat_map(|lane| &lane.batches);
         let unmined = cut.filter(|id| self.batches.get(id).is_some_and(|it| it.mined.is_none()));
         let (batches, limit) = (unmined.count(), limit.map(|limit| limit.min(ceiling)));

@@ -60,11 +60,22 @@ fn with_one_operator_left_quay_confirms_less_and_that_is_paid_in_time() {
 }
 
 #[test]
+fn slow_lanes_leave_time_for_a_reorg_too() {
+    let mut crew = rich();
+    crew.keep_only(|id| id == 0);
+    let mut confirmed = flood(&mut crew, 24, ROUND + 4);
+    crew.world.reorg(Reorg { depth: 3, ..Reorg::default() });
+    confirmed.extend(flood(&mut crew, 5, ROUND + 4));
+    let longest = longest_wait(&mut crew, &confirmed);
+    assert!(longest <= 12, "{longest}");
+}
+
+#[test]
 fn a_burst_of_six_rounds_is_taken_and_the_next_withdrawal_costs_nothing_until_it_fits() {
     let mut crew = rich();
     let mut all: Vec<_> = (0..6 * ROUND).map(|_| ask_for(&mut crew, PART).unwrap()).collect();
     let balance = crew.world.balance(By::User);
-    assert_eq!(room(&crew,), Amount::ZERO);
+    assert_eq!(room(&crew), Amount::ZERO);
     assert_eq!(ask_for(&mut crew, PART), Err(BridgeRefusal::NoRoom));
     assert_eq!(crew.world.balance(By::User), balance);
     all.push(ask_for(&mut crew, coins(1)).expect("the last batch has room for it"));
@@ -79,7 +90,7 @@ fn one_request_that_could_never_be_paid_in_time_is_told_the_most_that_can() {
     let most = crew.world.state.waiting().withdrawal_max(crew.world.state.settings());
     let refusal = ask_for(&mut crew, most + Amount::ONE_SAT).unwrap_err();
     assert!(matches!(refusal, BridgeRefusal::AmountOutOfRange { most: told, .. } if told == most));
-    assert_eq!(room(&crew,), most);
+    assert_eq!(room(&crew), most);
     ask_for(&mut crew, most).unwrap();
 }
 
@@ -87,7 +98,7 @@ fn one_request_that_could_never_be_paid_in_time_is_told_the_most_that_can() {
 fn with_no_operator_a_full_backlog_shuts_nobody_out_of_the_timeout_path() {
     let mut crew = rich();
     crew.keep_only(|_| false);
-    let first = flood(&mut crew, 7, 2 * ROUND);
+    let first = flood(&mut crew, 7, 6 * ROUND);
     assert_eq!(first.len(), 6 * ROUND);
     assert!(!crew.world.state.waiting().are_operators_paying());
 
