@@ -51,9 +51,9 @@ a block every several seconds, and the queue grows until the load ends or memory
 
 The profile of a sequencer in that state is flat. The largest item that was plainly waste was going over the pool four times a second, to drop dead requests and send
 overdue ones again: the dropping alone was 9% of the samples. I made both eight times rarer while 4,096 requests were waiting. **It showed no gain.** Two runs of `handoff-reorgs` with it fell behind
-sooner than the one without, though their build had other changes too, and their machines' speed varies. It is still in, as it was for the six runs on 32 cores, and has no test of its own. It should go unless a fair comparison shows that it helps.
+sooner than the one without, though their build had other changes too, and their machines' speed varies. It was in for the six runs on 32 cores, and has since been taken out.
 
-What I would try next, none of it measured:
+These were my guesses then. [Short of CPU](short-of-cpu.md) has what counting showed, and the cure.
 
 - Clients send each waiting request to another node every 4 s, so a queue makes its own load. Turning requests away once the pool holds more than a few blocks' worth would bound that, and the memory.
 - A starved signer misses heartbeats and is benched, which moves deposits to the rescue path just when its CPU can't be spared.

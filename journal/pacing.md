@@ -44,6 +44,7 @@ They are in `consensus/src/pace/pacer.rs`. Numbers are for 12 sequencers.
 - **Timeouts double** with each turn that times out after 3 have with nothing confirmed, up to 16 times. Three dead
   leaders in a row therefore cost what they did before, and a halt, in which no turn ends, changes nothing. They halve after 8
   blocks in a row that would have fitted the halved timeout.
+- They also double when 4 leaders' latest blocks each took longer than the timeout, which came [later](short-of-cpu.md#four-loops).
 
 ## A second founding
 

@@ -17,7 +17,7 @@ the Sweep: nonces ────────────────────�
 
 - **A call only names things**: a plan, a lot, an approval. The signer derives the transactions from its own confirmed state, so a
   coordinator has nothing to lie about but the sum of the nonces.
-- **The Sweep's nonces travel with the graph's.** A nonce gives nothing away, and it makes three rounds and one Quay block out of four and one.
+- **The Sweep's nonces travel with the graph's.** A nonce gives nothing away, and it makes three rounds and one Quay block out of four and one. They have since [moved](five-times.md) to the time in which Quay stores the graph.
 - **The graph comes back through Quay**, not from the coordinator. A signer that verifies what Quay stored knows that every watcher can get the
   same. It checks the names too: valid signatures filed under the wrong operator would hide a Challenge.
 - **A call carries its caller's height**, and the signer holds it for up to a second while it catches up. Being a block behind is the usual case.
@@ -53,7 +53,7 @@ threw away the plan's work.
 - A round waits its patience plus twice the time of the latest answer, so it doesn't give up while answers keep coming. Cheats could trickle theirs, so it is capped at one
   patience plus 8 times the first answer, which they can't delay. A coordinator whose own work takes a quarter longer than its CPU time allows three patiences. For a while every
   coordinator did, which let cheats stretch a round from 1,160 to 3,160 ms on an idle machine. Three such rounds must fit in a plan's time, or cheats could make every plan lapse with nobody to blame. That
-  raised `signing_ms` from 6 to 12 seconds.
+  raised `signing_ms` from 6 to 12 seconds, and a round is now also [cut to fit](short-of-cpu.md#rounds-that-always-fit) what its plan has left.
 - Patience is multiplied by the wall time over the CPU time of the coordinator's own recent arithmetic. No peer can fake that. It helps only when signers share the
   coordinator's trouble, as on one machine.
 
