@@ -28,7 +28,7 @@ Three things made it worse than it had to be.
 | **Draw the Sweep's nonces while Quay stores the graphs** | One more round, in time that was idle. |
 | **Facts don't wait** | |
 
-All four went in together, so their shares aren't known. One run each on the same 8 machines, and the times are one machine's six sequencers':
+All four went in together, with other work on the bridge, so their shares aren't known. Both builds had the first cures for [overload](short-of-cpu.md). One run each on the same 8 machines, and the times are one machine's six sequencers':
 
 | median and p99, ms | before | after |
 | --- | ---: | ---: |
@@ -38,12 +38,12 @@ All four went in together, so their shares aren't known. One run each on the sam
 | Signing a plan | 1,513, 3,330 | 1,177, 2,126 |
 | A user's request | 531, 1,794 | 329, 730 |
 
-The second run passed. [Every run is listed](../docs/hosts.md#five-times-the-peak).
+The second run passed, and so did all three since, one of them on 23 machines. [Every run is listed](../docs/hosts.md#five-times-the-peak).
 
 ## Wrong guesses
 
 - **Checkpoints.** A confirmation that took 466 ms looked like a stalled disk. But checkpoints are already staggered, and most of the slow ones were of blocks with facts.
-- **Larger blocks.** The second run allowed 8,192 requests, and hardly used more than 4,096. The limit went back.
+- **Larger blocks.** The second run allowed 8,192 requests, and no block took more than 4,096. The limit went back.
 - **The load generator and Keelchain** used 2 cores and 1, and their machine was half idle.
 
 ## What is left

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A bridge that had a fifth too little CPU carried half of what it could. [The first report](faults-at-peak.md#too-little-cpu-is-a-cliff) had a flat profile and three guesses.
+Offered a fifth more than it had just carried, a bridge carried two fifths less. [The first report](faults-at-peak.md#too-little-cpu-is-a-cliff) had a flat profile and three guesses.
 
 To see it in two minutes, play `scenarios/peak.toml` cut to 30 blocks and 40,000 wallets, with all 64 nodes on one 8-core machine. Load 1 passed there, at 1,504 crossings a block.
 Load 1.2 carried 918. All figures here are single runs on virtual machines whose speed differs by a quarter, from one to the next and from hour to hour.
@@ -29,7 +29,7 @@ The waiting calls filled the connections, so reads waited behind them, 20 s at t
 and its FROST seals took 21% of the machine. A heartbeat now allows a lag of 6 Quay blocks, and its timeout stretches with Quay's own. Both grow just when everyone is slow. Blocks for followers
 also stopped queueing behind users' proofs.
 
-**3. Plans were signed, lapsed, and were signed again.** With 1 and 2 mended, a run at load 1.5 made about 90 plans for deposits that needed 40. A plan took 8 to 10 s of its 12, and
+**3. Plans were signed, lapsed, and were signed again.** With 1 and 2 mended, a run at load 1.5 had made about 90 plans for deposits that needed 60 (estimated; Keelchain was stalling too). A plan took 8 to 10 s of its 12, and
 Quay kept adding more. Now a slow plan narrows how many are signed at once, and a prompt one widens it (`ledger/src/bridge/congestion.rs`).
 
 **4. Views were lost.** Timeouts doubled only after four turns with nothing confirmed, and a starved Quay confirms something now and then. It spent up to 7 views on a block. They now also double when four leaders' latest blocks
@@ -45,7 +45,19 @@ operators may be cheats. An operator sends its duties on other connections than 
 
 ## Results
 
-RESULTS
+Crossings a block in the second half of the short run, with every run of each build. The peak is 1,500. None of the overloaded runs meets the limits on waits, as none could.
+
+| load | before (`af2d451`) | 1 and 2 mended | all four (`479a851`) | reads share calls (`5217abf`) | `4c11f30` |
+| ---: | ---: | ---: | ---: | ---: | ---: |
+| 1.2 | 918 | 1,752 | 1,718 | 1,742 | 1,601 |
+| 1.5 | 858 | | 2,044, 1,499 | 1,645, 1,294 | 2,037 |
+| 2 | 767 | 1,586 | 1,112, 1,374 | 1,274, 1,494 | 1,675, 1,163 |
+| 3 | | | 779 | broke down: the users ran out of ports | |
+
+The last build also has cheaper signatures. At load 1.2 the slowest 1% of requests took 53 s before, and 1.1 to 3.6 s in the four runs since, in which no promise was broken. At load 2, 8,791 deposits were refunded
+before and 25,174 things were unfinished when the run gave up. In the seven runs since, none was either. Six of those still broke promises, as they must when requests wait for up to a minute.
+
+Loops 1 and 2 were most of it. The table doesn't show that the rest helped, since machines differ by more. Two builds in between, on which Keelchain's followers stalled, are under the wrong guesses.
 
 In a model with a paused clock, the real client offers a tenth more than Quay can do. Quay confirms 5,850 of a possible 6,000, and 924 with the fixed patience put back
 (`a_quay_that_is_a_tenth_short_of_cpu_keeps_nine_tenths_of_its_pace`, and `scripts/bugs/resend-however-slow.patch`). The other loops have a test of each rule, and none of the whole.
@@ -56,10 +68,12 @@ scenarios at the peak leave a 32 GiB machine about 5 to spare, so that is probab
 ## Wrong guesses
 
 - **That the scans of the pool were the cause.** They were the largest plain waste in a flat profile, and a symptom, [for the second time](bottlenecks.md#wrong-guesses).
-- **That one missed heartbeat could always be enough** for a signer that a plan waits for. It [won `bad-week` its slack](#the-blocks-that-bad-week-lost), and brought loop 2 straight back: 634 crossings a block at load 2. It is now off while Quay's timeouts are stretched.
-- **That a bad result came from my last change.** Twice it was Keelchain's node, which had just begun to serve callers [by turns](swamped-node.md), eight at a time. On a starved machine a turn is mostly waiting to be scheduled, so
+- **That one missed heartbeat could always be enough** for a signer that a plan waits for. It [won `bad-week` its slack](#the-blocks-that-bad-week-lost), and brought loop 2 straight back at load 2, with 121 accusations. It is now off while Quay's timeouts are stretched.
+- **That a bad result came from my last change.** Two builds carried only 289 to 715 crossings a block, in eight runs at loads of 1.2 to 3. Much of that was Keelchain's node, which had just begun to serve callers [by turns](swamped-node.md), eight at a time. On a starved machine a turn is mostly waiting to be scheduled, so
   followers queued behind users' payments until their calls timed out, and saw no block for 20 s. Reads and lone sends now have 64 turns each, and batches keep their eight.
-- **That the window on plans would raise the total.** VARIANTS
+- **That the window on plans was starving deposits for nothing.** It does make them wait. But in four pairs of runs, each pair on one machine, the total was higher with it: 1,439, 1,470, 1,880 and 1,344 against 1,414, 1,302,
+  1,463 and 1,215. The deposits' p99 was 22 to 36 blocks against 15 to 22, and the longest withdrawal 14 to 34 against 17 to 39. Withdrawals have the promise, so it stayed. A least width of 12 in place of 5 carried 1,035 and 1,159 at load 2.
+  Those runs gave a block 100 ms for requests however long the timeouts were. With 30 ms two carried 1,503 and 1,516. Neither change showed a gain that was worth the requests' longer waits, and at load 3 one run carried 707 and one gave no report.
 
 ## The blocks that `bad-week` lost
 
@@ -68,7 +82,14 @@ another, each waiting out its second, and it took two. A block lasts 2 s and fau
 
 Roll calls now overlap, and each sequencer starts them at a different moment. One miss is enough if a plan is waiting for that member and everyone else answered within half the patience.
 
-BADWEEK
+| deposits' p99, on seeds 1 to 5 | | | | | |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| Before, as [last checked](../docs/results.md) | 11 | 10 | 11 | 10 | 10 |
+| Run again before the roll calls changed | 10 | | 10, 10 | | |
+| On three builds along the way | 9 | 8 | 8 | 9 | 7 |
+| At `4c11f30` | 8 | 8 | 8 | 8 | 8 |
+
+All passed. None of those machines lost as much as the fifth that had failed seed 3. The price is that a signer that stalls for a second during a plan is now benched by every sequencer, and not only by that plan's coordinator.
 
 ## Rounds that always fit
 
@@ -85,4 +106,8 @@ a second: nobody is blamed sooner than one patience after it.
 
 ## What is left
 
-LEFT
+- **Starved and attacked at once, it still falls well below what it could carry.** `handoff-reorgs` at the peak passed on 8 cores with 3-second blocks, before these changes and after, so those machines were faster than the ones on which it had failed. With 2-second
+  blocks it is about a third short of CPU (derived). It then carried 735, 543 and 381 crossings a block on the last three builds of the table, of 1,300, and 474, 410 and 599 on three others. It refunded up to 13,695 deposits. No run ran out of memory, and every one finished.
+- **The likely reason is that Quay takes one Keelchain block in each of its own**, and there those took longer than Keelchain's, so it fell behind the chain. Load 3 does the same. With 10-minute blocks that can't happen.
+- **Stretched timeouts make each dead or cheating leader dearer**, up to 8 times in those runs, and the machine was sometimes idle.
+- Nobody is turned away for lack of CPU, so under a lasting overload waits grow until the pool is full.
