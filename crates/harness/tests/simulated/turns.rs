@@ -45,6 +45,23 @@ fn short_turns_go_round_all_twelve_under_load() {
 }
 
 #[test]
+fn busy_blocks_gather_and_yet_every_leader_keeps_its_turn() {
+    simulate(4, SHORT_TURN_MS, async |mut world| {
+        world.launch().await;
+        world.traffic.lock().is_busy = true;
+        world.pass_ms(1_000).await;
+        let since = world.now();
+        world.pass_ms(3_000).await;
+        let blocks = world.record.blocks_since(since);
+        let turns = turns_ms(&blocks);
+        assert!(turns.len() > 4 && turns.iter().all(|ms| (280..=350).contains(ms)), "{turns:?}");
+        let leaders: Vec<_> = blocks.iter().map(|block| block.header.proposer).collect();
+        assert!(leaders.windows(4).all(|round| BTreeSet::from_iter(round).len() == 4));
+        world.settle(&[]).await;
+    });
+}
+
+#[test]
 fn turns_shorter_than_a_view_still_make_blocks() {
     for turn_ms in [25, 50, 100] {
         simulate(4, turn_ms, async |mut world| {
