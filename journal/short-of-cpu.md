@@ -23,7 +23,7 @@ The waiting calls filled the connections, so reads waited behind them, 20 s at t
 | A budget of retries | A call that sits at a cheat could find it spent. Not built. |
 | **Wait twice as long as calls have lately taken** | One slow node still stands out, and all of them don't. Cheats that answer just in time can't make it grow without end. |
 | **Slowness shuns half of the sequencers at most**, and a relay passes a request on once | Keeps the operators out of it. |
-| **Slow calls are fewer and larger** | About 32 batches of requests and 64 calls of reads are on their way, however long each takes. |
+| **Slow calls are fewer and larger** | About 32 batches of requests are on their way, however long each takes, on connections that reads can't fill. |
 
 **2. Lagging operators were benched.** Every accusation in that run was for missed heartbeats, which asked for the accuser's newest block within a second. With any operator benched, every deposit takes the rescue path,
 and its FROST seals took 21% of the machine. A heartbeat now allows a lag of 6 Quay blocks, and its timeout stretches with Quay's own. Both grow just when everyone is slow. Blocks for followers
@@ -56,6 +56,9 @@ Crossings a block in the second half of the short run, with every run of each bu
 
 The last build also has cheaper signatures. At load 1.2 the slowest 1% of requests took 53 s before, and 1.1 to 3.6 s in the four runs since, in which no promise was broken. At load 2, 8,791 deposits were refunded
 before and 25,174 things were unfinished when the run gave up. In the seven runs since, none was either. Six of those still broke promises, as they must when requests wait for up to a minute.
+
+In the last two columns the client also let reads share calls once 64 were on their way. **That was taken out again.** The benchmark's users share one client and real ones don't,
+so it lightened the workload just when the nodes were slow. Runs of those builds, five times the peak included, may be flattered by it.
 
 Loops 1 and 2 were most of it. The table doesn't show that the rest helped, since machines differ by more. Two builds in between, on which Keelchain's followers stalled, are under the wrong guesses.
 

@@ -7,7 +7,6 @@ use ledger::{AccountKey, Height, Network, Signer};
 use tokio::sync::mpsc;
 
 use crate::courier::{self, Pending};
-use crate::pooled_reads::{self, Wanted};
 use crate::shared::Core;
 use crate::transport::Transport;
 use crate::{Error, Options};
@@ -17,7 +16,6 @@ use crate::{Error, Options};
 pub struct Client {
     pub(crate) core: Arc<Core>,
     pub(crate) outbox: mpsc::Sender<Pending>,
-    pub(crate) lone_reads: mpsc::Sender<Wanted>,
 }
 
 impl Client {
@@ -49,9 +47,7 @@ impl Client {
         options: Options,
     ) -> Result<Self, Error> {
         let core = Arc::new(Core::new(network, Transport::new(urls)?, options));
-        let (outbox, lone_reads) =
-            (courier::spawn(core.clone()), pooled_reads::spawn(core.clone()));
-        Ok(Self { core, outbox, lone_reads })
+        Ok(Self { outbox: courier::spawn(core.clone()), core })
     }
 
     /// The network that the client believes in.

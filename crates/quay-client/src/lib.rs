@@ -25,7 +25,6 @@ mod heads;
 mod nodes;
 mod options;
 mod patience;
-mod pooled_reads;
 mod race;
 mod reads;
 mod shared;

@@ -4,7 +4,6 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use ledger::{Account, AccountId, Blob, Header, Height, Key, codec, keys};
 use serde::de::DeserializeOwned;
-use tokio::sync::oneshot;
 
 use crate::error::Failure;
 use crate::shared::Core;
@@ -12,7 +11,7 @@ use crate::wire::{Code, Problem, Read};
 use crate::{Client, Error, Proven};
 
 /// Encoded values in the order of their keys; `None` where a row is proven absent.
-pub(crate) type Rows = Vec<Option<Blob>>;
+type Rows = Vec<Option<Blob>>;
 
 impl Client {
     /// An account. One that doesn't exist reads as empty.
@@ -49,13 +48,8 @@ impl Client {
 
     /// As [`Client::read_many`], for rows of different tables. [`codec::decode`] gives their values.
     pub async fn read_encoded(&self, keys: Vec<Blob>) -> Result<Proven<Rows>, Error> {
-        let [key] = match keys.try_into() {
-            Ok(lone) => lone,
-            Err(keys) => return self.core.read(keys).await,
-        };
-        let (caller, answer) = oneshot::channel();
-        self.lone_reads.send((key, caller)).await.map_err(|_| Error::stopped())?;
-        answer.await.map_err(|_| Error::stopped())?
+        let (core, call) = (&self.core, Read { min_height: self.floor(), keys });
+        core.race_to_read(|node| core.read_at(node, &call)).await
     }
 
     /// One node's newest header, which is at the floor or above.
@@ -96,11 +90,6 @@ impl Client {
 }
 
 impl Core {
-    pub(crate) async fn read(&self, keys: Vec<Blob>) -> Result<Proven<Rows>, Error> {
-        let call = Read { min_height: self.heads.floor(), keys };
-        self.race_to_read(|node| self.read_at(node, &call)).await
-    }
-
     async fn read_at(&self, node: usize, call: &Read) -> Result<Proven<Rows>, Failure> {
         let answer = self.transport.call(node, call).await?.only().await?;
         self.keep_up(node, &answer.head).await?;

@@ -10,7 +10,7 @@ use reqwest::{Response, Url};
 
 use crate::Error;
 use crate::error::Failure;
-use crate::wire::Call;
+use crate::wire::{Call, Submit};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A connection that is in use and answers no ping for this long is given up.
@@ -18,9 +18,12 @@ const PING_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_PROBLEM_BYTES: usize = 4096;
 const LENGTH_BYTES: usize = size_of::<u32>();
 
-/// One HTTP/2 connection for each node, shared by all calls.
+/// Two HTTP/2 connections for each node, opened when first needed.
 pub(crate) struct Transport {
-    http: reqwest::Client,
+    /// A node that is a block behind holds each read for a moment. A busy client's reads can then
+    /// fill a connection, so requests have their own.
+    for_requests: reqwest::Client,
+    for_the_rest: reqwest::Client,
     urls: RwLock<Vec<Url>>,
 }
 
@@ -35,16 +38,11 @@ impl Transport {
         if urls.is_empty() {
             return Err(Error::Setup("it needs the address of at least one node".into()));
         }
-        let http = reqwest::Client::builder()
-            .http2_prior_knowledge()
-            .http2_keep_alive_interval(PING_INTERVAL)
-            .http2_keep_alive_timeout(PING_INTERVAL)
-            .connect_timeout(CONNECT_TIMEOUT)
-            .redirect(reqwest::redirect::Policy::none())
-            .no_proxy()
-            .build()
-            .map_err(|error| Error::Setup(error.to_string()))?;
-        Ok(Self { http, urls: RwLock::new(urls) })
+        Ok(Self {
+            for_requests: connections()?,
+            for_the_rest: connections()?,
+            urls: RwLock::new(urls),
+        })
     }
 
     pub(crate) fn nodes(&self) -> usize {
@@ -65,7 +63,8 @@ impl Transport {
     pub(crate) async fn call<C: Call>(&self, node: usize, call: &C) -> Result<Frames<C>, Failure> {
         let mut url = self.url(node);
         url.set_path(C::PATH);
-        let mut response = self.http.post(url).body(codec::encode(call)).send().await?;
+        let http = if C::PATH == Submit::PATH { &self.for_requests } else { &self.for_the_rest };
+        let mut response = http.post(url).body(codec::encode(call)).send().await?;
         if response.status().is_success() {
             return Ok(Frames { response, buffer: BytesMut::new(), call: PhantomData });
         }
@@ -80,6 +79,18 @@ impl Transport {
             Err(_) => Failure::Unreachable(format!("status {}", response.status())),
         })
     }
+}
+
+fn connections() -> Result<reqwest::Client, Error> {
+    reqwest::Client::builder()
+        .http2_prior_knowledge()
+        .http2_keep_alive_interval(PING_INTERVAL)
+        .http2_keep_alive_timeout(PING_INTERVAL)
+        .connect_timeout(CONNECT_TIMEOUT)
+        .redirect(reqwest::redirect::Policy::none())
+        .no_proxy()
+        .build()
+        .map_err(|error| Error::Setup(error.to_string()))
 }
 
 /// The answer to a call.

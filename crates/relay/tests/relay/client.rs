@@ -1,7 +1,5 @@
 //! What the client promises, at one honest node and among dishonest ones.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use ledger::{AccountId, Amount, Height, Rejection, keys};
@@ -20,24 +18,6 @@ async fn a_busy_wallet_has_thousands_in_flight() {
 
     assert!(outcomes.iter().all(|outcome| outcome.value.is_accepted()));
     assert_eq!(client.account(&SHOP).await.unwrap().value.balance.to_sat(), 3000);
-}
-
-#[tokio::test]
-async fn thousands_of_reads_at_once_share_a_few_calls_and_each_gets_its_own_row() {
-    let (chain, calls) = (Chain::started(), Arc::new(AtomicUsize::new(0)));
-    let counted = calls.clone();
-    let count = move |request: axum::extract::Request| {
-        counted.fetch_add(1, Ordering::Relaxed);
-        async { request }
-    };
-    let router = chain.router().layer(axum::middleware::map_request(count));
-    let client = chain.client(&[crate::chain::serve(router)]);
-    let accounts = [(payer().id(), Amount::ONE_BTC), (SHOP, Amount::ZERO)];
-    let reads = accounts.iter().cycle().take(3000).map(async |(id, balance)| {
-        assert_eq!(client.account(id).await.unwrap().value.balance, *balance);
-    });
-    futures::future::join_all(reads).await;
-    assert!(calls.load(Ordering::Relaxed) < 1000, "{calls:?} calls");
 }
 
 #[tokio::test]
