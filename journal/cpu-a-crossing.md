@@ -119,3 +119,52 @@ the layout before its first use, so a version that changed it would fail every t
 - **Not built: carrying a block's last pool over to the next block.** That would make 1.25 lots a block instead of 2 (derived), and a fifth of the deposits would wait a block more.
 
 Signing is now 27% of an operator: two secret multiplications and a public one for each of 750 signatures a block, and a check of each graph. Only fewer signers would cut that much.
+
+## The sequencers, and being woken
+
+The twelve sequencers were over a third of the cluster. A profile of three of them at the peak was flat: checking and pooling forwarded requests 13%, the HTTP server 16%, and
+15% in the kernel's switching and waking of threads alone. Each was woken some hundreds of times a second, by a vote, a forwarded batch, a heartbeat or a read, and began cold each time.
+
+| step | how we knew | what it costs |
+| --- | --- | --- |
+| **A busy Quay's requests go only to the leader and the next in line.** | Eleven sequencers each checked, admitted and pooled every request, in batches of a few dozen, though only one would put it in a block. That fell from 13% to 2%, and checking blocks rose by 3 (with the faster signatures above). | Voters check a block's signatures before they vote, not ahead of it. |
+| **Busy blocks are 300 ms apart**, not 200. From 1,024 requests up they stay at 200, so the capacity is as it was. | A block's votes, flushes and wakings cost the same however little it holds. | At the peak the median confirmation rose from 182 to about 240 ms, and the slowest 1% from 324 to about 430. |
+| **The engine has one thread and the API another**, in place of two that share all tasks. | With one shared thread the sequencers used 249 and 250 s, against 265 and 278 with two: idle workers were waking each other. | A sequencer that serves many readers may need `threads` raised. |
+| **Heartbeats go half as often while every member answers.** One miss brings back the old rate. | Twelve sequencers asking 52 members twice a second is 1,248 signed calls a second (derived). | A sequencer notices a first miss up to 500 ms later. |
+| **The hashing threads wake only for 4,096 rows.** | Fuller blocks crossed the old threshold, and the threads' spinning doubled to 1.4% of a sequencer. | A block just under it is hashed on one thread. |
+| **A read's answer leaves in one piece, and fresh outcomes are proved in place.** | By reading the code: an empty last frame, and two changes of thread, for each call. | Nothing. Neither was timed by itself. |
+
+**Censoring is outlasted as before.** Each sequencer keeps a cursor for each peer, and whoever becomes next in line is sent everything that still waits, a whole turn ahead. Everyone is told again as soon as a request has waited half a
+second or the timeouts stretch: on slow links a turn can be over before a request arrives, and a backlog would land on each leader just as it is busiest. A quiet Quay tells everyone, as it did.
+
+**A leader can't simply wait 300 ms**, because with short turns the others give up on it after 400. So the leader before it holds on to its spent turn for 100 ms, and the new one waits its usual 200. A turn then lasts
+300 ms, and counts as wasted at 500. A gap of 400 would have left too little between the two.
+
+The runs below were in this order on the same four 8-core machines, with 30 blocks. Rows marked * had `perf` on three sequencers for part of the run. All builds have the operators' curve work.
+
+| build | ms a crossing | operators, s | sequencers, s | confirmation: median, p99 |
+| --- | ---: | ---: | ---: | ---: |
+| forwarding and heartbeats, on one shared thread * | 12.35 | 339 | 212 | 195, 331 |
+| the same on two | 12.26 | 329 | 218 | 188, 322 |
+| and a thread each * | 12.20 | 332 | 212 | 192, 342 |
+| and 300 ms * | 12.15 | 336 | 206 | 263, 479 |
+| before | 12.58 | 328 | 233 | 182, 324 |
+| those four steps | 11.60 | 324 | 193 | 232, 416 |
+| those four steps, at load 2.5 | 8.42 | 626 | 318 | 322, 589 |
+| before, at load 2.5 (it missed two limits) | 8.72 | 637 | 341 | 423, 1,113 |
+| all steps, and the work on the state that landed meanwhile | **11.30** | 305 | 198 | 247, 447 |
+
+So the sequencers lost about a sixth, and the cluster about 7%. Two runs of one build differed by 5%, which is more than any one step gave. **The last two steps don't show at all.**
+
+With the first four steps `bad-week`, `handoff-reorgs`, `every-cheat` and `busy-and-broken` passed on seed 1, each on one 8-core machine. With all of them so did `leader-and-three-die` at load 0.4, with waits of 7 and 2 blocks.
+The whole 30-block peak on one such machine, which is too small for it, broke no promise but missed the limit on confirmations, at 1,129 ms. An earlier try there overlapped another cluster, ran out of memory and failed.
+
+### Wrong guesses about sequencers, and what is left
+
+- **That fewer blocks would spare the operators too.** We expected 5% of them. It was 1%, within the noise: what they do is nearly all for each request.
+- **That the HTTP server had layers to shed.** The router and the gate are about 2% of a sequencer. The rest of its 20% is HTTP/2, two system calls and the proof.
+- **Not built: one view to a short turn.** A busy leader's second view is always skipped, which is a third round of votes and another file of them for each block. But that happens only with turns of about 100 ms, and a real one is 30 s.
+- **Not built: napping between polls** to take several calls at each waking. Every read and every round of signing would wait for it, and part of the gain would come from the benchmark's users sharing connections.
+- **Not built: no echoes while blocks come quickly.** They are about a quarter of the messages between sequencers (derived), but a slow link would be noticed later.
+
+What is left of a sequencer: executing, hashing and freeing state 36%, HTTP 22%, the engine with its links and files 21%, and the runtime's sleeping and waking 14%.
