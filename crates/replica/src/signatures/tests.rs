@@ -79,6 +79,29 @@ fn both_libraries_take_every_spelling_of_the_points_of_small_order() {
     }
 }
 
+/// The second library sums differently as a batch grows, and as one key's part of it does.
+#[test]
+fn one_forgery_fails_a_batch_of_any_size_that_a_block_can_have() {
+    for keys in [1, 4_096] {
+        let sign = |nonce: u64| {
+            let key = AccountKey::from_seed(ledger::Digest::of("key", &(nonce % keys)).0);
+            let action = Action::Transfer { to: AccountId([9; 32]), amount: Amount::ONE_SAT };
+            key.sign(NETWORK, Nonce(nonce), Amount::ZERO, action)
+        };
+        let requests = Vec::from_iter((0..4_096).map(sign));
+        for count in (3..=12).flat_map(|power| [(1 << power) - 1, 1 << power]) {
+            let good = Vec::from_iter(&requests[..count]);
+            assert!(passes_in_lanes(NETWORK, &good));
+            for place in [0, count / 2, count - 1] {
+                let forged = Request { fee: Amount::ONE_SAT, ..requests[place].clone() };
+                let mut bad = good.clone();
+                bad[place] = &forged;
+                assert!(!passes_in_lanes(NETWORK, &bad), "{place} of {count}, by {keys} keys");
+            }
+        }
+    }
+}
+
 #[test]
 fn the_forgeries_in_a_batch_are_named() {
     let mut requests = batch();

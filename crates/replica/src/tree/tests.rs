@@ -84,3 +84,14 @@ fn rows_made_together_are_those_made_alone() {
     together.sort_by_key(|row| row.path);
     assert_eq!(together, alone);
 }
+
+/// Processors that hash side by side must agree with those that don't, wherever the padding falls.
+#[test]
+fn values_of_every_length_hash_together_as_they_do_alone() {
+    let bytes = Vec::from_iter((0..50_000_u32).map(|at| (at % 251) as u8));
+    for length in (0..300).chain([8_191, 8_192, 49_152]) {
+        let values = Vec::from_iter((0..=length % 40).map(|start| &bytes[start..start + length]));
+        let alone = values.iter().map(|value| quay_proof::Leaf::new(b"key", value).value_hash.0);
+        assert!(super::hashing::hash_each(&values).eq(alone), "{length} bytes");
+    }
+}

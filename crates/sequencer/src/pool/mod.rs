@@ -21,6 +21,8 @@ const CHORES_FIRST: usize = 128;
 /// Duties are free, so a block takes only this many of one member's, and the rest wait for the next.
 /// That is two for each of 32 lanes. Refused ones count no extra, as some duties are never refused.
 const DUTIES_MAX: usize = 64;
+/// And all members' duties may fill only this share of a block's bytes, since a few can be large.
+const DUTY_BYTES_PERCENT: usize = 75;
 /// Behind so many that blocks have yet to reach, a request is only waiting its turn. Checking it or
 /// sending it again would cost more the longer the queue is, and so keep the queue long.
 const FRONT_REQUESTS: usize = 16;
@@ -205,6 +207,7 @@ impl Pool {
             (source, it.by_arrival.values().filter(is_admitted).take(source.requests_a_block()))
         });
         let (mut queues, mut selected) = (Vec::from_iter(due), Vec::new());
+        let mut duties = Budget { bytes: budget.bytes * DUTY_BYTES_PERCENT / 100, ..budget };
         while let Some((first, _)) = queues.first() {
             let is_chores_turn = first.is_chore() && selected.len() < CHORES_FIRST;
             let members = queues.iter().filter(|it| matches!(it.0, Source::Member(_))).count();
@@ -215,7 +218,10 @@ impl Pool {
                 }
                 let turn = if source.is_chore() { 1 } else { members.div_ceil(users).max(1) };
                 let before = selected.len();
-                let taken = queue.take(turn).take_while(|it| budget.spend(&it.request));
+                let is_duty = matches!(source, Source::Member(_));
+                let taken = queue.take(turn).take_while(|it| {
+                    (!is_duty || duties.spend(&it.request)) && budget.spend(&it.request)
+                });
                 selected.extend(taken.map(|waiting| waiting.request.clone()));
                 selected.len() - before == turn
             });

@@ -101,6 +101,10 @@ fn strangers_duties_and_paying_requests_each_have_their_own_room() {
 /// The largest block of a pool in which `members` sequencers and one user each have a long queue.
 /// At no fee a sequencer's own transfers stand for its duties.
 fn block_beside_floods_of(members: u8, requests: usize) -> Vec<Request> {
+    block_within(members, Budget { requests, bytes: 1 << 20 })
+}
+
+fn block_within(members: u8, budget: Budget) -> Vec<Request> {
     let (mut pool, mut state) = (pool_of(8_000), state_funding(&[99], Amount::ONE_BTC));
     let sequencers = (0..members).map(|it| AccountKey::from_seed([it; 32]).id()).collect();
     state.rules.insert((), Rules { sequencers, ..state.rules().clone() });
@@ -111,7 +115,7 @@ fn block_beside_floods_of(members: u8, requests: usize) -> Vec<Request> {
         }
     }
     state.rules.insert((), Rules { fee: Amount::ZERO, ..state.rules().clone() });
-    pool.select(&state, Budget { requests, bytes: 1 << 20 })
+    pool.select(&state, budget)
 }
 
 fn is_chore(request: &&Request) -> bool {
@@ -137,6 +141,17 @@ fn many_members_leave_users_half_of_what_follows_the_first_chores_and_each_is_se
     assert_eq!(block.iter().filter(is_chore).count(), CHORES_FIRST + 320);
     let first = block.iter().filter(|it| it.account == block[0].account);
     assert_eq!(first.count(), (CHORES_FIRST + 320) / 32);
+}
+
+/// A real block has room for only 43 of the largest graphs, which any sequencer may send for free.
+#[test]
+fn large_duties_leave_users_a_quarter_of_a_blocks_bytes() {
+    let bytes = 43 * transfer(0, 0, 1).size_bytes();
+    for members in [1, 3, 32] {
+        let block = block_within(members, Budget { requests: 4_096, bytes });
+        let chores = block.iter().filter(is_chore).count();
+        assert_eq!((chores, block.len()), (32, 43), "beside {members} members");
+    }
 }
 
 #[test]
