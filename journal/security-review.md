@@ -530,3 +530,60 @@ These were reasoned through against the code, not run.
 | Stretch every timeout with slow echoes, or end views with votes to skip | The first takes the nearest quorum, and the second one honest vote |
 | Skip a signature check by way of the pool | A voter skips it only for the very same request, signature included |
 | Split voters by a reorg in the middle of a follower's reading | It connects only a block whose parent is its cursor, and facts use only blocks that every voter holds |
+
+# The fifth review
+
+A fifth reviewer, who wrote none of it, read what the speed work and the later fixes had changed, most dangerous first. It was one short reading, and no cluster was run.
+
+| read | not read |
+| --- | --- |
+| All of `musig`; the changes to `signing`, `graph` and `cosigner`; the replica's signature checks and trie, and the second library's batch equation; the ledger's backlog, congestion, planning, resealing, Merges and leavers; the pool, forwarding, the proposer, the pacer, lateness and heartbeats; the operator's logbook and choice of lots; the watcher's rounds; the API's gate; `keel-client`'s follower; `quay-client`'s races and reads; the wallet's signposts | The libraries' curve and hash arithmetic; the changes to the consensus engine's wiring, Keelchain's turns, the operator's payouts, `quay-client`'s submitting, the web gateway, the clients and the ceremony |
+
+## Fixed in the fifth review
+
+| # | severity | finding | test |
+| --- | --- | --- | --- |
+| 60 | **high** | One cheating sequencer could keep users out of every honest leader's block | the pool's `large_duties_leave_users_a_quarter_...`, seen to fail without the fix |
+
+### 60. Large duties
+
+The cure for finding 45 counts requests, but a leader also stops at 2 MiB. A `StoreGraph` is free, may have 48 KiB, and gets into a block even if it is then refused. So 43 of them
+filled a block (derived), which is inside both one member's 64 and the 128 chores that go first. Users got only the bytes left over, and the cheat could size its requests to leave none. It took about 2 MiB a block of its bandwidth.
+
+| option | why, or why not |
+| --- | --- |
+| Admit a graph only from its plan's coordinator | A cheat coordinates plans too, and a leader picks requests against the parent's state, where all its copies are admitted. |
+| A limit on each member's bytes | One that suits a busy coordinator lets 42 cheats add up to more than a block. |
+| **Duties together get three quarters of the bytes** | Chosen. Members still take turns within that, users keep 512 KiB, and no rule of the ledger changes. |
+
+The test scales the block down to 43 requests of ordinary size.
+
+## Open after the fifth review
+
+These come from reading.
+
+| # | severity | what is still possible | what bounds it, and why it stays |
+| --- | --- | --- | --- |
+| 60 | low | A cheating sequencer can still put 1.5 MiB of free duties in each honest block, which every node must fetch and log. | Users have the rest, and other members have their turns. |
+| 61 | low | A handover voids nearly every lane, and a voided lane counts as not keeping up until it is paid again or its Void is buried. So the limit on withdrawals is lower for a while. If traffic is light and the Voids miss a block, it looks as if nobody pays, and a flood that is confirmed just then can be late. | It takes a handover, and ends when the Voids are buried. A late withdrawal is still paid or reclaimed. |
+
+## Attacks that failed in the fifth review
+
+The first two were run, and are now tests. The rest were reasoned through against the code.
+
+| attack | why it fails |
+| --- | --- |
+| Hide a forgery in a batch so large, or so full of one key, that the second library sums it another way | It was refused at each size tried from 7 to 4,096 (`one_forgery_fails_a_batch_of_any_size_...`) |
+| Fork processors that hash side by side from those that don't, by a value's length | They agreed at every length under 300 bytes and at a graph's (`values_of_every_length_...`) |
+| Split the two libraries with a key that has a part of small order | Both multiply by the cofactor, and the ledger's has the last word on a refusal |
+| Pass a request's signature off as a vote or a handshake, now that they are framed alike | Each starts with its own namespace, after that namespace's length |
+| Send a nonce that is off the curve, infinite or spelt another way | Each point goes through libsecp256k1's own parser. Only a sum may be infinite, as BIP 327 allows |
+| Have one roster's tweaked key remembered for another | Each set of keys has its own memo, made with it and keyed by the whole tweak |
+| Get a vote for another body from a block that was already executed | The shortcut checks the parent and the body's digest, which covers the signatures |
+| Halt Quay with a withdrawal that has no room | The count is in the state, so leader and voters agree, and a leader leaves out what fails |
+| Make credit with a Merge between two keys, or send it to a stranger | It is removed from one as it is added to the other, and both must have the same heir |
+| Have a false graph turn an honest Sweep into a Refund | A Sweep that needs an honest signer is signed only after that signer has verified the stored graphs |
+| Have signers sign a lot away as a deposit that is too old to see | The signature covers a deposit's script, which no lot has |
+| Get a second graph for a lot by crashing its signer, or by asking twice | The logbook is on disk before any share, and a refused entry is rolled back |
+| Censor a request as the only two leaders that were sent it | The next leader gets all that still wait, and after half a second everyone is told |
+| Shut the signing window with slow plans | It stops at two more than the cheats, and each prompt plan widens it |
