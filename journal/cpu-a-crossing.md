@@ -162,7 +162,7 @@ The whole 30-block peak on one such machine, which is too small for it, broke no
 ### Wrong guesses about sequencers, and what is left
 
 - **That fewer blocks would spare the operators too.** We expected 5% of them. It was 1%, within the noise: what they do is nearly all for each request.
-- **That the HTTP server had layers to shed.** The router and the gate are about 2% of a sequencer. The rest of its 20% is HTTP/2, two system calls and the proof.
+- **That the HTTP server had layers to shed.** The router and the gate are about 3% of a sequencer. The rest of its 20% is HTTP/2, two system calls and the proof.
 - **Not built: one view to a short turn.** A busy leader's second view is always skipped, which is a third round of votes and another file of them for each block. But that happens only with turns of about 100 ms, and a real one is 30 s.
 - **Not built: napping between polls** to take several calls at each waking. Every read and every round of signing would wait for it, and part of the gain would come from the benchmark's users sharing connections.
 - **Not built: no echoes while blocks come quickly.** They are about a quarter of the messages between sequencers (derived), but a slow link would be noticed later.
