@@ -468,7 +468,7 @@ Each test was seen to fail without its fix. What each fix leaves is in the next 
 
 | # | severity | finding | test |
 | --- | --- | --- | --- |
-| 45 | medium | One member's free duties could fill half of every block, and 39 members' three quarters | the pool's `one_member_has_only_its_ration_...`, `many_members_leave_users_half_...` |
+| 45 | medium | One member's free duties could fill half of every block | the pool's `one_member_has_only_its_ration_...` |
 | 46 | medium | A false graph, stored on trust and kept until its roster was old, was minted for | `nothing_is_minted_for_a_false_graph_whose_plan_was_kept_...` |
 | 47 | medium | By default an heir sent credit to its old key, stolen or not | `an_old_key_is_sent_nothing_by_default` |
 | 49 | low | A withdrawal too large for the harbour's coins held up those behind it | `a_withdrawal_that_the_harbour_can_not_pay_yet_...` |
@@ -480,7 +480,8 @@ Each test was seen to fail without its fix. What each fix leaves is in the next 
 | --- | --- |
 | A fee, or a ration in the ledger | An honest member with an empty account or a spent ration would be stopped, in the very storm that spent it. |
 | A refused duty costs its sender its share | A cheat would send `SetAside` or `ReportFeeRate`, which aren't refused. Honest operators that lose a race are. |
-| **A leader takes 64 duties of a member's in a block, and gives users as many turns as all members** | Chosen. Nothing is dropped, no rule of the ledger changes, and the first 128 chores still go first. |
+| Give users as many turns as all members together | Tried, and taken out. It slows honest duties too when blocks are full. On 8 cores, too few for `leader-and-three-die`, the longest withdrawal took 16 blocks with it and the ration, and 12 on an earlier build with neither. Both runs missed their limits, and one of each doesn't show the cause. |
+| **A leader takes 64 duties of a member's in a block** | Chosen. Nothing is dropped, no rule of the ledger changes, and the first 128 chores still go first. |
 
 ### 46. Graphs that went in on trust
 
@@ -502,7 +503,7 @@ These come from reading, and the figures are derived.
 
 | # | severity | what is still possible | what bounds it, and why it stays |
 | --- | --- | --- | --- |
-| 45 | low | 39 cheats can still keep each block busy for its 100 ms, and take half of what follows its first 128 requests. A cheating leader can fill its own blocks. | Honest members have turns of their own, and users have the other half. |
+| 45 | medium | 39 cheats can still keep each block busy for its 100 ms, and leave users about a quarter of a full one. A cheating leader can fill its own blocks. | Honest members have turns of their own. A smaller share for members would slow honest duties in a storm. |
 | 46 | medium | A Sweep with a *true* graph can be held back too. If every key that signed its lot is a cheat's by the time it is buried, they are minted for a lot that they can rob. | It is then an unrolled lot of that roster, and cheats can already refuse to roll those. Refusing to mint would lose an honest user's deposit whose Sweep was withheld. |
 | 47 | low | A key that is listed as retired and stolen later is sent credit until it is struck from the list. A stolen key's unrolled lots have one honest claimant fewer. | Only its owner can know. The old key gets one lot's worth at a time. |
 | 48 | low | A user whose withdrawal times out can ask for the vault. An operator vetoes that, and the lot has then had its one Escape. | Each try takes a withdrawal that nobody paid for 18 blocks. The user of a later Escape gets another lot, or the coins on Quay. A second Escape would need a second seed and more signatures in every graph. |

@@ -199,8 +199,6 @@ impl Pool {
 
     /// Chores, and then the oldest requests of each queue in turn, that `parent` admits. They stay
     /// in the pool, because the block may never be confirmed.
-    ///
-    /// Users' turns are as long as it takes to match the members', however many of those are busy.
     pub fn select(&self, parent: &State, mut budget: Budget) -> Vec<Request> {
         let is_admitted = |waiting: &&Waiting| parent.admit(&waiting.request).is_ok();
         let due = self.queues.iter().map(|(source, it)| {
@@ -210,20 +208,16 @@ impl Pool {
         let mut duties = Budget { bytes: budget.bytes * DUTY_BYTES_PERCENT / 100, ..budget };
         while let Some((first, _)) = queues.first() {
             let is_chores_turn = first.is_chore() && selected.len() < CHORES_FIRST;
-            let members = queues.iter().filter(|it| matches!(it.0, Source::Member(_))).count();
-            let users = queues.iter().filter(|it| !it.0.is_chore()).count();
             queues.retain_mut(|(source, queue)| {
                 if is_chores_turn && (!source.is_chore() || selected.len() >= CHORES_FIRST) {
                     return true;
                 }
-                let turn = if source.is_chore() { 1 } else { members.div_ceil(users).max(1) };
-                let before = selected.len();
                 let is_duty = matches!(source, Source::Member(_));
-                let taken = queue.take(turn).take_while(|it| {
+                let next = queue.next().filter(|it| {
                     (!is_duty || duties.spend(&it.request)) && budget.spend(&it.request)
                 });
-                selected.extend(taken.map(|waiting| waiting.request.clone()));
-                selected.len() - before == turn
+                selected.extend(next.map(|waiting| waiting.request.clone()));
+                next.is_some()
             });
         }
         selected

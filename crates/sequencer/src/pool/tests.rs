@@ -124,23 +124,15 @@ fn is_chore(request: &&Request) -> bool {
 
 #[test]
 fn chores_go_ahead_of_a_backlog_but_cannot_fill_a_block() {
-    let block = block_beside_floods_of(4, 2 * CHORES_FIRST);
+    let block = block_beside_floods_of(4, CHORES_FIRST + 5 * 16);
     assert_eq!(block.iter().take_while(is_chore).count(), CHORES_FIRST + 4);
-    assert_eq!(block.iter().filter(is_chore).count(), CHORES_FIRST * 3 / 2);
+    assert_eq!(block.iter().filter(is_chore).count(), CHORES_FIRST + 4 * 16);
 }
 
 #[test]
 fn one_member_has_only_its_ration_of_a_block() {
     let block = block_beside_floods_of(1, 1_000);
     assert_eq!((block.iter().filter(is_chore).count(), block.len()), (DUTIES_MAX, 1_000));
-}
-
-#[test]
-fn many_members_leave_users_half_of_what_follows_the_first_chores_and_each_is_served() {
-    let block = block_beside_floods_of(32, CHORES_FIRST + 640);
-    assert_eq!(block.iter().filter(is_chore).count(), CHORES_FIRST + 320);
-    let first = block.iter().filter(|it| it.account == block[0].account);
-    assert_eq!(first.count(), (CHORES_FIRST + 320) / 32);
 }
 
 /// A real block has room for only 43 of the largest graphs, which any sequencer may send for free.
