@@ -168,3 +168,40 @@ The whole 30-block peak on one such machine, which is too small for it, broke no
 - **Not built: no echoes while blocks come quickly.** They are about a quarter of the messages between sequencers (derived), but a slow link would be noticed later.
 
 What is left of a sequencer: executing, hashing and freeing state 36%, HTTP 22%, the engine with its links and files 21%, and the runtime's sleeping and waking 14%.
+
+## The state, the trie and the build
+
+Every node executes every block, so we looked for a large saving there. **There wasn't one**: the cost is spread over many things of 1 to 3% each. The first three steps below save memory, and too little CPU to show in a whole run. A slower build saves about 7%.
+
+| step | how we knew | what it costs |
+| --- | --- | --- |
+| **The trie is hashed a level at a time**, so that a library can do 16 nodes side by side. Keys and values are hashed the same way. Roots and proofs are unchanged. | Fetching nodes ahead made no difference, so the time was in SHA-256 waiting on its own steps. With cold caches and 600,000 rows, 20,000 scattered changes now take 28 ms, not 42. For a sequencer's 500 changes, one machine showed 15% less and another no gain. | A second pass over what changed. Without AVX-512 it can gain nothing and may lose a little; we didn't time that. |
+| **A block's writes share one buffer.** | Each took up to four allocations, and was read once. | Nothing. |
+| **An account takes 24 bytes, not 32, and is loaded into nodes that are 15/16 full**, not 3/4. | A node of 16 accounts was 1,056 bytes, which the allocator rounds up to 1,280. | A new account splits its node sooner, and one with gaps in its nonces has a second pointer. |
+| **`--profile production`** optimises the whole program as one unit. | Thin link-time optimisation had shown nothing, but the fat kind had never been timed with the rest held still. | A build of 9 to 12 minutes in place of 3, so `--release` and the tests go without. |
+
+These are `peak.toml` cut to 30 blocks, on one set of four 8-core EPYC virtual machines, one figure a run. All passed. "Before" in the first rows has the operators' curve work.
+
+| build | ms a crossing | largest sequencer, MiB | largest operator, MiB |
+| --- | --- | --- | --- |
+| before | 12.19, 12.05 | 483, 477 | 403, 395 |
+| the first three steps | 11.64, 12.53 | 502, 482 | 410, 413 |
+| and the production profile | 11.22 | 487 | 409 |
+| 4,000,000 wallets, before | 13.08 | 1,275 | 1,184 |
+| 4,000,000 wallets, the first three steps | 12.80 | 1,134 | 1,054 |
+| an earlier build | 13.77, 14.22 | 477, 472 | 398, 405 |
+| the same with the production profile | 12.99 | 459 | 413 |
+
+Two runs of one build differ by 8%, and Keelchain, which does the same work in each, took 26 s in the quick one and 32 in the slow. So **the first three steps have no measured gain in CPU here**; by the profiles it is 2 to 3% (derived).
+The production profile beat every run of the same code, in both comparisons, by 4 to 10%.
+With 400,000 wallets the smaller accounts should save 16 MiB (derived). It doesn't show: operators were about 12 MiB larger, and we didn't find why. **With 4,000,000 a node is still over 1 GiB.**
+
+### Tried, and left out
+
+- **Keeping freed memory longer.** The kernel spent 3 to 4% of an operator zeroing pages, and we guessed that they were being given back and fetched again. A delay of 10 s gave 13.40 ms and no purging 13.71, against 13.39. So it is probably the state growing.
+- **Staggering the followers** by up to 40 ms, so that they don't all run at once: 13.64 against 13.77. It wasn't tried with all 52 on one machine.
+- **Other shapes for the accounts.** With cold caches, a block of 230 transfers took 0.92 ms in the table as it was. Writing each account once a block gave 0.82, and a small table of recent accounts in front of the large one 0.77. That is about 1% of an operator (derived).
+  `imbl`'s lighter pointers gave 1.12, and its small nodes 1.18. One run each.
+- **Fetching the trie's nodes ahead** didn't speed up a change. It made freeing an old version a third quicker, which is under 1% of a sequencer (derived).
+- **Buckets of 4 leaves** took a fifth off a large change, for 26 more bytes a row (derived). Buckets of 16 were 30 to 40% slower.
+- **Answering reads from an older, hashed state**, and a quicker index of outcomes. The profile that suggested both came from a collapsed run. In a healthy one nobody reads from operators, and the index is 0.2% of a sequencer.
