@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use harness::bench::{Plan, Run, Search, Step};
 use harness::bridge::Wallets;
-use harness::cluster::Disk;
+use harness::cluster::{Disk, HostList};
 use harness::scenario::{Effect, Scenario, coins};
 
 fn shipped(name: &str) -> Scenario {
@@ -152,4 +152,18 @@ fn no_fault_falls_on_a_node_that_is_out_of_reach() {
     let mut victims = plan.occurrences.iter().flat_map(|it| it.drawn.iter().chain(&it.possible));
     assert!(victims.all(|id| id.index >= first_here(id.role)));
     assert!(Plan::draw_among(&scenario, |id| id.index > first_here(id.role)).is_err());
+}
+
+#[test]
+fn the_leader_can_be_struck_only_if_no_sequencer_is_on_another_machine() {
+    let with_sequencers_away = |count: usize| {
+        let list = format!(
+            "listen = 'bench:7600'
+             host = [{{ name = 'east', sequencers = {count}, operators = 37 }}]"
+        );
+        let hosts: HostList = toml::from_str(&list).unwrap();
+        Run::new(shipped("leader-and-three-die"), &[]).unwrap().on_hosts(hosts)
+    };
+    assert!(with_sequencers_away(0).is_ok());
+    assert!(with_sequencers_away(1).unwrap_err().to_string().contains("`who`"));
 }

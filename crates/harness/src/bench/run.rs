@@ -23,7 +23,7 @@ use super::stage::Stage;
 use crate::bridge::{Blueprint, Bridge, Override};
 use crate::cheats::{self, Corruptible};
 use crate::cluster::{Cluster, HostList};
-use crate::scenario::{Effect, Fault, Scenario, Victims};
+use crate::scenario::{Effect, Fault, Role, Scenario, Victims};
 
 const CLUSTER_FOLDER: &str = "cluster";
 
@@ -66,13 +66,19 @@ impl Run {
 
     /// The same run, with its nodes on other machines. Faults fall on those that stay on this one.
     pub fn on_hosts(self, hosts: HostList) -> anyhow::Result<Self> {
+        let faults = &self.scenario.faults;
         let needs_others = |fault: &Fault| {
-            fault.victims == Victims::Leader
-                || matches!(fault.effect, Effect::Cut { .. } | Effect::Slow(_) | Effect::Replace)
+            matches!(fault.effect, Effect::Cut { .. } | Effect::Slow(_) | Effect::Replace)
         };
         ensure!(
-            !self.scenario.faults.iter().any(needs_others),
-            "with --hosts there is no `cut`, `slow`, `replace` or `who`; do those to the machines"
+            !faults.iter().any(needs_others),
+            "with --hosts there is no `cut`, `slow` or `replace`; do those to the machines"
+        );
+        let sequencers = self.scenario.nodes_of(Role::Sequencer);
+        ensure!(
+            faults.iter().all(|fault| fault.victims != Victims::Leader)
+                || sequencers.iter().all(|id| hosts.host_of(*id).is_none()),
+            "with --hosts, `who` needs every sequencer on this machine, since any of them may lead"
         );
         let plan = Plan::draw_among(&self.scenario, |id| hosts.host_of(id).is_none())
             .context("with --hosts, faults fall only on the nodes that no host has room for")?;
