@@ -534,11 +534,11 @@ These were reasoned through against the code, not run.
 
 # The fifth review
 
-A fifth reviewer, who wrote none of it, read what the speed work and the later fixes had changed, most dangerous first. It was one short reading, and no cluster was run.
+A fifth reviewer, who wrote none of it, read what the speed work and the later fixes had changed, most dangerous first, up to commit `4f20574`. It was one short reading, and no cluster was run.
 
 | read | not read |
 | --- | --- |
-| All of `musig`; the changes to `signing`, `graph` and `cosigner`; the replica's signature checks and trie, and the second library's batch equation; the ledger's backlog, congestion, planning, resealing, Merges and leavers; the pool, forwarding, the proposer, the pacer, lateness and heartbeats; the operator's logbook and choice of lots; the watcher's rounds; the API's gate; `keel-client`'s follower; `quay-client`'s races and reads; the wallet's signposts | The libraries' curve and hash arithmetic; the changes to the consensus engine's wiring, Keelchain's turns, the operator's payouts, `quay-client`'s submitting, the web gateway, the clients and the ceremony |
+| All of `musig`; the changes to `signing`, `graph` and `cosigner`; the replica's signature checks and trie, and the second library's batch equation; the ledger's backlog, congestion, planning, resealing, Merges and leavers; the pool, forwarding, the proposer, the pacer, lateness and heartbeats; the operator's logbook, payouts and choice of lots; the watcher's rounds; the API's gate; `keel-client`'s follower; `quay-client`'s races, reads and submitting; the wallet's signposts; Keelchain's turns; the web gateway; the changes to the consensus engine's wiring | The libraries' curve and hash arithmetic; the rest of the changes to Keelchain, the operator's process and the API's JSON; the clients, `inspect` and the ceremony |
 
 ## Fixed in the fifth review
 
