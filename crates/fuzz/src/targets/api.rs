@@ -16,6 +16,7 @@ use crate::{Tape, Target, chain::Chain};
 
 /// Many calls rightly wait: for a height, an outcome, or the next block.
 const PATIENCE: Duration = Duration::from_millis(2);
+const ADDRESS: &str = "bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080";
 
 /// Screens requests as a pool does, and never gets one into a block.
 struct Door(Replica);
@@ -57,7 +58,7 @@ fn call(tape: &mut Tape, chain: &Chain) -> (String, Vec<u8>) {
     let mut post = |path: &str, body| (path.to_owned(), tape.json_text(&body, &body));
     let rows = post("/v1/rows?min_height=1", json!(chain.keys));
     let submission = post("/v1/requests", json!(request));
-    let path = match tape.below(22) {
+    let path = match tape.below(26) {
         0 => return rows,
         1 => return submission,
         2 => return binary(tape, &Submit { min_height, requests: chain.requests.clone() }),
@@ -79,6 +80,13 @@ fn call(tape: &mut Tape, chain: &Chain) -> (String, Vec<u8>) {
         18 => format!("/v1/bridge/withdrawals/{}?proof=true", tape.number(0)),
         19 => format!("/v1/handovers?from={}", tape.number(0)),
         20 => format!("/v1/bridge/deposits/{id}:0?proof=true"),
+        21 => format!(
+            "/v1/bridge/quotes/withdrawal?address={ADDRESS}&amount={}",
+            tape.number(1 << 27)
+        ),
+        22 => format!("/v1/bridge/address?account={account}&refund_key={id}"),
+        23 => "/v1/bridge/limits".to_owned(),
+        24 => "/v1/bridge/parameters".to_owned(),
         _ => "/health".to_owned(),
     };
     (path, Vec::new())

@@ -1,5 +1,7 @@
 //! Quay's state machine, from any point of an honest run onwards.
 
+use std::collections::BTreeMap;
+
 use bitcoin::{Amount, OutPoint};
 use graph::OperatorId;
 use ledger::{
@@ -68,6 +70,30 @@ pub fn facts() -> Target {
             quay.learn(&facts);
         });
         operate(&quay.state, &quay.histories[run]);
+    })
+}
+
+/// A snapshot's rows, from every table that the honest runs fill, and put in any other table too.
+pub fn rows() -> Target {
+    let mut samples = BTreeMap::new();
+    for (state, _) in History::all().iter().flat_map(|it| &it.blocks) {
+        samples.extend(state.entries().map(|it| ((it.key[0], it.value.len()), it)));
+    }
+    let samples = Vec::from_iter(samples.into_values());
+    Box::new(move |tape| {
+        let (mut key, donor) = (tape.pick(&samples).key.to_vec(), tape.pick(&samples));
+        if !tape.one_in(4) {
+            key = donor.key.to_vec();
+        }
+        if tape.one_in(4) {
+            key = [&[tape.below(256) as u8], &tape.bytes(&key[1..])[..]].concat();
+        }
+        let mut state = State::default();
+        if state.restore_entry(&key, &tape.bytes(&donor.value)).is_ok() {
+            let (row, mut copy) = (state.entries().next().unwrap(), State::default());
+            copy.restore_entry(&row.key, &row.value).unwrap();
+            assert_eq!(copy.read(&row.key), Some(row.value), "a row changes as it is passed on");
+        }
     })
 }
 

@@ -1,13 +1,20 @@
 //! Keelchain's JSON-RPC from both ends, over loopback.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{collections::HashMap, net::SocketAddr, sync::Arc, time::Duration};
 
-use axum::{Router, body::Bytes, routing::post};
+use axum::{
+    Router,
+    body::{Body, Bytes},
+    http,
+    routing::post,
+};
 use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, consensus::encode::serialize_hex};
 use keel_client::{BlockId, Client, Controls, Follower, Mode};
 use keelchain::{Config, Node, Purse};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
+use tokio::runtime::Runtime;
+use tower::ServiceExt;
 
 use super::runtime;
 use crate::{Tape, Target};
@@ -63,17 +70,17 @@ impl Served {
             11 => drop(client.send_all(spend).await),
             12 => drop(client.send_package(&[spend, spend].concat()).await),
             13 => drop(client.dry_run(&self.spend).await),
-            14 => drop(follow(Mode::Full).await),
+            14 => drop(client.mempool_entries(&[txid, self.coin.txid]).await),
+            15 => drop(client.glance(&[self.coin], &[txid, self.coin.txid]).await),
+            16 => drop(follow(Mode::Full).await),
             _ => drop(follow(Mode::Transactions(scripts)).await),
         }
     }
 }
 
-/// Every call that the bridge makes, damaged, alone or in a batch. Each must get JSON back.
-pub fn calls() -> Target {
-    let runtime = runtime();
-    let served = runtime.block_on(Served::start());
-    let Served { coin, tip: BlockId { hash, .. }, .. } = served;
+/// Each method's arguments, and each call that the bridge makes.
+fn valid_calls(served: &Served) -> (Value, Vec<Value>) {
+    let Served { coin, tip: BlockId { hash, .. }, .. } = *served;
     let (txid, raw) = (served.spend.compute_txid(), serialize_hex(&served.spend));
     let address = bitcoin::Address::from_script(&served.script, keel_client::NETWORK).unwrap();
     let descriptors = [format!("raw({:x})", served.script), format!("addr({address})")];
@@ -91,6 +98,14 @@ pub fn calls() -> Target {
     let call =
         |(method, params)| json!({ "jsonrpc": "2.0", "id": 1, "method": method, "params": params });
     let calls = Vec::from_iter(arguments.as_object().unwrap().iter().map(call));
+    (arguments, calls)
+}
+
+/// Every call that the bridge makes, damaged, alone or in a batch. Each must get JSON back.
+pub fn calls() -> Target {
+    let runtime = runtime();
+    let served = runtime.block_on(Served::start());
+    let (arguments, calls) = valid_calls(&served);
     Box::new(move |tape| {
         let first = tape.pick(&calls);
         let valid = if tape.one_in(8) { json!([first, tape.pick(&calls)]) } else { first.clone() };
@@ -101,10 +116,8 @@ pub fn calls() -> Target {
     })
 }
 
-/// Each of the client's calls, answered by a front that damages the node's true replies.
-pub fn replies() -> Target {
-    let runtime = runtime();
-    let served = Arc::new(runtime.block_on(Served::start()));
+/// Serves the node's true replies, damaged as the choices that it also returns say.
+fn damaging_front(runtime: &Runtime, served: &Arc<Served>) -> (SocketAddr, Arc<Mutex<Vec<u8>>>) {
     let choices = Arc::new(Mutex::new(Vec::new()));
     let truths = Arc::new(tokio::sync::Mutex::new(HashMap::new()));
     let (behind, left) = (served.clone(), choices.clone());
@@ -124,16 +137,38 @@ pub fn replies() -> Target {
     };
     let _inside = runtime.enter();
     let listener = node::listen(([127, 0, 0, 1], 0).into()).unwrap();
-    let client = Client::new(listener.local_addr().unwrap());
-    runtime.spawn(node::serve(
-        listener,
-        Router::new().route("/", post(front)),
-        node::Shutdown::new(),
-    ));
-    drop(_inside);
+    let (address, router) = (listener.local_addr().unwrap(), Router::new().route("/", post(front)));
+    runtime.spawn(node::serve(listener, router, node::Shutdown::new()));
+    (address, choices)
+}
+
+/// Each of the client's calls, with damaged replies.
+pub fn replies() -> Target {
+    let runtime = runtime();
+    let served = Arc::new(runtime.block_on(Served::start()));
+    let (address, choices) = damaging_front(&runtime, &served);
+    let client = Client::new(address);
     Box::new(move |tape| {
-        let choice = tape.below(16);
+        let choice = tape.below(18);
         *choices.lock() = tape.rest().to_vec();
         runtime.block_on(served.call(client.clone(), choice));
+    })
+}
+
+/// A browser's damaged calls to Keelchain through a relay, and damaged replies to them.
+pub fn passage() -> Target {
+    let runtime = runtime();
+    let served = Arc::new(runtime.block_on(Served::start()));
+    let (address, choices) = damaging_front(&runtime, &served);
+    let (arguments, calls) = valid_calls(&served);
+    let router = web::keelchain(&format!("http://{address}"));
+    Box::new(move |tape| {
+        let first = tape.pick(&calls);
+        let valid = if tape.one_in(8) { json!([first, tape.pick(&calls)]) } else { first.clone() };
+        let body = Body::from(tape.json_text(&valid, &arguments));
+        *choices.lock() = tape.rest().to_vec();
+        let request = http::Request::post("/keelchain").body(body).unwrap();
+        let response = runtime.block_on(router.clone().oneshot(request)).unwrap();
+        assert_ne!(response.status(), http::StatusCode::GATEWAY_TIMEOUT);
     })
 }

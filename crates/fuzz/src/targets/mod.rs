@@ -3,9 +3,11 @@
 mod api;
 mod bridge;
 mod changes;
+mod curves;
 mod descriptions;
 mod files;
 mod json_rpc;
+mod logbook;
 mod proofs;
 mod signers;
 mod transactions;
@@ -22,8 +24,11 @@ pub const TARGETS: &[(&str, fn() -> Target)] = &[
     ("keelchain_mempool", transactions::mempool),
     ("keelchain_calls", json_rpc::calls),
     ("keelchain_replies", json_rpc::replies),
+    ("web_keelchain", json_rpc::passage),
     ("bridge_requests", bridge::requests),
     ("bridge_facts", bridge::facts),
+    ("bridge_rows", bridge::rows),
+    ("request_signatures", curves::signatures),
     ("quay_blocks", proofs::blocks),
     ("quay_proofs", proofs::answers),
     ("quay_snapshots", proofs::snapshots),
@@ -31,8 +36,10 @@ pub const TARGETS: &[(&str, fn() -> Target)] = &[
     ("peer_messages", proofs::peer_messages),
     ("cosigner_calls", signers::calls),
     ("musig_messages", signers::sessions),
+    ("musig_nonces", curves::nonces),
     ("frost_messages", signers::frost),
     ("veto_shares", signers::veto_shares),
+    ("logbook", logbook::entries),
     ("descriptions", descriptions::drafts),
     ("roster_changes", changes::rosters),
     ("handovers", changes::handovers),
