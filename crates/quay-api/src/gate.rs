@@ -11,7 +11,7 @@ use axum::body::{Body, HttpBody, to_bytes};
 use axum::extract::{Request, State};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use futures::StreamExt;
 use http_body_util::{BodyStream, StreamBody};
 use node::{Caller, Counter, Gauge, Held, Monitor};
@@ -109,17 +109,23 @@ impl Gate {
         caller: Option<&Caller>,
         share: &mut Share,
     ) -> Result<Bytes, ApiError> {
-        let (mut chunks, mut whole) = (body.into_data_stream(), BytesMut::new());
+        let (mut chunks, mut whole) = (body.into_data_stream(), Vec::new());
         while let Some(chunk) = chunks.next().await {
             let chunk = chunk.map_err(|error| ApiError::new(Code::Malformed, error))?;
-            if whole.len() + chunk.len() > MAX_CALL_BYTES {
+            let length = whole.len() + chunk.len();
+            if length > MAX_CALL_BYTES {
                 let message = format!("the body is over the limit of {MAX_CALL_BYTES} bytes");
                 return Err(ApiError::new(Code::TooLarge, message));
             }
-            share.merge(self.charge(caller, chunk.len()).await?);
+            if length > whole.capacity() {
+                // Spare room is memory too, so the call pays for it.
+                let room = length.max(2 * whole.capacity()).min(MAX_CALL_BYTES);
+                share.merge(self.charge(caller, room - whole.capacity()).await?);
+                whole.reserve_exact(room - whole.len());
+            }
             whole.extend_from_slice(&chunk);
         }
-        Ok(whole.freeze())
+        Ok(whole.into())
     }
 
     /// An answer that the budget can't cover is cut off, and its caller tries another node.
