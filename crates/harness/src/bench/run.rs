@@ -23,7 +23,7 @@ use super::stage::Stage;
 use crate::bridge::{Blueprint, Bridge, Override};
 use crate::cheats::{self, Corruptible};
 use crate::cluster::{Cluster, HostList};
-use crate::scenario::{Effect, Fault, Role, Scenario, Victims};
+use crate::scenario::{Effect, Role, Scenario, Victims};
 
 const CLUSTER_FOLDER: &str = "cluster";
 
@@ -67,12 +67,9 @@ impl Run {
     /// The same run, with its nodes on other machines. Faults fall on those that stay on this one.
     pub fn on_hosts(self, hosts: HostList) -> anyhow::Result<Self> {
         let faults = &self.scenario.faults;
-        let needs_others = |fault: &Fault| {
-            matches!(fault.effect, Effect::Cut { .. } | Effect::Slow(_) | Effect::Replace)
-        };
         ensure!(
-            !faults.iter().any(needs_others),
-            "with --hosts there is no `cut`, `slow` or `replace`; do those to the machines"
+            !faults.iter().any(|fault| matches!(fault.effect, Effect::Replace)),
+            "with --hosts there is no `replace`; do that to the machines"
         );
         let sequencers = self.scenario.nodes_of(Role::Sequencer);
         ensure!(

@@ -150,7 +150,11 @@ impl Cluster {
         let can_fail =
             self.proxied.as_ref().is_none_or(|it| it.contains(&from) || it.contains(&to));
         let Some(links) = self.links.as_ref().filter(|_| can_fail) else { return Ok(target) };
-        let entry = self.new_address()?;
+        // Every proxy is on this machine, which a caller on another must be able to reach.
+        let entry = match self.depot.as_ref().filter(|depot| depot.is_away(from)) {
+            Some(depot) => depot.new_address_here()?,
+            None => self.new_address()?,
+        };
         links.open(from, to, entry, target)?;
         Ok(entry)
     }

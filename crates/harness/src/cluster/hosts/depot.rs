@@ -60,16 +60,29 @@ impl Depot {
 
     /// A fresh address on the machine that runs `id`, which every other machine can reach.
     pub fn new_address(&self, id: NodeId) -> anyhow::Result<SocketAddr> {
-        let (list, port) = (&self.shared.list, self.next_port.fetch_add(1, Ordering::Relaxed));
-        ensure!(PORTS.contains(&port), "the cluster has used all of its ports");
-        match list.host_of(id) {
-            Some(host) => resolve((host, port)),
-            None => Ok((resolve(list.listen.as_str())?.ip(), port).into()),
+        match self.shared.list.host_of(id) {
+            Some(host) => resolve((host, self.new_port()?)),
+            None => self.new_address_here(),
         }
     }
 
+    /// A fresh address on this machine, which every other machine can reach.
+    pub fn new_address_here(&self) -> anyhow::Result<SocketAddr> {
+        Ok((resolve(self.shared.list.listen.as_str())?.ip(), self.new_port()?).into())
+    }
+
+    fn new_port(&self) -> anyhow::Result<u16> {
+        let port = self.next_port.fetch_add(1, Ordering::Relaxed);
+        ensure!(PORTS.contains(&port), "the cluster has used all of its ports");
+        Ok(port)
+    }
+
+    pub fn is_away(&self, id: NodeId) -> bool {
+        self.shared.list.host_of(id).is_some()
+    }
+
     pub fn add(&self, id: NodeId, http: SocketAddr) {
-        if self.shared.list.host_of(id).is_some() {
+        if self.is_away(id) {
             self.shared.nodes.lock().insert(id, (http, false));
         }
     }
