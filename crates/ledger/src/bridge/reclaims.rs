@@ -3,6 +3,7 @@
 //! A withdrawal in a batch leaves it only through a buried Void, which conflicts with every payout
 //! of that batch. So it is never both paid and reclaimed.
 
+use bitcoin::FeeRate;
 use graph::Void;
 use params::scale;
 use serde::{Deserialize, Serialize};
@@ -76,9 +77,21 @@ impl State {
             Some((id, Payer::Harbour(baton, rate(HARBOUR_DOUBLINGS_MAX))))
         } else {
             // A later batch can be voided only after this one is settled.
-            let void = Void { baton, fee_rate: rate(VOID_DOUBLINGS_MAX) };
+            let least = self.outbidding_rate(id).filter(|_| earlier <= VOID_DOUBLINGS_MAX);
+            let fee_rate = rate(VOID_DOUBLINGS_MAX).max(least.unwrap_or(FeeRate::ZERO));
+            let void = Void { baton, fee_rate };
             unmined.any(|(_, batch)| batch.is_reclaimed).then_some((id, Payer::Nobody(void)))
         }
+    }
+
+    /// A little above the batch's dearest Void. Only the dearest is sent, so when fees fall one that
+    /// a miner was paid to hold back would otherwise never be replaced.
+    fn outbidding_rate(&self, id: BatchId) -> Option<FeeRate> {
+        let rates = self.attempts_at(id).filter_map(|(_, attempt)| match &attempt.payer {
+            Payer::Nobody(void) => Some(void.fee_rate),
+            _ => None,
+        });
+        rates.max().map(|dearest| scale(dearest, FIRST_FEE_PERCENT))
     }
 }
 

@@ -84,3 +84,8 @@ fn seed_11987_a_chore_from_before_a_crash_does_not_get_an_operator_barred() {
 fn seed_8691_a_late_payout_does_not_multiply_a_spike_in_full() {
     run_all(variations(8691));
 }
+
+#[test]
+fn seed_22321_a_void_that_was_held_back_is_replaced_though_fees_have_fallen() {
+    run_all(variations(22321).chain([16582, 20286].map(Scenario::draw)));
+}
