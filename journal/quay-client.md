@@ -38,6 +38,27 @@ nine. The price is up to nine calls in a row, on a path that honest traffic seld
 The same reasoning shaped the relay. The simple relay hands back a sequencer's verdict, but then four honest relays can
 all repeat one liar. So a relay judges by its own state, and sends the request upstream through this client.
 
+### Four true "no"s can still be wrong
+
+`scenarios/check/peak-turned-away.toml` found 6 of 20,857 withdrawals that were debited and paid after their client was told "no room",
+with no cheat involved. One node pooled each just before the room ran out. The client lost patience, four others truthfully said no,
+and the next Keelchain block made room for the pooled copy. We had assumed that only a cheat would keep a request.
+
+| option | why not, or why |
+| --- | --- |
+| Wait for every node that was sent it to say no | One silent node turns rejections into 30 s timeouts. And the first node's "no" doesn't speak for the copies it forwarded. |
+| Have pools drop a request the moment a state excludes it | A check of every pooled request at every block, and an overdraft is admitted anyway, to land as refused. |
+| **Distrust the round, pause, and ask afresh** | Chosen. A rejection that can pass is returned only from a round in which every node that was sent the request rejected it or plainly took nothing. |
+
+The pause is 3 s, or longer while confirmations are slow. Pools already drop what they no longer admit after 500 to 750 ms, so by then each honest
+copy has landed or gone. A silent node is shunned for longer each time, so it costs a pause or a few. One that refuses the connection costs nothing.
+At the deadline the outcome is unknown, and the client says so. Relays had the flaw twice over: they said no to a request that they were
+still sending upstream, and kept sending it. Now they do neither.
+
+This rests on time, not proof. A copy deep in a long queue, or in a paused node, can outlast the pause, and a cheat can keep one for ever.
+Only reusing the nonce is safe against those. The TypeScript client has no such pause: it asks one node at a time and gives each 10 s, so it
+is exposed only if a node takes a request and then breaks the connection. Its wallet reuses the nonce.
+
 ## Silence: ask another, and keep waiting
 
 A killed node refuses the connection, which costs nothing. A paused or cut-off one says nothing, and looks like a slow

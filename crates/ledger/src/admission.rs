@@ -27,6 +27,13 @@ pub enum Rejection {
     WouldBeRefused(Refusal),
 }
 
+impl Rejection {
+    /// Whether a later state could admit the very same request.
+    pub fn can_pass(&self) -> bool {
+        !matches!(self, Self::BadSignature | Self::TooLarge { .. } | Self::NonceSpent { .. })
+    }
+}
+
 impl From<BridgeRefusal> for Rejection {
     fn from(refusal: BridgeRefusal) -> Self {
         Self::WouldBeRefused(refusal.into())

@@ -8,11 +8,12 @@ use std::time::Duration;
 use ledger::{MAX_REQUEST_BYTES, Outcome, Rejection, Request, RequestId};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::error::Failure;
 use crate::shared::Core;
-use crate::tally::Tally;
-use crate::wire::{MAX_BATCH, MAX_CALL_BYTES, Submit, SubmitNews};
+use crate::tally::{Jury, Tally};
+use crate::wire::{Code, MAX_BATCH, MAX_CALL_BYTES, Submit, SubmitNews};
 use crate::{Error, Proven};
 
 /// The pause after a batch leaves, in which the next one gathers. A lone request never waits.
@@ -23,20 +24,52 @@ const BATCHES_WAITING: u32 = 32;
 const GATHERING_MAX: Duration = Duration::from_millis(250);
 /// A batch closes at this size, which leaves room for one more request of any size.
 const FULL_BATCH_BYTES: usize = MAX_CALL_BYTES - 2 * MAX_REQUEST_BYTES;
+/// Long enough for a node's copy of a request, and those that it passed on, to land or be dropped.
+/// Nodes drop what they no longer admit in under a second, once it is at the front of its queue.
+const COPIES_LAST: Duration = Duration::from_secs(3);
 
 pub(crate) type Answer = Result<Proven<Outcome>, Error>;
 
 /// A request whose caller waits.
 pub(crate) struct Pending {
     request: Request,
-    rejections: Tally<Rejection>,
+    round: Round,
     caller: oneshot::Sender<Answer>,
 }
 
 impl Pending {
     pub(crate) fn new(request: Request) -> (Self, oneshot::Receiver<Answer>) {
         let (caller, answer) = oneshot::channel();
-        (Self { request, rejections: Tally::new(), caller }, answer)
+        (Self { request, round: Round::new(), caller }, answer)
+    }
+}
+
+/// What the nodes have said of one request in one race.
+struct Round {
+    rejections: Tally<Rejection>,
+    /// A node for each time that it was sent the request and may have taken it.
+    holders: Vec<usize>,
+    /// It was rejected, but a holder's copy could still land. Only a later round can settle it.
+    is_in_doubt: bool,
+}
+
+impl Round {
+    fn new() -> Self {
+        Self { rejections: Tally::new(), holders: Vec::new(), is_in_doubt: false }
+    }
+
+    fn not_taken_by(&mut self, node: usize) {
+        if let Some(index) = self.holders.iter().position(|&holder| holder == node) {
+            self.holders.swap_remove(index);
+        }
+    }
+
+    /// Counts a rejection, and returns the verdict if the caller can now rely on one.
+    fn rejected(&mut self, jury: Jury, node: usize, rejection: Rejection) -> Option<Rejection> {
+        self.not_taken_by(node);
+        let verdict = self.rejections.add(jury, node, rejection)?;
+        self.is_in_doubt |= !self.holders.is_empty();
+        (!self.is_in_doubt || !verdict.can_pass()).then_some(verdict)
     }
 }
 
@@ -57,7 +90,7 @@ pub(crate) fn spawn(core: Arc<Core>) -> mpsc::Sender<Pending> {
             tokio::spawn(Delivery::new(core.clone(), batch).run());
             if queue.is_empty() {
                 let pause = core.submissions.usual() / BATCHES_WAITING;
-                tokio::time::sleep(pause.clamp(GATHERING, GATHERING_MAX)).await;
+                sleep(pause.clamp(GATHERING, GATHERING_MAX)).await;
             }
         }
     });
@@ -83,18 +116,48 @@ impl Delivery {
     }
 
     async fn run(self) {
-        if let Err(error) = self.core.race_to_submit(|node| self.attempt(node)).await {
+        if let Err(error) = self.deliver().await {
             self.waiting.lock().iter_mut().for_each(|place| answer(place, Err(error.clone())));
         }
     }
 
+    /// Races until no request is in doubt. A holder that stays silent is shunned by then, so it
+    /// costs a pause and not the whole timeout.
+    async fn deliver(&self) -> Result<(), Error> {
+        let deadline = Instant::now() + self.core.options.timeout;
+        let race = || self.core.race_to_submit(|node| self.attempt(node));
+        race().await?;
+        while self.begin_round() {
+            let again = async {
+                sleep(self.core.submissions.at_least(COPIES_LAST)).await;
+                race().await
+            };
+            timeout_at(deadline, again).await.map_err(|_| {
+                Error::Unavailable("nodes rejected the request, but one may still hold it".into())
+            })??;
+        }
+        Ok(())
+    }
+
+    /// Forgets what the nodes have said, and says whether any request is left.
+    fn begin_round(&self) -> bool {
+        let mut waiting = self.waiting.lock();
+        waiting.iter_mut().flatten().for_each(|pending| pending.round = Round::new());
+        waiting.iter().any(Option::is_some)
+    }
+
+    fn is_round_over(&self) -> bool {
+        self.waiting.lock().iter().flatten().all(|pending| pending.round.is_in_doubt)
+    }
+
     async fn attempt(&self, node: usize) -> Result<(), Failure> {
-        let (sent, requests) = self.unanswered();
+        let (sent, requests) = self.hand_to(node);
         if requests.is_empty() {
             return Ok(());
         }
         let call = Submit { min_height: self.core.heads.floor(), requests };
-        let mut news = self.core.transport.call(node, &call).await?;
+        let news = self.core.transport.call(node, &call).await;
+        let mut news = news.inspect_err(|failure| self.take_back(node, &sent, failure))?;
         // One frame of rejections and one for each request is the most that a node has to say.
         for _ in 0..=sent.len() + 1 {
             match news.next().await? {
@@ -104,23 +167,39 @@ impl Delivery {
                 Some(SubmitNews::Confirmed(proof)) => {
                     self.confirm(self.core.check_outcomes(node, &proof).await?)
                 }
-                None if self.waiting.lock().iter().all(Option::is_none) => return Ok(()),
+                None if self.is_round_over() => return Ok(()),
                 None => return Err(Failure::Unsettled),
             }
         }
         Err(Failure::lied("more frames than requests"))
     }
 
-    /// The requests whose callers still wait, and their positions.
-    fn unanswered(&self) -> (Vec<usize>, Vec<Request>) {
+    /// The requests that this round has yet to settle, and their positions.
+    fn hand_to(&self, node: usize) -> (Vec<usize>, Vec<Request>) {
         let mut waiting = self.waiting.lock();
         let places = waiting.iter_mut().enumerate();
         places
             .filter_map(|(position, place)| {
                 place.take_if(|pending| pending.caller.is_closed());
-                Some((position, place.as_ref()?.request.clone()))
+                let pending = place.as_mut().filter(|pending| !pending.round.is_in_doubt)?;
+                pending.round.holders.push(node);
+                Some((position, pending.request.clone()))
             })
             .unzip()
+    }
+
+    /// Stops counting `node` as a holder, if `failure` shows that it took nothing.
+    fn take_back(&self, node: usize, sent: &[usize], failure: &Failure) {
+        let took_nothing = match failure {
+            Failure::Refused(problem) => problem.code != Code::Internal,
+            other => matches!(other, Failure::Unconnected(_)),
+        };
+        if took_nothing {
+            let mut waiting = self.waiting.lock();
+            for &position in sent {
+                waiting[position].iter_mut().for_each(|pending| pending.round.not_taken_by(node));
+            }
+        }
     }
 
     fn count_rejections(
@@ -135,7 +214,7 @@ impl Delivery {
                 sent.get(index).ok_or_else(|| Failure::lied("an unsent request was rejected"))?;
             let place = &mut waiting[*position];
             if let Some(pending) = place
-                && let Some(verdict) = pending.rejections.add(self.core.jury, node, rejection)
+                && let Some(verdict) = pending.round.rejected(self.core.jury, node, rejection)
             {
                 answer(place, Err(Error::Rejected(verdict)));
             }

@@ -13,8 +13,9 @@ pub enum Error {
     /// No node gave a proven answer in time. A request may still land: send the same one again.
     #[error("no node gave a proven answer in time; the last trouble was: {0}")]
     Unavailable(String),
-    /// More nodes turned the request away than can be lying, so it cost nothing. A reason that
-    /// depends on the state may pass, and whoever holds the signed request could then send it.
+    /// More nodes turned the request away than can be lying, and none that was sent it is still
+    /// to answer. If the reason [can pass](Rejection::can_pass), a cheat that kept the request can
+    /// still land it, so sign whatever takes its place with the same nonce.
     #[error("the request was rejected: {0}")]
     Rejected(Rejection),
     /// More nodes refused the call than can be lying.
@@ -52,6 +53,9 @@ pub struct Fork {
 pub(crate) enum Failure {
     #[error("it can't be reached: {0}")]
     Unreachable(String),
+    /// Unreachable before anything was sent.
+    #[error("it can't be reached: {0}")]
+    Unconnected(String),
     #[error("it gave a false answer: {0}")]
     Lied(String),
     #[error("it said: {0}")]
@@ -75,6 +79,7 @@ impl From<reqwest::Error> for Failure {
         while let Some(deeper) = cause.source() {
             cause = deeper;
         }
-        Self::Unreachable(cause.to_string())
+        let kind = if error.is_connect() { Self::Unconnected } else { Self::Unreachable };
+        kind(cause.to_string())
     }
 }

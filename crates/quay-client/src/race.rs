@@ -86,7 +86,7 @@ impl Core {
                 tracing::warn!(trouble, "a Quay node lied");
                 self.nodes.lied(node);
             }
-            Failure::Unreachable(_) => self.nodes.lapsed(node),
+            Failure::Unreachable(_) | Failure::Unconnected(_) => self.nodes.lapsed(node),
             Failure::Refused(problem) if problem.code == Code::Behind => self.nodes.was_slow(node),
             Failure::Refused(problem) if is_the_nodes_fault(problem.code) => {
                 self.nodes.lapsed(node)

@@ -5,6 +5,7 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use ledger::{Rejection, Request, RequestId};
@@ -19,6 +20,7 @@ const BUDGET_BYTES: usize = 16 << 20;
 /// What each costs besides its own size: a task, and its copies in the client.
 const OVERHEAD_BYTES: usize = 1024;
 const MAX_SIGNATURE_JOBS: usize = 2;
+const SCREEN_EVERY: Duration = Duration::from_millis(500);
 
 /// Takes the requests that are sent to a node with no vote.
 pub struct Forwarder {
@@ -39,7 +41,11 @@ impl Forwarder {
     }
 
     fn forward(&self, request: Request) -> Result<(), TurnedAway> {
-        self.replica.head().state().screen(&request).map_err(TurnedAway::Rejected)?;
+        if let Err(rejection) = self.replica.head().state().screen(&request) {
+            // A "no" says that this node has no copy that could still land.
+            let is_held = rejection.can_pass() && self.on_their_way.lock().contains(&request.id());
+            return if is_held { Ok(()) } else { Err(TurnedAway::Rejected(rejection)) };
+        }
         let cost_bytes = (request.size_bytes() + OVERHEAD_BYTES) as u32;
         let share =
             self.budget.clone().try_acquire_many_owned(cost_bytes).map_err(|_| TurnedAway::Busy)?;
@@ -48,15 +54,29 @@ impl Forwarder {
         if !on_their_way.lock().insert(id) {
             return Ok(());
         }
+        let replica = self.replica.clone();
         tokio::spawn(async move {
             // The caller hears of the outcome from this relay's replica.
-            if let Err(error) = upstream.submit(request).await {
-                tracing::debug!(%error, "a forwarded request was not confirmed");
+            tokio::select! {
+                answer = upstream.submit(request.clone()) => if let Err(error) = answer {
+                    tracing::debug!(%error, "a forwarded request was not confirmed");
+                },
+                () = until_rejected(&replica, &request) => {}
             }
             on_their_way.lock().remove(&id);
             drop(share);
         });
         Ok(())
+    }
+}
+
+/// Like a sequencer's pool, a relay gives up a request that others would by now be rejecting.
+async fn until_rejected(replica: &Replica, request: &Request) {
+    loop {
+        tokio::time::sleep(SCREEN_EVERY).await;
+        if replica.head().state().screen(request).is_err() {
+            return;
+        }
     }
 }
 

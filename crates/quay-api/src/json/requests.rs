@@ -91,7 +91,7 @@ impl Status {
     responses(
         (status = 200, body = Status, description = "Confirmed"),
         (status = 202, body = Status, description = "Still pending"),
-        (status = 422, body = Problem, description = "It may not enter a block, and cost nothing"),
+        (status = 422, body = Problem, description = "It may not enter a block now. If the reason can pass, a copy may still land, so reuse its nonce"),
         (status = "default", body = Problem),
     ),
 )]

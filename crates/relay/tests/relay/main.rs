@@ -7,3 +7,4 @@ mod client;
 mod following;
 mod handovers;
 mod json;
+mod rejections;

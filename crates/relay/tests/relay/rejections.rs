@@ -1,0 +1,79 @@
+//! A "no" from some nodes, while another has taken the request.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use ledger::{AccountKey, Action, Amount, Nonce, Rejection, Request};
+use node::Monitor;
+use quay_api::{Sink, TurnedAway};
+use quay_client::{Client, Error, Options};
+use tokio::sync::mpsc;
+
+use crate::chain::{Chain, FEE, SHOP, payer, serve};
+
+/// Takes every request, and leaves it to the test whether one lands.
+struct Holder(mpsc::Sender<Request>);
+
+impl Sink for Holder {
+    fn submit(&self, requests: Vec<Request>) -> BoxFuture<'_, Vec<Result<(), TurnedAway>>> {
+        let hold = |request| self.0.try_send(request).map_err(|_| TurnedAway::Busy);
+        let verdicts = requests.into_iter().map(hold).collect();
+        Box::pin(async { verdicts })
+    }
+}
+
+/// A client that asks a holder first and then three honest nodes, and what the holder takes.
+fn behind_a_holder(chain: &Arc<Chain>, timeout_s: u64) -> (Client, mpsc::Receiver<Request>) {
+    let (holder, held) = mpsc::channel(64);
+    let holder = Arc::new(Holder(holder));
+    let holder = serve(quay_api::router(chain.replica.clone(), holder, &Monitor::new("test")));
+    let urls = [holder, chain.serve(), chain.serve(), chain.serve()];
+    let options = Options {
+        first_choices: 1,
+        submit_patience: Duration::from_millis(100),
+        timeout: Duration::from_secs(timeout_s),
+        ..Options::default()
+    };
+    (Client::with_options(chain.replica.network().clone(), urls, options).unwrap(), held)
+}
+
+fn pauper() -> AccountKey {
+    AccountKey::from_seed([21; 32])
+}
+
+fn unpayable(chain: &Chain) -> Request {
+    let action = Action::Transfer { to: SHOP, amount: Amount::ONE_SAT };
+    pauper().sign(chain.replica.network().id, Nonce(1), FEE, action)
+}
+
+#[tokio::test]
+async fn a_request_that_one_node_holds_and_lands_is_not_reported_rejected() {
+    let chain = Chain::started();
+    let (client, mut held) = behind_a_holder(&chain, 60);
+    let land_later = async {
+        let copy = held.recv().await.unwrap();
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        let gift = Action::Transfer { to: pauper().id(), amount: Amount::from_sat(10) };
+        chain.grow(vec![payer().sign(chain.replica.network().id, Nonce(1), FEE, gift), copy]);
+    };
+
+    let (answer, ()) = tokio::join!(client.submit(unpayable(&chain)), land_later);
+    assert!(answer.unwrap().value.is_accepted());
+}
+
+#[tokio::test]
+async fn a_node_that_holds_everything_only_delays_a_rejection() {
+    let chain = Chain::started();
+    let (client, _held) = behind_a_holder(&chain, 60);
+    let answer = client.submit(unpayable(&chain)).await;
+    assert!(matches!(answer, Err(Error::Rejected(Rejection::FeeUnpayable { .. }))), "{answer:?}");
+}
+
+#[tokio::test]
+async fn a_rejection_that_is_in_doubt_at_the_deadline_is_an_unknown_outcome() {
+    let chain = Chain::started();
+    let (client, _held) = behind_a_holder(&chain, 2);
+    let answer = client.submit(unpayable(&chain)).await;
+    assert!(matches!(answer, Err(Error::Unavailable(_))), "{answer:?}");
+}
