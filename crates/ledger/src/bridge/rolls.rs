@@ -5,7 +5,7 @@
 //! signed and withheld, so it lives until a conflict is buried. Its lots don't wait for that: once
 //! Quay stops counting on it they can be claimed again, and whichever spend is buried stands.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{cmp::Reverse, collections::HashMap, sync::Arc};
 
 use bitcoin::{Amount, OutPoint};
 use graph::{Claimant, RolledLots};
@@ -48,8 +48,10 @@ impl State {
     /// About how many rolls could be planned now, if there were fares for them. `gathering`
     /// says whether to count those that would only gather small lots.
     pub fn rolls_due(&self, gathering: bool) -> usize {
-        let able = self.sequencers().find_map(|index| Some((index, self.signers_for(index)?)));
-        let Some((coordinator, signers)) = able else { return 0 };
+        let able = self.sequencers().filter_map(|index| Some((index, self.signers_for(index)?)));
+        // One coordinator's grudge against an old signer must not hide the rolls that others can run.
+        let best = able.min_by_key(|(_, signers)| Reverse(signers.operators.len()));
+        let Some((coordinator, signers)) = best else { return 0 };
         let due = self.lots_due(coordinator, &signers, gathering);
         let Some((roll, _)) = self.next_roll(&due, &signers, Amount::ONE_SAT) else { return 0 };
         let wanted = due.iter().map(Vec::len).sum::<usize>().div_ceil(roll.lots.len());

@@ -116,7 +116,10 @@ pub(super) fn finish_merge(turn: &mut Turn, asked: Option<&Merge>) -> Outcome {
     if turn.is_pending(|it| matches!(it, BridgeAction::Merge(_))) {
         return Ok(());
     }
-    if let Some(asked) = asked {
+    // A key that has gone meanwhile has no use for the credit.
+    let to = if state.serving_operators().any(|id| id == to) { to } else { turn.keys.id };
+    // A Merge can't be mined once an earlier one has spent some of its receipts.
+    if let Some(asked) = asked.filter(|it| it.to == to && it.receipts.len() == receipts.len()) {
         let draft = asked.draft(turn.context())?;
         if merged.iter().all(|coin| coin.outpoint.txid == draft.txid())
             && turn.wallet.has(&asked.funding)

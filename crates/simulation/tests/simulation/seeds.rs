@@ -89,3 +89,13 @@ fn seed_8691_a_late_payout_does_not_multiply_a_spike_in_full() {
 fn seed_22321_a_void_that_was_held_back_is_replaced_though_fees_have_fallen() {
     run_all(variations(22321).chain([16582, 20286].map(Scenario::draw)));
 }
+
+#[test]
+fn seed_4942_lots_are_rolled_though_one_coordinator_has_benched_their_signer() {
+    run_all([4942].into_iter().map(Scenario::draw_shifting));
+}
+
+#[test]
+fn seed_7553_a_merge_that_lost_a_receipt_to_its_rival_is_asked_for_again() {
+    run_all([7553].into_iter().map(Scenario::draw_replacing));
+}
