@@ -72,7 +72,7 @@ def faucet(address, coins):
     assert not answer.get("error"), answer
 
 
-def enrol(index, nodes):
+def enrol(index, nodes, retired_keys=()):
     """Starts a node with a new key and some coins, and returns its Keelchain key and account."""
     folder, old_address = config(index).parent, setting(config(0), "api_listen")
     folder.mkdir()
@@ -81,6 +81,7 @@ def enrol(index, nodes):
     with socket.create_server(("127.0.0.1", 0)) as probe:
         address = f"127.0.0.1:{probe.getsockname()[1]}"
     text = config(0).read_text().replace(f'api_listen = "{old_address}"', f'api_listen = "{address}"')
+    text = text.replace("retired_keys = []", f"retired_keys = {list(retired_keys)}")
     config(index).write_text(text.replace(str(config(0).parent), str(folder)))
     with open(folder / "log", "w") as log:
         nodes.append(subprocess.Popen([FERRY, "operator", "--config", config(index)], stderr=log))
@@ -103,7 +104,7 @@ def change(nodes):
     for founder in set(range(founders)) - {1}:
         operator(founder, "admit", key)
     operator(newcomer, "join")
-    enrol(heir, nodes)
+    enrol(heir, nodes, retired_keys=[2])
     operator(2, "rotate", "--to", config(heir))
     print(operator(heir, "seats"))
 
