@@ -2,7 +2,8 @@
 //!
 //! One rule serves for a dead operator, a pin, an eviction, a jump in fees and a reorg: a batch is
 //! *attended* while the mempool holds a spend of its baton that pays enough for the batch's age,
-//! whoever's that is. An operator whose turn has come pays any batch that isn't.
+//! whoever's that is. An operator whose turn has come pays any batch that isn't. A Void attends
+//! only a batch whose users have all given up.
 
 use std::collections::BTreeMap;
 
@@ -124,6 +125,7 @@ impl Race {
         };
         let rival = match turn.mempool.spendings.get(&open.baton.outpoint) {
             Some(Spending::Unspent) => None,
+            Some(Spending::Waiting(rival)) if strands_users(turn, open, rival) => Some(*rival),
             Some(Spending::Waiting(rival)) if rival.mining_rate() < needed && !is_spared(rival) => {
                 Some(*rival)
             }
@@ -174,6 +176,17 @@ impl Rival {
     fn replaced_at(&self, vbytes: u64) -> FeeRate {
         replacing(rate_of(self.family_fee, vbytes).max(self.mining_rate()))
     }
+}
+
+/// Whether `rival` is a Void that is worth outbidding for the users who still want to be paid. They
+/// would wait for its burial before they were even queued again.
+fn strands_users(turn: &Turn, open: OpenBatch, rival: &Rival) -> bool {
+    let state = turn.sight.state;
+    let attempt = state.attempts.get(&(open.id, rival.txid));
+    let mut users = open.batch.withdrawals.iter().filter_map(|id| state.withdrawals.get(id));
+    attempt.is_some_and(|it| matches!(it.payer, Payer::Nobody(_)))
+        && rival.mining_rate() < scale(state.params().normal_fee_rate, CEILING_PERCENT)
+        && users.any(|it| it.reclaim.is_none())
 }
 
 /// Whether `rival` is this operator's own, and another of its Payouts hangs on it.

@@ -99,3 +99,8 @@ fn seed_4942_lots_are_rolled_though_one_coordinator_has_benched_their_signer() {
 fn seed_7553_a_merge_that_lost_a_receipt_to_its_rival_is_asked_for_again() {
     run_all([7553].into_iter().map(Scenario::draw_replacing));
 }
+
+#[test]
+fn seed_20041_a_void_does_not_strand_a_user_who_still_wants_to_be_paid() {
+    run_all(variations(20041));
+}
