@@ -175,7 +175,12 @@ impl Step<'_> {
     /// absence is the trouble.
     fn end_every_stay(&mut self) {
         for member in self.members().collect::<Vec<_>>() {
-            self.absences.update(&member, |it| it.until = it.until.min(it.since + 1u32));
+            self.end_stay(member);
         }
+    }
+
+    /// Cuts a member's stay to one block.
+    pub(super) fn end_stay(&mut self, member: Member) {
+        self.absences.update(&member, |it| it.until = it.until.min(it.since + 1u32));
     }
 }

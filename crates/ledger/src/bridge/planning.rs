@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use bitcoin::{Amount, FeeRate, OutPoint};
-use graph::{Claimant, Coin, RolledLots, Sweep, SweptDeposit};
+use graph::{Claimant, Coin, OperatorId, RolledLots, Sweep, SweptDeposit};
 use params::{ANCHOR_VALUE, Height, fee_at};
 
 use super::{
@@ -144,7 +144,11 @@ impl Step<'_> {
             held.for_each(|deposit| self.hold_deposit(deposit.coin.outpoint));
             return None;
         }
-        self.has_claimant(signers, &sweep.lots).then_some(())?;
+        // A lot that nobody can claim is frozen.
+        if !signers.operators.iter().any(|id| self.has_seeds_for(*id, &sweep.lots)) {
+            self.recall_claimants(&sweep.lots);
+            return None;
+        }
         let sealings = self.sealings(&sweep.deposits, coordinator)?;
         let txid = sweep.txid(&*self.covenant(signers).ok()?);
 
@@ -172,6 +176,14 @@ impl Step<'_> {
         };
         self.open_plan(id, plan);
         Some(())
+    }
+
+    /// The bench must not keep out the only operators that have seeds for these lots.
+    fn recall_claimants(&mut self, lots: &[Amount]) {
+        let stocked = self.sitting_operators().filter(|id| self.has_seeds_for(*id, lots));
+        for id in stocked.collect::<Vec<_>>() {
+            self.end_stay(Member::Operator(id));
+        }
     }
 
     /// Ties a new plan's inputs to it, and gives its coordinator a deadline.
@@ -238,12 +250,10 @@ impl State {
         Some((sweep, fee_each))
     }
 
-    /// Whether some signer has seeds for all of the lots. A lot that nobody can claim is frozen.
-    fn has_claimant(&self, signers: &Signers, lots: &[Amount]) -> bool {
+    /// Whether an operator has seeds for all of the lots.
+    fn has_seeds_for(&self, id: OperatorId, lots: &[Amount]) -> bool {
         let size = |value: &Amount| self.params().seed_size_for(*value);
-        signers.operators.iter().any(|id| {
-            let has = |size| self.has_seeds(Claimant::Operator(*id), size, lots.len() as u64);
-            [lots.first(), lots.last()].iter().all(|end| end.and_then(size).is_some_and(has))
-        })
+        let has = |size| self.has_seeds(Claimant::Operator(id), size, lots.len() as u64);
+        [lots.first(), lots.last()].iter().all(|end| end.and_then(size).is_some_and(has))
     }
 }

@@ -104,3 +104,8 @@ fn seed_7553_a_merge_that_lost_a_receipt_to_its_rival_is_asked_for_again() {
 fn seed_20041_a_void_does_not_strand_a_user_who_still_wants_to_be_paid() {
     run_all(variations(20041));
 }
+
+#[test]
+fn seed_23015_the_only_operator_with_seeds_is_not_kept_on_the_bench() {
+    run_all([23015].into_iter().map(Scenario::draw));
+}
