@@ -41,7 +41,7 @@ A straggler is a lot that holds up a leaver or an earlier seal, and that lacks a
 is not one, so a bridge whose members don't change claims as it did.
 
 One pass now gives each lot a merit: a straggler that the credit pays for, a straggler to save for, a sound lot, a sound lot of an earlier key's, a crumb. The first lot of the best merit that can be taken is
-chosen, and if it is one to save for, nothing is claimed. An operator that is short of coins doesn't save, as users come first. A straggler too small to be sound is a crumb, which cheats can't use to
+chosen, and if it is one to save for, only smaller stragglers are claimed, one at a time. An operator that is short of coins doesn't save, as users come first. A straggler too small to be sound is a crumb, which cheats can't use to
 crowd out real claims.
 
 Every claimant saves at once. One saver would reach a single lot sooner, but it might be a cheat, and with many stragglers nothing is lost.

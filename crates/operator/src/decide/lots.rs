@@ -50,6 +50,7 @@ pub(super) struct Choice<'a> {
     /// How much of this key's credit it takes. That may be more than there is yet.
     pub(super) cost: Amount,
     merit: Merit,
+    is_straggler: bool,
     is_prompt: bool,
 }
 
@@ -127,10 +128,24 @@ pub(super) fn choose<'a>(turn: &Turn<'a>, reach: Amount) -> Option<Choice<'a>> {
             claimant,
             cost,
             merit,
+            is_straggler,
             is_prompt,
         })
     };
     let mut choices: Vec<_> = state.lots.iter().filter_map(|(_, lot)| judge(lot)).collect();
+    let best = first_takeable(turn, &mut choices)?;
+    // A small straggler must be earned too, and crowds out no claim while the credit is being saved.
+    // One at a time, so that the credit comes together again between them.
+    if best.merit == Merit::DearStraggler
+        && state.receipts_of(me).all(|(_, it)| it.hold == Hold::Free)
+    {
+        choices.retain(|it| it.is_straggler && it.cost <= reach);
+        return first_takeable(turn, &mut choices).or(Some(best));
+    }
+    Some(best)
+}
+
+fn first_takeable<'a>(turn: &Turn, choices: &mut [Choice<'a>]) -> Option<Choice<'a>> {
     choices.sort_by_key(|it| it.merit);
     choices.chunk_by_mut(|one, other| one.merit == other.merit).find_map(|equals| {
         rank(turn, equals);

@@ -109,3 +109,8 @@ fn seed_20041_a_void_does_not_strand_a_user_who_still_wants_to_be_paid() {
 fn seed_23015_the_only_operator_with_seeds_is_not_kept_on_the_bench() {
     run_all([23015].into_iter().map(Scenario::draw));
 }
+
+#[test]
+fn seed_4923_a_small_straggler_is_claimed_while_a_large_one_is_saved_for() {
+    run_all([4923].into_iter().map(Scenario::draw_replacing));
+}
