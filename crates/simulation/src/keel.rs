@@ -32,6 +32,8 @@ pub(crate) struct Keel {
     pub(crate) forgetful_until: u32,
     /// The newest block that a reorg made, or that was mined from a lost mempool.
     pub(crate) calm_since: Height,
+    /// The highest going rate that an operator was told at each tip.
+    pub(crate) quoted: BTreeMap<Height, FeeRate>,
     /// Each with the tick at which it arrives.
     in_flight: Vec<(u32, Parcel)>,
     /// What a miner of another branch may have heard of, each with the tip at which it was last sent.
@@ -41,8 +43,8 @@ pub(crate) struct Keel {
 impl Keel {
     pub(crate) fn new(ledger: Ledger) -> Self {
         let calm_since = Height(ledger.chain().tip().height);
-        let (in_flight, heard) = Default::default();
-        Self { ledger, crowded_until: 0, forgetful_until: 0, calm_since, in_flight, heard }
+        let (quoted, in_flight, heard) = Default::default();
+        Self { ledger, crowded_until: 0, forgetful_until: 0, calm_since, quoted, in_flight, heard }
     }
 
     pub(crate) fn chain(&self) -> &Chain {
@@ -83,8 +85,11 @@ impl Keel {
     }
 
     /// The answer to an operator's questions.
-    pub(crate) fn mempool(&self, questions: &[OutPoint]) -> Mempool {
-        probe::mempool(&self.ledger, questions)
+    pub(crate) fn mempool(&mut self, questions: &[OutPoint]) -> Mempool {
+        let answer = probe::mempool(&self.ledger, questions);
+        let highest = self.quoted.entry(self.tip()).or_insert(answer.fee_rate);
+        *highest = answer.fee_rate.max(*highest);
+        answer
     }
 
     pub(crate) fn spending(&self, outpoint: &OutPoint) -> Spending {

@@ -4,12 +4,20 @@ use bitcoin::{Amount, Script, TxOut, Txid};
 use graph::{ClaimTag, Claimant, OperatorId, output::anchor};
 use keelchain::Verified;
 use ledger::bridge::Member;
+use params::{fee_at, scale};
 
 use super::chain::Reading;
 use crate::{Violation, stage::Stage};
 
-/// The dearest that an honest bid gets: a Release at 128 times a tenfold fee.
+/// The dearest that an honest bid gets: a Release at 128 times a tenfold fee. Only a Payout that
+/// the market forces higher may pass it.
 const FEE_MAX: Amount = Amount::from_sat(10_000_000);
+/// What `docs/operator.md` lets a Payout believe of the going rate: this many times the normal one,
+const BELIEVED_TIMES: u64 = 20;
+/// and this many times more for each block of its batch's age.
+const BELIEVED_STEP: u64 = 4;
+/// It bids a tenth more.
+const BID_PERCENT: u64 = 110;
 
 /// Each of a buried Sweep's lots has a valid graph on Quay, which a cheat can't get around.
 pub(super) fn check_lots(stage: &Stage, sweep: Txid) -> Result<(), Violation> {
@@ -91,5 +99,23 @@ fn is_wasted(stage: &Stage, chain: &Reading, id: OperatorId, it: &Verified) -> b
             || is_gift(output)
             || *output == anchor::output())
     });
-    is_its && ClaimTag::read(&it.body).is_none() && (strays || it.fee > FEE_MAX)
+    let is_dear = it.fee > FEE_MAX && forced_fee(stage, id, it).is_none_or(|most| it.fee > most);
+    is_its && ClaimTag::read(&it.body).is_none() && (strays || is_dear)
+}
+
+/// If this is the operator's Payout to users, the most that the market has asked of it. Promise 3
+/// has no price limit, but nothing excuses a multiple of such a rate, or believing it early.
+fn forced_fee(stage: &Stage, id: OperatorId, it: &Verified) -> Option<Amount> {
+    let state = stage.quay.state();
+    let (batch, payer) = state.batches.iter().find_map(|(number, batch)| {
+        Some((batch, &state.attempts.get(&(*number, it.txid))?.payer))
+    })?;
+    payer.offer_by(id).filter(|_| !batch.withdrawals.is_empty())?;
+    let believed = stage.keel.quoted.range(batch.made..).map(|(tip, going)| {
+        let times = BELIEVED_STEP.saturating_pow(tip.since(batch.made));
+        let percent = times.saturating_mul(BELIEVED_TIMES * 100);
+        scale(state.params().normal_fee_rate, percent).min(*going)
+    });
+    let vbytes = state.attempt_draft(batch, payer).ok()?.vbytes();
+    Some(fee_at(scale(believed.max()?, BID_PERCENT), vbytes))
 }

@@ -114,3 +114,9 @@ fn seed_23015_the_only_operator_with_seeds_is_not_kept_on_the_bench() {
 fn seed_4923_a_small_straggler_is_claimed_while_a_large_one_is_saved_for() {
     run_all([4923].into_iter().map(Scenario::draw_replacing));
 }
+
+#[test]
+fn seed_18243_a_payout_in_a_block_of_stakes_pays_no_more_than_the_market_asks() {
+    let others = [Scenario::draw_shifting(7088), Scenario::draw_replacing(7718)];
+    run_all([Scenario::draw(18243)].into_iter().chain(others));
+}
