@@ -59,6 +59,26 @@ it. So does 11963, but only because later changes moved its dice. So the cause h
 A seed stops reproducing when a change shifts its dice: with its repair undone, 11987 no longer fails. So each kept seed runs under
 16 variations, and that bug also has a scripted test.
 
+## Six rare seeds
+
+**Seed 20041: a Void strands a bystander.** One user of a batch reclaimed, and the other still wanted to be paid. Each block a dearer Void
+evicted the Payout, and a cheat then paid the miner to leave that Void out. The operators took it for a spend that paid enough, and stood by. The
+bribe only made it worse: a Void that is mined at once still costs the bystander 6 blocks of burial before it is queued again. Holding Voids back on Quay would
+have slowed every reclaim, also with no operator alive. So an operator now outbids a Void while anyone in the batch has not reclaimed, up to the ladder's ceiling. The batch
+is mined in block 44, where it was voided in block 50. A batch whose users have all reclaimed is still left to its Void, so a bribe can hold that lane for about 7 blocks (*derived*).
+
+**Seed 23015: the only claimant is on the bench.** A lossy network had earned the honest operator a stay of 128 blocks or more, and the others stocked no seeds. There were
+signers enough, so the bench didn't count as stopping plans, yet no lot would have had a claimant. Comparing stocks with the notices would also have ended stays in an
+ordinary burst, when every stock dips. So the stay is cut only where a plan fails for want of a claimant, and only for the operators that have its seeds.
+
+**Seed 4923, with `--replacing`: saving blocked a small claim.** Two lots held a leaver and couldn't be rolled. The operators were saving for the one of 1.25 coins, and so
+claimed nothing, not even the one of 0.0016. They now take small stragglers meanwhile, one at a time. The leaver still waits for withdrawals to earn the large one.
+
+**Seeds 18243, 7088 (`--shifting`) and 7718 (`--replacing`): the check was wrong.** After a reorg the going rate was 14,000 times normal, and an honest Payout paid over 0.1 coin.
+That is the documented rule: a Payout has no cap, and two of the operator's tests demand that it pay such a rate. Waiting one more block would often be cheaper, but admission
+already spends all 12 blocks on the queue and one reorg. So the operator is unchanged, and still bears that cost. The check keeps its limit for all but a Payout to users. That may pass it only
+up to a tenth over a rate that Keelchain really quoted, as far as the batch's age lets it be believed. The new check catches both a ladder with no ceiling and a spike that is believed at once.
+
 ## What it missed
 
 A review found that a lapsed plan and its successor shared a Sweep id, so that a graph which was never stored could take the real lot.
