@@ -48,14 +48,16 @@ and the next Keelchain block made room for the pooled copy. We had assumed that 
 | --- | --- |
 | Wait for every node that was sent it to say no | One silent node turns rejections into 30 s timeouts. And the first node's "no" doesn't speak for the copies it forwarded. |
 | Have pools drop a request the moment a state excludes it | A check of every pooled request at every block, and an overdraft is admitted anyway, to land as refused. |
-| **Distrust the round, pause, and ask afresh** | Chosen. A rejection that can pass is returned only from a round in which every node that was sent the request rejected it or plainly took nothing. |
+| Pause, and send the request again | Tried. None of 22,017 rejected withdrawals was paid on seed 1, but the longest wait rose to 14 and 13 blocks on seeds 1 and 2, over the limit of 12. Each resend could be doubted in turn, so some got in after 7 or 12 s, three blocks late and at the back of a full queue. |
+| **Pause, and look up the outcome** | Chosen. It makes no new copy, so one pause is always enough. |
 
-The pause is 3 s, or longer while confirmations are slow. Pools already drop what they no longer admit after 500 to 750 ms, so by then each honest
-copy has landed or gone. A silent node is shunned for longer each time, so it costs a pause or a few. One that refuses the connection costs nothing.
+A rejection that can pass is returned at once only if every node that was sent the request rejected it or plainly took nothing.
+Otherwise the client pauses for 3 s, or longer while confirmations are slow. Pools already drop what they no longer admit after 500 to 750 ms, so by then each honest
+copy has landed or gone. A silent node costs that one pause, and one that refuses the connection costs nothing.
 At the deadline the outcome is unknown, and the client says so. Relays had the flaw twice over: they said no to a request that they were
 still sending upstream, and kept sending it. Now they do neither.
 
-This rests on time, not proof. A copy deep in a long queue, or in a paused node, can outlast the pause, and a cheat can keep one for ever.
+This rests on time, not proof. A copy deep in a long queue, in a paused node or in a stalled Quay can outlast the pause, and a cheat can keep one for ever.
 Only reusing the nonce is safe against those. The TypeScript client has no such pause: it asks one node at a time and gives each 10 s, so it
 is exposed only if a node takes a request and then breaks the connection. Its wallet reuses the nonce.
 

@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
 use ledger::{MAX_REQUEST_BYTES, Outcome, Rejection, Request, RequestId};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
@@ -27,35 +28,36 @@ const FULL_BATCH_BYTES: usize = MAX_CALL_BYTES - 2 * MAX_REQUEST_BYTES;
 /// Long enough for a node's copy of a request, and those that it passed on, to land or be dropped.
 /// Nodes drop what they no longer admit in under a second, once it is at the front of its queue.
 const COPIES_LAST: Duration = Duration::from_secs(3);
+const LOOKUPS_AT_ONCE: usize = 64;
 
 pub(crate) type Answer = Result<Proven<Outcome>, Error>;
 
 /// A request whose caller waits.
 pub(crate) struct Pending {
     request: Request,
-    round: Round,
+    hearing: Hearing,
     caller: oneshot::Sender<Answer>,
 }
 
 impl Pending {
     pub(crate) fn new(request: Request) -> (Self, oneshot::Receiver<Answer>) {
         let (caller, answer) = oneshot::channel();
-        (Self { request, round: Round::new(), caller }, answer)
+        (Self { request, hearing: Hearing::new(), caller }, answer)
     }
 }
 
-/// What the nodes have said of one request in one race.
-struct Round {
+/// What the nodes have said of one request.
+struct Hearing {
     rejections: Tally<Rejection>,
     /// A node for each time that it was sent the request and may have taken it.
     holders: Vec<usize>,
-    /// It was rejected, but a holder's copy could still land. Only a later round can settle it.
-    is_in_doubt: bool,
+    /// A verdict that a holder's copy could still make untrue.
+    doubted: Option<Rejection>,
 }
 
-impl Round {
+impl Hearing {
     fn new() -> Self {
-        Self { rejections: Tally::new(), holders: Vec::new(), is_in_doubt: false }
+        Self { rejections: Tally::new(), holders: Vec::new(), doubted: None }
     }
 
     fn not_taken_by(&mut self, node: usize) {
@@ -68,8 +70,11 @@ impl Round {
     fn rejected(&mut self, jury: Jury, node: usize, rejection: Rejection) -> Option<Rejection> {
         self.not_taken_by(node);
         let verdict = self.rejections.add(jury, node, rejection)?;
-        self.is_in_doubt |= !self.holders.is_empty();
-        (!self.is_in_doubt || !verdict.can_pass()).then_some(verdict)
+        if verdict.can_pass() && (self.doubted.is_some() || !self.holders.is_empty()) {
+            self.doubted = Some(verdict);
+            return None;
+        }
+        Some(verdict)
     }
 }
 
@@ -121,33 +126,43 @@ impl Delivery {
         }
     }
 
-    /// Races until no request is in doubt. A holder that stays silent is shunned by then, so it
-    /// costs a pause and not the whole timeout.
     async fn deliver(&self) -> Result<(), Error> {
         let deadline = Instant::now() + self.core.options.timeout;
-        let race = || self.core.race_to_submit(|node| self.attempt(node));
-        race().await?;
-        while self.begin_round() {
-            let again = async {
-                sleep(self.core.submissions.at_least(COPIES_LAST)).await;
-                race().await
-            };
-            timeout_at(deadline, again).await.map_err(|_| {
-                Error::Unavailable("nodes rejected the request, but one may still hold it".into())
-            })??;
+        self.core.race_to_submit(|node| self.attempt(node)).await?;
+        timeout_at(deadline, self.settle_doubts()).await.map_err(|_| may_be_held())
+    }
+
+    /// Outwaits the holders' copies, and then asks whether one landed. Sending the requests again
+    /// would make new copies to doubt, and keep their callers in a queue that had turned them away.
+    async fn settle_doubts(&self) {
+        let doubts = self.doubts();
+        if doubts.is_empty() {
+            return;
         }
-        Ok(())
+        sleep(self.core.submissions.at_least(COPIES_LAST)).await;
+        let settle = |(position, id, verdict)| async move {
+            let settled = match self.core.outcome(id).await {
+                Ok(landed) => landed.ok_or(Error::Rejected(verdict)),
+                Err(Error::Refused(_)) => Err(may_be_held()),
+                Err(error) => Err(error),
+            };
+            let mut waiting = self.waiting.lock();
+            answer(&mut waiting[position], settled);
+        };
+        futures::stream::iter(doubts).for_each_concurrent(LOOKUPS_AT_ONCE, settle).await;
     }
 
-    /// Forgets what the nodes have said, and says whether any request is left.
-    fn begin_round(&self) -> bool {
-        let mut waiting = self.waiting.lock();
-        waiting.iter_mut().flatten().for_each(|pending| pending.round = Round::new());
-        waiting.iter().any(Option::is_some)
+    /// Each doubted verdict, after its request's position and id.
+    fn doubts(&self) -> Vec<(usize, RequestId, Rejection)> {
+        let doubt = |(position, place): (usize, &Option<Pending>)| {
+            let pending = place.as_ref()?;
+            Some((position, pending.request.id(), pending.hearing.doubted.clone()?))
+        };
+        self.waiting.lock().iter().enumerate().filter_map(doubt).collect()
     }
 
-    fn is_round_over(&self) -> bool {
-        self.waiting.lock().iter().flatten().all(|pending| pending.round.is_in_doubt)
+    fn is_race_over(&self) -> bool {
+        self.waiting.lock().iter().flatten().all(|pending| pending.hearing.doubted.is_some())
     }
 
     async fn attempt(&self, node: usize) -> Result<(), Failure> {
@@ -167,22 +182,22 @@ impl Delivery {
                 Some(SubmitNews::Confirmed(proof)) => {
                     self.confirm(self.core.check_outcomes(node, &proof).await?)
                 }
-                None if self.is_round_over() => return Ok(()),
+                None if self.is_race_over() => return Ok(()),
                 None => return Err(Failure::Unsettled),
             }
         }
         Err(Failure::lied("more frames than requests"))
     }
 
-    /// The requests that this round has yet to settle, and their positions.
+    /// The requests that have no verdict yet, and their positions.
     fn hand_to(&self, node: usize) -> (Vec<usize>, Vec<Request>) {
         let mut waiting = self.waiting.lock();
         let places = waiting.iter_mut().enumerate();
         places
             .filter_map(|(position, place)| {
                 place.take_if(|pending| pending.caller.is_closed());
-                let pending = place.as_mut().filter(|pending| !pending.round.is_in_doubt)?;
-                pending.round.holders.push(node);
+                let pending = place.as_mut().filter(|pending| pending.hearing.doubted.is_none())?;
+                pending.hearing.holders.push(node);
                 Some((position, pending.request.clone()))
             })
             .unzip()
@@ -197,7 +212,7 @@ impl Delivery {
         if took_nothing {
             let mut waiting = self.waiting.lock();
             for &position in sent {
-                waiting[position].iter_mut().for_each(|pending| pending.round.not_taken_by(node));
+                waiting[position].iter_mut().for_each(|pending| pending.hearing.not_taken_by(node));
             }
         }
     }
@@ -214,7 +229,7 @@ impl Delivery {
                 sent.get(index).ok_or_else(|| Failure::lied("an unsent request was rejected"))?;
             let place = &mut waiting[*position];
             if let Some(pending) = place
-                && let Some(verdict) = pending.round.rejected(self.core.jury, node, rejection)
+                && let Some(verdict) = pending.hearing.rejected(self.core.jury, node, rejection)
             {
                 answer(place, Err(Error::Rejected(verdict)));
             }
@@ -231,6 +246,10 @@ impl Delivery {
             }
         }
     }
+}
+
+fn may_be_held() -> Error {
+    Error::Unavailable("nodes rejected the request, but one may have taken it".into())
 }
 
 fn answer(place: &mut Option<Pending>, answer: Answer) {

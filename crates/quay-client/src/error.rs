@@ -13,9 +13,9 @@ pub enum Error {
     /// No node gave a proven answer in time. A request may still land: send the same one again.
     #[error("no node gave a proven answer in time; the last trouble was: {0}")]
     Unavailable(String),
-    /// More nodes turned the request away than can be lying, and none that was sent it is still
-    /// to answer. If the reason [can pass](Rejection::can_pass), a cheat that kept the request can
-    /// still land it, so sign whatever takes its place with the same nonce.
+    /// More nodes turned the request away than can be lying, and any honest node that took it has
+    /// had time to drop it. If the reason [can pass](Rejection::can_pass), a cheat that kept the
+    /// request can still land it, so sign whatever replaces it with the same nonce.
     #[error("the request was rejected: {0}")]
     Rejected(Rejection),
     /// More nodes refused the call than can be lying.

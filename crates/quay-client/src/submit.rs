@@ -6,6 +6,7 @@ use ledger::{
 
 use crate::courier::{Answer, Pending};
 use crate::error::Failure;
+use crate::shared::Core;
 use crate::wire::{Code, Lookup};
 use crate::{Client, Error, Proven};
 
@@ -31,15 +32,21 @@ impl Client {
     /// The outcome of an earlier request, or `None` if most nodes know of none: it hasn't landed,
     /// or its block has been pruned.
     pub async fn outcome(&self, id: RequestId) -> Result<Option<Proven<Outcome>>, Error> {
-        let (core, call) = (&self.core, &Lookup { min_height: self.floor(), id });
+        self.core.outcome(id).await
+    }
+}
+
+impl Core {
+    pub(crate) async fn outcome(&self, id: RequestId) -> Result<Option<Proven<Outcome>>, Error> {
+        let call = &Lookup { min_height: self.heads.floor(), id };
         let look_up = |node| async move {
-            let proof = core.transport.call(node, call).await?.only().await?;
-            let Proven { value, evidence } = core.check_outcomes(node, &proof).await?;
+            let proof = self.transport.call(node, call).await?.only().await?;
+            let Proven { value, evidence } = self.check_outcomes(node, &proof).await?;
             let found = value.into_iter().find(|(proven, _)| *proven == id);
             let (_, value) = found.ok_or_else(|| Failure::lied("another request's outcome"))?;
             Ok(Proven { value, evidence })
         };
-        match core.race(core.reads.at_least(core.options.read_patience), look_up).await {
+        match self.race(self.reads.at_least(self.options.read_patience), look_up).await {
             Err(Error::Refused(problem)) if problem.code == Code::NotFound => Ok(None),
             found => found.map(Some),
         }

@@ -47,6 +47,11 @@ fn unpayable(chain: &Chain) -> Request {
     pauper().sign(chain.replica.network().id, Nonce(1), FEE, action)
 }
 
+fn gift(chain: &Chain) -> Request {
+    let action = Action::Transfer { to: pauper().id(), amount: Amount::from_sat(10) };
+    payer().sign(chain.replica.network().id, Nonce(1), FEE, action)
+}
+
 #[tokio::test]
 async fn a_request_that_one_node_holds_and_lands_is_not_reported_rejected() {
     let chain = Chain::started();
@@ -54,8 +59,7 @@ async fn a_request_that_one_node_holds_and_lands_is_not_reported_rejected() {
     let land_later = async {
         let copy = held.recv().await.unwrap();
         tokio::time::sleep(Duration::from_secs(1)).await;
-        let gift = Action::Transfer { to: pauper().id(), amount: Amount::from_sat(10) };
-        chain.grow(vec![payer().sign(chain.replica.network().id, Nonce(1), FEE, gift), copy]);
+        chain.grow(vec![gift(&chain), copy]);
     };
 
     let (answer, ()) = tokio::join!(client.submit(unpayable(&chain)), land_later);
@@ -68,6 +72,20 @@ async fn a_node_that_holds_everything_only_delays_a_rejection() {
     let (client, _held) = behind_a_holder(&chain, 60);
     let answer = client.submit(unpayable(&chain)).await;
     assert!(matches!(answer, Err(Error::Rejected(Rejection::FeeUnpayable { .. }))), "{answer:?}");
+}
+
+#[tokio::test]
+async fn a_doubted_request_is_not_sent_again_when_its_reason_passes() {
+    let chain = Chain::started();
+    let (client, mut held) = behind_a_holder(&chain, 60);
+    let fund_later = async {
+        held.recv().await.unwrap();
+        tokio::time::sleep(Duration::from_millis(2500)).await;
+        chain.grow(vec![gift(&chain)]);
+    };
+
+    let (answer, ()) = tokio::join!(client.submit(unpayable(&chain)), fund_later);
+    assert!(matches!(answer, Err(Error::Rejected(_))), "{answer:?}");
 }
 
 #[tokio::test]
