@@ -27,6 +27,8 @@ pub struct Closing {
     /// The lots that are promised to operators.
     pub promised: Vec<(OperatorId, u64)>,
     pub lot_values: HashMap<u64, Amount>,
+    /// The worth of all lots and harbour outputs that are in the vault.
+    pub vault: Amount,
     /// How much less Quay gives each operator than it earned.
     pub underpaid: BTreeMap<OperatorId, SignedAmount>,
 }
@@ -49,7 +51,6 @@ pub struct Snapshot<'a> {
     /// Each operator's balance, receipts and released lots, and a leaver's bond.
     worth: HashMap<OperatorId, Amount>,
     owed: Amount,
-    vault: Amount,
     funded_accounts: usize,
     has_withdrawal: Vec<bool>,
     covenants: HashMap<Signers, Option<ScriptIndex>>,
@@ -70,7 +71,6 @@ impl<'a> Snapshot<'a> {
             tip: 0,
             worth: HashMap::new(),
             owed: Amount::ZERO,
-            vault: Amount::ZERO,
             funded_accounts: 0,
             has_withdrawal: vec![false; books.withdrawals.parts.len()],
             covenants: HashMap::new(),
@@ -156,7 +156,7 @@ impl<'a> Snapshot<'a> {
     }
 
     fn add_to_vault(&mut self, outpoint: OutPoint, said: (Amount, Option<ScriptIndex>, Role)) {
-        self.vault += said.0;
+        self.closing.vault += said.0;
         let output = self.books.chain.output(&outpoint);
         if output.map(|it| (it.value, Some(it.script), it.role)) != Some(said) {
             let text =
@@ -214,8 +214,8 @@ impl<'a> Snapshot<'a> {
         if excess > 0 {
             report(Promise::Backed, format!("Quay owes {excess} units that no deposit paid for"));
         }
-        if signed(self.vault) != page.vault {
-            let (said, real) = (self.vault.to_sat(), page.vault.to_sat());
+        if signed(self.closing.vault) != page.vault {
+            let (said, real) = (self.closing.vault.to_sat(), page.vault.to_sat());
             report(
                 Promise::Backed,
                 format!("Quay's vault has {said} units, and Keelchain's {real}"),

@@ -2,13 +2,14 @@
 
 use std::collections::HashMap;
 
-use bitcoin::{Amount, OutPoint};
+use bitcoin::{Amount, OutPoint, SignedAmount};
 use graph::{ClaimTag, Claimant, OperatorId};
 use ledger::bridge::LotId;
 
 use crate::books::Books;
 use crate::chain::{Kind, TransactionIndex};
 use crate::checks::{Closing, Vault};
+use crate::units::signed;
 
 /// An operator's Claim on the final chain.
 pub(super) struct Claim {
@@ -25,7 +26,7 @@ pub(super) struct Claim {
 pub(super) enum Fate {
     /// Its gate is unspent, and its lot is in the vault.
     Standing,
-    /// Its gate is unspent, but another claim has taken its lot, so it can do nothing more.
+    /// Its gate is unspent, but its lot has been taken or rolled, so it can do nothing more.
     Overtaken,
     /// It took its lot at this height.
     Taken(u32),
@@ -58,6 +59,9 @@ pub(super) fn mined_claims(
     taken: &HashMap<u64, Amount>,
 ) -> Vec<Claim> {
     let chain = books.chain;
+    // Quay's word that a lot is gone counts only if its other lots add up to Keelchain's vault.
+    let held: SignedAmount = chain.mined().map(|(_, index)| chain[index].vault_change).sum();
+    let is_gone = |lot| held == signed(closing.vault) && !closing.lot_values.contains_key(&lot);
     let claims = chain.mined().filter_map(|(mined, index)| {
         let claim = &chain[index];
         let Kind::Claim(ClaimTag { lot, claimant: Claimant::Operator(operator) }) = claim.kind
@@ -67,15 +71,15 @@ pub(super) fn mined_claims(
         let spend = chain.spend_of(&OutPoint::new(claim.txid, 0));
         let kept =
             |by: TransactionIndex| chain[by].outputs.iter().map(|it| it.value).sum::<Amount>();
+        let value = lot_value(books, closing, taken, lot).unwrap_or(Amount::ONE_SAT);
+        let is_false = !books.is_backed(operator, lot, value);
         let fate = match spend {
-            None if taken.contains_key(&lot) => Fate::Overtaken,
+            None if taken.contains_key(&lot) || (is_false && is_gone(lot)) => Fate::Overtaken,
             None => Fate::Standing,
             Some((by, at)) if matches!(chain[by].kind, Kind::Take { .. }) => Fate::Taken(at),
             Some((by, at)) if kept(by) <= params::ANCHOR_VALUE => Fate::Killed(at),
             Some(_) => Fate::Dropped,
         };
-        let value = lot_value(books, closing, taken, lot).unwrap_or(Amount::ONE_SAT);
-        let is_false = !books.is_backed(operator, lot, value);
         let is_theft = spend.is_some_and(|(by, _)| vault.thefts.contains(&by));
         Some(Claim {
             operator,

@@ -226,6 +226,27 @@ fn a_false_claim_that_nobody_challenges_counts_against_the_slack_of_those_that_w
 }
 
 #[test]
+fn a_false_claim_stands_unless_its_lot_has_really_been_rolled() {
+    let unfinished = |world: &_| Story::of(world).audit().numbers["unfinished"];
+    let mut world = begin();
+    let (_, claim) = world.claim(2, SMALL_LOT);
+    let newcomer = world.join();
+    world.roll(newcomer);
+    let before = unfinished(&world);
+    world.mine_alone(&claim);
+    world.mine(6);
+    assert_eq!(unfinished(&world), before);
+
+    let mut world = begin();
+    world.must_be_solvent = false;
+    claim_falsely(&mut world, SMALL_LOT);
+    world.mine(6);
+    world.state.lots.remove(&SMALL_LOT);
+    world.mine(1);
+    assert_eq!(unfinished(&world), 1.0, "Quay only hides the lot");
+}
+
+#[test]
 fn promise_4_a_lot_that_quay_released_against_credit_that_it_made_up() {
     let mut world = begin();
     world.must_be_solvent = false;
