@@ -49,7 +49,7 @@ and the next Keelchain block made room for the pooled copy. We had assumed that 
 | Wait for every node that was sent it to say no | One silent node turns rejections into 30 s timeouts. And the first node's "no" doesn't speak for the copies it forwarded. |
 | Have pools drop a request the moment a state excludes it | A check of every pooled request at every block, and an overdraft is admitted anyway, to land as refused. |
 | Pause, and send the request again | Tried. None of 22,017 rejected withdrawals was paid on seed 1, but the longest wait rose to 14 and 13 blocks on seeds 1 and 2, over the limit of 12. Each resend could be doubted in turn, so some got in after 7 or 12 s, three blocks late and at the back of a full queue. |
-| **Pause, and look up the outcome** | Chosen. It makes no new copy, so one pause is always enough. |
+| **Pause, and look up the outcome** | Chosen. It makes no new copy, so it pauses once. Both seeds pass: none of 19,761 and 20,310 rejected withdrawals was paid, and the longest waits were 12 and 11. |
 
 A rejection that can pass is returned at once only if every node that was sent the request rejected it or plainly took nothing.
 Otherwise the client pauses for 3 s, or longer while confirmations are slow. Pools already drop what they no longer admit after 500 to 750 ms, so by then each honest
