@@ -29,6 +29,8 @@ pub struct Closing {
     pub lot_values: HashMap<u64, Amount>,
     /// The worth of all lots and harbour outputs that are in the vault.
     pub vault: Amount,
+    /// The Keelchain height up to which Quay has counted those.
+    pub buried: u32,
     /// How much less Quay gives each operator than it earned.
     pub underpaid: BTreeMap<OperatorId, SignedAmount>,
 }
@@ -105,7 +107,10 @@ impl<'a> Snapshot<'a> {
             Row::Operator(id, Some(operator)) => self.add_operator(id, &operator),
             Row::Lot(_, Some(lot)) => self.add_lot(&lot),
             Row::Plan(id, Some(plan)) => _ = self.ordered.insert(id, plan.ordered.0),
-            Row::Keelchain((), Some(keelchain)) => self.tip = keelchain.tip.height.0,
+            Row::Keelchain((), Some(keelchain)) => {
+                (self.tip, self.closing.buried) =
+                    (keelchain.tip.height.0, keelchain.buried.height.0);
+            }
             Row::Harbour(outpoint, Some(harbour)) => {
                 let context = books.notes.contexts.get(&harbour.roster);
                 let script =

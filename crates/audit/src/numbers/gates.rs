@@ -60,7 +60,8 @@ pub(super) fn mined_claims(
 ) -> Vec<Claim> {
     let chain = books.chain;
     // Quay's word that a lot is gone counts only if its other lots add up to Keelchain's vault.
-    let held: SignedAmount = chain.mined().map(|(_, index)| chain[index].vault_change).sum();
+    let buried = chain.mined().filter(|(height, _)| *height <= closing.buried);
+    let held: SignedAmount = buried.map(|(_, index)| chain[index].vault_change).sum();
     let is_gone = |lot| held == signed(closing.vault) && !closing.lot_values.contains_key(&lot);
     let claims = chain.mined().filter_map(|(mined, index)| {
         let claim = &chain[index];
