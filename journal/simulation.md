@@ -59,6 +59,23 @@ it. So does 11963, but only because later changes moved its dice. So the cause h
 A seed stops reproducing when a change shifts its dice: with its repair undone, 11987 no longer fails. So each kept seed runs under
 16 variations, and that bug also has a scripted test.
 
+## Beyond the first 10,000
+
+The same 10,000 seeds had been run after every large change, so they had become a regression test. At commit 488e2f8 they passed, and 11 of 33,000
+further ones failed. None lost a user's coins. Five were these three bugs, and the next section has the rest.
+
+**Seeds 16582, 20286 and 22321: a Void that fell with the market.** Each Void paid a multiple of the going rate, and sequencers send only the dearest. A cheat
+paid the miner to leave one out during a spike. The spike ended, so every later Void was cheaper than the held one, and none was sent. In one run the reclaim had
+hung for 30 blocks. Now each of a batch's first seven Voids pays at least a quarter more than the dearest before it.
+Doubling there would cost the baton more, and raising without end would let a briber drain it.
+
+**Seed 7553, with `--replacing`: a Merge that could never be mined.** An heir asked for a Merge of one receipt to its old key, and then for one of two. The first was mined. The other receipt stayed
+held for the second, which spent both, and the old key then left. The operator now asks again when its Merge names other receipts than those that wait, and keeps the
+credit if the key that it was for has gone. I made both changes at once, and didn't try which of them the seed needs.
+
+**Seed 4942, with `--shifting`: one sequencer's grudge.** Operators pay a fare when a roll is due, and that was judged for the first coordinator alone. After a lossy spell it alone
+had benched an old signer, until block 512. The other three could have run the roll, but nobody paid for one. It is now judged for the coordinator with the most operators present.
+
 ## Six rare seeds
 
 **Seed 20041: a Void strands a bystander.** One user of a batch reclaimed, and the other still wanted to be paid. Each block a dearer Void
