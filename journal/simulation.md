@@ -76,6 +76,8 @@ credit if the key that it was for has gone. I made both changes at once, and did
 **Seed 4942, with `--shifting`: one sequencer's grudge.** Operators pay a fare when a roll is due, and that was judged for the first coordinator alone. After a lossy spell it alone
 had benched an old signer, until block 512. The other three could have run the roll, but nobody paid for one. It is now judged for the coordinator with the most operators present.
 
+With those three mended, seed 2197 with `--replacing` began to fail, with a leaver waiting on five lots. It passes since the repairs below. It looked like 4923, but I didn't confirm that.
+
 ## Six rare seeds
 
 **Seed 20041: a Void strands a bystander.** One user of a batch reclaimed, and the other still wanted to be paid. Each block a dearer Void
