@@ -59,7 +59,7 @@ Honest users still compete for the room that each block frees. Before, the same 
 
 We suspected that Payouts were outbid in full blocks. They aren't. With 7,000 withdrawals and 1,000 deposits a block, in blocks of 450,000 vbytes and with 6 operators, it was the deposits that queued.
 All 210,022 withdrawals were paid within 4 blocks, which takes nearly every lane in every block. So the bidding is unchanged. What is left is that Quay was behind in the large run, so that Payouts missed their
-2-second blocks; we did not run that again to confirm it.
+2-second blocks; once Quay was faster, [the same load](../docs/performance.md#load) had no withdrawal wait over 5 blocks.
 
 ## The cliff in capital
 

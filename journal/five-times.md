@@ -38,7 +38,7 @@ All four went in together, with other work on the bridge, so their shares aren't
 | Signing a plan | 1,513, 3,330 | 1,177, 2,126 |
 | A user's request | 531, 1,794 | 329, 730 |
 
-The second run passed, and so did all three since, one of them on 23 machines. [Every run is listed](../docs/hosts.md#five-times-the-peak).
+The second run passed, and so did all eight since, on 8 to 23 machines. [Every run is listed](../docs/hosts.md#five-times-the-peak).
 
 ## Wrong guesses
 
