@@ -99,3 +99,5 @@ Operators now have seven eighths of their coins out. What remains is a real shor
 - **What was confirmed while nobody paid** may be more than returning operators can clear in 12 blocks. It can be reclaimed.
 - **If the operators die with the queue full, the door stays shut for 6 or 7 blocks.** Cheats that go on paying half a round an hour can keep it shut behind a queue that they never clear, but any live operator could veto an Escape anyway.
 - **The simulation's seeds hardly overload the lanes.** It now excuses a long queue only if that grew while nobody paid, and 1,500 seeds pass, but 1,000 also pass with the limit taken out.
+- **It bounds the queue, and not the wait for an answer.** At [ten times the peak](../docs/performance.md#load) some requests waited over 30 s. We blamed the client's sending a doubted request again. Without that,
+  23 violations remained of 538, so it was not the whole cause, and the rest is unknown.

@@ -205,3 +205,8 @@ With 400,000 wallets the smaller accounts should save 16 MiB (derived). It doesn
 - **Fetching the trie's nodes ahead** didn't speed up a change. It made freeing an old version a third quicker, which is under 1% of a sequencer (derived).
 - **Buckets of 4 leaves** took a fifth off a large change, for 26 more bytes a row (derived). Buckets of 16 were 30 to 40% slower.
 - **Answering reads from an older, hashed state**, and a quicker index of outcomes. The profile that suggested both came from a collapsed run. In a healthy one nobody reads from operators, and the index is 0.2% of a sequencer.
+
+## Where it ended
+
+On one machine the peak takes [11.4 to 11.9 ms a crossing](../docs/performance.md#the-three-benchmarks) with AVX-512, and 13.7 without. We expected the production profile to bring that to 10, from a run that took
+10.75 beside compilers. But on the idle machine the ordinary build took 11.9, and the production one only 2 to 4% less. Why the busy machine's figure was lower is not known.
