@@ -19,6 +19,7 @@ export type Change =
 const PARAMS = [
   ...["burial_blocks", "release_blocks", "take_blocks", "refund_blocks", "reclaim_blocks"],
   ...["escape_blocks", "lot_max", "normal_fee_rate", "block_vbytes", "veto_operators"],
+  "sealed_takes",
 ] as (keyof Params)[];
 
 /** The change in a row of the rosters' table. The rest of the row is only Quay's word. */
@@ -49,7 +50,8 @@ function originOf({ operators, sequencers, veto_key, seal_key }: Roster, params:
   const option = (key: Hex | null) => (key ? join(byte(1), raw32(key)) : byte(0));
   const seated = Object.entries(operators).map(([id, key]) => join(varint(Number(id)), raw32(key)));
   const roster = [list(seated), list(sequencers.map(raw32)), option(veto_key), option(seal_key)];
-  return digest("bridge/founders", ...roster, ...PARAMS.map((name) => varint(params[name])));
+  const settings = PARAMS.map((name) => varint(Number(params[name])));
+  return digest("bridge/founders", ...roster, ...settings);
 }
 
 /** Every roster so far, by its id. */

@@ -22,6 +22,7 @@ export interface Params {
   normal_fee_rate: number;
   block_vbytes: number;
   veto_operators: number;
+  sealed_takes: boolean;
 }
 
 /** The Keelchain keys of the operators, by id, and of the sequencers. */

@@ -50,6 +50,9 @@ pub struct Params {
     pub block_vbytes: u64,
     /// How many operators together can kill any claim, even a released one; 0 turns the veto off.
     pub veto_operators: u16,
+    /// Whether a Take needs Quay's seal as well as its wait. A false claim then takes nothing even
+    /// if no Challenge is ever mined. Without it, the Challenge alone guards the vault.
+    pub sealed_takes: bool,
 }
 
 impl Params {
@@ -74,6 +77,7 @@ impl Params {
             normal_fee_rate: FeeRate::from_sat_per_vb_u32(10),
             block_vbytes: 1_000_000,
             veto_operators: 0,
+            sealed_takes: true,
         }
     }
 

@@ -95,6 +95,8 @@ pub struct Nodes {
     pub watchers: usize,
     /// How many operators together can kill any claim; 0 turns the veto off.
     pub veto_operators: u16,
+    /// Whether a Take needs Quay's seal.
+    pub sealed_takes: bool,
     /// A sequencer's turn, if not a twentieth of a block.
     pub turn_ms: Option<u64>,
     /// Each operator's own money.
@@ -150,6 +152,7 @@ impl Default for Nodes {
             operators: 40,
             watchers: 12,
             veto_operators: 0,
+            sealed_takes: true,
             turn_ms: None,
             operator_coins: 25_000.0,
         }
@@ -231,6 +234,7 @@ impl Scenario {
         };
         let params = &mut blueprint.settings.params;
         params.veto_operators = cluster.veto_operators;
+        params.sealed_takes = cluster.sealed_takes;
         params.block_vbytes = keelchain.block_vbytes.into();
         params.normal_fee_rate = FeeRate::from_sat_per_vb_u32(keelchain.normal_feerate);
         blueprint.set(overrides)?;
