@@ -60,9 +60,13 @@ impl Crew {
     }
 
     pub fn new(operators: u16, veto_operators: u16, lots: Vec<Amount>, each: Amount) -> Self {
+        Self::of(Cast::new(operators, 4, veto_operators).unwrap(), lots, each)
+    }
+
+    pub fn of(cast: Cast, lots: Vec<Amount>, each: Amount) -> Self {
+        let operators = cast.operators.len() as u16;
         let size = Size { seeds: lots.len() as u32 + 16, lots, lanes: 12 };
-        let mut world =
-            World::sized(Cast::new(operators, 4, veto_operators).unwrap(), |_| {}, &size);
+        let mut world = World::sized(cast, |_| {}, &size);
         let wallet = |id| world.cast.context.wallet(OperatorId(id)).unwrap().holding(each);
         world.keelchain.faucet(&Vec::from_iter((0..operators).map(wallet))).unwrap();
         world.mine(1);

@@ -66,6 +66,12 @@ impl Cast {
         Ok(Self { context, seal_group: Some(Arc::new(group)), ..self })
     }
 
+    /// The same cast, with or without the second lock on its Takes.
+    pub fn with_sealed_takes(self, sealed_takes: bool) -> Result<Self, Error> {
+        let params = Params { sealed_takes, ..self.context.params().clone() };
+        Ok(Self { context: Context::new(self.context.roster().clone(), params)?, ..self })
+    }
+
     /// Signs for covenants with their joint secret, which is 40 times faster than a session.
     pub fn without_sessions(self) -> Self {
         Self { holds_sessions: false, ..self }
