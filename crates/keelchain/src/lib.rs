@@ -26,6 +26,7 @@ pub use error::NodeError;
 pub use ledger::{
     FaucetError, Ledger, PackageOutcome, Purse, Reorg, ReorgError, Rules, Strangers, Submission,
 };
+pub use mempool::Floor;
 pub use node::{Config, Node};
 pub use rejection::Rejection;
 pub use service::Spacing;

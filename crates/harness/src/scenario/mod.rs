@@ -14,6 +14,9 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use bitcoin::{Amount, FeeRate};
 pub use fault::{Cheat, Effect, Fault, How, Reorg, Role, Victims};
+use keelchain::Floor;
+use ledger::bridge::Settings;
+use params::Params;
 use serde::Deserialize;
 pub use traffic::{Amounts, Phase};
 
@@ -71,6 +74,14 @@ pub struct Keelchain {
     pub normal_feerate: u32,
     /// The share of each block that strangers ask for.
     pub background_fill: f64,
+    /// How long their transactions wait before they give up.
+    pub background_blocks: u32,
+    /// The most that the mempool holds.
+    pub mempool_vbytes: u64,
+    /// The rules of its floor.
+    pub floor: Floor,
+    /// Whether a swamped node serves requests that bring fees first.
+    pub favours_payers: bool,
 }
 
 /// How the times of blocks are spread.
@@ -81,6 +92,16 @@ pub enum Spacing {
     Fixed,
     /// At random.
     Poisson,
+}
+
+/// Which block counts the bridge's timelocks have.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Timeouts {
+    /// The shortest that are safe.
+    Test,
+    /// Those that a founded bridge gets.
+    Production,
 }
 
 /// The `[cluster]` table.
@@ -101,6 +122,8 @@ pub struct Nodes {
     pub turn_ms: Option<u64>,
     /// Each operator's own money.
     pub operator_coins: f64,
+    /// The timelocks.
+    pub timeouts: Timeouts,
 }
 
 /// The `[ledger]` table.
@@ -141,6 +164,10 @@ impl Default for Keelchain {
             block_vbytes: 1_000_000,
             normal_feerate: 10,
             background_fill: 0.2,
+            background_blocks: 3,
+            mempool_vbytes: 50_000_000,
+            floor: Floor::Sound,
+            favours_payers: false,
         }
     }
 }
@@ -155,6 +182,7 @@ impl Default for Nodes {
             sealed_takes: true,
             turn_ms: None,
             operator_coins: 25_000.0,
+            timeouts: Timeouts::Test,
         }
     }
 }
@@ -229,9 +257,17 @@ impl Scenario {
             block_vbytes: keelchain.block_vbytes,
             normal_feerate: keelchain.normal_feerate,
             background_fill: keelchain.background_fill,
+            background_blocks: keelchain.background_blocks,
+            mempool_vbytes: keelchain.mempool_vbytes,
+            floor: keelchain.floor,
+            favours_payers: keelchain.favours_payers,
             seed: self.seed,
             ..blueprint.keelchain
         };
+        blueprint.settings = Settings::new(match cluster.timeouts {
+            Timeouts::Test => Params::test(),
+            Timeouts::Production => Params::production(),
+        });
         let params = &mut blueprint.settings.params;
         params.veto_operators = cluster.veto_operators;
         params.sealed_takes = cluster.sealed_takes;
@@ -248,6 +284,9 @@ impl Scenario {
         within("block_ms", keelchain.block_ms, 1, 86_400_000)?;
         within("block_vbytes", keelchain.block_vbytes, 1_000, 1_000_000)?;
         within("background_fill", keelchain.background_fill, 0.0, 5.0)?;
+        within("background_blocks", keelchain.background_blocks, 1, 2_016)?;
+        let block_vbytes = keelchain.block_vbytes.into();
+        within("mempool_vbytes", keelchain.mempool_vbytes, block_vbytes, 1_000_000_000)?;
         within("sequencers", cluster.sequencers, 1, 32)?;
         within("operators", cluster.operators, 1, 160)?;
         within("watchers", cluster.watchers, 0, 10_000)?;

@@ -14,8 +14,8 @@ pub use submit::{PackageOutcome, Submission};
 
 use crate::Rejection;
 use crate::chain::{Block, Chain, Change, Draft, Position};
-use crate::mempool::Mempool;
 use crate::mempool::policy::RELAY_UNITS_PER_VBYTE;
+use crate::mempool::{Floor, Mempool};
 use bitcoin::hashes::Hash;
 use bitcoin::{Amount, BlockHash, SignedAmount, Txid, Weight};
 use std::sync::Arc;
@@ -32,6 +32,8 @@ pub struct Rules {
     pub mempool_vbytes: u64,
     /// The going fee rate while blocks have room, and the one that strangers pay a multiple of.
     pub normal_units_per_vbyte: u32,
+    /// How long a stranger's transaction waits before it gives up.
+    pub stranger_patience_blocks: u32,
     /// Fixes the strangers' fees, and a node's Poisson pace.
     pub seed: u64,
 }
@@ -42,6 +44,7 @@ impl Default for Rules {
             block_vbytes: 1_000_000,
             mempool_vbytes: 50_000_000,
             normal_units_per_vbyte: 10,
+            stranger_patience_blocks: 3,
             seed: 1,
         }
     }
@@ -100,6 +103,11 @@ impl Ledger {
         self.estimate_units_per_vbyte.max(self.mempool.floor_units_per_vbyte())
     }
 
+    /// Chooses the rules of the mempool's floor and of the estimate.
+    pub fn set_floor(&mut self, floor: Floor) {
+        self.mempool.floor = floor;
+    }
+
     /// Makes the miner treat a transaction, sent yet or not, as if it paid this much more.
     pub fn prioritise(&mut self, txid: Txid, by: SignedAmount) -> Result<(), Rejection> {
         self.mempool.prioritise(txid, by)
@@ -138,6 +146,7 @@ impl Ledger {
             self.mempool.reorganise(&lost, &self.chain);
         }
         self.expire();
+        self.mempool.lower_floor(change.blocks().len());
         self.admit_strangers();
         self.estimate();
         lost
@@ -151,7 +160,8 @@ impl Ledger {
     fn expire(&mut self) {
         let expired = self.mempool.entries().filter(|entry| {
             let stranger = self.crowd.funded(&entry.transaction);
-            let patience_blocks = if stranger { strangers::PATIENCE_BLOCKS } else { EXPIRY_BLOCKS };
+            let own_blocks = if stranger { self.rules.stranger_patience_blocks } else { u32::MAX };
+            let patience_blocks = own_blocks.min(EXPIRY_BLOCKS);
             entry.height + patience_blocks <= self.chain.tip().height
         });
         self.mempool.evict(expired.map(|entry| entry.transaction.txid).collect());
@@ -162,15 +172,9 @@ impl Ledger {
     /// push its last places out.
     fn estimate(&mut self) {
         let block_vbytes = u64::from(self.rules.block_vbytes);
-        let mut middle = None;
-        if self.mempool.vbytes() >= block_vbytes * 3 / 4 {
-            let mut ahead_vbytes = 0;
-            middle = self.mempool.ranking().into_iter().find(|package| {
-                ahead_vbytes += package.bid.vbytes;
-                ahead_vbytes >= block_vbytes / 2
-            });
-        }
-        let contested = middle.map_or(0, |package| package.bid.outbid_units_per_vbyte());
+        let is_contested = self.mempool.vbytes() >= block_vbytes * 3 / 4;
+        let contested =
+            if is_contested { self.mempool.outbid_units_per_vbyte(block_vbytes / 2) } else { 0 };
         self.estimate_units_per_vbyte = contested.max(self.rules.normal_units_per_vbyte.into());
     }
 }

@@ -7,16 +7,16 @@ use bitcoin::secp256k1::rand::rngs::StdRng;
 use bitcoin::secp256k1::rand::{Rng, SeedableRng};
 use bitcoin::{Amount, TxOut};
 
-/// A stranger gives up after this many blocks.
-pub(super) const PATIENCE_BLOCKS: u32 = 3;
 const LARGE_PER_BLOCK: u64 = 100;
 /// One input and its change.
 const SMALLEST_VBYTES: u64 = 111;
 /// An output's amount and its script's length.
 const OUTPUT_OVERHEAD_VBYTES: u64 = 11;
+const CHANGE_VBYTES: u64 = 43;
+/// Each that waits ties up a coin. With fewer than this left, they split theirs as they pay.
+const SPARE_COINS: usize = 1_000;
 /// Their fee rates are spread this far on each side of the mean.
 const SPREAD: f64 = 0.1;
-/// Their 2,000 coins can keep this many blocks' worth waiting for three blocks.
 const MAX_FILL: f64 = 5.0;
 const MAX_FEE_TIMES: f64 = 10_000.0;
 
@@ -58,13 +58,20 @@ impl Ledger {
         if demand.is_empty() {
             return;
         }
-        for (coin, (vbytes, rate)) in self.crowd.free_coins(self).into_iter().rev().zip(demand) {
+        let coins = self.crowd.free_coins(self);
+        let is_short = coins.len() < SPARE_COINS;
+        for (coin, (mut vbytes, rate)) in coins.into_iter().rev().zip(demand) {
+            let mut outputs = Vec::new();
+            if is_short && vbytes >= SMALLEST_VBYTES + CHANGE_VBYTES {
+                outputs.push(self.crowd.output(coin.0 / 2));
+                vbytes -= CHANGE_VBYTES;
+            }
             let padding = vbytes.checked_sub(SMALLEST_VBYTES + OUTPUT_OVERHEAD_VBYTES + 1);
-            let padding = padding.map(|bytes| {
+            outputs.extend(padding.map(|bytes| {
                 let script = [&[OP_RETURN.to_u8()], &vec![0; bytes as usize][..]].concat();
                 TxOut { value: Amount::ZERO, script_pubkey: script.into() }
-            });
-            if let Some(payment) = self.crowd.pay(&[coin], Vec::from_iter(padding), rate) {
+            }));
+            if let Some(payment) = self.crowd.pay(&[coin], outputs, rate) {
                 // A stranger who is refused goes away, as one who waits too long does.
                 self.submit(payment).ok();
             }

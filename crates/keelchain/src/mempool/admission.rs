@@ -9,10 +9,6 @@ use bitcoin::Txid;
 use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 
-/// An overflow is trimmed to this share of the capacity, so that it isn't ranked again for every
-/// arrival.
-const TRIM_TO_PERCENT: u64 = 95;
-
 impl Mempool {
     /// Admits all of `package`, which pays as one, or none of it. Returns what it replaced.
     pub(crate) fn admit(
@@ -126,20 +122,5 @@ impl Mempool {
             return Err(Rejection::ClusterLimit(count, vbytes));
         }
         Ok(())
-    }
-
-    /// Evicts what would be mined last, and asks more than that of later arrivals.
-    fn trim(&mut self) {
-        if self.vbytes <= self.capacity_vbytes {
-            return;
-        }
-        for package in self.ranking().iter().rev() {
-            if self.vbytes <= self.capacity_vbytes / 100 * TRIM_TO_PERCENT {
-                break;
-            }
-            let floor = package.bid.outbid_units_per_vbyte();
-            self.floor_units_per_vbyte = self.floor_units_per_vbyte.max(floor);
-            self.evict(package.members.iter().map(|member| member.txid).collect());
-        }
     }
 }

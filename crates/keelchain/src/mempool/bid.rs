@@ -16,7 +16,7 @@ pub struct Bid {
 
 impl Bid {
     /// Orders by fee rate.
-    pub(crate) fn compare_rate(&self, other: &Self) -> Ordering {
+    pub fn compare_rate(&self, other: &Self) -> Ordering {
         (self.fee_units * i128::from(other.vbytes))
             .cmp(&(other.fee_units * i128::from(self.vbytes)))
     }

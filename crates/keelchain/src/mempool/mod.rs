@@ -2,11 +2,14 @@
 
 mod admission;
 mod bid;
+mod floor;
 pub mod policy;
 mod ranking;
 mod replacement;
 
 pub use bid::Bid;
+pub use floor::Floor;
+pub use ranking::Package;
 
 use crate::Rejection;
 use crate::chain::{Block, Chain, Origin, check_maturity};
@@ -36,6 +39,7 @@ pub struct Mempool {
     capacity_vbytes: u64,
     vbytes: u64,
     fees: Amount,
+    pub(crate) floor: Floor,
     floor_units_per_vbyte: u64,
     arrivals: u64,
     entries: BTreeMap<Txid, Entry>,
@@ -49,6 +53,7 @@ impl Mempool {
             capacity_vbytes,
             vbytes: 0,
             fees: Amount::ZERO,
+            floor: Floor::default(),
             floor_units_per_vbyte: RELAY_UNITS_PER_VBYTE,
             arrivals: 0,
             entries: BTreeMap::new(),
@@ -141,9 +146,6 @@ impl Mempool {
             self.priorities.remove(&transaction.txid);
             let rivals = transaction.spent().filter_map(|outpoint| self.spender(&outpoint));
             self.evict(rivals.collect());
-        }
-        if self.vbytes < self.capacity_vbytes / 2 {
-            self.floor_units_per_vbyte = RELAY_UNITS_PER_VBYTE.max(self.floor_units_per_vbyte / 2);
         }
     }
 

@@ -1,15 +1,21 @@
 //! The order in which a miner wants the mempool. Blocks take from its front, an overflow evicts
 //! from its back, and the fee estimate reads its middle.
 
-use super::{Bid, Mempool, reach};
+use super::{Bid, Floor, Mempool, reach};
 use crate::transaction::Verified;
 use std::cmp::Ordering;
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 /// A transaction and those of its ancestors that no better package holds, parents first.
-pub(crate) struct Package {
+#[derive(Debug)]
+pub struct Package {
+    /// What its members offer together.
     pub bid: Bid,
+    /// The rate that it counts at: the least of its own and of those ahead of it. A small child can
+    /// offer any rate once a sibling has paid for their parent, and is mined no sooner for it.
+    pub rate: Bid,
+    /// Its transactions.
     pub members: Vec<Arc<Verified>>,
 }
 
@@ -31,11 +37,11 @@ struct Node {
 
 impl Mempool {
     /// Everything that waits, by the fee rate of each transaction with its ancestors.
-    pub(crate) fn ranking(&self) -> Vec<Package> {
+    pub fn ranking(&self) -> Vec<Package> {
         let waiting: Vec<_> = self.by_arrival().iter().map(|entry| &entry.transaction).collect();
         let mut nodes = self.link(&waiting);
         let mut queue: BTreeSet<_> = (0..nodes.len()).map(|node| rank(&nodes, node)).collect();
-        let mut packages = Vec::new();
+        let mut packages: Vec<Package> = Vec::new();
         while let Some(best) = queue.last().map(|rank| rank.node) {
             let bid = nodes[best].pending;
             let members = pending_ancestors(&nodes, best);
@@ -53,9 +59,21 @@ impl Mempool {
                 }
             }
             let members = members.iter().map(|&member| waiting[member].clone()).collect();
-            packages.push(Package { bid, members });
+            let ahead = packages.last().filter(|_| self.floor == Floor::Sound);
+            let rate = ahead.map_or(bid, |ahead| bid.lower_rate(ahead.rate));
+            packages.push(Package { bid, rate, members });
         }
         packages
+    }
+
+    /// The lowest whole rate that ranks within the first `vbytes`; 0 if fewer than that wait.
+    pub(crate) fn outbid_units_per_vbyte(&self, vbytes: u64) -> u64 {
+        let mut ahead_vbytes = 0;
+        let last = self.ranking().into_iter().find(|package| {
+            ahead_vbytes += package.bid.vbytes;
+            ahead_vbytes >= vbytes
+        });
+        last.map_or(0, |package| package.rate.outbid_units_per_vbyte())
     }
 
     fn link(&self, waiting: &[&Arc<Verified>]) -> Vec<Node> {

@@ -1,6 +1,6 @@
 //! A node's settings.
 
-use crate::{NodeError, Rules, Spacing, Strangers};
+use crate::{Floor, NodeError, Rules, Spacing, Strangers};
 use serde::{Deserialize, Serialize};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
@@ -25,10 +25,16 @@ pub struct Config {
     pub block_vbytes: u32,
     /// The most that the mempool holds.
     pub mempool_vbytes: u64,
+    /// The rules of its floor.
+    pub floor: Floor,
     /// The going fee rate while blocks have room, in units per vbyte.
     pub normal_feerate: u32,
     /// The share of each block that strangers ask for.
     pub background_fill: f64,
+    /// How long their transactions wait before they give up.
+    pub background_blocks: u32,
+    /// Whether requests that bring fees go ahead of others when the node is swamped.
+    pub favours_payers: bool,
     /// Fixes the strangers' fees and the Poisson draws.
     pub seed: u64,
 }
@@ -45,8 +51,11 @@ impl Default for Config {
             spacing: Spacing::Fixed,
             block_vbytes: rules.block_vbytes,
             mempool_vbytes: rules.mempool_vbytes,
+            floor: Floor::default(),
             normal_feerate: rules.normal_units_per_vbyte,
             background_fill: 0.0,
+            background_blocks: rules.stranger_patience_blocks,
+            favours_payers: true,
             seed: rules.seed,
         }
     }
@@ -67,6 +76,7 @@ impl Config {
             block_vbytes: self.block_vbytes,
             mempool_vbytes: self.mempool_vbytes,
             normal_units_per_vbyte: self.normal_feerate,
+            stranger_patience_blocks: self.background_blocks,
             seed: self.seed,
         })
     }

@@ -47,6 +47,7 @@ impl Node {
         let pace = Pace::new(config.spacing, config.block_ms).map_err(NodeError::Config)?;
         let mut ledger = Ledger::new(config.rules()?);
         let store = config.data.as_ref().map(|data| Store::open(data, &mut ledger)).transpose()?;
+        ledger.set_floor(config.floor);
         ledger.set_strangers(config.strangers()?);
         let service = Arc::new(Service::new(ledger, store, pace));
         let runtime = tokio::runtime::Builder::new_multi_thread()
@@ -62,7 +63,7 @@ impl Node {
         let (report, failure) = watch::channel(String::new());
         let Config { rpc, control, has_controls, .. } = config;
         let mut node = Self { rpc, control, failure, runtime: Some(runtime) };
-        let router = |port| rpc::router(service.clone(), port, has_controls);
+        let router = |port| rpc::router(service.clone(), port, &config);
         node.rpc = serve(rpc, router(Port::Core).merge(routes))?;
         if has_controls {
             node.control = serve(control, router(Port::Controls))?;

@@ -12,8 +12,8 @@ mod scripts;
 mod submit;
 mod turns;
 
-use crate::Ledger;
 use crate::service::Service;
+use crate::{Config, Ledger};
 use axum::Router;
 use axum::extract::{ConnectInfo, DefaultBodyLimit, State};
 use axum::http::{HeaderMap, StatusCode, header};
@@ -50,6 +50,7 @@ struct Server {
     service: Arc<Service>,
     port: Port,
     has_controls: bool,
+    favours_payers: bool,
     /// Each kind of request has turns of its own, so that no follower waits behind senders.
     reads: Turns,
     lone_writes: Turns,
@@ -62,10 +63,12 @@ struct Request {
     is_batch: bool,
 }
 
-pub(crate) fn router(service: Arc<Service>, port: Port, has_controls: bool) -> Router {
+pub(crate) fn router(service: Arc<Service>, port: Port, config: &Config) -> Router {
+    let Config { has_controls, favours_payers, .. } = *config;
     let [reads, lone_writes, batched_writes] =
         [SLIGHT_TURNS, SLIGHT_TURNS, HEAVY_TURNS].map(Turns::new);
-    let server = Server { service, port, has_controls, reads, lone_writes, batched_writes };
+    let server =
+        Server { service, port, has_controls, favours_payers, reads, lone_writes, batched_writes };
     let calls = match port {
         Port::Core => post(handle).options(async || ()).layer(map_response(open_to_pages)),
         Port::Controls => post(handle),
@@ -115,7 +118,8 @@ async fn handle(
                     blocks::wait_for_new_block(&server.service, call).await;
                 }
             }
-            let work = work(Job::new(server.service.clone(), server.port, request), place);
+            let job = Job::new(server.service.clone(), server.port, request);
+            let work = work(job, place, server.favours_payers);
             // A sender that tires of waiting has still sent. A reader that does is forgotten.
             let reply = if writes { tokio::spawn(work).await.flatten() } else { work.await };
             reply.map_err(|it| Code::Miscellaneous.because(it))
@@ -130,10 +134,10 @@ async fn handle(
     ([(header::CONTENT_TYPE, "application/json")], reply).into_response()
 }
 
-async fn work(mut job: Job, place: Place) -> Result<String, JoinError> {
+async fn work(mut job: Job, place: Place, favours_payers: bool) -> Result<String, JoinError> {
     let mut brought = Amount::ZERO;
     while !job.is_done() {
-        let turn = place.turn(brought).await;
+        let turn = place.turn(if favours_payers { brought } else { Amount::ZERO }).await;
         (brought, job) = tokio::task::spawn_blocking(move || {
             let _turn = turn;
             (job.take_turn(), job)

@@ -150,3 +150,20 @@ fn strangers_give_up_after_three_blocks() {
     let mined = [(); 4].map(|()| !world.mine().is_empty());
     assert_eq!(mined, [true, true, true, false]);
 }
+
+/// This mempool holds more of them than they have coins at first.
+#[test]
+fn patient_strangers_fill_the_mempool_and_keep_its_floor_near_their_rate() {
+    let (block_vbytes, mempool_vbytes) = (50_000, 1_500_000);
+    let rules = Rules { block_vbytes, mempool_vbytes, ..Rules::default() };
+    let mut world = World::with(Rules { stranger_patience_blocks: 2_016, ..rules });
+    world.ledger.set_strangers(Strangers::new(1.5, 10.0).unwrap());
+    (0..70).for_each(|_| drop(world.mine()));
+    for _ in 0..10 {
+        world.mine();
+        assert!((91..=110).contains(&world.ledger.mempool().floor_units_per_vbyte()));
+    }
+    world.ledger.set_strangers(Strangers::NONE);
+    (0..16).for_each(|_| drop(world.mine()));
+    assert_eq!(world.ledger.mempool().floor_units_per_vbyte(), 1);
+}

@@ -9,8 +9,13 @@ use keelchain::chain::Change;
 use keelchain::{Ledger, Reorg, Rules};
 use std::collections::{HashMap, HashSet};
 
-const RULES: Rules =
-    Rules { block_vbytes: 3_000, mempool_vbytes: 8_000, normal_units_per_vbyte: 10, seed: 1 };
+const RULES: Rules = Rules {
+    block_vbytes: 3_000,
+    mempool_vbytes: 8_000,
+    normal_units_per_vbyte: 10,
+    stranger_patience_blocks: 3,
+    seed: 1,
+};
 
 struct Storm {
     world: World,
