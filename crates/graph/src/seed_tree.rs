@@ -36,11 +36,11 @@ impl SeedTree {
         trees.into_iter().filter_map(|it| Some((it, it.root_value(context).ok()?))).collect()
     }
 
-    /// Whether `node` is the root, or on the way from it to the last seed. No other node has room
+    /// The root, and the nodes on the way from it to the last seed. No other node has room
     /// for more seeds, so no other could pass for a new root.
-    pub fn has_on_spine(&self, context: &Context, node: OutPoint) -> Result<bool, Error> {
+    pub fn spine(&self, context: &Context) -> Result<Vec<OutPoint>, Error> {
         let spine = self.branches(context, self.count.saturating_sub(1))?;
-        Ok(spine.iter().any(|branch| branch.unsigned().input[0].previous_output == node))
+        Ok(spine.iter().map(|branch| branch.unsigned().input[0].previous_output).collect())
     }
 
     /// What the root must hold: the seeds, and every branch's fee and anchor. It does not depend

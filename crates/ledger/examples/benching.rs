@@ -163,6 +163,8 @@ impl Run {
             false_claims: Vec::new(),
             double_spenders: Vec::new(),
             gifts: Vec::new(),
+            is_partial: false,
+            reached: None,
         };
         self.execute(Some(facts), Vec::new())?;
         let returning = self.state.members().filter(|member| self.state.may_return(*member));

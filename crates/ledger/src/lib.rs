@@ -8,6 +8,7 @@ mod accounts;
 mod admission;
 mod block;
 pub mod bridge;
+mod budget;
 pub mod codec;
 mod committee;
 mod execution;

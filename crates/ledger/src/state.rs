@@ -87,6 +87,14 @@ tables! {
     14 history: (Height, u32) => Vec<Record> as Arc<Vec<Record>>; by 1,
     /// Breaches of the trust assumptions, by the output that showed each.
     15 alarms: OutPoint => Alarm,
+    /// Tasks that a block's budget didn't cover, each with the encoded key that it had reached.
+    16 agenda: Task => Blob,
+    /// One row, while Quay is catching up: a height that Keelchain is known to have reached.
+    17 keelchain_reached: () => Height,
+    /// One row: what the withdrawals in `escaping` add up to.
+    18 escaping_amount: () => Amount,
+    /// The outputs of seed trees that could pass for the root of a new one.
+    19 seed_spines: (Claimant, OutPoint) => (),
 
     /// One row: the roster that new addresses and lots are made under.
     20 roster_id: () => RosterId,

@@ -3,7 +3,7 @@
 //! Quay claims whole lots into the harbour and pays batches from there. Any operator can veto such
 //! a claim, and the users then get their coins back on Quay.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, collections::BinaryHeap};
 
 use bitcoin::{Amount, OutPoint, Txid};
 use graph::{Claimant, Coin, HarbourPayout, RosterId};
@@ -11,11 +11,12 @@ use params::DUST_VALUE;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Alarm, Batch, BatchId, Lot, LotId, LotStatus, Mined, PlanId, ReclaimForm, Step, Subject,
+    Alarm, Batch, BatchId, Lot, LotId, LotStatus, Mined, PlanId, ReclaimForm, Step, Subject, Task,
     WithdrawalId, WithdrawalStatus,
     lanes::{HARBOUR_LANE, USER_BYTES_MAX},
 };
 use crate::State;
+use crate::budget::{Budget, DERIVE, READ, WRITE};
 
 /// The most harbour outputs in one transaction.
 const HARBOURS_MAX: usize = 8;
@@ -58,16 +59,28 @@ impl State {
 
     /// What users want out of the vault, beyond what is in the harbour or on its way there.
     fn shortfall(&self) -> Amount {
-        let wanted = self.escaping.iter().filter_map(|(id, _)| self.withdrawals.get(id));
-        let wanted: Amount = wanted.map(|withdrawal| withdrawal.amount).sum();
+        let wanted = self.escaping_amount.get(&()).copied().unwrap_or_default();
         let coming = self.escapes.iter().filter_map(|(id, _)| self.lots.get(id));
         let held = self.harbours.iter().filter(|(_, harbour)| harbour.plans.is_empty());
         let supply = coming.map(|lot| lot.output.value).chain(held.map(|(_, it)| it.value)).sum();
         wanted.checked_sub(supply).unwrap_or_default()
     }
 
+    /// Notes whether a withdrawal's owner wants it paid out of the vault.
+    pub(super) fn set_escaping(&mut self, id: WithdrawalId, is_escaping: bool) {
+        let Some(amount) = self.withdrawals.get(&id).map(|it| it.amount) else { return };
+        if is_escaping && self.escaping.insert(id, ()).is_none() {
+            self.escaping_amount.upsert((), |sum| *sum += amount);
+        } else if !is_escaping && self.escaping.remove(&id).is_some() {
+            self.escaping_amount.upsert((), |sum| *sum -= amount);
+        }
+    }
+
+    /// The oldest of them. Later ones come into reach as these are paid.
     fn waiting_for_harbour(&self) -> impl Iterator<Item = WithdrawalId> {
-        let ids = self.escaping.iter().map(|(id, _)| *id);
+        let mut budget = Budget::TASK;
+        let ids =
+            self.escaping.iter().map(|(id, _)| *id).take_while(move |_| budget.allows(2 * READ));
         ids.filter(|id| {
             self.withdrawals.get(id).is_some_and(|it| it.status == WithdrawalStatus::Escaping)
         })
@@ -77,25 +90,45 @@ impl State {
 impl Step<'_> {
     /// Claims the largest lots, so that few Escapes and few harbour inputs serve everyone.
     pub(super) fn start_escapes(&mut self) {
-        while self.shortfall() > Amount::ZERO {
-            let free = self.lots.iter().filter(|(_, lot)| lot.is_free_for(Claimant::Quay));
-            let largest = free.max_by_key(|(id, lot)| (lot.output.value, Reverse(**id)));
-            let graph = largest.and_then(|(id, lot)| Some((*id, self.escape_graph(lot).ok()?)));
-            let Some((id, graph)) = graph else { return self.give_up_escaping() };
+        if self.agenda.contains(&Task::GiveUpEscaping)
+            || self.agenda.remove(&Task::StartEscapes).is_none()
+        {
+            return;
+        }
+        let (mut shortfall, mut budget) = (self.shortfall(), Budget::TASK);
+        if shortfall == Amount::ZERO {
+            return;
+        }
+        let free = self.lots.iter().filter(|(_, lot)| lot.is_free_for(Claimant::Quay));
+        let mut free: BinaryHeap<_> =
+            free.map(|(id, it)| (it.output.value, Reverse(*id))).collect();
+        while shortfall > Amount::ZERO {
+            if !budget.allows(DERIVE + 4 * WRITE) {
+                return self.schedule(Task::StartEscapes);
+            }
+            let largest = free.pop().and_then(|(value, Reverse(id))| {
+                Some((id, value, self.escape_graph(self.lots.get(&id)?).ok()?))
+            });
+            let Some((id, value, graph)) = largest else {
+                return self.schedule(Task::GiveUpEscaping);
+            };
             let (gate, escape) = (graph.gate().outpoint, graph.escape_draft().txid());
             self.promise_lot(id, Claimant::Quay, LotStatus::Escaping { gate, escape });
             self.escapes.insert(id, ());
+            shortfall = shortfall.checked_sub(value).unwrap_or_default();
         }
     }
 
     /// Sends everyone who isn't being paid from the harbour already back to Quay.
     pub(super) fn give_up_escaping(&mut self) {
-        for id in self.escaping.iter().map(|(id, _)| *id).collect::<Vec<_>>() {
-            let Some(account) = self.withdrawals.get(&id).map(|it| it.account) else { continue };
-            if self.may_reclaim(account, id, ReclaimForm::OnQuay).is_ok() {
-                let _ = self.reclaim(id, ReclaimForm::OnQuay);
+        let send_back = |step: &mut Self, id| {
+            let account = step.withdrawals.get(&id).map(|it| it.account);
+            if account.is_some_and(|it| step.may_reclaim(it, id, ReclaimForm::OnQuay).is_ok()) {
+                let _ = step.reclaim(id, ReclaimForm::OnQuay);
             }
-        }
+            Some(4 * WRITE)
+        };
+        self.walk(Task::GiveUpEscaping, |it| &it.escaping, send_back);
     }
 
     pub(super) fn reach_harbour(&mut self, lot: &Lot) {

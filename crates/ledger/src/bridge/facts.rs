@@ -9,7 +9,7 @@ use graph::{Coin, OperatorId};
 use params::{Height, scale};
 use serde::{Deserialize, Serialize};
 
-use super::{Alarm, BridgeEvent, BridgeRefusal, LaneId, LotId, Step};
+use super::{Alarm, BridgeEvent, BridgeRefusal, LaneId, LotId, Step, Task};
 use crate::{OutputKey, SequencerIndex, State};
 
 /// Reports are capped at a thousand times the normal rate, which keeps fee arithmetic in range.
@@ -121,6 +121,10 @@ pub struct Facts {
     pub double_spenders: Vec<OperatorId>,
     /// New roots of seed trees for Quay, in the block that is newly buried.
     pub gifts: Vec<Coin>,
+    /// Whether there were more spends than one block may act on. The next facts have the rest.
+    pub is_partial: bool,
+    /// If Quay is catching up, a later height that Keelchain has reached. Any will do that is true.
+    pub reached: Option<Height>,
 }
 
 impl State {
@@ -132,6 +136,12 @@ impl State {
     /// The height of the newest Keelchain block that Quay has seen.
     pub fn tip(&self) -> Height {
         self.keelchain().tip.height
+    }
+
+    /// The greatest height that Keelchain is known to have reached. A timeout starts from here, or
+    /// it could run out in seconds while Quay catches up.
+    pub fn keelchain_height(&self) -> Height {
+        self.keelchain_reached.get(&()).copied().unwrap_or_default().max(self.tip())
     }
 
     /// What Quay last saw spend a watched output.
@@ -179,6 +189,15 @@ impl Step<'_> {
         self.keelchain.update(&(), |it| (it.tip, it.buried) = (facts.tip, facts.buried));
         if is_higher {
             self.give_notice();
+        }
+        let reached = facts.reached.unwrap_or_default().max(self.keelchain_height());
+        match reached > self.tip() {
+            true => self.keelchain_reached.insert((), reached),
+            false => self.keelchain_reached.remove(&()),
+        };
+        match facts.is_partial {
+            true => self.schedule(Task::LearnSpends),
+            false => _ = self.agenda.remove(&Task::LearnSpends),
         }
         for key in self.keys_to_scan() {
             self.unscanned.remove(&key);

@@ -1,26 +1,23 @@
 //! Working out [`Facts`] from a [`View`]. Proposer and voters run the same function, and its result
 //! depends only on Quay's state and on the chain up to the tip that it is given.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
-use bitcoin::OutPoint;
+use bitcoin::{OutPoint, Txid};
 use graph::{Claimant, Coin, OperatorId};
 use params::Height;
 
 use super::{
-    Arrival, BlockId, Facts, FalseClaim, LotId, Mined, Spend, Subject, View,
+    Arrival, BlockId, Facts, FalseClaim, Lot, LotId, Mined, Spend, Subject, Task, View,
     addresses::SCANNED_MAX,
     view::{Output, Place, Summary},
 };
 use crate::State;
+use crate::budget::{Budget, DERIVE, WRITE};
 
-/// With the next two, keeps facts inside a Quay block. A full Keelchain block has fewer deposits
+/// With [`Budget::SPENDS`], keeps facts inside a Quay block. A full Keelchain block has fewer deposits
 /// that anyone paid a fair fee for; one past the limit stays refundable.
 const ARRIVALS_MAX: usize = 16_384;
-/// Spends past this are left for the next facts, which will still find them.
-const SPENDS_MAX: usize = 12_000;
-/// Likewise for the inputs of those spends, together with the outputs that a reorg took or unspent.
-const SPENT_OUTPUTS_MAX: usize = 32_768;
 /// A gift past this many in one block is lost.
 const GIFTS_MAX: usize = 64;
 
@@ -60,9 +57,13 @@ impl View {
     pub fn news(&self, state: &State) -> Result<Option<Facts>, Unknown> {
         self.check(state)?;
         let tip = self.block_id(state.tip() + 1u32).or_else(|| self.block_id(state.tip()));
-        let facts = self.gather(state, tip.ok_or(Unknown::Behind)?)?;
+        let mut facts = self.gather(state, tip.ok_or(Unknown::Behind)?)?;
+        // Voters may not have the newest block yet.
+        let reached = self.tip().map(|own| Height(own.height.0.saturating_sub(1)));
+        facts.reached = reached.filter(|height| *height > facts.tip.height);
         let is_news = facts.tip != state.keelchain().tip
             || !facts.arrivals.is_empty()
+            || !state.agenda.is_empty()
             || state.unscanned.len() >= SCANNED_MAX;
         Ok(is_news.then_some(facts))
     }
@@ -73,10 +74,12 @@ impl View {
             return Ok(false);
         }
         self.check(state)?;
-        if self.block_id(facts.tip.height) != Some(facts.tip) {
+        if self.block_id(facts.tip.height) != Some(facts.tip)
+            || facts.reached > self.tip().map(|own| own.height)
+        {
             return Err(Unknown::Behind);
         }
-        Ok(self.gather(state, facts.tip)? == *facts)
+        Ok(Facts { reached: facts.reached, ..self.gather(state, facts.tip)? } == *facts)
     }
 
     fn gather(&self, state: &State, tip: BlockId) -> Result<Facts, Unknown> {
@@ -96,9 +99,13 @@ impl View {
             false_claims: Vec::new(),
             double_spenders: Vec::new(),
             gifts: if buried == known.buried { Vec::new() } else { survey.gifts() },
+            is_partial: false,
+            reached: None,
         };
+        if tip != known.tip || state.agenda.contains(&Task::LearnSpends) {
+            survey.add_spends(&mut facts);
+        }
         if tip != known.tip {
-            (facts.unspent, facts.spends) = survey.spends(facts.vanished.len());
             facts.false_claims = survey.false_claims();
             facts.double_spenders = survey.double_spenders();
         }
@@ -174,45 +181,53 @@ impl Survey<'_> {
         watched.map(|(outpoint, _)| *outpoint).filter(is_gone).take(ARRIVALS_MAX).collect()
     }
 
-    fn spends(&self, vanished: usize) -> (Vec<OutPoint>, Vec<Spend>) {
-        let (mut unspent, mut found) = (Vec::new(), BTreeMap::new());
+    /// Adds the outputs that a reorg unspent, and then the oldest spends, as far as the budget goes.
+    fn add_spends(&self, facts: &mut Facts) {
+        let (unspent, spends, mut found) = (&mut facts.unspent, &mut facts.spends, BTreeMap::new());
         for (outpoint, watch) in self.state.watches.iter() {
             match self.spend_of(outpoint) {
                 None if watch.spender.is_some() => unspent.push(*outpoint),
                 Some((place, by)) if watch.spender != Some(by) || by.height <= self.buried => {
-                    found.insert(place, (by, *outpoint));
+                    found.insert(place, (by, *outpoint, watch.subject));
                 }
                 _ => {}
             }
         }
-        unspent.truncate(ARRIVALS_MAX);
-        let mut spends: Vec<Spend> = Vec::new();
-        for (count, (by, outpoint)) in (vanished + unspent.len()..).zip(found.into_values()) {
+        let (mut budget, mut ended, count) = (Budget::SPENDS, BTreeSet::new(), unspent.len());
+        budget.charge(2 * WRITE * facts.vanished.len());
+        unspent.retain(|_| budget.allows(2 * WRITE));
+        facts.is_partial = unspent.len() < count;
+        for (by, outpoint, subject) in found.into_values() {
             if let Some(last) = spends.last_mut().filter(|last| last.by == by) {
                 last.outpoints.push(outpoint);
-            } else if spends.len() < SPENDS_MAX && count < SPENT_OUTPUTS_MAX {
+            } else if budget.allows(4 * WRITE) {
                 spends.push(Spend { by, outpoints: vec![outpoint] });
             } else {
+                facts.is_partial = true;
                 break;
             }
+            budget.charge(2 * WRITE);
+            if by.height <= self.buried {
+                budget.charge(self.state.burial_cost((outpoint, subject), by, &mut ended));
+            }
         }
-        (unspent, spends)
     }
 
     /// A tag is anyone's to write, so only a transaction with the derived Claim's id counts.
+    ///
+    /// The block that is newly buried is examined whole. The later ones give only hints, so they get
+    /// what is left of the budget, and are examined again with each block until they are buried.
     fn false_claims(&self) -> Vec<FalseClaim> {
         let mut unaccused: BTreeSet<_> = self.state.serving_operators().collect();
-        let mut claims = Vec::new();
+        let (mut claims, mut budget) = (Vec::new(), Budget::SPENDS);
         for (height, block) in self.blocks(self.state.keelchain().buried.height + 1u32) {
             for (tag, txid) in &block.claims {
                 if let Claimant::Operator(operator) = tag.claimant
                     && unaccused.contains(&operator)
                     && let Some(lot) = self.state.lots.get(&LotId(tag.lot))
                     && !lot.answered.contains(&tag.claimant)
-                    && self
-                        .state
-                        .claim_graph(lot, operator)
-                        .is_ok_and(|it| it.claim().txid() == *txid)
+                    && (budget.allows(DERIVE) || height <= self.buried)
+                    && self.is_claim(lot, operator, *txid)
                 {
                     unaccused.remove(&operator);
                     claims.push(FalseClaim { operator, lot: LotId(tag.lot), height });
@@ -222,18 +237,20 @@ impl Survey<'_> {
         claims
     }
 
+    /// Only its operator can spend the seed, so a stranger's transaction fails the cheaper test.
+    fn is_claim(&self, lot: &Lot, operator: OperatorId, txid: Txid) -> bool {
+        let seed = self.state.seed_outpoint(lot, Claimant::Operator(operator)).ok();
+        seed.and_then(|seed| self.spend_of(&seed)).is_some_and(|(_, by)| by.txid == txid)
+            && self.state.claim_graph(lot, operator).is_ok_and(|it| it.claim().txid() == txid)
+    }
+
     /// Any batch's attempt is an innocent spender: a reorg can revive a race that the operator had
     /// lost, after it gave the coin to another batch. A buried spend has been judged already, and
     /// its attempt is forgotten.
     fn double_spenders(&self) -> Vec<OperatorId> {
-        let is_innocent = |by: Mined| {
-            self.state.is_buried(by.height)
-                || self
-                    .state
-                    .batches
-                    .iter()
-                    .any(|(id, _)| self.state.attempts.contains(&(*id, by.txid)))
-        };
+        let attempts: HashSet<_> = self.state.attempts.iter().map(|((_, txid), _)| txid).collect();
+        let is_innocent =
+            |by: Mined| self.state.is_buried(by.height) || attempts.contains(&by.txid);
         let broken = self.state.pledges.iter().filter(|((_, coin), pledge)| {
             self.spend_of(&pledge.baton).is_none()
                 && self.spend_of(coin).is_some_and(|(_, by)| !is_innocent(by))

@@ -4,7 +4,8 @@ use bitcoin::OutPoint;
 use params::Height;
 use serde::{Deserialize, Serialize};
 
-use super::{DepositStatus, Step, WithdrawalId};
+use super::{DepositStatus, Step, Task, WithdrawalId};
+use crate::budget::WRITE;
 
 /// A row for each record would take five times the memory, mostly in its leaf of the trie.
 const RECORDS_A_PAGE: usize = 128;
@@ -33,16 +34,20 @@ impl Step<'_> {
     }
 
     pub(super) fn forget_history(&mut self) {
-        let due = self.history.range(..=(self.tip(), u32::MAX)).map(|(key, _)| *key);
-        for key in due.collect::<Vec<_>>() {
-            for record in self.history.remove(&key).unwrap_or_default() {
-                match record {
-                    Record::Deposit(outpoint) => drop(self.deposits.remove(&outpoint)),
-                    Record::Withdrawal(id) => self.forget_withdrawal(id),
-                    Record::Unfinished(outpoint) => self.forget_if_abandoned(outpoint),
-                }
+        self.walk(Task::ForgetHistory, |it| &it.history, Self::forget_page);
+    }
+
+    fn forget_page(&mut self, page @ (due, _): (Height, u32)) -> Option<usize> {
+        (due <= self.tip()).then_some(())?;
+        let records = self.history.remove(&page)?;
+        for record in &records {
+            match *record {
+                Record::Deposit(outpoint) => drop(self.deposits.remove(&outpoint)),
+                Record::Withdrawal(id) => self.forget_withdrawal(id),
+                Record::Unfinished(outpoint) => self.forget_if_abandoned(outpoint),
             }
         }
+        Some(2 * WRITE * records.len())
     }
 
     fn forget_if_abandoned(&mut self, outpoint: OutPoint) {

@@ -3,8 +3,9 @@
 use graph::{Claimant, OperatorId, RosterId};
 use serde::Serialize;
 
-use super::{BridgeEvent, Hold, Member, Signers, Step, Tenure};
+use super::{BridgeEvent, Hold, Member, Signers, Step, Task, Tenure};
 use crate::State;
+use crate::budget::{READ, WRITE};
 
 /// What keeps a leaving operator from being gone.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize)]
@@ -65,26 +66,34 @@ impl Step<'_> {
     /// Pays off each leaving operator on which nothing depends any more. A lot's row lasts until
     /// its spend is buried, so no reorg can bring back a lot that the operator could claim.
     pub(super) fn retire_leavers(&mut self) {
-        let is_leaving = |id: &OperatorId| self.check_sitting(*id).is_err();
-        for id in self.serving_operators().filter(is_leaving).collect::<Vec<_>>() {
-            if self.ties_of(id) != Ties::default() {
-                continue;
+        let visit = |step: &mut Self, id| {
+            if step.check_serving(id).is_err() || step.check_sitting(id).is_ok() {
+                return Some(READ);
             }
-            let receipts =
-                self.receipts_of(id).filter(|(_, it)| !matches!(it.hold, Hold::Release(_)));
-            for receipt in receipts.map(|(coin, _)| coin.outpoint).collect::<Vec<_>>() {
-                let credit = self.remove_receipt(id, receipt);
-                self.pay_on_quay(id, credit);
+            let rows = step.lots.len() + step.attempts.len();
+            let cost = READ * rows + 2 * WRITE * step.receipts_of(id).count();
+            if step.ties_of(id) == Ties::default() {
+                step.retire(id);
             }
-            let paid = self.operators.update(&id, |operator| {
-                operator.tenure = Tenure::Gone;
-                (operator.account, std::mem::take(&mut operator.bond))
-            });
-            let Some((account, bond)) = paid else { continue };
-            self.credit(account, bond);
-            self.absences.remove(&Member::Operator(id));
-            self.coins_aside.remove(&id);
-            self.emit(BridgeEvent::Retired { operator: id, bond });
+            Some(cost)
+        };
+        self.walk(Task::RetireLeavers, |it| &it.operators, visit);
+    }
+
+    fn retire(&mut self, id: OperatorId) {
+        let receipts = self.receipts_of(id).filter(|(_, it)| !matches!(it.hold, Hold::Release(_)));
+        for receipt in receipts.map(|(coin, _)| coin.outpoint).collect::<Vec<_>>() {
+            let credit = self.remove_receipt(id, receipt);
+            self.pay_on_quay(id, credit);
         }
+        let paid = self.operators.update(&id, |operator| {
+            operator.tenure = Tenure::Gone;
+            (operator.account, std::mem::take(&mut operator.bond))
+        });
+        let Some((account, bond)) = paid else { return };
+        self.credit(account, bond);
+        self.absences.remove(&Member::Operator(id));
+        self.coins_aside.remove(&id);
+        self.emit(BridgeEvent::Retired { operator: id, bond });
     }
 }

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Alarm, Allotment, BridgeEvent, LotId, Mined, PlanId, Reservation, Seed, Signers, Step, Subject,
+    Task,
 };
 use crate::State;
 
@@ -121,7 +122,11 @@ impl State {
         EscapeGraph::seeded(context, &covenant, &lot.output, seed)
     }
 
-    fn seed_outpoint(&self, lot: &Lot, claimant: Claimant) -> Result<OutPoint, graph::Error> {
+    pub(super) fn seed_outpoint(
+        &self,
+        lot: &Lot,
+        claimant: Claimant,
+    ) -> Result<OutPoint, graph::Error> {
         let (tree, index) = self.seed_of(lot, claimant)?;
         tree.seed(self.seed_context_of(lot, claimant)?, index)
     }
@@ -246,7 +251,7 @@ impl Step<'_> {
             LotStatus::Released { operator, .. } => self.pay_on_quay(*operator, lot.output.value),
             LotStatus::Escaping { .. } => {
                 self.escapes.remove(&id);
-                self.give_up_escaping();
+                self.schedule(Task::GiveUpEscaping);
             }
         }
         self.unwatch_gate(&lot);

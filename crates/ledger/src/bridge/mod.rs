@@ -6,6 +6,7 @@
 //! | module | follows |
 //! | --- | --- |
 //! | `action`, `step` | a block: what can be asked, and the order in which work is done. Start here |
+//! | `agenda`, `costs` | how much of that work one block does |
 //! | `addresses`, `deposits`, `sweeping`, `planning`, `plans` | a deposit, from its address to its mint |
 //! | `congestion`, `slow_start` | how many plans are signed at once |
 //! | `backlog`, `withdrawals`, `lanes`, `payouts`, `pledges` | a withdrawal, from escrow to its payout |
@@ -20,12 +21,14 @@
 
 mod action;
 mod addresses;
+mod agenda;
 mod approvals;
 mod backlog;
 mod bench;
 mod bonds;
 mod charter;
 mod congestion;
+mod costs;
 mod deposits;
 mod descent;
 mod escapes;
@@ -65,6 +68,7 @@ mod withdrawals;
 
 pub use action::BridgeAction;
 pub use addresses::{Address, AddressId};
+pub use agenda::Task;
 pub use approvals::Approval;
 pub use backlog::{Backlog, Pace};
 pub use bench::Absence;

@@ -7,8 +7,9 @@ use graph::{Claimant, Coin, OperatorId, RolledLots, Sweep, SweptDeposit};
 use params::{ANCHOR_VALUE, Height, fee_at};
 
 use super::{
-    BridgeEvent, LotStatus, Member, Plan, PlanId, Roll, Signers, Stage, Step, settings::split,
+    BridgeEvent, LotStatus, Member, Plan, PlanId, Roll, Signers, Stage, Step, Task, settings::split,
 };
+use crate::budget::{Budget, DERIVE, READ, WRITE};
 use crate::{SequencerIndex, State};
 
 /// Under the relay limit of 100 kvB, with room for lots and harbour outputs.
@@ -47,24 +48,30 @@ impl Step<'_> {
     /// for it, if signers have another plan to be going on with.
     pub(super) fn plan_sweeps(&mut self, new_tip: bool) {
         let (signing, most) = (self.plans_being_signed(), self.signing_window());
+        let (reached, mut budget) = (self.resume(Task::PlanSweeps).flatten(), Budget::TASK);
         if self.unplanned.is_empty() || signing >= most {
             return;
         }
-        let mut from = (Height(0), OutPoint { vout: 0, ..OutPoint::null() });
+        let mut from = reached.unwrap_or((Height(0), OutPoint { vout: 0, ..OutPoint::null() }));
         let coordinators = self.coordinators();
         while self.plans_being_signed() < most
             && self.slow_start_has_room()
             && let Some((coordinator, signers)) =
                 coordinators.iter().cycle().nth(self.plans_being_signed() - signing)
         {
-            let pool = self.next_pool(*coordinator, signers, &mut from);
+            if budget.is_spent() {
+                return self.postpone(Task::PlanSweeps, Some(from));
+            }
+            let pool = self.next_pool(*coordinator, signers, (&mut from, &mut budget));
             let awaits_latecomers = new_tip
                 && !pool.is_full
                 && !self.unscanned.is_empty()
                 && self.plans_being_signed() > signing;
-            if pool.deposits.is_empty() || awaits_latecomers {
+            if (pool.deposits.is_empty() && !budget.is_spent()) || awaits_latecomers {
                 break;
             }
+            let lots = pool.value.to_sat().div_ceil(self.params().lot_max.to_sat()) as usize;
+            budget.charge(DERIVE + 2 * WRITE * pool.deposits.len() + lots * self.lot_cost());
             // A pool that can't be planned yet stays queued, and holds up no other.
             self.order_sweep(*coordinator, signers, pool);
         }
@@ -91,14 +98,21 @@ impl Step<'_> {
         &mut self,
         coordinator: SequencerIndex,
         signers: &Signers,
-        from: &mut (Height, OutPoint),
+        (from, budget): (&mut (Height, OutPoint), &mut Budget),
     ) -> Pool {
         let (mut pool, mut stale) = (Pool::default(), Vec::new());
         let value_max = self.params().lot_max * POOLED_LOTS_MAX;
         let deposits_max = self.settings().deposits_per_sweep as usize;
         let lots = |value: Amount| value.to_sat().div_ceil(self.params().lot_max.to_sat());
-        let due = self.unplanned.range(*from..).filter(|(_, held)| **held != Some(self.tip()));
-        for (key @ (height, outpoint), _) in due {
+        let tip = self.tip();
+        for (key @ (height, outpoint), held) in self.unplanned.range(*from..) {
+            let next = (*height, OutPoint { vout: outpoint.vout.saturating_add(1), ..*outpoint });
+            if *held == Some(tip) {
+                *from = next;
+                if budget.allows(READ) { continue } else { break }
+            }
+            // Only a deposit that is passed over can end a pool early, so a burst makes no more lots.
+            let had = pool.deposits.len();
             let deposit = self.deposits.get(outpoint).filter(|deposit| {
                 deposit.mined == Some(*height) && self.needs_plan(outpoint, deposit)
             });
@@ -122,7 +136,10 @@ impl Step<'_> {
                         (pool.value + swept.coin.value, pool.vbytes + vbytes);
                 }
             }
-            *from = (*height, OutPoint { vout: outpoint.vout.saturating_add(1), ..*outpoint });
+            *from = next;
+            if !budget.allows(WRITE) && pool.deposits.len() == had {
+                break;
+            }
         }
         stale.iter().for_each(|key| _ = self.unplanned.remove(key));
         pool

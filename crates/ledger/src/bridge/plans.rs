@@ -13,8 +13,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     BridgeEvent, BridgeRefusal, DepositStatus, LotId, Member, PlanId, Roll, Sealing, Signers,
-    Sitting, Step,
+    Sitting, Step, Task,
 };
+use crate::budget::{READ, WRITE};
 use crate::{SequencerIndex, State};
 
 /// The most lots in one Sweep, which bounds a single deposit: their outputs fill 44 kvB.
@@ -117,10 +118,13 @@ impl State {
             graph.zip(self.graphs.get(lot)).is_some_and(|(graph, it)| graph.verify(it).is_ok())
         };
         self.is_stored(plan)
-            && (self.open_plans.contains(&id)
-                || self.needs_an_honest_signer(plan, self.roster_id())
-                || !self.needs_an_honest_signer(plan, plan.signers.roster)
-                || plan.lots.iter().all(is_valid))
+            && (!self.must_verify_graphs(id, plan) || plan.lots.iter().all(is_valid))
+    }
+
+    pub(super) fn must_verify_graphs(&self, id: PlanId, plan: &Plan) -> bool {
+        !self.open_plans.contains(&id)
+            && !self.needs_an_honest_signer(plan, self.roster_id())
+            && self.needs_an_honest_signer(plan, plan.signers.roster)
     }
 
     fn is_mined(&self, plan: &Plan) -> bool {
@@ -180,31 +184,43 @@ impl Step<'_> {
     }
 
     /// Stops waiting for the plans that are late, or that have lost a signer or a deposit.
-    pub(super) fn review_plans(&mut self, new_tip: bool) {
-        let open = self.open_plans.iter().map(|(id, stage)| (*id, *stage));
-        let due = open.filter(|(_, stage)| new_tip || matches!(stage, Stage::Signing { .. }));
-        for (id, stage) in due.collect::<Vec<_>>() {
-            let Some(plan) = self.plans.get(&id).cloned() else { continue };
-            let tip = self.tip();
-            let is_late = match stage {
-                Stage::Signing { until_ms } => self.slot.time_ms >= until_ms,
-                Stage::Sent { until } => tip >= until,
-            };
-            if self.is_mined(&plan) {
-                // A reorg that takes the Sweep out leaves it one more block to get back in.
-                self.open_plans.insert(id, Stage::Sent { until: tip + MINING_BLOCKS });
-            } else if is_late {
-                if let Stage::Signing { until_ms } = stage {
-                    self.resize_signing_window(until_ms);
-                }
-                self.rests.insert(plan.coordinator, tip + REST_BLOCKS);
-                self.abandon_plan(id, &plan);
-            } else if matches!(stage, Stage::Signing { .. })
-                && (self.lacks_signer(&plan) || (new_tip && self.lacks_deposit(&plan)))
-            {
-                self.abandon_plan(id, &plan);
-            }
+    pub(super) fn review_plans(&mut self) {
+        self.walk(Task::ReviewPlans, |it| &it.open_plans, |step, id| step.review_plan(id, true));
+        for id in self.signing_plans().collect::<Vec<_>>() {
+            self.review_plan(id, false);
         }
+    }
+
+    /// Returns what it cost.
+    fn review_plan(&mut self, id: PlanId, new_tip: bool) -> Option<usize> {
+        let (Some(plan), Some(&stage)) = (self.plans.get(&id).cloned(), self.open_plans.get(&id))
+        else {
+            return Some(READ);
+        };
+        let tip = self.tip();
+        let is_late = match stage {
+            Stage::Signing { until_ms } => self.slot.time_ms >= until_ms,
+            Stage::Sent { until } => tip >= until,
+        };
+        if self.is_mined(&plan) {
+            // A reorg that takes the Sweep out leaves it one more block to get back in.
+            self.open_plans.insert(id, Stage::Sent { until: tip + MINING_BLOCKS });
+            return Some(WRITE);
+        } else if is_late {
+            if let Stage::Signing { until_ms } = stage {
+                self.resize_signing_window(until_ms);
+            }
+            self.rests.insert(plan.coordinator, tip + REST_BLOCKS);
+            self.abandon_plan(id, &plan);
+        } else if matches!(stage, Stage::Signing { .. })
+            && (self.lacks_signer(&plan) || (new_tip && self.lacks_deposit(&plan)))
+        {
+            self.abandon_plan(id, &plan);
+        }
+        Some(match self.open_plans.contains(&id) {
+            true => 2 * READ * plan.sweep.deposits.len(),
+            false => self.plan_cost(&plan),
+        })
     }
 
     fn lacks_signer(&self, plan: &Plan) -> bool {

@@ -106,10 +106,7 @@ impl Step<'_> {
             withdrawal.status
         });
         let status = status.ok_or(BridgeRefusal::Unknown)?;
-        match form {
-            ReclaimForm::OnQuay => self.escaping.remove(&id),
-            ReclaimForm::FromVault => self.escaping.insert(id, ()),
-        };
+        self.set_escaping(id, form == ReclaimForm::FromVault);
         match status {
             WithdrawalStatus::Batched(batch) => {
                 self.batches.update(&batch, |batch| batch.is_reclaimed = true);

@@ -10,9 +10,10 @@ use bitcoin::XOnlyPublicKey;
 use graph::{Claimant, RosterId};
 
 use super::{
-    Allotment, Change, Deposit, Lane, Member, Plan, Seed, Signers, Sitting, Step, TreeId,
+    Allotment, Change, Deposit, Lane, Member, Plan, Seed, Signers, Sitting, Step, Task, TreeId,
     lanes::HARBOUR_LANE,
 };
+use crate::budget::READ;
 use crate::{CommitteeRefusal, SequencerIndex, State};
 
 /// A coordinator that lets a plan lapse rests for four times this, so an honest one soon has a turn.
@@ -194,12 +195,15 @@ impl Step<'_> {
 
     /// Queues the deposits of the plans that Quay gave up on, and that keep an earlier seal in use.
     pub(super) fn order_resweeps(&mut self) {
-        let stale = (self.plans.iter())
-            .filter(|(id, plan)| !self.open_plans.contains(id) && self.needs_an_earlier_seal(plan));
-        let deposits = stale.flat_map(|(_, plan)| &plan.sweep.deposits);
-        for outpoint in deposits.map(|it| it.coin.outpoint).collect::<Vec<_>>() {
-            self.queue_deposit(outpoint);
-        }
+        let queue = |step: &mut Self, id| {
+            let plan = step.plans.get(&id)?.clone();
+            if step.open_plans.contains(&id) || !step.needs_an_earlier_seal(&plan) {
+                return Some(READ * plan.lots.len());
+            }
+            plan.sweep.deposits.iter().for_each(|it| step.queue_deposit(it.coin.outpoint));
+            Some(step.plan_cost(&plan))
+        };
+        self.walk(Task::OrderResweeps, |it| &it.plans, queue);
     }
 
     /// Gives the free lanes whose batons are under an earlier committee an empty batch, which Quay

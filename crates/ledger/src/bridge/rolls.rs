@@ -12,9 +12,10 @@ use graph::{Claimant, RolledLots};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    BridgeEvent, Deposit, Lot, LotId, LotStatus, Member, Plan, PlanId, Signers, Step,
+    BridgeEvent, Deposit, Lot, LotId, LotStatus, Member, Plan, PlanId, Signers, Step, Task,
     planning::Pool, settings::split,
 };
+use crate::budget::{DERIVE, READ, WRITE};
 use crate::{SequencerIndex, State};
 
 /// With the fare, this many full lots make no more graphs than a pool of deposits does.
@@ -42,6 +43,17 @@ pub struct Roll {
     pub signers: Signers,
     /// In the order of the Sweep's inputs.
     pub lots: Vec<LotId>,
+}
+
+/// What one block has found out about rolls, so that a fare that can't pay costs no pass over the vault.
+#[derive(Default)]
+struct RollSearch {
+    /// The first of them gets the next roll.
+    coordinators: Option<Vec<(SequencerIndex, Signers)>>,
+    /// The lots that it could roll.
+    due: Option<Vec<Vec<Arc<Lot>>>>,
+    /// Whether there is no roll for any fare to carry.
+    is_over: bool,
 }
 
 impl State {
@@ -75,8 +87,8 @@ impl State {
         coordinator: SequencerIndex,
         signers: &Signers,
         gathering: bool,
-    ) -> Vec<Vec<&Lot>> {
-        let mut groups: HashMap<&Signers, Vec<&Lot>> = HashMap::new();
+    ) -> Vec<Vec<Arc<Lot>>> {
+        let mut groups: HashMap<&Signers, Vec<&Arc<Lot>>> = HashMap::new();
         for (_, lot) in self.lots.iter() {
             if lot.status == LotStatus::Free
                 && lot.rests_until <= self.tip()
@@ -109,7 +121,7 @@ impl State {
         }
         due.retain(|lots| !lots.is_empty());
         due.sort_by_key(|lots| lots[0].output.number);
-        due
+        due.into_iter().map(|lots| lots.into_iter().cloned().collect()).collect()
     }
 
     /// A key path needs every one of its signers.
@@ -127,7 +139,7 @@ impl State {
     /// The most lots of one group that there are seeds for.
     fn next_roll(
         &self,
-        due: &[Vec<&Lot>],
+        due: &[Vec<Arc<Lot>>],
         signers: &Signers,
         fare: Amount,
     ) -> Option<(Roll, RolledLots)> {
@@ -147,7 +159,7 @@ impl State {
     }
 
     /// A roll must leave out no signer, and must not cost its coins their Escape.
-    fn seeds_suffice(&self, old: &[&Lot], signers: &Signers, value: Amount) -> bool {
+    fn seeds_suffice(&self, old: &[Arc<Lot>], signers: &Signers, value: Amount) -> bool {
         let params = self.params();
         let new: Vec<_> = split(value, params.lot_max).collect();
         let Some(size) = new.first().and_then(|value| params.seed_size_for(*value)) else {
@@ -156,53 +168,61 @@ impl State {
         let mut operators = signers.operators.iter().copied().map(Claimant::Operator);
         let had_escape = old.iter().any(|lot| lot.seeds.contains_key(&Claimant::Quay));
         let wanted = STOCK_PER_ROLL * new.len() as u64;
-        operators.all(|claimant| self.seeds_left(claimant, size) >= wanted)
+        operators.all(|claimant| self.has_seeds(claimant, size, wanted))
             && (!had_escape || self.fresh_quay_seeds(wanted) >= wanted)
     }
 }
 
 impl Step<'_> {
-    /// Gives each waiting fare some lots to carry. Looking at every lot is too much for each of
-    /// Quay's blocks, so this runs once for each of Keelchain's.
+    /// Plans a roll for each waiting fare, while any is due. Looking at every lot is too much for
+    /// each of Quay's blocks, so this runs once for each of Keelchain's.
     pub(super) fn plan_rolls(&mut self) {
-        if self.fares.is_empty() {
-            return;
-        }
-        let coordinators = self.coordinators();
-        let (mut coordinators, mut may_be_due) = (coordinators.iter().cycle(), true);
-        for fare in self.fares.iter().map(|(outpoint, _)| *outpoint).collect::<Vec<_>>() {
-            let deposit = self.deposits.get(&fare).filter(|it| self.needs_plan(&fare, it));
-            let Some(mined) = deposit.and_then(|deposit| deposit.mined) else {
-                self.fares.remove(&fare);
-                continue;
-            };
-            if self.tip() >= mined + FARE_BLOCKS {
-                self.fares.remove(&fare);
-                self.unplanned.insert((mined, fare), None);
-            } else if may_be_due && let Some((coordinator, signers)) = coordinators.next() {
-                may_be_due = self.order_roll(*coordinator, signers, fare).is_some();
+        let mut search = RollSearch::default();
+        let visit = |step: &mut Self, fare| {
+            let deposit = step.deposits.get(&fare).filter(|it| step.needs_plan(&fare, it));
+            match deposit.and_then(|deposit| deposit.mined) {
+                None => {}
+                Some(mined) if step.tip() >= mined + FARE_BLOCKS => {
+                    step.unplanned.insert((mined, fare), None);
+                }
+                Some(_) => return Some(step.order_roll(&mut search, fare)),
             }
-        }
+            step.fares.remove(&fare);
+            Some(2 * WRITE)
+        };
+        self.walk(Task::PlanRolls, |it| &it.fares, visit);
     }
 
-    /// Returns nothing if there is no roll for any fare to carry.
-    fn order_roll(
-        &mut self,
-        coordinator: SequencerIndex,
-        signers: &Signers,
-        fare: OutPoint,
-    ) -> Option<()> {
-        (self.open_rolls() < OPEN_ROLLS_MAX).then_some(())?;
-        let deposit = self.deposits.get(&fare)?;
-        let Some((swept, fee_rate, _)) = self.sweepable(fare, deposit, coordinator, signers) else {
-            return Some(());
+    /// Returns what it cost to try.
+    fn order_roll(&mut self, search: &mut RollSearch, fare: OutPoint) -> usize {
+        if search.is_over {
+            return 4 * READ;
+        }
+        let coordinators = search.coordinators.get_or_insert_with(|| self.coordinators());
+        search.is_over = coordinators.is_empty() || self.open_rolls() >= OPEN_ROLLS_MAX;
+        let Some(&(coordinator, ref signers)) = coordinators.first().filter(|_| !search.is_over)
+        else {
+            return DERIVE;
         };
-        let roll =
-            self.next_roll(&self.lots_due(coordinator, signers, true), signers, deposit.value)?;
+        let deposit = self.deposits.get(&fare);
+        let swept = deposit.and_then(|it| self.sweepable(fare, it, coordinator, signers));
+        let Some((swept, fee_rate, _)) = swept else { return DERIVE };
+        let mut cost = DERIVE;
+        let due = search.due.get_or_insert_with(|| {
+            cost += 4 * READ * self.lots.len();
+            self.lots_due(coordinator, signers, true)
+        });
+        let Some(roll) = self.next_roll(due, signers, swept.coin.value) else {
+            search.is_over = true;
+            return cost;
+        };
         if self.order_sweep(coordinator, signers, Pool::rolling(swept, fee_rate, roll)).is_some() {
             self.fares.remove(&fare);
+            coordinators.rotate_left(1);
+            search.due = None;
+            cost += (FULL_LOTS_MAX as usize + 1) * self.lot_cost() + ROLLED_MAX * WRITE;
         }
-        Some(())
+        cost
     }
 
     /// Keeps a new plan's old lots from being claimed while Quay counts on it.

@@ -86,8 +86,7 @@ impl State {
 
     /// Whether an output that looks like a new root belongs to a tree that Quay knows.
     pub fn is_in_a_tree(&self, owner: Claimant, node: OutPoint) -> bool {
-        let mut trees = self.seed_trees.iter().filter(|(_, tree)| tree.owner == owner);
-        trees.any(|(_, tree)| tree.has_on_spine(self.latest_context(), node) == Ok(true))
+        self.seed_spines.contains(&(owner, node))
     }
 
     /// The trees that anyone may give Quay, each with what to pay to Quay's seed script for it.
@@ -121,8 +120,8 @@ impl State {
         if !sizes.contains(&tree.seed_size) || tree.count > SEEDS_PER_TREE_MAX {
             return Err(BridgeRefusal::Unbuildable);
         }
-        tree.seed(self.latest_context(), 0)?;
-        if self.seed_trees.iter().any(|(_, old)| (old.owner, old.root) == (tree.owner, tree.root)) {
+        let spine = tree.spine(self.latest_context())?;
+        if self.is_in_a_tree(tree.owner, tree.root) {
             return Err(BridgeRefusal::AlreadyDone);
         }
         let key = (tree.owner, tree.seed_size);
@@ -134,6 +133,7 @@ impl State {
         }
         let id = TreeId(self.next_number(|counters| &mut counters.trees));
         self.seed_trees.insert(id, tree);
+        spine.into_iter().for_each(|node| _ = self.seed_spines.insert((tree.owner, node), ()));
         let stock = Stock { next: Seed { tree: id, index: 0 }, left: tree.count };
         self.seed_stocks.upsert(key, |stocks| stocks.push(stock));
         Ok(())

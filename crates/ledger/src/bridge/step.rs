@@ -2,7 +2,7 @@
 
 use std::ops::{Deref, DerefMut};
 
-use super::{BridgeAction, BridgeEvent};
+use super::{BridgeAction, BridgeEvent, Task};
 use crate::{AccountId, Event, Refusal, Slot, State};
 
 /// The state while a block is applied to it.
@@ -47,19 +47,26 @@ impl Step<'_> {
     }
 
     /// Starts the work that is due. `new_tip` says whether this block brought a Keelchain block.
+    ///
+    /// What isn't bounded by the number of lanes or members must be a [`Task`].
     pub(crate) fn close(&mut self, new_tip: bool) {
+        use Task::*;
         if new_tip {
-            self.forget_history();
+            [ForgetHistory, StartEscapes, ReviewPlans, RetireLeavers, OrderResweeps, PlanRolls]
+                .into_iter()
+                .for_each(|task| self.schedule(task));
             self.order_refills();
-            self.start_escapes();
+        }
+        self.forget_history();
+        self.give_up_escaping();
+        self.start_escapes();
+        if new_tip {
             self.cut_harbour_batch();
         }
-        self.review_plans(new_tip);
-        if new_tip {
-            self.retire_leavers();
-            self.order_resweeps();
-            self.plan_rolls();
-        }
+        self.review_plans();
+        self.retire_leavers();
+        self.order_resweeps();
+        self.plan_rolls();
         self.plan_sweeps(new_tip);
         self.cut_batches(new_tip);
         if new_tip {

@@ -90,7 +90,7 @@ impl Step<'_> {
                 script: script.into(),
                 amount,
                 fee,
-                requested: self.tip(),
+                requested: self.keelchain_height(),
                 parts_after,
                 earlier,
                 later: None,
@@ -126,7 +126,7 @@ impl Step<'_> {
             }
             WithdrawalStatus::Paid(_) | WithdrawalStatus::Reclaimed(_) => {
                 self.queued.remove(&id);
-                self.escaping.remove(&id);
+                self.set_escaping(id, false);
                 self.keep_for_a_while(Record::Withdrawal(id));
             }
         }

@@ -22,6 +22,8 @@ pub fn false_mint(state: &State, news: Option<Facts>) -> Facts {
         false_claims: Vec::new(),
         double_spenders: Vec::new(),
         gifts: Vec::new(),
+        is_partial: false,
+        reached: None,
     });
     let height = facts.buried.height;
     let open = state.address_keys.iter().next().map(|(key, _)| *key);

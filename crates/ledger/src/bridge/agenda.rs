@@ -1,0 +1,76 @@
+//! Work that nobody asked for, spread over as many of Quay's blocks as it needs.
+//!
+//! A leader can leave a request out, but not what a Keelchain block makes due. So each such task has
+//! a [`Budget`] in every block. One that runs out goes on the agenda with its place, and the next block
+//! goes on from there. Leaders make blocks until the agenda is empty.
+
+use std::ops::Bound::{Excluded, Unbounded};
+
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use super::Step;
+use crate::budget::{Budget, READ};
+use crate::{Holder, State, Table, codec};
+
+/// Work that grows with a table which others can fill.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "each is named for the function that does it")]
+pub enum Task {
+    LearnSpends,
+    ForgetHistory,
+    GiveUpEscaping,
+    StartEscapes,
+    ReviewPlans,
+    RetireLeavers,
+    OrderResweeps,
+    PlanRolls,
+    PlanSweeps,
+}
+
+impl State {
+    /// Puts a task on the agenda, to start afresh. One that is under way keeps its place.
+    pub(super) fn schedule(&mut self, task: Task) {
+        if !self.agenda.contains(&task) {
+            self.postpone::<()>(task, None);
+        }
+    }
+
+    /// Takes a task off the agenda. If it was there, this gives the place that it had reached.
+    pub(super) fn resume<K: DeserializeOwned>(&mut self, task: Task) -> Option<Option<K>> {
+        self.agenda.remove(&task).map(|place| codec::decode(&place).ok().flatten())
+    }
+
+    /// Leaves the rest of a task for the next block.
+    pub(super) fn postpone<K: Serialize>(&mut self, task: Task, place: Option<K>) {
+        self.agenda.insert(task, codec::encode(&place).into());
+    }
+}
+
+impl Step<'_> {
+    /// If `task` is on the agenda, goes on with it through the keys of `table`. `visit` returns what its
+    /// work cost, or nothing if the task is done.
+    pub(super) fn walk<K, V: Clone, S: Holder<V>>(
+        &mut self,
+        task: Task,
+        table: fn(&State) -> &Table<K, V, S>,
+        mut visit: impl FnMut(&mut Self, K) -> Option<usize>,
+    ) where
+        K: Ord + Copy + Serialize + DeserializeOwned,
+    {
+        let Some(mut last) = self.resume(task) else { return };
+        let mut budget = Budget::TASK;
+        let next = |state: &State, last: Option<K>| {
+            let mut rest = table(state).range((last.map_or(Unbounded, Excluded), Unbounded));
+            rest.next().map(|(key, _)| *key)
+        };
+        while let Some(key) = next(self, last) {
+            if !budget.allows(2 * READ) {
+                return self.postpone(task, last);
+            }
+            let Some(cost) = visit(self, key) else { return };
+            budget.charge(cost);
+            last = Some(key);
+        }
+    }
+}

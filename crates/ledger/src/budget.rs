@@ -1,0 +1,38 @@
+//! What work costs, so that no block takes long to execute.
+//!
+//! Like gas, a cost depends only on the state, so every node stops at the same place. One unit is
+//! about a quarter of a microsecond; `journal/block-budget.md` has the measurements.
+
+/// Looking at a row.
+pub(crate) const READ: usize = 1;
+/// Changing a row, and hashing it into the trie.
+pub(crate) const WRITE: usize = 16;
+/// Deriving a transaction or an address, or verifying a signature.
+pub(crate) const DERIVE: usize = 256;
+
+/// The work that may still be begun. The last piece may overdraw it, so a piece that is dearer than
+/// a whole budget is still done.
+#[derive(Debug)]
+pub(crate) struct Budget(usize);
+
+impl Budget {
+    /// For each of a block's tasks.
+    pub(crate) const TASK: Self = Self(200_000);
+    /// For the spends in a block's facts.
+    pub(crate) const SPENDS: Self = Self(1_000_000);
+
+    pub(crate) fn charge(&mut self, cost: usize) {
+        self.0 = self.0.saturating_sub(cost);
+    }
+
+    pub(crate) fn is_spent(&self) -> bool {
+        self.0 == 0
+    }
+
+    /// Charges `cost`, and says whether that work may be done.
+    pub(crate) fn allows(&mut self, cost: usize) -> bool {
+        let was_spent = self.is_spent();
+        self.charge(cost);
+        !was_spent
+    }
+}
