@@ -93,20 +93,20 @@ where
     let repairing = repairing(me, links.peers.clone(), links.blocker.clone());
     let pace = Pace::new(context.current());
     let paced = Paced::new(context.child("repair"), pace.clone());
-    let repairer = repair::init(paced, repairing, links.take(Channel::BlockRepair));
+    let repairer = repair::init(paced, repairing, links.take(&context, Channel::BlockRepair));
     let genesis = config.genesis.clone();
     let (store, marshal) =
         stores.marshal(context.child("store"), &epochs, config.format, genesis).await?;
     let (chain, deliveries) = Chain::new(epochs.clone(), marshal.clone(), &status);
     let (switchboard, switching) = Switchboard::start(&context, &mut links);
     let parts = [
-        spreader.start(links.take(Channel::Blocks)).map(drop).boxed(),
+        spreader.start(links.take(&context, Channel::Blocks)).map(drop).boxed(),
         store.start(deliveries, proposals, repairer).map(drop).boxed(),
         switching,
     ];
 
-    let requests = by_seat(&epochs, links.take(Channel::Requests));
-    let snapshots = by_seat(&epochs, links.take(Channel::Snapshots));
+    let requests = by_seat(&epochs, links.take(&context, Channel::Requests));
+    let snapshots = by_seat(&epochs, links.take(&context, Channel::Snapshots));
     let engine = Engine { context, pace, config, stores, marshal, status, switchboard, links };
     let run = Box::new(|application| {
         async move {

@@ -15,6 +15,7 @@ mod epochs;
 mod error;
 mod evidence;
 mod links;
+mod meter;
 mod observer;
 mod pace;
 pub mod rejoin;

@@ -12,6 +12,7 @@ use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
 
+use crate::meter::Metered;
 use crate::{Committee, Epochs, Runtime, Seat};
 
 /// One kind of traffic, with a rate limit of its own.
@@ -70,6 +71,18 @@ impl Channel {
         };
         Quota::per_second(a_second).allow_burst(burst)
     }
+
+    /// The bytes that one peer may send in a second: well above an honest one's most, and little
+    /// work for the thread that votes, which has to hash every block.
+    pub(crate) fn bytes_a_second(self) -> usize {
+        match self {
+            Self::Votes | Self::Rejoin | Self::Echoes => 1 << 20,
+            Self::Certificates | Self::CertificateRepair => 4 << 20,
+            Self::Requests => 16 << 20,
+            Self::Blocks => 48 << 20,
+            Self::BlockRepair | Self::Snapshots => 128 << 20,
+        }
+    }
 }
 
 /// Authenticated links to the other sequencers, real or simulated.
@@ -96,8 +109,11 @@ impl<S, R, P, B> Links<S, R, P, B> {
         Self { channels, peers, blocker, admit: Box::new(admit) }
     }
 
-    pub(crate) fn take(&mut self, channel: Channel) -> (S, R) {
-        self.channels[channel as usize].take().expect("each channel has one user")
+    /// The two ends of `channel`. Nothing reads a peer's message but through its meter.
+    pub(crate) fn take<E: Runtime>(&mut self, context: &E, channel: Channel) -> (S, Metered<R, E>) {
+        let ends = self.channels[channel as usize].take();
+        let (sender, receiver) = ends.expect("each channel has one user");
+        (sender, Metered::new(context.child("meter"), receiver, channel))
     }
 }
 
@@ -128,7 +144,7 @@ impl<S: Sender<PublicKey = PublicKey>> Switchboard<S> {
         let mut tasks = Vec::new();
         let handles = Channel::BY_EPOCH.map(|channel| {
             let context = context.child("switchboard").with_attribute("channel", channel as u8);
-            let (sender, receiver) = links.take(channel);
+            let (sender, receiver) = links.take(&context, channel);
             let (muxer, handle) = Muxer::new(context, sender, receiver);
             tasks.push(muxer.start());
             handle

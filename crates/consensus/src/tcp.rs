@@ -19,11 +19,12 @@ use commonware_utils::{NZU32, NZUsize};
 use futures::FutureExt;
 use futures::future::{BoxFuture, select};
 
-use crate::stores::MAILBOX_MESSAGES;
 use crate::{Block, Committee, Config, Links, Member, Scheme, Seat, StartError, Started};
 
 /// Disk flushes and block execution, of which only a few run at once.
 const BLOCKING_THREADS_MAX: usize = 16;
+/// A peer can ask for whole blocks and then not read them, so few messages may wait for it.
+const QUEUED_FOR_A_PEER: NonZeroUsize = NZUsize!(32);
 const PING: Duration = Duration::from_secs(1);
 /// A link that carries not even a ping for this long is dropped and dialled again.
 const SILENCE_MAX: Duration = Duration::from_secs(5);
@@ -83,14 +84,14 @@ pub fn start(
             peer_connection_cooldown: REDIAL_GAP,
             block_duration: BLOCKED_FOR,
             tracked_peer_sets: NZUsize!(1),
-            send_batch_size: NZUsize!(32),
+            send_batch_size: NZUsize!(8),
             ..lookup::Config::local(
                 Cups::<_, ChaCha20Poly1305>::new(handshake, cups::Version::V1),
                 committee.namespace(),
                 addresses.listen,
                 NonZeroUsize::new(sequencers).expect("a member's committee is not empty"),
                 commonware_p2p::max_message_size(&[message_bytes_max]),
-                MAILBOX_MESSAGES,
+                QUEUED_FOR_A_PEER,
             )
         };
         let (mut network, peers) = Network::new(context.child("links"), links);

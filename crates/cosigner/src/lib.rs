@@ -22,7 +22,6 @@ mod envelope;
 mod feed;
 mod funding;
 mod keeper;
-mod lobby;
 mod part;
 mod peers;
 mod refusal;

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 use ledger::{Height, State, bridge::Member, codec};
 use parking_lot::RwLock;
-use reqwest::{RequestBuilder, Url};
+use reqwest::{RequestBuilder, StatusCode, Url};
 
 use crate::{
     Answer, Call, Identity, Refusal,
@@ -94,8 +94,11 @@ impl Peers {
 
 async fn exchange(request: RequestBuilder) -> Result<Answer, CallError> {
     let unreachable = |error: reqwest::Error| CallError::Unreachable(error.to_string());
-    let response = request.send().await.and_then(|response| response.error_for_status());
-    let (mut response, mut body) = (response.map_err(unreachable)?, Vec::new());
+    let response = request.send().await.map_err(unreachable)?;
+    if response.status() == StatusCode::TOO_MANY_REQUESTS {
+        return Err(CallError::Refused(Refusal::Busy));
+    }
+    let (mut response, mut body) = (response.error_for_status().map_err(unreachable)?, Vec::new());
     while let Some(chunk) = response.chunk().await.map_err(unreachable)? {
         if body.len() + chunk.len() > BODY_BYTES_MAX {
             return Err(CallError::Wrong);

@@ -2,13 +2,17 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use axum::{Router, body::Body, routing::post};
+use axum::{Extension, Router, body::Bytes, routing::post};
 use ledger::{bridge::Member, codec};
+use node::Caller;
 use parking_lot::Mutex;
 use replica::Replica;
 use tokio::sync::Semaphore;
 
-use crate::{Answer, Envelope, Identity, Refusal, Respond, call::PATH, lobby::Lobby};
+use crate::{
+    Answer, Envelope, Identity, Refusal, Respond,
+    call::{BODY_BYTES_MAX, PATH},
+};
 
 /// Room for one coordinator to run every open plan, several lots at a time.
 const COORDINATOR_CALLS_MAX: usize = 512;
@@ -19,24 +23,27 @@ struct Door {
     me: Identity,
     replica: Replica,
     responder: Arc<dyn Respond>,
-    lobby: Lobby,
     /// Each member has places of its own, so a flood from one turns away nobody else.
     places: Mutex<BTreeMap<Member, Arc<Semaphore>>>,
 }
 
 /// Serves `responder` to the members of the bridge. Merge it with the node's other routes.
 pub fn routes(me: Identity, replica: Replica, responder: Arc<dyn Respond>) -> Router {
-    let (lobby, places) = Default::default();
-    let door = Arc::new(Door { me, replica, responder, lobby, places });
-    let handler = async move |body: Body| codec::encode(&door.admit(body).await);
+    let door = Arc::new(Door { me, replica, responder, places: Mutex::default() });
+    let handler = async move |Extension(connection), body: Bytes| {
+        codec::encode(&door.admit(&connection, body).await)
+    };
     Router::new().route(PATH, post(handler))
 }
 
 impl Door {
-    async fn admit(&self, body: Body) -> Result<Answer, Refusal> {
-        let envelope = codec::decode(&self.lobby.receive(body).await?);
-        let envelope: Envelope = envelope.map_err(|_| Refusal::Unauthenticated)?;
+    async fn admit(&self, connection: &Caller, body: Bytes) -> Result<Answer, Refusal> {
+        if body.len() > BODY_BYTES_MAX {
+            return Err(Refusal::Unauthenticated);
+        }
+        let envelope: Envelope = codec::decode(&body).map_err(|_| Refusal::Unauthenticated)?;
         self.me.authenticate(self.replica.head().state(), &envelope)?;
+        connection.vouch(envelope.caller);
         let calls_max = match envelope.caller {
             Member::Sequencer(_) => COORDINATOR_CALLS_MAX,
             Member::Operator(_) => OPERATOR_CALLS_MAX,

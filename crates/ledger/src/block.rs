@@ -10,6 +10,8 @@ pub const MAX_BLOCK_BYTES: usize = 4 * 1024 * 1024;
 /// The most that a body's facts and requests take together. The rest is for the header and lengths.
 pub const MAX_BODY_BYTES: usize = MAX_BLOCK_BYTES - 2048;
 
+const BODY_NAMESPACE: &str = "quay/body";
+
 /// Where, when and by whom a block is made: all that execution sees besides the body.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Slot {
@@ -68,7 +70,12 @@ pub struct Body {
 impl Body {
     /// What [`Header::body`] holds.
     pub fn digest(&self) -> Digest {
-        Digest::of("quay/body", self)
+        Digest::of(BODY_NAMESPACE, self)
+    }
+
+    /// The digest of the body whose encoding this is, without decoding it.
+    pub fn digest_of_encoded(bytes: &[u8]) -> Digest {
+        Digest::of_encoded(BODY_NAMESPACE, bytes)
     }
 }
 

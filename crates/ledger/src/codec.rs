@@ -6,7 +6,7 @@
 use std::{fmt, ops::Deref};
 
 use bytes::Bytes;
-use serde::{Deserialize, Deserializer, Serialize, Serializer, de::DeserializeOwned};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de, de::DeserializeOwned};
 
 const ALWAYS_ENCODES: &str = "the ledger's types have known lengths and encode into memory";
 /// Room for a key, an account, or what a transfer's id is taken of.
@@ -47,6 +47,42 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
         (value, []) => Ok(value),
         (_, rest) => Err(DecodeError::Trailing(rest.len())),
     }
+}
+
+/// Decodes the value that `bytes` begin with, and returns the rest unread.
+pub fn decode_prefix<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), DecodeError> {
+    Ok(postcard::take_from_bytes(bytes)?)
+}
+
+/// Decodes a list, and fails once it is longer than `MAX`. It is for lists from outside whose
+/// items take far more room in memory than on the wire.
+pub fn at_most<'de, const MAX: usize, D, T>(from: D) -> Result<Vec<T>, D::Error>
+where
+    D: Deserializer<'de>,
+    T: Deserialize<'de>,
+{
+    struct List<T>(usize, Vec<T>);
+
+    impl<'de, T: Deserialize<'de>> de::Visitor<'de> for List<T> {
+        type Value = Vec<T>;
+
+        fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+            write!(formatter, "a list of at most {} items", self.0)
+        }
+
+        fn visit_seq<A: de::SeqAccess<'de>>(mut self, mut items: A) -> Result<Vec<T>, A::Error> {
+            self.1.reserve_exact(items.size_hint().unwrap_or(0).min(self.0));
+            while let Some(item) = items.next_element()? {
+                if self.1.len() == self.0 {
+                    return Err(de::Error::invalid_length(self.0 + 1, &self));
+                }
+                self.1.push(item);
+            }
+            Ok(self.1)
+        }
+    }
+
+    from.deserialize_seq(List(MAX, Vec::new()))
 }
 
 /// Opaque bytes that are cheap to clone: raw in the binary encoding, hex in JSON.

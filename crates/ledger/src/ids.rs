@@ -102,6 +102,12 @@ impl Digest {
     pub fn of<T: Serialize + ?Sized>(namespace: &str, value: &T) -> Self {
         Self(Sha256::digest(codec::encode(&(namespace, value))).into())
     }
+
+    /// [`Digest::of`] the value that `bytes` encode.
+    pub(crate) fn of_encoded(namespace: &str, bytes: &[u8]) -> Self {
+        let hasher = Sha256::new_with_prefix(codec::encode(namespace));
+        Self(hasher.chain_update(bytes).finalize().into())
+    }
 }
 
 /// A Quay block's position. The genesis is at zero.

@@ -18,6 +18,8 @@ pub enum Alarm {
     HistoryLost,
     /// An operator has crashed or hung while deciding, and only vetoes and challenges.
     OnlyGuarding,
+    /// Quay, as a watcher reads it, has stopped following Keelchain, so new graphs may not reach it.
+    QuayBehind,
     /// Two blocks at one height are certified.
     QuayForked,
     /// A certified block is invalid.

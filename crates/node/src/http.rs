@@ -1,11 +1,15 @@
 //! An HTTP server whose memory has a bound, whoever connects.
 
+use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use axum::{Extension, Router};
+use axum::Router;
+use axum::body::Body;
+use axum::extract::Request;
+use futures::FutureExt;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::server::graceful::GracefulShutdown;
@@ -13,10 +17,9 @@ use hyper_util::service::TowerToHyperService;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::Semaphore;
-use tower::Layer;
 
 use crate::Shutdown;
-use crate::callers::Callers;
+use crate::limiter::Limiter;
 
 /// Room for a thousand watchers and their reconnections.
 const CONNECTIONS_MAX: usize = 4096;
@@ -24,7 +27,9 @@ const CONNECTIONS_MAX: usize = 4096;
 pub const OPEN_FILES_WANTED: u64 = 2 * CONNECTIONS_MAX as u64;
 const BACKLOG: u32 = 1024;
 const STREAMS_A_CONNECTION_MAX: u32 = 1024;
-const BUFFER_BYTES: usize = 64 << 10;
+/// The most that a call's line and headers take. Each connection may hold this much unpaid.
+const HEAD_BYTES_MAX: u32 = 16 << 10;
+const SEND_BUFFER_BYTES: usize = 64 << 10;
 /// A connection is closed after this long between HTTP/1 requests, or with no answer to a ping.
 const SILENCE_MAX: Duration = Duration::from_secs(30);
 /// Streams never end by themselves, so a stopping node waits only this long for its answers.
@@ -51,9 +56,10 @@ fn allow_open_files() -> std::io::Result<()> {
 }
 
 /// Serves `router` over HTTP/1.1 and cleartext HTTP/2 until `shutdown`, then lets answers finish.
+/// Every call passes the [limiter](crate::Caller) first.
 pub async fn serve(listener: TcpListener, router: Router, shutdown: Shutdown) {
     let protocols = protocols();
-    let (router, callers) = (router.with_state(()), Arc::<Callers>::default());
+    let (router, limiter) = (router.with_state(()), Limiter::new());
     // The one spare place is for the newcomer that another connection is dropped for.
     let places = Arc::new(Semaphore::new(CONNECTIONS_MAX + 1));
     let connections = GracefulShutdown::new();
@@ -65,8 +71,12 @@ pub async fn serve(listener: TcpListener, router: Router, shutdown: Shutdown) {
     while let Some(accepted) = shutdown.run_until_cancelled(accept()).await {
         match accepted {
             Ok((stream, from, place)) => {
-                let caller = callers.admit(from.ip(), CONNECTIONS_MAX);
-                let service = Extension(caller.clone()).layer(router.clone());
+                let caller = limiter.admit(from.ip(), CONNECTIONS_MAX);
+                let (payer, router) = (caller.clone(), router.clone());
+                let service = tower::service_fn(move |request: Request<_>| {
+                    let answer = payer.clone().call(router.clone(), request.map(Body::new));
+                    answer.map(Ok::<_, Infallible>)
+                });
                 let connection = protocols
                     .serve_connection(TokioIo::new(stream), TowerToHyperService::new(service));
                 let connection = connections.watch(connection.into_owned());
@@ -93,7 +103,7 @@ fn protocols() -> Builder<TokioExecutor> {
         .http1()
         .timer(TokioTimer::new())
         .header_read_timeout(SILENCE_MAX)
-        .max_buf_size(BUFFER_BYTES);
+        .max_buf_size(HEAD_BYTES_MAX as usize);
     builder
         .http2()
         .timer(TokioTimer::new())
@@ -102,6 +112,7 @@ fn protocols() -> Builder<TokioExecutor> {
         .max_concurrent_streams(STREAMS_A_CONNECTION_MAX)
         // Clients abandon a call once another node has answered it, which is no attack.
         .max_pending_accept_reset_streams(STREAMS_A_CONNECTION_MAX as usize)
-        .max_send_buf_size(BUFFER_BYTES);
+        .max_header_list_size(HEAD_BYTES_MAX)
+        .max_send_buf_size(SEND_BUFFER_BYTES);
     builder
 }

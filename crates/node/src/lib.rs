@@ -4,10 +4,10 @@
 //! [`Secret`], and [`run`]s a future that [`serve`]s its routes beside its [`Monitor`]'s.
 
 mod alarm;
-mod callers;
 pub mod config;
 mod file;
 mod http;
+mod limiter;
 pub mod logs;
 mod metrics;
 mod monitor;
@@ -15,9 +15,9 @@ mod runtime;
 mod secret;
 
 pub use alarm::Alarm;
-pub use callers::{Caller, Held};
 pub use file::create_file;
 pub use http::{OPEN_FILES_WANTED, listen, serve};
+pub use limiter::{BODY_BYTES_MAX, Caller, decoding_bytes};
 pub use metrics::{Counter, Gauge, Gauges, Histogram, Metrics};
 pub use monitor::{Condition, Health, Monitor};
 pub use runtime::{Shutdown, run, runtime, shutdown_on_signal};

@@ -9,7 +9,7 @@ use axum::extract::State;
 use axum::routing::post;
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
-use ledger::codec;
+use ledger::{Height, codec};
 use quay_client::wire::{
     self, Call, Code, Follow, Handovers, Lookup, Read, Snapshot, SnapshotPart, Submit, SubmitNews,
 };
@@ -17,12 +17,12 @@ use quay_proof::{CertifiedHeader, ProvenOutcomes, ProvenRead};
 
 use crate::TurnedAway;
 use crate::error::ApiError;
-use crate::service::{Service, end_of};
+use crate::service::{Service, check_batch, end_of};
 use crate::submission::Submission;
 
 /// The answer to a call `C`. An error in it ends the stream, as the status has left by then.
 ///
-/// It yields all the frames that it holds at once. The gate counts only what has been yielded, and
+/// It yields all the frames that it holds at once. The limiter counts only what has been yielded, and
 /// a caller that stops reading would leave the rest in memory for free.
 trait Frames<C: Call>: Stream<Item = Result<Vec<C::Frame>, ApiError>> + Send + 'static {}
 
@@ -44,8 +44,7 @@ where
     S: Frames<C>,
 {
     let handler = move |State(service), body: Bytes| async move {
-        let call = codec::decode(&body)?;
-        drop(body);
+        let call = decode(body)?;
         let frames = answer(service, call).await?.map_ok(|frames| wire::frames(&frames));
         Ok::<_, ApiError>(Body::from_stream(frames.map_err(|error| error.0)))
     };
@@ -59,11 +58,19 @@ where
     F: Future<Output = Result<C::Frame, ApiError>> + Send + 'static,
 {
     let handler = move |State(service), body: Bytes| async move {
-        let call = codec::decode(&body)?;
-        drop(body);
+        let call = decode(body)?;
         Ok::<_, ApiError>(Body::from(wire::frames(&[answer(service, call).await?])))
     };
     Router::new().route(C::PATH, post(handler))
+}
+
+/// A batch is counted before any of it is decoded.
+fn decode<C: Call>(body: Bytes) -> Result<C, ApiError> {
+    if C::IS_BATCH {
+        let ((_min_height, count), _) = codec::decode_prefix::<(Height, usize)>(&body)?;
+        check_batch(count)?;
+    }
+    Ok(codec::decode(&body)?)
 }
 
 async fn submit(service: Arc<Service>, call: Submit) -> Result<impl Frames<Submit>, ApiError> {

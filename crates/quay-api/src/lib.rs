@@ -6,9 +6,9 @@
 mod binary;
 mod bridge;
 mod error;
-mod gate;
 mod gauges;
 mod json;
+mod readiness;
 mod schema;
 mod service;
 mod sink;
@@ -22,15 +22,17 @@ use axum::{Json, Router, middleware};
 pub use bridge::{DepositState, DepositView, WithdrawalState, WithdrawalView};
 pub use json::openapi;
 use node::Monitor;
-use quay_client::wire::Code;
+use quay_client::wire::{Code, MAX_CALL_BYTES};
 use replica::Replica;
 pub use sink::{Sink, TurnedAway};
 use tower_http::cors::CorsLayer;
 use utoipa_axum::router::OpenApiRouter;
 
 use crate::error::ApiError;
-use crate::gate::Gate;
+use crate::readiness::Readiness;
 use crate::service::Service;
+
+const _: () = assert!(MAX_CALL_BYTES == node::BODY_BYTES_MAX);
 
 /// How long a browser may remember that it is allowed to call.
 const PREFLIGHT_AGE: Duration = Duration::from_secs(3_600);
@@ -51,9 +53,9 @@ pub fn router_with(
     let json = json::routes(replica.head().state().has_bridge());
     gauges::register(&replica, monitor.metrics());
     let service = Arc::new(Service::new(replica, sink, monitor.metrics()));
-    let gate = middleware::from_fn_with_state(Arc::new(Gate::new(monitor)), gate::guard);
-    let binary = binary::routes().with_state(service.clone()).layer(gate.clone());
-    let (json, document) = json.with_state(service).layer(gate).merge(more).split_for_parts();
+    let ready = middleware::from_fn_with_state(Readiness::new(monitor), readiness::check);
+    let binary = binary::routes().with_state(service.clone()).layer(ready.clone());
+    let (json, document) = json.with_state(service).layer(ready).merge(more).split_for_parts();
     let document = Arc::new(json::tightened(&document));
     json.route("/openapi.json", get(async move || Json(document)))
         // No call carries a cookie or a password, so a page can do nothing that its author can't.

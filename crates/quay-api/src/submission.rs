@@ -9,7 +9,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::TurnedAway;
 use crate::error::ApiError;
-use crate::service::{Service, check_batch};
+use crate::service::Service;
 
 /// How long a caller is kept waiting for an outcome. It can then send the request again.
 const OUTCOME_WAIT: Duration = Duration::from_secs(10);
@@ -30,7 +30,6 @@ impl Submission {
         min_height: Height,
         requests: Vec<Request>,
     ) -> Result<Self, ApiError> {
-        check_batch(requests.len())?;
         service.reach(min_height).await?;
         service.submitted.inc_by(requests.len() as u64);
         let deadline = Instant::now() + OUTCOME_WAIT;

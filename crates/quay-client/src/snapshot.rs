@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use ledger::Height;
 use quay_proof::SnapshotChunk;
+use tokio::time::Instant;
 
 use crate::error::Failure;
 use crate::transport::Frames;
@@ -18,6 +19,9 @@ pub struct SnapshotDownload {
     client: Client,
     frames: Frames<Snapshot>,
     evidence: Evidence,
+    received_bytes: u64,
+    /// Time that the caller takes over its chunks doesn't count.
+    waited: Duration,
 }
 
 impl Client {
@@ -31,7 +35,8 @@ impl Client {
             };
             core.keep_up(node, &head).await?;
             let evidence = core.evidence(node, &head, call.min_height)?;
-            Ok(SnapshotDownload { client: self.clone(), frames, evidence })
+            let (client, waited) = (self.clone(), Duration::ZERO);
+            Ok(SnapshotDownload { client, frames, evidence, received_bytes: 0, waited })
         };
         core.race(core.options.submit_patience, start).await
     }
@@ -45,11 +50,23 @@ impl SnapshotDownload {
 
     /// The next chunk. After an error, start a new download.
     pub async fn next(&mut self) -> Result<SnapshotChunk, Error> {
-        let failure = match tokio::time::timeout(CHUNK_TIMEOUT, self.frames.expect()).await {
-            Ok(Ok(SnapshotPart::Chunk(chunk))) => return Ok(chunk),
+        let time_left =
+            SnapshotChunk::time_allowed(self.received_bytes).saturating_sub(self.waited);
+        let asked = Instant::now();
+        let part = tokio::time::timeout(time_left.min(CHUNK_TIMEOUT), self.frames.expect()).await;
+        self.waited += asked.elapsed();
+        let failure = match part {
+            Ok(Ok(SnapshotPart::Chunk(chunk))) => {
+                self.received_bytes += chunk.state_bytes();
+                return Ok(chunk);
+            }
             Ok(Ok(SnapshotPart::Head(_))) => Failure::lied("a snapshot with two headers"),
             Ok(Err(failure)) => failure,
-            Err(_) => Failure::Unreachable("its snapshot stalled".into()),
+            Err(_) => {
+                // A lapse alone is forgiven in a second, and the same node could be drawn again.
+                self.reject();
+                Failure::Unreachable("its snapshot came too slowly".into())
+            }
         };
         Err(Error::Unavailable(self.client.core.blame(self.evidence.node, &failure)?))
     }

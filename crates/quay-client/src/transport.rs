@@ -1,12 +1,12 @@
 //! One call to one node, believing nothing that it says about sizes.
 
-use std::marker::PhantomData;
 use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
-use ledger::codec;
+use ledger::codec::{self, DecodeError};
 use parking_lot::RwLock;
 use reqwest::{Response, Url};
+use tokio::task::JoinHandle;
 
 use crate::Error;
 use crate::error::Failure;
@@ -16,6 +16,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A connection that is in use and answers no ping for this long is given up.
 const PING_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_PROBLEM_BYTES: usize = 4096;
+/// A larger frame could hold up the caller's other tasks for over ten milliseconds.
+const DECODED_IN_PLACE_BYTES: usize = 256 << 10;
 const LENGTH_BYTES: usize = size_of::<u32>();
 
 /// Two HTTP/2 connections for each node, opened when first needed.
@@ -66,7 +68,7 @@ impl Transport {
         let http = if C::PATH == Submit::PATH { &self.for_requests } else { &self.for_the_rest };
         let mut response = http.post(url).body(codec::encode(call)).send().await?;
         if response.status().is_success() {
-            return Ok(Frames { response, buffer: BytesMut::new(), call: PhantomData });
+            return Ok(Frames { response, buffer: BytesMut::new(), decoding: None });
         }
         let mut body = Vec::new();
         while body.len() < MAX_PROBLEM_BYTES
@@ -94,16 +96,23 @@ fn connections() -> Result<reqwest::Client, Error> {
 }
 
 /// The answer to a call.
-pub(crate) struct Frames<C> {
+pub(crate) struct Frames<C: Call> {
     response: Response,
     buffer: BytesMut,
-    call: PhantomData<fn(C)>,
+    /// A large frame that is being decoded on another thread.
+    decoding: Option<JoinHandle<Result<C::Frame, DecodeError>>>,
 }
 
 impl<C: Call> Frames<C> {
     /// The next frame, or `None` at the end. Dropping the future loses nothing.
     pub(crate) async fn next(&mut self) -> Result<Option<C::Frame>, Failure> {
         loop {
+            if let Some(decoding) = &mut self.decoding {
+                let decoded = decoding.await;
+                self.decoding = None;
+                let decoded = decoded.map_err(|error| Failure::Unreachable(error.to_string()))?;
+                return decoded.map(Some).map_err(Failure::lied);
+            }
             if let Some(&length) = self.buffer.first_chunk() {
                 let length = u32::from_be_bytes(length) as usize;
                 if length > C::MAX_FRAME_BYTES {
@@ -111,9 +120,13 @@ impl<C: Call> Frames<C> {
                 }
                 if self.buffer.len() >= LENGTH_BYTES + length {
                     self.buffer.advance(LENGTH_BYTES);
-                    return codec::decode(&self.buffer.split_to(length))
-                        .map(Some)
-                        .map_err(Failure::lied);
+                    let frame = self.buffer.split_to(length);
+                    if length <= DECODED_IN_PLACE_BYTES {
+                        return codec::decode(&frame).map(Some).map_err(Failure::lied);
+                    }
+                    self.decoding =
+                        Some(tokio::task::spawn_blocking(move || codec::decode(&frame)));
+                    continue;
                 }
             }
             match self.response.chunk().await? {

@@ -15,7 +15,7 @@ use utoipa::ToSchema;
 /// The largest body that a node reads.
 pub const MAX_CALL_BYTES: usize = 1 << 20;
 /// The most requests in one [`Submit`], or keys in one [`Read`].
-pub const MAX_BATCH: usize = 1024;
+pub const MAX_BATCH: usize = quay_proof::MAX_KEYS;
 /// The most that the values of one [`Read`] take together.
 pub const MAX_READ_BYTES: usize = 2 << 20;
 
@@ -25,6 +25,8 @@ pub trait Call: Serialize + DeserializeOwned + Send + 'static {
     const PATH: &'static str;
     /// The largest frame that a client will hold in memory for it.
     const MAX_FRAME_BYTES: usize = 2 * MAX_READ_BYTES;
+    /// Whether it is a height and then a list, of at most [`MAX_BATCH`] items.
+    const IS_BATCH: bool = false;
     /// What each frame of the answer holds.
     type Frame: Serialize + DeserializeOwned + Send + 'static;
 }
@@ -42,13 +44,16 @@ pub struct Submit {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum SubmitNews {
     /// Comes first: the requests that the node turned away, by their position in the call.
-    Rejected(Vec<(usize, Rejection)>),
+    Rejected(
+        #[serde(deserialize_with = "codec::at_most::<MAX_BATCH, _, _>")] Vec<(usize, Rejection)>,
+    ),
     /// Outcomes of others, from one block.
     Confirmed(Box<ProvenOutcomes>),
 }
 
 impl Call for Submit {
     const PATH: &'static str = "/v1/binary/submit";
+    const IS_BATCH: bool = true;
     type Frame = SubmitNews;
 }
 
@@ -63,6 +68,7 @@ pub struct Read {
 
 impl Call for Read {
     const PATH: &'static str = "/v1/binary/read";
+    const IS_BATCH: bool = true;
     type Frame = ProvenRead;
 }
 
@@ -89,8 +95,7 @@ pub struct Follow {
 
 impl Call for Follow {
     const PATH: &'static str = "/v1/binary/follow";
-    /// A run may hold several full blocks.
-    const MAX_FRAME_BYTES: usize = 16 * ledger::MAX_BLOCK_BYTES;
+    const MAX_FRAME_BYTES: usize = quay_proof::MAX_RUN_BYTES;
     type Frame = Run;
 }
 

@@ -5,6 +5,9 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{CertifiedHeader, Committees, Proof, ProofError, chain::check_links};
 
+/// The most keys in one read.
+pub const MAX_KEYS: usize = 1024;
+
 /// One key's value, or its absence.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ProvenValue {
@@ -20,6 +23,7 @@ pub struct ProvenRead {
     /// The block after which they were read.
     pub head: CertifiedHeader,
     /// One for each key asked for, in order.
+    #[serde(deserialize_with = "ledger::codec::at_most::<MAX_KEYS, _, _>")]
     pub values: Vec<ProvenValue>,
 }
 

@@ -1,12 +1,19 @@
 //! Pieces of the chain that prove themselves.
 
-use ledger::{Block, Entry, Header};
+use std::time::Duration;
+
+use ledger::{Block, Entry, Header, MAX_BLOCK_BYTES, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::{Certificate, CertificateError, Committees, ProofError};
 
 /// The most that a chunk's entries take. With its framing a chunk stays under 1 MiB.
 pub const MAX_CHUNK_BYTES: usize = 1_000_000;
+/// The most entries in a chunk. An empty one takes 2 bytes on the wire, and 64 in memory.
+pub const MAX_CHUNK_ENTRIES: usize = 32_768;
+/// The largest encoded [`Run`] that is served or read. Sequencers vote for no block that would
+/// leave them with a larger one.
+pub const MAX_RUN_BYTES: usize = 4 * MAX_BLOCK_BYTES;
 
 /// A header that a quorum confirmed.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,7 +77,25 @@ pub(crate) fn check_links<'a>(
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SnapshotChunk {
     /// In the order of [`ledger::State::entries`].
+    #[serde(deserialize_with = "codec::at_most::<MAX_CHUNK_ENTRIES, _, _>")]
     pub entries: Vec<Entry>,
     /// Whether the state ends here.
     pub last: bool,
+}
+
+impl SnapshotChunk {
+    /// A peer that sends a snapshot more slowly than this, after its head start, is dropped.
+    const BYTES_A_SECOND_MIN: u64 = 1 << 20;
+    const HEAD_START: Duration = Duration::from_secs(5);
+
+    /// Its part of [`Header::state_bytes`].
+    pub fn state_bytes(&self) -> u64 {
+        self.entries.iter().map(|entry| (entry.key.len() + entry.value.len()) as u64).sum()
+    }
+
+    /// How long a peer may take over a snapshot of which it has sent `state_bytes`. It earns time
+    /// only with bytes, which the header bounds, so a cheat can't drip chunks for ever.
+    pub fn time_allowed(state_bytes: u64) -> Duration {
+        Self::HEAD_START + Duration::from_millis(state_bytes * 1000 / Self::BYTES_A_SECOND_MIN)
+    }
 }

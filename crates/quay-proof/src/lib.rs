@@ -11,9 +11,11 @@ mod error;
 mod succession;
 mod trie;
 
-pub use answers::{ProvenOutcome, ProvenOutcomes, ProvenRead, ProvenValue};
+pub use answers::{MAX_KEYS, ProvenOutcome, ProvenOutcomes, ProvenRead, ProvenValue};
 pub use certificate::{Certificate, CertificateError, quorum, vote_namespace};
-pub use chain::{CertifiedHeader, MAX_CHUNK_BYTES, Run, SnapshotChunk};
+pub use chain::{
+    CertifiedHeader, MAX_CHUNK_BYTES, MAX_CHUNK_ENTRIES, MAX_RUN_BYTES, Run, SnapshotChunk,
+};
 pub use error::ProofError;
 pub use succession::{Committees, MAX_HANDOVERS, Succession};
 pub use trie::{Hasher, Leaf, Proof};

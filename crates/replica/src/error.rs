@@ -94,6 +94,10 @@ impl ConfirmError {
 pub enum HistoryError {
     #[error("blocks below height {oldest} are no longer kept")]
     Pruned { oldest: Height },
+    /// A sequencer that was away fetches the blocks that it missed without their certificates.
+    /// Those that voted for them have certificates in between.
+    #[error("this node has no certificate near enough to height {0}")]
+    LongRun(Height),
     #[error(transparent)]
     Store(#[from] StoreError),
 }

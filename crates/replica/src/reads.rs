@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use ledger::{Blob, Height, RequestId};
+use ledger::{Blob, Height, RequestId, codec};
 use quay_proof::{
-    CertifiedHeader, ProvenOutcome, ProvenOutcomes, ProvenRead, ProvenValue, Run, SnapshotChunk,
+    CertifiedHeader, MAX_RUN_BYTES, ProvenOutcome, ProvenOutcomes, ProvenRead, ProvenValue, Run,
+    SnapshotChunk,
 };
 
 use crate::{
@@ -72,12 +73,19 @@ impl Replica {
     /// and none if the head isn't above it.
     pub fn runs_after(&self, height: Height, max_bytes: usize) -> Result<Vec<Run>, HistoryError> {
         let (mut runs, mut blocks, mut size_bytes) = (Vec::new(), Vec::new(), 0);
+        let mut run_bytes = 0;
         for below in height.0..self.head().height().0 {
             let record = self.record(Height(below).next())?;
             size_bytes += record.size_bytes();
+            run_bytes += codec::encoded_bytes(&(&record.applied.block, &record.certificate));
+            if run_bytes > MAX_RUN_BYTES {
+                let first = Height(below + 1 - blocks.len() as u64);
+                return if runs.is_empty() { Err(HistoryError::LongRun(first)) } else { Ok(runs) };
+            }
             blocks.push(record.applied.block.clone());
             if let Some(certificate) = record.certificate {
                 runs.push(Run { blocks: std::mem::take(&mut blocks), certificate });
+                run_bytes = 0;
                 if size_bytes >= max_bytes as u64 {
                     break;
                 }

@@ -1,10 +1,10 @@
 //! A state as a sequence of chunks, and back. Checkpoints on disk and syncs from a peer use the
 //! same chunks and the same check against a certified root.
 
-use std::{iter::Peekable, sync::Arc};
+use std::{iter::Peekable, sync::Arc, time::Duration};
 
 use ledger::{Blob, Entry, State, codec};
-use quay_proof::{CertifiedHeader, Committees, MAX_CHUNK_BYTES, SnapshotChunk};
+use quay_proof::{CertifiedHeader, Committees, MAX_CHUNK_BYTES, MAX_CHUNK_ENTRIES, SnapshotChunk};
 
 use crate::{Executed, Head, SnapshotError, tree::TreeBuilder};
 
@@ -13,7 +13,7 @@ pub(crate) fn next_chunk(entries: &mut Peekable<impl Iterator<Item = Entry>>) ->
     let (mut taken, mut size_bytes) = (Vec::new(), 0);
     while let Some(entry) = entries.next_if(|entry| {
         size_bytes += codec::encoded_bytes(entry);
-        size_bytes <= MAX_CHUNK_BYTES || taken.is_empty()
+        (size_bytes <= MAX_CHUNK_BYTES && taken.len() < MAX_CHUNK_ENTRIES) || taken.is_empty()
     }) {
         taken.push(entry);
     }
@@ -62,6 +62,11 @@ impl Restore {
         self.cursor.as_deref()
     }
 
+    /// How long the peer may have taken over the chunks so far and the next.
+    pub fn time_allowed(&self) -> Duration {
+        SnapshotChunk::time_allowed(self.received_bytes)
+    }
+
     /// Whether the last chunk is in.
     pub fn is_complete(&self) -> bool {
         self.complete
@@ -73,8 +78,7 @@ impl Restore {
         self.cursor = Some(last.ok_or(SnapshotError::NoProgress)?.key.clone());
         self.complete = chunk.last;
         let entries = chunk.entries.iter().map(|entry| (&*entry.key, &*entry.value));
-        let sizes = entries.clone().map(|(key, value)| (key.len() + value.len()) as u64);
-        self.received_bytes += sizes.sum::<u64>();
+        self.received_bytes += chunk.state_bytes();
         if self.received_bytes > self.head.header.state_bytes {
             return Err(SnapshotError::TooLarge);
         }

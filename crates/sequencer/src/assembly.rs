@@ -10,7 +10,6 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use node::{Monitor, Secret};
 use replica::Replica;
-use tokio::sync::mpsc;
 
 use crate::catch_up::{self, CatchUp};
 use crate::confirming::Confirming;
@@ -121,7 +120,7 @@ impl<E: Runtime> Sequencer<E> {
         };
 
         let gap_blocks = history_blocks / 4;
-        let (answered, answers) = mpsc::channel(catch_up::ANSWERS_QUEUED_MAX);
+        let asked = catch_up::Asked::default();
         let catch_up = CatchUp {
             context: context.child("snapshots"),
             member,
@@ -129,14 +128,14 @@ impl<E: Runtime> Sequencer<E> {
             chain: chain.clone(),
             outbox: snapshots.0.clone(),
             herald: herald.clone(),
-            answers,
+            asked: asked.clone(),
             questions_asked: 0,
             gap_blocks,
             installed: monitor.metrics().counter("snapshots_installed", "Copies of a peer's state"),
         };
         duties.spawn("catching_up", |_| catch_up.run());
         let (served, inbox) = (herald.clone(), snapshots.1);
-        duties.spawn("serving", |context| catch_up::serve(context, served, inbox, answered));
+        duties.spawn("serving", |context| catch_up::serve(context, served, inbox, asked));
 
         let caught_up = monitor.condition("caught_up");
         let readiness =

@@ -2,7 +2,7 @@
 
 use anyhow::Context;
 use consensus::{BlockFormat, BlockId, Finality, Handover, Seat};
-use ledger::{Block, Digest, Header, MAX_BLOCK_BYTES, SequencerIndex, Signature, codec};
+use ledger::{Block, Body, Digest, Header, MAX_BLOCK_BYTES, SequencerIndex, Signature, codec};
 use quay_proof::{Certificate, CertifiedHeader};
 
 /// How the engine reads a block that a peer sent.
@@ -13,16 +13,23 @@ pub fn encode(block: &Block) -> consensus::Block {
     consensus::Block { id: id_of(&block.header), bytes: codec::encode(block).into() }
 }
 
-/// The reverse of [`encode`].
+/// The reverse of [`encode`], for a block that this node made or that a quorum has voted for.
 pub fn decode(block: &consensus::Block) -> Block {
-    codec::decode(&block.bytes).expect("the engine holds only blocks that it could identify")
+    try_decode(block).expect("honest sequencers vote only for blocks that they could decode")
 }
 
+/// The reverse of [`encode`], for any block. It is slow, so it must not run on the engine's thread.
+/// A body in any encoding but the canonical one decodes to a block that is not intact.
+pub fn try_decode(block: &consensus::Block) -> Result<Block, codec::DecodeError> {
+    codec::decode(&block.bytes)
+}
+
+/// Any peer can have this run on the thread that votes, so it only hashes the body's bytes.
 fn identify(bytes: &[u8]) -> Option<BlockId> {
-    let block: Block = codec::decode(bytes).ok()?;
-    // Any encoding but the canonical one is longer.
-    let is_canonical = codec::encoded_bytes(&block) == bytes.len();
-    (is_canonical && block.is_intact()).then(|| id_of(&block.header))
+    let (header, body) = codec::decode_prefix::<Header>(bytes).ok()?;
+    // Any encoding of a header but the canonical one is longer.
+    let is_canonical = codec::encoded_bytes(&header) + body.len() == bytes.len();
+    (is_canonical && Body::digest_of_encoded(body) == header.body).then(|| id_of(&header))
 }
 
 fn id_of(header: &Header) -> BlockId {

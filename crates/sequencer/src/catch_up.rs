@@ -1,6 +1,7 @@
 //! State sync: a sequencer too far behind for blocks copies a peer's state, checked against a
 //! certified header, and goes on from there.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
@@ -8,8 +9,9 @@ use consensus::{Chain, Inbox, Member, Outbox, Runtime, Seat};
 use futures::StreamExt;
 use ledger::{Height, codec};
 use node::Counter;
+use parking_lot::Mutex;
 use replica::{Replica, Restore};
-use tokio::sync::mpsc;
+use tokio::sync::oneshot;
 
 use crate::herald::Herald;
 use crate::messages::{Answer, Message, Question};
@@ -23,36 +25,38 @@ const OFFER_TIMEOUT: Duration = Duration::from_secs(1);
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(5);
 /// Links drop what exceeds their rate limit, and one lost chunk would end the attempt.
 const QUESTION_GAP: Duration = Duration::from_millis(10);
-/// A peer slower than this overall is dropped, so that a cheat can't drip chunks for ever.
-const BYTES_A_SECOND_MIN: u64 = 1 << 20;
-pub(crate) const ANSWERS_QUEUED_MAX: usize = 16;
 
-/// A peer's answer to the question with this number.
-type Received = (Seat, u64, Answer);
+/// The one question that this node has open, if any. No other answer is kept.
+pub(crate) type Asked = Arc<Mutex<Option<OpenQuestion>>>;
 
-/// Answers peers' questions, one at a time, and passes their answers on to [`CatchUp`].
-pub(crate) async fn serve(
-    context: impl Runtime,
-    herald: Herald,
-    mut inbox: Inbox,
-    answers: mpsc::Sender<Received>,
-) {
+pub(crate) struct OpenQuestion {
+    peer: Seat,
+    number: u64,
+    answer: oneshot::Sender<Answer>,
+}
+
+/// Answers peers' questions, one at a time, and passes on the answer that [`CatchUp`] waits for.
+pub(crate) async fn serve(context: impl Runtime, herald: Herald, mut inbox: Inbox, asked: Asked) {
     while let Some((peer, message)) = inbox.next().await {
-        match codec::decode(&message) {
-            Ok(Message::Question(number, question)) => {
-                let replica = herald.replica.clone();
-                let reply =
-                    move || codec::encode(&Message::Answer(number, answer(&replica, question)));
-                herald.outbox.send(peer, offload(&context, reply).await.into());
-            }
-            Ok(Message::Answer(number, answer)) => drop(answers.try_send((peer, number, answer))),
-            Ok(Message::Epoch(epoch)) => herald.answer(peer, epoch),
-            Ok(Message::Handovers(handovers)) => {
-                let herald = herald.clone();
-                offload(&context, move || herald.hear(&handovers)).await;
-            }
-            Err(error) => tracing::debug!(%peer, %error, "a malformed snapshot message"),
+        let (herald, asked) = (herald.clone(), asked.clone());
+        offload(&context, move || hear(&herald, &asked, peer, &message)).await;
+    }
+}
+
+fn hear(herald: &Herald, asked: &Asked, peer: Seat, message: &[u8]) {
+    match codec::decode(message) {
+        Ok(Message::Question(number, question)) => {
+            let reply = Message::Answer(number, answer(&herald.replica, question));
+            herald.outbox.send(peer, codec::encode(&reply).into());
         }
+        Ok(Message::Answer(number, answer)) => {
+            if let Some(open) = asked.lock().take_if(|it| (it.peer, it.number) == (peer, number)) {
+                let _too_late = open.answer.send(answer);
+            }
+        }
+        Ok(Message::Epoch(epoch)) => herald.answer(peer, epoch),
+        Ok(Message::Handovers(handovers)) => herald.hear(&handovers),
+        Err(error) => tracing::debug!(%peer, %error, "a malformed snapshot message"),
     }
 }
 
@@ -73,7 +77,7 @@ pub(crate) struct CatchUp<E> {
     pub chain: Chain,
     pub outbox: Outbox,
     pub herald: Herald,
-    pub answers: mpsc::Receiver<Received>,
+    pub asked: Asked,
     pub questions_asked: u64,
     /// Further behind than this, a snapshot is quicker than the blocks.
     pub gap_blocks: u64,
@@ -129,10 +133,9 @@ impl<E: Runtime> CatchUp<E> {
         ensure!(is_recent && height > self.replica.head().height(), "its offer is stale");
         let mut restore = Restore::new(&*self.replica.succession(), (*offer).clone())?;
 
-        let transfer = Duration::from_secs(offer.header.state_bytes / BYTES_A_SECOND_MIN);
-        let deadline = self.context.current() + CHUNK_TIMEOUT + transfer;
+        let began = self.context.current();
         while !restore.is_complete() {
-            ensure!(self.context.current() < deadline, "it is too slow");
+            ensure!(self.context.current() < began + restore.time_allowed(), "it is too slow");
             let question =
                 Question::Chunk { height, after: restore.cursor().map(|key| key.to_vec().into()) };
             let Answer::Chunk(chunk) = self.ask(peer, question, CHUNK_TIMEOUT).await? else {
@@ -155,20 +158,14 @@ impl<E: Runtime> CatchUp<E> {
         timeout: Duration,
     ) -> anyhow::Result<Answer> {
         self.context.sleep(QUESTION_GAP).await;
-        while self.answers.try_recv().is_ok() {}
         self.questions_asked += 1;
-        let number = self.questions_asked;
+        let (number, (answer, answered)) = (self.questions_asked, oneshot::channel());
+        *self.asked.lock() = Some(OpenQuestion { peer, number, answer });
         self.outbox.send(peer, codec::encode(&Message::Question(number, question)).into());
-        let deadline = self.context.current() + timeout;
-        loop {
-            let received = tokio::select! {
-                biased;
-                () = self.context.sleep_until(deadline) => bail!("it doesn't answer"),
-                received = self.answers.recv() => received.context("the links are closed")?,
-            };
-            if (received.0, received.1) == (peer, number) {
-                return Ok(received.2);
-            }
+        tokio::select! {
+            biased;
+            () = self.context.sleep(timeout) => bail!("it doesn't answer"),
+            answer = answered => answer.context("the links are closed"),
         }
     }
 }

@@ -6,9 +6,8 @@
 use std::sync::Arc;
 
 use anyhow::Context;
-use consensus::{Chain, Runtime};
-use ledger::Block;
-use quay_proof::Run;
+use consensus::{Block, Chain, Runtime};
+use quay_proof::{Certificate, Run};
 use replica::{Executed, Replica};
 
 use crate::herald::Herald;
@@ -37,7 +36,7 @@ impl Confirming {
                 self.chain.prune(old.min(self.replica.durable_height().0));
                 pruned_at = height;
             }
-            let run = tokio::select! {
+            let (encoded, certificate) = tokio::select! {
                 biased;
                 // A snapshot has moved the head, past blocks that may never come.
                 changed = heads.changed() => {
@@ -48,6 +47,7 @@ impl Confirming {
             };
             let (replica, intake) = (self.replica.clone(), self.intake.clone());
             let confirm = move || {
+                let run = Run { blocks: encoded.iter().map(blocks::decode).collect(), certificate };
                 execute_ahead(&replica, &intake, &run);
                 let spent: Vec<_> = run.blocks.iter().map(|b| b.body.requests.clone()).collect();
                 replica.confirm(vec![run]).map(|_| intake.retire(spent.iter().flatten()))
@@ -58,19 +58,19 @@ impl Confirming {
     }
 
     /// The blocks after `height`, up to the first that has a certificate of its own.
-    async fn run_after(&self, height: u64) -> Option<Run> {
-        let mut run: Vec<Block> = Vec::new();
+    async fn run_after(&self, height: u64) -> Option<(Vec<Block>, Certificate)> {
+        let mut run = Vec::new();
         loop {
             let next = height + 1 + run.len() as u64;
-            run.push(blocks::decode(&self.chain.block(next).await?));
+            run.push(self.chain.block(next).await?);
             if let Some(finality) = self.chain.finality(next).await {
-                return Some(Run { blocks: run, certificate: blocks::certificate(finality) });
+                return Some((run, blocks::certificate(finality)));
             }
             // A run ends with its epoch, so that a follower meets each handover before it needs it.
             let succession = self.replica.succession();
             if let Some(handover) = succession.since(0).iter().find(|it| it.header.height.0 == next)
             {
-                return Some(Run { blocks: run, certificate: handover.certificate.clone() });
+                return Some((run, handover.certificate.clone()));
             }
         }
     }

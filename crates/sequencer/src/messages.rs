@@ -1,7 +1,7 @@
 //! What sequencers say on the channel for snapshots and handovers.
 
-use ledger::{Blob, Height};
-use quay_proof::{CertifiedHeader, SnapshotChunk};
+use ledger::{Blob, Height, codec};
+use quay_proof::{CertifiedHeader, MAX_HANDOVERS, SnapshotChunk};
 use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
@@ -10,7 +10,9 @@ pub(crate) enum Message {
     Answer(u64, Answer),
     /// The newest that the sender knows. A peer that knows more sends the handovers since.
     Epoch(u64),
-    Handovers(Vec<CertifiedHeader>),
+    Handovers(
+        #[serde(deserialize_with = "codec::at_most::<MAX_HANDOVERS, _, _>")] Vec<CertifiedHeader>,
+    ),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime};
 use consensus::{Ancestry, Application, Chain, Opening, Runtime, Seat, Stage};
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt};
-use ledger::{Blob, Digest, MAX_BODY_BYTES, State};
+use ledger::{Blob, Body, Digest, MAX_BLOCK_BYTES, MAX_BODY_BYTES, State};
 use parking_lot::Mutex;
 use replica::{Executed, Replica};
 
@@ -35,6 +35,13 @@ const CROWDED_GAP: Duration = Duration::from_millis(200);
 const CLOCK_DRIFT_MAX: Duration = Duration::from_secs(2);
 /// A node with more confirmed blocks than this to execute leaves the work to the others.
 const LAG_BLOCKS_MAX: u64 = 16;
+/// On top of more bytes than this with no certificate, only an empty block gets a vote. They reach
+/// followers as one run, and a leader can keep all of its turn's blocks from having certificates.
+const UNCONFIRMED_BYTES_MAX: usize = 2 * MAX_BLOCK_BYTES;
+/// A leader stops well short of that, as a voter may not have the newest certificate yet.
+const UNCONFIRMED_BYTES_BUILT_ON: usize = MAX_BLOCK_BYTES;
+// The block that passes the limit fits in a run, and so do thousands of empty ones after it.
+const _: () = assert!(UNCONFIRMED_BYTES_MAX + 2 * MAX_BLOCK_BYTES <= quay_proof::MAX_RUN_BYTES);
 
 pub(crate) struct Proposer<E> {
     pub context: E,
@@ -84,6 +91,7 @@ impl<E: Runtime> Application for Proposer<E> {
 
 impl<E: Runtime> Proposer<E> {
     async fn build(&self, parent: Ancestry, opening: Opening) -> Option<consensus::Block> {
+        let (unconfirmed_bytes, parent) = self.unconfirmed(parent).await;
         let parent = self.execute(parent).await?;
         let unsent = self.unsent.lock().take();
         if let Some(block) = unsent.filter(|block| block.id.parent == parent.digest().0) {
@@ -110,6 +118,8 @@ impl<E: Runtime> Proposer<E> {
                 Ok(()) = sightings.changed() => {}
             }
         };
+        let has_room = unconfirmed_bytes <= UNCONFIRMED_BYTES_BUILT_ON;
+        let (facts, requests) = if has_room { (facts, requests) } else { (None, Vec::new()) };
         let (clock, began) = (self.context.child("filling"), self.context.current());
         let (time_ms, unsent) = (unix_ms(began), self.unsent.clone());
         let (replica, me) = (self.replica.clone(), blocks::index(self.intake.seat()));
@@ -153,13 +163,20 @@ impl<E: Runtime> Proposer<E> {
 
     /// `None` if this node is in no position to say.
     async fn judge(&self, leader: Seat, mut ancestry: Ancestry) -> Option<Result<(), String>> {
-        let block = blocks::decode(&ancestry.next().await?);
+        let encoded = ancestry.next().await?;
+        let Ok(block) = offload(&self.context, move || blocks::try_decode(&encoded)).await else {
+            return Some(Err("its body is malformed".to_owned()));
+        };
         if block.header.proposer != blocks::index(leader) {
             return Some(Err("it names another proposer".to_owned()));
         }
         // Executing goes on after the view has ended, and its bytes alone could hold far more work.
         if block.body.requests.len() > BLOCK.requests {
             return Some(Err("it has more requests than a leader may take".to_owned()));
+        }
+        let (unconfirmed_bytes, ancestry) = self.unconfirmed(ancestry).await;
+        if unconfirmed_bytes > UNCONFIRMED_BYTES_MAX && block.body != Body::default() {
+            return Some(Err("it adds to too many bytes that have no certificate".to_owned()));
         }
         let parent = self.execute(ancestry).await?;
         // No block may be older than its parent, so a leader isn't to blame for a parent's time.
@@ -187,6 +204,24 @@ impl<E: Runtime> Proposer<E> {
             }
             sightings.changed().await.ok()?;
         }
+    }
+
+    /// The size of the blocks of `ancestry` that this node has no certificate for, and `ancestry`.
+    async fn unconfirmed(&self, mut ancestry: Ancestry) -> (usize, Ancestry) {
+        let head_height = self.replica.head().height().0;
+        let tip_height = || self.chain.status().borrow().tip_height.max(head_height);
+        let (mut walked, mut size_bytes) = (Vec::new(), 0);
+        while size_bytes <= UNCONFIRMED_BYTES_MAX
+            && let Some(block) = ancestry.next().await
+        {
+            let height = block.id.height;
+            size_bytes += if height > tip_height() { block.bytes.len() } else { 0 };
+            walked.push(block);
+            if height <= tip_height() + 1 {
+                break;
+            }
+        }
+        (size_bytes, futures::stream::iter(walked).chain(ancestry).boxed())
     }
 
     /// The state after the first block of `ancestry`, executing whichever of its blocks this node

@@ -98,7 +98,7 @@ pub fn peer_messages() -> Target {
         0 => {
             let bytes = Bytes::from(tape.bytes(&framed));
             if let Ok(copy) = consensus::Block::decode_cfg(bytes, &blocks::FORMAT) {
-                blocks::decode(&copy);
+                drop(blocks::try_decode(&copy));
                 assert!(copy.id != block.id || copy.bytes == block.bytes, "two blocks, one digest");
             }
         }

@@ -33,8 +33,9 @@ pub(super) struct Opening {
 }
 
 /// A point of the dealer's polynomial for each other member, in a box that only that member opens.
+/// The members' keys stay bytes: parsing one takes a square root, and anyone can send thousands.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Dealing(BTreeMap<XOnlyPublicKey, Bytes>);
+pub(super) struct Dealing(BTreeMap<[u8; 32], Bytes>);
 
 type ByMember<Package> = BTreeMap<Identifier, Package>;
 
@@ -57,7 +58,7 @@ impl Transcript {
             let sealed = crypto_box::PublicKey::from(mailbox)
                 .seal(&mut random, &point.signing_share().serialize())
                 .map_err(|_| Error::BadContribution(*member))?;
-            boxes.insert(*member, sealed.into());
+            boxes.insert(member.serialize(), sealed.into());
         }
         Ok(Dealing(boxes))
     }
@@ -68,7 +69,7 @@ impl Transcript {
         let commitments = self.others_commitments(keypair)?;
         let (own, _) = self.evaluate(keypair, &commitments)?;
         let unbox = |dealer: &XOnlyPublicKey| {
-            let point = mailbox.unseal(self.dealings.get(dealer)?.0.get(&me)?).ok()?;
+            let point = mailbox.unseal(self.dealings.get(dealer)?.0.get(&me.serialize())?).ok()?;
             SigningShare::deserialize(&point).ok().map(round2::Package::new)
         };
         let dealers = self.members.numbered().filter(|(_, dealer)| **dealer != me);

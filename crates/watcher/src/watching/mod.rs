@@ -1,7 +1,8 @@
-//! The watcher's three loops: challenging, copying graphs and reporting. Only the last two wait
-//! for Quay.
+//! The watcher's loops: challenging, copying graphs, reporting, and checking that Quay keeps up.
+//! The first never waits for Quay.
 
 mod challenging;
+mod quay_lag;
 
 use std::{sync::Arc, time::Duration};
 
@@ -39,7 +40,7 @@ pub struct Watcher {
     pub reporter: Option<Arc<Signer>>,
 }
 
-/// What the challenging loop last found, for the other two.
+/// What the challenging loop last found, for the others.
 #[derive(Clone, Default)]
 struct Findings {
     tip: Height,
@@ -78,6 +79,7 @@ impl Watcher {
             tokio::select! {
                 stopped = self.challenge(&outputs) => stopped,
                 stopped = self.copy(outputs.findings.subscribe(), &outputs.monitor) => stopped,
+                stopped = self.check_quay(outputs.findings.subscribe(), &outputs.monitor) => stopped,
                 stopped = self.report(outputs.findings.subscribe()) => stopped,
             }
         };

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use axum::body::{Body, HttpBody};
+use axum::body::Bytes;
 use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::{AppendHeaders, IntoResponse, Response};
@@ -37,10 +37,8 @@ const ALLOWED: [&str; 12] = [
 const BODY_BYTES_MAX: usize = 256 << 10;
 const REPLY_BYTES_MAX: usize = 2 << 20;
 const BATCH_CALLS_MAX: usize = 256;
-/// Holds a wallet's usual calls. A request that may be larger needs a place just to be read.
-const SMALL_BODY_BYTES: u64 = 8 << 10;
-const LARGE_BODIES_AT_ONCE: usize = 64;
-const REQUESTS_AT_ONCE: usize = 64;
+/// Each may hold a whole reply that the limiter hasn't seen yet.
+const REQUESTS_AT_ONCE: usize = 16;
 /// Scans are slow and each takes a thread, so they wait apart from the other calls.
 const SCANS_AT_ONCE: usize = 4;
 const SCAN: &str = "scantxoutset";
@@ -74,10 +72,16 @@ impl Calls {
     }
 }
 
+/// Calls that may be passed on. They wait as text, since parsed JSON can take 32 times the room.
+struct Checked {
+    json: Vec<u8>,
+    has_scan: bool,
+    is_batch: bool,
+}
+
 struct Passage {
     http: reqwest::Client,
     url: String,
-    large_bodies: Semaphore,
     requests: Semaphore,
     scans: Semaphore,
 }
@@ -87,7 +91,6 @@ pub fn keelchain(url: &str) -> Router {
     let passage = Arc::new(Passage {
         http: http::client(),
         url: url.to_owned(),
-        large_bodies: Semaphore::new(LARGE_BODIES_AT_ONCE),
         requests: Semaphore::new(REQUESTS_AT_ONCE),
         scans: Semaphore::new(SCANS_AT_ONCE),
     });
@@ -104,12 +107,10 @@ pub fn keelchain(url: &str) -> Router {
         .with_state(passage)
 }
 
-async fn handle(State(passage): State<Arc<Passage>>, body: Body) -> Response {
+async fn handle(State(passage): State<Arc<Passage>>, body: Bytes) -> Response {
     let in_turn = async {
-        let is_small = body.size_hint().upper().is_some_and(|bytes| bytes <= SMALL_BODY_BYTES);
-        let _place = if is_small { None } else { Some(passage.large_bodies.acquire().await) };
-        match read(body).await {
-            Ok(calls) => passage.pass(&calls).await.unwrap_or_else(|error| {
+        match read(&body) {
+            Ok(checked) => passage.pass(checked).await.unwrap_or_else(|error| {
                 tracing::debug!(%error, "a call to Keelchain failed");
                 problem(StatusCode::BAD_GATEWAY, "behind", "Keelchain gave no usable answer")
             }),
@@ -120,24 +121,33 @@ async fn handle(State(passage): State<Arc<Passage>>, body: Body) -> Response {
     tokio::time::timeout(TIMEOUT, in_turn).await.unwrap_or_else(late)
 }
 
-async fn read(body: Body) -> anyhow::Result<Calls> {
-    let calls: Calls = serde_json::from_slice(&axum::body::to_bytes(body, BODY_BYTES_MAX).await?)?;
+fn read(body: &[u8]) -> anyhow::Result<Checked> {
+    anyhow::ensure!(body.len() <= BODY_BYTES_MAX, "a body holds {BODY_BYTES_MAX} bytes at most");
+    let calls: Calls = serde_json::from_slice(body)?;
     let all = calls.all();
     anyhow::ensure!(all.len() <= BATCH_CALLS_MAX, "a batch holds {BATCH_CALLS_MAX} calls at most");
     let is_allowed = all.iter().all(|call| ALLOWED.contains(&call.method.as_str()));
     anyhow::ensure!(is_allowed, "only these calls are passed on: {}", ALLOWED.join(", "));
-    Ok(calls)
+    Ok(Checked {
+        has_scan: all.iter().any(|call| call.method == SCAN),
+        is_batch: matches!(calls, Calls::Batch(_)),
+        json: serde_json::to_vec(&calls)?,
+    })
 }
 
 impl Passage {
-    async fn pass(&self, calls: &Calls) -> anyhow::Result<Response> {
-        let has_scan = calls.all().iter().any(|call| call.method == SCAN);
+    async fn pass(
+        &self,
+        Checked { json, has_scan, is_batch }: Checked,
+    ) -> anyhow::Result<Response> {
         let _place = if has_scan { &self.scans } else { &self.requests }.acquire().await;
-        let answer = self.http.post(&self.url).json(calls).timeout(TIMEOUT).send().await?;
+        let request = self.http.post(&self.url).header(header::CONTENT_TYPE, "application/json");
+        let answer = request.body(json).timeout(TIMEOUT).send().await?;
         let status = answer.status();
-        let reply = match calls {
-            Calls::One(_) if has_scan => sifting::sift(answer).await?,
-            _ => whole(answer).await?,
+        let reply = if has_scan && !is_batch {
+            sifting::sift(answer).await?
+        } else {
+            whole(answer).await?
         };
         anyhow::ensure!(reply.len() <= REPLY_BYTES_MAX, "the reply is too large");
         Ok((status, [(header::CONTENT_TYPE, "application/json")], reply).into_response())

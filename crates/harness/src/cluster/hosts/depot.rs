@@ -54,7 +54,9 @@ impl Depot {
         let routes =
             Router::new().route("/bundles/{host}", get(bundle)).route("/tidings", post(tidings));
         let stop = node::Shutdown::new();
-        tokio::spawn(node::serve(listener, routes.with_state(shared.clone()), stop.clone()));
+        // The hosts' bundles, which they all fetch at once, would not fit in a node's budget.
+        let serving = axum::serve(listener, routes.with_state(shared.clone())).into_future();
+        tokio::spawn(stop.clone().run_until_cancelled_owned(serving));
         Ok(Self { shared, next_port: AtomicU16::new(PORTS.start), _serving: stop.drop_guard() })
     }
 

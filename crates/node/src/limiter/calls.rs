@@ -1,0 +1,154 @@
+//! What a call pays, from its first byte until the last of its answer has left.
+//!
+//! It pays for its head, for its body as that arrives, for what the body may be decoded into, and
+//! for each piece of its answer. So neither a flood nor a slow reader adds to a node's memory.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use axum::Router;
+use axum::body::{Body, Bytes, HttpBody, to_bytes};
+use axum::extract::Request;
+use axum::http::request::Parts;
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use futures::StreamExt;
+use http_body_util::{BodyStream, StreamBody};
+use tower::ServiceExt;
+
+use super::{Caller, Share};
+
+/// The largest body that a node reads.
+pub const BODY_BYTES_MAX: usize = 1 << 20;
+const BODY_TIMEOUT: Duration = Duration::from_secs(10);
+/// What a call costs before its first byte: its task, its stream and their buffers.
+const CALL_BYTES: usize = 8 << 10;
+/// What a header costs besides its text. HTTP/2 can repeat one for a byte.
+const HEADER_BYTES: usize = 128;
+/// A decoded body takes at most this many times its size. `fuzz`'s `dearest` test holds decoders to it.
+const DECODED_BYTES_A_BYTE: usize = 4;
+/// Besides that, a list may have a thousand items of one byte that each take 32.
+const ITEM_BYTES: usize = 32;
+const ITEMS_MAX: usize = 1024;
+
+/// Why a call gets no answer from its route.
+#[derive(Debug, thiserror::Error)]
+enum Refusal {
+    #[error("the node has too many calls in progress")]
+    NoRoom,
+    #[error("the body came too slowly")]
+    Slow,
+    #[error("the body is over the limit of {BODY_BYTES_MAX} bytes")]
+    TooLarge,
+    #[error("the body broke off")]
+    Broken,
+    #[error("the node couldn't make its answer")]
+    Failed,
+}
+
+/// Bytes that hold on to what paid for them, for as long as anything holds them.
+struct Paid<T>(Bytes, T);
+
+impl<T> AsRef<[u8]> for Paid<T> {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+/// The memory that a route may take to decode a body of this size.
+pub fn decoding_bytes(body_bytes: usize) -> usize {
+    DECODED_BYTES_A_BYTE * body_bytes + ITEM_BYTES * body_bytes.min(ITEMS_MAX)
+}
+
+fn head_bytes(head: &Parts) -> usize {
+    let headers = head.headers.iter().map(|(name, value)| name.as_str().len() + value.len());
+    let target_bytes = head.uri.path_and_query().map_or(0, |target| target.as_str().len());
+    CALL_BYTES + 2 * target_bytes + headers.map(|text| text + HEADER_BYTES).sum::<usize>()
+}
+
+impl Caller {
+    /// Has `routes` answer a call, if there is room for it.
+    pub(crate) async fn call(self, routes: Router, request: Request) -> Response {
+        self.pass(routes, request).await.unwrap_or_else(|refusal| self.refuse(&refusal))
+    }
+
+    async fn pass(&self, routes: Router, request: Request) -> Result<Response, Refusal> {
+        let (mut head, body) = request.into_parts();
+        let mut share = self.pay(head_bytes(&head)).await?;
+        let body = tokio::time::timeout(BODY_TIMEOUT, self.read(body, &mut share)).await;
+        let body = body.map_err(|_| Refusal::Slow)??;
+        let decoding = self.pay(decoding_bytes(body.len())).await?;
+        head.extensions.insert(self.clone());
+        let (time, body_bytes) = (self.line.owner.lock().1.clone(), body.len());
+        let answering = routes.oneshot(Request::from_parts(head, Body::from(body)));
+        let Ok(response) = time.run(body_bytes, answering).await;
+        drop(decoding);
+
+        if response.body().size_hint().exact().is_none() {
+            return Ok(response.map(|body| self.clone().metered(body, share)));
+        }
+        let (head, body) = response.into_parts();
+        let bytes = to_bytes(body, usize::MAX).await.map_err(|_| Refusal::Failed)?;
+        share.merge(self.pay(bytes.len()).await?);
+        Ok(Response::from_parts(head, Bytes::from_owner(Paid(bytes, share)).into()))
+    }
+
+    async fn read(&self, body: Body, share: &mut Share) -> Result<Bytes, Refusal> {
+        let (mut chunks, mut whole) = (body.into_data_stream(), Vec::new());
+        while let Some(chunk) = chunks.next().await {
+            let chunk = chunk.map_err(|_| Refusal::Broken)?;
+            let length = whole.len() + chunk.len();
+            if length > BODY_BYTES_MAX {
+                return Err(Refusal::TooLarge);
+            }
+            if length > whole.capacity() {
+                // Spare room is memory too, so the call pays for it.
+                let room = length.max(2 * whole.capacity()).min(BODY_BYTES_MAX);
+                share.merge(self.pay(room - whole.capacity()).await?);
+                whole.reserve_exact(room - whole.len());
+            }
+            whole.extend_from_slice(&chunk);
+        }
+        Ok(whole.into())
+    }
+
+    /// An answer that the budget can't cover is cut off, and its caller tries another node.
+    fn metered(self, body: Body, share: Share) -> Body {
+        Body::new(StreamBody::new(BodyStream::new(body).then(move |frame| {
+            let (_held_to_the_end, caller) = (&share, self.clone());
+            async move {
+                let frame = frame?;
+                let share = caller.pay(frame.data_ref().map_or(0, Bytes::len)).await;
+                let share = share.map_err(axum::Error::new)?;
+                Ok::<_, axum::Error>(frame.map_data(|bytes| Bytes::from_owner(Paid(bytes, share))))
+            }
+        })))
+    }
+
+    async fn pay(&self, size_bytes: usize) -> Result<Share, Refusal> {
+        self.charge(size_bytes).await.ok_or(Refusal::NoRoom)
+    }
+
+    /// Says why, in the form of Quay's API. A refusal that nobody takes is memory too, so when too
+    /// many are waiting the connection is closed instead.
+    fn refuse(&self, refusal: &Refusal) -> Response {
+        self.limiter.refused.fetch_add(1, Ordering::Relaxed);
+        let place = self.limiter.refusals.clone().try_acquire_owned();
+        if place.is_err() {
+            self.line.hung_up.cancel();
+        }
+        let (status, code) = match refusal {
+            Refusal::NoRoom | Refusal::Slow => (StatusCode::TOO_MANY_REQUESTS, "busy"),
+            Refusal::TooLarge => (StatusCode::PAYLOAD_TOO_LARGE, "too_large"),
+            Refusal::Broken => (StatusCode::BAD_REQUEST, "malformed"),
+            Refusal::Failed => (StatusCode::INTERNAL_SERVER_ERROR, "internal"),
+        };
+        let problem = serde_json::json!({ "code": code, "message": refusal.to_string() });
+        let headers = [
+            (header::CONTENT_TYPE, "application/json"),
+            (header::ACCESS_CONTROL_ALLOW_ORIGIN, "*"),
+        ];
+        (status, headers, Bytes::from_owner(Paid(problem.to_string().into(), place)))
+            .into_response()
+    }
+}

@@ -1,0 +1,240 @@
+//! The one limiter in front of every route of every role.
+//!
+//! It shares out connections, memory and the serving thread's time among parties: an address, or a
+//! member that has proved who it is. When room runs out it is the greediest party that goes without.
+//! Otherwise idle calls could keep every member out for good.
+
+mod calls;
+#[cfg(test)]
+mod tests;
+mod time_slices;
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::net::{IpAddr, Ipv6Addr};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::time::Duration;
+
+pub use calls::{BODY_BYTES_MAX, decoding_bytes};
+use parking_lot::Mutex;
+use time_slices::TimeSlices;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio_util::sync::CancellationToken;
+
+/// The memory that all calls and their answers may hold together.
+const BUDGET_BYTES: usize = 128 << 20;
+/// How many refusals may wait for their callers to take them. Each holds a stream and a task.
+const REFUSALS_MAX: usize = 4096;
+/// For the calls of a connection that was hung up on to end.
+const ROOM_TIMEOUT: Duration = Duration::from_secs(1);
+/// A party is hung up on only for one that holds this many times less, so equals leave each other be.
+const GREED: usize = 2;
+/// A member may hold as much as this many addresses, which strangers can get by the hundred.
+const MEMBER_SHARES: usize = 32;
+/// One subscriber has all the IPv6 addresses that share these bits.
+const SUBSCRIBER_MASK: u128 = u128::MAX << 64;
+
+/// Whose connections are counted together.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+enum Party {
+    Address(IpAddr),
+    Member(Arc<str>),
+}
+
+#[derive(Default)]
+struct Account {
+    /// Oldest first.
+    lines: BTreeMap<u64, Arc<Line>>,
+    time: Arc<TimeSlices>,
+}
+
+type Accounts = BTreeMap<Party, Account>;
+
+/// One connection.
+struct Line {
+    serial: u64,
+    owner: Mutex<(Party, Arc<TimeSlices>)>,
+    held_bytes: AtomicUsize,
+    hung_up: CancellationToken,
+}
+
+/// A server's connections and its budget.
+pub(crate) struct Limiter {
+    accounts: Mutex<Accounts>,
+    budget: Arc<Semaphore>,
+    refusals: Arc<Semaphore>,
+    accepted: AtomicU64,
+    refused: AtomicU64,
+}
+
+/// The connection that a call came on. [`serve`](crate::serve) puts it in each request's extensions.
+#[derive(Clone)]
+pub struct Caller {
+    limiter: Arc<Limiter>,
+    line: Arc<Line>,
+}
+
+/// A part of the budget, which counts against a connection until it is dropped.
+struct Share {
+    line: Arc<Line>,
+    size_bytes: usize,
+    permit: Option<OwnedSemaphorePermit>,
+}
+
+impl Party {
+    /// What `amount` of anything weighs against another party's.
+    fn weigh(&self, amount: usize) -> usize {
+        match self {
+            Self::Address(_) => amount * MEMBER_SHARES,
+            Self::Member(_) => amount,
+        }
+    }
+}
+
+impl Limiter {
+    pub(crate) fn new() -> Arc<Self> {
+        Arc::new(Self {
+            accounts: Mutex::default(),
+            budget: Arc::new(Semaphore::new(BUDGET_BYTES)),
+            refusals: Arc::new(Semaphore::new(REFUSALS_MAX)),
+            accepted: AtomicU64::new(0),
+            refused: AtomicU64::new(0),
+        })
+    }
+
+    /// Past `connections_max`, the party with the most connections loses its oldest.
+    pub(crate) fn admit(self: &Arc<Self>, address: IpAddr, connections_max: usize) -> Caller {
+        let party = Party::Address(match address.to_canonical() {
+            IpAddr::V6(whole) => Ipv6Addr::from_bits(whole.to_bits() & SUBSCRIBER_MASK).into(),
+            v4 @ IpAddr::V4(_) => v4,
+        });
+        let mut accounts = self.accounts.lock();
+        if accounts.values().map(|it| it.lines.len()).sum::<usize>() >= connections_max {
+            let most = accounts.iter_mut().max_by_key(|(party, it)| party.weigh(it.lines.len()));
+            let oldest = most.and_then(|(_, account)| account.lines.pop_first());
+            oldest.inspect(|(_, line)| line.hung_up.cancel());
+        }
+        let account = accounts.entry(party.clone()).or_default();
+        let line = Arc::new(Line {
+            serial: self.accepted.fetch_add(1, Ordering::Relaxed),
+            owner: Mutex::new((party, account.time.clone())),
+            held_bytes: AtomicUsize::new(0),
+            hung_up: CancellationToken::new(),
+        });
+        account.lines.insert(line.serial, line.clone());
+        Caller { limiter: self.clone(), line }
+    }
+}
+
+impl Caller {
+    /// Counts this connection as `member`'s from now on, once a call on it has proved that.
+    pub fn vouch(&self, member: impl Display) {
+        if matches!(self.line.owner.lock().0, Party::Member(_)) {
+            return;
+        }
+        let party = Party::Member(member.to_string().into());
+        let mut accounts = self.limiter.accounts.lock();
+        if let Some(line) = self.leave(&mut accounts) {
+            let account = accounts.entry(party.clone()).or_default();
+            *line.owner.lock() = (party, account.time.clone());
+            account.lines.insert(line.serial, line);
+        }
+    }
+
+    /// The memory that all of the server's calls hold now.
+    pub fn server_held_bytes(&self) -> usize {
+        BUDGET_BYTES - self.limiter.budget.available_permits()
+    }
+
+    /// How many calls the server has turned away before they reached a route, or in place of its answer.
+    pub fn server_refusals(&self) -> u64 {
+        self.limiter.refused.load(Ordering::Relaxed)
+    }
+
+    /// Drives the connection until it ends, or has to make room for another.
+    pub(crate) async fn attend<T>(self, connection: impl Future<Output = T>) -> Option<T> {
+        let ending = self.line.hung_up.run_until_cancelled(connection).await;
+        self.leave(&mut self.limiter.accounts.lock());
+        ending
+    }
+
+    /// Takes the connection out of its party's account, if it is still there.
+    fn leave(&self, accounts: &mut Accounts) -> Option<Arc<Line>> {
+        let party = self.line.owner.lock().0.clone();
+        let lines = &mut accounts.get_mut(&party)?.lines;
+        let line = lines.remove(&self.line.serial);
+        if lines.is_empty() {
+            accounts.remove(&party);
+        }
+        line
+    }
+
+    /// Takes `size_bytes` of the budget, from a far greedier party if there is no other room.
+    async fn charge(&self, size_bytes: usize) -> Option<Share> {
+        // The memory may be in use already, so it counts against the caller during the wait.
+        let mut share = self.hold(size_bytes);
+        let (budget, permits) = (&self.limiter.budget, u32::try_from(size_bytes).ok()?);
+        share.permit = budget.clone().try_acquire_many_owned(permits).ok();
+        if share.permit.is_none() && self.make_room(size_bytes) {
+            // Waiters are served first, so whoever was hung up on can't take the room back.
+            let freed = budget.clone().acquire_many_owned(permits);
+            share.permit = tokio::time::timeout(ROOM_TIMEOUT, freed).await.ok()?.ok();
+        }
+        share.permit.is_some().then_some(share)
+    }
+
+    fn hold(&self, size_bytes: usize) -> Share {
+        self.line.held_bytes.fetch_add(size_bytes, Ordering::Relaxed);
+        Share { line: self.line.clone(), size_bytes, permit: None }
+    }
+
+    /// Hangs up on enough of the greediest party's connections to free `size_bytes`, if that party
+    /// holds far more than this caller's. Returns whether it did.
+    fn make_room(&self, size_bytes: usize) -> bool {
+        let weight = |party: &Party, account: &Account| {
+            party.weigh(account.lines.values().map(|line| line.held_bytes()).sum())
+        };
+        let mut accounts = self.limiter.accounts.lock();
+        let party = self.line.owner.lock().0.clone();
+        let is_connected = |account: &&Account| account.lines.contains_key(&self.line.serial);
+        let Some(own) = accounts.get(&party).filter(is_connected) else { return false };
+        let own_weight = weight(&party, own);
+        let greediest = accounts.iter_mut().max_by_key(|(party, account)| weight(party, account));
+        let greediest = greediest.filter(|(party, it)| weight(party, it) > GREED * own_weight);
+        let Some((_, Account { lines, .. })) = greediest else { return false };
+        let mut largest = Vec::from_iter(lines.iter().map(|(at, it)| (it.held_bytes(), *at)));
+        largest.sort_unstable_by_key(|line| Reverse(*line));
+        let mut freed_bytes = 0;
+        for (line_bytes, serial) in largest {
+            if freed_bytes < size_bytes {
+                lines.remove(&serial).inspect(|line| line.hung_up.cancel());
+                freed_bytes += line_bytes;
+            }
+        }
+        true
+    }
+}
+
+impl Line {
+    fn held_bytes(&self) -> usize {
+        self.held_bytes.load(Ordering::Relaxed)
+    }
+}
+
+impl Share {
+    /// Holds `other`, which must be the same connection's, for as long as this.
+    fn merge(&mut self, mut other: Self) {
+        self.size_bytes += std::mem::take(&mut other.size_bytes);
+        if let Some((own, more)) = self.permit.as_mut().zip(other.permit.take()) {
+            own.merge(more);
+        }
+    }
+}
+
+impl Drop for Share {
+    fn drop(&mut self) {
+        self.line.held_bytes.fetch_sub(self.size_bytes, Ordering::Relaxed);
+    }
+}

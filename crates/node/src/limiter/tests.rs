@@ -1,0 +1,62 @@
+use std::time::Instant;
+
+use super::*;
+
+const MEMBER: [u8; 4] = [10, 0, 0, 1];
+
+fn hung_up<'a>(callers: impl IntoIterator<Item = &'a Caller>) -> Vec<bool> {
+    callers.into_iter().map(|caller| caller.line.hung_up.is_cancelled()).collect()
+}
+
+/// Whether room is made for `size_bytes` more.
+fn gets(caller: &Caller, size_bytes: usize) -> bool {
+    let _wanted = caller.hold(size_bytes);
+    caller.make_room(size_bytes)
+}
+
+#[test]
+fn a_full_server_drops_the_oldest_connection_of_the_subscriber_with_the_most() {
+    let limiter = Limiter::new();
+    let stranger = |host| limiter.admit([0x2001, 0xdb8, 0, 0, 0, 0, 0, host].into(), 4);
+    let all = [limiter.admit(MEMBER.into(), 4), stranger(1), stranger(2), stranger(3), stranger(4)];
+    assert_eq!(hung_up(&all), [false, true, false, false, false]);
+}
+
+#[test]
+fn room_is_made_only_at_the_cost_of_a_far_greedier_address() {
+    let limiter = Limiter::new();
+    let [member, small, large] =
+        [MEMBER, [10, 0, 0, 2], [10, 0, 0, 2]].map(|address| limiter.admit(address.into(), 4));
+    let _held = [member.hold(10), small.hold(30), large.hold(70)];
+    assert!(!gets(&small, 1) && !gets(&member, 40));
+    assert!(gets(&member, 20));
+    assert_eq!(hung_up([&member, &small, &large]), [false, false, true]);
+}
+
+#[test]
+fn a_member_that_has_proved_itself_takes_room_from_strangers_even_at_its_own_address() {
+    let limiter = Limiter::new();
+    let [member, stranger] = [MEMBER; 2].map(|address| limiter.admit(address.into(), 4));
+    let _held = [member.hold(100), stranger.hold(10)];
+    assert!(!gets(&member, 1));
+    member.vouch("operator 7");
+    assert!(!gets(&stranger, 1) && gets(&member, 1));
+    assert_eq!(hung_up([&member, &stranger]), [false, true]);
+}
+
+#[tokio::test]
+async fn a_party_with_many_slow_calls_takes_turns_with_the_others() {
+    let (greedy, done) = (Arc::<TimeSlices>::default(), Arc::<AtomicUsize>::default());
+    for _ in 0..20 {
+        let (time, done) = (greedy.clone(), done.clone());
+        let slow = async move {
+            let began = Instant::now();
+            while began.elapsed() < Duration::from_millis(6) {}
+            done.fetch_add(1, Ordering::Relaxed);
+        };
+        tokio::spawn(async move { time.run(0, slow).await });
+    }
+    let behind = async move { done.load(Ordering::Relaxed) };
+    let behind = tokio::spawn(async move { TimeSlices::default().run(0, behind).await });
+    assert_eq!(behind.await.unwrap(), 1);
+}
