@@ -9,6 +9,8 @@
 mod story;
 
 mod chain;
+#[cfg(test)]
+mod dearest;
 mod history;
 mod mangle;
 mod tape;

@@ -9,7 +9,6 @@ use axum::extract::State;
 use axum::routing::post;
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
-use ledger::{Height, codec};
 use quay_client::wire::{
     self, Call, Code, Follow, Handovers, Lookup, Read, Snapshot, SnapshotPart, Submit, SubmitNews,
 };
@@ -17,7 +16,7 @@ use quay_proof::{CertifiedHeader, ProvenOutcomes, ProvenRead};
 
 use crate::TurnedAway;
 use crate::error::ApiError;
-use crate::service::{Service, check_batch, end_of};
+use crate::service::{Service, end_of};
 use crate::submission::Submission;
 
 /// The answer to a call `C`. An error in it ends the stream, as the status has left by then.
@@ -44,7 +43,8 @@ where
     S: Frames<C>,
 {
     let handler = move |State(service), body: Bytes| async move {
-        let call = decode(body)?;
+        let call = wire::decode_call(&body).map_err(ApiError)?;
+        drop(body);
         let frames = answer(service, call).await?.map_ok(|frames| wire::frames(&frames));
         Ok::<_, ApiError>(Body::from_stream(frames.map_err(|error| error.0)))
     };
@@ -58,19 +58,11 @@ where
     F: Future<Output = Result<C::Frame, ApiError>> + Send + 'static,
 {
     let handler = move |State(service), body: Bytes| async move {
-        let call = decode(body)?;
+        let call = wire::decode_call(&body).map_err(ApiError)?;
+        drop(body);
         Ok::<_, ApiError>(Body::from(wire::frames(&[answer(service, call).await?])))
     };
     Router::new().route(C::PATH, post(handler))
-}
-
-/// A batch is counted before any of it is decoded.
-fn decode<C: Call>(body: Bytes) -> Result<C, ApiError> {
-    if C::IS_BATCH {
-        let ((_min_height, count), _) = codec::decode_prefix::<(Height, usize)>(&body)?;
-        check_batch(count)?;
-    }
-    Ok(codec::decode(&body)?)
 }
 
 async fn submit(service: Arc<Service>, call: Submit) -> Result<impl Frames<Submit>, ApiError> {

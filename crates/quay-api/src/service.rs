@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ledger::{Blob, Height, RequestId};
 use node::{Counter, Metrics};
-use quay_client::wire::{Code, MAX_BATCH, MAX_READ_BYTES};
+use quay_client::wire::{Code, MAX_READ_BYTES};
 use quay_proof::{ProvenOutcomes, ProvenRead, Run};
 use replica::{Head, Replica};
 use tokio::sync::Semaphore;
@@ -71,7 +71,6 @@ impl Service {
         min_height: Height,
         keys: Vec<Blob>,
     ) -> Result<ProvenRead, ApiError> {
-        check_batch(keys.len())?;
         self.reach(min_height).await?;
         self.rows_read.inc_by(keys.len() as u64);
         let head = self.replica.head();
@@ -140,16 +139,6 @@ impl Service {
 /// The height of the last block in `runs`.
 pub(crate) fn end_of(runs: &[Run]) -> Option<Height> {
     Some(runs.last()?.blocks.last()?.header.height)
-}
-
-pub(crate) fn check_batch(count: usize) -> Result<(), ApiError> {
-    if count > MAX_BATCH {
-        return Err(ApiError::new(
-            Code::TooLarge,
-            format!("{count} items are over the limit of {MAX_BATCH}"),
-        ));
-    }
-    Ok(())
 }
 
 fn check_size(head: &Head, keys: &[Blob]) -> Result<(), ApiError> {

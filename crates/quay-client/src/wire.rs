@@ -132,6 +132,23 @@ impl Call for Handovers {
     type Frame = Vec<CertifiedHeader>;
 }
 
+/// The keys of a read, as JSON has them.
+#[derive(Deserialize)]
+pub struct Keys(#[serde(deserialize_with = "codec::at_most::<MAX_BATCH, _, _>")] pub Vec<Blob>);
+
+/// Decodes a call. A batch is counted before any of it is decoded.
+pub fn decode_call<C: Call>(body: &[u8]) -> Result<C, Problem> {
+    let malformed = |error| Problem::new(Code::Malformed, error);
+    if C::IS_BATCH {
+        let ((_, count), _) = codec::decode_prefix::<(Height, usize)>(body).map_err(malformed)?;
+        if count > MAX_BATCH {
+            let message = format!("{count} items are over the limit of {MAX_BATCH}");
+            return Err(Problem::new(Code::TooLarge, message));
+        }
+    }
+    codec::decode(body).map_err(malformed)
+}
+
 /// Encodes some frames of an answer.
 pub fn frames(values: &[impl Serialize]) -> Bytes {
     let mut framed = Vec::new();

@@ -101,3 +101,18 @@ async fn quay_forked_by_six_cheats_and_not_by_five_raises_the_operators_alarm() 
     captors.serve();
     captors.until_alarm("quay_forked", "").await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_watcher_whose_quay_has_frozen_raises_an_alarm_until_it_moves_again() {
+    let mut captors = guarded(0).await;
+    let is_raised = async |captors: &Captors| {
+        let health = captors.bridge.cluster.health(captors::GUARD).await;
+        health.unwrap().alarms.contains_key("quay_behind")
+    };
+    captors::until("no alarm", async || !is_raised(&captors).await).await;
+    captors.bridge.controls.mine(7).await.unwrap();
+    captors.until_alarm("quay_behind", "Quay was last seen at").await;
+    let facts = captors.mine_and_look().await;
+    captors.tell(&facts).await;
+    captors::until("the alarm cleared", async || !is_raised(&captors).await).await;
+}

@@ -32,10 +32,22 @@ fn accused(world: &World, machine: Machine) -> BTreeSet<Machine> {
 
 #[test]
 fn three_equivocators_fork_nothing_and_the_evidence_outlives_a_restart() {
-    simulate(12, SHORT_TURN_MS, async |mut world| {
+    outlast_equivocators(SHORT_TURN_MS);
+}
+
+#[test]
+fn three_equivocators_fork_nothing_in_long_turns() {
+    outlast_equivocators(LONG_TURN_MS);
+}
+
+fn outlast_equivocators(turn_ms: u64) {
+    simulate(12, turn_ms, async |mut world| {
         let conduct = equivocating();
         world.conduct.extend(CHEATS.map(|cheat| (cheat, conduct.clone())));
         world.launch().await;
+        if turn_ms == LONG_TURN_MS {
+            world.until_each_has_led(&CHEATS).await;
+        }
         world.progress(60).await;
         world.settle(&CHEATS).await;
         assert_eq!(world.equivocators(), CHEATS.into());
@@ -50,11 +62,20 @@ fn three_equivocators_fork_nothing_and_the_evidence_outlives_a_restart() {
     });
 }
 
-/// Each cheat's key runs on two honest machines, which are kept on opposite sides of partitions
-/// that shift.
 #[test]
 fn three_pairs_of_twins_fork_nothing() {
-    simulate(12, SHORT_TURN_MS, async |mut world| {
+    outlast_twins(SHORT_TURN_MS);
+}
+
+#[test]
+fn three_pairs_of_twins_fork_nothing_in_long_turns() {
+    outlast_twins(LONG_TURN_MS);
+}
+
+/// Each cheat's key runs on two honest machines, which are kept on opposite sides of partitions
+/// that shift.
+fn outlast_twins(turn_ms: u64) {
+    simulate(12, turn_ms, async |mut world| {
         let twins = CHEATS.map(|cheat| cheat + 12);
         for twin in twins {
             world.start(twin, None).await;
@@ -84,6 +105,26 @@ fn a_censor_delays_a_transfer_only_until_an_honest_turn() {
 #[test]
 fn a_censor_delays_a_transfer_no_longer_on_a_busy_quay() {
     outlast_censors(true);
+}
+
+/// The cheats sit side by side, so a transfer that misses the first has three turns to wait.
+#[test]
+fn three_censors_delay_a_transfer_by_their_three_long_turns_at_most() {
+    simulate(12, LONG_TURN_MS, async |mut world| {
+        let conduct: Conduct =
+            Arc::new(|node, setup, _| Arc::new(Censor::new(honest(node), setup)));
+        world.conduct.extend(CHEATS.map(|cheat| (cheat, conduct.clone())));
+        world.traffic.lock().never_resends = true;
+        let since = world.now();
+        world.launch().await;
+        assert_eq!(world.leader(), CHEATS[0]);
+        world.traffic.lock().is_paused = true;
+        world.pass_ms(2 * LONG_TURN_MS).await;
+        assert!(!world.traffic.lock().waiting.is_empty(), "nothing was censored");
+        world.settle(&[]).await;
+        let waited = world.now().duration_since(since).unwrap();
+        assert!(waited < Duration::from_millis(3 * LONG_TURN_MS + 3_000), "waited {waited:?}");
+    });
 }
 
 fn outlast_censors(is_busy: bool) {
@@ -188,7 +229,16 @@ impl Application for Stuffer {
 
 #[test]
 fn nobody_executes_a_block_with_more_requests_than_an_honest_leader_takes() {
-    simulate(4, SHORT_TURN_MS, async |mut world| {
+    outlast_a_stuffer(SHORT_TURN_MS);
+}
+
+#[test]
+fn nor_in_a_long_turn() {
+    outlast_a_stuffer(LONG_TURN_MS);
+}
+
+fn outlast_a_stuffer(turn_ms: u64) {
+    simulate(4, turn_ms, async |mut world| {
         let (since, stuffed) = (world.now(), Arc::<AtomicBool>::default());
         let has_stuffed = stuffed.clone();
         let conduct: Conduct = Arc::new(move |node, setup, _| {

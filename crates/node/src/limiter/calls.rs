@@ -90,6 +90,8 @@ impl Caller {
         let (head, body) = response.into_parts();
         let bytes = to_bytes(body, usize::MAX).await.map_err(|_| Refusal::Failed)?;
         share.merge(self.pay(bytes.len()).await?);
+        // The route's own buffer may have grown to twice the size that was paid for.
+        let bytes = Bytes::copy_from_slice(&bytes);
         Ok(Response::from_parts(head, Bytes::from_owner(Paid(bytes, share)).into()))
     }
 

@@ -4,10 +4,8 @@ use async_stream::try_stream;
 use axum::Json;
 use axum::response::sse::{Event, KeepAlive, Sse};
 use futures::Stream;
-use ledger::{
-    Account, AccountId, Amount, Blob, Height, MAX_REQUEST_BYTES, Network, Nonce, codec, keys,
-};
-use quay_client::wire::{MAX_BATCH, MAX_CALL_BYTES};
+use ledger::{Account, AccountId, Amount, Height, MAX_REQUEST_BYTES, Network, Nonce, codec, keys};
+use quay_client::wire::{Keys, MAX_BATCH, MAX_CALL_BYTES};
 use quay_proof::ProvenRead;
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -137,7 +135,7 @@ pub(super) async fn account_updates(
 pub(super) async fn rows(
     service: Shared,
     Query(floor): Query<Floor>,
-    Body(keys): Body<Vec<Blob>>,
+    Body(Keys(keys)): Body<Keys>,
 ) -> Answer<ProvenRead> {
     service.read(floor.min_height, keys).await.map(Json)
 }
