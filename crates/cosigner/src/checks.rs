@@ -21,11 +21,12 @@ pub fn view_is_current(state: &State, view: &View) -> Result<(), Refusal> {
     view.tip().filter(|tip| tip.height >= state.tip()).map(drop).ok_or(Refusal::Behind)
 }
 
-/// Either a whole roster signs, or a quorum of sequencers stands in. With the veto on, those left
-/// out, by the bench or by ejection, are too few to veto.
+/// Either every seat's operator signs, or a quorum of sequencers stands in for those left out, by the
+/// bench or by ejection. With the veto on, those are also too few to veto.
 pub fn signers_suffice(state: &State, signers: &Signers) -> Result<(), Refusal> {
     let sitting = state.sitting(signers.roster)?;
-    let is_whole = signers.operators.iter().eq(sitting.roster().operators.keys());
+    let is_whole = signers.operators.iter().eq(sitting.roster().operators.keys())
+        && signers.operators.len() == sitting.seats();
     let suffice = signers.operators.is_sorted_by(|one, next| one < next)
         && signers.stand_ins.is_sorted_by(|one, next| one < next)
         && signers.operators.len() >= sitting.params().assisting_operators(sitting.seats())

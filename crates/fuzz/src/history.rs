@@ -62,7 +62,8 @@ pub(crate) fn deposits(world: &mut World) {
 fn repayment(world: &mut World) {
     let (operator, by, lot) = (OperatorId(0), By::Operator(0), LotId(0));
     let receipts = [(); 3].map(|()| world.earn(0, coins(6)));
-    world.ask(by, BridgeAction::CashIn { receipt: receipts[2].outpoint }).unwrap();
+    let cash = world.cash(0, &receipts[2..]).unwrap();
+    world.send(&cash);
     let merge = Merge {
         operator,
         to: operator,

@@ -52,6 +52,6 @@ pub use seed_tree::SeedTree;
 pub use signpost::Signpost;
 pub use taproot::{Taproot, commitment};
 pub use transaction::{
-    Bump, ClaimTag, HarbourPayout, Merge, Payment, Payout, Refund, Release, RolledLots, Sweep,
-    SweepPath, SweptDeposit, Void,
+    Bump, Cash, ClaimTag, HarbourPayout, Merge, Payment, Payout, Refund, Release, RolledLots,
+    Sweep, SweepPath, SweptDeposit, Void,
 };

@@ -151,6 +151,8 @@ tables! {
     43 escapes: LotId => (),
     /// The part of the vault that has escaped from lots.
     44 harbours: OutPoint => Harbour,
+    /// Every approved spend of receipts that could still be mined.
+    45 receipt_spends: (OperatorId, Txid) => ReceiptSpend,
 
     /// Withdrawals under way, and recent ones.
     50 withdrawals: WithdrawalId => Withdrawal as Arc<Withdrawal>; by 128,

@@ -13,7 +13,7 @@ use harness::{
 };
 use ledger::{
     Genesis, SequencerIndex, State,
-    bridge::{Hold, LotId, LotStatus, Receipt},
+    bridge::{LotId, LotStatus, Receipt},
 };
 use node::Shutdown;
 use operator::{Conduct, Duty, Operator, Sight};
@@ -58,7 +58,8 @@ fn push_forged(captors: &mut Captors, forge: impl FnOnce(&mut State)) {
 fn overflow_its_credit(state: &mut State) {
     let (value, credit) = (Amount::ONE_SAT, Amount::MAX);
     for vout in 0..2 {
-        let receipt = Receipt { value, credit, mined: Default::default(), hold: Hold::Free };
+        let receipt =
+            Receipt { value, credit, mined: Default::default(), hold: None, spends: Vec::new() };
         state.receipts.insert((OperatorId(0), OutPoint { vout, ..OutPoint::null() }), receipt);
     }
 }

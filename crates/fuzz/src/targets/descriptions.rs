@@ -32,7 +32,7 @@ pub fn drafts() -> Target {
         let (wallet, claim) = (context.wallet(operator).unwrap(), graph.claim(operator).unwrap());
         let (baton, funding, receipts) = (coin(3), vec![coin(4)], vec![coin(5), coin(6)]);
         let (users, fee_rate) = (vec![wallet.holding(SMALL); 2], RATE);
-        match tape.below(11) {
+        match tape.below(12) {
             0 => draft(tape, Void { baton, fee_rate }, |it| it.draft(context)),
             1 => draft(tape, Merge { operator, to: operator, receipts, funding, fee_rate }, |it| {
                 it.draft(context)
@@ -49,6 +49,9 @@ pub fn drafts() -> Target {
             7 => sweep(tape, context, terms),
             8 => seed_tree(tape, context),
             9 => lot_graph(tape, context, &plan),
+            10 => draft(tape, graph::Cash { operator, receipts, funding, fee_rate }, |it| {
+                it.draft(context)
+            }),
             _ => founding(tape, context),
         }
     })
@@ -66,6 +69,7 @@ fn payout(tape: &mut Tape, context: &Context, users: Vec<TxOut>) {
         receipt_value: SMALL,
         funding: vec![coin(4)],
         users,
+        credit: SMALL,
         fee_rate: RATE,
     };
     draft(tape, payout, |it| it.draft(context));

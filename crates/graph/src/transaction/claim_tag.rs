@@ -1,16 +1,12 @@
-use bitcoin::{OutPoint, Sequence, Transaction, TxOut, Txid, absolute::LockTime};
+use bitcoin::{OutPoint, Transaction, TxOut, Txid};
 use serde::{Deserialize, Serialize};
 
-use super::claim::{GATE_VOUT, TICKET_VOUT};
+use super::{
+    claim::{GATE_VOUT, TICKET_VOUT},
+    stamp::{self, Stamp},
+};
 use crate::{Claimant, Draft, Error, Input, OperatorId, draft::V3};
 
-/// Each of the two fields carries this many bits, under a four-bit marker.
-const FIELD_BITS: u32 = 28;
-const FIELD_MASK: u32 = (1 << FIELD_BITS) - 1;
-/// Makes nLockTime a time between 1987 and 1995, which is always past.
-const LOCK_TIME_MARKER: u32 = 0x2000_0000;
-/// Its top bit turns the relative timelock off.
-const SEQUENCE_MARKER: u32 = 0xB000_0000;
 const QUAY_ID: u16 = u16::MAX;
 
 /// What a Claim says about itself, in its nLockTime and nSequence, at no cost in bytes.
@@ -27,7 +23,7 @@ pub struct ClaimTag {
 
 impl ClaimTag {
     /// The highest lot number that fits.
-    pub const LOT_MAX: u64 = (1 << (2 * FIELD_BITS - u16::BITS)) - 1;
+    pub const LOT_MAX: u64 = (1 << (stamp::BITS - u16::BITS)) - 1;
 
     /// The gate of the Claim with this id, an operator's or Quay's.
     pub fn gate_of(claim: Txid) -> OutPoint {
@@ -44,12 +40,8 @@ impl ClaimTag {
         let ([input], [_, _]) = (&transaction.input[..], &transaction.output[..]) else {
             return None;
         };
-        let (high, low) = (transaction.lock_time.to_consensus_u32(), input.sequence.0);
-        let markers = (high & !FIELD_MASK, low & !FIELD_MASK);
-        if transaction.version != V3 || markers != (LOCK_TIME_MARKER, SEQUENCE_MARKER) {
-            return None;
-        }
-        let bits = u64::from(high & FIELD_MASK) << FIELD_BITS | u64::from(low & FIELD_MASK);
+        let bits = Stamp::Claim.read(transaction.lock_time, input.sequence);
+        let bits = bits.filter(|_| transaction.version == V3)?;
         let claimant = match bits as u16 {
             QUAY_ID => Claimant::Quay,
             id => Claimant::Operator(OperatorId(id)),
@@ -66,9 +58,7 @@ impl ClaimTag {
             Claimant::Operator(OperatorId(id)) => id,
             Claimant::Quay => QUAY_ID,
         };
-        let bits = self.lot << u16::BITS | u64::from(id);
-        let lock_time = LockTime::from_consensus(LOCK_TIME_MARKER | (bits >> FIELD_BITS) as u32);
-        let sequence = Sequence(SEQUENCE_MARKER | bits as u32 & FIELD_MASK);
+        let (lock_time, sequence) = Stamp::Claim.write(self.lot << u16::BITS | u64::from(id));
         Draft::new(V3, lock_time, vec![seed.with_sequence(sequence)], outputs.into())
     }
 }

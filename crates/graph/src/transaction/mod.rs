@@ -5,6 +5,7 @@
 
 pub(crate) mod branch;
 mod bump;
+mod cash;
 pub(crate) mod challenge;
 pub(crate) mod claim;
 mod claim_tag;
@@ -16,12 +17,14 @@ mod payout;
 pub(crate) mod quay_claim;
 mod refund;
 mod release;
+mod stamp;
 mod sweep;
 pub(crate) mod take;
 pub(crate) mod veto;
 mod void;
 
 pub use bump::Bump;
+pub use cash::Cash;
 pub use claim_tag::ClaimTag;
 pub use harbour_payout::HarbourPayout;
 pub use merge::Merge;

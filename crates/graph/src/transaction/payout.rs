@@ -1,7 +1,12 @@
-use bitcoin::{Amount, FeeRate, TxOut};
+use bitcoin::{Amount, FeeRate, Transaction, TxOut};
 use serde::{Deserialize, Serialize};
 
-use crate::{Coin, Context, Draft, Error, OperatorId, fee::Fee};
+use super::stamp::Stamp;
+use crate::{
+    Coin, Context, Draft, Error, OperatorId,
+    draft::V3,
+    fee::{self, Fee},
+};
 
 /// Payout: baton, funding → next baton, receipt, users, change. An operator fronts one batch.
 ///
@@ -21,6 +26,10 @@ pub struct Payout {
     pub funding: Vec<Coin>,
     /// The batch. With none, the Payout only refills the baton.
     pub users: Vec<TxOut>,
+    /// What the receipt is worth on Quay: the batch's amounts and fees. It is written in nLockTime and
+    /// the baton's nSequence, or two sides of a fork could approve one Payout at two values, by
+    /// taking its last output for a user's or for change.
+    pub credit: Amount,
     /// The fee rate.
     pub fee_rate: FeeRate,
 }
@@ -33,6 +42,11 @@ impl Payout {
     /// Where the users' outputs begin. The change, if any, follows them.
     pub const FIRST_USER_VOUT: u32 = 2;
 
+    /// The credit that a Payout states.
+    pub fn credit_stated_by(payout: &Transaction) -> Option<Amount> {
+        Stamp::Credit.read(payout.lock_time, payout.input.first()?.sequence).map(Amount::from_sat)
+    }
+
     /// The seal and the operator sign it.
     pub fn draft(&self, context: &Context) -> Result<Draft, Error> {
         self.moving(context, context, context)
@@ -42,7 +56,8 @@ impl Payout {
     /// operator may have joined since, so its scripts come from the `latest`.
     pub fn moving(&self, old: &Context, new: &Context, latest: &Context) -> Result<Draft, Error> {
         let (operator, baton) = (latest.operator(self.operator)?, new.baton());
-        let mut inputs = vec![old.baton().spend(self.baton)];
+        let (lock_time, sequence) = Stamp::Credit.write(fee::sum([self.credit])?.to_sat());
+        let mut inputs = vec![old.baton().spend(self.baton).with_sequence(sequence)];
         inputs.extend(operator.wallet.spend_all(&self.funding));
         let mut outputs = vec![
             baton.holding(self.next_baton_value),
@@ -51,6 +66,6 @@ impl Payout {
         outputs.extend_from_slice(&self.users);
         let outputs =
             Fee::at(self.fee_rate).change_to(operator.wallet.script_pubkey(), &inputs, outputs)?;
-        Draft::v3(inputs, outputs)
+        Draft::new(V3, lock_time, inputs, outputs)
     }
 }

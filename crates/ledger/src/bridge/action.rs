@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bitcoin::{Amount, FeeRate, OutPoint, ScriptBuf, XOnlyPublicKey};
-use graph::{GraphSignatures, Merge, OperatorId, Release, RosterId, SeedTree};
+use graph::{Cash, GraphSignatures, Merge, OperatorId, Release, RosterId, SeedTree};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -39,10 +39,11 @@ pub enum BridgeAction {
     /// An operator: reserve this lot against its receipts, and have this Release approved. Asking
     /// again with the same receipts approves another Release, such as one with a higher fee.
     Release { lot: LotId, release: Release },
-    /// An operator: carry its receipts' credit over to the output of this Merge.
+    /// An operator: approve this Merge, which carries its receipts' credit over to its output. Sign
+    /// it only once this is confirmed: a spend that Quay didn't approve forfeits the credit.
     Merge(Merge),
-    /// An operator: turn a free receipt into coins on Quay.
-    CashIn { receipt: OutPoint },
+    /// An operator: likewise approve this Cash, which turns its receipts' credit into a balance.
+    Cash(Cash),
     /// An operator: give new lots its seeds from this tree, once its earlier trees are used up.
     AddSeeds(SeedTree),
     /// An operator or a sequencer: come back from the bench.
@@ -103,7 +104,7 @@ impl State {
             | Pass { .. }
             | Release { .. }
             | Merge(_)
-            | CashIn { .. }
+            | Cash(_)
             | AddSeeds(_)
             | SetAside(_) => self.operator_of(from).map(drop),
             StoreGraph { .. }

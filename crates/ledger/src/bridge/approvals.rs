@@ -26,6 +26,9 @@ pub enum Approval {
 impl State {
     /// The transactions that `approval` names, if it still stands.
     pub fn approved(&self, approval: Approval) -> Result<Vec<Draft>, BridgeRefusal> {
+        if self.is_withdrawn(approval) {
+            return Err(BridgeRefusal::RogueSeal);
+        }
         let unknown = || BridgeRefusal::Unknown;
         match approval {
             Approval::Attempt { batch, txid } => {
@@ -59,18 +62,32 @@ impl State {
         }
     }
 
+    /// After a rogue seal, only Releases and Voids are sealed. Neither pays out a balance or mints one.
+    fn is_withdrawn(&self, approval: Approval) -> bool {
+        self.has_rogue_seal()
+            && match approval {
+                Approval::Attempt { batch, txid } => (self.attempts.get(&(batch, txid)))
+                    .is_some_and(|attempt| !matches!(attempt.payer, Payer::Nobody(_))),
+                Approval::Escape { .. } | Approval::Sweep { .. } => true,
+                Approval::Release { .. } => false,
+            }
+    }
+
     /// What Quay must get mined itself, with no operator: every Escape, and each unmined batch's
     /// best-paying Void or harbour payout. Anyone can gather the seals and send these.
     pub fn own_approvals(&self) -> Vec<Approval> {
         let unmined = self.batches.iter().filter(|(_, batch)| batch.mined.is_none());
         let attempts = unmined.filter_map(|(batch, _)| {
             let baton = self.baton_for(*batch)?;
-            let own = self.attempts_at(*batch).filter(|(_, attempt)| {
-                !matches!(attempt.payer, Payer::Operator(..)) && attempt.payer.baton() == baton
+            let own = self.attempts_at(*batch).filter(|&(txid, attempt)| {
+                !matches!(attempt.payer, Payer::Operator(..))
+                    && attempt.payer.baton() == baton
+                    && !self.is_withdrawn(Approval::Attempt { batch: *batch, txid })
             });
             let (txid, _) = own.min_by_key(|(_, attempt)| attempt.next_baton.value)?;
             Some(Approval::Attempt { batch: *batch, txid })
         });
-        attempts.chain(self.escapes.iter().map(|(lot, _)| Approval::Escape { lot: *lot })).collect()
+        let escapes = self.escapes.iter().map(|(lot, _)| Approval::Escape { lot: *lot });
+        attempts.chain(escapes.filter(|it| !self.is_withdrawn(*it))).collect()
     }
 }

@@ -75,16 +75,19 @@ impl State {
         self.latest_sitting().key_of(member)
     }
 
-    /// Who would sign a plan of `coordinator`'s, if enough are present for it to be safe.
+    /// Who would sign a plan of `coordinator`'s, if it is safe to make one.
+    ///
+    /// An ejected operator counts as absent. One side of a fork can eject the honest operators for
+    /// claims that only the other side approved, and must not then make lots that cheats alone guard.
     pub(super) fn signers_for(&self, coordinator: SequencerIndex) -> Option<Signers> {
         let present = |member| !self.is_benched_by(member, coordinator);
-        let sitting = self.sitting_operators().count();
+        let seats = self.latest_sitting().seats();
         let operators: Vec<_> =
             self.sitting_operators().filter(|id| present(Member::Operator(*id))).collect();
-        let wanted = if operators.len() == sitting { 0 } else { self.quorum() };
+        let wanted = if operators.len() == seats { 0 } else { self.quorum() };
         let stand_ins = self.least_accused(self.sequencers(), wanted, coordinator)?;
-        let needed = self.params().assisting_operators(self.latest_sitting().seats());
-        (operators.len() >= needed).then(|| Signers {
+        let needed = self.params().assisting_operators(seats);
+        (operators.len() >= needed && !self.has_rogue_seal()).then(|| Signers {
             roster: self.roster_id(),
             operators,
             stand_ins,

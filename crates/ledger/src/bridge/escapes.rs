@@ -95,6 +95,9 @@ impl Step<'_> {
         {
             return;
         }
+        if self.has_rogue_seal() {
+            return self.schedule(Task::GiveUpEscaping);
+        }
         let (mut shortfall, mut budget) = (self.shortfall(), Budget::TASK);
         if shortfall == Amount::ZERO {
             return;
@@ -140,6 +143,7 @@ impl Step<'_> {
 
     pub(super) fn cut_harbour_batch(&mut self) {
         if self.escaping.is_empty()
+            || self.has_rogue_seal()
             || !self.lanes.get(&HARBOUR_LANE).is_some_and(|it| self.is_free(it))
         {
             return;

@@ -54,6 +54,8 @@ pub enum BridgeEvent {
     Retired { operator: OperatorId, bond: Amount },
     /// The lot's coins are in the new lots of a buried Sweep.
     Rolled { lot: LotId, value: Amount, sweep: Txid },
+    /// The operator spent a receipt in a way that Quay never approved. Its credit is owed to nobody.
+    Forfeited { operator: OperatorId, receipt: OutPoint, amount: Amount },
 }
 
 /// Proof that a trust assumption failed. Quay keeps each for good.

@@ -144,6 +144,14 @@ impl State {
         self.keelchain_reached.get(&()).copied().unwrap_or_default().max(self.tip())
     }
 
+    /// Whether a baton or a harbour output has been spent by a transaction that Quay never approved.
+    ///
+    /// That takes a seal, so Quay has forked or is captured, and its balances may have been paid out
+    /// elsewhere. From then on it pays out none and mints none. It still repays earlier credit.
+    pub fn has_rogue_seal(&self) -> bool {
+        self.alarms.iter().any(|(_, alarm)| matches!(alarm, Alarm::RogueSeal { .. }))
+    }
+
     /// What Quay last saw spend a watched output.
     pub fn spender(&self, outpoint: &OutPoint) -> Option<Mined> {
         self.watches.get(outpoint)?.spender
@@ -241,7 +249,8 @@ impl Step<'_> {
             Subject::Deposit => self.bury_deposit_spend(outpoint, by),
             Subject::Lot(lot) => self.bury_lot_spend(lot, by, spent),
             Subject::Gate(lot) => self.bury_gate_spend(lot, by, spent),
-            Subject::Ticket(lot) => self.settle_reservation(lot, by),
+            // A Release is settled by its receipts, and a Challenge by its gate.
+            Subject::Ticket(_) => {}
             Subject::Baton(lane) => self.bury_baton_spend(lane, outpoint, by),
             Subject::Receipt(operator) => self.bury_receipt_spend(operator, outpoint, by),
             Subject::Harbour => self.bury_harbour_spend(outpoint, by),

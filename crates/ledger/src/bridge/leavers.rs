@@ -3,9 +3,9 @@
 use graph::{Claimant, OperatorId, RosterId};
 use serde::Serialize;
 
-use super::{BridgeEvent, Hold, Member, Signers, Step, Task, Tenure};
+use super::{BridgeEvent, Hold, Member, ReceiptSpend, Signers, Step, Task, Tenure};
 use crate::State;
-use crate::budget::{READ, WRITE};
+use crate::budget::READ;
 
 /// What keeps a leaving operator from being gone.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize)]
@@ -15,6 +15,10 @@ pub struct Ties {
     pub lots: usize,
     /// Its approved Payouts that could still be mined.
     pub payouts: usize,
+    /// Its receipts, which only it can cash. Frozen ones don't count, since nobody can.
+    pub receipts: usize,
+    /// Approved Merges that would make it another.
+    pub merges: usize,
     /// Its earlier keys that are still leaving, and for which its bond answers.
     pub earlier_keys: usize,
     /// With the veto on, a deposit needs most of its address' operators. This is how long one that
@@ -34,9 +38,14 @@ impl State {
         let left_at = self.operators.get(&id).and_then(|it| it.left_at);
         let needed_until = left_at.map(|at| at + self.params().refund_blocks);
         let needed_until = needed_until.filter(|_| self.params().veto_is_on());
+        let receipts = self.receipts_of(id).filter(|(_, it)| it.hold != Some(Hold::Frozen));
+        let merges = (self.receipt_spends.iter())
+            .filter(|(_, it)| matches!(it, ReceiptSpend::Merge { merge, .. } if merge.to == id));
         Ties {
             lots: lots.count(),
             payouts: payouts.count(),
+            receipts: receipts.count(),
+            merges: merges.count(),
             earlier_keys: self.earlier_keys(id).count(),
             deposit_blocks: needed_until.map_or(0, |until| until.since(self.tip())),
         }
@@ -70,8 +79,8 @@ impl Step<'_> {
             if step.check_serving(id).is_err() || step.check_sitting(id).is_ok() {
                 return Some(READ);
             }
-            let rows = step.lots.len() + step.attempts.len();
-            let cost = READ * rows + 2 * WRITE * step.receipts_of(id).count();
+            let rows = step.lots.len() + step.attempts.len() + step.receipt_spends.len();
+            let cost = READ * (rows + step.receipts_of(id).count());
             if step.ties_of(id) == Ties::default() {
                 step.retire(id);
             }
@@ -81,16 +90,11 @@ impl Step<'_> {
     }
 
     fn retire(&mut self, id: OperatorId) {
-        let receipts = self.receipts_of(id).filter(|(_, it)| !matches!(it.hold, Hold::Release(_)));
-        for receipt in receipts.map(|(coin, _)| coin.outpoint).collect::<Vec<_>>() {
-            let credit = self.remove_receipt(id, receipt);
-            self.pay_on_quay(id, credit);
-        }
         let paid = self.operators.update(&id, |operator| {
             operator.tenure = Tenure::Gone;
             (operator.account, std::mem::take(&mut operator.bond))
         });
-        let Some((account, bond)) = paid else { return };
+        let (account, bond) = paid.expect("a serving operator has a row");
         self.credit(account, bond);
         self.absences.remove(&Member::Operator(id));
         self.coins_aside.remove(&id);

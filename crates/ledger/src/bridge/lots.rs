@@ -197,7 +197,7 @@ impl State {
 impl Step<'_> {
     /// `spent` is all that the transaction spends of what Quay watches.
     pub(super) fn bury_lot_spend(&mut self, id: LotId, by: Mined, spent: &[OutPoint]) {
-        let Some(lot) = self.lots.get(&id).cloned() else { return };
+        let lot = self.watched_lot(id);
         let (value, by_own_gate) =
             (lot.output.value, lot.gate().is_some_and(|gate| spent.contains(&gate)));
         match &lot.status {
@@ -205,11 +205,9 @@ impl Step<'_> {
             LotStatus::Released { operator, .. } if by_own_gate => {
                 self.emit(BridgeEvent::Taken { operator: *operator, lot: id, value });
             }
-            // No watcher minded that it skipped its Release, but its receipts still pay for the lot.
-            LotStatus::Reserved(reservation) if by_own_gate => {
-                let (operator, change) = (reservation.operator, self.consume(reservation) - value);
-                self.pay_on_quay(operator, change);
-                self.emit(BridgeEvent::Taken { operator, lot: id, value });
+            LotStatus::Reserved(held) if by_own_gate => {
+                self.charge_receipts(held, value);
+                self.emit(BridgeEvent::Taken { operator: held.operator, lot: id, value });
             }
             _ => {
                 self.cancel_claim(id);
@@ -231,20 +229,28 @@ impl Step<'_> {
         Some(lot)
     }
 
-    /// A gate that is spent without its lot was challenged or vetoed.
+    /// A gate that is spent without its lot ends the claim.
     pub(super) fn bury_gate_spend(&mut self, id: LotId, by: Mined, spent: &[OutPoint]) {
-        match self.lots.get(&id).map(|lot| lot.output.outpoint) {
-            Some(lot) if spent.contains(&lot) => {
-                self.watches.remove(&lot);
-                self.bury_lot_spend(id, by, spent);
-            }
-            _ => self.cancel_claim(id),
+        let lot = self.watched_lot(id);
+        if spent.contains(&lot.output.outpoint) {
+            return self.bury_lot_spend(id, by, spent);
         }
+        if let LotStatus::Reserved(held) = &lot.status
+            && spent.contains(&held.ticket)
+        {
+            self.forget_releases(held);
+        }
+        self.cancel_claim(id);
     }
 
-    /// Frees a lot whose approved claim can never take it. The claimant keeps its credit.
+    fn watched_lot(&self, id: LotId) -> Arc<Lot> {
+        self.lots.get(&id).cloned().expect("a lot's watches and rolls go with its row")
+    }
+
+    /// Frees a lot whose approved claim can never take it. The claimant keeps its credit: in its
+    /// receipts, or as a balance if a Release has spent those.
     pub(super) fn cancel_claim(&mut self, id: LotId) {
-        let Some(lot) = self.lots.get(&id).cloned() else { return };
+        let lot = self.watched_lot(id);
         match &lot.status {
             LotStatus::Planned(_) | LotStatus::Free | LotStatus::Rolling(_) => return,
             LotStatus::Reserved(reservation) => self.unreserve(reservation),

@@ -10,7 +10,7 @@
 //! | `addresses`, `deposits`, `sweeping`, `planning`, `plans` | a deposit, from its address to its mint |
 //! | `congestion`, `slow_start` | how many plans are signed at once |
 //! | `backlog`, `withdrawals`, `lanes`, `payouts`, `pledges` | a withdrawal, from escrow to its payout |
-//! | `receipts`, `lots`, `releases`, `bonds` | an operator's credit, from its payout to its Take |
+//! | `receipts`, `receipt_spends`, `lots`, `releases`, `bonds` | an operator's credit, from its payout to its Take |
 //! | `reclaims`, `escapes` | the timeout paths |
 //! | `view`, `gathering`, `facts` | Keelchain |
 //! | `members`, `rosters`, `bench`, `seeds`, `notices` | who signs, and who can claim |
@@ -48,6 +48,7 @@ mod payouts;
 mod planning;
 mod plans;
 mod pledges;
+mod receipt_spends;
 mod receipts;
 mod reclaims;
 mod refusal;
@@ -91,6 +92,7 @@ pub use numbers::{BatchId, Counters, LaneId, LotId, PlanId, TreeId, WithdrawalId
 pub use payouts::{Attempt, FUNDING_COINS_MAX, Offer, Payer};
 pub use plans::{Plan, Stage};
 pub use pledges::Pledge;
+pub use receipt_spends::{APPROVALS_MAX, ReceiptSpend};
 pub use receipts::{Hold, Receipt};
 pub use reclaims::ReclaimForm;
 pub use refusal::BridgeRefusal;

@@ -108,6 +108,7 @@ impl State {
                     receipt_value,
                     funding,
                     users,
+                    credit: batch.amount + batch.fees,
                     fee_rate,
                 }
                 .moving(old, context, self.latest_context())
@@ -125,6 +126,9 @@ impl State {
     /// credit for lots that nobody else will claim. A key that has rotated gets that from its heir.
     pub fn may_pay(&self, operator: OperatorId, batch: &Batch) -> Result<(), BridgeRefusal> {
         let row = self.check_serving(operator)?;
+        if self.has_rogue_seal() {
+            return Err(BridgeRefusal::RogueSeal);
+        }
         if row.heir.is_some() {
             return Err(BridgeRefusal::NotSitting);
         }
@@ -222,17 +226,15 @@ impl Step<'_> {
             lane.batches.remove(0);
         });
         self.drop_attempts(id, by.txid);
-        let Some(batch) = self.batches.remove(&id) else { return };
+        let batch = self.batches.remove(&id).expect("a batch outlasts its attempts");
         match winner.payer {
             Payer::Nobody(_) => return self.void_batch(&batch),
             Payer::Operator(..) if batch.withdrawals.is_empty() => {}
             Payer::Harbour(..) => self.settle_harbour_batch(&batch, by.txid),
             Payer::Operator(operator, offer) => {
-                let (receipt, amount) =
-                    (OutPoint::new(by.txid, Payout::RECEIPT_VOUT), batch.amount + batch.fees);
-                let coin = Coin { outpoint: receipt, value: offer.receipt_value };
-                self.add_receipt(operator, coin, amount, by.height);
-                self.emit(BridgeEvent::Credited { operator, receipt, amount });
+                let outpoint = OutPoint::new(by.txid, Payout::RECEIPT_VOUT);
+                let receipt = Coin { outpoint, value: offer.receipt_value };
+                self.credit_payout(operator, receipt, batch.amount + batch.fees, by.height);
             }
         }
         for &withdrawal in batch.withdrawals.iter() {

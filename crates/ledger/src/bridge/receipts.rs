@@ -1,15 +1,25 @@
-//! Operators' credit. Each part of it is tied to one output that only a payout could have made.
+//! Operators' credit. It lives in a receipt, and moves only when a spend of that receipt is buried.
+//!
+//! | the buried spend | the credit |
+//! | --- | --- |
+//! | an approved Merge | goes to the merged receipt |
+//! | an approved Cash | becomes a balance |
+//! | an approved Release | pays for the lot, and the surplus goes to the change receipt |
+//! | anything else | is forfeited |
+//!
+//! Keelchain spends an output once. So no order of blocks can have one payout repaid twice, and
+//! neither can a fork of Quay. See `journal/credit.md`.
 
-use bitcoin::{Amount, OutPoint};
-use graph::{Coin, Merge, OperatorId};
+use bitcoin::{Amount, OutPoint, Txid};
+use graph::{Coin, OperatorId};
 use params::Height;
 use serde::{Deserialize, Serialize};
 
-use super::{BridgeEvent, BridgeRefusal, LotId, Mined, Step, Subject};
+use super::{BridgeEvent, BridgeRefusal, LotId, Mined, ReceiptSpend, Step, Subject};
 use crate::State;
 
 /// A buried output that stands for payouts not yet repaid.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {
     /// The little that it holds on Keelchain.
     pub value: Amount,
@@ -17,25 +27,28 @@ pub struct Receipt {
     pub credit: Amount,
     /// The block that made it.
     pub mined: Height,
-    /// What it backs.
-    pub hold: Hold,
+    /// Why it can't be merged or cashed, if it can't.
+    pub hold: Option<Hold>,
+    /// Every approved spend of it that could still be mined: see [`State::receipt_spends`].
+    pub spends: Vec<Txid>,
 }
 
-/// What a receipt is being used for.
+/// What keeps a receipt from a new use.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Hold {
-    /// Nothing.
-    Free,
-    /// A Merge. It can be named in another, at a higher fee.
-    Merge {
-        /// The receipt that it would make.
-        merged: Coin,
-        /// The key that would own that.
-        to: OperatorId,
-    },
-    /// The Release of this lot.
-    Release(LotId),
+    /// It backs the reservation of this lot.
+    Reserved(LotId),
+    /// Its Payout was buried after a rogue seal, so another side of a fork may have paid out the
+    /// same balance. This is for good.
+    Frozen,
+}
+
+impl Receipt {
+    /// Whether it may back a claim. An approved spend could move its credit from under one.
+    pub fn is_free(&self) -> bool {
+        self.hold.is_none() && self.spends.is_empty()
+    }
 }
 
 impl State {
@@ -51,10 +64,11 @@ impl State {
         &self,
         operator: OperatorId,
         coins: &[Coin],
-        is_usable: impl Fn(Hold) -> bool,
+        is_usable: impl Fn(&Receipt) -> bool,
     ) -> Result<Amount, BridgeRefusal> {
         let credit = |coin: &Coin| match self.receipts.get(&(operator, coin.outpoint)) {
-            Some(receipt) if !is_usable(receipt.hold) => Err(BridgeRefusal::ReceiptHeld),
+            Some(Receipt { hold: Some(Hold::Frozen), .. }) => Err(BridgeRefusal::RogueSeal),
+            Some(receipt) if !is_usable(receipt) => Err(BridgeRefusal::ReceiptHeld),
             Some(receipt) if receipt.value == coin.value => Ok(receipt.credit),
             _ => Err(BridgeRefusal::Unknown),
         };
@@ -63,90 +77,80 @@ impl State {
 }
 
 impl Step<'_> {
-    pub(super) fn add_receipt(
+    /// The only place where credit is made: a batch's escrow, for its buried Payout.
+    pub(super) fn credit_payout(
         &mut self,
         operator: OperatorId,
         coin: Coin,
-        credit: Amount,
+        amount: Amount,
         mined: Height,
     ) {
+        self.add_receipt(operator, coin, amount, mined);
+        if self.has_rogue_seal() {
+            self.hold(operator, &[coin], Some(Hold::Frozen));
+        }
+        self.emit(BridgeEvent::Credited { operator, receipt: coin.outpoint, amount });
+    }
+
+    fn add_receipt(&mut self, operator: OperatorId, coin: Coin, credit: Amount, mined: Height) {
         if credit > Amount::ZERO {
-            let receipt = Receipt { value: coin.value, credit, mined, hold: Hold::Free };
+            let (value, spends) = (coin.value, Vec::new());
+            let receipt = Receipt { value, credit, mined, hold: None, spends };
             self.receipts.insert((operator, coin.outpoint), receipt);
             self.watch(coin.outpoint, Subject::Receipt(operator));
         }
     }
 
-    pub(super) fn remove_receipt(&mut self, operator: OperatorId, outpoint: OutPoint) -> Amount {
+    /// Forgets a spent receipt and its approved spends, and returns what it was worth.
+    fn remove_receipt(&mut self, operator: OperatorId, outpoint: OutPoint) -> Amount {
         self.watches.remove(&outpoint);
-        self.receipts.remove(&(operator, outpoint)).map_or(Amount::ZERO, |receipt| receipt.credit)
+        let receipt = self.receipts.remove(&(operator, outpoint));
+        let receipt = receipt.expect("a receipt's watch and approved spends go with its row");
+        receipt.spends.into_iter().for_each(|txid| self.forget_spend(operator, txid));
+        receipt.credit
     }
 
-    pub(super) fn hold(&mut self, operator: OperatorId, coins: &[Coin], hold: Hold) {
+    /// Sets the hold on those of `coins` that are unspent.
+    pub(super) fn hold(&mut self, operator: OperatorId, coins: &[Coin], hold: Option<Hold>) {
         for coin in coins {
             self.receipts.update(&(operator, coin.outpoint), |receipt| receipt.hold = hold);
         }
     }
 
-    /// Credit may pass between the keys of one operator, since a lot can be claimed only by the key
-    /// that it was made for. The merged receipt still descends from the payouts behind it.
-    pub(super) fn merge(
-        &mut self,
-        operator: OperatorId,
-        merge: &Merge,
-    ) -> Result<(), BridgeRefusal> {
-        if merge.operator != operator || self.heir_of(merge.to) != self.heir_of(operator) {
-            return Err(BridgeRefusal::NotYours);
-        }
-        let draft = merge.draft(self.latest_context())?;
-        let merged = draft.coin(Merge::RECEIPT_VOUT).ok_or(BridgeRefusal::Unbuildable)?;
-        self.credit_of(operator, &merge.receipts, |hold| !matches!(hold, Hold::Release(_)))?;
-        self.hold(operator, &merge.receipts, Hold::Merge { merged, to: merge.to });
-        Ok(())
-    }
-
-    /// A receipt in a Merge can be cashed too: the merged one is then worth that much less.
-    pub(super) fn cash_in(
-        &mut self,
-        operator: OperatorId,
-        outpoint: OutPoint,
-    ) -> Result<(), BridgeRefusal> {
-        let receipt = self.receipts.get(&(operator, outpoint)).ok_or(BridgeRefusal::Unknown)?;
-        if let Hold::Release(_) = receipt.hold {
-            return Err(BridgeRefusal::ReceiptHeld);
-        }
-        let credit = self.remove_receipt(operator, outpoint);
-        self.pay_on_quay(operator, credit);
-        Ok(())
-    }
-
-    /// A receipt spent in a way that Quay didn't expect is cashed in, so no credit is stranded. So
-    /// is one that was on its way to a key that has gone since.
+    /// The only place where credit leaves a receipt. A forfeit raises no alarm: it costs only the
+    /// receipt's owner, who could otherwise stop the bridge for the price of one receipt.
     pub(super) fn bury_receipt_spend(
         &mut self,
         operator: OperatorId,
         outpoint: OutPoint,
         by: Mined,
     ) {
-        match self.receipts.get(&(operator, outpoint)).map(|receipt| receipt.hold) {
-            Some(Hold::Merge { merged, to })
-                if merged.outpoint.txid == by.txid
-                    && (to == operator || self.check_serving(to).is_ok()) =>
-            {
-                let so_far = self.remove_receipt(to, merged.outpoint);
-                let credit = so_far + self.remove_receipt(operator, outpoint);
-                return self.add_receipt(to, merged, credit, by.height);
+        // An id doesn't say which inputs are receipts, so a spend may have passed one off as funding.
+        let names_it = |it: &&ReceiptSpend| it.receipts().iter().any(|it| it.outpoint == outpoint);
+        let approved = self.receipt_spends.get(&(operator, by.txid)).filter(names_it);
+        let Some(spend) = approved.cloned() else {
+            let amount = self.remove_receipt(operator, outpoint);
+            return self.emit(BridgeEvent::Forfeited { operator, receipt: outpoint, amount });
+        };
+        let spent = spend.receipts().iter();
+        let credit = spent.map(|coin| self.remove_receipt(operator, coin.outpoint)).sum();
+        match spend {
+            ReceiptSpend::Merge { merge, merged } => {
+                self.add_receipt(merge.to, merged, credit, by.height);
             }
-            Some(Hold::Release(lot)) => self.settle_reservation(lot, by),
-            _ => {}
+            ReceiptSpend::Cash(_) => self.pay_on_quay(operator, credit),
+            ReceiptSpend::Release { lot, price, change, .. } => {
+                self.add_receipt(operator, change, credit - price, by.height);
+                self.bury_release(operator, lot, price);
+            }
         }
-        let credit = self.remove_receipt(operator, outpoint);
-        self.pay_on_quay(operator, credit);
     }
 
+    /// Pays credit out as a balance of the operator's newest key.
     pub(super) fn pay_on_quay(&mut self, operator: OperatorId, amount: Amount) {
-        let account = self.operators.get(&self.heir_of(operator)).map(|heir| heir.account);
-        if let Some(account) = account.filter(|_| amount > Amount::ZERO) {
+        let heir = self.operators.get(&self.heir_of(operator));
+        let account = heir.expect("an operator's row is kept for good").account;
+        if amount > Amount::ZERO {
             self.credit(account, amount);
             self.emit(BridgeEvent::CashedIn { operator, amount });
         }

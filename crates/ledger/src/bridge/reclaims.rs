@@ -73,14 +73,15 @@ impl State {
         };
         if earlier >= OWN_ATTEMPTS_MAX {
             None
-        } else if !batch.harbours.is_empty() {
+        } else if !batch.harbours.is_empty() && !self.has_rogue_seal() {
             Some((id, Payer::Harbour(baton, rate(HARBOUR_DOUBLINGS_MAX))))
         } else {
             // A later batch can be voided only after this one is settled.
             let least = self.outbidding_rate(id).filter(|_| earlier <= VOID_DOUBLINGS_MAX);
             let fee_rate = rate(VOID_DOUBLINGS_MAX).max(least.unwrap_or(FeeRate::ZERO));
             let void = Void { baton, fee_rate };
-            unmined.any(|(_, batch)| batch.is_reclaimed).then_some((id, Payer::Nobody(void)))
+            let is_due = |batch: &Batch| batch.is_reclaimed || !batch.harbours.is_empty();
+            unmined.any(|(_, batch)| is_due(batch)).then_some((id, Payer::Nobody(void)))
         }
     }
 
@@ -126,6 +127,9 @@ impl Step<'_> {
     }
 
     pub(super) fn void_batch(&mut self, batch: &Batch) {
+        for coin in &batch.harbours {
+            self.harbours.update(&coin.outpoint, |harbour| harbour.batch = None);
+        }
         batch.withdrawals.iter().for_each(|id| self.leave_batch(*id));
     }
 

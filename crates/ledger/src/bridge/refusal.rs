@@ -63,6 +63,8 @@ pub enum BridgeRefusal {
         "can't be paid within 2 hours, as too many withdrawals wait; try again after the next Keelchain block"
     )]
     NoRoom,
+    #[error("can't be granted, since Keelchain has shown a seal that Quay never approved")]
+    RogueSeal,
 }
 
 /// Outcomes are hashed, so they carry no library's wording. A sender that wants the reason can

@@ -1,16 +1,15 @@
 //! Quay's answer to a claim: a lot and receipts worth as much, reserved together.
 //!
-//! Both stay reserved until the Release is buried, or something that conflicts with it is. A seal
-//! can't be taken back, so freeing them any sooner would let one payout be repaid twice.
+//! Both stay reserved until the Release is buried, or a spend of the gate or the lot is. Until then
+//! a Take is possible, so nothing that happens to the receipts or the ticket frees either.
 
 use bitcoin::{Amount, OutPoint, Txid};
-use graph::{Claimant, Coin, OperatorId, Release};
+use graph::{ClaimGraph, Claimant, Coin, OperatorId, Release};
 use serde::{Deserialize, Serialize};
 
-use super::{BridgeRefusal, Hold, LotId, LotStatus, Mined, Step, Subject};
-
-/// Enough to raise the fee in every block of the wait for a challenge, twice over.
-const RELEASES_MAX: usize = 32;
+use super::{
+    APPROVALS_MAX, BridgeRefusal, Hold, Lot, LotId, LotStatus, Receipt, ReceiptSpend, Step, Subject,
+};
 
 /// A lot that is promised to an operator.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,61 +49,95 @@ impl Step<'_> {
         let claim = self.claim_graph(&lot, operator)?;
         let draft = release.draft(self.context(lot.signers.roster)?, &claim)?;
         let change = draft.coin(Release::RECEIPT_VOUT).ok_or(BridgeRefusal::Unbuildable)?;
-        if let Some(held) = held {
-            return self.approve_another(id, held.clone(), (change, release.clone()));
-        }
+        let mut reservation = match held {
+            Some(held) if held.release(change.outpoint.txid).is_some() => return Ok(()),
+            Some(held) => self.check_another(held, release).map(|()| held.clone())?,
+            None => self.reserve(&lot, &claim, &release.receipts)?,
+        };
+        let (receipts, price) = (release.receipts.clone(), lot.output.value);
+        let spend = ReceiptSpend::Release { receipts, lot: id, price, change };
+        self.remember_spend(operator, change.outpoint.txid, spend);
+        reservation.releases.push((change, release.clone()));
+        self.set_lot_status(id, LotStatus::Reserved(reservation));
+        Ok(())
+    }
+
+    fn reserve(
+        &mut self,
+        lot: &Lot,
+        claim: &ClaimGraph,
+        receipts: &[Coin],
+    ) -> Result<Reservation, BridgeRefusal> {
+        let (id, operator) = (LotId(lot.output.number), claim.operator());
         self.check_serving(operator)?;
-        let credit = self.credit_of(operator, &release.receipts, |hold| hold == Hold::Free)?;
+        let credit = self.credit_of(operator, receipts, Receipt::is_free)?;
         if credit < lot.output.value {
             return Err(BridgeRefusal::TooLittleCredit { credit });
         }
         let (gate, ticket) = (claim.gate().outpoint, claim.ticket().outpoint);
-        self.hold(operator, &release.receipts, Hold::Release(id));
+        self.hold(operator, receipts, Some(Hold::Reserved(id)));
         self.watch(ticket, Subject::Ticket(id));
-        let (receipts, releases) = (release.receipts.clone(), vec![(change, release.clone())]);
-        let reservation = Reservation { operator, gate, ticket, receipts, releases };
-        self.promise_lot(id, Claimant::Operator(operator), LotStatus::Reserved(reservation));
-        Ok(())
+        let (receipts, releases) = (receipts.to_vec(), Vec::new());
+        let held = Reservation { operator, gate, ticket, receipts, releases };
+        self.promise_lot(id, Claimant::Operator(operator), LotStatus::Reserved(held.clone()));
+        Ok(held)
     }
 
-    fn approve_another(
-        &mut self,
-        id: LotId,
-        mut held: Reservation,
-        (change, release): (Coin, Release),
-    ) -> Result<(), BridgeRefusal> {
+    fn check_another(&self, held: &Reservation, release: &Release) -> Result<(), BridgeRefusal> {
         if release.receipts != held.receipts {
             return Err(BridgeRefusal::ReceiptHeld);
         }
-        if held.release(change.outpoint.txid).is_some() {
-            return Ok(());
-        }
-        if held.releases.len() >= RELEASES_MAX {
+        if held.releases.len() >= APPROVALS_MAX {
             return Err(BridgeRefusal::TooMany);
         }
-        held.releases.push((change, release));
-        self.set_lot_status(id, LotStatus::Reserved(held));
-        Ok(())
+        self.credit_of(held.operator, &held.receipts, |_| true).map(drop)
     }
 
-    /// A reservation's ticket or one of its receipts is spent: by its Release, or by a conflict.
-    pub(super) fn settle_reservation(&mut self, id: LotId, by: Mined) {
-        let Some(lot) = self.lots.get(&id).cloned() else { return };
-        let LotStatus::Reserved(held) = &lot.status else { return };
-        let Some((change, _)) = held.release(by.txid) else { return self.cancel_claim(id) };
-        let credit = self.consume(held) - lot.output.value;
-        self.add_receipt(held.operator, *change, credit, by.height);
-        self.set_lot_status(id, LotStatus::Released { operator: held.operator, gate: held.gate });
+    /// A buried Release has taken `price` out of its receipts. That buys the lot, unless the gate
+    /// or the lot was spent first. An operator reserves a lot once at most.
+    pub(super) fn bury_release(&mut self, operator: OperatorId, id: LotId, price: Amount) {
+        match self.lots.get(&id).map(|lot| &lot.status) {
+            Some(&LotStatus::Reserved(Reservation { operator: by, gate, ticket, .. }))
+                if by == operator =>
+            {
+                self.watches.remove(&ticket);
+                self.set_lot_status(id, LotStatus::Released { operator, gate });
+            }
+            _ => self.pay_on_quay(operator, price),
+        }
     }
 
-    /// Removes a reservation's receipts, and returns what they were worth.
-    pub(super) fn consume(&mut self, held: &Reservation) -> Amount {
-        self.watches.remove(&held.ticket);
-        held.receipts.iter().map(|coin| self.remove_receipt(held.operator, coin.outpoint)).sum()
-    }
-
+    /// Ends a reservation that has no buried Release. Its Releases stay approved, since they need
+    /// neither gate nor lot, so its receipts can be merged or cashed but can't back another claim.
     pub(super) fn unreserve(&mut self, held: &Reservation) {
         self.watches.remove(&held.ticket);
-        self.hold(held.operator, &held.receipts, Hold::Free);
+        self.hold(held.operator, &held.receipts, None);
+    }
+
+    /// A Challenge has spent the ticket, so none of the Releases can be mined.
+    pub(super) fn forget_releases(&mut self, held: &Reservation) {
+        for (change, _) in &held.releases {
+            self.forget_spend(held.operator, change.outpoint.txid);
+        }
+    }
+
+    /// Ends a reservation whose Take skipped its Release, and deducts the lot from its receipts.
+    /// They held at least `value`, so whatever they now lack was forfeited, and is in the vault.
+    pub(super) fn charge_receipts(&mut self, held: &Reservation, value: Amount) {
+        let mut unpaid = value;
+        for coin in &held.receipts {
+            self.receipts.update(&(held.operator, coin.outpoint), |receipt| {
+                let part = receipt.credit.min(unpaid);
+                (receipt.credit, unpaid) = (receipt.credit - part, unpaid - part);
+            });
+        }
+        for (change, _) in &held.releases {
+            self.receipt_spends.update(&(held.operator, change.outpoint.txid), |spend| {
+                if let ReceiptSpend::Release { price, .. } = spend {
+                    *price = Amount::ZERO;
+                }
+            });
+        }
+        self.unreserve(held);
     }
 }

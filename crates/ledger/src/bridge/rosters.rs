@@ -24,7 +24,7 @@ pub struct Signers {
     pub roster: RosterId,
     /// All of its operators, less the benched ones.
     pub operators: Vec<OperatorId>,
-    /// A quorum of sequencers if any operator is missing, and otherwise nobody.
+    /// A quorum of sequencers if any operator is benched or was ejected, and otherwise nobody.
     pub stand_ins: Vec<SequencerIndex>,
 }
 

@@ -73,23 +73,22 @@ fn merged_receipts_redeem_a_lot_and_leave_change() {
 }
 
 #[test]
-fn a_reserved_receipt_backs_nothing_else_and_destroying_it_frees_the_lot() {
+fn a_reserved_receipt_backs_nothing_else_and_destroying_it_frees_nothing() {
     let mut world = World::new();
     let (receipt, rival) = (world.earn(0, coins(100)), world.earn(1, coins(20)));
     let credit = world.credit(0);
     world.release(0, SMALL_LOT, &[receipt]).unwrap();
     let held = Some(BridgeRefusal::ReceiptHeld);
     assert_eq!(world.release(0, LotId(1), &[receipt]).err(), held);
-    assert_eq!(
-        world.ask(By::Operator(0), BridgeAction::CashIn { receipt: receipt.outpoint }).err(),
-        held
-    );
+    assert_eq!(world.cash(0, &[receipt]).err(), held);
     assert_eq!(world.ask(By::Operator(0), BridgeAction::Merge(merge(&[receipt]))).err(), held);
     assert_eq!(world.release(1, SMALL_LOT, &[rival]), Err(BridgeRefusal::LotUnavailable));
 
     send_merge(&mut world, &[receipt]);
-    assert_eq!((world.credit(0), world.balance(By::Operator(0))), (Amount::ZERO, credit));
-    world.release(1, SMALL_LOT, &[rival]).unwrap();
+    assert_eq!((world.credit(0), world.balance(By::Operator(0))), (Amount::ZERO, Amount::ZERO));
+    assert_eq!(world.release(1, SMALL_LOT, &[rival]), Err(BridgeRefusal::LotUnavailable));
+    assert_eq!(world.margin(), Some(credit));
+    assert!(world.state.alarms.is_empty());
 }
 
 #[test]
@@ -98,6 +97,7 @@ fn a_take_that_skips_its_release_still_costs_the_receipts() {
     world.mine(35);
     world.take(SMALL_LOT, &graph);
     world.mine(6);
+    world.cash_all(0);
     assert_eq!(
         (world.credit(0), world.balance(By::Operator(0))),
         (Amount::ZERO, credit - coins(10))
@@ -116,7 +116,8 @@ fn a_slow_operator_that_is_challenged_keeps_its_bond_and_credit() {
         (world.state.operators.get(&OperatorId(0)).unwrap().bond, world.credit(0)),
         (BOND, credit)
     );
-    world.ask(By::Operator(0), BridgeAction::CashIn { receipt: receipt.outpoint }).unwrap();
+    assert!(world.state.receipts.get(&(OperatorId(0), receipt.outpoint)).unwrap().is_free());
+    world.cash_all(0);
     assert_eq!(world.balance(By::Operator(0)), credit);
 }
 
@@ -135,7 +136,7 @@ fn a_buried_false_claim_costs_the_bond_and_pays_the_first_reporter() {
     assert_eq!(world.state.sitting(world.state.roster_id()).unwrap().roster().operators.len(), 3);
     assert_eq!((world.balance(By::Stranger), world.margin()), (coins(1), Some(coins(9))));
 
-    // The old address still works, by rescue, and its lot needs no stand-ins.
+    // The old address still works, by rescue.
     let refund_key = world.terms().refund_key;
     world
         .ask(By::User, BridgeAction::OpenAddress { roster: Default::default(), refund_key })

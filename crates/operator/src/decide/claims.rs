@@ -22,7 +22,7 @@ const URGENT: Ladder = Ladder { calm_blocks: 0, step_percent: 200, steps_max: 7 
 const LEISURELY_RELEASES_MAX: usize = 16;
 const RELEASE_CHANGE_VOUT: u32 = Release::RECEIPT_VOUT + 1;
 /// One coin in, and one out.
-const CHILD_VBYTES: u64 = 111;
+pub(super) const CHILD_VBYTES: u64 = 111;
 
 /// The block since which each claim has been waiting for its branches, or for its Claim.
 #[derive(Debug, Default)]

@@ -1,19 +1,17 @@
-//! Turning receipts into claims.
+//! Turning receipts into claims, or into a balance when there is nothing left to claim.
 
 use std::cmp::Reverse;
 
 use bitcoin::Amount;
-use graph::{Coin, Merge, OperatorId, Release};
-use ledger::bridge::{BridgeAction, Hold, Lot, LotId, Stragglers};
+use graph::{Coin, Release};
+use ledger::bridge::{BridgeAction, Lot, LotId, Stragglers};
 
 use super::{
-    fees::{LEISURELY, replacing},
+    fees::LEISURELY,
     lots,
-    turn::{Outcome, Turn},
+    merges::{self, Goal, RECEIPTS_MAX},
+    turn::Turn,
 };
-
-/// Keeps a Merge inside the limit on a free request.
-const MERGED_MAX: usize = 64;
 
 /// A free receipt and what it is worth on Quay.
 type Credit = (Coin, Amount);
@@ -21,28 +19,36 @@ type Credit = (Coin, Amount);
 /// Asks for one more lot if the free receipts pay for one, or sends them to the earlier key that
 /// can. Otherwise it merges them if they are too many for one Release.
 pub(super) fn spend(turn: &mut Turn) {
-    use BridgeAction::{CashIn, Merge, Release};
-    if turn.is_pending(|it| matches!(it, Release { .. } | Merge(_) | CashIn { .. })) {
+    use BridgeAction::{Cash, Merge, Release};
+    if turn.is_pending(|it| matches!(it, Release { .. } | Merge(_) | Cash(_))) {
         return;
     }
-    let (state, view) = (turn.sight.state, turn.sight.view);
-    let mut free: Vec<Credit> = state
-        .receipts_of(turn.keys.id)
-        .filter(|(coin, it)| it.hold == Hold::Free && view.spender(&coin.outpoint).is_none())
-        .map(|(coin, receipt)| (coin, receipt.credit))
-        .collect();
-    free.sort_by_key(|(_, credit)| Reverse(*credit));
-    let Some((largest, _)) = free.first() else { return };
-    if !has_use_for_credit(turn) {
-        return turn.request(CashIn { receipt: largest.outpoint });
+    let (state, view, me) = (turn.sight.state, turn.sight.view, turn.keys.id);
+    let unspent = || state.receipts_of(me).filter(|it| view.spender(&it.0.outpoint).is_none());
+    if unspent().next().is_none() {
+        return;
     }
-    let (me, fit) = (turn.keys.id, graph::Release::coins_max(turn.context()) - 1);
-    let reach = total(&free[..fit.min(free.len())]);
+    let goal = if has_use_for_credit(turn) { Goal::Merge(me) } else { Goal::Cash };
+    let orphans = unspent().filter(|(_, receipt)| merges::is_orphan(turn, receipt));
+    let orphans: Vec<_> = orphans.map(|(coin, _)| coin).take(RECEIPTS_MAX).collect();
+    if !orphans.is_empty() {
+        return merges::ask(turn, goal, orphans);
+    }
+    let free = unspent().filter(|(_, receipt)| receipt.is_free());
+    let mut free: Vec<Credit> = free.map(|(coin, receipt)| (coin, receipt.credit)).collect();
+    free.sort_by_key(|(_, credit)| Reverse(*credit));
     let first = |count| free.iter().take(count).map(|(coin, _)| *coin).collect();
+    if free.is_empty() {
+        return;
+    } else if goal == Goal::Cash {
+        return merges::ask(turn, goal, first(RECEIPTS_MAX));
+    }
+    let fit = graph::Release::coins_max(turn.context()) - 1;
+    let reach = total(&free[..fit.min(free.len())]);
     match lots::choose(turn, reach).filter(|it| it.cost <= reach) {
         Some(it) if it.claimant == me => reserve(turn, it.lot, &free, fit),
-        Some(it) => merge(turn, (first(enough(&free, it.cost)), it.claimant), None),
-        None if free.len() > fit => merge(turn, (first(MERGED_MAX), me), None),
+        Some(it) => merges::ask(turn, Goal::Merge(it.claimant), first(enough(&free, it.cost))),
+        None if free.len() > fit => merges::ask(turn, goal, first(RECEIPTS_MAX)),
         None => {}
     }
 }
@@ -82,52 +88,4 @@ fn reserve(turn: &mut Turn, lot: &Lot, free: &[Credit], fit: usize) {
         fee_rate: LEISURELY.bid(turn.patient_rate(0), 0),
     };
     turn.request(BridgeAction::Release { lot: LotId(lot.output.number), release });
-}
-
-fn merge(turn: &mut Turn, (receipts, to): (Vec<Coin>, OperatorId), replaced: Option<&Merge>) {
-    let kept = replaced.map(|old| old.funding.clone()).filter(|coins| turn.wallet.has(coins));
-    let Some(funding) = kept.or_else(|| Some(vec![turn.funds.take_petty()?])) else { return };
-    let bid = LEISURELY.bid(turn.patient_rate(0), 0);
-    let fee_rate = replaced.map_or(bid, |old| bid.max(replacing(old.fee_rate)));
-    turn.request(BridgeAction::Merge(Merge {
-        operator: turn.keys.id,
-        to,
-        receipts,
-        funding,
-        fee_rate,
-    }));
-}
-
-/// Gets the receipts that Quay holds for a Merge merged. `asked` is the last Merge that this
-/// operator asked for: Quay keeps only its id, so after a restart the operator asks for another.
-pub(super) fn finish_merge(turn: &mut Turn, asked: Option<&Merge>) -> Outcome {
-    let (state, view) = (turn.sight.state, turn.sight.view);
-    let waiting =
-        state.receipts_of(turn.keys.id).filter_map(|(coin, receipt)| match receipt.hold {
-            Hold::Merge { merged, to } if view.spender(&coin.outpoint).is_none() => {
-                Some((to, (coin, merged)))
-            }
-            _ => None,
-        });
-    let mut waiting = waiting.peekable();
-    let Some(&(to, _)) = waiting.peek() else { return Ok(()) };
-    let bound_alike = waiting.filter(|it| it.0 == to).map(|it| it.1);
-    let (receipts, merged): (Vec<_>, Vec<_>) = bound_alike.take(MERGED_MAX).unzip();
-    if turn.is_pending(|it| matches!(it, BridgeAction::Merge(_))) {
-        return Ok(());
-    }
-    // A key that has gone meanwhile has no use for the credit.
-    let to = if state.serving_operators().any(|id| id == to) { to } else { turn.keys.id };
-    // A Merge can't be mined once an earlier one has spent some of its receipts.
-    if let Some(asked) = asked.filter(|it| it.to == to && it.receipts.len() == receipts.len()) {
-        let draft = asked.draft(turn.context())?;
-        if merged.iter().all(|coin| coin.outpoint.txid == draft.txid())
-            && turn.wallet.has(&asked.funding)
-            && asked.fee_rate >= turn.patient_rate(0)
-        {
-            return turn.send(draft);
-        }
-    }
-    merge(turn, (receipts, to), asked);
-    Ok(())
 }

@@ -14,7 +14,7 @@ use ledger::{
 };
 use params::{Params, fee_at};
 
-use super::{Mempool, Sight, Spending, Wallet};
+use super::{Mempool, Sight, Spending, Wallet, merges::Terms};
 
 /// A new petty coin pays for this much at the normal rate: a full Release at 400 times it.
 const PETTY_VBYTES: u64 = 500_000;
@@ -45,13 +45,15 @@ impl<'a> Funds<'a> {
         let mut funds = Self { operator, sight, wallet, mempool, taken: BTreeSet::new() };
         sight.pending.iter().for_each(|action| funds.take(funding_of(action)));
         for (_, receipt) in sight.state.receipts_of(operator) {
-            if let Hold::Release(lot) = receipt.hold
+            if let Some(Hold::Reserved(lot)) = receipt.hold
                 && let Some(LotStatus::Reserved(held)) =
                     sight.state.lots.get(&lot).map(|it| &it.status)
             {
                 held.releases.iter().for_each(|(_, release)| funds.take(&release.funding));
             }
         }
+        let spends = sight.state.receipt_spends_of(operator);
+        spends.filter_map(Terms::of).for_each(|terms| funds.take(terms.funding));
         funds
     }
 
@@ -127,6 +129,7 @@ pub(super) fn funding_of(action: &BridgeAction) -> &[Coin] {
         BridgeAction::Pay { offer, .. } => &offer.funding,
         BridgeAction::Release { release, .. } => &release.funding,
         BridgeAction::Merge(merge) => &merge.funding,
+        BridgeAction::Cash(cash) => &cash.funding,
         _ => &[],
     }
 }

@@ -7,7 +7,7 @@ use cosigner::early::Willing;
 use graph::{Claimant, OperatorId};
 use ledger::{
     State,
-    bridge::{Hold, Lot, LotId, Member, Stragglers},
+    bridge::{Lot, LotId, Member, Receipt, ReceiptSpend, Stragglers},
 };
 use params::fee_at;
 
@@ -136,9 +136,7 @@ pub(super) fn choose<'a>(turn: &Turn<'a>, reach: Amount) -> Option<Choice<'a>> {
     let best = first_takeable(turn, &mut choices)?;
     // A small straggler must be earned too, and crowds out no claim while the credit is being saved.
     // One at a time, so that the credit comes together again between them.
-    if best.merit == Merit::DearStraggler
-        && state.receipts_of(me).all(|(_, it)| it.hold == Hold::Free)
-    {
+    if best.merit == Merit::DearStraggler && state.receipts_of(me).all(|(_, it)| it.is_free()) {
         choices.retain(|it| it.is_straggler && it.cost <= reach);
         return first_takeable(turn, &mut choices).or(Some(best));
     }
@@ -160,10 +158,13 @@ fn claimants(turn: &Turn) -> Vec<(OperatorId, Amount)> {
     let is_backed = |id: &OperatorId| {
         turn.policy.retired_keys.contains(id) && !state.is_benched(Member::Operator(*id))
     };
+    let is_sent = |receipt: &Receipt, id| {
+        let mut spends = receipt.spends.iter().map(|it| state.receipt_spends.get(&(me, *it)));
+        spends.any(|it| matches!(it, Some(ReceiptSpend::Merge { merge, .. }) if merge.to == id))
+    };
     let held_by = |id| {
-        let free = state.receipts_of(id).filter(|(_, it)| it.hold == Hold::Free);
-        let sent = (state.receipts_of(me))
-            .filter(|(_, it)| matches!(it.hold, Hold::Merge { to, .. } if to == id));
+        let free = state.receipts_of(id).filter(|(_, it)| it.is_free());
+        let sent = state.receipts_of(me).filter(|(_, it)| is_sent(it, id));
         (id, free.chain(sent).map(|(_, it)| it.credit).sum())
     };
     let earlier = state.earlier_keys(me).filter(is_backed).map(held_by);

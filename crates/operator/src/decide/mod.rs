@@ -17,6 +17,7 @@ mod funds;
 mod lanes;
 mod late;
 mod lots;
+mod merges;
 mod objection;
 mod offers;
 mod operator;

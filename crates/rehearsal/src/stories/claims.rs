@@ -120,6 +120,7 @@ fn payout(cast: &Cast, faucet: Faucet<'_>, baton: Coin, users: usize) -> Result<
         receipt_value: Amount::from_sat(10_000),
         funding: vec![faucet(cast.context.wallet(HERO)?.holding(Amount::ONE_BTC * 2))],
         users: vec![props::user_wallet(cast).holding(Amount::ONE_BTC / users as u64); users],
+        credit: Amount::ONE_BTC,
         fee_rate: FEE_RATE,
     };
     cast.seal(payout.draft(&cast.context)?)?.sign(&cast.operators[0])

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use bitcoin::{Amount, FeeRate, OutPoint, ScriptBuf, Transaction, TxOut};
 use graph::{
-    ClaimGraph, Claimant, Coin, DepositTerms, Draft, OperatorId, Payment, Release,
+    Cash, ClaimGraph, Claimant, Coin, DepositTerms, Draft, OperatorId, Payment, Release,
     output::{DepositOutput, KeyOutput},
 };
 use ledger::bridge::{
@@ -160,6 +160,22 @@ impl World {
 
     pub fn credit(&self, operator: u16) -> Amount {
         self.state.receipts_of(OperatorId(operator)).map(|(_, receipt)| receipt.credit).sum()
+    }
+
+    /// An approved and signed Cash, not yet sent.
+    pub fn cash(&mut self, operator: u16, receipts: &[Coin]) -> Result<Transaction, BridgeRefusal> {
+        let (receipts, funding) = (receipts.to_vec(), Vec::new());
+        let cash = Cash { operator: OperatorId(operator), receipts, funding, fee_rate: RATE };
+        self.ask(By::Operator(operator), BridgeAction::Cash(cash.clone()))?;
+        Ok(self.signed(cash.draft(self.state.latest_context())?, operator).finish()?)
+    }
+
+    /// Cashes all of an operator's receipts, and buries that.
+    pub fn cash_all(&mut self, operator: u16) {
+        let receipts = Vec::from_iter(self.state.receipts_of(OperatorId(operator)).map(|it| it.0));
+        let cash = self.cash(operator, &receipts).unwrap();
+        self.send(&cash);
+        self.mine(6);
     }
 
     /// Mines the branches down to an operator's seed, and returns its graph and signed Claim.

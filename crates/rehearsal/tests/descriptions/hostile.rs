@@ -115,6 +115,7 @@ fn no_description_makes_a_builder_panic() {
                 receipt_value,
                 funding,
                 users,
+                credit: receipt_value,
                 fee_rate,
             }
             .draft(context)

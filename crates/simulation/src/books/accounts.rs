@@ -189,6 +189,9 @@ impl Accounts {
                 let payee = self.heirs.get(&operator).copied().unwrap_or(operator);
                 self.credit(account(Member::Operator(payee).into()), amount);
             }
+            BridgeEvent::Forfeited { operator, .. } if stage.is_honest(operator) => {
+                return Err(Violation::Wronged { operator, reason: "forfeited a receipt" });
+            }
             BridgeEvent::Slashed { operator, reporter, bounty, .. } => {
                 self.bonds.insert(operator, Amount::ZERO);
                 reporter.inspect(|reporter| self.credit(*reporter, bounty));

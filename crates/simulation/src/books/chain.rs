@@ -59,6 +59,7 @@ pub(super) enum Move {
     Void,
     Refill,
     Merge,
+    Cash,
     Bump,
     Claim,
     /// A gate was spent: with its lot by a Take or an Escape, with its ticket by a Challenge, or
@@ -202,7 +203,9 @@ impl Reading {
         } else if operators()
             .any(|id| context.receipt(id).is_ok_and(|it| starts_with(it.script_pubkey())))
         {
-            Some(Move::Merge)
+            let first = &it.body.output[0].script_pubkey;
+            let is_wallet = |id| context.wallet(id).is_ok_and(|it| it.script_pubkey() == first);
+            Some(if operators().any(is_wallet) { Move::Cash } else { Move::Merge })
         } else {
             spends(&graph::output::anchor::output().script_pubkey).then_some(Move::Bump)
         }

@@ -4,7 +4,7 @@ use bitcoin::Amount;
 use graph::{Claimant, OperatorId};
 use ledger::{
     State,
-    bridge::{Hold, Lot, LotId, LotStatus, Tenure, Ties},
+    bridge::{Lot, LotId, LotStatus, Tenure, Ties},
 };
 
 use super::Books;
@@ -105,9 +105,8 @@ fn busy_lot(stage: &Stage) -> Option<String> {
 fn unmerged_receipt(stage: &Stage) -> Option<String> {
     let state = stage.quay.state();
     let mut receipts = state.receipts.iter();
-    let ((_, receipt), _) = receipts
-        .find(|((id, _), it)| stage.is_honest(*id) && matches!(it.hold, Hold::Merge { .. }))?;
-    Some(format!("receipt {receipt} is not merged"))
+    let ((_, receipt), _) = receipts.find(|((id, _), it)| stage.is_honest(*id) && !it.is_free())?;
+    Some(format!("receipt {receipt} is not merged or cashed"))
 }
 
 /// Whether all that holds a leaver is lots that have lost a signer's key, and that no claimant has
@@ -128,5 +127,7 @@ fn awaits_withdrawals(state: &State, leaver: OperatorId) -> bool {
             && !is_earned(lot)
     });
     let lots = unearned.count();
-    lots > 0 && state.ties_of(leaver) == Ties { lots, ..Ties::default() }
+    // It saves its receipts for those lots.
+    let receipts = state.receipts_of(leaver).count();
+    lots > 0 && state.ties_of(leaver) == Ties { lots, receipts, ..Ties::default() }
 }

@@ -21,6 +21,7 @@ pub(super) fn note_move(stage: &mut Stage, it: &Move) {
         Move::Void => "buried: Void",
         Move::Refill => "buried: refill of a baton",
         Move::Merge => "buried: Merge",
+        Move::Cash => "buried: Cash",
         Move::Bump => "buried: bump",
         Move::Claim => "buried: claim",
         Move::Gate { tag, end, .. } => match (tag.claimant, end) {
@@ -93,6 +94,7 @@ fn of_event(parent: &State, state: &State, event: &BridgeEvent) -> Option<&'stat
         }),
         BridgeEvent::Reclaimed { .. } => Some("quay: gives a withdrawal back"),
         BridgeEvent::CashedIn { .. } => Some("quay: cashes credit in"),
+        BridgeEvent::Forfeited { .. } => Some("quay: a receipt is forfeited"),
         BridgeEvent::Slashed { .. } => Some("quay: slashes"),
         _ => None,
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use bitcoin::OutPoint;
-use graph::{Claimant, Coin, Merge, OperatorId, Release};
+use graph::{Cash, Claimant, Coin, Merge, OperatorId, Release};
 use ledger::bridge::{BridgeAction, LotId, LotStatus, Member};
 
 use super::signed;
@@ -53,12 +53,13 @@ impl Receipts {
             }
             let merge = Merge { operator: id, to: id, receipts, funding, fee_rate };
             requests.add(BridgeAction::Merge(merge.clone()));
-            for receipt in &merge.receipts {
-                requests.add(BridgeAction::CashIn { receipt: receipt.outpoint });
-            }
+            let Merge { receipts, funding, .. } = merge.clone();
+            let cash = Cash { operator: id, receipts, funding, fee_rate };
+            requests.add(BridgeAction::Cash(cash.clone()));
+            let context = state.latest_context();
+            let draft = if stage.dice.bool() { merge.draft(context) } else { cash.draft(context) };
             if stage.dice.u8(0..3) == 0
-                && let Some(spend) =
-                    merge.draft(state.latest_context()).ok().and_then(|it| signed(stage, id, it))
+                && let Some(spend) = draft.ok().and_then(|it| signed(stage, id, it))
                 && stage.keel.submit(spend)
             {
                 stage.coverage.reach("cheat: spends reserved receipts");

@@ -3,7 +3,7 @@
 mod guarding;
 
 use bitcoin::OutPoint;
-use graph::{Merge, Signpost};
+use graph::Signpost;
 use ledger::{
     State,
     bridge::{BlockId, BridgeAction, Member},
@@ -11,7 +11,7 @@ use ledger::{
 
 use super::{
     Breach, Duty, Keys, Mempool, OpenBatch, Sight, Spending, Wallet, bumps, chores, claims, credit,
-    late, offers, open_batches, payouts,
+    late, merges, offers, open_batches, payouts,
     turn::{Turn, report},
     vetoes,
 };
@@ -51,7 +51,6 @@ pub struct Operator {
     bumps: bumps::Bumps,
     chores: chores::Chores,
     vetoes: vetoes::Vetoes,
-    merge: Option<Merge>,
     breach: Option<Breach>,
     guarded: Done,
     tended: Done,
@@ -73,7 +72,6 @@ impl Operator {
             bumps: Default::default(),
             chores: Default::default(),
             vetoes: Default::default(),
-            merge: None,
             breach: None,
             guarded: Done::default(),
             tended: Done::default(),
@@ -192,15 +190,17 @@ impl Operator {
         if !is_round_due {
             return std::mem::take(&mut turn.duties);
         }
-        self.merge.iter().for_each(|merge| turn.funds.take(&merge.funding));
         self.bumps.begin(turn);
         if sight.is_current() {
             self.claims.run(turn, &mut self.bumps);
         }
         late::bump(turn, &mut self.bumps, self.vetoes.objections.values());
-        if is_fronting && sight.is_current() {
-            report("merge", credit::finish_merge(turn, self.merge.as_ref()));
+        // One that has stopped fronting still wants back what it fronted before.
+        if sight.is_current() && !sight.is_betrayed {
+            merges::run(turn);
             credit::spend(turn);
+        }
+        if is_fronting && sight.is_current() {
             report("chores", self.chores.run(turn));
             if sight.state.may_return(Member::Operator(self.keys.id))
                 && !sight.pending.contains(&BridgeAction::Return)
@@ -219,9 +219,6 @@ impl Operator {
         for duty in duties {
             let Duty::Request(action) = duty else { continue };
             self.awaits_answers |= is_of_a_round(action);
-            if let BridgeAction::Merge(merge) = action {
-                self.merge = Some(merge.clone());
-            }
         }
     }
 }
@@ -232,7 +229,7 @@ fn is_of_a_round(action: &BridgeAction) -> bool {
         action,
         BridgeAction::Release { .. }
             | BridgeAction::Merge(_)
-            | BridgeAction::CashIn { .. }
+            | BridgeAction::Cash(_)
             | BridgeAction::SetAside(_)
             | BridgeAction::OpenAddress { .. }
     )
