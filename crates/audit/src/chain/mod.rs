@@ -82,6 +82,8 @@ pub struct Transaction {
     pub txid: Txid,
     pub kind: Kind,
     pub outputs: Box<[Output]>,
+    /// The credit that it states, if it is a Payout.
+    pub stated_credit: Option<Amount>,
     /// Its size if the bridge or a user sent it, and otherwise zero.
     pub vbytes: u64,
     /// What the vault gains by it.
@@ -102,7 +104,7 @@ pub struct Chain {
     transactions: Vec<Transaction>,
     by_txid: HashMap<Txid, TransactionIndex>,
     scripts: HashMap<ScriptBuf, ScriptIndex>,
-    /// What spends each deposit, gate, lot and user's coin on the final chain.
+    /// What spends each deposit, gate, lot, receipt and user's coin on the final chain.
     spenders: HashMap<OutPoint, TransactionIndex>,
 }
 

@@ -98,7 +98,8 @@ impl<'a> Reader<'a> {
             transactions.push(known);
             for outpoint in transaction.input.iter().map(|input| input.previous_output) {
                 let role = self.chain.output(&outpoint).map(|output| output.role);
-                let matters = matches!(role, Some(Role::Deposit | Role::Gate | Role::Lot));
+                let matters =
+                    matches!(role, Some(Role::Deposit | Role::Gate | Role::Lot | Role::Receipt(_)));
                 if is_final && (matters || self.funding.contains(&outpoint)) {
                     self.chain.spenders.insert(outpoint, known);
                 }
@@ -148,8 +149,17 @@ impl<'a> Reader<'a> {
         let vbytes = if is_ours { transaction.vsize() as u64 } else { 0 };
         let (index, outputs, blocks) =
             (TransactionIndex(self.chain.transactions.len() as u32), outputs.into(), Vec::new());
-        let kept =
-            Transaction { txid, kind, outputs, vbytes, vault_change, wallet_changes, blocks };
+        let stated_credit = Payout::credit_stated_by(transaction);
+        let kept = Transaction {
+            txid,
+            kind,
+            outputs,
+            stated_credit,
+            vbytes,
+            vault_change,
+            wallet_changes,
+            blocks,
+        };
         self.chain.transactions.push(kept);
         self.chain.by_txid.insert(txid, index);
         Some(index)

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use anyhow::ensure;
 use bitcoin::{Amount, OutPoint, SignedAmount};
-use graph::{Claimant, Covenant, OperatorId};
+use graph::{Claimant, Covenant, OperatorId, Payout};
 use ledger::bridge::{
     Lot, LotStatus, Operator, PlanId, Signers, Tenure, WithdrawalId, WithdrawalStatus,
 };
@@ -14,7 +14,7 @@ use rayon::slice::ParallelSliceMut;
 
 use super::rows::check_row;
 use crate::books::Books;
-use crate::chain::{Role, ScriptIndex};
+use crate::chain::{Kind, Role, ScriptIndex};
 use crate::findings::{Promise, Violations};
 use crate::{rows::Row, units::signed};
 
@@ -52,6 +52,7 @@ pub struct Snapshot<'a> {
     tip: u32,
     /// Each operator's balance, receipts and released lots, and a leaver's bond.
     worth: HashMap<OperatorId, Amount>,
+    receipts: HashMap<OutPoint, Amount>,
     owed: Amount,
     funded_accounts: usize,
     has_withdrawal: Vec<bool>,
@@ -72,6 +73,7 @@ impl<'a> Snapshot<'a> {
             ordered: HashMap::new(),
             tip: 0,
             worth: HashMap::new(),
+            receipts: HashMap::new(),
             owed: Amount::ZERO,
             funded_accounts: 0,
             has_withdrawal: vec![false; books.withdrawals.parts.len()],
@@ -100,7 +102,8 @@ impl<'a> Snapshot<'a> {
                     self.owe(None, row.amount + row.fee);
                 }
             }
-            Row::Receipt((operator, _), Some(receipt)) => {
+            Row::Receipt((operator, outpoint), Some(receipt)) => {
+                self.receipts.insert(outpoint, receipt.credit);
                 self.closing.credit += receipt.credit;
                 self.owe(Some(books.heir_at(operator, at)), receipt.credit);
             }
@@ -183,6 +186,27 @@ impl<'a> Snapshot<'a> {
         }
     }
 
+    /// Credit stays in a Payout's receipt until a spend of that is buried, and is no more than the
+    /// Payout states. Quay could otherwise pay it as a balance while a Release can still spend it.
+    fn check_receipts(&mut self) {
+        let (chain, buried) = (self.books.chain, self.closing.buried);
+        for &index in self.books.withdrawals.paid_by.keys() {
+            let (payout, is_buried) = (&chain[index], |height: u32| height <= buried);
+            let receipt = OutPoint::new(payout.txid, Payout::RECEIPT_VOUT);
+            let is_held = matches!(payout.kind, Kind::Payout(_))
+                && chain.height_of(index).is_some_and(is_buried)
+                && !chain.spend_of(&receipt).is_some_and(|(_, height)| is_buried(height));
+            let fault = match self.receipts.get(&receipt) {
+                None if is_held => "has lost its credit with no buried spend",
+                Some(credit) if Some(*credit) > payout.stated_credit => {
+                    "is worth more than its Payout states"
+                }
+                _ => continue,
+            };
+            self.found.add(Promise::Earned, format!("receipt {receipt} {fault}"));
+        }
+    }
+
     pub fn finish(mut self, found: &mut Violations) -> anyhow::Result<Closing> {
         let (books, at) = (self.books, self.header.height);
         self.leaves.par_sort_unstable();
@@ -195,6 +219,7 @@ impl<'a> Snapshot<'a> {
             "the snapshot at Quay block {at} is not the state that was certified"
         );
         self.check_leavers();
+        self.check_receipts();
         found.absorb(std::mem::take(&mut self.found));
 
         let numbered = (0..).map(WithdrawalId).zip(&self.has_withdrawal);
@@ -244,12 +269,13 @@ impl<'a> Snapshot<'a> {
     }
 }
 
-/// The script of a lot under these signers, if they are enough to guard one: the whole roster, or
-/// some of it with a quorum of sequencers.
+/// The script of a lot under these signers, if they are enough to guard one: every seat's operator, or
+/// some of them with a quorum of sequencers.
 fn covenant_script(books: &Books, signers: &Signers) -> Option<ScriptIndex> {
     let context = books.notes.contexts.get(&signers.roster)?;
     let roster = context.roster();
-    let is_whole = signers.operators.iter().eq(roster.operators.keys());
+    let is_whole = signers.operators.iter().eq(roster.operators.keys())
+        && signers.operators.len() == books.notes.lineage.get(signers.roster)?.seats();
     let has_stand_ins = signers.stand_ins.len() >= params::quorum(roster.sequencers.len());
     (is_whole || (has_stand_ins && !signers.operators.is_empty())).then_some(())?;
     let operators = signers.operators.iter().map(|id| roster.operators.get(id));

@@ -264,6 +264,17 @@ fn promise_4_a_lot_that_quay_released_against_credit_that_it_made_up() {
 }
 
 #[test]
+fn promise_4_credit_that_became_a_balance_while_its_receipt_is_unspent() {
+    let mut world = begin();
+    let (receipt, credit) = (world.earn(0, coins(6)), world.credit(0));
+    world.state.receipts.remove(&(OperatorId(0), receipt.outpoint));
+    world.state.watches.remove(&receipt.outpoint);
+    world.state.credit(By::Operator(0).key().id(), credit);
+    world.mine(1);
+    assert_broke(&Story::of(&world).audit(), &[Earned], "with no buried spend");
+}
+
+#[test]
 fn credit_that_quay_withholds_is_an_honest_operators_loss() {
     let story = both_ways().falsify(has_paid, |state| {
         let id = *state.receipts.iter().next().unwrap().0;

@@ -113,12 +113,11 @@ fn merged_receipts_earn_a_take_and_the_change_is_cashed_in() {
     let (graph, claim) = world.claim(0, SMALL_LOT);
     let release = world.release(0, SMALL_LOT, &[merged]).unwrap();
     world.keelchain.submit_package(vec![claim, release]).unwrap();
-    world.mine(36);
+    world.mine(6);
+    world.cash_all(0);
+    world.mine(24);
     assert_numbers(&Story::of(&world).audit(), &[("violations", 0.0), ("unfinished", 1.0)]);
 
-    let change = Vec::from_iter(world.state.receipts_of(OperatorId(0)).map(|it| it.0));
-    let cash = world.cash(0, &change).unwrap();
-    world.send(&cash);
     world.take(SMALL_LOT, &graph);
     for blocks in [1, 6] {
         world.mine(blocks);

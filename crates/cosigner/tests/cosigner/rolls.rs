@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use cosigner::{Call, Part, Refusal};
 use graph::{OperatorId, RosterId, SweptDeposit};
-use ledger::bridge::{Change, Sitting};
-use rehearsal::world::World;
+use ledger::bridge::{BridgeAction, Change, Member, Sitting};
+use rehearsal::world::{By, World};
 
 use crate::table::{Table, operator};
 
@@ -32,17 +32,38 @@ fn old_lots_are_signed_away_only_once_the_new_graph_is_stored_and_valid() {
 
 #[test]
 fn an_operator_that_quay_left_out_keeps_its_old_lots() {
-    let mut table = after_a_departure();
+    // A benched newcomer gives the plan the stand-ins that it would need after an ejection.
+    let mut world = World::new();
+    let members = vec![Member::Operator(OperatorId(world.join()))];
+    for accuser in (0..2).map(By::Sequencer) {
+        world.ask(accuser, BridgeAction::Accuse { members: members.clone() }).unwrap();
+    }
+    world.leave(3).unwrap();
+    let fare = world.fare(0);
+    let mut table = Table::at(world, fare);
     let call = Call::Nonces { plan: table.id, part: Part::Roll(table.id) };
     assert!(table.ask(operator(3), &call).is_ok());
 
     let state = &mut table.world.state;
     let ejected = Change::Ejected(vec![OperatorId(3)]);
-    let without_its_word = state.sitting(RosterId(0)).unwrap().amend(ejected).unwrap();
-    state.rosters.insert(RosterId(1), Arc::new(without_its_word));
+    let without_its_word = state.sitting(RosterId(1)).unwrap().amend(ejected).unwrap();
+    state.rosters.insert(RosterId(2), Arc::new(without_its_word));
     table.restart_all();
     assert!(table.ask(operator(0), &call).is_ok());
     assert_eq!(table.ask(operator(3), &call), Err(Refusal::NotMine));
+}
+
+#[test]
+fn nobody_signs_without_stand_ins_for_a_roster_that_an_ejection_made() {
+    let mut table = after_a_departure();
+    let call = Call::Nonces { plan: table.id, part: Part::Graph(table.lot) };
+    assert!(table.ask(operator(0), &call).is_ok());
+
+    let state = &mut table.world.state;
+    let ejected = state.sitting(RosterId(0)).unwrap().amend(Change::Ejected(vec![OperatorId(3)]));
+    state.rosters.insert(RosterId(1), Arc::new(ejected.unwrap()));
+    table.restart_all();
+    assert_eq!(table.ask(operator(0), &call), Err(Refusal::WrongSigners));
 }
 
 #[test]

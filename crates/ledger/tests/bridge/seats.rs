@@ -97,6 +97,7 @@ fn a_leaver_has_its_bond_and_credit_back_only_once_its_last_lot_is_buried_in_a_r
     world.leave(3).unwrap();
     assert_eq!(world.leave(3), Err(BridgeRefusal::NotSitting));
     world.mine(40);
+    world.cash_all(3);
     let (_, roll) = world.signed_roll(0);
     world.send(&roll);
     world.mine(5);
@@ -117,6 +118,8 @@ fn a_leaver_whose_payout_could_still_be_mined_waits_and_is_paid_for_it() {
     assert_eq!(world.seat(3).tenure, Tenure::Leaving);
     world.send(&payout);
     world.mine(6);
+    assert_eq!(world.seat(3).tenure, Tenure::Leaving);
+    world.cash_all(3);
     assert!(world.balance(By::Operator(3)) > BOND + coins(5));
 }
 
@@ -146,6 +149,7 @@ fn rotation_keeps_bond_balance_and_credit_and_the_new_key_is_repaid() {
     let (credit, heir) = (world.credit(2), world.rotate(2));
     assert_eq!((world.seat(heir).bond, world.seat(2).bond), (BOND, Amount::ZERO));
     world.roll(0);
+    world.cash_all(2);
     assert_eq!(world.seat(2).tenure, Tenure::Gone);
     assert_eq!(world.balance(By::Operator(heir)), coins(1) + credit);
     assert_eq!(world.balance(By::Operator(2)), Amount::ZERO);

@@ -74,18 +74,6 @@ fn a_lot_that_isnt_rolled_is_claimed_by_the_old_key_with_its_heirs_credit() {
 }
 
 #[test]
-fn credit_that_reaches_an_old_key_after_it_has_gone_is_paid_to_its_heir() {
-    let mut world = World::new();
-    let heir = world.rotate(0);
-    let receipt = world.earn(heir, coins(5));
-    let (earned, merge) = (world.credit(heir), world.hand_over(heir, receipt, 0).unwrap());
-    world.roll(1);
-    world.send(&merge.finish().unwrap());
-    world.mine(6);
-    assert_eq!((world.balance(By::Operator(heir)), world.credit(0)), (earned, Amount::ZERO));
-}
-
-#[test]
 fn a_key_that_has_rotated_fronts_nothing() {
     let mut world = World::new();
     world.rotate(0);

@@ -4,11 +4,12 @@ use anyhow::{Context, ensure};
 use bitcoin::{Address, Amount, ScriptBuf, address::NetworkUnchecked};
 use graph::{Coin, Draft, output::KeyOutput};
 use ledger::{
-    bridge::{BridgeAction, Tenure},
+    bridge::{BridgeAction, Hold, Tenure},
     keys,
 };
 
 use super::clerk::{Clerk, coins};
+use crate::decide::is_petty;
 
 /// Keeps each transaction well under the size that is relayed.
 const INPUTS_MAX: usize = 1_000;
@@ -30,7 +31,15 @@ impl Clerk {
         Ok(())
     }
 
-    /// While a key is leaving, its seeds and receipts may still be wanted for a claim.
+    /// The confirmed coins of one of this key's scripts.
+    pub(super) async fn coins_of(&self, output: &KeyOutput) -> anyhow::Result<Vec<Coin>> {
+        let keelchain = keel_client::Client::new(&self.config.keelchain);
+        let found = keelchain.scan(&[output.script_pubkey().into()]).await?.unspents;
+        Ok(found.iter().map(|it| Coin { outpoint: it.outpoint, value: it.output.value }).collect())
+    }
+
+    /// While a key is leaving, its seeds may still be wanted for a claim, and its petty coins for
+    /// fees. A receipt that has credit is never sent: that would forfeit it.
     pub(super) async fn drain(&self, address: Address<NetworkUnchecked>) -> anyhow::Result<()> {
         let ((id, operator), key) = (self.seat().await?, self.key());
         ensure!(!operator.is_sitting(), "operator {id} still sits, and needs its coins");
@@ -38,14 +47,19 @@ impl Clerk {
         if operator.tenure == Tenure::Gone {
             outputs.extend([KeyOutput::seed(key), KeyOutput::receipt(key)]);
         }
-        let keelchain = keel_client::Client::new(&self.config.keelchain);
+        let receipts = self.receipts(id).await?;
+        let has_fees_to_pay =
+            operator.is_serving() || receipts.iter().any(|(_, it)| it.hold != Some(Hold::Frozen));
+        let is_kept = |coin: &Coin| {
+            receipts.iter().any(|(receipt, _)| receipt == coin)
+                || (has_fees_to_pay && is_petty(&self.settings.params, coin))
+        };
         let mut inputs = Vec::new();
         for output in outputs {
-            let found = keelchain.scan(&[output.script_pubkey().into()]).await?.unspents;
-            let found =
-                found.iter().map(|it| Coin { outpoint: it.outpoint, value: it.output.value });
-            inputs.extend(found.map(|coin| output.spend(coin)));
+            let found = self.coins_of(&output).await?.into_iter();
+            inputs.extend(found.filter(|coin| !is_kept(coin)).map(|coin| output.spend(coin)));
         }
+        let keelchain = keel_client::Client::new(&self.config.keelchain);
         let (script, fee_rate) = (script_of(address)?, keelchain.fee_rate().await?);
         let mut sent = Amount::ZERO;
         for inputs in inputs.chunks(INPUTS_MAX) {
@@ -54,6 +68,11 @@ impl Clerk {
             keelchain.send(&draft.sign(&self.keypair)?.finish()?).await?;
         }
         println!("Sent {}.", coins(sent));
+        if has_fees_to_pay {
+            println!(
+                "Its small coins are kept for fees. Drain it again once its credit is cashed."
+            );
+        }
         Ok(())
     }
 }

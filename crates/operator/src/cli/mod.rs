@@ -1,6 +1,7 @@
 //! The commands with which an operator looks after its seat. Each is a request signed with its key,
 //! so none needs its node, and each can be run again after a crash.
 
+mod cash;
 mod clerk;
 mod coins;
 mod seat;
@@ -48,6 +49,8 @@ pub enum Command {
         #[arg(long)]
         stolen: bool,
     },
+    /// Turn this key's credit into a balance on Quay. The node of a key that has no seat does so itself.
+    Cash,
     /// Withdraw from this operator's account on Quay.
     Withdraw {
         /// How many coins.
@@ -80,6 +83,7 @@ pub async fn run(config_file: &Path, command: Command) -> anyhow::Result<()> {
         Command::Rotate { to, url, stolen } => {
             clerk.rotate(&Clerk::open(&to).await?, url, stolen).await
         }
+        Command::Cash => clerk.cash().await,
         Command::Withdraw { coins, address } => clerk.withdraw(coins, address).await,
         Command::Drain { address } => clerk.drain(address).await,
     }

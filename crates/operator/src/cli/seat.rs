@@ -161,7 +161,9 @@ fn standing(operator: &Operator) -> String {
     match operator.tenure {
         _ if operator.ejected => "ejected".to_owned(),
         Tenure::Sitting => "sitting".to_owned(),
-        Tenure::Leaving => format!("leaving once its lots are rolled or taken{heir}"),
+        Tenure::Leaving => {
+            format!("leaving once its lots are rolled or taken, and its credit cashed{heir}")
+        }
         Tenure::Gone => format!("gone{heir}"),
     }
 }

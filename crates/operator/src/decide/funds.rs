@@ -23,7 +23,7 @@ pub(super) fn petty_value(params: &Params) -> Amount {
     fee_at(params.normal_fee_rate, PETTY_VBYTES)
 }
 
-pub(super) fn is_petty(params: &Params, coin: &Coin) -> bool {
+pub(crate) fn is_petty(params: &Params, coin: &Coin) -> bool {
     coin.value <= petty_value(params) * 2
 }
 

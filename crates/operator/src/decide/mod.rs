@@ -5,6 +5,7 @@
 //! | `operator` | the order of the work in a step. Start here |
 //! | `lanes`, `order`, `stagger`, `payouts`, `offers` | which batches to pay, when, and at what fee |
 //! | `credit`, `lots`, `claims` | which lots to claim, and each step to their Takes |
+//! | `merges` | how Merges and Cashes get mined |
 //! | `vetoes`, `objection`, `late`, `scrutiny` | which claims to kill, and when to stop trusting Quay |
 //! | `wallet`, `funds`, `selection`, `chores`, `seeds`, `upkeep` | which coins pay for what |
 
@@ -33,7 +34,9 @@ mod upkeep;
 mod vetoes;
 mod wallet;
 
+pub(crate) use funds::is_petty;
 pub use lanes::{OpenBatch, open_batches};
+pub(crate) use merges::RECEIPTS_MAX;
 pub use objection::VetoShare;
 pub use operator::Operator;
 pub use scrutiny::{Breach, Scrutiny};

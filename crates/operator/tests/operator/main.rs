@@ -3,6 +3,7 @@
 
 mod backlog;
 mod claims;
+mod credit;
 mod guarding;
 mod heirs;
 mod payouts;
