@@ -189,6 +189,9 @@ tables! {
     65 seal_formation: () => Arc<signing::frost::Formation>,
     /// Every FROST key so far, with what its holders need to recover their shares.
     66 seal_groups: bitcoin::XOnlyPublicKey => Arc<signing::frost::Group>,
+
+    /// One row, if a block ever met a state that no block should lead to: the first such.
+    90 defect: () => Defect,
 }
 
 /// What a stored key has in common with the keys that tend to be written in the same block: its

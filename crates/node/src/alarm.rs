@@ -16,6 +16,8 @@ pub enum Alarm {
     EvidenceNotSaved,
     /// The sequencers are at the genesis, though Quay has made blocks.
     HistoryLost,
+    /// Quay's state breaks one of the ledger's invariants.
+    InvariantBroken,
     /// An operator has crashed or hung while deciding, and only vetoes and challenges.
     OnlyGuarding,
     /// Quay, as a watcher reads it, has stopped following Keelchain, so new graphs may not reach it.

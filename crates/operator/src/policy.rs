@@ -1,5 +1,6 @@
 //! The choices that are each operator's own. Operators need not agree on them.
 
+use bitcoin::Txid;
 use graph::OperatorId;
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +22,9 @@ pub struct Policy {
     /// This seat's earlier keys that nobody else holds. Only these are sent credit for the lots that
     /// they alone can claim, since whoever holds such a key can keep what it claims.
     pub retired_keys: Vec<OperatorId>,
+    /// Transactions whose seal Quay never approved, and in spite of which the operator goes on
+    /// fronting. Its owner lists one once the keys that made the seal have been dealt with.
+    pub resume_after: Vec<Txid>,
 }
 
 impl Default for Policy {
@@ -31,6 +35,7 @@ impl Default for Policy {
             lot_per_fee: 10_000,
             doubt_ms: 8_000,
             retired_keys: Vec::new(),
+            resume_after: Vec::new(),
         }
     }
 }

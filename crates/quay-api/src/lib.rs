@@ -7,6 +7,7 @@ mod binary;
 mod bridge;
 mod error;
 mod gauges;
+mod invariants;
 mod json;
 mod readiness;
 mod schema;
@@ -52,6 +53,7 @@ pub fn router_with(
 ) -> Router {
     let json = json::routes(replica.head().state().has_bridge());
     gauges::register(&replica, monitor.metrics());
+    invariants::keep_checking(&replica, monitor);
     let service = Arc::new(Service::new(replica, sink, monitor.metrics()));
     let ready = middleware::from_fn_with_state(Readiness::new(monitor), readiness::check);
     let binary = binary::routes().with_state(service.clone()).layer(ready.clone());

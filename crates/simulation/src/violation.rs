@@ -4,7 +4,7 @@ use bitcoin::{Amount, OutPoint, Txid};
 use graph::OperatorId;
 use ledger::{
     AccountId,
-    bridge::{Member, WithdrawalId},
+    bridge::{Defect, Member, WithdrawalId},
 };
 use params::Height;
 
@@ -40,6 +40,8 @@ pub enum Violation {
     NonceReused(Member),
     #[error("an alarm was raised inside the trust assumptions: {0}")]
     FalseAlarm(String),
+    #[error("an invariant is broken: {0}")]
+    Invariant(#[from] Defect),
     #[error("long after the last fault, {0}")]
     Unfinished(String),
     #[error("a panic: {0}")]

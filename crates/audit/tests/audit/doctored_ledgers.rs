@@ -100,6 +100,7 @@ fn promise_2_a_sweep_that_quay_passes_over() {
     let mut world = begin();
     let [deposit] = world.deposit([coins(2)]);
     world.sweep(deposit);
+    world.checks_invariants = false;
     world.state.watches.remove(&deposit.outpoint);
     world.mine(12);
     assert_broke(&Story::of(&world).audit(), &[MintedOnce], "swept, and never minted");
@@ -190,7 +191,7 @@ fn promise_3_a_withdrawal_both_paid_and_reclaimed() {
 #[test]
 fn promise_4_with_no_watcher_a_false_claim_takes_a_lot() {
     let mut world = begin();
-    world.must_be_solvent = false;
+    (world.must_be_solvent, world.checks_invariants) = (false, false);
     let graph = claim_falsely(&mut world, LARGE_LOT);
     world.mine(35);
     world.take(LARGE_LOT, &graph);
@@ -208,7 +209,7 @@ fn promise_4_with_no_watcher_a_false_claim_takes_a_lot() {
 fn a_false_claim_that_nobody_challenges_counts_against_the_slack_of_those_that_were() {
     let slack = |world: &rehearsal::world::World| Story::of(world).audit().numbers["challenge_slack_blocks_min"];
     let mut world = begin();
-    world.must_be_solvent = false;
+    (world.must_be_solvent, world.checks_invariants) = (false, false);
     let challenged = claim_falsely(&mut world, SMALL_LOT);
     world.mine(11);
     challenge(&mut world, SMALL_LOT, &challenged);
@@ -238,7 +239,7 @@ fn a_false_claim_stands_unless_its_lot_has_really_been_rolled() {
     assert_eq!(unfinished(&world), before);
 
     let mut world = begin();
-    world.must_be_solvent = false;
+    (world.must_be_solvent, world.checks_invariants) = (false, false);
     claim_falsely(&mut world, SMALL_LOT);
     world.mine(6);
     world.state.lots.remove(&SMALL_LOT);
@@ -249,7 +250,7 @@ fn a_false_claim_stands_unless_its_lot_has_really_been_rolled() {
 #[test]
 fn promise_4_a_lot_that_quay_released_against_credit_that_it_made_up() {
     let mut world = begin();
-    world.must_be_solvent = false;
+    (world.must_be_solvent, world.checks_invariants) = (false, false);
     let receipt = world.earn(0, coins(6));
     world.state.receipts.update(&(OperatorId(0), receipt.outpoint), |it| it.credit = coins(10));
     let (graph, claim) = world.claim(0, SMALL_LOT);

@@ -6,8 +6,7 @@ use bitcoin::{Amount, OutPoint};
 use graph::OperatorId;
 use ledger::{
     Action, Blob, Body, Execution, Height, Nonce, Request, SequencerIndex, Slot, State,
-    bridge::{Facts, WithdrawalStatus},
-    codec,
+    bridge::Facts, codec,
 };
 use operator::{Keys, Mempool, Operator, Policy, Sight, Spending};
 use rehearsal::world::{By, RATE, coins};
@@ -39,6 +38,7 @@ pub fn requests() -> Target {
             } else if let Ok(Some(facts)) = quay.histories[run].view.news(&quay.state) {
                 assert!(quay.learn(&facts), "true facts were refused");
             }
+            quay.state.check_invariants().unwrap_or_else(|defect| panic!("{defect}"));
         });
     })
 }
@@ -68,6 +68,7 @@ pub fn facts() -> Target {
                 facts = lie;
             }
             quay.learn(&facts);
+            let _lies_may_break_them = quay.state.check_invariants();
         });
         operate(&quay.state, &quay.histories[run]);
     })
@@ -186,7 +187,7 @@ impl Fork {
             return;
         }
         let (effects, idle) = (execution.finish(), self.begin(None).unwrap().finish());
-        assert_eq!(owed_units(&effects.state), owed_units(&self.state), "{request:?}");
+        assert_eq!(effects.state.owed(), self.state.owed(), "{request:?}");
         if !effects.outcomes[0].1.is_accepted() {
             let accounts = ledger::keys::accounts(&request.account).bytes()[0];
             let [written, idle] = [&effects.writes, &idle.writes]
@@ -197,17 +198,4 @@ impl Fork {
         }
         self.state = effects.state;
     }
-}
-
-/// Balances, escrow, bonds and credit.
-fn owed_units(state: &State) -> u128 {
-    let escrow = state.withdrawals.iter().filter(|(_, it)| {
-        !matches!(it.status, WithdrawalStatus::Paid(_) | WithdrawalStatus::Reclaimed(_))
-    });
-    (state.accounts.iter().map(|(_, it)| it.balance))
-        .chain(escrow.flat_map(|(_, it)| [it.amount, it.fee]))
-        .chain(state.operators.iter().map(|(_, it)| it.bond))
-        .chain(state.receipts.iter().map(|(_, it)| it.credit))
-        .map(|amount| u128::from(amount.to_sat()))
-        .sum()
 }

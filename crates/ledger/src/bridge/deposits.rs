@@ -8,7 +8,7 @@ use graph::{DepositTerms, RosterId};
 use params::Height;
 use serde::{Deserialize, Serialize};
 
-use super::{Arrival, BridgeEvent, Mined, PlanId, Record, Step, Subject};
+use super::{Arrival, BridgeEvent, Mined, PlanId, Record, Row, Step, Subject};
 use crate::{AccountId, State};
 
 /// Dust costs next to nothing to send, and every watch is looked at for every Keelchain block.
@@ -137,7 +137,9 @@ impl Step<'_> {
     }
 
     pub(super) fn bury_deposit_spend(&mut self, outpoint: OutPoint, by: Mined) {
-        let Some(deposit) = self.deposits.get(&outpoint) else { return };
+        let Some(deposit) = self.deposits.get(&outpoint) else {
+            return self.miss(Row::Deposit(outpoint));
+        };
         // Whoever could sign a Sweep with no true graphs stored may take its lots unchallenged.
         let is_sweep = |id: &&PlanId| {
             let plan = self.plans.get(id).filter(|plan| plan.txid == by.txid);

@@ -11,8 +11,8 @@ use params::DUST_VALUE;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Alarm, Batch, BatchId, Lot, LotId, LotStatus, Mined, PlanId, ReclaimForm, Step, Subject, Task,
-    WithdrawalId, WithdrawalStatus,
+    Alarm, Batch, BatchId, Lot, LotId, LotStatus, Mined, PlanId, ReclaimForm, Row, Step, Subject,
+    Task, WithdrawalId, WithdrawalStatus,
     lanes::{HARBOUR_LANE, USER_BYTES_MAX},
 };
 use crate::State;
@@ -135,10 +135,10 @@ impl Step<'_> {
     }
 
     pub(super) fn reach_harbour(&mut self, lot: &Lot) {
-        if let Ok(graph) = self.escape_graph(lot) {
-            self.escapes.remove(&LotId(lot.output.number));
-            self.add_harbour(graph.harbour(), lot.signers.roster);
-        }
+        let id = LotId(lot.output.number);
+        let Ok(graph) = self.escape_graph(lot) else { return self.miss(Row::Graph(id)) };
+        self.escapes.remove(&id);
+        self.add_harbour(graph.harbour(), lot.signers.roster);
     }
 
     pub(super) fn cut_harbour_batch(&mut self) {
@@ -166,15 +166,17 @@ impl Step<'_> {
     /// No operator earned the users' fees, so they get them back.
     pub(super) fn settle_harbour_batch(&mut self, batch: &Batch, txid: Txid) {
         batch.harbours.iter().for_each(|coin| self.remove_harbour(coin.outpoint));
-        let change = batch.harbours.iter().map(|coin| coin.value).sum::<Amount>() - batch.amount;
+        let held = batch.harbours.iter().map(|coin| coin.value).sum();
+        let change = self.less(Row::Lane(batch.lane), held, batch.amount);
         if change > Amount::ZERO {
             let vout = HarbourPayout::FIRST_USER_VOUT + batch.withdrawals.len() as u32;
             let outpoint = OutPoint::new(txid, vout);
             self.add_harbour(Coin { outpoint, value: change.max(DUST_VALUE) }, batch.roster);
         }
         for id in batch.withdrawals.iter() {
-            if let Some((account, fee)) = self.withdrawals.get(id).map(|it| (it.account, it.fee)) {
-                self.credit(account, fee);
+            match self.withdrawals.get(id).map(|it| (it.account, it.fee)) {
+                Some((account, fee)) => self.credit(account, fee),
+                None => self.miss(Row::Withdrawal(*id)),
             }
         }
     }

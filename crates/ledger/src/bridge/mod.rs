@@ -17,6 +17,7 @@
 //! | `charter`, `membership`, `leavers`, `turnover` | operators that come and go |
 //! | `resealing`, `rolls`, `stragglers` | the coins that must follow a change of keys |
 //! | `approvals`, `seal_keys` | what a sequencer may seal, and the FROST key for rescues |
+//! | `invariants`, `defect` | what every state must satisfy, and the record of one that didn't |
 //! | `founding`, `settings`, `history`, `descent` | the first state, what is forgotten, and what a snapshot may not change |
 
 mod action;
@@ -29,6 +30,7 @@ mod bonds;
 mod charter;
 mod congestion;
 mod costs;
+mod defect;
 mod deposits;
 mod descent;
 mod escapes;
@@ -37,6 +39,7 @@ mod facts;
 mod founding;
 mod gathering;
 mod history;
+mod invariants;
 mod lanes;
 mod leavers;
 mod lots;
@@ -75,6 +78,7 @@ pub use backlog::{Backlog, Pace};
 pub use bench::Absence;
 pub use bonds::{Operator, Suspicion};
 pub use charter::{Change, Lineage, Statement};
+pub use defect::{Defect, Row};
 pub use deposits::{Deposit, DepositStatus};
 pub use escapes::Harbour;
 pub use event::{Alarm, BridgeEvent};

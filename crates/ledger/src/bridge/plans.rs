@@ -12,7 +12,7 @@ use params::Height;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    BridgeEvent, BridgeRefusal, DepositStatus, LotId, Member, PlanId, Roll, Sealing, Signers,
+    BridgeEvent, BridgeRefusal, DepositStatus, LotId, Member, PlanId, Roll, Row, Sealing, Signers,
     Sitting, Step, Task,
 };
 use crate::budget::{READ, WRITE};
@@ -271,14 +271,14 @@ impl Step<'_> {
 
     /// The only place where coins are minted: exactly what the buried lots gained from deposits.
     pub(super) fn bury_sweep(&mut self, id: PlanId) {
-        let Some(plan) = self.remove_plan(id) else { return };
+        let Some(plan) = self.remove_plan(id) else { return self.miss(Row::Plan(id)) };
         plan.lots.iter().for_each(|lot| self.admit_lot(*lot));
         plan.sweep.harbours.iter().for_each(|(_, coin)| self.remove_harbour(coin.outpoint));
         self.bury_rolled(&plan);
         let (sweep, at) = (plan.txid, self.tip());
         for deposit in &plan.sweep.deposits {
-            let (account, amount) =
-                (crate::AccountId(deposit.terms.account), deposit.coin.value - plan.fee_each);
+            let account = crate::AccountId(deposit.terms.account);
+            let amount = self.less(Row::Plan(id), deposit.coin.value, plan.fee_each);
             let deposit = deposit.coin.outpoint;
             self.return_allotments(deposit, &plan.lots);
             self.end_deposit(deposit, DepositStatus::Minted { amount, sweep, at });

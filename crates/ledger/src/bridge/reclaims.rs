@@ -9,7 +9,8 @@ use params::scale;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Batch, BatchId, BridgeEvent, BridgeRefusal, Lane, Payer, Step, WithdrawalId, WithdrawalStatus,
+    Batch, BatchId, BridgeEvent, BridgeRefusal, Lane, Payer, Row, Step, WithdrawalId,
+    WithdrawalStatus,
 };
 use crate::{AccountId, State};
 
@@ -135,7 +136,9 @@ impl Step<'_> {
 
     /// Sends a withdrawal that no payout can pay any more where its owner asked.
     pub(super) fn leave_batch(&mut self, id: WithdrawalId) {
-        let Some(withdrawal) = self.withdrawals.get(&id) else { return };
+        let Some(withdrawal) = self.withdrawals.get(&id) else {
+            return self.miss(Row::Withdrawal(id));
+        };
         let (account, amount) = (withdrawal.account, withdrawal.amount + withdrawal.fee);
         let status = match withdrawal.reclaim {
             None => WithdrawalStatus::Queued,

@@ -4,7 +4,9 @@ use bitcoin::{Amount, Script, ScriptBuf, TxOut};
 use params::Height;
 use serde::{Deserialize, Serialize};
 
-use super::{BatchId, BridgeEvent, BridgeRefusal, Mined, ReclaimForm, Record, Step, WithdrawalId};
+use super::{
+    BatchId, BridgeEvent, BridgeRefusal, Mined, ReclaimForm, Record, Row, Step, WithdrawalId,
+};
 use crate::{AccountId, Refusal, State};
 
 /// A withdrawal, or one part of a large one.
@@ -118,7 +120,9 @@ impl Step<'_> {
     }
 
     pub(super) fn set_withdrawal_status(&mut self, id: WithdrawalId, status: WithdrawalStatus) {
-        self.withdrawals.update(&id, |withdrawal| withdrawal.status = status);
+        if self.withdrawals.update(&id, |withdrawal| withdrawal.status = status).is_none() {
+            return self.miss(Row::Withdrawal(id));
+        }
         match status {
             WithdrawalStatus::Queued => _ = self.queued.insert(id, ()),
             WithdrawalStatus::Batched(_) | WithdrawalStatus::Escaping => {

@@ -8,7 +8,7 @@ use std::collections::{HashMap, VecDeque};
 use bitcoin::{OutPoint, Txid};
 use ledger::{
     State,
-    bridge::{Alarm, BlockId, Facts, Mined, Spend, View},
+    bridge::{BlockId, Facts, Mined, Spend, View},
 };
 
 /// A week of ten-minute blocks, in which the operator's Keelchain node may be away.
@@ -16,7 +16,8 @@ const UNCHECKED_MAX: usize = 1_024;
 /// Keeps one call to Keelchain short.
 const QUESTIONS_MAX: usize = 2_000;
 
-/// Why an operator no longer trusts Quay with its coins.
+/// Why an operator no longer trusts Quay with its coins. Each takes a quorum's seal or certificate,
+/// or an outage of the operator's own, so that no one cheat or stranger can stop it.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each variant's message describes it and its fields")]
 pub enum Breach {
@@ -28,8 +29,6 @@ pub enum Breach {
     Skipped,
     #[error("{0} carries a seal that this operator's copy of Quay never approved")]
     RogueSeal(Txid),
-    #[error(transparent)]
-    Recorded(Alarm),
 }
 
 /// The buried facts that the view has yet to bear out, and the last state before them.

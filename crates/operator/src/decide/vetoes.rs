@@ -13,7 +13,8 @@ use ledger::{
     bridge::{Lot, LotId, LotStatus, Mined},
 };
 
-use super::{Breach, Keys, Sight, VetoShare, objection::Objection};
+use super::{Keys, Sight, VetoShare, objection::Objection};
+use crate::Policy;
 
 /// About a block's worth of the smallest Vetoes. More would not be mined any sooner.
 pub const OBJECTIONS_MAX: usize = 6_000;
@@ -52,14 +53,14 @@ impl std::fmt::Debug for Copies {
 }
 
 impl Vetoes {
-    /// Judges every open claim again. Returns a breach if one has a Release that it shouldn't.
-    pub(super) fn review(&mut self, keys: &Keys, sight: &Sight, doubt_ms: u64) -> Option<Breach> {
+    /// Judges every open claim again. Returns a Release that Quay's rows show it never approved.
+    pub(super) fn review(&mut self, keys: &Keys, sight: &Sight, policy: &Policy) -> Option<Txid> {
         let gate_spend = |claim: &Mined| sight.view.spender(&ClaimTag::gate_of(claim.txid));
         let buried = sight.checked.keelchain().buried.height;
         self.older.retain(|(_, claim)| gate_spend(claim).is_none_or(|it| it.height > buried));
         let mut last = std::mem::take(self);
         (self.older, self.copies) = (last.older.clone(), last.copies.clone());
-        let mut breach = None;
+        let mut rogue = None;
         for (tag, claim) in std::mem::take(&mut last.older).into_iter().chain(sight.view.claims()) {
             if gate_spend(&claim).is_some() {
                 continue;
@@ -68,20 +69,21 @@ impl Vetoes {
                 self.impostors.insert(claim.txid);
                 continue;
             }
-            let mut verdict = self.judge(&last, sight, (tag, claim), doubt_ms);
+            let mut verdict = self.judge(&last, sight, (tag, claim), policy.doubt_ms);
+            verdict.rogue.take_if(|release| policy.resume_after.contains(release));
             verdict.is_condemned &= self.objections.len() < OBJECTIONS_MAX;
             if verdict.is_condemned
                 && let Some(kept) = last.objections.remove(&claim.txid)
             {
                 self.objections.insert(claim.txid, kept);
-            } else if verdict.is_condemned || (verdict.rogue.is_some() && breach.is_none()) {
+            } else if verdict.is_condemned || (verdict.rogue.is_some() && rogue.is_none()) {
                 self.examine(keys, sight, (tag, claim), &mut verdict);
             } else {
                 continue;
             }
-            breach = breach.or(verdict.rogue.map(Breach::RogueSeal));
+            rogue = rogue.or(verdict.rogue);
         }
-        breach
+        rogue
     }
 
     /// Takes another operator's shares. It stops at a bad one, so a cheat wastes one check a call.
@@ -109,7 +111,8 @@ impl Vetoes {
         };
         let (params, checked) = (sight.state.params(), sight.checked);
         let release = sight.view.spender(&ClaimTag::ticket_of(claim.txid));
-        if is_approved(checked, (LotId(tag.lot), operator), release) {
+        let row = checked.lots.get(&LotId(tag.lot));
+        if row.is_some_and(|lot| is_approved(lot, operator, release)) {
             return Verdict::default();
         }
         let is_certain = sight.has_seen(checked, release.unwrap_or(claim).height);
@@ -122,7 +125,8 @@ impl Vetoes {
         }
         Verdict {
             is_condemned: params.veto_is_on() && (is_certain || is_unheard),
-            rogue: release.filter(|_| is_certain).map(|release| release.txid),
+            // Quay forgets its approvals with the lot, so only a row that is there can deny one.
+            rogue: release.filter(|_| is_certain && row.is_some()).map(|release| release.txid),
         }
     }
 
@@ -144,7 +148,11 @@ impl Vetoes {
             self.impostors.extend(is_known.then_some(claim.txid));
             return *verdict = Verdict::default();
         };
-        if verdict.is_condemned {
+        // Its stake is all that a claim on a spent lot can still take, and an honest one may be there.
+        let buried = sight.checked.keelchain().buried.height;
+        let is_spent =
+            sight.view.spender(&lot.output.outpoint).is_some_and(|it| it.height <= buried);
+        if verdict.is_condemned && !is_spent {
             match derive(|| Objection::new(keys, state, (lot, tag.claimant), claim)) {
                 Ok(objection) => _ = self.objections.insert(claim.txid, objection),
                 Err(error) => tracing::warn!(claim = %claim.txid, %error, "can't veto"),
@@ -154,16 +162,12 @@ impl Vetoes {
 }
 
 /// Whether the lot is promised to this operator, and its ticket, if spent, by an approved Release.
-fn is_approved(
-    state: &State,
-    (lot, claimant): (LotId, OperatorId),
-    release: Option<Mined>,
-) -> bool {
-    match state.lots.get(&lot).map(|lot| &lot.status) {
-        Some(LotStatus::Reserved(held)) => {
+fn is_approved(lot: &Lot, claimant: OperatorId, release: Option<Mined>) -> bool {
+    match &lot.status {
+        LotStatus::Reserved(held) => {
             held.operator == claimant && release.is_none_or(|it| held.release(it.txid).is_some())
         }
-        Some(LotStatus::Released { operator, .. }) => *operator == claimant,
+        LotStatus::Released { operator, .. } => *operator == claimant,
         _ => false,
     }
 }

@@ -2,11 +2,11 @@ use std::sync::Arc;
 
 use bitcoin::{Amount, OutPoint, Txid, hashes::Hash};
 use crew::Crew;
-use graph::{ClaimGraph, Claimant, Coin, OperatorId, Release, Void};
+use graph::{ClaimGraph, Claimant, Coin, Draft, OperatorId, Release, Void};
 use keelchain::Strangers;
 use ledger::{
     Body, Execution, SequencerIndex, Slot,
-    bridge::{BridgeAction, LaneId, LotId, Mined, Spend},
+    bridge::{BridgeAction, LaneId, LotId, Mined, Spend, WithdrawalStatus},
     codec,
 };
 use operator::{Breach, Operator, Scrutiny};
@@ -96,6 +96,45 @@ fn an_operator_that_has_stopped_fronting_passes_and_still_vetoes() {
     crew.run(3);
     assert!(is_spent(&crew, second.gate()));
     assert_eq!((crew.offers(), crew.paid()), (0, Amount::ZERO));
+}
+
+/// The runbook's steps for `quay_untrusted`.
+#[test]
+fn an_operator_goes_on_after_the_seals_that_its_owner_lists_and_no_others() {
+    let mut crew = Crew::with_veto(0, 1);
+    let graph = steal(&mut crew, LOT);
+    let release = crew.mined_spender(graph.ticket().outpoint).unwrap();
+    let withdrawal = crew.batch(coins(1));
+    crew.restart(0);
+    crew.run(2);
+    assert_eq!(crew.operators[&0].breach(), Some(&Breach::RogueSeal(release)));
+    assert_eq!(crew.offers(), 0, "a restart alone isn't enough");
+
+    crew.policy = toml::from_str(&format!("resume_after = [\"{release}\"]")).unwrap();
+    crew.restart(0);
+    crew.run(8);
+    assert!(matches!(crew.world.status(withdrawal), WithdrawalStatus::Paid(_)));
+
+    let second = steal(&mut crew, LotId(1));
+    crew.run(1);
+    let release = crew.mined_spender(second.ticket().outpoint).map(Breach::RogueSeal);
+    assert_eq!(crew.operators[&0].breach(), release.as_ref());
+}
+
+#[test]
+fn a_stolen_lot_stops_no_operator() {
+    let mut crew = Crew::with_veto(0, 1);
+    let (cast, lot) = (&crew.world.cast, crew.world.state.lots.get(&LOT).unwrap().output);
+    let input = cast.context.covenant().lot().spend(lot.coin());
+    let theft = Draft::emptying(vec![input], &crew.world.user_script(), RATE);
+    let theft = cast.sign_by_covenant(theft.unwrap()).unwrap().finish().unwrap();
+    crew.world.must_be_solvent = false;
+    crew.world.send(&theft);
+    crew.run(7);
+    assert!(!crew.world.state.alarms.is_empty());
+    let withdrawal = crew.batch(coins(1));
+    crew.run(8);
+    assert!(matches!(crew.world.status(withdrawal), WithdrawalStatus::Paid(_)));
 }
 
 #[test]

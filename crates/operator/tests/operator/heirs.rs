@@ -17,7 +17,7 @@ fn after_an_ejection(lots: Vec<Amount>) -> Crew {
     crew.world.mine(6);
     assert!(crew.world.seat(3).ejected);
     // Nobody could otherwise withdraw the share of the lots that backs the bonds.
-    crew.world.must_be_solvent = false;
+    (crew.world.must_be_solvent, crew.world.checks_invariants) = (false, false);
     crew.world.state.credit(By::User.key().id(), coins(50));
     crew
 }

@@ -16,7 +16,7 @@ use tower::ServiceExt;
 /// The seeds of the world's sequencers.
 pub const SEEDS: [[u8; 32]; 4] = [[0; 32], [1; 32], [2; 32], [3; 32]];
 
-struct Closed;
+pub struct Closed;
 
 impl Sink for Closed {
     fn submit(&self, requests: Vec<Request>) -> BoxFuture<'_, Vec<Result<(), TurnedAway>>> {

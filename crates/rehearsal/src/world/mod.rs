@@ -1,5 +1,6 @@
 //! Both ledgers in one thread: 4 operators, 4 sequencers and one user. Tests play the bridge in it by
-//! hand, and after every Quay block it checks that the vault covers all that Quay owes.
+//! hand, and after every Quay block it checks the ledger's invariants, and that the vault
+//! on Keelchain covers all that Quay owes.
 #![allow(
     clippy::unwrap_used,
     missing_docs,
@@ -87,6 +88,8 @@ pub struct World {
     pub time_ms: u64,
     /// Turned off where a test breaks the trust assumptions on purpose.
     pub must_be_solvent: bool,
+    /// Turned off where a test times blocks of a huge state, or forges rows.
+    pub checks_invariants: bool,
     pub genesis: Genesis,
     /// Every Quay block from when a test sets this.
     pub played: Option<Vec<Played>>,
@@ -131,6 +134,7 @@ impl World {
             proposer,
             time_ms: START_MS,
             must_be_solvent: true,
+            checks_invariants: true,
             genesis,
             played: None,
             blocks: 0,
@@ -279,6 +283,9 @@ impl World {
             !self.must_be_solvent || self.margin().is_some(),
             "Quay owes more than the vault holds"
         );
+        if self.checks_invariants {
+            self.state.check_invariants().unwrap_or_else(|defect| panic!("{defect}"));
+        }
         effects
     }
 }

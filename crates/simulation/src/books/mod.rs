@@ -72,6 +72,7 @@ impl Books {
             self.deadlines.check_seeds(stage, self.entered)?;
             self.accounts.enter(stage, &stage.quay.log[self.entered], (&self.buried, users))?;
             self.check_sums()?;
+            stage.quay.log[self.entered].state.check_invariants()?;
         }
         Ok(())
     }

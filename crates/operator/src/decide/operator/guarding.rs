@@ -1,10 +1,10 @@
 //! The part of a step that guards the vault, and what the process must tell it for that.
 
-use bitcoin::OutPoint;
+use bitcoin::{OutPoint, Txid};
 use graph::{ClaimTag, Claimant, OperatorId};
 use ledger::{
     State,
-    bridge::{LotId, Member, Mined, Stragglers, View},
+    bridge::{Alarm, LotId, Member, Mined, Stragglers, View},
 };
 use params::Height;
 
@@ -81,15 +81,24 @@ impl Operator {
         let (state, me) = (sight.state, self.keys.id);
         self.is_done_paying = state.operators.get(&me).is_some_and(|row| !row.is_sitting())
             && !Stragglers::new(state).await_claim_by(me);
-        let released = self.vetoes.review(&self.keys, sight, self.policy.doubt_ms);
-        let mut strange = lanes::strange_spends(sight.state, sight.view).into_iter();
-        let rogue = strange.find(|spend| sight.has_seen(sight.state, spend.height));
-        let recorded = sight.state.alarms.iter().next();
-        self.breach = (self.breach.take().or(released))
-            .or(rogue.map(|spend| Breach::RogueSeal(spend.txid)))
-            .or(recorded.map(|(_, alarm)| Breach::Recorded(alarm.clone())));
+        let release = self.vetoes.review(&self.keys, sight, &self.policy);
+        let mut seals = release.into_iter().chain(rogue_seals(sight));
+        let rogue = seals.find(|txid| !self.policy.resume_after.contains(txid));
+        self.breach = self.breach.take().or(rogue.map(Breach::RogueSeal));
         let vetoes: Vec<_> =
             self.vetoes.objections.values().filter_map(|it| it.veto.clone()).collect();
         (!vetoes.is_empty()).then_some(Duty::Send(vetoes))
     }
+}
+
+/// Spends of batons and harbour outputs that Quay never approved. Only the seal can spend those. A
+/// stolen lot is not among them: with the lock off, one cheat and the miners can steal one.
+fn rogue_seals(sight: &Sight) -> impl Iterator<Item = Txid> {
+    let strange = lanes::strange_spends(sight.state, sight.view).into_iter();
+    let mined = strange.filter(|spend| sight.has_seen(sight.state, spend.height));
+    let buried = sight.state.alarms.iter().filter_map(|(_, alarm)| match alarm {
+        Alarm::RogueSeal { by } => Some(*by),
+        Alarm::LotStolen { .. } => None,
+    });
+    mined.map(|spend| spend.txid).chain(buried)
 }

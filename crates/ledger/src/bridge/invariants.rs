@@ -1,0 +1,248 @@
+//! What every state must satisfy, whatever operators, users and miners do.
+//!
+//! These hold the rows against one another. `audit` and `simulation` hold them against Keelchain.
+//! A captured Quay can certify any rows, so nothing here may panic.
+
+use bitcoin::{Amount, OutPoint};
+use graph::Payout;
+
+use super::{
+    Alarm, Defect, DepositStatus, Hold, Lot, LotId, LotStatus, Row, Subject, WithdrawalStatus,
+};
+use crate::State;
+
+type Checked = Result<(), Defect>;
+
+impl State {
+    /// The first invariant that this state breaks, or else the defect that a block has recorded.
+    /// It visits every row.
+    pub fn check_invariants(&self) -> Checked {
+        if !self.has_bridge() {
+            return Ok(());
+        }
+        self.check_solvency()?;
+        self.check_credit()?;
+        self.check_watches()?;
+        self.check_deposits()?;
+        self.lots.iter().try_for_each(|(id, lot)| self.check_lot(*id, lot))?;
+        self.check_harbours()?;
+        self.check_withdrawals()?;
+        self.check_batches()?;
+        self.defect.get(&()).copied().map_or(Ok(()), Err)
+    }
+
+    /// All that Quay owes: balances, escrow, bonds and credit.
+    pub fn owed(&self) -> Amount {
+        let escrow = self.withdrawals.iter().filter(|(_, it)| {
+            !matches!(it.status, WithdrawalStatus::Paid(_) | WithdrawalStatus::Reclaimed(_))
+        });
+        sum((self.accounts.iter().map(|(_, it)| it.balance))
+            .chain(escrow.flat_map(|(_, it)| [it.amount, it.fee]))
+            .chain(self.operators.iter().map(|(_, it)| it.bond))
+            .chain(self.receipts.iter().map(|(_, it)| it.credit)))
+    }
+
+    /// Quay owes no more than the harbour and the buried lots that no credit has paid for yet. A
+    /// theft is no fault of the books, and has its own alarm, so what was stolen still counts.
+    fn check_solvency(&self) -> Checked {
+        let mut stolen = Vec::new();
+        for (_, alarm) in self.alarms.iter() {
+            match alarm {
+                Alarm::LotStolen { value, .. } => stolen.push(*value),
+                // It may have taken a harbour output, whose value is forgotten.
+                Alarm::RogueSeal { .. } => return Ok(()),
+            }
+        }
+        let lots = self.lots.iter().filter(|(_, lot)| {
+            !matches!(lot.status, LotStatus::Planned(_) | LotStatus::Released { .. })
+        });
+        let harbours = self.harbours.iter().map(|(_, harbour)| harbour.value);
+        let vault = sum(lots.map(|(_, lot)| lot.output.value).chain(harbours).chain(stolen));
+        let owed = self.owed();
+        if owed <= vault { Ok(()) } else { Err(Defect::Insolvent { owed, vault }) }
+    }
+
+    /// Credit lives in a watched receipt. A reserved lot's receipts back it alone, and pay for it.
+    fn check_credit(&self) -> Checked {
+        for (&(operator, outpoint), receipt) in self.receipts.iter() {
+            present(self.operators.get(&operator), Row::Operator(operator))?;
+            self.check_watched(outpoint, Subject::Receipt(operator))?;
+            if let Hold::Release(id) = receipt.hold {
+                let lot = present(self.lots.get(&id), Row::Lot(id))?;
+                let backs_it = matches!(&lot.status, LotStatus::Reserved(held)
+                    if held.receipts.iter().any(|coin| coin.outpoint == outpoint));
+                agrees(backs_it, Row::Receipt(outpoint))?;
+            }
+        }
+        for (&id, lot) in self.lots.iter() {
+            let LotStatus::Reserved(held) = &lot.status else { continue };
+            let rows = held.receipts.iter().map(|coin| (held.operator, coin.outpoint));
+            let rows = rows.filter_map(|key| self.receipts.get(&key));
+            let credit = sum(rows.filter(|it| it.hold == Hold::Release(id)).map(|it| it.credit));
+            if credit < lot.output.value {
+                return Err(Defect::Unbacked { lot: id, credit });
+            }
+        }
+        Ok(())
+    }
+
+    /// The spend of every watched output has a row to settle.
+    fn check_watches(&self) -> Checked {
+        for (&outpoint, watch) in self.watches.iter() {
+            let lot = |id| present(self.lots.get(&id), Row::Lot(id));
+            let is_its_own = match watch.subject {
+                Subject::Deposit => self.deposits.contains(&outpoint),
+                Subject::Lot(id) => lot(id)?.output.outpoint == outpoint,
+                Subject::Gate(id) => lot(id)?.gate() == Some(outpoint),
+                Subject::Ticket(id) => {
+                    matches!(&lot(id)?.status, LotStatus::Reserved(held) if held.ticket == outpoint)
+                }
+                Subject::Baton(id) => self.lanes.contains(&id),
+                Subject::Receipt(operator) => self.receipts.contains(&(operator, outpoint)),
+                Subject::Harbour => self.harbours.contains(&outpoint),
+            };
+            agrees(is_its_own, Row::Watch(outpoint))?;
+        }
+        Ok(())
+    }
+
+    /// A Sweep that could still be buried would be noticed, and has all that its mint needs.
+    fn check_deposits(&self) -> Checked {
+        for (&outpoint, deposit) in self.deposits.iter() {
+            if deposit.status == DepositStatus::Waiting {
+                self.check_watched(outpoint, Subject::Deposit)?;
+            }
+            for &id in &deposit.plans {
+                present(self.plans.get(&id), Row::Plan(id))?;
+            }
+        }
+        for (&id, plan) in self.plans.iter() {
+            for outpoint in plan.sweep.deposits.iter().map(|it| it.coin.outpoint) {
+                let deposit = present(self.deposits.get(&outpoint), Row::Deposit(outpoint))?;
+                let is_waiting = deposit.status == DepositStatus::Waiting;
+                agrees(is_waiting && deposit.plans.contains(&id), Row::Deposit(outpoint))?;
+            }
+            for &lot in &plan.lots {
+                let row = present(self.lots.get(&lot), Row::Lot(lot))?;
+                agrees(row.plan() == Some(id), Row::Lot(lot))?;
+            }
+            for &lot in plan.roll.iter().flat_map(|roll| &roll.lots) {
+                let row = present(self.lots.get(&lot), Row::Lot(lot))?;
+                agrees(row.rolls.contains(&id), Row::Lot(lot))?;
+            }
+            for outpoint in plan.sweep.harbours.iter().map(|(_, coin)| coin.outpoint) {
+                let row = present(self.harbours.get(&outpoint), Row::Harbour(outpoint))?;
+                agrees(row.plans.contains(&id), Row::Harbour(outpoint))?;
+            }
+        }
+        self.open_plans
+            .iter()
+            .try_for_each(|(id, _)| present(self.plans.get(id), Row::Plan(*id)).map(drop))
+    }
+
+    /// A lot in the vault has its graph. It is watched, and so is its approved claim.
+    fn check_lot(&self, id: LotId, lot: &Lot) -> Checked {
+        if let Some(plan) = lot.plan() {
+            return present(self.plans.get(&plan), Row::Plan(plan)).map(drop);
+        }
+        present(self.graphs.get(&id), Row::Graph(id))?;
+        self.check_watched(lot.output.outpoint, Subject::Lot(id))?;
+        lot.gate().map_or(Ok(()), |gate| self.check_watched(gate, Subject::Gate(id)))?;
+        let is_escaping = matches!(lot.status, LotStatus::Escaping { .. });
+        agrees(is_escaping == self.escapes.contains(&id), Row::Lot(id))?;
+        match &lot.status {
+            LotStatus::Reserved(held) => self.check_watched(held.ticket, Subject::Ticket(id)),
+            LotStatus::Rolling(plan) => agrees(self.open_plans.contains(plan), Row::Lot(id)),
+            _ => Ok(()),
+        }
+    }
+
+    /// A harbour output is watched, and either pays one batch or is being swept.
+    fn check_harbours(&self) -> Checked {
+        for (&outpoint, harbour) in self.harbours.iter() {
+            self.check_watched(outpoint, Subject::Harbour)?;
+            if let Some(id) = harbour.batch {
+                let batch = present(self.batches.get(&id), Row::Batch(id))?;
+                let pays_it = batch.harbours.iter().any(|coin| coin.outpoint == outpoint);
+                agrees(pays_it && harbour.plans.is_empty(), Row::Harbour(outpoint))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Every withdrawal in escrow is on exactly one way out of it.
+    fn check_withdrawals(&self) -> Checked {
+        for (id, withdrawal) in self.withdrawals.iter() {
+            let is_on_its_way = match withdrawal.status {
+                WithdrawalStatus::Queued => self.queued.contains(id),
+                WithdrawalStatus::Batched(batch) => {
+                    present(self.batches.get(&batch), Row::Batch(batch))?.withdrawals.contains(id)
+                }
+                WithdrawalStatus::Escaping => self.escaping.contains(id),
+                WithdrawalStatus::Paid(_) | WithdrawalStatus::Reclaimed(_) => true,
+            };
+            agrees(is_on_its_way, Row::Withdrawal(*id))?;
+        }
+        self.queued.iter().try_for_each(|(id, _)| {
+            let row = present(self.withdrawals.get(id), Row::Withdrawal(*id))?;
+            agrees(row.status == WithdrawalStatus::Queued, Row::Withdrawal(*id))
+        })
+    }
+
+    /// A batch earns exactly its withdrawals' escrow, and whatever settles it would be noticed.
+    fn check_batches(&self) -> Checked {
+        for (&id, batch) in self.batches.iter() {
+            let lane = present(self.lanes.get(&batch.lane), Row::Lane(batch.lane))?;
+            let rows = batch.withdrawals.iter().filter_map(|it| self.withdrawals.get(it));
+            let rows = Vec::from_iter(rows.filter(|it| it.status == WithdrawalStatus::Batched(id)));
+            let escrow = (sum(rows.iter().map(|it| it.amount)), sum(rows.iter().map(|it| it.fee)));
+            let is_whole =
+                rows.len() == batch.withdrawals.len() && escrow == (batch.amount, batch.fees);
+            agrees(is_whole && lane.batches.contains(&id), Row::Batch(id))?;
+            for outpoint in batch.harbours.iter().map(|coin| coin.outpoint) {
+                self.unless_stolen(
+                    present(self.harbours.get(&outpoint), Row::Harbour(outpoint)).map(drop),
+                )?;
+            }
+        }
+        for (&id, lane) in self.lanes.iter() {
+            self.unless_stolen(self.check_watched(lane.baton.outpoint, Subject::Baton(id)))?;
+            for &batch in &lane.batches {
+                present(self.batches.get(&batch), Row::Batch(batch))?;
+            }
+        }
+        self.attempts.iter().try_for_each(|(&(id, txid), _)| {
+            let lane = present(self.batches.get(&id), Row::Batch(id))?.lane;
+            self.check_watched(OutPoint::new(txid, Payout::BATON_VOUT), Subject::Baton(lane))
+        })
+    }
+
+    /// Excuses what a rogue seal may have taken, which has its own alarm.
+    fn unless_stolen(&self, checked: Checked) -> Checked {
+        match checked {
+            Err(Defect::Missing(Row::Watch(outpoint) | Row::Harbour(outpoint)))
+                if self.alarms.contains(&outpoint) =>
+            {
+                Ok(())
+            }
+            other => other,
+        }
+    }
+
+    fn check_watched(&self, outpoint: OutPoint, subject: Subject) -> Checked {
+        let watch = present(self.watches.get(&outpoint), Row::Watch(outpoint))?;
+        agrees(watch.subject == subject, Row::Watch(outpoint))
+    }
+}
+
+fn present<T>(found: Option<T>, row: Row) -> Result<T, Defect> {
+    found.ok_or(Defect::Missing(row))
+}
+
+fn agrees(does: bool, row: Row) -> Checked {
+    if does { Ok(()) } else { Err(Defect::Inconsistent(row)) }
+}
+
+fn sum(amounts: impl Iterator<Item = Amount>) -> Amount {
+    Amount::from_sat(amounts.map(Amount::to_sat).fold(0, u64::saturating_add))
+}

@@ -1,0 +1,26 @@
+//! Holding this node's copy of Quay to the ledger's invariants.
+
+use std::{thread, time::Duration};
+
+use node::{Alarm, Monitor};
+use replica::Replica;
+
+/// A check visits every row, so it is too dear for every block. It doesn't wait for a checkpoint,
+/// which a quiet Quay may not save for days.
+const PAUSE: Duration = Duration::from_secs(30);
+
+/// Checks the head on a thread of its own, until the replica is closed. No vote waits for it.
+pub(crate) fn keep_checking(replica: &Replica, monitor: &Monitor) {
+    let (heads, monitor) = (replica.watch(), monitor.clone());
+    thread::spawn(move || {
+        while heads.has_changed().is_ok() {
+            let head = heads.borrow().clone();
+            match head.state().check_invariants() {
+                Ok(()) => monitor.clear(Alarm::InvariantBroken),
+                Err(defect) => monitor.raise(Alarm::InvariantBroken, defect),
+            }
+            drop(head);
+            thread::sleep(PAUSE);
+        }
+    });
+}

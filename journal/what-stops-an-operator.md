@@ -1,0 +1,42 @@
+# What stops an operator
+
+An operator stops fronting when it no longer trusts Quay to repay it. All honest ones see the same evidence, so they stop together, and
+whoever can make that evidence can break the 2 hours for everyone. An independent review did it as one operator, for under 0.01 coin
+(`rolled::one_cheat_cant_make_every_honest_operator_stop_paying`). The first theft of a lot did it too, and for good.
+
+So we listed every cause, and asked of each who can make it.
+
+| cause | who could make it | now |
+| --- | --- | --- |
+| A fork, an invalid block, a false fact | a quorum's certificate | stops |
+| A baton or harbour output spent with no approval | the seal | stops |
+| A Release that the lot's row denies | the seal | stops |
+| A Release that **no row** approves | one operator, by having the lot rolled away | doesn't stop |
+| `LotStolen` | with the lock off, one operator and some miners | doesn't stop; Prometheus pages |
+| With the veto on, being sent to a snapshot | more nodes than may cheat must say that the blocks are gone | stops |
+| A deep reorg; its own disk or Keelchain node | miners; nobody | stops |
+
+## The mistake
+
+The operator read "Quay has no approval" as "Quay never approved". But Quay forgets a lot's approvals with the lot. It then proved the Claim genuine
+from its mirror, which outlives Quay's rows on purpose. Two sources that age at different speeds were joined into one verdict.
+
+| option | why not, or why |
+| --- | --- |
+| Excuse a Release whose lot the view shows spent (the review's trial) | The view forgets after `refund_blocks`, and the mirror needn't: the same mistake with a longer fuse |
+| Have Quay keep every approval | Rows without end |
+| **Only a row that is there can deny a Release** | Chosen. The mirror now serves Vetoes alone |
+
+Nothing is lost by it. To drop a live lot's row a captured Quay must certify a false fact or a snapshot, and each of those stops the operator by itself.
+
+The same reading burnt stakes: with the veto on, an honest claim whose lot had been rolled away was vetoed. A claim on a lot whose spend is buried is now left alone.
+
+## Why a stolen lot stops nobody
+
+It shows that the vault is short, and not that Quay lies. Receipts are still repaid from the lots that are left, and stopping would turn the loss of one lot
+into a halt for every user. The cost: if the vault is emptied, the operators that fronted last bear the shortfall. Each owner is paged, and can drain.
+
+## Going on
+
+We had written that a restart clears the alarm. For a seal it doesn't, since the operator finds the transaction again. A flag that ignored all rogue seals would
+leave it blind to the next, so `resume_after` lists transactions by id. It changes nothing about Vetoes.
