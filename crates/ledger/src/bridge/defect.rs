@@ -3,7 +3,7 @@
 //! Every node executes the same block, so a panic would halt them all, and a silent return would
 //! lose someone's coins unseen. The step is skipped, and the state keeps a record of it.
 
-use bitcoin::{Amount, OutPoint};
+use bitcoin::{Amount, OutPoint, Txid};
 use graph::OperatorId;
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +21,7 @@ pub enum Row {
     Lot(LotId),
     Graph(LotId),
     Receipt(OutPoint),
+    ReceiptSpend(Txid),
     Harbour(OutPoint),
     Withdrawal(WithdrawalId),
     Lane(LaneId),

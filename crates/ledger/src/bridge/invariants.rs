@@ -4,10 +4,11 @@
 //! A captured Quay can certify any rows, so nothing here may panic.
 
 use bitcoin::{Amount, OutPoint};
-use graph::Payout;
+use graph::{Coin, OperatorId, Payout};
 
 use super::{
-    Alarm, Defect, DepositStatus, Hold, Lot, LotId, LotStatus, Row, Subject, WithdrawalStatus,
+    Alarm, Defect, DepositStatus, Hold, Lot, LotId, LotStatus, ReceiptSpend, Row, Subject,
+    WithdrawalStatus,
 };
 use crate::State;
 
@@ -20,8 +21,8 @@ impl State {
         if !self.has_bridge() {
             return Ok(());
         }
-        self.check_solvency()?;
         self.check_credit()?;
+        self.check_solvency()?;
         self.check_watches()?;
         self.check_deposits()?;
         self.lots.iter().try_for_each(|(id, lot)| self.check_lot(*id, lot))?;
@@ -42,48 +43,76 @@ impl State {
             .chain(self.receipts.iter().map(|(_, it)| it.credit)))
     }
 
-    /// Quay owes no more than the harbour and the buried lots that no credit has paid for yet. A
-    /// theft is no fault of the books, and has its own alarm, so what was stolen still counts.
+    /// The harbour and the lots that no credit has bought yet cover all that Quay owes, and would
+    /// if every reserved lot were taken. A theft is no fault of the books, and has its own alarm,
+    /// so what was stolen still counts.
     fn check_solvency(&self) -> Checked {
         let mut stolen = Vec::new();
-        for (_, alarm) in self.alarms.iter() {
+        for (outpoint, alarm) in self.alarms.iter() {
+            let is_baton = || self.lanes.iter().any(|(_, it)| it.baton.outpoint == *outpoint);
             match alarm {
                 Alarm::LotStolen { value, .. } => stolen.push(*value),
-                // It may have taken a harbour output, whose value is forgotten.
+                Alarm::RogueSeal { .. } if is_baton() => {}
+                // It took a harbour output, whose value is forgotten.
                 Alarm::RogueSeal { .. } => return Ok(()),
             }
         }
-        let lots = self.lots.iter().filter(|(_, lot)| {
-            !matches!(lot.status, LotStatus::Planned(_) | LotStatus::Released { .. })
+        let lots = self.lots.iter().map(|(_, lot)| match &lot.status {
+            LotStatus::Planned(_) | LotStatus::Released { .. } => Amount::ZERO,
+            // Its Take would cancel no more credit than its receipts still have.
+            LotStatus::Reserved(held) => {
+                lot.output.value.min(self.credit_in(held.operator, &held.receipts))
+            }
+            _ => lot.output.value,
         });
         let harbours = self.harbours.iter().map(|(_, harbour)| harbour.value);
-        let vault = sum(lots.map(|(_, lot)| lot.output.value).chain(harbours).chain(stolen));
-        let owed = self.owed();
+        let (owed, vault) = (self.owed(), sum(lots.chain(harbours).chain(stolen)));
         if owed <= vault { Ok(()) } else { Err(Defect::Insolvent { owed, vault }) }
     }
 
-    /// Credit lives in a watched receipt. A reserved lot's receipts back it alone, and pay for it.
+    /// Credit lives in a watched receipt, which knows every approved spend of it. A reserved lot's
+    /// receipts back nothing else, and a Release's receipts are worth what it buys.
     fn check_credit(&self) -> Checked {
         for (&(operator, outpoint), receipt) in self.receipts.iter() {
+            let row = Row::Receipt(outpoint);
             present(self.operators.get(&operator), Row::Operator(operator))?;
             self.check_watched(outpoint, Subject::Receipt(operator))?;
-            if let Hold::Release(id) = receipt.hold {
-                let lot = present(self.lots.get(&id), Row::Lot(id))?;
-                let backs_it = matches!(&lot.status, LotStatus::Reserved(held)
-                    if held.receipts.iter().any(|coin| coin.outpoint == outpoint));
-                agrees(backs_it, Row::Receipt(outpoint))?;
+            let is_it = |coin: &Coin| coin.outpoint == outpoint;
+            for &txid in &receipt.spends {
+                let spend = self.receipt_spends.get(&(operator, txid));
+                let spend = present(spend, Row::ReceiptSpend(txid))?;
+                let keeps_its_hold = receipt.hold.is_none_or(|hold| {
+                    matches!(spend, ReceiptSpend::Release { lot, .. } if hold == Hold::Reserved(*lot))
+                });
+                agrees(keeps_its_hold && spend.receipts().iter().any(is_it), row)?;
+            }
+            if let Some(Hold::Reserved(id)) = receipt.hold {
+                let status = &present(self.lots.get(&id), Row::Lot(id))?.status;
+                agrees(
+                    matches!(status, LotStatus::Reserved(it) if it.receipts.iter().any(is_it)),
+                    row,
+                )?;
             }
         }
-        for (&id, lot) in self.lots.iter() {
-            let LotStatus::Reserved(held) = &lot.status else { continue };
-            let rows = held.receipts.iter().map(|coin| (held.operator, coin.outpoint));
-            let rows = rows.filter_map(|key| self.receipts.get(&key));
-            let credit = sum(rows.filter(|it| it.hold == Hold::Release(id)).map(|it| it.credit));
-            if credit < lot.output.value {
-                return Err(Defect::Unbacked { lot: id, credit });
+        for (&(operator, txid), spend) in self.receipt_spends.iter() {
+            for &Coin { outpoint, .. } in spend.receipts() {
+                let receipt = self.receipts.get(&(operator, outpoint));
+                let receipt = present(receipt, Row::Receipt(outpoint))?;
+                agrees(receipt.spends.contains(&txid), Row::ReceiptSpend(txid))?;
+            }
+            let credit = self.credit_in(operator, spend.receipts());
+            if let ReceiptSpend::Release { lot, price, .. } = *spend
+                && credit < price
+            {
+                return Err(Defect::Unbacked { lot, credit });
             }
         }
         Ok(())
+    }
+
+    fn credit_in(&self, operator: OperatorId, coins: &[Coin]) -> Amount {
+        let rows = coins.iter().filter_map(|coin| self.receipts.get(&(operator, coin.outpoint)));
+        sum(rows.map(|receipt| receipt.credit))
     }
 
     /// The spend of every watched output has a row to settle.
@@ -140,7 +169,8 @@ impl State {
             .try_for_each(|(id, _)| present(self.plans.get(id), Row::Plan(*id)).map(drop))
     }
 
-    /// A lot in the vault has its graph. It is watched, and so is its approved claim.
+    /// A lot in the vault has its graph. It is watched, and so is its approved claim, whose unspent
+    /// receipts are held for it.
     fn check_lot(&self, id: LotId, lot: &Lot) -> Checked {
         if let Some(plan) = lot.plan() {
             return present(self.plans.get(&plan), Row::Plan(plan)).map(drop);
@@ -151,7 +181,11 @@ impl State {
         let is_escaping = matches!(lot.status, LotStatus::Escaping { .. });
         agrees(is_escaping == self.escapes.contains(&id), Row::Lot(id))?;
         match &lot.status {
-            LotStatus::Reserved(held) => self.check_watched(held.ticket, Subject::Ticket(id)),
+            LotStatus::Reserved(held) => held.receipts.iter().try_for_each(|coin| {
+                let receipt = self.receipts.get(&(held.operator, coin.outpoint));
+                let is_held = receipt.is_none_or(|it| it.hold == Some(Hold::Reserved(id)));
+                agrees(is_held, Row::Receipt(coin.outpoint))
+            }),
             LotStatus::Rolling(plan) => agrees(self.open_plans.contains(plan), Row::Lot(id)),
             _ => Ok(()),
         }

@@ -3,7 +3,7 @@
 use graph::{Claimant, OperatorId, RosterId};
 use serde::Serialize;
 
-use super::{BridgeEvent, Hold, Member, ReceiptSpend, Signers, Step, Task, Tenure};
+use super::{BridgeEvent, Hold, Member, ReceiptSpend, Row, Signers, Step, Task, Tenure};
 use crate::State;
 use crate::budget::READ;
 
@@ -94,7 +94,7 @@ impl Step<'_> {
             operator.tenure = Tenure::Gone;
             (operator.account, std::mem::take(&mut operator.bond))
         });
-        let (account, bond) = paid.expect("a serving operator has a row");
+        let Some((account, bond)) = paid else { return self.miss(Row::Operator(id)) };
         self.credit(account, bond);
         self.absences.remove(&Member::Operator(id));
         self.coins_aside.remove(&id);

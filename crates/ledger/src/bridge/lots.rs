@@ -11,8 +11,8 @@ use params::Height;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Alarm, Allotment, BridgeEvent, LotId, Mined, PlanId, Reservation, Seed, Signers, Step, Subject,
-    Task,
+    Alarm, Allotment, BridgeEvent, LotId, Mined, PlanId, Reservation, Row, Seed, Signers, Step,
+    Subject, Task,
 };
 use crate::State;
 
@@ -197,7 +197,7 @@ impl State {
 impl Step<'_> {
     /// `spent` is all that the transaction spends of what Quay watches.
     pub(super) fn bury_lot_spend(&mut self, id: LotId, by: Mined, spent: &[OutPoint]) {
-        let lot = self.watched_lot(id);
+        let Some(lot) = self.needed_lot(id) else { return };
         let (value, by_own_gate) =
             (lot.output.value, lot.gate().is_some_and(|gate| spent.contains(&gate)));
         match &lot.status {
@@ -231,7 +231,7 @@ impl Step<'_> {
 
     /// A gate that is spent without its lot ends the claim.
     pub(super) fn bury_gate_spend(&mut self, id: LotId, by: Mined, spent: &[OutPoint]) {
-        let lot = self.watched_lot(id);
+        let Some(lot) = self.needed_lot(id) else { return };
         if spent.contains(&lot.output.outpoint) {
             return self.bury_lot_spend(id, by, spent);
         }
@@ -243,14 +243,19 @@ impl Step<'_> {
         self.cancel_claim(id);
     }
 
-    fn watched_lot(&self, id: LotId) -> Arc<Lot> {
-        self.lots.get(&id).cloned().expect("a lot's watches and rolls go with its row")
+    /// A lot that a watch or a roll names. Those go with its row, so it is a defect if it is gone.
+    fn needed_lot(&mut self, id: LotId) -> Option<Arc<Lot>> {
+        let lot = self.lots.get(&id).cloned();
+        if lot.is_none() {
+            self.miss(Row::Lot(id));
+        }
+        lot
     }
 
     /// Frees a lot whose approved claim can never take it. The claimant keeps its credit: in its
     /// receipts, or as a balance if a Release has spent those.
     pub(super) fn cancel_claim(&mut self, id: LotId) {
-        let lot = self.watched_lot(id);
+        let Some(lot) = self.needed_lot(id) else { return };
         match &lot.status {
             LotStatus::Planned(_) | LotStatus::Free | LotStatus::Rolling(_) => return,
             LotStatus::Reserved(reservation) => self.unreserve(reservation),

@@ -8,7 +8,7 @@ use params::fee_at;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Alarm, Batch, BatchId, BridgeEvent, BridgeRefusal, LaneId, Mined, Pledge, Step, Subject,
+    Alarm, Batch, BatchId, BridgeEvent, BridgeRefusal, LaneId, Mined, Pledge, Row, Step, Subject,
     WithdrawalStatus,
 };
 use crate::State;
@@ -226,7 +226,7 @@ impl Step<'_> {
             lane.batches.remove(0);
         });
         self.drop_attempts(id, by.txid);
-        let batch = self.batches.remove(&id).expect("a batch outlasts its attempts");
+        let Some(batch) = self.batches.remove(&id) else { return self.miss(Row::Batch(id)) };
         match winner.payer {
             Payer::Nobody(_) => return self.void_batch(&batch),
             Payer::Operator(..) if batch.withdrawals.is_empty() => {}

@@ -5,7 +5,7 @@ use bitcoin::{Amount, Txid, hashes::Hash};
 use graph::{Cash, Coin, Merge, OperatorId};
 use serde::{Deserialize, Serialize};
 
-use super::{BridgeRefusal, FUNDING_COINS_MAX, LotId, Receipt, Step, Tenure};
+use super::{BridgeRefusal, FUNDING_COINS_MAX, LotId, Receipt, Row, Step, Tenure};
 use crate::State;
 
 /// The most Releases of one receipt, and the most Merges and Cashes. They are counted apart, or a
@@ -114,7 +114,7 @@ impl Step<'_> {
         for coin in spend.receipts() {
             let listed =
                 self.receipts.update(&(operator, coin.outpoint), |it| it.spends.push(txid));
-            listed.expect("a spend is approved only once its receipts have been looked up");
+            listed.unwrap_or_else(|| self.miss(Row::Receipt(coin.outpoint)));
         }
         self.receipt_spends.insert((operator, txid), spend);
     }

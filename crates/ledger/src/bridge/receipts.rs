@@ -15,7 +15,7 @@ use graph::{Coin, OperatorId};
 use params::Height;
 use serde::{Deserialize, Serialize};
 
-use super::{BridgeEvent, BridgeRefusal, LotId, Mined, ReceiptSpend, Step, Subject};
+use super::{BridgeEvent, BridgeRefusal, LotId, Mined, ReceiptSpend, Row, Step, Subject};
 use crate::State;
 
 /// A buried output that stands for payouts not yet repaid.
@@ -104,8 +104,10 @@ impl Step<'_> {
     /// Forgets a spent receipt and its approved spends, and returns what it was worth.
     fn remove_receipt(&mut self, operator: OperatorId, outpoint: OutPoint) -> Amount {
         self.watches.remove(&outpoint);
-        let receipt = self.receipts.remove(&(operator, outpoint));
-        let receipt = receipt.expect("a receipt's watch and approved spends go with its row");
+        let Some(receipt) = self.receipts.remove(&(operator, outpoint)) else {
+            self.miss(Row::Receipt(outpoint));
+            return Amount::ZERO;
+        };
         receipt.spends.into_iter().for_each(|txid| self.forget_spend(operator, txid));
         receipt.credit
     }
@@ -140,7 +142,8 @@ impl Step<'_> {
             }
             ReceiptSpend::Cash(_) => self.pay_on_quay(operator, credit),
             ReceiptSpend::Release { lot, price, change, .. } => {
-                self.add_receipt(operator, change, credit - price, by.height);
+                let surplus = self.less(Row::ReceiptSpend(by.txid), credit, price);
+                self.add_receipt(operator, change, surplus, by.height);
                 self.bury_release(operator, lot, price);
             }
         }
@@ -148,8 +151,10 @@ impl Step<'_> {
 
     /// Pays credit out as a balance of the operator's newest key.
     pub(super) fn pay_on_quay(&mut self, operator: OperatorId, amount: Amount) {
-        let heir = self.operators.get(&self.heir_of(operator));
-        let account = heir.expect("an operator's row is kept for good").account;
+        let heir = self.heir_of(operator);
+        let Some(account) = self.operators.get(&heir).map(|row| row.account) else {
+            return self.miss(Row::Operator(heir));
+        };
         if amount > Amount::ZERO {
             self.credit(account, amount);
             self.emit(BridgeEvent::CashedIn { operator, amount });

@@ -12,7 +12,7 @@ use graph::{Claimant, RolledLots};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    BridgeEvent, Deposit, Lot, LotId, LotStatus, Member, Plan, PlanId, Row, Signers, Step, Task,
+    BridgeEvent, Deposit, Lot, LotId, LotStatus, Member, Plan, PlanId, Signers, Step, Task,
     planning::Pool, settings::split,
 };
 use crate::budget::{DERIVE, READ, WRITE};
@@ -252,8 +252,6 @@ impl Step<'_> {
             if let Some(lot) = self.remove_lot(id) {
                 let (value, sweep) = (lot.output.value, plan.txid);
                 self.emit(BridgeEvent::Rolled { lot: id, value, sweep });
-            } else {
-                self.miss(Row::Lot(id));
             }
         }
     }
