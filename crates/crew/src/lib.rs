@@ -7,6 +7,7 @@
 )]
 
 pub mod probe;
+mod watch;
 
 use std::collections::BTreeMap;
 
@@ -22,6 +23,7 @@ use rehearsal::{
     Cast,
     world::{By, Size, World, coins},
 };
+pub use watch::Watch;
 use watcher::OpenClaim;
 
 const TICK_MS: u64 = 100;
@@ -70,7 +72,15 @@ impl Crew {
         let wallet = |id| world.cast.context.wallet(OperatorId(id)).unwrap().holding(each);
         world.keelchain.faucet(&Vec::from_iter((0..operators).map(wallet))).unwrap();
         world.mine(1);
-        let mut crew = Self {
+        let mut crew = Self::in_world(world);
+        (0..operators).for_each(|id| crew.restart(id));
+        crew.run(2);
+        crew
+    }
+
+    /// No operator is at work until it is [restarted](Self::restart).
+    pub fn in_world(world: World) -> Self {
+        Self {
             world,
             policy: Policy::default(),
             operators: BTreeMap::new(),
@@ -82,10 +92,7 @@ impl Crew {
             answers: BTreeMap::new(),
             decided: Vec::new(),
             now_ms: 0,
-        };
-        (0..operators).for_each(|id| crew.restart(id));
-        crew.run(2);
-        crew
+        }
     }
 
     /// Starts an operator with nothing but its keys.
@@ -122,6 +129,15 @@ impl Crew {
             }
             self.decide();
         }
+    }
+
+    /// A tick in which what they decide takes effect at once. Returns whether they did anything.
+    pub fn act(&mut self) -> bool {
+        self.ticks(1);
+        let duties = std::mem::take(&mut self.decided);
+        let has_acted = !duties.is_empty();
+        duties.into_iter().for_each(|(id, duty)| self.perform(id, duty));
+        has_acted
     }
 
     fn decide(&mut self) {

@@ -87,6 +87,11 @@ pub struct Verified {
 }
 
 impl Verified {
+    /// Checks a transaction that spends these outputs, whether or not they are mined.
+    pub fn check(body: Transaction, prevouts: Vec<TxOut>) -> Result<Arc<Self>, Rejection> {
+        Prepared(Stage::Unchecked(Candidate::new(body)?, prevouts)).verify()
+    }
+
     /// Skips the script check, for a coinbase or a block from this node's own disk.
     pub(crate) fn trusted(
         body: Transaction,

@@ -31,6 +31,19 @@ pub struct Cast {
     holds_sessions: bool,
 }
 
+impl Clone for Cast {
+    fn clone(&self) -> Self {
+        let context = Context::new(self.context.roster().clone(), self.context.params().clone());
+        Self {
+            context: context.expect("it was built from these"),
+            operators: self.operators.clone(),
+            sequencers: self.sequencers.clone(),
+            seal_group: self.seal_group.clone(),
+            ..*self
+        }
+    }
+}
+
 impl Cast {
     /// A roster of this size, with the test timeouts.
     pub fn new(operators: u16, sequencers: u16, veto_operators: u16) -> Result<Self, Error> {

@@ -13,7 +13,8 @@ struct Count {
 pub struct Coverage(BTreeMap<&'static str, Count>);
 
 impl Coverage {
-    pub(crate) fn reach(&mut self, path: &'static str) {
+    /// Counts one more time that this run took a path.
+    pub fn reach(&mut self, path: &'static str) {
         self.0.entry(path).or_insert(Count { times: 0, runs: 1 }).times += 1;
     }
 

@@ -28,12 +28,11 @@ mod quay;
 mod requests;
 mod roles;
 mod scenario;
+mod seeds;
 mod signed;
 mod stage;
 mod violation;
 mod world;
-
-use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use bitcoin::BlockHash;
 pub use coverage::Coverage;
@@ -41,6 +40,7 @@ use ledger::Digest;
 pub use scenario::{
     Cheat, Deposit, Disk, Fault, Scenario, Seat, Shift, TICKS_PER_BLOCK, Trouble, Withdrawal,
 };
+pub use seeds::{catching_panics, parse_seeds};
 pub use violation::Violation;
 
 /// A run in which every promise held and all work finished.
@@ -57,10 +57,7 @@ pub struct Report {
 impl Scenario {
     /// Plays it to the end, or to the first violation. A panic in any node's code is one too.
     pub fn run(&self) -> Result<Report, Violation> {
-        catch_unwind(AssertUnwindSafe(|| world::World::new(self).run())).unwrap_or_else(|panic| {
-            let text = panic.downcast_ref::<String>().map(String::as_str);
-            let text = text.or(panic.downcast_ref::<&str>().copied());
-            Err(Violation::Panic(text.unwrap_or_default().into()))
-        })
+        catching_panics(|| world::World::new(self).run())
+            .unwrap_or_else(|panic| Err(Violation::Panic(panic)))
     }
 }

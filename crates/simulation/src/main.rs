@@ -2,7 +2,6 @@
 
 use std::{ops::Range, process::ExitCode, time::Instant};
 
-use anyhow::Context;
 use clap::Parser;
 use rayon::prelude::*;
 use simulation::{Coverage, Scenario};
@@ -11,7 +10,7 @@ use simulation::{Coverage, Scenario};
 #[derive(Parser)]
 struct Arguments {
     /// One seed, or a range such as 0..1000.
-    #[arg(long, value_parser = parse_seeds)]
+    #[arg(long, value_parser = simulation::parse_seeds)]
     seeds: Range<u64>,
     /// How many seeds run at once. The default is one for each core.
     #[arg(long, default_value_t = 0)]
@@ -25,13 +24,6 @@ struct Arguments {
     /// Draws scenarios in which sequencers are also replaced. In half of them operators change too.
     #[arg(long, conflicts_with = "shifting")]
     replacing: bool,
-}
-
-fn parse_seeds(text: &str) -> anyhow::Result<Range<u64>> {
-    Ok(match text.split_once("..") {
-        Some((first, end)) => first.parse()?..end.parse()?,
-        None => text.parse()?..text.parse::<u64>()?.checked_add(1).context("it is too large")?,
-    })
 }
 
 fn main() -> anyhow::Result<ExitCode> {

@@ -37,7 +37,7 @@ pub struct Tenure {
 }
 
 /// The block tree.
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub struct Chain {
     history: Vec<Tenure>,
     places: HashMap<BlockHash, usize>,

@@ -51,7 +51,7 @@ impl Default for Rules {
 }
 
 /// A chain, its mempool, and the strangers and the faucet that use them.
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub struct Ledger {
     rules: Rules,
     chain: Chain,

@@ -14,7 +14,7 @@ use bitcoin::{
 };
 
 /// A taproot key made from a name. Anyone can make it, so its coins are for tests only.
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub struct Purse {
     secp: Secp256k1<SignOnly>,
     keypair: Keypair,

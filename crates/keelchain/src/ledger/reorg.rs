@@ -84,6 +84,21 @@ impl Ledger {
         Ok(draft.finish(reorg.drop))
     }
 
+    /// Mines as a miner that chooses every transaction itself. The blocks replace one fewer of the
+    /// newest, so a single one is no reorg. Each gets those of its list that are valid there.
+    ///
+    /// # Panics
+    /// If there are no blocks, or they would replace genesis.
+    pub fn mine_branch(&mut self, blocks: &[Vec<Arc<Verified>>], now_ms: u64) {
+        let height = self.chain.tip().height + 1 - blocks.len() as u32;
+        let mut draft = self.draft(self.chain.at(height).expect("there is a block"), now_ms);
+        for transactions in blocks {
+            transactions.chunks(1).for_each(|it| _ = draft.push(it));
+            draft.close(self.miner.script());
+        }
+        self.apply(&draft.finish(Vec::new()));
+    }
+
     /// Conflicts spend what the best chain has spent, so their inputs aren't among its coins.
     fn verify_conflicts(&self, bodies: Vec<Transaction>) -> Result<Vec<Arc<Verified>>, ReorgError> {
         let mut by_txid: HashMap<Txid, Arc<Verified>> = HashMap::new();

@@ -34,7 +34,7 @@ pub struct Entry {
 }
 
 /// The mempool. Its maps are ordered so that the same calls always give the same blocks.
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub struct Mempool {
     capacity_vbytes: u64,
     vbytes: u64,

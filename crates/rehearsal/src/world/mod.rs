@@ -15,8 +15,8 @@ use bitcoin::{Amount, OutPoint, Transaction, TxOut, consensus};
 use graph::{Coin, OperatorId};
 use keelchain::{Ledger, Reorg};
 use ledger::{
-    AccountKey, Action, Body, Effects, Execution, Genesis, NetworkId, Nonce, Outcome, Refusal,
-    Rejection, Rules, SequencerIndex, Slot, State,
+    AccountKey, Action, Body, Effects, Event, Execution, Genesis, NetworkId, Nonce, Outcome,
+    Refusal, Rejection, Rules, SequencerIndex, Slot, State,
     bridge::{
         BridgeAction, BridgeRefusal, LotStatus, SeatAction, Settings, View, WithdrawalStatus,
     },
@@ -79,6 +79,7 @@ pub struct Played {
     pub mined: usize,
 }
 
+#[derive(Clone)]
 pub struct World {
     pub cast: Cast,
     pub keelchain: Ledger,
@@ -93,6 +94,8 @@ pub struct World {
     pub genesis: Genesis,
     /// Every Quay block from when a test sets this.
     pub played: Option<Vec<Played>>,
+    /// Likewise every event.
+    pub events: Option<Vec<Event>>,
     blocks: u64,
 }
 
@@ -137,6 +140,7 @@ impl World {
             checks_invariants: true,
             genesis,
             played: None,
+            events: None,
             blocks: 0,
         };
         world.follow();
@@ -274,6 +278,7 @@ impl World {
         };
         let effects = Execution::run(&self.state, slot, &body).unwrap();
         self.state = effects.state.clone();
+        self.events.iter_mut().for_each(|events| events.extend_from_slice(&effects.events));
         if let Some(played) = &mut self.played {
             let outcomes = effects.outcomes.iter().map(|(_, outcome)| outcome.clone()).collect();
             let (state, mined) = (self.state.clone(), self.keelchain.chain().history().len());
