@@ -54,6 +54,7 @@ pub const NUMBERS: &[&str] = &[
     "operator_credit_coins_end",
     "false_claims_mined",
     "false_claims_reimbursed",
+    "false_claims_matured",
     "challenge_slack_blocks_min",
     "honest_operator_loss_coins",
     "vbytes_per_crossing",

@@ -145,7 +145,7 @@ pub fn due(state: &State, view: &View, me: SequencerIndex) -> Vec<(LotId, OutPoi
     let Some(place) = present.iter().position(|it| *it == me) else { return Vec::new() };
     let own = state.lots.iter().filter(|(id, _)| id.0 % present.len() as u64 == place as u64);
     own.filter_map(|(id, lot)| match lot.status {
-        LotStatus::Released { operator, gate } if view.spender(&gate).is_none() => {
+        LotStatus::Released { operator, gate, .. } if view.spender(&gate).is_none() => {
             // An early Take pays the claimant's own wallet, and a key that has rotated pays its heir.
             (willing.can_repay(lot) && state.heir_of(operator) == operator).then_some((*id, gate))
         }

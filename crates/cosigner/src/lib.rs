@@ -29,6 +29,7 @@ mod routes;
 mod scheme;
 mod seals;
 mod session;
+pub mod takes;
 mod work;
 mod workers;
 

@@ -118,6 +118,9 @@ impl Crew {
 
     /// One block's worth of time, with no block.
     pub fn work(&mut self) {
+        if self.is_sealing {
+            self.world.store_take_seals();
+        }
         self.ticks(TICKS_A_BLOCK);
     }
 
@@ -197,7 +200,7 @@ impl Crew {
             Duty::SendPackage(package) => package.to_vec(),
             Duty::SendSealed { approval, draft, claim } => {
                 let Ok(approved) = self.world.state.approved(approval) else { return };
-                assert_eq!(approved[0].txid(), draft.txid());
+                assert_eq!(approved[0].seal_sighashes(), draft.seal_sighashes());
                 if !self.is_sealing {
                     return;
                 }

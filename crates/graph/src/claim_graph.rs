@@ -35,12 +35,13 @@ pub struct ClaimGraph {
     covenant_key: XOnlyPublicKey,
     claim: Draft,
     gate: Coin,
+    gate_output: GateOutput,
     ticket: Coin,
     challenge: Draft,
     veto: Option<Draft>,
     take_inputs: [Input; 2],
     early_take_inputs: [Input; 2],
-    /// The Take with stand-in outputs, which the covenant's signature does not cover.
+    /// The Take with stand-in outputs, which neither the covenant's signature nor the seal covers.
     any_take: Draft,
     release_input: Input,
 }
@@ -62,7 +63,7 @@ impl ClaimGraph {
         let claim = claim::draft(context, covenant, lot, (operator, seed), &gate_output)?;
         let [gate, ticket] = [claim::GATE_VOUT, claim::TICKET_VOUT]
             .map(|vout| claim.coin(vout).expect("a Claim has two outputs"));
-        let take_inputs = take::inputs(params, covenant, lot, gate_output.spend_by_operator(gate));
+        let take_inputs = take::inputs(params, covenant, lot, gate_output.spend_in_take(gate));
         Ok(Self {
             operator,
             covenant_key: covenant.key(),
@@ -85,6 +86,7 @@ impl ClaimGraph {
             ],
             claim,
             gate,
+            gate_output,
             ticket,
         })
     }
@@ -119,7 +121,8 @@ impl ClaimGraph {
         self.challenge.clone().attach(&self.covenant_key, &signatures.challenge)?.finish()
     }
 
-    /// The Take, paying the lot and the stake to `destination`. The operator still has to sign it.
+    /// The Take, paying the lot and the stake to `destination`. The operator still has to sign it,
+    /// and with `sealed_takes` it needs the seal.
     pub fn take(
         &self,
         signatures: &ClaimSignatures,
@@ -128,6 +131,16 @@ impl ClaimGraph {
     ) -> Result<Draft, Error> {
         take::draft(&self.take_inputs, destination, fee_rate)?
             .attach(&self.covenant_key, &[signatures.take])
+    }
+
+    /// The Take as sequencers seal it. Its seal fits every [`ClaimGraph::take`].
+    pub fn take_to_seal(&self) -> &Draft {
+        &self.any_take
+    }
+
+    /// The gate by its operator's key alone. Spending it so recovers the stake and gives up the lot.
+    pub fn stake(&self) -> Input {
+        self.gate_output.spend_by_operator(self.gate)
     }
 
     /// The Take with no wait, to the operator's wallet. The whole covenant still has to sign it.

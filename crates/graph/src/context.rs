@@ -1,13 +1,13 @@
 //! All that follows from a roster, worked out once.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::BTreeMap;
 
 use bitcoin::{Script, XOnlyPublicKey};
 use params::Params;
 
 use crate::{
-    Claimant, Coin, Condition, Covenant, Error, Input, Leaf, OperatorId, Roster, Sealer,
-    output::{KeyOutput, RescueTree, SealedOutput},
+    Claimant, Coin, Covenant, Error, Input, OperatorId, Roster, Sealer,
+    output::{ClaimantPaths, KeyOutput, RescueTree, SealedOutput},
 };
 
 /// The scripts that one operator alone can spend.
@@ -16,17 +16,16 @@ pub(crate) struct Operator {
     pub(crate) wallet: KeyOutput,
     pub(crate) seed: KeyOutput,
     pub(crate) receipt: KeyOutput,
-    pub(crate) take_leaf: Arc<Leaf>,
+    pub(crate) gate_paths: ClaimantPaths,
 }
 
 impl Operator {
-    fn new(key: XOnlyPublicKey, params: &Params) -> Self {
-        let conditions = vec![Condition::Key(key), Condition::Older(params.take_blocks)];
+    fn new(key: XOnlyPublicKey, params: &Params, sealer: &Sealer) -> Self {
         Self {
             wallet: KeyOutput::wallet(key),
             seed: KeyOutput::seed(key),
             receipt: KeyOutput::receipt(key),
-            take_leaf: Leaf::new(conditions, None),
+            gate_paths: ClaimantPaths::new(key, params, sealer),
         }
     }
 }
@@ -56,7 +55,7 @@ impl Context {
             operators: roster
                 .operators
                 .iter()
-                .map(|(id, key)| (*id, Operator::new(*key, &params)))
+                .map(|(id, key)| (*id, Operator::new(*key, &params, &sealer)))
                 .collect(),
             rescue: RescueTree::new(&roster, &params, &sealer)?,
             baton: SealedOutput::baton(&sealer),
@@ -72,7 +71,9 @@ impl Context {
     /// in its graphs.
     pub fn with_former(mut self, former: &BTreeMap<OperatorId, XOnlyPublicKey>) -> Self {
         for (id, key) in former {
-            self.operators.entry(*id).or_insert_with(|| Operator::new(*key, &self.params));
+            self.operators
+                .entry(*id)
+                .or_insert_with(|| Operator::new(*key, &self.params, &self.sealer));
         }
         self
     }

@@ -10,7 +10,7 @@ use bitcoin::{
 use signing::{Keypair, Message, Signature};
 
 use crate::{
-    Coin, Error, Input, Seal, fee,
+    Coin, Error, Input, InputSeal, Leaf, Seal, fee,
     input::{Gathered, Path},
 };
 
@@ -113,7 +113,7 @@ impl Draft {
 
     /// What `key` signs: one message for each input that names it. The key may be a covenant's.
     pub fn messages(&self, key: &XOnlyPublicKey) -> Vec<Message> {
-        self.messages_where(|input| input.names(key))
+        self.messages_where(|input| input.names(key), |_| TapSighashType::Default)
     }
 
     /// Adds signatures on [`Draft::messages`], unchecked: see [`signing::verify`].
@@ -141,7 +141,7 @@ impl Draft {
 
     /// What the seal signs: one sighash for each sealed input. Empty if it needs no seal.
     pub fn seal_sighashes(&self) -> Vec<TapSighash> {
-        let messages = self.messages_where(|input| input.sealer().is_some());
+        let messages = self.messages_where(|input| input.sealer().is_some(), Leaf::seal_type);
         messages.into_iter().map(|message| message.sighash).collect()
     }
 
@@ -150,8 +150,23 @@ impl Draft {
         let inputs = self.inputs.iter().zip(&mut self.gathered);
         let sealed = inputs.filter_map(|(input, gathered)| Some((input.sealer()?, gathered)));
         for (nth, (sealer, gathered)) in sealed.enumerate() {
-            gathered.seal_stack = Some(sealer.stack(seal, nth).ok_or(Error::OtherSeal)?);
+            sealer.check_fits(gathered.seal.insert(sealer.select(seal, nth)))?;
         }
+        Ok(self)
+    }
+
+    /// The seal that its first sealed input has been given.
+    pub fn input_seal(&self) -> Option<&InputSeal> {
+        self.gathered.iter().find_map(|gathered| gathered.seal.as_ref())
+    }
+
+    /// Gives that input a seal that was made for another draft with the same sighash, unchecked: see
+    /// [`Sealer::verify_input`](crate::Sealer::verify_input).
+    pub fn attach_input_seal(mut self, seal: &InputSeal) -> Result<Self, Error> {
+        let mut inputs = self.inputs.iter().zip(&mut self.gathered);
+        let sealed = inputs.find_map(|(input, gathered)| Some((input.sealer()?, gathered)));
+        let (sealer, gathered) = sealed.ok_or(Error::OtherSeal)?;
+        sealer.check_fits(gathered.seal.insert(seal.clone()))?;
         Ok(self)
     }
 
@@ -165,15 +180,17 @@ impl Draft {
         Ok(transaction)
     }
 
-    fn messages_where(&self, wanted: impl Fn(&Input) -> bool) -> Vec<Message> {
+    fn messages_where(
+        &self,
+        wanted: impl Fn(&Input) -> bool,
+        type_in: impl Fn(&Leaf) -> TapSighashType,
+    ) -> Vec<Message> {
         let prevouts: Vec<_> = self.inputs.iter().map(|input| &input.prevout).collect();
         let mut cache = SighashCache::new(&self.unsigned);
         let message = |(index, input): (usize, &Input)| {
             let (leaf, tweak, sighash_type) = match &input.path {
                 Path::Key { tweak, sighash_type, .. } => (None, Some(*tweak), *sighash_type),
-                Path::Script { leaf, .. } => {
-                    (Some((leaf.hash(), u32::MAX)), None, TapSighashType::Default)
-                }
+                Path::Script { leaf, .. } => (Some((leaf.hash(), u32::MAX)), None, type_in(leaf)),
                 Path::Anchor => return None,
             };
             // Only SIGHASH_SINGLE without a matching output has no sighash; it stays unsigned.

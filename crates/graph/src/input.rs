@@ -8,7 +8,7 @@ use bitcoin::{
 use serde::{Deserialize, Serialize};
 use signing::Signature;
 
-use crate::{Leaf, Sealer, leaf::SIGNATURE_BYTES};
+use crate::{InputSeal, Leaf, Sealer, leaf::SIGNATURE_BYTES};
 
 /// An output whose script follows from where it is used.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -46,7 +46,7 @@ pub struct Input {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Gathered {
     pub(crate) signatures: Vec<(XOnlyPublicKey, Signature)>,
-    pub(crate) seal_stack: Option<Vec<Vec<u8>>>,
+    pub(crate) seal: Option<InputSeal>,
 }
 
 /// The item count, a length prefix and a signature.
@@ -105,7 +105,7 @@ impl Input {
             }
             Path::Script { leaf, control_block, .. } => {
                 let mut stack = match leaf.sealer() {
-                    Some(_) => gathered.seal_stack.clone()?,
+                    Some(sealer) => sealer.stack(gathered.seal.as_ref()?, leaf.seal_type()),
                     None => Vec::new(),
                 };
                 for condition in leaf.conditions().iter().rev() {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bitcoin::{
-    Script, ScriptBuf, TapLeafHash, TapNodeHash, VarInt, XOnlyPublicKey,
+    Script, ScriptBuf, TapLeafHash, TapNodeHash, TapSighashType, VarInt, XOnlyPublicKey,
     opcodes::all::{OP_CHECKSIG, OP_CHECKSIGADD, OP_CSV, OP_NUMEQUAL},
     script::Builder,
     taproot::{LeafVersion, TAPROOT_CONTROL_BASE_SIZE, TAPROOT_CONTROL_NODE_SIZE},
@@ -77,6 +77,7 @@ impl Condition {
 pub struct Leaf {
     conditions: Vec<Condition>,
     sealer: Option<Sealer>,
+    seal_type: TapSighashType,
     script: ScriptBuf,
     hash: TapLeafHash,
 }
@@ -84,6 +85,19 @@ pub struct Leaf {
 impl Leaf {
     /// A path that demands all of `conditions`, and then the seal if a `sealer` is given.
     pub fn new(conditions: Vec<Condition>, sealer: Option<&Sealer>) -> Arc<Self> {
+        Self::with_seal_type(conditions, sealer, TapSighashType::Default)
+    }
+
+    /// The same, for a seal that covers only the inputs, and so can be made before the fee is known.
+    pub(crate) fn sealed_to_any_outputs(conditions: Vec<Condition>, sealer: &Sealer) -> Arc<Self> {
+        Self::with_seal_type(conditions, Some(sealer), TapSighashType::None)
+    }
+
+    fn with_seal_type(
+        conditions: Vec<Condition>,
+        sealer: Option<&Sealer>,
+        seal_type: TapSighashType,
+    ) -> Arc<Self> {
         let and = |script: Builder| if script.is_empty() { script } else { script.push_verify() };
         let mut script = Builder::new();
         for condition in &conditions {
@@ -94,7 +108,7 @@ impl Leaf {
         }
         let script = script.into_script();
         let hash = TapLeafHash::from_script(&script, LeafVersion::TapScript);
-        Arc::new(Self { conditions, sealer: sealer.cloned(), script, hash })
+        Arc::new(Self { conditions, sealer: sealer.cloned(), seal_type, script, hash })
     }
 
     /// The script.
@@ -120,6 +134,10 @@ impl Leaf {
         self.sealer.as_ref()
     }
 
+    pub(crate) fn seal_type(&self) -> TapSighashType {
+        self.seal_type
+    }
+
     pub(crate) fn names(&self, key: &XOnlyPublicKey) -> bool {
         self.conditions.iter().any(|condition| condition.signers().1.contains(key))
     }
@@ -130,7 +148,9 @@ impl Leaf {
         let control_bytes = TAPROOT_CONTROL_BASE_SIZE + depth * TAPROOT_CONTROL_NODE_SIZE;
         let (mut items, mut bytes) = (2, prefixed(self.script.len()) + prefixed(control_bytes));
         let stacks = self.conditions.iter().map(Condition::stack_size);
-        for (more_items, more_bytes) in stacks.chain(self.sealer.iter().map(Sealer::stack_size)) {
+        for (more_items, more_bytes) in
+            stacks.chain(self.sealer.iter().map(|it| it.stack_size(self.seal_type)))
+        {
             items += more_items;
             bytes += more_bytes;
         }

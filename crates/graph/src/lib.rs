@@ -3,7 +3,7 @@
 //! ```text
 //!  deposit ──Sweep──▶ lot ──────────────────────────────┬─Take──▶ operator
 //!     │                                                 │
-//!   Refund                                              │ after take_blocks
+//!   Refund                                              │ after take_blocks, with the seal
 //!                                                       │
 //!  seed ──Claim──┬──▶ gate ─────────────────┬───────────┘
 //!                │                          ├─Challenge──▶ miners' fee     after release_blocks
@@ -47,7 +47,7 @@ pub use leaf::{Condition, Leaf};
 pub use lot_graph::{GraphSignatures, Lot, LotGraph, LotPlan};
 pub use output::DepositTerms;
 pub use roster::{Claimant, OperatorId, Roster, RosterId};
-pub use seal::{Seal, SealShare, Sealer};
+pub use seal::{InputSeal, Seal, SealShare, Sealer};
 pub use seed_tree::SeedTree;
 pub use signpost::Signpost;
 pub use taproot::{Taproot, commitment};

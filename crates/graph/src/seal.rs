@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use bitcoin::{TapSighash, XOnlyPublicKey, script::Builder};
+use bitcoin::{TapSighash, TapSighashType, XOnlyPublicKey, script::Builder, taproot};
 use serde::{Deserialize, Serialize};
 use signing::{Keypair, Message, Signature};
 
@@ -24,6 +24,10 @@ pub struct SealShare {
 /// Quay's approval of one transaction. It fits any input that names a quorum of its keys.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Seal(BTreeMap<XOnlyPublicKey, Vec<Signature>>);
+
+/// What one input's witness takes of a seal: a quorum's signatures, by their place in its script.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InputSeal(pub BTreeMap<u16, Signature>);
 
 /// Makes and checks the seals of one set of sequencers. Cheap to clone.
 #[derive(Clone, Debug)]
@@ -73,6 +77,15 @@ impl Sealer {
         seal.0.iter().try_for_each(|(key, signed)| Ok(signing::verify(key, &messages, signed)?))
     }
 
+    /// Checks one input's seal.
+    pub fn verify_input(&self, sighash: TapSighash, seal: &InputSeal) -> Result<(), Error> {
+        self.check_fits(seal)?;
+        let messages = messages(&[sighash]);
+        seal.0.iter().try_for_each(|(sequencer, signature)| {
+            Ok(signing::verify(self.key(*sequencer)?, &messages, &[*signature])?)
+        })
+    }
+
     /// The `drafts` with their seals, from each sequencer's share of each. `None` while that takes
     /// more sequencers: an input from before a replacement has no use for the newcomer's share.
     pub fn seal(&self, drafts: &[Draft], given: &[Vec<SealShare>]) -> Option<Vec<Draft>> {
@@ -94,13 +107,33 @@ impl Sealer {
         self.condition.push(script)
     }
 
-    pub(crate) fn stack_size(&self) -> (usize, usize) {
-        self.condition.stack_size()
+    /// Its script takes a quorum of signatures, and no more.
+    pub(crate) fn check_fits(&self, seal: &InputSeal) -> Result<(), Error> {
+        let is_seated = |sequencer: &u16| usize::from(*sequencer) < self.sequencers.len();
+        let fits = seal.0.len() == self.quorum() && seal.0.keys().all(is_seated);
+        if fits { Ok(()) } else { Err(Error::OtherSeal) }
     }
 
-    /// The stack that answers the check for a transaction's `nth` sealed input.
-    pub(crate) fn stack(&self, seal: &Seal, nth: usize) -> Option<Vec<Vec<u8>>> {
-        self.condition.stack(|key| seal.0.get(key)?.get(nth).copied())
+    /// What a transaction's `nth` sealed input takes of `seal`, if that has a quorum of these keys.
+    pub(crate) fn select(&self, seal: &Seal, nth: usize) -> InputSeal {
+        let seats = (0..).zip(self.sequencers.iter());
+        let signed = seats.filter_map(|(place, key)| Some((place, *seal.0.get(key)?.get(nth)?)));
+        InputSeal(signed.take(self.quorum()).collect())
+    }
+
+    /// A signature of any type but the default has a byte more.
+    pub(crate) fn stack_size(&self, sighash_type: TapSighashType) -> (usize, usize) {
+        let (items, bytes) = self.condition.stack_size();
+        (items, bytes + usize::from(sighash_type != TapSighashType::Default) * self.quorum())
+    }
+
+    /// The stack that answers the check, bottom first.
+    pub(crate) fn stack(&self, seal: &InputSeal, sighash_type: TapSighashType) -> Vec<Vec<u8>> {
+        let item = |signature: &Signature| {
+            taproot::Signature { signature: *signature, sighash_type }.to_vec()
+        };
+        let places = (0..self.sequencers.len() as u16).rev();
+        places.map(|place| seal.0.get(&place).map(item).unwrap_or_default()).collect()
     }
 
     fn key(&self, sequencer: u16) -> Result<&XOnlyPublicKey, Error> {

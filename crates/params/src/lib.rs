@@ -81,6 +81,12 @@ impl Params {
         }
     }
 
+    /// How long a claimant waits to take its stake back alone, giving up the lot. With sealed Takes
+    /// it is longer than `take_blocks`, the one wait that the covenant's signature on the lot allows.
+    pub fn stake_blocks(&self) -> u16 {
+        self.take_blocks.saturating_add(self.sealed_takes.into())
+    }
+
     /// Whether operators can kill released claims. Escape is off if they can.
     pub fn veto_is_on(&self) -> bool {
         self.veto_operators > 0

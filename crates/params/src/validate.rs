@@ -29,6 +29,9 @@ pub enum InvalidParams {
     /// Fixed fees would not relay, or would swallow the seeds.
     #[error("normal_fee_rate is {0:#} but must be from 1 to 10,000 units a vbyte")]
     NormalFeeRate(FeeRate),
+    /// The gate's path for the stake must wait longer than a Take, or it would be a Take with no seal.
+    #[error("take_blocks must be under 65,535, the longest relative timelock")]
+    TakeBlocks,
 }
 
 impl Params {
@@ -52,6 +55,9 @@ impl Params {
         }
         if !(FeeRate::BROADCAST_MIN..=NORMAL_FEE_RATE_MAX).contains(&self.normal_fee_rate) {
             return Err(InvalidParams::NormalFeeRate(self.normal_fee_rate));
+        }
+        if self.take_blocks == u16::MAX {
+            return Err(InvalidParams::TakeBlocks);
         }
         let burial = u64::from(self.burial_blocks);
         at_least("burial_blocks", burial, 1, "Quay would believe what is not yet mined")?;

@@ -7,8 +7,31 @@ use bitcoin::{
     sighash::{Prevouts, SighashCache},
     taproot::{self, LeafVersion},
 };
-use graph::Draft;
-use signing::{Keypair, SECP};
+use graph::{Context, Draft, Error, SealShare};
+use signing::{Keypair, Message, SECP};
+
+/// Seals `draft` with the shares of the sequencers in `accomplices`, and with `forger`'s signatures
+/// in the places of as many more as a quorum takes.
+pub fn forge_seal(
+    context: &Context,
+    draft: Draft,
+    accomplices: &[Keypair],
+    forger: &Keypair,
+) -> Result<Draft, Error> {
+    let (sealer, sighashes) = (context.sealer(), draft.seal_sighashes());
+    let mut shares = Vec::from_iter(accomplices.iter().flat_map(|it| sealer.share(it, &sighashes)));
+    let messages =
+        Vec::from_iter(sighashes.iter().map(|&sighash| Message { sighash, tweak: None }));
+    let signatures = signing::sign(forger, &messages)?;
+    for sequencer in 0.. {
+        if shares.len() >= sealer.quorum() {
+            break;
+        } else if shares.iter().all(|share| share.sequencer != sequencer) {
+            shares.push(SealShare { sequencer, signatures: signatures.clone() });
+        }
+    }
+    draft.attach_seal(&sealer.combine(shares)?)
+}
 
 /// A witness item that holds a signature.
 #[derive(Clone, Copy, Debug)]

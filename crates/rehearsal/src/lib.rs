@@ -15,7 +15,7 @@ use bitcoin::{Transaction, TxOut};
 use graph::{Draft, Error};
 
 pub use cast::{Cast, keypair};
-pub use forge::{Keyring, SignatureSlot};
+pub use forge::{Keyring, SignatureSlot, forge_seal};
 pub use size_table::size_table;
 pub use stories::{Faucet, first_sweep, imaginary_faucet, stories};
 

@@ -41,8 +41,8 @@ impl Numbers {
         self.set("honest_operator_loss_coins", loss.to_btc());
     }
 
-    /// A Take repays its operator's oldest payouts first. Returns the value of each lot taken.
-    fn add_takes(&mut self, books: &Books, vault: &Vault) -> HashMap<u64, Amount> {
+    /// A Take repays its operator's oldest payouts first. Returns each lot's value and when it went.
+    fn add_takes(&mut self, books: &Books, vault: &Vault) -> HashMap<u64, (Amount, u32)> {
         let mut unrepaid = HashMap::<OperatorId, VecDeque<(u32, Amount)>>::new();
         let (mut taken, mut waits, mut earned, mut stolen) = (HashMap::new(), Vec::new(), 0, 0);
         for (height, index) in books.chain.mined() {
@@ -53,7 +53,7 @@ impl Numbers {
                     unrepaid.entry(operator).or_default().extend(payout);
                 }
                 Kind::Take { operator, lot, mut value } => {
-                    taken.insert(lot, value);
+                    taken.insert(lot, (value, height));
                     if vault.thefts.contains(&index) {
                         stolen += 1;
                         continue;
@@ -84,6 +84,7 @@ impl Numbers {
             |it: &&Claim| matches!(it.fate, Fate::Taken(at) if at - it.mined < take_blocks);
         self.set_count("claims_reimbursed_early", claims.iter().filter(is_early).count());
         self.set_count("false_claims_mined", claims.iter().filter(|it| it.is_false).count());
+        self.set_count("false_claims_matured", claims.iter().filter(|it| it.has_matured).count());
         let slacks =
             claims.iter().filter_map(|it| it.slack_blocks(take_blocks, books.chain.height()));
         self.set("challenge_slack_blocks_min", slacks.min().unwrap_or_default() as f64);

@@ -19,6 +19,8 @@ pub(super) struct Claim {
     pub stake: Amount,
     pub is_false: bool,
     pub fate: Fate,
+    /// Whether it is false, and its gate and its lot were both there when its Take fell due.
+    pub has_matured: bool,
     is_theft: bool,
 }
 
@@ -46,17 +48,18 @@ impl Claim {
             Fate::Killed(at) => Some(spare(at)),
             Fate::Taken(at) if self.is_false || self.is_theft => Some(spare(at).min(-1)),
             Fate::Standing if self.is_false => Some(spare(tip + 1)),
+            Fate::Dropped if self.has_matured => Some(-1),
             Fate::Standing | Fate::Overtaken | Fate::Taken(_) | Fate::Dropped => None,
         }
     }
 }
 
-/// In the order of the chain. `taken` has the value of each lot that was taken.
+/// In the order of the chain. `taken` has the value of each lot that was taken, and the height.
 pub(super) fn mined_claims(
     books: &Books,
     vault: &Vault,
     closing: &Closing,
-    taken: &HashMap<u64, Amount>,
+    taken: &HashMap<u64, (Amount, u32)>,
 ) -> Vec<Claim> {
     let chain = books.chain;
     // Quay's word that a lot is gone counts only if its other lots add up to Keelchain's vault.
@@ -81,6 +84,10 @@ pub(super) fn mined_claims(
             Some((by, at)) if kept(by) <= params::ANCHOR_VALUE => Fate::Killed(at),
             Some(_) => Fate::Dropped,
         };
+        let due = mined + u32::from(books.founding.settings.params.take_blocks);
+        let has_matured = is_false
+            && spend.map_or(chain.height() + 1, |(_, at)| at) >= due
+            && taken.get(&lot).map_or(!is_gone(lot), |(_, at)| *at >= due);
         let is_theft = spend.is_some_and(|(by, _)| vault.thefts.contains(&by));
         Some(Claim {
             operator,
@@ -89,6 +96,7 @@ pub(super) fn mined_claims(
             stake: claim.outputs[0].value,
             is_false,
             fate,
+            has_matured,
             is_theft,
         })
     });
@@ -99,9 +107,14 @@ pub(super) fn mined_claims(
 fn lot_value(
     books: &Books,
     closing: &Closing,
-    taken: &HashMap<u64, Amount>,
+    taken: &HashMap<u64, (Amount, u32)>,
     lot: u64,
 ) -> Option<Amount> {
     let founding_value = books.founding.lots.get(&LotId(lot)).map(|it| it.value);
-    taken.get(&lot).or(closing.lot_values.get(&lot)).copied().or(founding_value)
+    taken
+        .get(&lot)
+        .map(|(value, _)| value)
+        .or(closing.lot_values.get(&lot))
+        .copied()
+        .or(founding_value)
 }

@@ -7,7 +7,7 @@ use graph::{Draft, OperatorId, output::DepositOutput};
 use keelchain::Reorg;
 use ledger::bridge::{DepositStatus, Facts, Mined, ReclaimForm, WithdrawalId, WithdrawalStatus};
 use ledger::{State, codec};
-use rehearsal::world::{By, coins};
+use rehearsal::world::{By, RATE, coins};
 
 use crate::plays::*;
 use crate::story::{Story, assert_broke, assert_clean, assert_numbers};
@@ -190,7 +190,7 @@ fn promise_3_a_withdrawal_both_paid_and_reclaimed() {
 
 #[test]
 fn promise_4_with_no_watcher_a_false_claim_takes_a_lot() {
-    let mut world = begin();
+    let mut world = begin_unsealed();
     (world.must_be_solvent, world.checks_invariants) = (false, false);
     let graph = claim_falsely(&mut world, LARGE_LOT);
     world.mine(35);
@@ -208,7 +208,7 @@ fn promise_4_with_no_watcher_a_false_claim_takes_a_lot() {
 #[test]
 fn a_false_claim_that_nobody_challenges_counts_against_the_slack_of_those_that_were() {
     let slack = |world: &rehearsal::world::World| Story::of(world).audit().numbers["challenge_slack_blocks_min"];
-    let mut world = begin();
+    let mut world = begin_unsealed();
     (world.must_be_solvent, world.checks_invariants) = (false, false);
     let challenged = claim_falsely(&mut world, SMALL_LOT);
     world.mine(11);
@@ -224,6 +224,24 @@ fn a_false_claim_that_nobody_challenges_counts_against_the_slack_of_those_that_w
     world.take(LARGE_LOT, &missed);
     world.mine(1);
     assert_eq!(slack(&world), -1.0, "the vault is robbed");
+}
+
+#[test]
+fn a_false_claim_that_outlives_its_window_is_counted_though_it_takes_nothing() {
+    let matured = |world: &_| Story::of(world).audit().numbers["false_claims_matured"];
+    let mut world = begin();
+    let graph = claim_falsely(&mut world, LARGE_LOT);
+    world.mine(34);
+    assert_eq!(matured(&world), 0.0, "a Challenge in the next block would be in time");
+    world.mine(1);
+    assert_eq!(matured(&world), 1.0);
+    world.mine(1);
+    let stake = Draft::emptying(vec![graph.stake()], &world.user_script(), RATE).unwrap();
+    world.send(&world.signed(stake, graph.operator().0).finish().unwrap());
+    world.mine(6);
+    let numbers =
+        [("false_claims_matured", 1.0), ("false_claims_reimbursed", 0.0), ("violations", 0.0)];
+    assert_numbers(&Story::of(&world).audit(), &numbers);
 }
 
 #[test]

@@ -13,7 +13,10 @@ pub const SMALL_LOT: LotId = LotId(0);
 pub const LARGE_LOT: LotId = LotId(2);
 
 pub fn recorded(adjust: impl FnOnce(&mut Settings)) -> World {
-    let mut world = World::with(adjust);
+    record(World::with(adjust))
+}
+
+fn record(mut world: World) -> World {
     world.played = Some(Vec::new());
     world.open().unwrap();
     world
@@ -21,6 +24,11 @@ pub fn recorded(adjust: impl FnOnce(&mut Settings)) -> World {
 
 pub fn begin() -> World {
     recorded(|_| {})
+}
+
+/// Takes need no seal, so a false claim can rob the vault.
+pub fn begin_unsealed() -> World {
+    record(World::unsealed())
 }
 
 /// A deposit is minted, and a withdrawal is paid by operator 0.

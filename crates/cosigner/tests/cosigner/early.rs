@@ -65,7 +65,7 @@ fn say_released(world: &mut World, operator: u16, change: impl FnOnce(&mut Lot))
         (Lot::clone(world.state.lots.get(&LOT).unwrap()), OperatorId(operator));
     change(&mut lot);
     let gate = world.state.claim_graph(&lot, operator).unwrap().gate().outpoint;
-    lot.status = LotStatus::Released { operator, gate };
+    lot.status = LotStatus::Released { operator, gate, seal: None };
     world.state.lots.insert(LOT, Arc::new(lot));
 }
 

@@ -76,6 +76,28 @@ fn one_watcher_is_enough_to_stop_it() {
 }
 
 #[test]
+fn false_claims_take_nothing_though_bribed_miners_leave_out_every_challenge() {
+    assert_passes(scenario("bribed"));
+}
+
+#[test]
+fn bribed_miners_lose_the_vault_its_lots_if_takes_need_no_seal() {
+    let mut scenario = scenario("bribed");
+    scenario.cluster.sealed_takes = false;
+    assert_robbed(scenario);
+}
+
+#[test]
+fn a_false_claim_that_matures_with_no_bribe_fails_the_run_though_it_takes_nothing() {
+    let mut scenario = scenario("unguarded");
+    scenario.cluster.sealed_takes = true;
+    let report = play(scenario);
+    let numbers =
+        ["false_claims_matured", "violations", "unfinished"].map(|key| report.numbers[key]);
+    assert_eq!((numbers, report.passed()), ([1.0, 0.0, 0.0], false), "{report}");
+}
+
+#[test]
 fn the_veto_stops_a_captured_quay() {
     assert_passes(scenario("vetoed"));
 }

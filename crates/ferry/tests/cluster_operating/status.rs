@@ -37,9 +37,11 @@ async fn claim_falsely(site: &Site) -> bitcoin::Transaction {
     take.sign(&keypair).unwrap().finish().unwrap()
 }
 
-/// No operator runs, so nothing else guards the vault.
+/// No operator runs and Takes need no seal, so nothing else guards the vault.
 async fn unguarded() -> Site {
-    let site = Site::found(Blueprint::new(4, 2, 0, 500)).await;
+    let mut blueprint = Blueprint::new(4, 2, 0, 500);
+    blueprint.settings.params.sealed_takes = false;
+    let site = Site::found(blueprint).await;
     let sequencers = site.bridge.cluster.nodes_of(SEQUENCER);
     site.bridge.cluster.start(&sequencers, Disk::Kept).unwrap();
     site.bridge.cluster.wait_ready(&sequencers, PATIENCE).await.unwrap();

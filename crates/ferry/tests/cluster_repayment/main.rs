@@ -12,9 +12,13 @@ const SMALL_LOTS: &str = "lot_max=5_000_000_000";
 
 /// The numbers of a run that passed, with these tables added to its file.
 fn play(tables: &str, settings: &[&str]) -> BTreeMap<String, f64> {
+    play_file(&[WITHDRAWALS, tables].concat(), settings)
+}
+
+fn play_file(text: &str, settings: &[&str]) -> BTreeMap<String, f64> {
     let out = tempfile::tempdir().expect("there is a temporary folder");
     let file = out.path().join("scenario.toml");
-    std::fs::write(&file, [WITHDRAWALS, tables].concat()).expect("the file can be written");
+    std::fs::write(&file, text).expect("the file can be written");
     let settings = settings.iter().chain([&SMALL_LOTS]);
     let settings: Vec<_> = settings.map(|it| it.parse().expect("it is a setting")).collect();
     let scenario = Scenario::load(&file).expect("the scenario is valid");
@@ -52,4 +56,16 @@ fn the_window_repays_when_one_signer_withholds_its_share() {
 #[test]
 fn the_window_repays_when_one_signer_spoils_its_share() {
     assert_the_window_repays_despite("bad_signatures");
+}
+
+/// Takes fall due from about block 45. Were they to wait for Quay, none would be mined before 90.
+#[test]
+fn stored_seals_repay_while_every_sequencer_is_down() {
+    let halt =
+        "[[fault]]\nat_block = 35\nfor_blocks = 55\ndo = 'kill'\nrole = 'sequencer'\ncount = 4";
+    let scenario = WITHDRAWALS
+        .replace("blocks = 12", "blocks = 36")
+        .replace("[[traffic]]", "[[traffic]]\nto_block = 12");
+    let numbers = play_file(&[&scenario, halt].concat(), &["early_take=false"]);
+    assert!(numbers["reimbursement_wait_blocks_p50"] < 70.0, "{numbers:?}");
 }

@@ -141,7 +141,7 @@ async fn veto_on_it_vetoes_a_sealed_claim_after_a_restart() {
 #[tokio::test(flavor = "multi_thread")]
 async fn veto_on_a_claim_that_was_approved_before_the_crash_stands() {
     let (mut captors, approved) = (Captors::start(1).await, LotId(1));
-    let released = LotStatus::Released { operator: ACCOMPLICE, gate: OutPoint::null() };
+    let released = LotStatus::Released { operator: ACCOMPLICE, gate: OutPoint::null(), seal: None };
     push_forged(&mut captors, |state| {
         state.lots.update(&approved, |lot| Arc::make_mut(lot).status = released);
     });

@@ -56,6 +56,7 @@ fn valid_calls(state: &State, plan: PlanId, signer: &Identity) -> Vec<Call> {
     let seals = [
         Approval::Sweep { plan },
         Approval::Release { lot, txid },
+        Approval::Take { lot },
         Approval::Attempt { batch: Default::default(), txid },
     ];
     let mut calls = vec![Call::Heartbeat, Call::Rescue { plan }, Call::EarlyNonces(lot)];

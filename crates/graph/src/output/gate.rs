@@ -1,8 +1,12 @@
 use std::sync::Arc;
 
-use bitcoin::TapNodeHash;
+use bitcoin::{TapNodeHash, XOnlyPublicKey};
+use params::Params;
 
-use crate::{Coin, Context, Covenant, Error, Input, Leaf, Lot, OperatorId, Taproot, taproot::join};
+use crate::{
+    Coin, Condition, Context, Covenant, Error, Input, Leaf, Lot, OperatorId, Sealer, Taproot,
+    taproot::join,
+};
 
 /// A claim's stake, and the second input of its Take: whoever spends it first decides the claim.
 ///
@@ -11,12 +15,38 @@ use crate::{Coin, Context, Covenant, Error, Input, Leaf, Lot, OperatorId, Taproo
 #[derive(Clone, Debug)]
 pub struct GateOutput {
     pub(super) taproot: Taproot,
-    take_blocks: u16,
-    take_leaf: Arc<Leaf>,
+    own: ClaimantPaths,
     veto_leaf: Option<Arc<Leaf>>,
     lot_node: TapNodeHash,
     /// The lot's commitment, joined with the veto path if there is one.
-    beside_take: TapNodeHash,
+    beside_own: TapNodeHash,
+}
+
+/// One operator's paths, which are the same on all of its gates under a roster.
+///
+/// The covenant's signature on the lot fixes the gate's nSequence at `take_blocks`. That is a block
+/// too few for the stake's path, so only the sealed one can go with the lot.
+#[derive(Clone, Debug)]
+pub(crate) struct ClaimantPaths {
+    /// The operator and the seal, after `take_blocks`. `None` if Takes need no seal.
+    sealed: Option<Arc<Leaf>>,
+    /// The operator alone, after `stake_blocks`. It serves the Take too if that needs no seal.
+    alone: Arc<Leaf>,
+    take_blocks: u16,
+    stake_blocks: u16,
+    node: TapNodeHash,
+}
+
+impl ClaimantPaths {
+    pub(crate) fn new(key: XOnlyPublicKey, params: &Params, sealer: &Sealer) -> Self {
+        let (take_blocks, stake_blocks) = (params.take_blocks, params.stake_blocks());
+        let after = |blocks| vec![Condition::Key(key), Condition::Older(blocks)];
+        let sealed =
+            params.sealed_takes.then(|| Leaf::sealed_to_any_outputs(after(take_blocks), sealer));
+        let alone = Leaf::new(after(stake_blocks), None);
+        let node = sealed.as_ref().map_or(alone.node(), |sealed| join(sealed.node(), alone.node()));
+        Self { sealed, alone, take_blocks, stake_blocks, node }
+    }
 }
 
 impl GateOutput {
@@ -27,13 +57,12 @@ impl GateOutput {
         lot: &Lot,
         operator: OperatorId,
     ) -> Result<Self, Error> {
-        let take_leaf = context.operator(operator)?.take_leaf.clone();
+        let own = context.operator(operator)?.gate_paths.clone();
         let veto_leaf = context.params().veto_is_on().then(|| covenant.veto_leaf().clone());
         let lot_node = lot.commitment();
-        let beside_take = veto_leaf.as_ref().map_or(lot_node, |veto| join(veto.node(), lot_node));
-        let taproot = Taproot::remembered(covenant.signers(), join(take_leaf.node(), beside_take));
-        let take_blocks = context.params().take_blocks;
-        Ok(Self { taproot, take_blocks, take_leaf, veto_leaf, lot_node, beside_take })
+        let beside_own = veto_leaf.as_ref().map_or(lot_node, |veto| join(veto.node(), lot_node));
+        let taproot = Taproot::remembered(covenant.signers(), join(own.node, beside_own));
+        Ok(Self { taproot, own, veto_leaf, lot_node, beside_own })
     }
 
     /// Spends it in the pre-signed Challenge, or in an early Take.
@@ -41,16 +70,24 @@ impl GateOutput {
         self.taproot.spend_by_key(coin)
     }
 
-    /// Spends it with the operator's key, after `take_blocks`.
+    /// Spends it in the Take, after `take_blocks`: with the operator's key, and the seal if Takes
+    /// need one.
+    pub fn spend_in_take(&self, coin: Coin) -> Input {
+        let Some(sealed) = &self.own.sealed else { return self.spend_by_operator(coin) };
+        let siblings = [self.own.alone.node(), self.beside_own];
+        self.taproot.spend_by_leaf(coin, sealed, &siblings).after(self.own.take_blocks)
+    }
+
+    /// Spends it with the operator's key alone, after `stake_blocks`.
     pub fn spend_by_operator(&self, coin: Coin) -> Input {
-        self.taproot
-            .spend_by_leaf(coin, &self.take_leaf, &[self.beside_take])
-            .after(self.take_blocks)
+        let sealed = self.own.sealed.iter().map(|leaf| leaf.node());
+        let siblings = Vec::from_iter(sealed.chain([self.beside_own]));
+        self.taproot.spend_by_leaf(coin, &self.own.alone, &siblings).after(self.own.stake_blocks)
     }
 
     /// Spends it in the pre-signed Veto; `None` if the veto is off.
     pub fn spend_by_veto(&self, coin: Coin) -> Option<Input> {
-        let siblings = [self.lot_node, self.take_leaf.node()];
+        let siblings = [self.lot_node, self.own.node];
         Some(self.taproot.spend_by_leaf(coin, self.veto_leaf.as_ref()?, &siblings))
     }
 }

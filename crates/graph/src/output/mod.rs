@@ -12,6 +12,7 @@ mod ticket;
 pub use deposit::{DepositOutput, DepositTerms};
 pub(crate) use deposit::{OwnPaths, RescueTree};
 pub use escape_gate::EscapeGateOutput;
+pub(crate) use gate::ClaimantPaths;
 pub use gate::GateOutput;
 pub use key::KeyOutput;
 pub use lot::LotOutput;

@@ -1,7 +1,7 @@
 //! Take: lot, gate → the operator.
 //!
-//! The covenant signs only the inputs. The operator's signature on the gate fixes the outputs, so
-//! it chooses the fee on the day.
+//! The covenant and the seal sign only the inputs. The operator's signature on the gate fixes the
+//! outputs, so it chooses the fee on the day.
 
 use bitcoin::{FeeRate, Script};
 use params::Params;

@@ -11,7 +11,7 @@ use strum::VariantArray;
 
 use super::meter::{HARNESS, ROLES, Reading};
 use crate::bridge::{Blueprint, KEELCHAIN, OPERATOR, SEQUENCER, WATCHER};
-use crate::scenario::{How, Scenario};
+use crate::scenario::{Effect, Fault, How, Scenario};
 
 /// The report, in a run's folder.
 pub const REPORT_FILE: &str = "report.json";
@@ -79,8 +79,11 @@ impl Report {
         }
         let must_be_zero =
             ["violations", "unfinished", "false_claims_reimbursed", "honest_operator_loss_coins"];
+        let bribes = |it: &Fault| matches!(&it.effect, Effect::Cheat(it) if it.how.contains(&How::BribeMiners));
+        let unless_bribed = (!scenario.faults.iter().any(bribes)).then_some("false_claims_matured");
+        let must_be_zero = must_be_zero.into_iter().chain(unless_bribed);
         let limits = scenario.expect.iter().map(|(key, most)| (key.as_str(), *most));
-        for (key, most) in must_be_zero.map(|key| (key, 0.0)).into_iter().chain(limits) {
+        for (key, most) in must_be_zero.map(|key| (key, 0.0)).chain(limits) {
             if numbers[key].partial_cmp(&most).is_none_or(|order| order.is_gt()) {
                 failures.push(format!("{key} is {}, over its limit of {most}", numbers[key]));
             }

@@ -103,6 +103,7 @@ pub enum How {
     BadSignatures,
     WithholdSignatures,
     FalseChallenges,
+    BribeMiners,
     Equivocate,
     Censor,
     FalseMint,
@@ -141,7 +142,9 @@ impl How {
             FalseChallenges => matches!(role, Role::Operator | Role::Watcher),
             Equivocate | Censor | FalseMint | StaleReads | FalseSeals => role == Role::Sequencer,
             BadSignatures | WithholdSignatures => matches!(role, Role::Operator | Role::Sequencer),
-            FalseClaims | NeverPay | PayLate | PayWrong | Pin => role == Role::Operator,
+            FalseClaims | NeverPay | PayLate | PayWrong | Pin | BribeMiners => {
+                role == Role::Operator
+            }
         }
     }
 }

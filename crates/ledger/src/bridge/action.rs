@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bitcoin::{Amount, FeeRate, OutPoint, ScriptBuf, XOnlyPublicKey};
-use graph::{Cash, GraphSignatures, Merge, OperatorId, Release, RosterId, SeedTree};
+use graph::{Cash, GraphSignatures, InputSeal, Merge, OperatorId, Release, RosterId, SeedTree};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -64,6 +64,8 @@ pub enum BridgeAction {
     Seat(SeatAction),
     /// A sequencer: its part in the current round of making the FROST key.
     MakeSealKey(signing::frost::Contribution),
+    /// A sequencer: keep the seal for a released lot's Take.
+    StoreTakeSeal { lot: LotId, seal: InputSeal },
 }
 
 impl BridgeAction {
@@ -108,6 +110,7 @@ impl State {
             | AddSeeds(_)
             | SetAside(_) => self.operator_of(from).map(drop),
             StoreGraph { .. }
+            | StoreTakeSeal { .. }
             | SweepSent { .. }
             | Accuse { .. }
             | ReportFeeRate(_)

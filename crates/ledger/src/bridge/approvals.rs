@@ -16,6 +16,8 @@ pub enum Approval {
     Attempt { batch: BatchId, txid: Txid },
     /// One of a reserved lot's Releases.
     Release { lot: LotId, txid: Txid },
+    /// A released lot's Take, whatever its outputs.
+    Take { lot: LotId },
     /// The branches down to Quay's seed, its claim and the Escape, in that order.
     Escape { lot: LotId },
     /// A Sweep that rescues deposits or spends harbour outputs. Seal it only after checking the
@@ -43,6 +45,7 @@ impl State {
                 let claim = self.claim_graph(lot, held.operator)?;
                 Ok(vec![release.draft(self.context(lot.signers.roster)?, &claim)?])
             }
+            Approval::Take { lot } => Ok(vec![self.approved_take(lot)?]),
             Approval::Escape { lot: id } => {
                 let lot = self.lots.get(&id).filter(|_| self.escapes.contains(&id));
                 let lot = lot.ok_or_else(unknown)?;

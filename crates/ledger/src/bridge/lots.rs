@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bitcoin::{OutPoint, Txid};
 use graph::{
-    ClaimGraph, Claimant, Coin, Context, EscapeGraph, LotGraph, LotPlan, OperatorId, RosterId,
-    SeedTree,
+    ClaimGraph, Claimant, Coin, Context, EscapeGraph, InputSeal, LotGraph, LotPlan, OperatorId,
+    RosterId, SeedTree,
 };
 use params::Height;
 use serde::{Deserialize, Serialize};
@@ -50,8 +50,9 @@ pub enum LotStatus {
     Free,
     /// A Release is approved but not buried.
     Reserved(Reservation),
-    /// The operator's Release is buried: it takes the lot when `gate` matures.
-    Released { operator: OperatorId, gate: OutPoint },
+    /// The operator's Release is buried: it takes the lot when `gate` matures. `seal` is for
+    /// that Take, once a sequencer has stored it.
+    Released { operator: OperatorId, gate: OutPoint, seal: Option<InputSeal> },
     /// Quay has claimed it for users, and `escape` will move it to the harbour unless vetoed.
     Escaping { gate: OutPoint, escape: Txid },
     /// Quay is counting on this plan to move it into new lots.

@@ -10,7 +10,7 @@
 //! | `addresses`, `deposits`, `sweeping`, `planning`, `plans` | a deposit, from its address to its mint |
 //! | `congestion`, `slow_start` | how many plans are signed at once |
 //! | `backlog`, `withdrawals`, `lanes`, `payouts`, `pledges` | a withdrawal, from escrow to its payout |
-//! | `receipts`, `receipt_spends`, `lots`, `releases`, `bonds` | an operator's credit, from its payout to its Take |
+//! | `receipts`, `receipt_spends`, `lots`, `releases`, `takes`, `bonds` | an operator's credit, from its payout to its Take |
 //! | `reclaims`, `escapes` | the timeout paths |
 //! | `view`, `gathering`, `facts` | Keelchain |
 //! | `members`, `rosters`, `bench`, `seeds`, `notices` | who signs, and who can claim |
@@ -66,6 +66,7 @@ mod slow_start;
 mod step;
 mod stragglers;
 mod sweeping;
+mod takes;
 mod turnover;
 mod view;
 mod withdrawals;

@@ -65,6 +65,8 @@ pub enum BridgeRefusal {
     NoRoom,
     #[error("can't be granted, since Keelchain has shown a seal that Quay never approved")]
     RogueSeal,
+    #[error("carries a seal that is not a quorum's, or is for another transaction")]
+    BadSeal,
 }
 
 /// Outcomes are hashed, so they carry no library's wording. A sender that wants the reason can

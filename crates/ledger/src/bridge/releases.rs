@@ -101,7 +101,7 @@ impl Step<'_> {
                 if by == operator =>
             {
                 self.watches.remove(&ticket);
-                self.set_lot_status(id, LotStatus::Released { operator, gate });
+                self.set_lot_status(id, LotStatus::Released { operator, gate, seal: None });
             }
             _ => self.pay_on_quay(operator, price),
         }

@@ -38,6 +38,7 @@ impl Step<'_> {
             SetAside(coins) => operator().map(|operator| self.set_aside(operator, coins)),
             Return => self.leave_bench(self.member(from)?),
             StoreGraph { lot, signatures } => self.store_graph(sequencer()?, *lot, signatures),
+            StoreTakeSeal { lot, seal } => self.store_take_seal(*lot, seal),
             SweepSent { plan } => self.sweep_sent(sequencer()?, *plan),
             MakeSealKey(contribution) => self.make_seal_key(sequencer()?, contribution),
             Accuse { members } => self.accuse(sequencer()?, members),

@@ -42,7 +42,7 @@ fn assert_no_seed_is_shared(world: &World) {
 /// The coordinator has a graph signed but keeps it from Quay, so no watcher has its Challenges.
 #[test]
 fn a_graph_that_was_signed_and_never_stored_takes_nothing_from_the_next_plan() {
-    let mut world = World::new();
+    let mut world = World::unsealed();
     world.open().unwrap();
     let [deposit] = world.deposit([coins(400)]);
     let plan = world.state.plans.get(&world.plan_of(deposit)).unwrap().clone();

@@ -21,7 +21,7 @@ struct Heist {
 
 impl Heist {
     fn after(change: impl FnOnce(&mut World)) -> Self {
-        let mut world = World::new();
+        let mut world = World::unsealed();
         change(&mut world);
         let refund_key = world.terms().refund_key;
         world.ask(By::User, BridgeAction::OpenAddress { roster: FOUNDERS, refund_key }).unwrap();

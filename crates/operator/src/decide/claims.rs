@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use bitcoin::{FeeRate, OutPoint};
+use bitcoin::FeeRate;
 use graph::{Claimant, Draft, Release};
 use ledger::bridge::{Approval, BridgeAction, Lot, LotId, LotStatus, Reservation};
 use params::{DUST_VALUE, Height, fee_at, scale};
@@ -11,6 +11,7 @@ use super::{
     Duty, SeedStatus,
     bumps::Bumps,
     fees::{LEISURELY, Ladder, replacing},
+    takes::{Unsealed, take},
     turn::{Outcome, Turn, report},
     wallet::first_input,
 };
@@ -24,29 +25,33 @@ const RELEASE_CHANGE_VOUT: u32 = Release::RECEIPT_VOUT + 1;
 /// One coin in, and one out.
 pub(super) const CHILD_VBYTES: u64 = 111;
 
-/// The block since which each claim has been waiting for its branches, or for its Claim.
 #[derive(Debug, Default)]
-pub(super) struct Claims(BTreeMap<LotId, Height>);
+pub(super) struct Claims {
+    /// The block since which each claim has been waiting for its branches, or for its Claim.
+    waiting: BTreeMap<LotId, Height>,
+    unsealed: Unsealed,
+}
 
 impl Claims {
     pub(super) fn run(&mut self, turn: &mut Turn, bumps: &mut Bumps) {
         let (me, tip) = (turn.keys.id, turn.sight.tip());
-        let earlier = std::mem::take(&mut self.0);
+        let earlier = std::mem::take(&mut self.waiting);
+        self.unsealed.retain(|gate, _| turn.sight.state.watches.contains(gate));
         for (&id, lot) in turn.sight.state.lots.iter() {
             match &lot.status {
                 LotStatus::Reserved(held)
                     if held.operator == me && turn.sight.view.spender(&held.ticket).is_none() =>
                 {
                     let since = earlier.get(&id).copied().unwrap_or(tip);
-                    self.0.insert(id, since);
+                    self.waiting.insert(id, since);
                     report("claim", claim(turn, bumps, (lot, held), tip.since(since)));
                 }
-                // A mined Release is enough: Quay may halt before it sees that buried.
+                // If Takes need no seal, a mined Release is enough: Quay may halt before its burial.
                 LotStatus::Reserved(Reservation { operator, gate, .. })
-                | LotStatus::Released { operator, gate }
+                | LotStatus::Released { operator, gate, .. }
                     if *operator == me =>
                 {
-                    report("take", take(turn, lot, *gate));
+                    report("take", take(turn, &mut self.unsealed, lot, *gate));
                 }
                 _ => {}
             }
@@ -134,25 +139,4 @@ fn mine_branches(
         bumps.raise(turn, last, scale(rate, 100 * signed.len() as u64));
     }
     Ok(())
-}
-
-fn take(turn: &mut Turn, lot: &Lot, gate: OutPoint) -> Outcome {
-    let (state, view, me) = (turn.sight.state, turn.sight.view, turn.keys.id);
-    if view.spender(&gate).is_some() {
-        return Ok(());
-    }
-    let (tree, index) = state.seed_of(lot, Claimant::Operator(me))?;
-    // A Claim that has left the view is older than any Take's wait.
-    let mined = view.spender(&tree.seed(turn.context(), index)?).map_or(Height(0), |it| it.height);
-    let depth = mined.depth_at(turn.sight.tip());
-    let Some(waited_blocks) = depth.checked_sub(state.params().take_blocks.into()) else {
-        return Ok(());
-    };
-    let signatures = state.graphs.get(&LotId(lot.output.number)).and_then(|it| it.claims.get(&me));
-    let draft = state.claim_graph(lot, me)?.take(
-        signatures.ok_or(graph::Error::OtherGraph)?,
-        turn.context().wallet(state.heir_of(me))?.script_pubkey(),
-        LEISURELY.bid(turn.patient_rate(waited_blocks), waited_blocks),
-    )?;
-    turn.send(draft)
 }

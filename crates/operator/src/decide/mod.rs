@@ -29,6 +29,7 @@ mod seeds;
 mod selection;
 mod sight;
 mod stagger;
+mod takes;
 mod turn;
 mod upkeep;
 mod vetoes;

@@ -11,4 +11,5 @@ mod rolls;
 mod second_graphs;
 mod seeds;
 mod snapshots;
+mod takes;
 mod trust;

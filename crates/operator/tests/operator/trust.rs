@@ -24,10 +24,11 @@ fn lot_outpoint(crew: &Crew, lot: LotId) -> OutPoint {
     crew.world.state.lots.get(&lot).unwrap().output.outpoint
 }
 
+/// A captured Quay seals it.
 fn take_of(crew: &Crew, graph: &ClaimGraph) -> Transaction {
     let signatures = crew.world.state.graphs.get(&LOT).unwrap().claims[&graph.operator()];
     let take = graph.take(&signatures, &crew.world.user_script(), RATE).unwrap();
-    crew.world.signed(take, graph.operator().0).finish().unwrap()
+    crew.world.signed(crew.world.cast.seal(take).unwrap(), graph.operator().0).finish().unwrap()
 }
 
 /// Runs until an honest operator's Release is mined, and returns its lot and claim.
@@ -76,9 +77,12 @@ fn assert_robbed(crew: &mut Crew) {
     assert_eq!(crew.world.margin(), None, "Quay owes more than the vault holds");
 }
 
+/// Takes need no seal here. `takes.rs` halts Quay where they do.
 #[test]
 fn quay_halted_mints_and_payouts_wait_while_refunds_challenges_and_released_claims_go_on() {
-    let mut crew = Crew::with_veto(0, 1);
+    let cast = rehearsal::Cast::new(4, 4, 0).unwrap().with_sealed_takes(false).unwrap();
+    let mut crew = Crew::of(cast, vec![coins(100); 4], coins(1_000));
+    crew.keep_only(|id| id == 0);
     crew.batch(coins(110));
     let (released, _) = run_to_a_release(&mut crew, None);
     let coveted = LotId((released.0 + 1) % 4);

@@ -62,6 +62,16 @@ pub(super) fn repaid_early(cast: &Cast, faucet: Faucet<'_>) -> Result<Vec<Step>,
     Ok(steps)
 }
 
+/// A released claim gets no seal, and its operator takes back its stake.
+pub(super) fn given_up(cast: &Cast, faucet: Faucet<'_>) -> Result<Vec<Step>, Error> {
+    let (vault, mut steps) = released(cast, faucet)?;
+    let wallet = cast.context.wallet(HERO)?.script_pubkey();
+    let stake = Draft::emptying(vec![part(&vault).stake()], wallet, FEE_RATE)?;
+    let stake = Step::new("Stake, recovered", stake.sign(&cast.operators[0])?)?;
+    steps.push(stake.after(cast.context.params().stake_blocks()));
+    Ok(steps)
+}
+
 fn released(cast: &Cast, faucet: Faucet<'_>) -> Result<(Vault, Vec<Step>), Error> {
     let vault = vault(cast, faucet)?;
     let receipts = vec![faucet(cast.context.receipt(HERO)?.holding(POCKET))];
@@ -144,5 +154,6 @@ fn claim_and_release(
 fn take(cast: &Cast, vault: &Vault) -> Result<Step, Error> {
     let wallet = cast.context.wallet(HERO)?.script_pubkey();
     let take = part(vault).take(&vault.signatures.claims[&HERO], wallet, FEE_RATE)?;
-    Ok(Step::new("Take", take.sign(&cast.operators[0])?)?.after(cast.context.params().take_blocks))
+    let take = cast.seal(take)?.sign(&cast.operators[0])?;
+    Ok(Step::new("Take", take)?.after(cast.context.params().take_blocks))
 }

@@ -30,6 +30,7 @@ pub fn stories(cast: &Cast) -> Vec<Story> {
         deposits::pooled,
         claims::repaid,
         claims::challenged,
+        claims::given_up,
         claims::repaid_while_benched,
         timeouts::voided,
     ];

@@ -10,6 +10,7 @@
 mod electing;
 mod moves;
 mod seating;
+mod taking;
 
 use bitcoin::{Amount, OutPoint, Transaction, TxOut, consensus};
 use graph::{Coin, OperatorId};
@@ -108,6 +109,11 @@ impl Default for World {
 impl World {
     pub fn new() -> Self {
         Self::with(|_| {})
+    }
+
+    /// Takes need no seal here, so nothing hides a flaw in the other defences.
+    pub fn unsealed() -> Self {
+        Self::of(Cast::new(4, 4, 0).unwrap().with_sealed_takes(false).unwrap(), |_| {})
     }
 
     pub fn with(adjust: impl FnOnce(&mut Settings)) -> Self {

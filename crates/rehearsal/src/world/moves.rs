@@ -217,12 +217,6 @@ impl World {
         Ok(self.signed(draft, operator).finish().unwrap())
     }
 
-    pub fn take(&mut self, lot: LotId, graph: &ClaimGraph) {
-        let signatures = self.state.graphs.get(&lot).unwrap().claims[&graph.operator()];
-        let take = graph.take(&signatures, &self.user_script(), RATE).unwrap();
-        self.send(&self.signed(take, graph.operator().0).finish().unwrap());
-    }
-
     /// A whole claim, from its branches to the burial of its Take.
     pub fn claim_and_take(&mut self, operator: u16, lot: LotId, receipt: Coin) {
         let (graph, claim) = self.claim(operator, lot);
@@ -253,7 +247,7 @@ impl World {
         draft.sign(&self.cast.operators[usize::from(operator)]).unwrap()
     }
 
-    fn sealed(&self, approval: Approval) -> Vec<Draft> {
+    pub(super) fn sealed(&self, approval: Approval) -> Vec<Draft> {
         self.state
             .approved(approval)
             .unwrap()

@@ -42,8 +42,14 @@ pub struct Heist {
 }
 
 impl Heist {
+    /// Takes need no seal, so that nothing hides a flaw in the Challenge's defences.
     pub fn new() -> Self {
-        Self { cast: Cast::new(40, 12, 0).unwrap(), stage: Stage::new() }
+        Self::with_sealed_takes(false)
+    }
+
+    pub fn with_sealed_takes(sealed_takes: bool) -> Self {
+        let cast = Cast::new(40, 12, 0).unwrap().with_sealed_takes(sealed_takes).unwrap();
+        Self { cast, stage: Stage::new() }
     }
 
     pub fn params(&self) -> &Params {

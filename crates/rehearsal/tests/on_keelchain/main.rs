@@ -6,3 +6,4 @@ mod fees;
 mod heist;
 mod paths;
 mod stage;
+mod takes;

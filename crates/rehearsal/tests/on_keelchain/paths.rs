@@ -31,6 +31,13 @@ fn every_path_with_a_frost_key_and_a_veto() {
     play_all(cast(14).with_frost().unwrap().without_sessions());
 }
 
+#[test]
+fn every_path_with_takes_that_need_no_seal() {
+    for veto_operators in [0, 1] {
+        play_all(cast(veto_operators).with_sealed_takes(false).unwrap().without_sessions());
+    }
+}
+
 fn cast(veto_operators: u16) -> Cast {
     Cast::new(40, 12, veto_operators).unwrap()
 }

@@ -21,6 +21,7 @@ mod heartbeats;
 pub mod lateness;
 mod plan;
 mod round;
+mod takes;
 mod tips;
 mod witness;
 
@@ -72,6 +73,7 @@ impl Bridge {
         tokio::spawn(chores::run(bridge.clone()));
         tokio::spawn(courier::run(bridge.clone()));
         tokio::spawn(early::run(bridge.clone()));
+        tokio::spawn(takes::run(bridge.clone()));
         Ok(bridge)
     }
 

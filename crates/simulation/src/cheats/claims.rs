@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 
 use bitcoin::Transaction;
-use graph::{ClaimGraph, Claimant, OperatorId};
+use graph::{ClaimGraph, Claimant, Draft, OperatorId};
 use ledger::{
     State,
     bridge::{Lot, LotId, Member},
 };
+use rehearsal::forge_seal;
 
 use super::signed;
 use crate::{Cheat, stage::Stage};
@@ -82,11 +83,20 @@ impl Raid {
             && let Ok(wallet) = stage.cast.context.wallet(id)
             && let Ok(take) =
                 self.graph.take(signatures, wallet.script_pubkey(), stage.keel.fee_rate(1))
-            && let Some(take) = signed(stage, id, take)
+            && let Some(take) = forged(stage, state, id, take)
         {
             // The prize is worth any bribe, so a Challenge that is still waiting now is too late.
             stage.keel.bribe(&take, bitcoin::FeeRate::from_sat_per_vb_u32(1_000_000));
             stage.keel.submit(take);
         }
     }
+}
+
+/// A Take with as much of a seal as the cheating sequencers can give, if it needs one.
+fn forged(stage: &Stage, state: &State, id: OperatorId, take: Draft) -> Option<Transaction> {
+    let cheats =
+        state.sequencers().map(Member::Sequencer).filter(|it| !stage.node(*it).is_honest());
+    let accomplices = Vec::from_iter(cheats.map(|it| stage.keypair(it)));
+    let own = stage.keypair(Member::Operator(id));
+    signed(stage, id, forge_seal(state.latest_context(), take, &accomplices, &own).ok()?)
 }

@@ -6,12 +6,12 @@ use bitcoin::Transaction;
 use cosigner::{
     Call,
     attendance::{Attendance, is_in_touch},
-    checks, duties,
+    checks, duties, takes,
 };
 use graph::Draft;
 use ledger::{
     SequencerIndex, State,
-    bridge::{BlockId, BridgeAction, Member, PlanId},
+    bridge::{Approval, BlockId, BridgeAction, Member, PlanId},
 };
 
 use super::signing::{PATIENCE_TICKS, Progress, Signing};
@@ -159,6 +159,19 @@ impl SequencerRole {
         }
     }
 
+    fn seal_takes(&self, stage: &mut Stage, state: &State) {
+        let due = takes::to_seal(state, &stage.node(self.me()).feed.view(), self.index);
+        for lot in due {
+            let approval = Approval::Take { lot };
+            let drafts = state.approved(approval).ok();
+            let sealed = drafts.and_then(|it| stage.seal(self.me(), approval, it));
+            if let Some(store) = sealed.and_then(|it| takes::store(lot, &it)) {
+                stage.coverage.reach("signing: a Take's seal is stored");
+                stage.request(self.me(), store);
+            }
+        }
+    }
+
     fn do_chores(&self, stage: &mut Stage, state: &State) {
         let (me, seen) = (self.me(), stage.keel.fee_rate(1));
         if state.may_return(me) {
@@ -176,6 +189,7 @@ impl SequencerRole {
             stage.request(me, BridgeAction::ReportFeeRate(seen));
         }
         super::early::send_due(stage, state, self.index);
+        self.seal_takes(stage, state);
         let own = duties::own_to_send(state, &stage.node(me).feed.view(), self.index);
         for approval in own {
             let sealed = state.approved(approval).ok().and_then(|it| stage.seal(me, approval, it));

@@ -162,7 +162,12 @@ fn draw_settings(seed: u64, dice: &mut Rng) -> Settings {
         bond: lot_max / LOT_PER_BOND,
         early_take: seed % 5 < 2,
         frost_rescue: !seed.is_multiple_of(3),
-        ..Settings::new(Params { lot_max, veto_operators, ..Params::test() })
+        ..Settings::new(Params {
+            lot_max,
+            veto_operators,
+            sealed_takes: seed % 7 < 4,
+            ..Params::test()
+        })
     }
 }
 

@@ -17,10 +17,11 @@ use crate::{assert_reached, run_all};
 const OPERATORS: u16 = 5;
 const SEQUENCERS: u8 = 4;
 
-/// A seed's traffic and settings, with no faults, no veto, and only these cheats.
+/// A seed's traffic and settings, with no faults, no veto, no seal on Takes, and only these cheats.
 fn staged(seed: u64, cheats: impl Iterator<Item = Member>, cheat: Cheat) -> Scenario {
     let mut scenario = Scenario::draw(seed);
     scenario.settings.params.veto_operators = 0;
+    scenario.settings.params.sealed_takes = false;
     Scenario {
         operators: OPERATORS,
         sequencers: SEQUENCERS,

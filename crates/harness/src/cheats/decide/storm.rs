@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use bitcoin::{FeeRate, OutPoint, Transaction, Txid};
 use graph::output::anchor;
-use graph::{ClaimGraph, ClaimSignatures, Claimant, Draft, Input};
+use graph::{ClaimGraph, ClaimSignatures, Claimant, Draft, Input, InputSeal};
 use ledger::State;
 use ledger::bridge::{Lot, LotId, View};
 use operator::{Keys, SeedStatus, Wallet};
 use params::{CLAIM_VBYTES, Height};
+use signing::Message;
 
 use super::{Bribed, Gang, padding};
 
@@ -20,6 +21,9 @@ const BLOCKS_UNDER_WAY: u64 = 2;
 const UNDER_WAY_MAX: usize = 512;
 /// The least that makes a transaction of one input large enough to be relayed.
 const RELEASE_PADDING_BYTES: usize = 8;
+
+/// How long a Take waits for accomplices to seal it.
+const GIVE_UP_BLOCKS: u32 = 8;
 
 /// One operator's false claims. Call [`Storm::observe`] and then [`Storm::volley`] for each block.
 pub struct Storm {
@@ -61,6 +65,8 @@ pub struct Volley {
     pub new_claims: usize,
     /// Releases that spend no receipts and lack only the seal. Send them after their Claims.
     pub releases: Vec<Draft>,
+    /// Takes that lack only the seal.
+    pub takes: Vec<Draft>,
 }
 
 /// A Challenge or a Veto that could be sent against one of the storm's claims.
@@ -139,7 +145,17 @@ impl Storm {
                 Stage::Open { mined, .. }
                     if mined.depth_at(self.tip) >= state.params().take_blocks.into() =>
                 {
-                    volley.transactions.push(send(target.take(state)?)?);
+                    let take = target.take(state)?;
+                    let overdue_blocks =
+                        mined.depth_at(self.tip) - u32::from(state.params().take_blocks);
+                    if state.params().sealed_takes {
+                        for draft in target.without_seal(state, &keys, &take, overdue_blocks)? {
+                            volley.transactions.push(send(draft)?);
+                        }
+                        volley.takes.push(take.sign(&keys.keypair)?);
+                    } else {
+                        volley.transactions.push(send(take)?);
+                    }
                 }
                 Stage::Open { is_released: false, .. } => {
                     volley.releases.push(target.release(state)?);
@@ -148,6 +164,11 @@ impl Storm {
             }
         }
         Ok(volley)
+    }
+
+    /// The ids of the Challenges to its claims that are not settled.
+    pub fn challenges(&self) -> BTreeSet<Txid> {
+        self.targets.values().map(|it| it.graph.challenge_draft().txid()).collect()
     }
 
     /// What could kill its claims in the next block.
@@ -215,6 +236,46 @@ impl Target {
         let fee = (self.graph.gate().value * 2).min(self.lot.output.value);
         let rate = FeeRate::from_sat_per_kwu(fee.to_sat() * 250 / vbytes);
         self.graph.take(&self.signatures, own, rate)
+    }
+
+    /// What it tries when its Take needs a seal: one of its own making, then the gate's path for the
+    /// stake at both sequences. When all that has failed, it takes the stake.
+    fn without_seal(
+        &self,
+        state: &State,
+        keys: &Keys,
+        take: &Draft,
+        overdue_blocks: u32,
+    ) -> Result<Vec<Draft>, graph::Error> {
+        let (covenant, take_blocks) =
+            (state.covenant(&self.lot.signers)?, state.params().take_blocks);
+        let by_stake_path = |gate: Input| {
+            let lot =
+                covenant.lot().spend_to_any_outputs(self.lot.output.coin()).after(take_blocks);
+            Draft::v2(vec![lot, gate], take.unsigned().output.clone())?
+                .attach(&covenant.key(), &[self.signatures.take])
+        };
+        match overdue_blocks {
+            0 => {
+                let quorum = state.context(self.lot.signers.roster)?.sealer().quorum() as u16;
+                let own =
+                    |sighash| signing::sign(&keys.keypair, &[Message { sighash, tweak: None }]);
+                let forged = own(take.seal_sighashes()[0])?[0];
+                let seal = InputSeal((0..quorum).map(|place| (place, forged)).collect());
+                Ok(vec![take.clone().attach_input_seal(&seal)?])
+            }
+            1 => Ok(vec![by_stake_path(self.graph.stake().after(take_blocks))?]),
+            2 => Ok(vec![by_stake_path(self.graph.stake())?]),
+            3..GIVE_UP_BLOCKS => Ok(Vec::new()),
+            _ => {
+                let own = state.latest_context().wallet(keys.id)?.script_pubkey();
+                Ok(vec![Draft::emptying(
+                    vec![self.graph.stake()],
+                    own,
+                    state.params().normal_fee_rate,
+                )?])
+            }
+        }
     }
 }
 

@@ -23,7 +23,7 @@ struct Raid {
     rogue: Arc<Rogue>,
     wallet: Wallet,
     claims: Miner,
-    releases: Miner,
+    sealed: Miner,
     against_killers: Miner,
     /// The killers that have no ballast yet.
     unpinned: Vec<Killer>,
@@ -38,7 +38,7 @@ pub(super) async fn storm(rogue: Arc<Rogue>) -> anyhow::Result<()> {
     let mut raid = Raid {
         wallet: rogue.new_wallet()?,
         claims: miner(),
-        releases: miner(),
+        sealed: miner(),
         against_killers: miner(),
         unpinned: Vec::new(),
         pinned: HashSet::new(),
@@ -73,16 +73,18 @@ impl Raid {
             self.bid_against(storm.killers(state), gang).await?;
         }
         let volley = tokio::task::block_in_place(|| storm.volley(state, &self.wallet, gang))?;
+        *self.rogue.challenges.lock() = storm.challenges();
         self.rogue.me.tried(How::FalseClaims, volley.new_claims);
         self.claims.send(&volley.transactions).await?;
-        if !volley.releases.is_empty()
-            && let Ok(sealed) = self.rogue.seal_falsely(state, volley.releases).await
+        let unsealed = [volley.takes, volley.releases].concat();
+        if !unsealed.is_empty()
+            && let Ok(sealed) = self.rogue.seal_falsely(state, unsealed).await
         {
             let paid = sealed.into_iter().map(|draft| {
                 let fee = draft.fee();
                 anyhow::Ok(Bribed::up_to(gang.bribe_rate(), draft.finish()?, fee))
             });
-            self.releases.send(&paid.collect::<Result<Vec<_>, _>>()?).await?;
+            self.sealed.send(&paid.collect::<Result<Vec<_>, _>>()?).await?;
         }
         Ok(())
     }

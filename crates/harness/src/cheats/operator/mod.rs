@@ -1,20 +1,24 @@
 //! An operator that cheats: the honest one with some of its duties dropped, beside tasks that
 //! attack.
 
+mod bribery;
 mod claims;
 mod conduct;
 mod payouts;
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Context;
+use bitcoin::Txid;
 use graph::Draft;
 use ledger::State;
 use ledger::bridge::BlockId;
 use node::Monitor;
 use operator::{Config, Node, Wallet};
 use params::Height;
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use watcher::{OpenClaim, Watcher};
 
@@ -30,6 +34,8 @@ struct Rogue {
     node: Node,
     me: Conspirator,
     http: reqwest::Client,
+    /// The Challenges to its false claims.
+    challenges: Mutex<BTreeSet<Txid>>,
 }
 
 pub(super) fn main(config_file: &Path, me: Conspirator) -> anyhow::Result<()> {
@@ -37,7 +43,12 @@ pub(super) fn main(config_file: &Path, me: Conspirator) -> anyhow::Result<()> {
     node::logs::init(&config.log)?;
     node::run(config.threads, async |shutdown| {
         let http = reqwest::Client::builder().no_proxy().build()?;
-        let rogue = Arc::new(Rogue { node: Node::start(config, shutdown)?, me: me.clone(), http });
+        let rogue = Arc::new(Rogue {
+            node: Node::start(config, shutdown)?,
+            me: me.clone(),
+            http,
+            challenges: Mutex::default(),
+        });
         let node = &rogue.node;
         let open_claims = watch_while_honest(node.watcher(), &me);
         node.serve(Arc::new(super::signer::Signer { honest: node.desk().into(), me: me.clone() }))?;
@@ -46,6 +57,7 @@ pub(super) fn main(config_file: &Path, me: Conspirator) -> anyhow::Result<()> {
         rogue.on_order(How::Pin, payouts::park_and_cycle);
         rogue.on_order(How::PayWrong, payouts::pay_wrong);
         rogue.on_order(How::FalseChallenges, |rogue| rogue.challenger().run());
+        tokio::spawn(bribery::run(rogue.clone()));
         node.operate(conduct::Shirker::new(me), open_claims).await
     })
 }

@@ -1,0 +1,49 @@
+//! The end of a claim: its Take once the gate has matured, or failing a seal, its stake.
+
+use std::collections::BTreeMap;
+
+use bitcoin::OutPoint;
+use graph::{Claimant, Draft};
+use ledger::bridge::{Approval, Lot, LotId};
+use params::Height;
+
+use super::{
+    fees::LEISURELY,
+    turn::{Outcome, Turn},
+};
+
+/// The block since which each matured gate has been seen to lack its seal.
+pub(super) type Unsealed = BTreeMap<OutPoint, Height>;
+
+pub(super) fn take(turn: &mut Turn, unsealed: &mut Unsealed, lot: &Lot, gate: OutPoint) -> Outcome {
+    let (state, view, me) = (turn.sight.state, turn.sight.view, turn.keys.id);
+    let tip = turn.sight.tip();
+    if view.spender(&gate).is_some() {
+        return Ok(());
+    }
+    let (tree, index) = state.seed_of(lot, Claimant::Operator(me))?;
+    // A Claim that has left the view is older than any Take's wait.
+    let mined = view.spender(&tree.seed(turn.context(), index)?).map_or(Height(0), |it| it.height);
+    let depth = mined.depth_at(tip);
+    let Some(waited_blocks) = depth.checked_sub(state.params().take_blocks.into()) else {
+        return Ok(());
+    };
+    let (id, graph) = (LotId(lot.output.number), state.claim_graph(lot, me)?);
+    let signatures = state.graphs.get(&id).and_then(|it| it.claims.get(&me));
+    let wallet = turn.context().wallet(state.heir_of(me))?.script_pubkey();
+    let rate = LEISURELY.bid(turn.patient_rate(waited_blocks), waited_blocks);
+    let draft = graph.take(signatures.ok_or(graph::Error::OtherGraph)?, wallet, rate)?;
+    match lot.take_seal() {
+        _ if !state.params().sealed_takes => turn.send(draft),
+        Some(seal) => turn.send(draft.attach_input_seal(seal)?),
+        None if tip.since(*unsealed.entry(gate).or_insert(tip)) > turn.policy.unsealed_blocks => {
+            tracing::warn!(lot = %id, "no seal for a Take: giving up the lot, for the stake");
+            turn.send(Draft::emptying(vec![graph.stake()], wallet, rate)?)
+        }
+        // Sequencers that can't store a seal may still give one.
+        None if state.lacks_take_seal(lot) => {
+            turn.send_sealed(Approval::Take { lot: id }, draft, None)
+        }
+        None => Ok(()),
+    }
+}
