@@ -65,14 +65,14 @@ impl State {
         }
     }
 
-    /// After a rogue seal, only Releases and Voids are sealed. Neither pays out a balance or mints one.
+    /// After a rogue seal, only Releases, Takes and Voids are sealed. None pays out a balance or mints one.
     fn is_withdrawn(&self, approval: Approval) -> bool {
         self.has_rogue_seal()
             && match approval {
                 Approval::Attempt { batch, txid } => (self.attempts.get(&(batch, txid)))
                     .is_some_and(|attempt| !matches!(attempt.payer, Payer::Nobody(_))),
                 Approval::Escape { .. } | Approval::Sweep { .. } => true,
-                Approval::Release { .. } => false,
+                Approval::Release { .. } | Approval::Take { .. } => false,
             }
     }
 

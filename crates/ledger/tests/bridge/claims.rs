@@ -34,8 +34,7 @@ struct Unreleased {
 }
 
 impl Unreleased {
-    fn new() -> Self {
-        let mut world = World::new();
+    fn new(mut world: World) -> Self {
         let receipt = world.earn(0, coins(12));
         let credit = world.credit(0);
         let (graph, claim) = world.claim(0, SMALL_LOT);
@@ -93,7 +92,7 @@ fn a_reserved_receipt_backs_nothing_else_and_destroying_it_frees_nothing() {
 
 #[test]
 fn a_take_that_skips_its_release_still_costs_the_receipts() {
-    let Unreleased { mut world, graph, credit, .. } = Unreleased::new();
+    let Unreleased { mut world, graph, credit, .. } = Unreleased::new(World::unsealed());
     world.mine(35);
     world.take(SMALL_LOT, &graph);
     world.mine(6);
@@ -106,7 +105,7 @@ fn a_take_that_skips_its_release_still_costs_the_receipts() {
 
 #[test]
 fn a_slow_operator_that_is_challenged_keeps_its_bond_and_credit() {
-    let Unreleased { mut world, graph, receipt, credit } = Unreleased::new();
+    let Unreleased { mut world, graph, receipt, credit } = Unreleased::new(World::new());
     world.mine(11);
     let signatures = world.state.graphs.get(&SMALL_LOT).unwrap().claims[&OperatorId(0)];
     world.send(&graph.challenge(&signatures).unwrap());
@@ -160,7 +159,7 @@ fn a_false_claim_that_a_reorg_removes_costs_nothing() {
 
 #[test]
 fn with_no_watcher_a_false_claim_takes_the_lot_and_quay_raises_an_alarm() {
-    let mut world = World::new();
+    let mut world = World::unsealed();
     world.must_be_solvent = false;
     let (graph, claim) = world.claim(2, LotId(2));
     world.mine_alone(&claim);
