@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context as _, ensure};
+use anyhow::Context as _;
 use bitcoin::Amount;
 use graph::{Cash, Coin, Context, OperatorId, RosterId, output::KeyOutput};
 use ledger::{
@@ -37,7 +37,9 @@ impl Clerk {
         }
         let worth = |all: &[(Coin, Receipt)]| coins(all.iter().map(|(_, it)| it.credit).sum());
         println!("Cashed {}, which Quay pays once that is buried.", worth(&free));
-        ensure!(held.is_empty(), "{} more are reserved for a claim, or frozen", worth(&held));
+        if !held.is_empty() {
+            println!("Another {} are reserved for a claim, or frozen.", worth(&held));
+        }
         Ok(())
     }
 

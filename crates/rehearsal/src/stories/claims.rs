@@ -1,11 +1,13 @@
 use bitcoin::{Amount, FeeRate};
-use graph::{Bump, ClaimGraph, Claimant, Coin, Draft, Error, Merge, Payout, Release, SweepPath};
+use graph::{
+    Bump, Cash, ClaimGraph, Claimant, Coin, Draft, Error, Merge, Payout, Release, SweepPath,
+};
 use params::DUST_VALUE;
 
 use super::props::{self, FEE_RATE, HERO, POCKET, Vault, coin};
 use crate::{Cast, Faucet, Step};
 
-/// An operator fronts two batches, merges the receipts, and is repaid from a lot.
+/// An operator fronts two batches, merges the receipts, and is repaid from a lot. It cashes another.
 pub(super) fn repaid(cast: &Cast, faucet: Faucet<'_>) -> Result<Vec<Step>, Error> {
     let (context, hero) = (&cast.context, &cast.operators[0]);
     let vault = vault(cast, faucet)?;
@@ -21,11 +23,14 @@ pub(super) fn repaid(cast: &Cast, faucet: Faucet<'_>) -> Result<Vec<Step>, Error
         funding: Vec::new(),
         fee_rate: FEE_RATE,
     };
+    let receipts = vec![faucet(context.receipt(HERO)?.holding(POCKET))];
+    let cash = Cash { operator: HERO, receipts, funding: Vec::new(), fee_rate: FEE_RATE };
 
     let mut steps = vault.steps.clone();
     steps.push(Step::new("Payout, 1 user", first)?);
     steps.push(Step::new("Payout, 200 users", second)?);
     steps.push(Step::new("Merge, 2 receipts", merge)?);
+    steps.push(Step::new("Cash, 1 receipt", cash.draft(context)?.sign(hero)?)?);
     steps.extend(claim_and_release(cast, &vault, "Release, 1 receipt", &release)?);
     steps.push(take(cast, &vault)?);
     Ok(steps)
