@@ -300,8 +300,7 @@ def doctor(run, check):
         *_, (_, _, _, coins) = run.vault(run.final)
         run.by_wallet["thief"] = -1
         lot = max(coins, key=coins.get)
-        outputs = [{"script_pubkey": "thief", "value": coins[lot]},
-                   {"script_pubkey": ANCHOR, "value": 0}]
+        outputs = [{"script_pubkey": "thief", "value": coins[lot]}]
         theft = {"txid": "theft", "spends": [lot, *run.deposits], "outputs": outputs}
         run.final.append({"height": len(run.final), "transactions": [theft]})
     else:

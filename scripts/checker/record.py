@@ -113,8 +113,7 @@ class Run:
             spends, txid = transaction["spends"], transaction["txid"]
             taken = sum(coins.pop(outpoint, 0) for outpoint in spends)
             scripts = [output["script_pubkey"] for output in transaction["outputs"]]
-            is_sweep = scripts[-1] == ANCHOR and not deposits.isdisjoint(spends)
-            is_sweep &= txid not in self.refunds
+            is_sweep = not deposits.isdisjoint(spends) and txid not in self.refunds
             kept = 0
             for vout, output in enumerate(transaction["outputs"]):
                 is_kept = is_sweep or taken and scripts[vout] in self.harbours

@@ -124,10 +124,13 @@ export class Wallet {
     return (await this.#onKeelchain()).deposits.list();
   }
 
-  /** Takes back every deposit that has timed out. It makes no call to Quay. */
-  async refund(): Promise<Refund[]> {
+  /**
+   * Takes back every deposit that has timed out. It makes no call to Quay. It pays the going rate,
+   * or `unitsAVbyte`: a higher one replaces a Refund or a Sweep that is stuck.
+   */
+  async refund(unitsAVbyte?: number): Promise<Refund[]> {
     const { deposits, boardError } = await this.#onKeelchain();
-    const refunds = await deposits.refund(this.keys);
+    const refunds = await deposits.refund(this.keys, unitsAVbyte);
     if (refunds.length === 0 && boardError) throw boardError;
     return refunds;
   }

@@ -51,9 +51,9 @@ export class Deposits {
   }
 
   /** Sends a Refund for each deposit that has timed out. One that fails holds up no other. */
-  async refund(keys: Keys): Promise<Refund[]> {
+  async refund(keys: Keys, unitsAVbyte?: number): Promise<Refund[]> {
     const { height, unspents } = await this.keelchain.scan(this.outputs.map((it) => it.script));
-    const feeRate = await this.keelchain.feeRate();
+    const feeRate = unitsAVbyte ? unitsAVbyte * 1_000 : await this.keelchain.feeRate();
     const refunds: Refund[] = [];
     for (const coin of unspents.filter((coin) => height >= (this.#due(coin) ?? Infinity))) {
       const outpoint = outpointOf(coin);

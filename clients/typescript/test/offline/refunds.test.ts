@@ -98,3 +98,9 @@ test("a Refund pays no more than the cap, whatever the node suggests", async (co
   await (await wallet(context, founders, { feerate: 5, sent })).refund();
   assert(RawTx.decode(hex.decode(sent[0]!)).outputs[0]!.amount > 99_800_000n);
 });
+
+test("a Refund pays the rate that its user names, even over the cap", async (context) => {
+  const sent: string[] = [];
+  await (await wallet(context, founders, { sent })).refund(2_000);
+  assert.equal(RawTx.decode(hex.decode(sent[0]!)).outputs[0]!.amount, 100_000_000n - 145n * 2_000n);
+});

@@ -79,8 +79,7 @@ impl Books<'_> {
         found: &mut Violations,
     ) {
         let transaction = &self.chain[sweep];
-        let elsewhere = transaction.outputs.iter().filter(|output| output.role != Role::Lot);
-        if elsewhere.map(|output| output.value).sum::<Amount>() > params::ANCHOR_VALUE {
+        if transaction.outputs.iter().any(|output| output.role != Role::Lot) {
             let text = format!("{} sends deposited coins outside the vault", transaction.txid);
             found.add(Promise::MintedOnce, text);
         }

@@ -1,16 +1,21 @@
 //! Branch: a node of a seed tree → its children, anchor.
 //!
-//! Graphs are signed for its id, so its fee is fixed and only the anchor can add to it. It is
-//! version 2, so that a whole path from the root can be mined in one block.
+//! Graphs are signed for its id, so its fee is fixed and only the anchor can add to it.
+//!
+//! An operator's is version 2, so that a whole path from the root can be mined in one block. Its
+//! anchor pays the operator's wallet, so nobody else can attach anything to it. Quay has no wallet:
+//! its branches pay a high fee of their own, and are version 3 because their anchor is open.
 
 use bitcoin::{Amount, TxOut};
-use params::ANCHOR_VALUE;
+use params::DUST_VALUE;
 
 use crate::{Claimant, Coin, Context, Draft, Error, fee, output::anchor};
 
-/// Four children cost 84 vbytes a seed when all are used; two would cost 167 and eight 61, but
+/// Four children cost 94 vbytes a seed when all are used; two would cost 197 and eight 65, but
 /// eight would make the path to a lone seed longer in bytes.
 pub(crate) const CHILDREN_MAX: u64 = 4;
+/// The multiple of the normal rate that Quay's branches pay: about what its claim does.
+const QUAY_FEE_MULTIPLE: u64 = 40;
 
 pub(crate) fn draft(
     context: &Context,
@@ -18,18 +23,29 @@ pub(crate) fn draft(
     node: Coin,
     children: &[Amount],
 ) -> Result<Draft, Error> {
-    Draft::v2(vec![context.spend_seed(owner, node)?], outputs(context, owner, children)?)
+    let inputs = vec![context.spend_seed(owner, node)?];
+    let outputs = outputs(context, owner, children)?;
+    match owner {
+        Claimant::Operator(_) => Draft::v2(inputs, outputs),
+        Claimant::Quay => Draft::v3(inputs, outputs),
+    }
 }
 
-/// What a node holds beyond its children: the anchor, and the normal fee of a full branch.
+/// What a node holds beyond its children: the anchor, and the fee of a full branch.
 pub(crate) fn cost(context: &Context, owner: Claimant) -> Result<Amount, Error> {
     let outputs = outputs(context, owner, &[Amount::ZERO; CHILDREN_MAX as usize])?;
     let vbytes = fee::vbytes(&[context.spend_seed(owner, Coin::any())?], &outputs);
-    fee::sum([fee::at(context.params().normal_fee_rate, vbytes)?, ANCHOR_VALUE])
+    let multiple = if owner == Claimant::Quay { QUAY_FEE_MULTIPLE } else { 1 };
+    let fee = fee::at(context.params().normal_fee_rate, vbytes * multiple)?;
+    fee::sum(outputs.iter().map(|output| output.value).chain([fee]))
 }
 
 fn outputs(context: &Context, owner: Claimant, children: &[Amount]) -> Result<Vec<TxOut>, Error> {
     let script = context.seed_script(owner)?;
     let child = |value: &Amount| TxOut { value: *value, script_pubkey: script.into() };
-    Ok(children.iter().map(child).chain([anchor::output()]).collect())
+    let anchor = match owner {
+        Claimant::Operator(operator) => context.wallet(operator)?.holding(DUST_VALUE),
+        Claimant::Quay => anchor::output(),
+    };
+    Ok(children.iter().map(child).chain([anchor]).collect())
 }

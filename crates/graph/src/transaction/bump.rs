@@ -7,8 +7,8 @@ use crate::{
     output::{KeyOutput, anchor},
 };
 
-/// Bump: anchor, funding → change. It raises the fee of a Challenge, a Sweep or anything else
-/// that has an anchor, and anyone with coins can make one.
+/// Bump: anchor, funding → change. It raises the fee of a Challenge or anything else that has an
+/// anchor. Anyone with coins can make one, but for an operator's branch, whose anchor is its own.
 #[derive(Clone, Debug)]
 pub struct Bump<'a> {
     /// The transaction that is running late, with its witnesses.
@@ -24,7 +24,9 @@ pub struct Bump<'a> {
 impl Bump<'_> {
     /// The wallet's key signs it. Its one output is the change.
     pub fn draft(&self, wallet: &KeyOutput) -> Result<Draft, Error> {
-        let anchor = anchor::spend(self.parent).ok_or(Error::NoAnchor)?;
+        let anchor =
+            anchor::spend(self.parent).or_else(|| anchor::spend_keyed(self.parent, wallet));
+        let anchor = anchor.ok_or(Error::NoAnchor)?;
         if self.funding.is_empty() {
             return Err(Error::Empty("funding coin"));
         }

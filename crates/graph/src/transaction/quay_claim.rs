@@ -9,9 +9,9 @@ use crate::{
 };
 
 pub(crate) const GATE_VOUT: u32 = 0;
-/// No Release pays for this claim and its user may have no coins, so the seed does: an eighth of
-/// it is about 20 times the normal rate.
-const SEED_PER_FEE: u64 = 8;
+/// No Release pays for this claim and its user may have no coins, so the seed does: a quarter of
+/// it is about 40 times the normal rate.
+const SEED_PER_FEE: u64 = 4;
 
 pub(crate) fn draft(
     context: &Context,

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Coin, Context, Covenant, DepositTerms, Draft, Error, Input, OperatorId, RosterId, fee,
     input::KEY_WITNESS_BYTES,
-    output::{DepositOutput, LotOutput, anchor},
+    output::{DepositOutput, LotOutput},
 };
 
 /// How many bits of the plan's number fit in nSequence.
@@ -47,10 +47,11 @@ pub struct RolledLots {
     pub coins: Vec<Coin>,
 }
 
-/// Sweep: deposits, harbour outputs, old lots → lots, anchor. What is left over is the fee.
+/// Sweep: deposits, harbour outputs, old lots → lots. What is left over is the fee.
 ///
 /// Sign it last, and only with every lot's whole graph in hand. It is version 2 because a v3
-/// transaction could hold only 170 deposits.
+/// transaction could hold only 170 deposits. So it has no anchor, by which a stranger could pin it
+/// and its deposits' Refunds: to raise its fee, Quay has another signed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sweep {
     /// The number of its plan, which its id commits to. A graph is signed for a lot's outpoint, so
@@ -150,8 +151,7 @@ impl Sweep {
     }
 
     fn outputs(&self, covenant: &Covenant) -> Vec<TxOut> {
-        let lots = self.lots.iter().map(|value| covenant.lot().holding(*value));
-        lots.chain([anchor::output()]).collect()
+        self.lots.iter().map(|value| covenant.lot().holding(*value)).collect()
     }
 
     fn check(&self, context: &Context) -> Result<(), Error> {

@@ -69,7 +69,7 @@ impl State {
         let operators = self.sitting_operators().collect();
         let signers = Signers { roster, operators, stand_ins: Vec::new() };
         for coin in founding.lots {
-            let seeds = self.allot(coin.value, &mut Vec::new());
+            let seeds = self.allot(coin.value, true, &mut Vec::new());
             let lot = self.make_lot((coin, seeds), &signers, LotStatus::Free);
             self.admit_lot(lot);
         }

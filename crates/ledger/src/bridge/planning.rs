@@ -1,44 +1,23 @@
-//! Turning waiting deposits into plans: who signs, what is swept together, and at what fee.
+//! Turning waiting deposits into plans: who signs, with which seeds, and at what fee.
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use bitcoin::{Amount, FeeRate, OutPoint};
-use graph::{Claimant, Coin, OperatorId, RolledLots, Sweep, SweptDeposit};
-use params::{ANCHOR_VALUE, Height, fee_at};
+use bitcoin::{Amount, OutPoint};
+use graph::{Claimant, Coin, OperatorId, Sweep};
+use params::fee_at;
 
 use super::{
-    BridgeEvent, LotStatus, Member, Plan, PlanId, Roll, Signers, Stage, Step, Task, settings::split,
+    BridgeEvent, LotStatus, Member, Plan, PlanId, Signers, Stage, Step, Task,
+    pooling::{Pass, Pool},
+    settings::split,
 };
-use crate::budget::{Budget, DERIVE, READ, WRITE};
+use crate::budget::{Budget, DERIVE, WRITE};
 use crate::{SequencerIndex, State};
 
-/// Under the relay limit of 100 kvB, with room for lots and harbour outputs.
-const INPUT_VBYTES_MAX: u64 = 90_000;
-/// Deposits stop joining a plan at this many lots, so that each plan is signed quickly.
-const POOLED_LOTS_MAX: u64 = 8;
 /// The share of a plan's time that each further lot adds.
 const LOTS_PER_DEADLINE: u64 = 8;
 /// And each plan ahead of it, since signers take the oldest first.
 const PLANS_PER_DEADLINE: u64 = 32;
-
-/// Deposits chosen for one Sweep.
-#[derive(Default)]
-pub(super) struct Pool {
-    deposits: Vec<SweptDeposit>,
-    fee_rate: Option<FeeRate>,
-    value: Amount,
-    vbytes: u64,
-    is_full: bool,
-    roll: Option<(Roll, RolledLots)>,
-}
-
-impl Pool {
-    /// A fare, and the old lots that it pays for.
-    pub(super) fn rolling(fare: SweptDeposit, fee_rate: FeeRate, roll: (Roll, RolledLots)) -> Self {
-        let (deposits, fee_rate, value) = (vec![fare], Some(fee_rate), fare.coin.value);
-        Self { deposits, fee_rate, value, roll: Some(roll), ..Self::default() }
-    }
-}
 
 impl Step<'_> {
     /// Plans the oldest deposits first, and never waits for a Sweep to fill.
@@ -52,28 +31,32 @@ impl Step<'_> {
         if self.unplanned.is_empty() || signing >= most {
             return;
         }
-        let mut from = reached.unwrap_or((Height(0), OutPoint { vout: 0, ..OutPoint::null() }));
+        let mut pass = Pass::after(reached);
         let coordinators = self.coordinators();
         while self.plans_being_signed() < most
             && self.slow_start_has_room()
             && let Some((coordinator, signers)) =
                 coordinators.iter().cycle().nth(self.plans_being_signed() - signing)
         {
-            if budget.is_spent() {
-                return self.postpone(Task::PlanSweeps, Some(from));
+            if budget.is_spent() && !pass.has_met_more() {
+                return self.postpone(Task::PlanSweeps, pass.after);
             }
-            let pool = self.next_pool(*coordinator, signers, (&mut from, &mut budget));
-            let awaits_latecomers = new_tip
-                && !pool.is_full
-                && !self.unscanned.is_empty()
-                && self.plans_being_signed() > signing;
-            if (pool.deposits.is_empty() && !budget.is_spent()) || awaits_latecomers {
-                break;
-            }
+            let pool = self.next_pool((*coordinator, signers), (&mut pass, &mut budget));
+            let Some(pool) = pool.or_else(|| budget.is_spent().then(Pool::default)) else { break };
             let lots = pool.value.to_sat().div_ceil(self.params().lot_max.to_sat()) as usize;
             budget.charge(DERIVE + 2 * WRITE * pool.deposits.len() + lots * self.lot_cost());
+            let awaits_latecomers = new_tip
+                && !pool.is_closed
+                && !self.unscanned.is_empty()
+                && self.plans_being_signed() > signing;
             // A pool that can't be planned yet stays queued, and holds up no other.
-            self.order_sweep(*coordinator, signers, pool);
+            if awaits_latecomers {
+                continue;
+            } else if self.is_too_small(&pool) {
+                pool.deposits.iter().for_each(|it| self.hold_deposit(it.coin.outpoint));
+            } else {
+                self.order_sweep(*coordinator, signers, pool);
+            }
         }
     }
 
@@ -88,61 +71,6 @@ impl Step<'_> {
         let is_fresh = |index| self.rests.get(index).is_none_or(|until| *until <= self.tip());
         let fresh: Vec<_> = able.iter().filter(|(index, _)| is_fresh(index)).cloned().collect();
         if fresh.is_empty() { able } else { fresh }
-    }
-
-    /// Fills a pool from the queue, and leaves `from` at the first deposit that it didn't look at.
-    ///
-    /// A graph costs the same however little its lot holds, so a pool that is half full closes
-    /// rather than start another lot.
-    fn next_pool(
-        &mut self,
-        coordinator: SequencerIndex,
-        signers: &Signers,
-        (from, budget): (&mut (Height, OutPoint), &mut Budget),
-    ) -> Pool {
-        let (mut pool, mut stale) = (Pool::default(), Vec::new());
-        let value_max = self.params().lot_max * POOLED_LOTS_MAX;
-        let deposits_max = self.settings().deposits_per_sweep as usize;
-        let lots = |value: Amount| value.to_sat().div_ceil(self.params().lot_max.to_sat());
-        let tip = self.tip();
-        for (key @ (height, outpoint), held) in self.unplanned.range(*from..) {
-            let next = (*height, OutPoint { vout: outpoint.vout.saturating_add(1), ..*outpoint });
-            if *held == Some(tip) {
-                *from = next;
-                if budget.allows(READ) { continue } else { break }
-            }
-            // Only a deposit that is passed over can end a pool early, so a burst makes no more lots.
-            let had = pool.deposits.len();
-            let deposit = self.deposits.get(outpoint).filter(|deposit| {
-                deposit.mined == Some(*height) && self.needs_plan(outpoint, deposit)
-            });
-            match deposit.map(|it| self.sweepable(*outpoint, it, coordinator, signers)) {
-                None => stale.push(*key),
-                Some(None) => {}
-                Some(Some((swept, fee_rate, vbytes))) => {
-                    let is_full = pool.is_full
-                        || (pool.deposits.len() >= deposits_max / 2
-                            && lots(pool.value + swept.coin.value) > lots(pool.value))
-                        || pool.value + swept.coin.value > value_max
-                        || pool.vbytes + vbytes > INPUT_VBYTES_MAX;
-                    if is_full && !pool.deposits.is_empty() {
-                        pool.is_full = true;
-                        break;
-                    }
-                    pool.deposits.push(swept);
-                    pool.is_full = pool.deposits.len() >= deposits_max;
-                    pool.fee_rate = pool.fee_rate.max(Some(fee_rate));
-                    (pool.value, pool.vbytes) =
-                        (pool.value + swept.coin.value, pool.vbytes + vbytes);
-                }
-            }
-            *from = next;
-            if !budget.allows(WRITE) && pool.deposits.len() == had {
-                break;
-            }
-        }
-        stale.iter().for_each(|key| _ = self.unplanned.remove(key));
-        pool
     }
 
     /// Makes a plan of `pool`, unless it can't be paid for, seeded or sealed just now.
@@ -173,7 +101,8 @@ impl Step<'_> {
         let coins = (0..)
             .zip(&sweep.lots)
             .map(|(vout, value)| Coin { outpoint: OutPoint::new(txid, vout), value: *value });
-        let seeded = coins.zip(self.allot_to_plan(first, &sweep.lots));
+        let keeps_escape = roll.as_ref().is_some_and(|roll| self.has_escape(&roll.lots));
+        let seeded = coins.zip(self.allot_to_plan(first, &sweep.lots, keeps_escape));
         let lots = seeded.map(|lot| self.make_lot(lot, signers, LotStatus::Planned(id))).collect();
         let rosters: BTreeSet<_> = sweep.deposits.iter().map(|deposit| deposit.roster).collect();
         let leavers = rosters.into_iter().flat_map(|id| self.leavers_needed(id, signers)).collect();
@@ -255,7 +184,7 @@ impl State {
         let mut sweep =
             Sweep { plan, roster: signers.roster, deposits: pool.deposits, harbours, lots, rolled };
         let count = sweep.deposits.len() as u64;
-        let cost = fee_at(fee_rate, self.sweep_vbytes(&sweep)?) + ANCHOR_VALUE;
+        let cost = fee_at(fee_rate, self.sweep_vbytes(&sweep)?);
         let fee_each = Amount::from_sat(cost.to_sat().div_ceil(count));
         sweep.deposits.retain(|deposit| deposit.coin.value > fee_each);
         if (sweep.deposits.len() as u64) < count {

@@ -3,9 +3,9 @@
 //! A withdrawal in a batch leaves it only through a buried Void, which conflicts with every payout
 //! of that batch. So it is never both paid and reclaimed.
 
-use bitcoin::FeeRate;
-use graph::Void;
-use params::scale;
+use bitcoin::{Amount, FeeRate};
+use graph::{Coin, Void};
+use params::{DUST_VALUE, scale};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -17,6 +17,8 @@ use crate::{AccountId, State};
 /// A Void's fee doubles each block up to 64 times the going rate, at which it outbids a Payout of
 /// the largest size that is parked in the mempool with the largest child.
 const VOID_DOUBLINGS_MAX: usize = 6;
+/// A Void leaves this share of a full baton for the Void of each later batch in its lane.
+const FULL_PER_LATER_VOID: u64 = 16;
 /// Nothing can be parked in a harbour payout's way, so it only has to follow the market.
 const HARBOUR_DOUBLINGS_MAX: usize = 2;
 /// Quay's own attempts start a little above the going rate.
@@ -80,10 +82,20 @@ impl State {
             // A later batch can be voided only after this one is settled.
             let least = self.outbidding_rate(id).filter(|_| earlier <= VOID_DOUBLINGS_MAX);
             let fee_rate = rate(VOID_DOUBLINGS_MAX).max(least.unwrap_or(FeeRate::ZERO));
-            let void = Void { baton, fee_rate };
             let is_due = |batch: &Batch| batch.is_reclaimed || !batch.harbours.is_empty();
+            let later = unmined.clone().count() as u64 - 1;
+            let kept = self.settings().baton_value / FULL_PER_LATER_VOID * later;
+            let void = Void { baton, fee_rate: fee_rate.min(self.rate_max(batch, baton, kept)?) };
             unmined.any(|(_, batch)| is_due(batch)).then_some((id, Payer::Nobody(void)))
         }
+    }
+
+    /// The rate of a Void that offers all of `baton` but `kept`, or but half if that is less.
+    fn rate_max(&self, batch: &Batch, baton: Coin, kept: Amount) -> Option<FeeRate> {
+        let free = Payer::Nobody(Void { baton, fee_rate: FeeRate::ZERO });
+        let vbytes = self.attempt_draft(batch, &free).ok()?.vbytes();
+        let fee = baton.value.checked_sub(kept.min(baton.value / 2).max(DUST_VALUE))?;
+        FeeRate::from_sat_per_vb(fee.to_sat() / vbytes)
     }
 
     /// A little above the batch's dearest Void. Only the dearest is sent, so when fees fall one that
@@ -122,7 +134,7 @@ impl Step<'_> {
     pub(super) fn approve_own_attempts(&mut self) {
         let due = self.lanes.iter().filter_map(|(_, lane)| self.own_attempt(lane));
         for (batch, payer) in due.collect::<Vec<_>>() {
-            // If the baton can't pay this much, the attempts at lower fees still stand.
+            // If the baton can't pay this much for a harbour payout, the attempts at lower fees still stand.
             let _ = self.approve_attempt(batch, payer);
         }
     }

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     BridgeEvent, Deposit, Lot, LotId, LotStatus, Member, Plan, PlanId, Signers, Step, Task,
-    planning::Pool, settings::split,
+    pooling::Pool, settings::split,
 };
 use crate::budget::{DERIVE, READ, WRITE};
 use crate::{SequencerIndex, State};
@@ -24,8 +24,6 @@ const FULL_LOTS_MAX: u64 = 7;
 const ROLLED_MAX: usize = 64;
 /// Bounds both the signers' extra work and the share of the vault that can't be claimed just now.
 const OPEN_ROLLS_MAX: usize = 16;
-/// A lot under this share of the largest is not worth a claim's fees.
-const LOT_PER_SMALL: u64 = 256;
 /// Gathering fewer would leave a lot that is still small.
 const GATHERED_MIN: usize = 16;
 /// A roll takes at most this share of a claimant's seeds, and leaves the rest for deposits.
@@ -76,6 +74,12 @@ impl State {
             .is_ok_and(|id| self.key_of(Member::Operator(id)) == Some(deposit.terms.refund_key))
     }
 
+    /// Whether any of these lots has a seed of Quay's.
+    pub(super) fn has_escape(&self, lots: &[LotId]) -> bool {
+        let mut lots = lots.iter().filter_map(|id| self.lots.get(id));
+        lots.any(|lot| lot.seeds.contains_key(&Claimant::Quay))
+    }
+
     fn open_rolls(&self) -> usize {
         let open = self.open_plans.iter().filter_map(|(id, _)| self.plans.get(id));
         open.filter(|plan| plan.roll.is_some()).count()
@@ -98,7 +102,7 @@ impl State {
             }
         }
         groups.retain(|old, _| self.can_still_sign(old, coordinator));
-        let is_small = |lot: &Lot| lot.output.value < self.params().lot_max / LOT_PER_SMALL;
+        let is_small = |lot: &Lot| self.is_small(lot.output.value);
         let lacks_seed = |lot: &Lot| {
             signers.operators.iter().any(|id| !lot.seeds.contains_key(&Claimant::Operator(*id)))
         };

@@ -13,6 +13,13 @@ use crate::{OutputKey, State};
 const STOCKS_MAX: usize = 32;
 /// Ten levels of branches, which every signer derives for every lot.
 const SEEDS_PER_TREE_MAX: u32 = 1 << 20;
+/// A lot under this share of the largest is not worth a claim's fees.
+const LOT_PER_SMALL: u64 = 256;
+/// A lot of this share of the largest can have the last of Quay's seeds. Operators give Quay seeds
+/// enough for a vault of such lots.
+pub const LOT_PER_LARGE: u64 = 8;
+/// How many of Quay's seeds are kept for such lots, and for rolls.
+pub const QUAY_SEEDS_RESERVED: u64 = 8;
 
 /// One seed.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -143,22 +150,50 @@ impl State {
     ///
     /// Plans with a deposit in common can't both be mined, so they can have the same seeds. If each
     /// took new ones, cheats could spoil plans until the honest operator had none left.
-    pub(super) fn allot_to_plan(&mut self, first: OutPoint, lots: &[Amount]) -> Vec<Allotment> {
+    pub(super) fn allot_to_plan(
+        &mut self,
+        first: OutPoint,
+        lots: &[Amount],
+        keeps_escape: bool,
+    ) -> Vec<Allotment> {
         let mut spare = self.allotments.get(&first).map(|it| it.to_vec()).unwrap_or_default();
-        let allotted: Vec<_> = lots.iter().map(|value| self.allot(*value, &mut spare)).collect();
+        let allot = |value: &Amount| {
+            self.allot(*value, keeps_escape || self.merits_escape(*value), &mut spare)
+        };
+        let allotted: Vec<_> = lots.iter().map(allot).collect();
         self.allotments.insert(first, allotted.iter().cloned().chain(spare).collect());
         allotted
     }
 
+    pub(super) fn is_small(&self, lot_value: Amount) -> bool {
+        lot_value < self.params().lot_max / LOT_PER_SMALL
+    }
+
+    /// Whether a new lot is worth one of Quay's seeds. Anyone can make small lots for next to nothing,
+    /// and with no seed left no lot that has an Escape could be rolled.
+    fn merits_escape(&self, lot_value: Amount) -> bool {
+        let (size, ample) = (self.params().quay_seed_size(), QUAY_SEEDS_RESERVED + 1);
+        lot_value >= self.params().lot_max / LOT_PER_LARGE
+            || (!self.is_small(lot_value) && self.has_seeds(Claimant::Quay, size, ample))
+    }
+
     /// Seeds for one lot, out of `spare` as far as that goes. Benched operators get one too: not
     /// signing a graph doesn't forfeit a Take.
-    pub(super) fn allot(&mut self, lot_value: Amount, spare: &mut Vec<Allotment>) -> Allotment {
+    pub(super) fn allot(
+        &mut self,
+        lot_value: Amount,
+        has_escape: bool,
+        spare: &mut Vec<Allotment>,
+    ) -> Allotment {
         let params = self.params();
         let size = params.seed_size_for(lot_value).unwrap_or_default();
         let operators = self.sitting_operators().map(|id| (Claimant::Operator(id), size));
-        let quay = (!params.veto_is_on()).then(|| (Claimant::Quay, params.quay_seed_size()));
-        let wanted: Vec<_> = operators.chain(quay).collect();
         let earlier = spare.iter().position(|it| it.size == size).map(|at| spare.remove(at).seeds);
+        // A rival's seed of Quay's must stay in the allotment, or it would never come back.
+        let had_escape = earlier.as_ref().is_some_and(|it| it.contains_key(&Claimant::Quay));
+        let has_escape = had_escape || (has_escape && !params.veto_is_on());
+        let quay = has_escape.then(|| (Claimant::Quay, params.quay_seed_size()));
+        let wanted: Vec<_> = operators.chain(quay).collect();
         if earlier.is_none() {
             self.note_seed_given(size);
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bitcoin::{Amount, FeeRate, OutPoint};
 use graph::{Coin, Sweep, SweepPath, SweptDeposit};
-use params::{ANCHOR_VALUE, fee_at, scale};
+use params::{fee_at, scale};
 
 use super::{BridgeRefusal, Deposit, Signers, settings::split};
 use crate::{SequencerIndex, State};
@@ -59,7 +59,7 @@ impl State {
             rolled: None,
         };
         let vbytes = self.sweep_vbytes(&alone)?;
-        let is_worth_it = fee_at(fee_rate, vbytes) + ANCHOR_VALUE <= deposit.value * 3 / 4;
+        let is_worth_it = fee_at(fee_rate, vbytes) <= deposit.value * 3 / 4;
         let frame_vbytes = self.sweep_vbytes(&Sweep { deposits: Vec::new(), ..alone })?;
         is_worth_it.then_some((swept, fee_rate, vbytes - frame_vbytes))
     }
@@ -76,8 +76,7 @@ impl State {
         let lots = split(value.clamp(settings.deposit_min, most), self.params().lot_max).collect();
         let alone = Sweep { plan: 0, roster, deposits, harbours: Vec::new(), lots, rolled: None };
         let vbytes = self.sweep_vbytes(&alone).ok_or(BridgeRefusal::Unbuildable)?;
-        let fee =
-            fee_at(scale(self.keelchain().fee_rate, FIRST_FEE_PERCENT), vbytes) + ANCHOR_VALUE;
+        let fee = fee_at(scale(self.keelchain().fee_rate, FIRST_FEE_PERCENT), vbytes);
         let least = settings.deposit_min.max(fee * 4 / 3 + Amount::ONE_SAT);
         let in_range = (least..=most).contains(&value).then_some(fee);
         in_range.ok_or(BridgeRefusal::AmountOutOfRange { least, most })

@@ -31,8 +31,8 @@ const FORGOTTEN_BLOCKS: u32 = 2;
 /// Payments that are not buried yet. Their coins are kept out of Payouts until they are.
 #[derive(Debug, Default)]
 pub(super) struct Chores {
-    /// Each with the last block at which it was seen unmined.
-    under_way: Vec<(Payment, Height)>,
+    /// Each with the first and the last block at which it was seen unmined.
+    under_way: Vec<(Payment, [Height; 2])>,
     /// The first batch made since this operator started. An earlier run may have offered any coin
     /// for an earlier one, in a request that has yet to land.
     first_own_batch: Option<BatchId>,
@@ -63,19 +63,16 @@ impl Chores {
         let payment = if is_busy { None } else { plan(turn, outputs)? };
         if let Some(payment) = payment.or_else(|| free_forgotten(turn)) {
             turn.funds.take(&payment.funding);
-            self.under_way.push((payment, tip));
+            self.under_way.push((payment, [tip; 2]));
         }
-        for (payment, unmined_at) in &mut self.under_way {
+        for (payment, [since, unmined_at]) in &mut self.under_way {
             if turn.wallet.has(&payment.funding) {
                 *unmined_at = tip;
-                if payment.fee_rate < turn.patient_rate(0) {
-                    let bid = LEISURELY.bid(turn.patient_rate(0), 0);
-                    payment.fee_rate = bid.max(replacing(payment.fee_rate));
-                }
+                keep_up(turn, payment, tip.since(*since))?;
                 send(turn, payment)?;
             }
         }
-        self.under_way.retain(|(_, at)| tip.since(*at) <= state.params().burial_blocks.into());
+        self.under_way.retain(|(_, [_, at])| tip.since(*at) <= state.params().burial_blocks.into());
         Ok(())
     }
 
@@ -91,6 +88,19 @@ impl Chores {
         self.forgotten_since = is_waiting.then(|| self.forgotten_since.unwrap_or(tip));
         self.forgotten_since.is_some_and(|since| tip.since(since) < FORGOTTEN_BLOCKS)
     }
+}
+
+/// Raises a payment's fee to the going rate, if its coins can pay that.
+fn keep_up(turn: &Turn, payment: &mut Payment, waited_blocks: u32) -> Outcome {
+    let going = turn.patient_rate(waited_blocks);
+    if payment.fee_rate < going {
+        let fee_rate = LEISURELY.bid(going, 0).max(replacing(payment.fee_rate));
+        let raised = Payment { fee_rate, ..payment.clone() };
+        if raised.draft(turn.context().wallet(turn.keys.id)?).is_ok() {
+            *payment = raised;
+        }
+    }
+    Ok(())
 }
 
 /// Signs a payment only once Quay has noted its float, so that no later run offers that for a Payout.

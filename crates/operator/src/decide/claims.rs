@@ -3,13 +3,12 @@
 use std::collections::BTreeMap;
 
 use bitcoin::FeeRate;
-use graph::{Claimant, Draft, Release};
+use graph::{Claimant, Coin, Draft, Release};
 use ledger::bridge::{Approval, BridgeAction, Lot, LotId, LotStatus, Reservation};
-use params::{DUST_VALUE, Height, fee_at, scale};
+use params::{DUST_VALUE, Height, fee_at};
 
 use super::{
-    Duty, SeedStatus,
-    bumps::Bumps,
+    SeedStatus, branches,
     fees::{LEISURELY, Ladder, replacing},
     takes::{Unsealed, take},
     turn::{Outcome, Turn, report},
@@ -27,24 +26,38 @@ pub(super) const CHILD_VBYTES: u64 = 111;
 
 #[derive(Debug, Default)]
 pub(super) struct Claims {
-    /// The block since which each claim has been waiting for its branches, or for its Claim.
-    waiting: BTreeMap<LotId, Height>,
+    /// The claims that are waiting for their branches, or for their Claim.
+    waiting: BTreeMap<LotId, Waiting>,
     unsealed: Unsealed,
 }
 
+#[derive(Debug, Clone, Copy)]
+struct Waiting {
+    since: Height,
+    /// The coin behind its branches' bumps. A higher bump reuses it.
+    petty: Option<Coin>,
+}
+
 impl Claims {
-    pub(super) fn run(&mut self, turn: &mut Turn, bumps: &mut Bumps) {
+    pub(super) fn run(&mut self, turn: &mut Turn) {
         let (me, tip) = (turn.keys.id, turn.sight.tip());
-        let earlier = std::mem::take(&mut self.waiting);
         self.unsealed.retain(|gate, _| turn.sight.state.watches.contains(gate));
+        let mut earlier = std::mem::take(&mut self.waiting);
+        for Waiting { petty, .. } in earlier.values_mut() {
+            *petty = petty.filter(|coin| turn.wallet.has(&[*coin]));
+            turn.funds.take(petty.as_slice());
+        }
         for (&id, lot) in turn.sight.state.lots.iter() {
             match &lot.status {
                 LotStatus::Reserved(held)
                     if held.operator == me && turn.sight.view.spender(&held.ticket).is_none() =>
                 {
-                    let since = earlier.get(&id).copied().unwrap_or(tip);
-                    self.waiting.insert(id, since);
-                    report("claim", claim(turn, bumps, (lot, held), tip.since(since)));
+                    let waiting =
+                        earlier.remove(&id).unwrap_or(Waiting { since: tip, petty: None });
+                    report(
+                        "claim",
+                        claim(turn, (lot, held), self.waiting.entry(id).or_insert(waiting)),
+                    );
                 }
                 // If Takes need no seal, a mined Release is enough: Quay may halt before its burial.
                 LotStatus::Reserved(Reservation { operator, gate, .. })
@@ -59,18 +72,15 @@ impl Claims {
     }
 }
 
-fn claim(
-    turn: &mut Turn,
-    bumps: &mut Bumps,
-    (lot, held): (&Lot, &Reservation),
-    waited_blocks: u32,
-) -> Outcome {
+fn claim(turn: &mut Turn, (lot, held): (&Lot, &Reservation), waiting: &mut Waiting) -> Outcome {
+    let waited_blocks = turn.sight.tip().since(waiting.since);
     let (state, mut going) = (turn.sight.state, turn.patient_rate(waited_blocks));
     let graph = state.claim_graph(lot, held.operator)?;
     let seed = state.seed_of(lot, Claimant::Operator(held.operator))?;
     let (ladder, waited_blocks, claim) = match turn.wallet.seed_status(turn.context(), seed)? {
-        SeedStatus::Behind(branches) => {
-            return mine_branches(turn, bumps, branches, LEISURELY.needed(going, waited_blocks));
+        SeedStatus::Behind(path) => {
+            let rate = LEISURELY.needed(going, waited_blocks);
+            return branches::mine(turn, path, &mut waiting.petty, rate);
         }
         SeedStatus::Ready => (LEISURELY, waited_blocks, Some(turn.sign(graph.claim().clone())?)),
         SeedStatus::Gone => {
@@ -121,22 +131,4 @@ fn ask_again(
     let fee_rate = old.map_or(bid, |old| bid.max(replacing(old.fee_rate)));
     let release = Release { receipts: held.receipts.clone(), funding, fee_rate };
     turn.request(BridgeAction::Release { lot: id, release });
-}
-
-/// Branches pay the normal rate. Above that, a bump of the last pays for the whole path.
-fn mine_branches(
-    turn: &mut Turn,
-    bumps: &mut Bumps,
-    branches: Vec<Draft>,
-    rate: FeeRate,
-) -> Outcome {
-    let last_fee = branches.last().map(Draft::fee);
-    let signed = branches.into_iter().map(|it| turn.sign(it)).collect::<Result<Vec<_>, _>>()?;
-    turn.duties.push(Duty::Send(signed.clone()));
-    if let Some(last) = signed.last().zip(last_fee)
-        && rate > turn.sight.state.params().normal_fee_rate
-    {
-        bumps.raise(turn, last, scale(rate, 100 * signed.len() as u64));
-    }
-    Ok(())
 }

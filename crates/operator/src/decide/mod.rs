@@ -9,6 +9,7 @@
 //! | `vetoes`, `objection`, `late`, `scrutiny` | which claims to kill, and when to stop trusting Quay |
 //! | `wallet`, `funds`, `selection`, `chores`, `seeds`, `upkeep` | which coins pay for what |
 
+mod branches;
 mod bumps;
 mod chores;
 mod claims;

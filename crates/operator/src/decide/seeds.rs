@@ -2,7 +2,10 @@
 
 use bitcoin::{Amount, TxOut};
 use graph::{Claimant, SeedTree};
-use ledger::{State, bridge::BridgeAction};
+use ledger::{
+    State,
+    bridge::{BridgeAction, LOT_PER_LARGE, QUAY_SEEDS_RESERVED},
+};
 use params::Height;
 
 use super::{funds::petty_value, turn::Turn};
@@ -14,8 +17,6 @@ const BALANCE_PER_STOCK: u64 = 3;
 const WANTED_PER_TREE: u64 = 16;
 /// A gift to Quay takes no more than this share of the wallet.
 const BALANCE_PER_GIFT: u64 = 200;
-/// Gifts stop once Quay has had seeds for lots of this share of the largest, on average.
-const GIFT_SEEDS_PER_FULL_LOT: u64 = 8;
 /// A chore leaves a petty coin's worth over, and a coin of two such is no use for funding one.
 const PETTY_KEPT_BACK: u64 = 3;
 
@@ -57,11 +58,12 @@ fn gift(turn: &Turn) -> Option<Amount> {
     let params = state.params();
     let wanted = params.seed_sizes().into_iter().map(|size| state.seeds_wanted(size)).max()?;
     let whose = (tip.0 as usize).checked_rem(state.sitting_operators().count())?;
-    if params.veto_is_on()
-        || state.sitting_operators().nth(whose) != Some(turn.keys.id)
-        || state.fresh_quay_seeds(wanted) >= wanted
-        || has_had_its_share(state)
-    {
+    if params.veto_is_on() || state.sitting_operators().nth(whose) != Some(turn.keys.id) {
+        return None;
+    }
+    // Only large lots and rolls draw on the reserve, so that is made good whatever Quay has had.
+    let wanted = if has_had_its_share(state) { QUAY_SEEDS_RESERVED.div_ceil(2) } else { wanted };
+    if state.fresh_quay_seeds(wanted) >= wanted {
         return None;
     }
     let (key, unburied) = (state.gift_key()?, state.keelchain().buried.height.0 + 1..=tip.0);
@@ -74,14 +76,14 @@ fn gift(turn: &Turn) -> Option<Amount> {
     paid.all(|coin| state.gift_at(coin).is_none()).then_some(*value)
 }
 
-/// Otherwise cheats could make tiny lots for next to nothing, and have operators pay for their seeds.
+/// Otherwise cheats could make small lots for next to nothing, and have operators pay for their seeds.
 fn has_had_its_share(state: &State) -> bool {
     let fresh = state.seed_trees.range(state.first_fresh_tree()..);
     let trees = fresh.filter(|(_, tree)| tree.owner == Claimant::Quay);
     let given: u64 = trees.map(|(_, tree)| u64::from(tree.count)).sum();
     let vault: Amount = state.lots.iter().map(|(_, lot)| lot.output.value).sum();
     let full_lots = vault.to_sat() / state.params().lot_max.to_sat();
-    given >= GIFT_SEEDS_PER_FULL_LOT * (full_lots + u64::from(state.settings().seed_stock_min))
+    given >= LOT_PER_LARGE * (full_lots + u64::from(state.settings().seed_stock_min))
 }
 
 /// The next tree to buy, of `trees` in rising order. An operator that is all but out of seeds buys

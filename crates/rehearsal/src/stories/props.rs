@@ -55,7 +55,7 @@ pub(super) fn sweep(
     let mut sweep = first_sweep(deposits, &harbours, vec![Amount::ZERO; lots]);
     let vbytes = sweep.vbytes(contexts)?;
     let fee = FEE_RATE.fee_vb(vbytes).ok_or(Error::Overflow)?;
-    sweep.lots.fill((held - fee - params::ANCHOR_VALUE) / lots as u64);
+    sweep.lots.fill((held - fee) / lots as u64);
     let draft = sweep.draft(covenant, contexts)?;
     assert_eq!(
         (draft.txid(), draft.vbytes()),

@@ -11,7 +11,7 @@ use graph::{
     Lot, LotGraph, LotPlan, OperatorId, Release, RosterId, SeedTree, Sweep, SweepPath,
     SweptDeposit, Void, output::DepositOutput,
 };
-use params::{ANCHOR_VALUE, DUST_VALUE, Params};
+use params::{DUST_VALUE, Params};
 use rehearsal::{Cast, imaginary_faucet};
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -76,7 +76,10 @@ fn a_seed_tree_of_any_size_pays_each_seed_in_full_and_wastes_nothing() {
                 let outpoint = branch.unsigned().input[0].previous_output;
                 assert!(offered.contains(&Coin { outpoint, value: branch.prevouts()[0].value }));
                 offered = (0..).map_while(|vout| branch.coin(vout)).collect();
-                fees.insert((branch.txid(), branch.fee() + ANCHOR_VALUE));
+                fees.insert((
+                    branch.txid(),
+                    branch.fee() + branch.unsigned().output.last().unwrap().value,
+                ));
             }
             assert!(
                 !branches.is_empty()

@@ -207,7 +207,10 @@ impl Reading {
             let is_wallet = |id| context.wallet(id).is_ok_and(|it| it.script_pubkey() == first);
             Some(if operators().any(is_wallet) { Move::Cash } else { Move::Merge })
         } else {
-            spends(&graph::output::anchor::output().script_pubkey).then_some(Move::Bump)
+            // Of a wallet's coins, only a branch's anchor is so small.
+            let is_keyed = operator.is_some() && it.prevouts[0].value == params::DUST_VALUE;
+            let is_open = spends(&graph::output::anchor::output().script_pubkey);
+            (is_keyed || is_open).then_some(Move::Bump)
         }
     }
 }

@@ -69,7 +69,12 @@ pub enum Command {
     /// Show how far each deposit and withdrawal has come.
     Status,
     /// Take back every deposit that has timed out. It works while Quay is down.
-    Refund,
+    Refund {
+        /// Units to pay for each vbyte, in place of the going rate. A higher one replaces a Refund
+        /// or a Sweep that is stuck.
+        #[arg(long)]
+        fee_rate: Option<u32>,
+    },
     /// Get back every withdrawal that nobody paid in time. It needs no operator.
     Reclaim {
         /// Have them paid on Keelchain out of the vault, instead of back on Quay. It takes longer.
@@ -136,7 +141,7 @@ async fn perform(arguments: Arguments) -> anyhow::Result<Report> {
         Command::Send { amount, to } => online().await?.send(to, amount).await,
         Command::Withdraw(withdraw) => online().await?.withdraw(withdraw).await,
         Command::Status => online().await?.status().await,
-        Command::Refund => open()?.refund().await,
+        Command::Refund { fee_rate } => open()?.refund(fee_rate).await,
         Command::Reclaim { from_vault } => online().await?.reclaim(from_vault).await,
     }
 }

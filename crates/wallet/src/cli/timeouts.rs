@@ -6,6 +6,7 @@ use std::{
 };
 
 use anyhow::Context;
+use bitcoin::FeeRate;
 use graph::{Coin, Refund, RosterId, Signpost};
 use ledger::bridge::ReclaimForm;
 use params::Height;
@@ -21,7 +22,7 @@ const SCRIPTS_A_SCAN: usize = 1_000;
 const WITHDRAWALS_SEARCHED: usize = 10_000;
 
 impl Session {
-    pub(super) async fn refund(&mut self) -> anyhow::Result<Report> {
+    pub(super) async fn refund(&mut self, units_a_vbyte: Option<u32>) -> anyhow::Result<Report> {
         if !matches!(tokio::time::timeout(QUAY_PATIENCE, self.learn_rosters()).await, Ok(Ok(()))) {
             eprintln!("Quay doesn't answer; going by the signposts on Keelchain.");
         }
@@ -45,8 +46,11 @@ impl Session {
                     continue;
                 }
                 let coin = Coin { outpoint: unspent.outpoint, value: unspent.output.value };
-                let (destination, fee_rate) = (keys.script(), paying::fee_rate(keelchain).await?);
-                let draft = Refund { deposit: coin, terms, destination, fee_rate }
+                let fee_rate = match units_a_vbyte {
+                    Some(units) => FeeRate::from_sat_per_vb_u32(units),
+                    None => paying::fee_rate(keelchain).await?,
+                };
+                let draft = Refund { deposit: coin, terms, destination: keys.script(), fee_rate }
                     .draft_by(signpost, params);
                 // One deposit too small to pay its fee must not hold up the others.
                 let sent = match draft.and_then(|draft| draft.sign(&keys.keelchain)?.finish()) {
@@ -56,7 +60,10 @@ impl Session {
                 match sent {
                     Ok(refund) => lines
                         .push(deposit_line(coin.outpoint, DepositProgress::Refunding { refund })),
-                    Err(reason) => eprintln!("Can't refund {} just now: {reason}", coin.outpoint),
+                    Err(reason) => eprintln!(
+                        "Can't refund {} just now: {reason}. `--fee-rate` sets another fee.",
+                        coin.outpoint
+                    ),
                 }
             }
         }

@@ -66,6 +66,11 @@ struct Chores {
     swept: Vec<(OutPoint, usize)>,
 }
 
+/// The rate for a Refund that has been due this long. A Sweep that is stuck may be in its way.
+fn outbidding(going: FeeRate, late_blocks: u32) -> FeeRate {
+    going.checked_mul(2_u64.saturating_pow(late_blocks / STUCK_BLOCKS)).unwrap_or(going)
+}
+
 impl Book {
     pub fn len(&self) -> usize {
         self.open.len()
@@ -191,8 +196,12 @@ impl Users {
             let intent = Intent { due_ms: now_ms(), ..open.intent };
             chores.open.push((intent, open.rank, open.address.clone()));
         }
-        if depth >= self.settings().params.refund_blocks.into() {
-            chores.send.extend(self.refund(open, outpoint, sight.fee_rate));
+        if let Some(late_blocks) = depth.checked_sub(self.settings().params.refund_blocks.into()) {
+            chores.send.extend(self.refund(
+                open,
+                outpoint,
+                outbidding(sight.fee_rate, late_blocks),
+            ));
         }
         true
     }

@@ -192,7 +192,7 @@ impl Operator {
         }
         self.bumps.begin(turn);
         if sight.is_current() {
-            self.claims.run(turn, &mut self.bumps);
+            self.claims.run(turn);
         }
         late::bump(turn, &mut self.bumps, self.vetoes.objections.values());
         // One that has stopped fronting still wants back what it fronted before.
