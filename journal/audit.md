@@ -55,7 +55,7 @@ ledger's functions would have saved about 30 lines, and would have let a wrong f
 ## What the first version missed
 
 - A Sweep that paid an operator's wallet looked like a Sweep with a large fee. The books minted less, and a
-  Quay that did the same would have passed. Any output but a lot or the anchor now breaks promise 2.
+  Quay that did the same would have passed. Any output but a lot now breaks promise 2.
 - Reads were held only to the client's own requests. A read that went back behind an earlier read passed.
 - A record cut between two entries read as a shorter run. It now has an end mark.
 - A late withdrawal that was excused left no trace, so a run in which the two hours never applied looked

@@ -42,7 +42,8 @@ for the Claim's id.
 | 8 | 61 | 1,700 |
 
 (Derived; the branch of four is measured at 253 vB.) Branches are version 2, so that a whole path can be mined in one block. Their
-fee must be fixed, because graphs are signed for their ids, so it is the normal fee and an anchor covers spikes.
+fee must be fixed, because graphs are signed for their ids, so it is the normal fee and an anchor covers spikes. That anchor was open to anyone at first, which
+[was a mistake](nothing-to-pin.md); with the operator's key on it a branch is 283 vB.
 
 Seeds come in four sizes, eight times apart. Each size is another tree for each operator to fund, and rounding up only
 locks a stake that an honest Take returns.

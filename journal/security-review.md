@@ -137,9 +137,9 @@ What is left, and why. The figures are derived.
 | # | severity | what is still possible | what bounds it, and why it stays |
 | --- | --- | --- | --- |
 | 7 | medium | An honest operator that can't meet a notice, for want of coins or time, is left out of lots. A burst can delay other deposits by 18 blocks. | [The exact conditions](seed-notices.md#what-remains-possible). Quay can't wait for ever for an operator that may be a cheat. |
-| 8 | low | While no operator pays, lanes can be closed one by one. A closed harbour lane pays nobody out of the vault. Whoever refills a baton isn't repaid. | Every withdrawal can still be reclaimed on Quay. A refill costs 0.05 coin at most. A half-full baton pays for one Void at 700 times the normal rate, and past that its Void must wait for fees to fall. |
-| 9 | low | Lots under 0.015 coin repay nobody until they are gathered, and one signer can refuse that. | Each takes a pool of its own, and holds under 0.015 coin. |
-| 11 | low | Cheats who fill the vault with small lots can use up Quay's seeds, and new lots then have no Escape. | An Escape matters only once every operator has gone, and the user then has the coins on Quay. Anyone may give more seeds. |
+| 8 | low | While no operator pays, lanes can be closed one by one. A closed harbour lane pays nobody out of the vault. Whoever refills a baton isn't repaid. | Every withdrawal can still be reclaimed on Quay. A refill costs 0.05 coin at most. A half-full baton pays for one Void at 700 times the normal rate if nothing is in its way, but outbids a parked Payout only up to about 22 times, and a full one up to 45. Past that its Void must wait for fees to fall. |
+| 9 | low | Lots under 0.015 coin repay nobody until they are gathered, and one signer can refuse that. | Quay [plans two such pools a block at most](small-lots.md). |
+| 11 | low | Lots under 1.95 coins have no Escape, and cheats can use up the seeds for those under 62.5. This was underrated: it [also ended all rolls](small-lots.md), which is mended. | An Escape matters only once every operator has gone, and the user then has the coins on Quay. Anyone may give more seeds. |
 | 12 | low | An operator can reserve a lot and cancel by spending its receipts. A later Claim on that lot costs it the stake but not the bond. | The Challenge still kills it, and the stake pays for that. It takes a lot's worth of real credit, once a lot. An honest operator's cancelled Claim is signed too, and anyone who kept it could send it, so the cure would let a stranger take an honest bond. |
 | 13 | low | Trees' rows are kept for good. So are the stored plans of a deposit that a reorg took, or that nobody refunds. | A tree now has 12 seeds or more, so 39 cheats add about 3 rows of 50 bytes for each lot. Watchers copy trees by number, and removing one would cost more than that. A stored plan's Sweep may be signed, and if Quay forgot it and it was mined, its deposits would be lost. Each such deposit takes a reorg, or gives up 0.001 coin or more. |
 | 14 | low | A flood of free addresses can push an unpaid one off the list, or delay the look-up of one that was paid before it was opened. | It takes 500,000 requests, or 2,048 in every Quay block. Opening the address again finds the payment, and the deposit stays refundable. Only a fee would stop it, and a new user has nothing to pay one with. |
