@@ -6,9 +6,10 @@ use operator::{Mempool, Rival, Spending};
 
 /// The answer to [`operator::Operator::questions`].
 pub fn mempool(keelchain: &Ledger, questions: &[OutPoint]) -> Mempool {
-    let fee_rate = FeeRate::from_sat_per_vb(keelchain.estimate_units_per_vbyte());
+    let rate = |units| FeeRate::from_sat_per_vb(units).expect("no block is bid up that far");
     Mempool {
-        fee_rate: fee_rate.expect("no block is bid up that far"),
+        fee_rate: rate(keelchain.estimate_units_per_vbyte()),
+        floor: rate(keelchain.mempool().floor_units_per_vbyte()),
         spendings: questions.iter().map(|it| (*it, spending(keelchain, it))).collect(),
     }
 }

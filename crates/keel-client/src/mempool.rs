@@ -14,6 +14,8 @@ use serde_json::{Value, json};
 pub struct Glance {
     /// As [`Client::fee_rate`].
     pub fee_rate: FeeRate,
+    /// The least rate that gets into the mempool.
+    pub floor: FeeRate,
     /// As [`Client::spenders`].
     pub spenders: Vec<Option<Spender>>,
     /// As [`Client::mempool_entries`].
@@ -23,6 +25,11 @@ pub struct Glance {
 #[derive(Deserialize)]
 struct Estimate {
     feerate: Coins,
+}
+
+#[derive(Deserialize)]
+struct Info {
+    mempoolminfee: Coins,
 }
 
 #[derive(Deserialize)]
@@ -64,14 +71,16 @@ impl Client {
         self.transport.call(method, params).await.map(spenders_of)
     }
 
-    /// The going rate, the spenders of `outpoints` and then the entries of `txids`, in one round trip.
+    /// The fee rates, the spenders of `outpoints` and then the entries of `txids`, in one round trip.
     pub async fn glance(&self, outpoints: &[OutPoint], txids: &[Txid]) -> Result<Glance, Error> {
-        let mut calls = vec![estimate_call(), spenders_call(outpoints)];
+        let mut calls =
+            vec![estimate_call(), ("getmempoolinfo", json!([])), spenders_call(outpoints)];
         calls.extend(txids.iter().map(entry_call));
         let mut answers = self.transport.mixed_batch(calls).await?.into_iter();
         let mut next = || answers.next().expect("a batch has an answer for each call");
         Ok(Glance {
             fee_rate: read::<Estimate>(next())?.feerate.as_rate(),
+            floor: read::<Info>(next())?.mempoolminfee.as_rate(),
             spenders: spenders_of(read(next())?),
             entries: txids.iter().map(|_| found(read(next()))).collect::<Result<_, _>>()?,
         })

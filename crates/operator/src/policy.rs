@@ -1,6 +1,6 @@
 //! The choices that are each operator's own. Operators need not agree on them.
 
-use bitcoin::Txid;
+use bitcoin::{Amount, Txid};
 use graph::OperatorId;
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +16,18 @@ pub struct Policy {
     pub coins: u64,
     /// A lot is claimed only if it is worth this many times the fees of claiming it.
     pub lot_per_fee: u64,
+    /// The most that one Payout pays the miner. If that isn't enough, its batch is left to others.
+    #[serde(rename = "payout_fee_max_units")]
+    pub payout_fee_max: Amount,
+    /// The most that is added to a late Challenge or Veto that alone stands between a thief and a
+    /// lot, as a share of that lot.
+    pub bump_max_percent: u8,
+    /// The same as an amount, which counts where it is more. A small lot's Challenge is no smaller,
+    /// and its theft would leave Quay's coins unbacked all the same.
+    #[serde(rename = "bump_max_units")]
+    pub bump_max: Amount,
+    /// How many coins are kept out of Payouts for such bumps, and for dear Releases.
+    pub reserve_coins: u64,
     /// With the veto on, how long a claim may be overdue for Quay's approval before it is vetoed
     /// unheard. It lets an operator that was away catch up with Quay first.
     pub doubt_ms: u64,
@@ -36,6 +48,10 @@ impl Default for Policy {
             stagger_ms: 200,
             coins: 32,
             lot_per_fee: 10_000,
+            payout_fee_max: Amount::ONE_BTC,
+            bump_max_percent: 10,
+            bump_max: Amount::from_int_btc(2),
+            reserve_coins: 16,
             doubt_ms: 8_000,
             unsealed_blocks: 2_016,
             retired_keys: Vec::new(),

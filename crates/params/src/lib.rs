@@ -1,5 +1,6 @@
 //! The timeouts, stakes and units that every node of a deployment agrees on.
 
+mod bidding;
 mod fees;
 mod height;
 mod stake;
@@ -8,6 +9,7 @@ mod validate;
 use bitcoin::{Amount, FeeRate};
 use serde::{Deserialize, Serialize};
 
+pub use bidding::{Bidding, Market};
 pub use fees::{fee_at, scale};
 pub use height::Height;
 pub use validate::InvalidParams;
@@ -27,8 +29,9 @@ pub const DUST_VALUE: Amount = Amount::from_sat(330);
 pub struct Params {
     /// The depth at which Quay believes a Keelchain block. Reorgs are assumed to be shallower.
     pub burial_blocks: u16,
-    /// How long a ticket may lie unspent before anyone can challenge it. It outlasts a reorg, so
-    /// an honest Release that is reorged out has time to return.
+    /// How long a ticket may lie unspent before anyone can challenge it. A reorg can put a Claim
+    /// `burial_blocks` before it was sent, and each further one can take its Release out for as long.
+    /// So production's is several times that, and the Release has time to raise its fee.
     pub release_blocks: u16,
     /// How long a Take waits, on its gate and on its lot. The time after `release_blocks` is the
     /// window for challenges; see [`Params::least_take_blocks`].
@@ -61,14 +64,20 @@ impl Params {
 
     /// The shortest timeouts that are still safe, so that tests see every one of them expire.
     pub fn test() -> Self {
-        Self { take_blocks: 36, refund_blocks: 48, escape_blocks: 36, ..Self::production() }
+        Self {
+            release_blocks: 12,
+            take_blocks: 36,
+            refund_blocks: 48,
+            escape_blocks: 36,
+            ..Self::production()
+        }
     }
 
     /// For 10-minute blocks: a day to take, two to refund, two weeks to escape.
     pub fn production() -> Self {
         Self {
             burial_blocks: 6,
-            release_blocks: 12,
+            release_blocks: 36,
             take_blocks: 144,
             refund_blocks: 288,
             reclaim_blocks: 18,

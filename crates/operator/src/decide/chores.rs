@@ -1,5 +1,5 @@
 //! The wallet's payments to itself: splitting its float, gathering crumbs, making petty coins and
-//! funding seed trees.
+//! the reserve, and funding seed trees.
 
 use bitcoin::{Amount, TxOut};
 use graph::{Coin, Payment, Signpost};
@@ -9,7 +9,7 @@ use params::Height;
 use super::{
     Spending,
     fees::{LEISURELY, replacing},
-    funds::{is_petty, petty_value},
+    funds::{is_petty, petty_value, reserve_value},
     seeds,
     selection::Need,
     turn::{Outcome, Turn},
@@ -20,6 +20,8 @@ use super::{
 const PETTY_COINS: usize = 8;
 /// A petty coin that has shrunk to this share is gathered in.
 const PETTY_PER_WORN: u64 = 4;
+/// The reserve takes no more than this share of the wallet.
+const BALANCE_PER_RESERVE: u64 = 50;
 /// Float below this share of a full batch is a crumb: a Payout has room for only eight coins, and
 /// they must cover its fee as well.
 const BATCH_PER_CRUMB: u64 = 7;
@@ -121,7 +123,7 @@ fn send(turn: &mut Turn, payment: &Payment) -> Outcome {
 fn free_forgotten(turn: &Turn) -> Option<Payment> {
     let forgotten = turn.funds.idle().filter(|coin| turn.funds.is_aside(coin));
     let funding: Vec<_> = forgotten.take(*CRUMBS.end()).collect();
-    let fee_rate = LEISURELY.bid(turn.going_rate(), 0);
+    let fee_rate = LEISURELY.bid(turn.patient_rate(0), 0);
     (!funding.is_empty()).then_some(Payment { funding, outputs: Vec::new(), fee_rate })
 }
 
@@ -132,6 +134,7 @@ fn plan(turn: &Turn, mut outputs: Vec<TxOut>) -> Result<Option<Payment>, graph::
     if sound_petty.count() <= PETTY_COINS / 2 {
         outputs.extend(vec![own.holding(petty_value(params)); PETTY_COINS]);
     }
+    outputs.extend(vec![own.holding(reserve_value(params)); reserve_lacking(turn)]);
     let (petty, float): (Vec<_>, Vec<_>) = turn.funds.idle().partition(|it| is_petty(params, it));
     let crumb = turn.sight.state.settings().batch_max / BATCH_PER_CRUMB;
     let crumbs: Vec<_> =
@@ -156,6 +159,15 @@ fn plan(turn: &Turn, mut outputs: Vec<TxOut>) -> Result<Option<Payment>, graph::
     };
     funding.extend(petty.into_iter().filter(|it| it.value <= worn).take(*CRUMBS.end()));
     Ok(Some(Payment { funding, outputs, fee_rate }))
+}
+
+/// How many coins to add to the reserve. It is made up once half of it is gone.
+fn reserve_lacking(turn: &Turn) -> usize {
+    let value = reserve_value(turn.sight.state.params());
+    let affordable = turn.wallet.balance().to_sat() / BALANCE_PER_RESERVE / value.to_sat();
+    let wanted = turn.policy.reserve_coins.min(affordable) as usize;
+    let held = turn.wallet.coins().filter(|coin| coin.value == value).count();
+    if held <= wanted / 2 { wanted - held } else { 0 }
 }
 
 /// The coin to split once it has paid `amount`, and into how many, if the wallet has too few.

@@ -1,7 +1,7 @@
 //! Fee rates that rise with delay.
 
 use bitcoin::{Amount, FeeRate};
-use params::scale;
+use params::{Market, scale};
 
 /// A bid is this far above what is needed, so that a small drift doesn't force another.
 const MARGIN_PERCENT: u64 = 110;
@@ -12,6 +12,10 @@ const REPLACEMENT_STEP: FeeRate = FeeRate::from_sat_per_vb_u32(2);
 const BELIEVED_TIMES: u64 = 20;
 /// Each block of waiting multiplies that by this, so six reach any rate that a stake can set.
 const BELIEVED_STEP: u64 = 4;
+
+/// A floor doesn't pass with the next block, so it is believed at once: up to this multiple of the
+/// normal rate, at which a petty coin still pays for a Merge.
+const BELIEVED_FLOOR_TIMES: u64 = 200;
 
 /// How the rate that a transaction needs grows with each block that it waits.
 #[derive(Debug, Clone, Copy)]
@@ -42,9 +46,10 @@ impl Ladder {
 
 /// The going rate, as far as something that has waited this long should believe it. One block full
 /// of stakes puts it at 36,000 times the normal rate, and the block after may be empty.
-pub(super) fn believed(going: FeeRate, normal: FeeRate, waited_blocks: u32) -> FeeRate {
+pub(super) fn believed(Market { normal, floor, going }: Market, waited_blocks: u32) -> FeeRate {
     let times = BELIEVED_TIMES.saturating_mul(BELIEVED_STEP.saturating_pow(waited_blocks));
-    going.min(scale(normal, times.saturating_mul(100)))
+    let floor = floor.min(scale(normal, BELIEVED_FLOOR_TIMES * 100));
+    going.min(scale(normal, times.saturating_mul(100)).max(floor))
 }
 
 /// The least rate that replaces a transaction of the same size.

@@ -1,8 +1,9 @@
 //! Which coins are free for what.
 //!
 //! Quay bars an operator whose Payout's funding is spent by anything but a Payout. So coins come in
-//! two kinds, told apart by their value alone. *Float* funds Payouts. *Petty* coins pay for all else
-//! that a stranger could hold back and send later, such as a bump.
+//! kinds, told apart by their value alone. *Float* funds Payouts. *Petty* coins pay for all else that
+//! a stranger could hold back and send later, such as a bump. The *reserve* pays where they are too
+//! small, even when withdrawals have taken all of the float.
 
 use std::collections::BTreeSet;
 
@@ -12,12 +13,16 @@ use ledger::{
     State,
     bridge::{BatchId, BridgeAction, Hold, LotStatus},
 };
-use params::{Params, fee_at};
+use params::{DUST_VALUE, Params, fee_at};
 
 use super::{Mempool, Sight, Spending, Wallet, merges::Terms};
 
+/// What one more of the wallet's coins adds to a transaction.
+pub(super) const COIN_VBYTES: u64 = 58;
 /// A new petty coin pays for this much at the normal rate: a full Release at 400 times it.
 const PETTY_VBYTES: u64 = 500_000;
+/// Enough to get the Challenge of a full lot in at over twice its own rate.
+const STAKES_PER_RESERVE_COIN: u64 = 4;
 
 pub(super) fn petty_value(params: &Params) -> Amount {
     fee_at(params.normal_fee_rate, PETTY_VBYTES)
@@ -25,6 +30,20 @@ pub(super) fn petty_value(params: &Params) -> Amount {
 
 pub(crate) fn is_petty(params: &Params, coin: &Coin) -> bool {
     coin.value <= petty_value(params) * 2
+}
+
+/// What is paid at most for a Release or a bump when little depends on it.
+pub(super) fn petty_fee_max(params: &Params) -> Amount {
+    petty_value(params) / 2
+}
+
+/// The value of each coin of the reserve. The odd units make it one that change is unlikely to have.
+pub(super) fn reserve_value(params: &Params) -> Amount {
+    params.stake(params.lot_max).max(petty_value(params)) * STAKES_PER_RESERVE_COIN + DUST_VALUE
+}
+
+pub(super) fn is_float(params: &Params, coin: &Coin) -> bool {
+    !is_petty(params, coin) && coin.value != reserve_value(params)
 }
 
 /// The wallet's coins during one step.
@@ -62,10 +81,17 @@ impl<'a> Funds<'a> {
         self.taken.extend(coins.iter().map(|coin| coin.outpoint));
     }
 
-    /// Coins of either kind that nothing has a call on.
+    /// Float and petty coins that nothing has a call on.
     pub(super) fn idle(&self) -> impl Iterator<Item = Coin> {
-        self.untaken().filter(|coin| {
-            self.mempool.spendings.get(&coin.outpoint) == Some(&Spending::Unspent)
+        let reserve = reserve_value(self.sight.state.params());
+        self.for_fees(&[]).filter(move |coin| coin.value != reserve)
+    }
+
+    /// Coins of any kind that nothing has a call on, but the transaction that `replaced` funds.
+    pub(super) fn for_fees(&self, replaced: &[Coin]) -> impl Iterator<Item = Coin> {
+        self.untaken().filter(move |coin| {
+            let is_unspent = self.mempool.spendings.get(&coin.outpoint) == Some(&Spending::Unspent);
+            (is_unspent || replaced.contains(coin))
                 && !self.sight.state.pledges.contains(&(self.operator, coin.outpoint))
         })
     }
@@ -86,7 +112,7 @@ impl<'a> Funds<'a> {
         let state = self.sight.state;
         let mut sets = [const { Vec::new() }; 4];
         let float =
-            self.untaken().filter(|coin| !is_petty(state.params(), coin) && !self.is_aside(coin));
+            self.untaken().filter(|coin| is_float(state.params(), coin) && !self.is_aside(coin));
         for coin in float.filter(|coin| self.is_clear_for(state, coin, batch)) {
             let first_set = match state.pledges.get(&(self.operator, coin.outpoint)) {
                 Some(pledge) if pledge.batch == batch => 0,

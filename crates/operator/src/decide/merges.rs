@@ -10,8 +10,8 @@ use params::{DUST_VALUE, fee_at};
 
 use super::{
     Duty,
-    claims::CHILD_VBYTES,
     fees::{LEISURELY, replacing},
+    releases::CHILD_VBYTES,
     turn::{Outcome, Turn, report},
 };
 

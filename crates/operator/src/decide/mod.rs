@@ -4,13 +4,12 @@
 //! | --- | --- |
 //! | `operator` | the order of the work in a step. Start here |
 //! | `lanes`, `order`, `stagger`, `payouts`, `offers` | which batches to pay, when, and at what fee |
-//! | `credit`, `lots`, `claims` | which lots to claim, and each step to their Takes |
+//! | `credit`, `lots`, `claims`, `releases` | which lots to claim, and each step to their Takes |
 //! | `merges` | how Merges and Cashes get mined |
 //! | `vetoes`, `objection`, `late`, `scrutiny` | which claims to kill, and when to stop trusting Quay |
 //! | `wallet`, `funds`, `selection`, `chores`, `seeds`, `upkeep` | which coins pay for what |
 
 mod branches;
-mod bumps;
 mod chores;
 mod claims;
 mod credit;
@@ -25,6 +24,7 @@ mod offers;
 mod operator;
 mod order;
 mod payouts;
+mod releases;
 mod scrutiny;
 mod seeds;
 mod selection;

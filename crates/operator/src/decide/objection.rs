@@ -9,7 +9,7 @@ use ledger::{
     bridge::{Lot, LotId, Mined},
 };
 use serde::{Deserialize, Serialize};
-use signing::{Keypair, Signature};
+use signing::Signature;
 
 use super::Keys;
 
@@ -25,6 +25,10 @@ pub struct VetoShare {
 #[derive(Debug)]
 pub(super) struct Objection {
     pub(super) claim: Mined,
+    /// What the claimed lot holds.
+    pub(super) lot_value: Amount,
+    /// How long the claim must wait to take it.
+    pub(super) window_blocks: u16,
     draft: Draft,
     own: Signature,
     signers: BTreeSet<XOnlyPublicKey>,
@@ -42,23 +46,23 @@ impl Objection {
     ) -> Result<Self, graph::Error> {
         let lacking = || graph::Error::OtherGraph;
         let signatures = state.graphs.get(&LotId(lot.output.number)).ok_or_else(lacking)?;
-        let draft = match claimant {
+        let (draft, window_blocks) = match claimant {
             Claimant::Quay => {
-                state.escape_graph(lot)?.veto(signatures.escape.as_ref().ok_or_else(lacking)?)?
+                let signatures = signatures.escape.as_ref().ok_or_else(lacking)?;
+                (state.escape_graph(lot)?.veto(signatures)?, state.params().escape_blocks)
             }
             Claimant::Operator(operator) => {
                 let signatures = signatures.claims.get(&operator).ok_or_else(lacking)?;
-                state.claim_graph(lot, operator)?.veto(signatures)?
+                (state.claim_graph(lot, operator)?.veto(signatures)?, state.params().take_blocks)
             }
         };
-        Self::signed(claim, draft, keys.veto.as_ref().unwrap_or(&keys.keypair))
-    }
-
-    fn signed(claim: Mined, draft: Draft, keypair: &Keypair) -> Result<Self, graph::Error> {
+        let keypair = keys.veto.as_ref().unwrap_or(&keys.keypair);
         let key = keypair.x_only_public_key().0;
         let own = signing::sign(keypair, &draft.messages(&key))?;
         let own = *own.first().ok_or(signing::Error::NotASigner(key))?;
-        let mut objection = Self { claim, draft, own, signers: BTreeSet::new(), veto: None };
+        let (lot_value, signers) = (lot.output.value, BTreeSet::new());
+        let mut objection =
+            Self { claim, lot_value, window_blocks, draft, own, signers, veto: None };
         objection.attach(key, own)?;
         Ok(objection)
     }

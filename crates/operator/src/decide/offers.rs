@@ -6,7 +6,9 @@ use ledger::bridge::{Batch, BatchId, BridgeAction, FUNDING_COINS_MAX, Offer, Pay
 use params::DUST_VALUE;
 
 use super::{
-    Duty, OpenBatch, Sight, seeds,
+    Duty, OpenBatch, Sight,
+    funds::COIN_VBYTES,
+    seeds,
     selection::Need,
     turn::{Outcome, Turn},
 };
@@ -29,6 +31,13 @@ pub(super) fn least_vbytes(turn: &Turn, open: OpenBatch) -> Result<u64, graph::E
     let ample = Coin { outpoint: OutPoint::null(), value: open.batch.amount + Amount::ONE_BTC };
     let payer = Payer::Operator(turn.keys.id, offer(open, vec![ample], FeeRate::ZERO));
     Ok(turn.sight.state.attempt_draft(open.batch, &payer)?.vbytes())
+}
+
+/// The highest rate that keeps a Payout of `least_vbytes` within this operator's ceiling, however
+/// many coins fund it.
+pub(super) fn rate_max(turn: &Turn, least_vbytes: u64) -> FeeRate {
+    let vbytes = least_vbytes + COIN_VBYTES * (FUNDING_COINS_MAX as u64 - 1);
+    FeeRate::from_sat_per_kwu(turn.policy.payout_fee_max.to_sat().saturating_mul(250) / vbytes)
 }
 
 fn offer(open: OpenBatch, funding: Vec<Coin>, fee_rate: FeeRate) -> Offer {

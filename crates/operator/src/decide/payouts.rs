@@ -15,7 +15,7 @@ use params::{Height, Params, scale};
 use super::{
     OpenBatch, Rival, Spending,
     fees::{Ladder, rate_of, replacing},
-    offers::{best_offer, least_vbytes, make_offer},
+    offers::{best_offer, least_vbytes, make_offer, pass, rate_max},
     order::in_order_for,
     stagger::delay_ms,
     turn::{Outcome, Turn, report},
@@ -142,12 +142,16 @@ impl Race {
         let entry_rate = rival.map_or(FeeRate::ZERO, |rival| {
             rival.replaced_at(vbytes).max(making_up(turn, open, rival, needed))
         });
+        // An offer that can't get in would only tie up coins.
+        let most = rate_max(turn, vbytes);
+        if entry_rate.max(turn.mempool.floor) > most {
+            turn.duties.extend(pass(turn.sight, turn.keys.id, open.id, open.batch));
+            return Ok(());
+        }
+        let offering = |rate: FeeRate| handicap.over(rate.max(entry_rate), going).min(most);
         let best = best_offer(turn, open).filter(|(_, offer)| offer.fee_rate >= entry_rate);
-        if best
-            .is_none_or(|(_, offer)| offer.fee_rate < handicap.over(needed.max(entry_rate), going))
-        {
-            let fee_rate = handicap.over(LADDER.bid(going, climbed_blocks).max(entry_rate), going);
-            make_offer(turn, open, vbytes, fee_rate)?;
+        if best.is_none_or(|(_, offer)| offer.fee_rate < offering(needed)) {
+            make_offer(turn, open, vbytes, offering(LADDER.bid(going, climbed_blocks)))?;
         }
         best.map_or(Ok(()), |best| self.send(turn, open, best))
     }

@@ -88,6 +88,8 @@ impl Sight<'_> {
 pub struct Mempool {
     /// The going fee rate.
     pub fee_rate: FeeRate,
+    /// The least rate that gets in.
+    pub floor: FeeRate,
     /// What spends each output that was asked about.
     pub spendings: BTreeMap<OutPoint, Spending>,
 }

@@ -8,9 +8,15 @@ use ledger::bridge::{Approval, Lot, LotId};
 use params::Height;
 
 use super::{
-    fees::LEISURELY,
+    fees::{LEISURELY, rate_of},
+    funds::petty_fee_max,
     turn::{Outcome, Turn},
 };
+
+/// A Take has no deadline, so it waits out a floor that would cost more than this share of its lot.
+const LOT_PER_FEE: u64 = 100;
+/// With a seal of 12 sequencers.
+const TAKE_VBYTES: u64 = 456;
 
 /// The block since which each matured gate has been seen to lack its seal.
 pub(super) type Unsealed = BTreeMap<OutPoint, Height>;
@@ -31,7 +37,9 @@ pub(super) fn take(turn: &mut Turn, unsealed: &mut Unsealed, lot: &Lot, gate: Ou
     let (id, graph) = (LotId(lot.output.number), state.claim_graph(lot, me)?);
     let signatures = state.graphs.get(&id).and_then(|it| it.claims.get(&me));
     let wallet = turn.context().wallet(state.heir_of(me))?.script_pubkey();
-    let rate = LEISURELY.bid(turn.patient_rate(waited_blocks), waited_blocks);
+    let ceiling = (lot.output.value / LOT_PER_FEE).max(petty_fee_max(state.params()));
+    let bid = LEISURELY.bid(turn.patient_rate(waited_blocks), waited_blocks);
+    let rate = bid.min(rate_of(ceiling, TAKE_VBYTES));
     let draft = graph.take(signatures.ok_or(graph::Error::OtherGraph)?, wallet, rate)?;
     match lot.take_seal() {
         _ if !state.params().sealed_takes => turn.send(draft),

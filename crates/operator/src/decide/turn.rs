@@ -3,6 +3,7 @@
 use bitcoin::{Amount, FeeRate, Transaction};
 use graph::{Bump, Coin, Context, Draft};
 use ledger::bridge::{Approval, BridgeAction};
+use params::Market;
 
 use super::{
     Duty, Keys, Mempool, Sight, Wallet,
@@ -50,7 +51,13 @@ impl<'a> Turn<'a> {
 
     /// The going rate for what could wait out a spike, and has waited this long.
     pub(super) fn patient_rate(&self, waited_blocks: u32) -> FeeRate {
-        believed(self.going_rate(), self.sight.state.params().normal_fee_rate, waited_blocks)
+        believed(self.market(), waited_blocks)
+    }
+
+    /// The prices for what has a deadline, and so can't wait out a spike.
+    pub(super) fn market(&self) -> Market {
+        let normal = self.sight.state.params().normal_fee_rate;
+        Market { normal, floor: self.mempool.floor, going: self.going_rate() }
     }
 
     pub(super) fn is_pending(&self, is_it: impl Fn(&BridgeAction) -> bool) -> bool {

@@ -25,7 +25,8 @@ pub(super) async fn mempool(
     questions: &[OutPoint],
     expected: &[Txid],
 ) -> Result<Mempool, Error> {
-    let Glance { fee_rate, spenders, entries } = keelchain.glance(questions, expected).await?;
+    let Glance { fee_rate, floor, spenders, entries } =
+        keelchain.glance(questions, expected).await?;
     let mut rivals = HashMap::<_, _>::from_iter(rivals_among(expected, entries));
     let waiting = spenders.iter().flatten().filter(|it| it.block.is_none()).map(|it| it.txid);
     let new = Vec::from_iter(BTreeSet::from_iter(waiting.filter(|it| !rivals.contains_key(it))));
@@ -36,7 +37,7 @@ pub(super) async fn mempool(
         Some(Spender { txid, block: None }) => rivals.get(&txid).copied().map(Spending::Waiting),
     };
     let answers = questions.iter().zip(spenders).filter_map(|(at, it)| Some((*at, spending(it)?)));
-    Ok(Mempool { fee_rate, spendings: answers.collect() })
+    Ok(Mempool { fee_rate, floor, spendings: answers.collect() })
 }
 
 /// The rivals that `mempool` found, which the next look is likely to find again.

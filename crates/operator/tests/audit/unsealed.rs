@@ -5,6 +5,7 @@
 mod branches;
 mod bumps;
 mod floor;
+mod late;
 mod parked;
 mod pools;
 mod rolled;

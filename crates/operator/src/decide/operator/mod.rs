@@ -10,8 +10,8 @@ use ledger::{
 };
 
 use super::{
-    Breach, Duty, Keys, Mempool, OpenBatch, Sight, Spending, Wallet, bumps, chores, claims, credit,
-    late, merges, offers, open_batches, payouts,
+    Breach, Duty, Keys, Mempool, OpenBatch, Sight, Spending, Wallet, chores, claims, credit, late,
+    merges, offers, open_batches, payouts,
     turn::{Turn, report},
     vetoes,
 };
@@ -48,7 +48,7 @@ pub struct Operator {
     wallet: Wallet,
     races: payouts::Races,
     claims: claims::Claims,
-    bumps: bumps::Bumps,
+    late: late::Late,
     chores: chores::Chores,
     vetoes: vetoes::Vetoes,
     breach: Option<Breach>,
@@ -69,7 +69,7 @@ impl Operator {
             policy,
             races: Default::default(),
             claims: Default::default(),
-            bumps: Default::default(),
+            late: Default::default(),
             chores: Default::default(),
             vetoes: Default::default(),
             breach: None,
@@ -157,6 +157,7 @@ impl Operator {
             guess.spendings.entry(batch.baton.outpoint).or_insert(Spending::Unspent);
         }
         let mut turn = Turn::new(&self.keys, &self.policy, sight, (&self.wallet, &guess));
+        self.late.hold_coins(&mut turn);
         self.chores.hold_coins(&mut turn);
         self.races.enter(&mut turn, open);
         turn.duties
@@ -182,6 +183,10 @@ impl Operator {
     fn spend(&mut self, sight: &Sight, mempool: &Mempool) -> Vec<Duty> {
         let (is_fronting, is_round_due) = (self.is_fronting(sight), self.is_round_due(sight));
         let turn = &mut Turn::new(&self.keys, &self.policy, sight, (&self.wallet, mempool));
+        if is_round_due {
+            self.late.run(turn, self.vetoes.objections.values());
+        }
+        self.late.hold_coins(turn);
         self.chores.hold_coins(turn);
         if is_fronting {
             let open = self.to_pay(sight);
@@ -190,11 +195,9 @@ impl Operator {
         if !is_round_due {
             return std::mem::take(&mut turn.duties);
         }
-        self.bumps.begin(turn);
         if sight.is_current() {
             self.claims.run(turn);
         }
-        late::bump(turn, &mut self.bumps, self.vetoes.objections.values());
         // One that has stopped fronting still wants back what it fronted before.
         if sight.is_current() && !sight.is_betrayed {
             merges::run(turn);
