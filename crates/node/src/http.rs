@@ -10,7 +10,7 @@ use axum::Router;
 use axum::body::Body;
 use axum::extract::Request;
 use futures::FutureExt;
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::server::graceful::GracefulShutdown;
 use hyper_util::service::TowerToHyperService;
@@ -19,7 +19,7 @@ use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::Semaphore;
 
 use crate::Shutdown;
-use crate::limiter::Limiter;
+use crate::limiter::{Caller, Limiter};
 
 /// Room for a thousand watchers and their reconnections.
 const CONNECTIONS_MAX: usize = 4096;
@@ -58,7 +58,6 @@ fn allow_open_files() -> std::io::Result<()> {
 /// Serves `router` over HTTP/1.1 and cleartext HTTP/2 until `shutdown`, then lets answers finish.
 /// Every call passes the [limiter](crate::Caller) first.
 pub async fn serve(listener: TcpListener, router: Router, shutdown: Shutdown) {
-    let protocols = protocols();
     let (router, limiter) = (router.with_state(()), Limiter::new());
     // The one spare place is for the newcomer that another connection is dropped for.
     let places = Arc::new(Semaphore::new(CONNECTIONS_MAX + 1));
@@ -77,6 +76,7 @@ pub async fn serve(listener: TcpListener, router: Router, shutdown: Shutdown) {
                     let answer = payer.clone().call(router.clone(), request.map(Body::new));
                     answer.map(Ok::<_, Infallible>)
                 });
+                let protocols = protocols(caller.clone());
                 let connection = protocols
                     .serve_connection(TokioIo::new(stream), TowerToHyperService::new(service));
                 let connection = connections.watch(connection.into_owned());
@@ -97,8 +97,8 @@ pub async fn serve(listener: TcpListener, router: Router, shutdown: Shutdown) {
     let _streams_still_open = tokio::time::timeout(DRAIN_MAX, connections.shutdown()).await;
 }
 
-fn protocols() -> Builder<TokioExecutor> {
-    let mut builder = Builder::new(TokioExecutor::new());
+fn protocols(caller: Caller) -> Builder<Caller> {
+    let mut builder = Builder::new(caller);
     builder
         .http1()
         .timer(TokioTimer::new())

@@ -7,7 +7,7 @@ use consensus::{Channel, Seat};
 use harness::cluster::NodeId;
 use harness::quay::Plan;
 use ledger::{Blob, Height, MAX_BLOCK_BYTES, codec};
-use quay_client::wire::{Call, MAX_BATCH, Read};
+use quay_client::wire::{Call, MAX_BATCH, MAX_CALL_BYTES, Read};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 
@@ -61,11 +61,14 @@ async fn flood(quay: &Quay, target: NodeId, connections: usize, bytes: &[u8]) {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn no_caller_or_single_sequencer_grows_a_node_by_256_mib() {
     drop(node::listen(([127, 0, 0, 1], 0).into()).expect("it raises the limit on open files"));
-    let quay = Quay::start(Plan { sequencers: 8, wallets: 100, ..plan() }).await;
+    let quay = Quay::start(Plan { sequencers: 9, wallets: 100, ..plan() }).await;
     let long_head = [&b"GET /health HTTP/1.1\r\nx: "[..], &[b'x'; 16_000]].concat();
     let keys = vec![Blob::default(); MAX_BATCH];
     let read = codec::encode(&Read { min_height: Height(u64::MAX), keys });
+    let head = format!("POST {} HTTP/1.1\r\ncontent-length: {MAX_CALL_BYTES}\r\n\r\n", Read::PATH);
+    let long_body = [head.into_bytes(), vec![0; MAX_CALL_BYTES - 1]].concat();
     let attacks = [
+        ("bodies that never end", 1_000, long_body),
         ("heads that never end", CONNECTIONS, long_head),
         ("documents on every connection", CONNECTIONS, calls(8, (GET, "/metrics"), &[], None)),
         ("refusals that nobody takes", 400, calls(1_000, (GET, "/openapi.json"), &[], None)),
@@ -75,7 +78,7 @@ async fn no_caller_or_single_sequencer_grows_a_node_by_256_mib() {
             calls(1_000, (POST, Read::PATH), &[ACCEPT_ENCODING; 250], None),
         ),
         ("bodies that never begin", CONNECTIONS, calls(32, (POST, Read::PATH), &[], None)),
-        ("reads of empty keys", 100, calls(500, (POST, Read::PATH), &[], Some(&read))),
+        ("reads of empty keys", 1_000, calls(50, (POST, Read::PATH), &[], Some(&read))),
     ];
     let peak_bytes = |node| quay.cluster.usage(node).peak_rss_bytes;
     let mut grown = Vec::new();

@@ -146,7 +146,12 @@ impl Captors {
         while let Some(block) = keelchain.block_at(next(&self.view)).await.unwrap() {
             self.view.connect(&keelchain.block(block.hash).await.unwrap());
         }
-        self.view.news(self.replica.head().state()).unwrap().unwrap()
+        self.news().unwrap()
+    }
+
+    /// The true facts of the next block that was looked at and that Quay hasn't seen.
+    pub fn news(&self) -> Option<Facts> {
+        self.view.news(self.replica.head().state()).unwrap()
     }
 
     /// Adds a block, no earlier than `time_ms`.

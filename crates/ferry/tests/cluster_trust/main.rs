@@ -112,7 +112,9 @@ async fn a_watcher_whose_quay_has_frozen_raises_an_alarm_until_it_moves_again() 
     captors::until("no alarm", async || !is_raised(&captors).await).await;
     captors.bridge.controls.mine(7).await.unwrap();
     captors.until_alarm("quay_behind", "Quay was last seen at").await;
-    let facts = captors.mine_and_look().await;
-    captors.tell(&facts).await;
+    captors.mine_and_look().await;
+    while let Some(facts) = captors.news() {
+        captors.tell(&facts).await;
+    }
     captors::until("the alarm cleared", async || !is_raised(&captors).await).await;
 }

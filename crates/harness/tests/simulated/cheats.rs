@@ -19,6 +19,8 @@ use crate::traffic::wallets;
 use crate::world::{Conduct, LONG_TURN_MS, SHORT_TURN_MS, World, honest, simulate};
 
 pub const CHEATS: [Machine; 3] = [0, 1, 2];
+/// Who leads once a world with long turns has been launched.
+const FIRST_LONG_LEADER: Machine = 2;
 
 pub fn equivocating() -> Conduct {
     Arc::new(|node, setup, taps| Arc::new(Equivocator::new(honest(node), setup, taps).unwrap()))
@@ -113,11 +115,11 @@ fn three_censors_delay_a_transfer_by_their_three_long_turns_at_most() {
     simulate(12, LONG_TURN_MS, async |mut world| {
         let conduct: Conduct =
             Arc::new(|node, setup, _| Arc::new(Censor::new(honest(node), setup)));
-        world.conduct.extend(CHEATS.map(|cheat| (cheat, conduct.clone())));
+        world.conduct.extend([0, 1, 2].map(|nth| (FIRST_LONG_LEADER + nth, conduct.clone())));
         world.traffic.lock().never_resends = true;
         let since = world.now();
         world.launch().await;
-        assert_eq!(world.leader(), CHEATS[0]);
+        assert_eq!(world.leader(), FIRST_LONG_LEADER);
         world.traffic.lock().is_paused = true;
         world.pass_ms(2 * LONG_TURN_MS).await;
         assert!(!world.traffic.lock().waiting.is_empty(), "nothing was censored");
@@ -229,15 +231,15 @@ impl Application for Stuffer {
 
 #[test]
 fn nobody_executes_a_block_with_more_requests_than_an_honest_leader_takes() {
-    outlast_a_stuffer(SHORT_TURN_MS);
+    outlast_a_stuffer(SHORT_TURN_MS, 0);
 }
 
 #[test]
 fn nor_in_a_long_turn() {
-    outlast_a_stuffer(LONG_TURN_MS);
+    outlast_a_stuffer(LONG_TURN_MS, FIRST_LONG_LEADER);
 }
 
-fn outlast_a_stuffer(turn_ms: u64) {
+fn outlast_a_stuffer(turn_ms: u64, cheat: Machine) {
     simulate(4, turn_ms, async |mut world| {
         let (since, stuffed) = (world.now(), Arc::<AtomicBool>::default());
         let has_stuffed = stuffed.clone();
@@ -245,7 +247,7 @@ fn outlast_a_stuffer(turn_ms: u64) {
             let (replica, has_stuffed) = (setup.replica.clone(), has_stuffed.clone());
             Arc::new(Stuffer { honest: honest(node), replica, has_stuffed })
         });
-        world.conduct.insert(0, conduct);
+        world.conduct.insert(cheat, conduct);
         world.launch().await;
         world.until("its turn", |_| stuffed.load(Ordering::Relaxed)).await;
         world.progress(10).await;

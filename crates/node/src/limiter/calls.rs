@@ -3,6 +3,7 @@
 //! It pays for its head, for its body as that arrives, for what the body may be decoded into, and
 //! for each piece of its answer. So neither a flood nor a slow reader adds to a node's memory.
 
+use std::pin::pin;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -13,9 +14,11 @@ use axum::http::request::Parts;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use futures::StreamExt;
+use futures::future::Either;
 use http_body_util::{BodyStream, StreamBody};
 use tower::ServiceExt;
 
+use super::time_slices::{self, Work};
 use super::{Caller, Share};
 
 /// The largest body that a node reads.
@@ -67,21 +70,32 @@ fn head_bytes(head: &Parts) -> usize {
 }
 
 impl Caller {
-    /// Has `routes` answer a call, if there is room for it.
-    pub(crate) async fn call(self, routes: Router, request: Request) -> Response {
-        self.pass(routes, request).await.unwrap_or_else(|refusal| self.refuse(&refusal))
+    /// Has `routes` answer a call, if there is room for it. A call with no room is dropped before
+    /// the future is first polled, which may be long after.
+    pub(crate) fn call(self, routes: Router, request: Request) -> impl Future<Output = Response> {
+        let (head, body) = request.into_parts();
+        let Some(share) = self.reserve(head_bytes(&head)) else {
+            return Either::Left(std::future::ready(self.refuse(&Refusal::NoRoom)));
+        };
+        Either::Right(Box::pin(async move {
+            self.pass(routes, (head, body), share).await.unwrap_or_else(|why| self.refuse(&why))
+        }))
     }
 
-    async fn pass(&self, routes: Router, request: Request) -> Result<Response, Refusal> {
-        let (mut head, body) = request.into_parts();
-        let mut share = self.pay(head_bytes(&head)).await?;
+    async fn pass(
+        &self,
+        routes: Router,
+        (mut head, body): (Parts, Body),
+        share: Share,
+    ) -> Result<Response, Refusal> {
+        let mut share = self.collect(share).await.ok_or(Refusal::NoRoom)?;
         let body = tokio::time::timeout(BODY_TIMEOUT, self.read(body, &mut share)).await;
         let body = body.map_err(|_| Refusal::Slow)??;
         let decoding = self.pay(decoding_bytes(body.len())).await?;
         head.extensions.insert(self.clone());
-        let (time, body_bytes) = (self.line.owner.lock().1.clone(), body.len());
+        let kind = Work::call(body.len());
         let answering = routes.oneshot(Request::from_parts(head, Body::from(body)));
-        let Ok(response) = time.run(body_bytes, answering).await;
+        let Ok(response) = time_slices::run(&self.line, kind, pin!(answering)).await;
         drop(decoding);
 
         if response.body().size_hint().exact().is_none() {
@@ -96,6 +110,7 @@ impl Caller {
     }
 
     async fn read(&self, body: Body, share: &mut Share) -> Result<Bytes, Refusal> {
+        let announced = usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX);
         let (mut chunks, mut whole) = (body.into_data_stream(), Vec::new());
         while let Some(chunk) = chunks.next().await {
             let chunk = chunk.map_err(|_| Refusal::Broken)?;
@@ -105,7 +120,7 @@ impl Caller {
             }
             if length > whole.capacity() {
                 // Spare room is memory too, so the call pays for it.
-                let room = length.max(2 * whole.capacity()).min(BODY_BYTES_MAX);
+                let room = length.max(announced).max(2 * whole.capacity()).min(BODY_BYTES_MAX);
                 share.merge(self.pay(room - whole.capacity()).await?);
                 whole.reserve_exact(room - whole.len());
             }

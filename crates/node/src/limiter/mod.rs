@@ -19,12 +19,14 @@ use std::time::Duration;
 
 pub use calls::{BODY_BYTES_MAX, decoding_bytes};
 use parking_lot::Mutex;
-use time_slices::TimeSlices;
+use time_slices::{TimeSlices, Work};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
 
-/// The memory that all calls and their answers may hold together.
+/// The memory that all connections, calls and answers may hold together.
 const BUDGET_BYTES: usize = 128 << 20;
+/// What a connection costs before its first call: its task and its buffers.
+const CONNECTION_BYTES: usize = 24 << 10;
 /// How many refusals may wait for their callers to take them. Each holds a stream and a task.
 const REFUSALS_MAX: usize = 4096;
 /// For the calls of a connection that was hung up on to end.
@@ -153,11 +155,15 @@ impl Caller {
         self.limiter.refused.load(Ordering::Relaxed)
     }
 
-    /// Drives the connection until it ends, or has to make room for another.
+    /// Pays for the connection, and drives it until it ends or has to make room for another.
     pub(crate) async fn attend<T>(self, connection: impl Future<Output = T>) -> Option<T> {
-        let ending = self.line.hung_up.run_until_cancelled(connection).await;
+        let paid_for = async {
+            let _share = self.charge(CONNECTION_BYTES).await?;
+            Some(time_slices::run(&self.line, Work::Connection, Box::pin(connection)).await)
+        };
+        let ending = self.line.hung_up.run_until_cancelled(paid_for).await;
         self.leave(&mut self.limiter.accounts.lock());
-        ending
+        ending.flatten()
     }
 
     /// Takes the connection out of its party's account, if it is still there.
@@ -173,16 +179,25 @@ impl Caller {
 
     /// Takes `size_bytes` of the budget, from a far greedier party if there is no other room.
     async fn charge(&self, size_bytes: usize) -> Option<Share> {
-        // The memory may be in use already, so it counts against the caller during the wait.
-        let mut share = self.hold(size_bytes);
-        let (budget, permits) = (&self.limiter.budget, u32::try_from(size_bytes).ok()?);
-        share.permit = budget.clone().try_acquire_many_owned(permits).ok();
-        if share.permit.is_none() && self.make_room(size_bytes) {
+        self.collect(self.reserve(size_bytes)?).await
+    }
+
+    /// Decides at once whether there will be room. The memory may be in use already, so it counts
+    /// against the caller from now on.
+    fn reserve(&self, size_bytes: usize) -> Option<Share> {
+        let (mut share, permits) = (self.hold(size_bytes), u32::try_from(size_bytes).ok()?);
+        share.permit = self.limiter.budget.clone().try_acquire_many_owned(permits).ok();
+        (share.permit.is_some() || self.make_room(size_bytes)).then_some(share)
+    }
+
+    /// Waits for the room that was made for `share`, if any had to be.
+    async fn collect(&self, mut share: Share) -> Option<Share> {
+        if share.permit.is_none() {
             // Waiters are served first, so whoever was hung up on can't take the room back.
-            let freed = budget.clone().acquire_many_owned(permits);
-            share.permit = tokio::time::timeout(ROOM_TIMEOUT, freed).await.ok()?.ok();
+            let freed = self.limiter.budget.clone().acquire_many_owned(share.size_bytes as u32);
+            share.permit = Some(tokio::time::timeout(ROOM_TIMEOUT, freed).await.ok()?.ok()?);
         }
-        share.permit.is_some().then_some(share)
+        Some(share)
     }
 
     fn hold(&self, size_bytes: usize) -> Share {
@@ -214,6 +229,16 @@ impl Caller {
             }
         }
         true
+    }
+}
+
+/// HTTP/2 gives each call a task. A thousand calls can come in one read, so those that follow a
+/// hang-up are dropped at once, and not after every other connection has brought its thousand.
+impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for Caller {
+    fn execute(&self, call: F) {
+        if !self.line.hung_up.is_cancelled() {
+            tokio::spawn(call);
+        }
     }
 }
 

@@ -46,17 +46,20 @@ fn a_member_that_has_proved_itself_takes_room_from_strangers_even_at_its_own_add
 
 #[tokio::test]
 async fn a_party_with_many_slow_calls_takes_turns_with_the_others() {
-    let (greedy, done) = (Arc::<TimeSlices>::default(), Arc::<AtomicUsize>::default());
+    async fn call<T>(caller: Caller, work: impl Future<Output = T>) -> T {
+        time_slices::run(&caller.line, Work::SmallCall, Box::pin(work)).await
+    }
+    let (limiter, done) = (Limiter::new(), Arc::<AtomicUsize>::default());
     for _ in 0..20 {
-        let (time, done) = (greedy.clone(), done.clone());
+        let (greedy, done) = (limiter.admit([10, 0, 0, 2].into(), 100), done.clone());
         let slow = async move {
             let began = Instant::now();
             while began.elapsed() < Duration::from_millis(6) {}
             done.fetch_add(1, Ordering::Relaxed);
         };
-        tokio::spawn(async move { time.run(0, slow).await });
+        tokio::spawn(call(greedy, slow));
     }
     let behind = async move { done.load(Ordering::Relaxed) };
-    let behind = tokio::spawn(async move { TimeSlices::default().run(0, behind).await });
+    let behind = tokio::spawn(call(limiter.admit(MEMBER.into(), 100), behind));
     assert_eq!(behind.await.unwrap(), 1);
 }

@@ -3,23 +3,31 @@
 //! A party that has used its slice waits until every other ready task has run and the sockets have
 //! been read. With nobody else to serve that takes microseconds, so no capacity is held back.
 
-use std::pin::pin;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::Poll;
 use std::time::Instant;
 
 use tokio::sync::Mutex;
 
+use super::Line;
+
 const SLICE_US: u64 = 5_000;
 /// A body over this size may take milliseconds to decode.
 const SMALL_BODY_BYTES: usize = 16 << 10;
 
-/// One party's time. Its small calls don't wait behind its large ones, as a proxy's users are one party.
-#[derive(Default)]
-pub(super) struct TimeSlices {
-    small: Queue,
-    large: Queue,
+/// What a party's time is spent on. Each kind has a queue of its own, so that small calls don't
+/// wait behind large ones: a proxy's users are all one party.
+#[derive(Clone, Copy)]
+pub(super) enum Work {
+    /// Reading, parsing heads, and writing.
+    Connection,
+    SmallCall,
+    LargeCall,
 }
+
+/// One party's time, by the kind of [`Work`].
+#[derive(Default)]
+pub(super) struct TimeSlices([Queue; 3]);
 
 #[derive(Default)]
 struct Queue {
@@ -27,20 +35,28 @@ struct Queue {
     waiting: Mutex<()>,
 }
 
-impl TimeSlices {
-    /// Runs `work` for a call with a body of this size, each step of it in the party's own time.
-    pub(super) async fn run<T>(&self, body_bytes: usize, work: impl Future<Output = T>) -> T {
-        let queue = if body_bytes <= SMALL_BODY_BYTES { &self.small } else { &self.large };
-        let mut work = pin!(work);
-        loop {
-            queue.wait_for_slice().await;
-            let began = Instant::now();
-            let step = futures::poll!(work.as_mut());
-            queue.spent_us.fetch_add(began.elapsed().as_micros() as u64, Ordering::Relaxed);
-            match step {
-                Poll::Ready(done) => return done,
-                Poll::Pending => futures::pending!(),
-            }
+impl Work {
+    pub(super) fn call(body_bytes: usize) -> Self {
+        if body_bytes <= SMALL_BODY_BYTES { Self::SmallCall } else { Self::LargeCall }
+    }
+}
+
+/// Runs each step of `work` in the time of the party that `line` then belongs to.
+pub(super) async fn run<T>(
+    line: &Line,
+    kind: Work,
+    mut work: impl Future<Output = T> + Unpin,
+) -> T {
+    loop {
+        let slices = line.owner.lock().1.clone();
+        let queue = &slices.0[kind as usize];
+        queue.wait_for_slice().await;
+        let began = Instant::now();
+        let step = futures::poll!(&mut work);
+        queue.spent_us.fetch_add(began.elapsed().as_micros() as u64, Ordering::Relaxed);
+        match step {
+            Poll::Ready(done) => return done,
+            Poll::Pending => futures::pending!(),
         }
     }
 }

@@ -12,7 +12,7 @@ use frost_secp256k1_tr::{
         dkg::{self, round1, round2},
     },
 };
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::members::Members;
 use crate::{Error, Keypair, XOnlyPublicKey};
@@ -33,9 +33,29 @@ pub(super) struct Opening {
 }
 
 /// A point of the dealer's polynomial for each other member, in a box that only that member opens.
-/// The members' keys stay bytes: parsing one takes a square root, and anyone can send thousands.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Dealing(BTreeMap<[u8; 32], Bytes>);
+pub(super) struct Dealing(BTreeMap<KeyBytes, Bytes>);
+
+/// A member's key, unparsed: parsing one takes a square root, and anyone can send thousands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct KeyBytes([u8; 32]);
+
+impl Serialize for KeyBytes {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        if to.is_human_readable() { hex::serialize(self.0, to) } else { self.0.serialize(to) }
+    }
+}
+
+impl<'de> Deserialize<'de> for KeyBytes {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        if from.is_human_readable() {
+            hex::deserialize(from)
+        } else {
+            Deserialize::deserialize(from)
+        }
+        .map(Self)
+    }
+}
 
 type ByMember<Package> = BTreeMap<Identifier, Package>;
 
@@ -58,7 +78,7 @@ impl Transcript {
             let sealed = crypto_box::PublicKey::from(mailbox)
                 .seal(&mut random, &point.signing_share().serialize())
                 .map_err(|_| Error::BadContribution(*member))?;
-            boxes.insert(member.serialize(), sealed.into());
+            boxes.insert(KeyBytes(member.serialize()), sealed.into());
         }
         Ok(Dealing(boxes))
     }
@@ -69,7 +89,9 @@ impl Transcript {
         let commitments = self.others_commitments(keypair)?;
         let (own, _) = self.evaluate(keypair, &commitments)?;
         let unbox = |dealer: &XOnlyPublicKey| {
-            let point = mailbox.unseal(self.dealings.get(dealer)?.0.get(&me.serialize())?).ok()?;
+            let point = mailbox
+                .unseal(self.dealings.get(dealer)?.0.get(&KeyBytes(me.serialize()))?)
+                .ok()?;
             SigningShare::deserialize(&point).ok().map(round2::Package::new)
         };
         let dealers = self.members.numbered().filter(|(_, dealer)| **dealer != me);
