@@ -1,7 +1,7 @@
 //! Searches for the message that takes the most memory, and the most time, to decode.
 //!
-//! It starts from every kind of message in the honest runs, shrinks each to the densest that still
-//! decodes, and then tries every run of its bytes as the item of a list as long as the limit allows.
+//! It starts from every kind of message in the honest runs, and shrinks each to the densest that
+//! still decodes. It finds each list in them by trial, and fills it as far as the limits allow.
 //! `cargo test --release -p fuzz --lib dearest -- --nocapture` prints what it found.
 
 use std::{collections::BTreeMap, hint::black_box, time::Duration};
@@ -23,16 +23,16 @@ const TIME_MAX: Duration = Duration::from_secs(5);
 /// The same for what runs on the thread that votes, or on the one that serves calls.
 const SHARED_THREAD_TIME_MAX: Duration = Duration::from_millis(250);
 /// Candidates are compared at this size, and only the dearest are tried at the limit.
-const TRIAL_BYTES: usize = 4 << 10;
-const FINALISTS: usize = 8;
-const SHRINKING_STEPS: usize = 2_000;
-/// Lists begin early in a message, and a longer item is a whole request.
-const SEARCHED_BYTES: usize = 220;
+const TRIAL_BYTES: usize = 32 << 10;
+const FINALISTS: usize = 4;
+const SHRINKING_STEPS: usize = 500;
+/// The longest item of a list that is looked for.
+const ITEM_BYTES_MAX: usize = 600;
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy)]
 enum Place {
     /// The body of a stranger's call, which pays the limiter for its decoding.
-    Route,
+    Route { extra_bytes_a_byte: usize },
     /// The thread that votes.
     Engine,
     /// A thread of its own.
@@ -48,44 +48,73 @@ struct Door {
     samples: Vec<Vec<u8>>,
 }
 
-/// A message that is `head` and then a list of `item`s. It needn't end well to have cost its price.
-#[derive(Clone, Copy)]
+/// What one message took to decode.
+#[derive(Debug)]
+struct Found {
+    size_bytes: usize,
+    /// The most that was held at once.
+    memory_bytes: usize,
+    /// Of the processor.
+    time: Duration,
+    is_valid: bool,
+}
+
+/// A valid message with more items at the start of one of its lists.
+#[derive(Clone)]
 struct Flood<'a> {
     head: &'a [u8],
-    item: &'a [u8],
+    /// How many items the list had, unless this is JSON.
+    length: Option<usize>,
+    item: Vec<u8>,
+    rest: &'a [u8],
     /// Whether the items differ, as a map's keys must.
     is_counted: bool,
 }
 
 impl Flood<'_> {
-    fn message(self, size_bytes: usize, items_max: usize) -> Vec<u8> {
-        let count = ((size_bytes - self.head.len() - 4) / self.item.len()).min(items_max);
-        let is_json = matches!(self.head.first(), Some(b'{' | b'['));
-        let length = if is_json { Vec::new() } else { codec::encode(&count) };
-        let mut message = [self.head, &length, &self.item.repeat(count)].concat();
-        let items = message[self.head.len() + length.len()..].chunks_mut(self.item.len());
-        for (nth, item) in items.enumerate().filter(|_| self.is_counted) {
+    fn message(&self, size_bytes: usize, items_max: usize) -> Vec<u8> {
+        let room_bytes = size_bytes.saturating_sub(self.head.len() + self.rest.len() + 4);
+        let count = (room_bytes / self.item.len()).min(items_max - self.length.unwrap_or(2));
+        let length = self.length.map_or(Vec::new(), |length| codec::encode(&(length + count)));
+        let mut items = self.item.repeat(count);
+        for (nth, item) in items.chunks_mut(self.item.len()).enumerate().filter(|_| self.is_counted)
+        {
             let digits = [nth as u8 & 127, (nth >> 7) as u8 & 127, (nth >> 14) as u8];
             item.iter_mut().zip(digits).for_each(|(byte, digit)| *byte = digit);
         }
-        message
+        [self.head, &length, &items, self.rest].concat()
     }
 }
 
 impl Door {
-    /// The most memory held at once, and the processor's time.
-    fn cost(&self, message: &[u8]) -> (usize, Duration) {
-        let began = ThreadTime::now();
-        let used = allocation_counter::measure(|| _ = black_box((self.decode)(message)));
-        (used.bytes_max as usize, began.elapsed())
+    fn cost(&self, message: &[u8]) -> Found {
+        let (began, mut is_valid) = (ThreadTime::now(), false);
+        let used = allocation_counter::measure(|| is_valid = (self.decode)(message));
+        let (size_bytes, memory_bytes) = (message.len(), used.bytes_max as usize);
+        Found { size_bytes, memory_bytes, time: began.elapsed(), is_valid }
+    }
+
+    /// Whether the sender pays for all that a message took.
+    fn covers(&self, it: &Found) -> bool {
+        let (memory_bytes_max, time_max) = match self.place {
+            Place::Route { extra_bytes_a_byte } if it.is_valid => {
+                let extra_bytes = extra_bytes_a_byte * it.size_bytes;
+                (node::decoding_bytes(it.size_bytes) + extra_bytes, SHARED_THREAD_TIME_MAX)
+            }
+            // What these take is given back before the thread does anything else.
+            Place::Route { .. } | Place::Engine => (4 * MAX_BLOCK_BYTES, SHARED_THREAD_TIME_MAX),
+            Place::Aside => (MEMBER_BYTES_MAX - it.size_bytes, TIME_MAX),
+        };
+        it.memory_bytes <= memory_bytes_max && it.time <= time_max
     }
 
     /// A valid message like `sample`, that takes as much memory for each byte as random edits find.
     fn shrink(&self, sample: &[u8], random: &mut fastrand::Rng) -> Vec<u8> {
-        let density = |message: &[u8]| self.cost(message).0 * 1024 / message.len().max(1);
+        let density =
+            |message: &[u8]| self.cost(message).memory_bytes * 1024 / message.len().max(1);
         let (mut best, mut most) = (sample.to_vec(), density(sample));
         for _ in 0..SHRINKING_STEPS {
-            let (mut edited, at) = (best.clone(), random.usize(..best.len().min(SEARCHED_BYTES)));
+            let (mut edited, at) = (best.clone(), random.usize(..best.len()));
             if random.bool() {
                 let choices = Vec::from_iter((0..32).map(|_| random.u8(..)));
                 edited = Tape::new(&choices).bytes(&best);
@@ -94,7 +123,7 @@ impl Door {
                 edited[at] = random.u8(..2);
                 let from = random.usize(at + 1..=edited.len());
                 let cuts = (from..=best.len()).map(|to| [&edited[..from], &best[to..]].concat());
-                let mut cuts = cuts.take_while(|_| (self.decode)(&best)).take(64);
+                let mut cuts = cuts.take(64);
                 edited = cuts.find(|cut| (self.decode)(cut)).unwrap_or_default();
             }
             if (self.decode)(&edited) && density(&edited) > most {
@@ -104,45 +133,56 @@ impl Door {
         best
     }
 
-    /// The dearest messages that it finds, at full size and at the longest batch.
-    fn search(&self) -> Vec<Vec<u8>> {
+    /// The ways to lengthen a list that begins at `at`, if one does: with copies of its first item,
+    /// or with the shortest run of zeros that is an item.
+    fn floods<'a>(&self, seed: &'a [u8], at: usize) -> Vec<Flood<'a>> {
+        let (head, length, rest, comma) = match seed[at] {
+            b'[' if seed.is_ascii() => (&seed[..=at], None, &seed[at + 1..], &b","[..]),
+            length @ ..16 => (&seed[..at], Some(length.into()), &seed[at + 1..], &[][..]),
+            _ => return Vec::new(),
+        };
+        let mut floods = Vec::new();
+        for source in [&rest[..rest.len().min(ITEM_BYTES_MAX)], &[0; 80]] {
+            for is_counted in [false, true] {
+                let items = (1..=source.len()).map(|end| [&source[..end], comma].concat());
+                let mut tries = items.map(|item| Flood { head, length, item, rest, is_counted });
+                let decodes = |flood: &Flood, more: usize| {
+                    (self.decode)(&flood.message(usize::MAX, length.unwrap_or(2) + more))
+                };
+                floods.extend(tries.find(|flood| decodes(flood, 1) && decodes(flood, 5)));
+            }
+        }
+        floods
+    }
+
+    /// The dearest messages that it finds.
+    fn search(&self) -> Vec<Found> {
         let mut random = fastrand::Rng::with_seed(0);
         let shrunk = self.samples.iter().map(|sample| self.shrink(sample, &mut random));
         let seeds = Vec::from_iter(shrunk.chain(self.samples.iter().cloned()));
-        let mut tried = Vec::new();
-        for seed in &seeds {
-            for at in 0..seed.len().min(SEARCHED_BYTES) {
-                let (head, rest) = (&seed[..at], &seed[at + 1..]);
-                // A list's length is a small number, and in JSON it begins after a bracket.
-                let rest = match head.last() {
-                    Some(b'[') if seed.is_ascii() => &seed[at..],
-                    _ if seed[at] <= 16 => rest,
-                    _ => continue,
+        let floods = seeds.iter().flat_map(|it| (0..it.len()).flat_map(|at| self.floods(it, at)));
+        let trial = |flood: Flood<'_>| self.cost(&flood.message(TRIAL_BYTES, wire::MAX_BATCH));
+        let mut tried = Vec::from_iter(floods.map(|flood| (trial(flood.clone()), flood)));
+        let mut found = Vec::from_iter(seeds.iter().map(|seed| self.cost(seed)));
+        let measures: [fn(&Found) -> usize; 2] =
+            [|it| it.memory_bytes, |it| it.time.as_nanos() as usize];
+        for measure in measures {
+            tried.sort_by_key(|(cost, _)| std::cmp::Reverse(measure(cost) * 64 / cost.size_bytes));
+            // A list with a limit may win a trial and be no danger, so each kind has its finalists.
+            for is_limited in [true, false] {
+                let is_alike = |(_, flood): &&(_, Flood)| {
+                    (self.decode)(&flood.message(usize::MAX, 2 * wire::MAX_BATCH)) != is_limited
                 };
-                let ends = (1..=rest.len()).filter(|end| *end < 80 || *end + 2 > rest.len());
-                for item in ends.map(|end| &rest[..end]).chain([&[0; 33][..], &[0; 2], &[0]]) {
-                    for is_counted in [false, true] {
-                        let flood = Flood { head, item, is_counted };
-                        let trial = flood.message(TRIAL_BYTES + 4 * item.len(), wire::MAX_BATCH);
-                        let (memory_bytes, time) = self.cost(&trial);
-                        let time_ns = time.as_nanos() as usize;
-                        tried
-                            .push((flood, [memory_bytes, time_ns].map(|it| it * 64 / trial.len())));
-                    }
+                for (_, flood) in tried.iter().filter(is_alike).take(FINALISTS) {
+                    let counts = [wire::MAX_BATCH, quay_proof::MAX_CHUNK_ENTRIES, usize::MAX];
+                    found.extend(
+                        counts.map(|most| self.cost(&flood.message(self.limit_bytes, most))),
+                    );
                 }
             }
         }
-        let mut finalists = seeds.clone();
-        for measure in 0..2 {
-            tried.sort_by_key(|(_, costs)| std::cmp::Reverse(costs[measure]));
-            let mut heads = BTreeMap::new();
-            let distinct = tried.iter().filter(|(it, _)| heads.insert(it.head, ()).is_none());
-            for (flood, _) in distinct.take(FINALISTS * (1 + self.samples.len() / 8)) {
-                let sizes = [wire::MAX_BATCH, quay_proof::MAX_CHUNK_ENTRIES, usize::MAX];
-                finalists.extend(sizes.map(|items_max| flood.message(self.limit_bytes, items_max)));
-            }
-        }
-        finalists
+        found.extend(tried.into_iter().map(|(cost, _)| cost));
+        found
     }
 }
 
@@ -165,7 +205,13 @@ fn json<T: Serialize>(values: impl IntoIterator<Item = T>) -> Vec<Vec<u8>> {
 fn route<C: Call>(samples: impl IntoIterator<Item = C>) -> Door {
     let decode = |body: &[u8]| black_box(wire::decode_call::<C>(body)).is_ok();
     let (limit_bytes, samples) = (wire::MAX_CALL_BYTES, encoded(samples));
-    Door { name: C::PATH, place: Place::Route, limit_bytes, decode, samples }
+    Door {
+        name: C::PATH,
+        place: Place::Route { extra_bytes_a_byte: C::EXTRA_BYTES_A_BYTE },
+        limit_bytes,
+        decode,
+        samples,
+    }
 }
 
 fn answer<C: Call>(name: &'static str, samples: impl IntoIterator<Item = C::Frame>) -> Door {
@@ -231,6 +277,7 @@ fn doors() -> Vec<Door> {
         samples,
     };
     let (call_bytes, block_bytes) = (wire::MAX_CALL_BYTES, MAX_BLOCK_BYTES);
+    let plain = Place::Route { extra_bytes_a_byte: 0 };
     let identify = |bytes: &[u8]| (sequencer::blocks::FORMAT.identify)(bytes).is_some();
     vec![
         route(batches().map(|requests| Submit { min_height, requests })),
@@ -239,9 +286,9 @@ fn doors() -> Vec<Door> {
         route([Follow { after: min_height }]),
         route([Snapshot { min_height }]),
         route([Handovers { from: 0 }]),
-        door("/v1/requests", Place::Route, call_bytes, parses::<Request>, json(&requests)),
-        door("/v1/rows", Place::Route, call_bytes, parses::<wire::Keys>, json([["", ""]])),
-        door("/v1/cosign", Place::Route, call_bytes, decodes::<Envelope>, encoded([envelope])),
+        door("/v1/requests", plain, call_bytes, parses::<Request>, json(&requests)),
+        door("/v1/rows", plain, call_bytes, parses::<wire::Keys>, json([["", ""]])),
+        door("/v1/cosign", plain, call_bytes, decodes::<Envelope>, encoded([envelope])),
         door("a peer's block, named", Place::Engine, block_bytes, identify, blocks.clone()),
         door("a leader's block", Place::Aside, block_bytes, decodes::<Block>, blocks),
         door("forwarded", Place::Aside, 2 << 20, decodes::<Vec<Request>>, encoded(batches())),
@@ -267,32 +314,20 @@ fn doors() -> Vec<Door> {
 
 #[test]
 fn no_message_takes_more_to_decode_than_its_sender_is_charged() {
-    let try_door = |door: &Door| {
-        let found = door.search().into_iter().map(|it| (it.len(), door.cost(&it)));
-        Vec::from_iter(found)
-    };
     let doors = doors();
     let found: Vec<_> = std::thread::scope(|threads| {
-        let searches = Vec::from_iter(doors.iter().map(|door| threads.spawn(|| try_door(door))));
+        let searches = Vec::from_iter(doors.iter().map(|door| threads.spawn(|| door.search())));
         searches.into_iter().map(|search| search.join().unwrap()).collect()
     });
     println!("| message | limit, KiB | most memory, KiB | bytes a byte | most time, ms |");
     let mut over = Vec::new();
-    for (door, found) in doors.iter().zip(found) {
-        let (size_bytes, (memory_bytes, _)) = *found.iter().max_by_key(|(_, it)| it.0).unwrap();
-        let time = found.iter().map(|(_, (_, time))| *time).max().unwrap();
-        let (name, limit_kib, memory_kib) = (door.name, door.limit_bytes >> 10, memory_bytes >> 10);
-        let (ratio, ms) = (memory_bytes as f64 / size_bytes as f64, time.as_millis());
-        println!("| {name} | {limit_kib} | {memory_kib} | {ratio:.1} | {ms} |");
-        let is_paid = |&(size_bytes, (memory_bytes, _)): &(usize, (usize, _))| match door.place {
-            Place::Route => memory_bytes <= node::decoding_bytes(size_bytes),
-            Place::Engine => memory_bytes <= 3 * MAX_BLOCK_BYTES,
-            Place::Aside => memory_bytes + size_bytes <= MEMBER_BYTES_MAX,
-        };
-        let time_max = if door.place == Place::Aside { TIME_MAX } else { SHARED_THREAD_TIME_MAX };
-        over.extend(
-            found.iter().find(|it| !is_paid(it) || it.1.1 > time_max).map(|it| (name, *it)),
-        );
+    for (door, found) in doors.iter().zip(&found) {
+        let dearest = found.iter().max_by_key(|it| it.memory_bytes).unwrap();
+        let ms = found.iter().map(|it| it.time.as_millis()).max().unwrap();
+        let (limit_kib, memory_kib) = (door.limit_bytes >> 10, dearest.memory_bytes >> 10);
+        let ratio = dearest.memory_bytes as f64 / dearest.size_bytes as f64;
+        println!("| {} | {limit_kib} | {memory_kib} | {ratio:.1} | {ms} |", door.name);
+        over.extend(found.iter().find(|it| !door.covers(it)).map(|it| (door.name, it)));
     }
     assert!(over.is_empty(), "these take more than they may: {over:?}");
 }

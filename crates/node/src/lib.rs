@@ -17,7 +17,7 @@ mod secret;
 pub use alarm::Alarm;
 pub use file::create_file;
 pub use http::{OPEN_FILES_WANTED, listen, serve};
-pub use limiter::{BODY_BYTES_MAX, Caller, decoding_bytes};
+pub use limiter::{BODY_BYTES_MAX, Caller, Share, decoding_bytes};
 pub use metrics::{Counter, Gauge, Gauges, Histogram, Metrics};
 pub use monitor::{Condition, Health, Monitor};
 pub use runtime::{Shutdown, run, runtime, shutdown_on_signal};

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use async_stream::try_stream;
-use axum::Router;
 use axum::body::Body;
 use axum::extract::State;
 use axum::routing::post;
+use axum::{Extension, Router};
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
+use node::Caller;
 use quay_client::wire::{
     self, Call, Code, Follow, Handovers, Lookup, Read, Snapshot, SnapshotPart, Submit, SubmitNews,
 };
@@ -42,7 +43,13 @@ where
     F: Future<Output = Result<S, ApiError>> + Send + 'static,
     S: Frames<C>,
 {
-    let handler = move |State(service), body: Bytes| async move {
+    let handler = move |State(service), caller: Option<Extension<Caller>>, body: Bytes| async move {
+        let _decoded = match caller {
+            Some(it) => {
+                Some(it.charge(C::EXTRA_BYTES_A_BYTE * body.len()).await.ok_or(TurnedAway::Busy)?)
+            }
+            None => None,
+        };
         let call = wire::decode_call(&body).map_err(ApiError)?;
         drop(body);
         let frames = answer(service, call).await?.map_ok(|frames| wire::frames(&frames));

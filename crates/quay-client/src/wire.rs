@@ -27,6 +27,8 @@ pub trait Call: Serialize + DeserializeOwned + Send + 'static {
     const MAX_FRAME_BYTES: usize = 2 * MAX_READ_BYTES;
     /// Whether it is a height and then a list, of at most [`MAX_BATCH`] items.
     const IS_BATCH: bool = false;
+    /// The memory that each of its bytes may take once decoded, beyond what every call pays for.
+    const EXTRA_BYTES_A_BYTE: usize = 0;
     /// What each frame of the answer holds.
     type Frame: Serialize + DeserializeOwned + Send + 'static;
 }
@@ -54,6 +56,8 @@ pub enum SubmitNews {
 impl Call for Submit {
     const PATH: &'static str = "/v1/binary/submit";
     const IS_BATCH: bool = true;
+    /// A map with one entry has room for eleven.
+    const EXTRA_BYTES_A_BYTE: usize = 8;
     type Frame = SubmitNews;
 }
 

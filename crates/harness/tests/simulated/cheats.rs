@@ -22,6 +22,15 @@ pub const CHEATS: [Machine; 3] = [0, 1, 2];
 /// Who leads once a world with long turns has been launched.
 const FIRST_LONG_LEADER: Machine = 2;
 
+/// The machines that have the first three long turns. The lead goes round in the order of the keys.
+fn first_long_leaders(world: &World) -> [Machine; 3] {
+    let keys = world.genesis.network().sequencers;
+    let mut machines = Vec::from_iter(0..keys.len());
+    machines.sort_by_key(|machine| keys[*machine]);
+    let first = machines.iter().position(|machine| *machine == FIRST_LONG_LEADER).unwrap();
+    [0, 1, 2].map(|nth| machines[(first + nth) % machines.len()])
+}
+
 pub fn equivocating() -> Conduct {
     Arc::new(|node, setup, taps| Arc::new(Equivocator::new(honest(node), setup, taps).unwrap()))
 }
@@ -115,7 +124,7 @@ fn three_censors_delay_a_transfer_by_their_three_long_turns_at_most() {
     simulate(12, LONG_TURN_MS, async |mut world| {
         let conduct: Conduct =
             Arc::new(|node, setup, _| Arc::new(Censor::new(honest(node), setup)));
-        world.conduct.extend([0, 1, 2].map(|nth| (FIRST_LONG_LEADER + nth, conduct.clone())));
+        world.conduct.extend(first_long_leaders(&world).map(|cheat| (cheat, conduct.clone())));
         world.traffic.lock().never_resends = true;
         let since = world.now();
         world.launch().await;

@@ -28,10 +28,11 @@ const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 const CALL_BYTES: usize = 8 << 10;
 /// What a header costs besides its text. HTTP/2 can repeat one for a byte.
 const HEADER_BYTES: usize = 128;
-/// A decoded body takes at most this many times its size. `fuzz`'s `dearest` test holds decoders to it.
+/// A decoded body takes at most this many times its size, unless its route pays for more. `fuzz`'s
+/// `dearest` test holds decoders to it.
 const DECODED_BYTES_A_BYTE: usize = 4;
-/// Besides that, a list may have a thousand items of one byte that each take 32.
-const ITEM_BYTES: usize = 32;
+/// Besides that, a list may have a thousand items of one byte that each take this many.
+const ITEM_BYTES: usize = 48;
 const ITEMS_MAX: usize = 1024;
 
 /// Why a call gets no answer from its route.

@@ -79,7 +79,7 @@ pub struct Caller {
 }
 
 /// A part of the budget, which counts against a connection until it is dropped.
-struct Share {
+pub struct Share {
     line: Arc<Line>,
     size_bytes: usize,
     permit: Option<OwnedSemaphorePermit>,
@@ -178,7 +178,7 @@ impl Caller {
     }
 
     /// Takes `size_bytes` of the budget, from a far greedier party if there is no other room.
-    async fn charge(&self, size_bytes: usize) -> Option<Share> {
+    pub async fn charge(&self, size_bytes: usize) -> Option<Share> {
         self.collect(self.reserve(size_bytes)?).await
     }
 
