@@ -15,7 +15,11 @@ pub struct Coverage(BTreeMap<&'static str, Count>);
 impl Coverage {
     /// Counts one more time that this run took a path.
     pub fn reach(&mut self, path: &'static str) {
-        self.0.entry(path).or_insert(Count { times: 0, runs: 1 }).times += 1;
+        self.add(path, 1);
+    }
+
+    pub(crate) fn add(&mut self, path: &'static str, times: u64) {
+        self.0.entry(path).or_insert(Count { times: 0, runs: 1 }).times += times;
     }
 
     /// How often the path of this name was reached.

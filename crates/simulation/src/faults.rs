@@ -4,6 +4,9 @@ use keelchain::{Reorg, Strangers};
 
 use crate::{Fault, roles::Users, stage::Stage};
 
+/// How many blocks' worth the strangers of a squeeze send for each block.
+const SQUEEZE_FILL: f64 = 1.5;
+
 impl Fault {
     pub(crate) fn strike(self, stage: &mut Stage, users: &mut Users) {
         tracing::info!("{self:?}");
@@ -14,14 +17,19 @@ impl Fault {
             }
             Self::Reorg { depth, remine } => reorg(stage, users, (depth, remine)),
             Self::Fees { times, ticks } => {
-                let strangers = Strangers::new(1.0, times.into()).expect("both are in range");
-                stage.keel.ledger.set_strangers(strangers);
-                stage.keel.crowded_until = tick + ticks;
+                crowd(stage, (1.0, times), ticks);
                 stage.coverage.reach("fault: fee spike");
             }
+            Self::Squeeze { times, ticks } => crowd(stage, (SQUEEZE_FILL, times), ticks),
             Self::Amnesia { ticks } => stage.keel.forgetful_until = tick + ticks,
         }
     }
+}
+
+fn crowd(stage: &mut Stage, (fill, times): (f64, u8), ticks: u32) {
+    let strangers = Strangers::new(fill, times.into()).expect("both are in range");
+    stage.keel.ledger.set_strangers(strangers);
+    stage.keel.crowded_until = stage.tick + ticks;
 }
 
 /// A branch that Keelchain refuses for what it holds is made with less in it.

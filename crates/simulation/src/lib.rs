@@ -7,7 +7,7 @@
 //! | module | is |
 //! | --- | --- |
 //! | `scenario`, `founding` | what a seed draws, and the genesis for it |
-//! | `world`, `faults` | the order of one tick, and what goes wrong in it |
+//! | `world`, `pace`, `faults` | the order of one tick, which ticks nodes act in, and what goes wrong |
 //! | `stage`, `node`, `network`, `requests` | the nodes, and the messages between them |
 //! | `keel`, `quay`, `ordering` | both ledgers |
 //! | `roles` | each role's I/O, around its production decisions |
@@ -24,6 +24,7 @@ mod keel;
 mod network;
 mod node;
 mod ordering;
+mod pace;
 mod quay;
 mod requests;
 mod roles;

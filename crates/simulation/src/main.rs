@@ -24,10 +24,14 @@ struct Arguments {
     /// Draws scenarios in which sequencers are also replaced. In half of them operators change too.
     #[arg(long, conflicts_with = "shifting")]
     replacing: bool,
+    /// Draws scenarios of all three kinds at production's timing: its timeouts, 2,400 Quay blocks
+    /// to a Keelchain block, 30-second turns and, in half of them, a full mempool.
+    #[arg(long, conflicts_with_all = ["shifting", "replacing"])]
+    production: bool,
 }
 
 fn main() -> anyhow::Result<ExitCode> {
-    let Arguments { seeds, threads, trace, shifting, replacing } = Arguments::parse();
+    let Arguments { seeds, threads, trace, shifting, replacing, production } = Arguments::parse();
     rayon::ThreadPoolBuilder::new().num_threads(threads).build_global()?;
     if trace {
         tracing_subscriber::fmt().without_time().with_target(false).with_ansi(false).init();
@@ -35,6 +39,7 @@ fn main() -> anyhow::Result<ExitCode> {
     let (started, count) = (Instant::now(), seeds.end.saturating_sub(seeds.start));
     let run = |seed| {
         let scenario = match (shifting, replacing) {
+            _ if production => Scenario::draw_production(seed),
             (true, _) => Scenario::draw_shifting(seed),
             (_, true) => Scenario::draw_replacing(seed),
             _ => Scenario::draw(seed),

@@ -45,6 +45,9 @@ impl Stage {
         {
             self.note_fare_address(id, *roster);
         }
+        if self.node(seat).is_honest() {
+            self.pace.stir(self.tick);
+        }
         Some(self.quay.post(arrival, self.account(seat), action))
     }
 

@@ -1,6 +1,7 @@
 //! Quay's confirmed blocks, and the requests on their way into one.
 //!
-//! Each block is executed once. A node's replica is a height in this one log.
+//! Each block is executed once. A node's replica is a place in this one log, which leaves out
+//! the idle blocks that changed nothing.
 
 use std::{collections::BTreeMap, rc::Rc};
 
@@ -26,8 +27,9 @@ pub(crate) struct Confirmed {
 pub(crate) struct RequestNumber(u64);
 
 pub(crate) struct Quay {
-    /// By height.
     pub(crate) log: Vec<Confirmed>,
+    /// How many blocks were confirmed, idle ones included.
+    pub(crate) blocks: u64,
     pub(crate) digest: Digest,
     /// By the tick at which each arrives.
     pool: BTreeMap<(u32, RequestNumber), Request>,
@@ -42,7 +44,7 @@ impl Quay {
         let (state, proposer) = (Rc::new(state), SequencerIndex(0));
         let (facts, requests, events, pool, answers, nonces) = Default::default();
         let log = vec![Confirmed { state, facts, proposer, requests, events }];
-        Self { log, digest: Digest([0; 32]), pool, answers, nonces, posted: 0 }
+        Self { log, blocks: 0, digest: Digest([0; 32]), pool, answers, nonces, posted: 0 }
     }
 
     pub(crate) fn height(&self) -> usize {
@@ -82,6 +84,15 @@ impl Quay {
         self.pool.first_key_value().is_some_and(|((arrival, _), _)| *arrival <= tick)
     }
 
+    /// Confirms an empty block if it changes nothing, and returns whether it did so.
+    pub(crate) fn confirm_idle(&mut self, (proposer, time_ms): (SequencerIndex, u64)) -> bool {
+        let slot = Slot { height: Height(self.blocks + 1), time_ms, proposer };
+        let execution = Execution::begin(&self.log[self.height()].state, slot, None);
+        let is_idle = execution.expect("it has no facts").finish().writes.iter().len() == 0;
+        self.blocks += u64::from(is_idle);
+        is_idle
+    }
+
     /// Confirms a block of these facts and of the requests that have arrived by `tick`, if any.
     pub(crate) fn confirm(
         &mut self,
@@ -89,7 +100,8 @@ impl Quay {
         facts: Option<Facts>,
         tick: Option<u32>,
     ) {
-        let slot = Slot { height: Height(self.log.len() as u64), time_ms, proposer };
+        self.blocks += 1;
+        let slot = Slot { height: Height(self.blocks), time_ms, proposer };
         let mut body =
             Body { facts: facts.as_ref().map(|it| codec::encode(it).into()), requests: Vec::new() };
         let mut execution = Execution::begin(&self.state(), slot, body.facts.as_ref())

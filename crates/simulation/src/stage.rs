@@ -12,8 +12,8 @@ use rehearsal::{Cast, founding::START_MS};
 use signing::Keypair;
 
 use crate::{
-    Coverage, Disk, Scenario, Seat, Trouble, founding::account, keel::Keel, node::Node, quay::Quay,
-    scenario::TICK_MS, signed::Signed,
+    Coverage, Disk, Scenario, Seat, Trouble, founding::account, keel::Keel, node::Node, pace::Pace,
+    quay::Quay, scenario::TICK_MS, signed::Signed,
 };
 
 /// A replica that is far behind passes through old states, and the node's roles see them.
@@ -21,6 +21,7 @@ const QUAY_BLOCKS_AT_ONCE: usize = 40;
 
 pub(crate) struct Stage {
     pub(crate) tick: u32,
+    pub(crate) pace: Pace,
     /// Whether cheats still begin new claims.
     pub(crate) is_stormy: bool,
     pub(crate) dice: Rng,
@@ -45,6 +46,7 @@ impl Stage {
         };
         Self {
             tick: 0,
+            pace: Pace::new(scenario),
             is_stormy: true,
             lag_percent: scenario.lag_percent,
             dice: Rng::with_seed(!scenario.seed),
@@ -151,6 +153,9 @@ impl Stage {
             let (head, node) = (self.quay.height(), self.node_mut(seat));
             node.height = head.min(node.height + QUAY_BLOCKS_AT_ONCE);
             node.is_ready |= node.height == head;
+            if node.height < head {
+                self.pace.stir(self.tick);
+            }
         }
     }
 

@@ -4,7 +4,7 @@ use graph::OperatorId;
 use ledger::SequencerIndex;
 
 use crate::{
-    Fault, Report, Scenario, Seat, TICKS_PER_BLOCK, Violation,
+    Report, Scenario, Seat, TICKS_PER_BLOCK, Violation,
     books::Books,
     founding::{Founded, found},
     keel::Keel,
@@ -14,10 +14,9 @@ use crate::{
     stage::Stage,
 };
 
-/// The longest chain of waits once faults heal: a withdrawal times out (18), its Void is buried
-/// (6), an Escape matures and is buried (42), and a payout (6) earns a claim (42). The rest is for
-/// the blocks that each transaction takes to be mined.
-const DRAIN_BLOCKS_MAX: u32 = 150;
+/// What the longest chain of waits takes beyond its timeouts: four burials, and the blocks that each
+/// transaction takes to be mined.
+const DRAIN_SLACK_BLOCKS: u32 = 60;
 
 pub(crate) struct World<'a> {
     scenario: &'a Scenario,
@@ -55,9 +54,11 @@ impl<'a> World<'a> {
     }
 
     pub(crate) fn run(mut self) -> Result<Report, Violation> {
-        let mut healed_tick = self.healed_tick();
+        let (mut healed_tick, ticks_per_block) =
+            (self.scenario.healed_tick(), self.scenario.ticks_per_block);
         loop {
             let _span = tracing::info_span!("at", block = self.stage.keel.tip().0).entered();
+            self.ordering.idle(&mut self.stage, self.scenario.turn_ticks);
             self.step()?;
             let tick = self.stage.tick;
             if !self.handovers.are_over() {
@@ -65,11 +66,13 @@ impl<'a> World<'a> {
             }
             if tick > healed_tick
                 && self.shifts.are_over()
-                && tick % TICKS_PER_BLOCK == TICKS_PER_BLOCK / 2
+                && tick % ticks_per_block == TICKS_PER_BLOCK / 2
             {
                 match self.books.unfinished(&self.stage, &self.users) {
                     None => break,
-                    Some(work) if tick > healed_tick + DRAIN_BLOCKS_MAX * TICKS_PER_BLOCK => {
+                    Some(work)
+                        if tick > healed_tick + self.drain_blocks_max() * ticks_per_block =>
+                    {
                         return Err(Violation::Unfinished(work));
                     }
                     Some(_) => {}
@@ -77,28 +80,24 @@ impl<'a> World<'a> {
             }
         }
         self.books.close(&self.stage)?;
+        self.stage.coverage.add("quay: block, empty or not", self.stage.quay.blocks);
         let Stage { keel, quay, coverage, .. } = self.stage;
         Ok(Report { keelchain: keel.chain().tip().hash, quay: quay.digest, coverage })
     }
 
-    /// The tick by which every fault has ended, and every user has begun.
-    fn healed_tick(&self) -> u32 {
-        let ends = self.scenario.faults.iter().map(|(tick, fault)| match fault {
-            Fault::Node { ticks, .. } | Fault::Fees { ticks, .. } | Fault::Amnesia { ticks } => {
-                tick + ticks
-            }
-            Fault::Reorg { .. } => *tick,
-        });
-        let begins = (self.scenario.deposits.iter().map(|it| it.open_tick.max(it.pay_tick)))
-            .chain(self.scenario.withdrawals.iter().map(|it| it.tick));
-        ends.chain(begins).fold(self.scenario.stormy_blocks * TICKS_PER_BLOCK, u32::max)
+    /// The longest chain of waits once faults heal: a withdrawal times out, its Escape matures, and
+    /// a payout earns a claim.
+    fn drain_blocks_max(&self) -> u32 {
+        let params = &self.scenario.settings.params;
+        u32::from(params.reclaim_blocks + params.escape_blocks + params.take_blocks)
+            + DRAIN_SLACK_BLOCKS
     }
 
     /// Everyone decides before anything that they send arrives, so they race as real nodes do.
     fn step(&mut self) -> Result<(), Violation> {
         let Self { scenario, stage, users, books, .. } = self;
         let tick = stage.tick;
-        stage.is_stormy = tick < scenario.stormy_blocks * TICKS_PER_BLOCK;
+        stage.is_stormy = tick < scenario.stormy_ticks();
         for (_, fault) in scenario.faults.iter().filter(|(at, _)| *at == tick) {
             fault.strike(stage, users);
             books.check(stage, users)?;
@@ -126,7 +125,7 @@ impl<'a> World<'a> {
         stage.keel.deliver(tick);
 
         stage.tick += 1;
-        if stage.tick.is_multiple_of(TICKS_PER_BLOCK) {
+        if stage.tick.is_multiple_of(scenario.ticks_per_block) {
             self.operators.iter_mut().for_each(|operator| operator.before_block(stage));
             stage.keel.mine(tick, stage.now_ms());
             stage.coverage.reach("keelchain: block");

@@ -28,6 +28,7 @@ impl Handovers {
     /// The others vote in every block until Quay agrees. The newcomer is honest, and has no disk.
     pub(crate) fn step(&mut self, stage: &mut Stage) {
         let (state, tick) = (stage.quay.state(), stage.tick);
+        let ticks_per_block = stage.pace.ticks_per_block();
         let name = format!("newcomer {}", self.planned.len());
         let Some((candidacy, until_tick)) = &self.under_way else {
             self.under_way = self.planned.pop_front_if(|(due, _)| *due <= tick).map(|(_, seat)| {
@@ -37,7 +38,7 @@ impl Handovers {
                 let (address, url) = (([127, 0, 0, 1], 1).into(), "http://newcomer".to_owned());
                 let candidacy =
                     Candidacy::sign((seat, outgoing), (&key, &keypair(&name)), address, url);
-                (candidacy, tick + PATIENCE_BLOCKS * TICKS_PER_BLOCK)
+                (candidacy, tick + PATIENCE_BLOCKS * ticks_per_block)
             });
             return;
         };
@@ -56,7 +57,7 @@ impl Handovers {
         } else if tick >= *until_tick && !stage.quay.has_requests(u32::MAX) {
             // The rest may be of honest sequencers, which must not go before this one.
             (self.under_way, self.planned) = Default::default();
-        } else if tick < *until_tick && tick.is_multiple_of(TICKS_PER_BLOCK) {
+        } else if tick < *until_tick && tick.is_multiple_of(ticks_per_block) {
             for voter in state.rules().sequencers.iter().filter(|key| **key != candidacy.outgoing) {
                 stage.quay.post(tick, *voter, Action::Endorse(Some(Box::new(candidacy.clone()))));
             }

@@ -15,11 +15,12 @@ use ledger::{
 };
 
 use super::signing::{PATIENCE_TICKS, Progress, Signing};
-use crate::{Cheat, TICKS_PER_BLOCK, cheats, keel::Parcel, stage::Stage};
+use crate::{Cheat, cheats, keel::Parcel, stage::Stage};
 
 const HEARTBEAT_TICKS: u32 = 2;
-/// A withheld Sweep may come out before its rival is mined, or long after, to race the Refund.
-const WITHHELD_BLOCKS: [u32; 8] = [2, 2, 2, 2, 3, 8, 30, 48];
+/// A withheld Sweep may come out before its rival is mined, or long after. `None` races the Refund.
+const WITHHELD_BLOCKS: [Option<u32>; 8] =
+    [Some(2), Some(2), Some(2), Some(2), Some(3), Some(8), Some(30), None];
 
 pub(crate) struct SequencerRole {
     index: SequencerIndex,
@@ -87,7 +88,11 @@ impl SequencerRole {
     fn keep(&mut self, stage: &mut Stage, plan: PlanId, sweep: Transaction) {
         let mut due = stage.tick;
         if stage.node(self.me()).does(Cheat::WithholdSweep) {
-            due += stage.dice.choice(WITHHELD_BLOCKS).unwrap_or_default() * TICKS_PER_BLOCK;
+            let blocks = match stage.dice.choice(WITHHELD_BLOCKS).flatten() {
+                Some(blocks) => blocks,
+                None => stage.cast.context.params().refund_blocks.into(),
+            };
+            due += blocks * stage.pace.ticks_per_block();
             stage.keel.leak(&sweep);
             stage.keel.bribe(&sweep, stage.keel.fee_rate(20));
             stage.request(self.me(), BridgeAction::SweepSent { plan });

@@ -107,6 +107,7 @@ impl Scenario {
             faults: Vec::new(),
             shifts: Vec::new(),
             replacements: Vec::new(),
+            ticks_per_block: TICKS_PER_BLOCK,
             seed,
             settings,
             stormy_blocks,

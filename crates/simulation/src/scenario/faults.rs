@@ -14,8 +14,24 @@ pub enum Fault {
     Reorg { depth: u32, remine: bool },
     /// Strangers fill every block at this multiple of the normal rate.
     Fees { times: u8, ticks: u32 },
+    /// The same, but they ask for more than that and never give up. So the mempool fills, and its
+    /// floor rises to their rate.
+    Squeeze { times: u8, ticks: u32 },
     /// Keelchain restarts just before each block, and so forgets its mempool.
     Amnesia { ticks: u32 },
+}
+
+impl Fault {
+    /// How long it lasts, unless it is over at once.
+    pub(super) fn ticks_mut(&mut self) -> Option<&mut u32> {
+        match self {
+            Self::Node { ticks, .. }
+            | Self::Fees { ticks, .. }
+            | Self::Squeeze { ticks, .. }
+            | Self::Amnesia { ticks } => Some(ticks),
+            Self::Reorg { .. } => None,
+        }
+    }
 }
 
 /// What can be wrong with one node.

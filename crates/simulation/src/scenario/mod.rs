@@ -6,6 +6,7 @@ mod cheats;
 mod dice;
 mod draw;
 mod faults;
+mod production;
 mod storm;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,9 +23,9 @@ pub use self::{
     faults::{Disk, Fault, Trouble},
 };
 
-/// How often each node acts between two Keelchain blocks.
+/// The 2 seconds between Keelchain's blocks that the test timeouts are made for.
 pub const TICKS_PER_BLOCK: u32 = 8;
-/// A block then takes the 2 seconds that the test timeouts are made for.
+/// In a tick each node acts once at most.
 pub(crate) const TICK_MS: u64 = 250;
 pub(crate) const USERS: usize = 3;
 /// Three times what ten of the largest withdrawals come to, since lost races tie coins up too.
@@ -53,6 +54,8 @@ pub struct Scenario {
     pub wallet: Amount,
     /// How often a healthy node is a tick behind either ledger, or its message a tick late.
     pub lag_percent: u8,
+    /// How far apart Keelchain's blocks are.
+    pub ticks_per_block: u32,
     /// How long one sequencer leads.
     pub turn_ticks: u32,
     /// For how many blocks faults begin and cheats start new claims. Other cheating never ends.
@@ -143,6 +146,30 @@ impl Scenario {
         let sequencers = (0..self.sequencers).map(|it| Member::Sequencer(SequencerIndex(it)));
         let operators = (0..self.operator_keys()).map(|id| Member::Operator(OperatorId(id)));
         sequencers.chain(operators).map(Seat::Member).chain([Seat::Watcher]).collect()
+    }
+
+    pub(crate) fn stormy_ticks(&self) -> u32 {
+        self.stormy_blocks * self.ticks_per_block
+    }
+
+    /// Each tick at which a user or a member's owner acts, or a fault begins or ends.
+    pub(crate) fn agenda(&self) -> BTreeSet<u32> {
+        let changes = self.shifts.iter().map(|it| it.0);
+        let changes = changes.chain(self.replacements.iter().map(|it| it.0));
+        self.users_and_faults().chain(changes).collect()
+    }
+
+    /// The tick by which every fault has ended, and every user has begun.
+    pub(crate) fn healed_tick(&self) -> u32 {
+        self.users_and_faults().fold(self.stormy_ticks(), u32::max)
+    }
+
+    fn users_and_faults(&self) -> impl Iterator<Item = u32> {
+        let faults = self.faults.iter().copied();
+        faults
+            .flat_map(|(tick, mut fault)| [tick, tick + fault.ticks_mut().map_or(0, |it| *it)])
+            .chain(self.deposits.iter().flat_map(|it| [it.pay_tick, it.open_tick]))
+            .chain(self.withdrawals.iter().map(|it| it.tick))
     }
 
     /// Whether one operator could front every withdrawal alone.
