@@ -17,6 +17,7 @@ use harness::{
     cluster::Cluster,
     playground::Playground,
 };
+use ledger::AccountAddress;
 use node::Shutdown;
 use wallet::{
     Keys,
@@ -194,7 +195,7 @@ impl Devnet {
              Each node's configuration and log are in {folder}.",
             ferry = std::env::current_exe()?.display(),
             folder = shown_folder.display(),
-            bob = self.bob.account.id(),
+            bob = AccountAddress::new(self.bob.account.id(), true),
         );
         Ok(())
     }

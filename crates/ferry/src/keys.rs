@@ -7,6 +7,7 @@ use bitcoin::Address;
 use graph::output::KeyOutput;
 use ledger::AccountKey;
 use node::{Passphrase, Secret};
+use wallet::cli::NetworkOptions;
 
 /// The passphrase is asked for, or read from the file that FERRY_PASSPHRASE_FILE names.
 #[derive(clap::Subcommand)]
@@ -20,6 +21,9 @@ pub enum Command {
     Show {
         /// The key file.
         file: PathBuf,
+        /// The bridge, which decides how Quay accounts are written.
+        #[command(flatten)]
+        network: NetworkOptions,
     },
     /// Copy a key file under another passphrase.
     Copy {
@@ -47,7 +51,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
                 file.display()
             );
         }
-        Command::Show { file } => show(&Secret::unlock(&file, true)?)?,
+        Command::Show { file, network } => show(&Secret::unlock(&file, true)?, &network)?,
         Command::Copy { file, to, old_passphrase_file } => {
             let old = old_passphrase_file
                 .map_or_else(|| Passphrase::find(&file), |it| Passphrase::read(&it));
@@ -58,15 +62,16 @@ pub fn run(command: Command) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn show(secret: &Secret) -> anyhow::Result<()> {
+fn show(secret: &Secret, network: &NetworkOptions) -> anyhow::Result<()> {
     let key = cosigner::keypair(secret).x_only_public_key().0;
     let wallet =
         Address::from_script(KeyOutput::wallet(key).script_pubkey(), keel_client::NETWORK)?;
     let watcher = AccountKey::from_seed(secret.derive(watcher::KEY_PURPOSE));
+    let account = |key: AccountKey| network.address_of(key.id());
     println!("Keelchain key             {key}");
     println!("Operator's wallet         {wallet}");
-    println!("Operator's Quay account   {}", operator::account_key(secret).id());
-    println!("Sequencer's Quay account  {}", sequencer::account_key(secret).id());
-    println!("Watcher's Quay account    {}", watcher.id());
+    println!("Operator's Quay account   {}", account(operator::account_key(secret)));
+    println!("Sequencer's Quay account  {}", account(sequencer::account_key(secret)));
+    println!("Watcher's Quay account    {}", account(watcher));
     Ok(())
 }

@@ -1,6 +1,7 @@
 //! Which requests may enter a block, and at what fee.
 
 use bitcoin::Amount;
+use params::coins;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -19,9 +20,9 @@ pub enum Rejection {
     TooLarge { size_bytes: usize },
     #[error("nonce {} is spent", nonce.0)]
     NonceSpent { nonce: Nonce },
-    #[error("the fee must be at least {} units", required.to_sat())]
+    #[error("the fee must be at least {}", coins(*required))]
     FeeTooLow { required: Amount },
-    #[error("a balance of {} units can't pay the fee", balance.to_sat())]
+    #[error("a balance of {} can't pay the fee", coins(*balance))]
     FeeUnpayable { balance: Amount },
     #[error("the action would be refused: it {0}")]
     WouldBeRefused(Refusal),

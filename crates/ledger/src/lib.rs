@@ -4,6 +4,7 @@
 //! applied by an [`Execution`], which yields the next state, each request's [`Outcome`] and the
 //! entries that changed. Hashing those into a root, and keeping them, is the `replica` crate's job.
 
+mod account_address;
 mod accounts;
 mod admission;
 mod block;
@@ -22,6 +23,7 @@ mod state;
 mod table;
 mod writes;
 
+pub use account_address::{AccountAddress, BadAccount};
 pub use accounts::Account;
 pub use admission::Rejection;
 pub use bitcoin::Amount;

@@ -1,6 +1,7 @@
 //! What came of a request that reached a block.
 
 use bitcoin::Amount;
+use params::coins;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -33,7 +34,7 @@ impl Outcome {
 #[serde(rename_all = "snake_case")]
 pub enum Refusal {
     /// The account holds too little.
-    #[error("needs {} units, but has {} after the fee", amount.to_sat(), balance.to_sat())]
+    #[error("needs {}, but has {} after the fee", coins(*amount), coins(*balance))]
     Overdraft {
         /// What the account held once the fee was paid.
         balance: Amount,

@@ -1,6 +1,7 @@
 //! The timeouts, stakes and units that every node of a deployment agrees on.
 
 mod bidding;
+mod amounts;
 mod fees;
 mod height;
 mod stake;
@@ -10,6 +11,7 @@ use bitcoin::{Amount, FeeRate};
 use serde::{Deserialize, Serialize};
 
 pub use bidding::{Bidding, Market};
+pub use amounts::coins;
 pub use fees::{fee_at, scale};
 pub use height::Height;
 pub use validate::InvalidParams;

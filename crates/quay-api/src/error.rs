@@ -66,4 +66,4 @@ macro_rules! malformed {
     };
 }
 
-malformed!(DecodeError, JsonRejection, PathRejection, QueryRejection);
+malformed!(ledger::BadAccount, DecodeError, JsonRejection, PathRejection, QueryRejection);

@@ -9,6 +9,11 @@ use utoipa::ToSchema;
 #[schema(pattern = "^[0-9a-fA-F]{64}$")]
 pub(crate) struct Hex32(String);
 
+/// A Quay account, in bech32m. A mistyped one is refused, and so is one for another kind of network.
+#[derive(ToSchema)]
+#[schema(pattern = "^t?quay1[02-9ac-hj-np-z]{58}$")]
+pub(crate) struct Account(String);
+
 /// 64 bytes, in hexadecimal.
 #[derive(ToSchema)]
 #[schema(pattern = "^[0-9a-fA-F]{128}$")]

@@ -31,12 +31,14 @@ impl Client {
     }
 
     /// As [`Client::new`], for a list that starts with the sequencers: as many URLs as there are of
-    /// those are asked first. An operator has to pass a request on, and to hash before it can prove.
+    /// those are asked first, and only their refusals count. An operator has to pass a request on, and to hash before it can prove.
     pub fn preferring_first(
         network: Network,
         urls: impl IntoIterator<Item = impl AsRef<str>>,
     ) -> Result<Self, Error> {
-        let options = Options { first_choices: network.sequencers.len(), ..Options::default() };
+        let (urls, first_choices) = (Vec::from_iter(urls), network.sequencers.len());
+        let follows_seats = urls.len() >= first_choices;
+        let options = Options { first_choices, follows_seats, ..Options::default() };
         Self::with_options(network, urls, options)
     }
 

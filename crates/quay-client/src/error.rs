@@ -21,6 +21,9 @@ pub enum Error {
     /// More nodes refused the call than can be lying.
     #[error("the nodes refused the call: {0}")]
     Refused(Problem),
+    /// Every node that answered gave a certificate that the client's sequencers didn't sign.
+    #[error("no node serves the network that the network file describes ({0})")]
+    OtherNetwork(String),
     /// Quay's assumptions are broken. The client answers nothing more.
     #[error(transparent)]
     Fork(Arc<Fork>),

@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use quay_proof::Succession;
+use ledger::Height;
+use quay_proof::{CertifiedHeader, Succession};
 
-use crate::Client;
+use crate::{Client, Error};
 
 impl Client {
     /// The committees that the client has heard of so far.
@@ -12,11 +13,20 @@ impl Client {
         self.core.succession.read().clone()
     }
 
+    /// Starts from the [handovers](Self::succession) and [floor](Self::floor) of an earlier run or of a
+    /// replica. The keys of committees that they retire then count for nothing.
+    pub fn resume(&self, handovers: &[CertifiedHeader], floor: Height) -> Result<(), Error> {
+        let learnt = handovers.iter().try_for_each(|handover| self.core.learn(handover));
+        learnt.map_err(|_| Error::Setup("the saved handovers are not this network's".into()))?;
+        self.core.heads.recall(floor);
+        Ok(())
+    }
+
     /// Asks every node once for newer handovers. Even a node that isn't caught up answers this.
     pub async fn survey_handovers(&self) -> Arc<Succession> {
         let core = &self.core;
         let ask = |node| tokio::time::timeout(core.options.timeout, core.fetch_handovers(node));
-        futures::future::join_all((0..core.jury.nodes).map(ask)).await;
+        futures::future::join_all((0..core.transport.nodes()).map(ask)).await;
         self.succession()
     }
 }

@@ -20,18 +20,35 @@ pub(crate) struct Heads {
 
 #[derive(Default)]
 struct Checked {
-    floor: Height,
+    /// A height that Quay has reached, on the caller's word.
+    given: Height,
+    /// The highest that was certified by a committee which, as far as is known, still sat then.
+    proven: Height,
     by_height: BTreeMap<Height, Arc<CertifiedHeader>>,
 }
 
 impl Heads {
     pub(crate) fn floor(&self) -> Height {
-        self.checked.read().floor
+        let checked = self.checked.read();
+        checked.given.max(checked.proven)
     }
 
     pub(crate) fn raise_floor(&self, height: Height) {
         let mut checked = self.checked.write();
-        checked.floor = checked.floor.max(height);
+        checked.given = checked.given.max(height);
+    }
+
+    /// Takes a height that the newest committee known has certified.
+    pub(crate) fn recall(&self, height: Height) {
+        let mut checked = self.checked.write();
+        checked.proven = checked.proven.max(height);
+    }
+
+    /// The newest committee known had no say past `last`, so whatever it certified there is false.
+    pub(crate) fn end_epoch(&self, last: Height) {
+        let mut checked = self.checked.write();
+        checked.proven = last;
+        checked.by_height.retain(|height, _| *height <= last);
     }
 
     pub(crate) fn fork(&self) -> Option<Arc<Fork>> {
@@ -69,7 +86,7 @@ impl Heads {
         if let Some((_, rival)) = neighbours.find(|(_, known)| contradict(known, &head)) {
             return Err(self.report(rival.clone(), head));
         }
-        checked.floor = checked.floor.max(height);
+        checked.proven = checked.proven.max(height);
         checked.by_height.insert(height, head.clone());
         if checked.by_height.len() > MAX_HEADS {
             checked.by_height.pop_first();

@@ -118,7 +118,7 @@ impl<'a> Race<'a> {
         Self {
             core,
             running: VecDeque::new(),
-            tried: vec![false; core.jury.nodes],
+            tried: vec![false; core.transport.nodes()],
             refusals: Tally::new(),
             trouble: "no node answered".into(),
             patience,

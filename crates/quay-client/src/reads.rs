@@ -1,7 +1,7 @@
 //! Proven reads of any table.
 
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use ledger::{Account, AccountId, Blob, Header, Height, Key, codec, keys};
 use serde::de::DeserializeOwned;
 
@@ -58,20 +58,37 @@ impl Client {
         Ok(Proven { value: evidence.head.header.clone(), evidence })
     }
 
-    /// Asks every node for its newest header and returns the new floor. A client that has just
-    /// started should call this, or a node could show it a true but ancient state.
+    /// Asks every node for its handovers and its newest header, and returns the new floor. A client
+    /// that has just started should call this, or a node could show it a true but ancient state.
+    /// It fails at once if every node refuses the connection or gives a false answer.
     pub async fn refresh(&self) -> Result<Height, Error> {
         let (core, call) = (&self.core, &Read { min_height: Height::GENESIS, keys: Vec::new() });
-        let ask = |node| async move { (node, core.read_at(node, call).await) };
-        let mut asked: FuturesUnordered<_> = (0..core.jury.nodes).map(ask).collect();
-        let (mut answers, mut patience) = (0, core.options.timeout);
-        while answers < core.jury.most()
+        let look = async |node| {
+            core.fetch_handovers(node).await?;
+            core.read_at(node, call).await
+        };
+        let ask = |node| look(node).map(move |answer| (node, answer));
+        let mut asked: FuturesUnordered<_> = (0..core.transport.nodes()).map(ask).collect();
+        let (mut answers, mut jurors, mut patience) = (0, 0, core.options.timeout);
+        let (mut lies, mut absences) = (Vec::new(), Vec::new());
+        while jurors < core.jury.most()
             && let Ok(Some((node, answer))) = tokio::time::timeout(patience, asked.next()).await
         {
-            match answer {
-                Ok(_) => (answers, patience) = (answers + 1, core.options.submit_patience),
-                Err(failure) => drop(core.blame(node, &failure)?),
+            let Err(failure) = answer else {
+                (answers, patience) = (answers + 1, core.options.submit_patience);
+                jurors += usize::from(node < core.jury.nodes);
+                continue;
+            };
+            let trouble = core.blame(node, &failure)?;
+            match failure {
+                Failure::Lied(_) => lies.push(trouble),
+                Failure::Unconnected(_) => absences.push(trouble),
+                _ => {}
             }
+        }
+        if lies.len() + absences.len() == core.transport.nodes() {
+            let absent = || Error::Unavailable(absences.pop().unwrap_or_default());
+            return Err(lies.pop().map_or_else(absent, Error::OtherNetwork));
         }
         if answers == 0 {
             self.head().await?;
@@ -83,7 +100,7 @@ impl Client {
     pub async fn survey(&self) -> Height {
         let (core, call) = (&self.core, &Read { min_height: Height::GENESIS, keys: Vec::new() });
         let ask = |node| tokio::time::timeout(core.options.timeout, core.read_at(node, call));
-        let answers = futures::future::join_all((0..core.jury.nodes).map(ask)).await;
+        let answers = futures::future::join_all((0..core.transport.nodes()).map(ask)).await;
         let heights = answers.into_iter().flatten().flatten();
         heights.map(|read| read.evidence.head.header.height).max().unwrap_or(Height::GENESIS)
     }

@@ -30,8 +30,9 @@ pub(crate) struct Core {
 impl Core {
     pub(crate) fn new(network: Network, transport: Transport, options: Options) -> Self {
         let cheats = network.sequencers.len() - quay_proof::quorum(&network);
+        let jurors = options.first_choices.max(network.sequencers.len());
         Self {
-            jury: Jury { nodes: transport.nodes(), cheats },
+            jury: Jury { nodes: transport.nodes().min(jurors), cheats },
             nodes: Nodes::new(transport.nodes(), options.first_choices),
             heads: Heads::default(),
             reads: Patience::new(options.timeout),
@@ -60,8 +61,8 @@ impl Core {
                 "from height {height}, when asked for {min_height}"
             )));
         }
-        let succession = self.succession.read().clone();
-        let head = self.heads.check(&succession, head)?;
+        // The lock is held throughout, so that no handover is learnt between checking and keeping.
+        let head = self.heads.check(&self.succession.read(), head)?;
         self.learn(&head)?;
         Ok(Evidence { height, head, node })
     }
@@ -85,23 +86,34 @@ impl Core {
         if is_new { self.fetch_handovers(node).await } else { Ok(()) }
     }
 
+    /// Learns the node's newer handovers. If a rival to one of them was learnt meanwhile, a committee
+    /// has signed two successions, and nothing says which is Quay's.
     pub(crate) async fn fetch_handovers(&self, node: usize) -> Result<(), Failure> {
+        let mut shown = Succession::clone(&self.succession.read());
         loop {
-            let from = self.succession.read().epoch();
+            let from = shown.epoch();
             let page = self.transport.call(node, &Handovers { from }).await?.only().await?;
-            page.iter().try_for_each(|handover| self.learn(handover))?;
-            if page.len() < MAX_HANDOVERS || self.succession.read().epoch() == from {
+            page.iter().try_for_each(|handover| shown.learn(handover)).map_err(Failure::lied)?;
+            for (epoch, handover) in (from..).zip(shown.since(from)) {
+                self.learn(handover)?;
+                let known = self.succession.read().since(epoch).first().cloned();
+                if let Some(rival) = known.filter(|known| known.header != handover.header) {
+                    return Err(self.heads.report(rival.into(), handover.clone().into()));
+                }
+            }
+            if page.len() < MAX_HANDOVERS || shown.epoch() == from {
                 return Ok(());
             }
         }
     }
 
     /// Begins the next epoch, if `head` is the handover to it.
-    fn learn(&self, head: &CertifiedHeader) -> Result<(), Failure> {
+    pub(crate) fn learn(&self, head: &CertifiedHeader) -> Result<(), Failure> {
         let Some(successor) = &head.header.successor else { return Ok(()) };
         let mut succession = self.succession.write();
         if succession.lacks(head) {
             Arc::make_mut(&mut succession).learn(head).map_err(Failure::lied)?;
+            self.heads.end_epoch(head.header.height);
             if self.options.follows_seats {
                 self.transport.redirect(successor.seat.0.into(), &successor.url);
             }

@@ -7,7 +7,8 @@ use ledger::Rejection;
 
 use crate::wire::{Code, Problem};
 
-/// How many nodes a client knows, and how many of them may cheat.
+/// The nodes whose word counts, which are the first that a client lists, and how many may cheat. The
+/// rest are operators, of which all but one may cheat or be gone.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Jury {
     pub(crate) nodes: usize,
@@ -64,6 +65,9 @@ impl<D: Denial> Tally<D> {
 
     /// Counts a denial, and returns the verdict if there now is one.
     pub(crate) fn add(&mut self, jury: Jury, node: usize, denial: D) -> Option<D> {
+        if node >= jury.nodes {
+            return None;
+        }
         self.0.insert(node, denial);
         let support = |denial: &D| self.0.values().filter(|other| other.is_like(denial)).count();
         let commonest = self.0.values().max_by_key(|denial| support(denial))?;

@@ -79,6 +79,9 @@ pub fn follow(
     client: Client,
     monitor: &Monitor,
 ) -> impl Future<Output = Stopped> + Send + use<> {
+    client
+        .resume(replica.succession().since(0), Height::GENESIS)
+        .expect("a replica checks its handovers against the same network");
     let metrics = monitor.metrics();
     let follower = Follower {
         caught_up: monitor.condition("quay_caught_up"),

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use bitcoin::{Transaction, TxOut};
+use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxOut};
 use graph::{Coin, RosterId};
 use ledger::{
     Key, Outcome, Request,
@@ -97,6 +97,14 @@ impl Bridge {
     /// The user's confirmed Keelchain coins that no waiting transaction spends, largest first.
     pub async fn coins(&self, keys: &Keys) -> Result<Vec<Coin>, Error> {
         paying::coins(&self.keelchain, keys).await
+    }
+
+    /// The outputs to `script` that wait in the mempool and that nothing there spends.
+    pub async fn arriving(&self, script: ScriptBuf) -> Result<Vec<(OutPoint, Amount)>, Error> {
+        let activity = self.keelchain.activity(&[], &[script], true).await?;
+        let (made, spent): (Vec<_>, Vec<_>) = activity.iter().partition(|it| it.spent_by.is_none());
+        let unspent = made.iter().filter(|it| spent.iter().all(|by| by.outpoint != it.outpoint));
+        Ok(unspent.map(|it| (it.outpoint, it.output.value)).collect())
     }
 
     /// Makes and sends an ordinary payment, as output 0, at the going fee rate.

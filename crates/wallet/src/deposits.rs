@@ -1,6 +1,6 @@
 //! Into Quay: an address, a plain payment to it, and then a mint or a refund.
 
-use std::{collections::BTreeSet, fmt};
+use std::{cmp::Reverse, collections::BTreeSet, fmt};
 
 use bitcoin::{Address, Amount, FeeRate, OutPoint, ScriptBuf, Transaction, Txid, key::Keypair};
 use graph::{Coin, Context, DepositTerms, Refund, RosterId, output::DepositOutput};
@@ -62,6 +62,7 @@ impl DepositAddress {
 pub enum DepositProgress {
     Unconfirmed,
     Signing { refund_height: Height },
+    Unswept { refund_height: Height },
     Swept { depth: u32, burial_blocks: u16 },
     Minted { amount: Amount, sweep: Txid },
     Settled { sweep: Txid },
@@ -80,6 +81,9 @@ impl fmt::Display for DepositProgress {
                     out,
                     "mined; operators are signing (else refundable at block {refund_height})"
                 )
+            }
+            Self::Unswept { refund_height } => {
+                write!(out, "mined, but not swept; refundable at block {refund_height}")
             }
             Self::Swept { depth, burial_blocks } => {
                 write!(out, "swept into the vault, {depth} of {burial_blocks} blocks deep")
@@ -133,36 +137,62 @@ impl Bridge {
         }
     }
 
-    /// An address's latest deposits on Quay's word, and all its unspent ones on Keelchain's.
-    pub async fn deposits_to(&self, address: &DepositAddress) -> Result<BTreeSet<OutPoint>, Error> {
+    /// An address's latest deposits on Quay's word, and all its unspent ones on Keelchain's. They
+    /// are roughly newest first: those that Quay doesn't list come before those that it does.
+    pub async fn deposits_to(&self, address: &DepositAddress) -> Result<Vec<OutPoint>, Error> {
         let key = keys::addresses(&AddressId::of(address.roster, &address.terms));
-        let listed = self.quay.read(&key).await?.value.into_iter().flat_map(|row| row.deposits);
-        let unspent = self.keelchain.scan(std::slice::from_ref(&address.script)).await?.unspents;
-        Ok(listed.chain(unspent.iter().map(|it| it.outpoint)).collect())
+        let listed = self.quay.read(&key).await?.value.map(|row| row.deposits).unwrap_or_default();
+        let mut all = self.unspent_deposits(address).await?;
+        all.retain(|outpoint| !listed.contains(outpoint));
+        all.extend(listed.into_iter().rev());
+        Ok(all)
+    }
+
+    /// Its unspent deposits, newest first, those in the mempool included.
+    pub async fn unspent_deposits(&self, address: &DepositAddress) -> Result<Vec<OutPoint>, Error> {
+        // The mempool is read first, so that a block in between can't hide a payment from both.
+        let arriving = self.arriving(address.script.clone()).await?;
+        let mut mined = self.keelchain.scan(std::slice::from_ref(&address.script)).await?.unspents;
+        mined.sort_by_key(|it| Reverse(it.height));
+        let mut seen = BTreeSet::new();
+        let all = arriving.iter().map(|it| it.0).chain(mined.iter().map(|it| it.outpoint));
+        Ok(all.filter(|outpoint| seen.insert(*outpoint)).collect())
     }
 
     /// How far a deposit has come.
     pub async fn deposit_progress(&self, outpoint: OutPoint) -> Result<DepositProgress, Error> {
         let row = self.quay.read(&keys::deposits(&outpoint)).await?.value;
-        match row.as_ref().map(|deposit| deposit.status) {
+        let status = match row.map(|deposit| deposit.status) {
             Some(DepositStatus::Minted { amount, sweep, .. }) => {
                 return Ok(DepositProgress::Minted { amount, sweep });
             }
             Some(DepositStatus::Refunded { refund, .. }) => {
                 return Ok(DepositProgress::Refunded { refund });
             }
-            _ => {}
-        }
-        let Some(coin) = self.keelchain.coin(outpoint, false).await? else {
-            return self.progress_of_spent(outpoint, row.is_some()).await;
+            status => status,
         };
-        let settings = self.settings();
-        let left_blocks =
-            u32::from(settings.params.refund_blocks).saturating_sub(coin.confirmations);
+        Ok(match (self.progress_on_keelchain(outpoint, status.is_some()).await?, status) {
+            (DepositProgress::Signing { refund_height }, Some(DepositStatus::Unsweepable)) => {
+                DepositProgress::Unsweepable { refund_height }
+            }
+            (progress, _) => progress,
+        })
+    }
+
+    /// How far a deposit has come by Keelchain alone, given whether Quay has a row for it.
+    pub(crate) async fn progress_on_keelchain(
+        &self,
+        outpoint: OutPoint,
+        is_on_quay: bool,
+    ) -> Result<DepositProgress, Error> {
+        let Some(coin) = self.keelchain.coin(outpoint, false).await? else {
+            return self.progress_of_spent(outpoint, is_on_quay).await;
+        };
+        let refund_blocks = u32::from(self.settings().params.refund_blocks);
+        let left_blocks = refund_blocks.saturating_sub(coin.confirmations);
         let refund_height = Height(self.keelchain.tip().await?.height) + left_blocks;
-        Ok(match row.map(|deposit| deposit.status) {
-            _ if left_blocks == 0 => DepositProgress::Refundable,
-            Some(DepositStatus::Unsweepable) => DepositProgress::Unsweepable { refund_height },
+        Ok(match left_blocks {
+            0 => DepositProgress::Refundable,
             _ => DepositProgress::Signing { refund_height },
         })
     }

@@ -4,7 +4,6 @@
 //! and believes only proven answers. [`Keys`] are one user's, all from one mnemonic, and [`cli`] is
 //! `ferry wallet`.
 
-mod amounts;
 mod bridge;
 pub mod cli;
 mod deposits;
@@ -15,11 +14,11 @@ mod public;
 mod signposts;
 mod withdrawals;
 
-pub use amounts::coins;
 pub use bridge::Bridge;
 pub use deposits::{DepositAddress, DepositProgress};
 pub use error::Error;
 pub use keys::Keys;
+pub use params::coins;
 pub use paying::payment;
 pub use public::Public;
 pub use withdrawals::WithdrawalProgress;

@@ -19,6 +19,7 @@ use crate::{Bridge, Error};
 #[allow(missing_docs, reason = "its `Display` describes each variant and its fields")]
 pub enum WithdrawalProgress {
     Waiting { reclaim_height: Height },
+    Sent { payout: Txid },
     Reclaimable,
     Reclaiming { form: ReclaimForm },
     Mined { payout: Txid, depth: u32 },
@@ -32,6 +33,7 @@ impl fmt::Display for WithdrawalProgress {
             Self::Waiting { reclaim_height } => {
                 write!(out, "waiting for an operator (else reclaimable at block {reclaim_height})")
             }
+            Self::Sent { payout } => write!(out, "sent in {payout}; waiting for a Keelchain block"),
             Self::Reclaimable => {
                 write!(out, "nobody paid it; get it back with `ferry wallet reclaim`")
             }
@@ -125,7 +127,22 @@ impl Bridge {
             None if self.seen_by_quay().await?.tip.height >= reclaim_height => {
                 WithdrawalProgress::Reclaimable
             }
-            None => WithdrawalProgress::Waiting { reclaim_height },
+            None => match self.waiting_payout(withdrawal).await? {
+                Some(payout) => WithdrawalProgress::Sent { payout },
+                None => WithdrawalProgress::Waiting { reclaim_height },
+            },
         })
+    }
+
+    /// A transaction in the mempool that pays the withdrawal, and that Quay approved for its batch.
+    async fn waiting_payout(&self, withdrawal: &Withdrawal) -> Result<Option<Txid>, Error> {
+        let WithdrawalStatus::Batched(batch) = withdrawal.status else { return Ok(None) };
+        let arriving = self.arriving(withdrawal.script.clone()).await?;
+        for (outpoint, _) in arriving.iter().filter(|(_, value)| *value == withdrawal.amount) {
+            if self.quay.read(&keys::attempts(&(batch, outpoint.txid))).await?.value.is_some() {
+                return Ok(Some(outpoint.txid));
+            }
+        }
+        Ok(None)
     }
 }

@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used, reason = "a test's helpers may panic too")]
 
 mod devnet;
+mod mistakes;
 mod signposts;
 mod user;
 
@@ -31,9 +32,7 @@ async fn coins_go_in_move_and_come_out_and_a_restored_wallet_sees_it_all() {
 
     alice.run(&format!("send 0.5 {}", bob.account())).await;
     assert_eq!(units(&bob.run("balance").await["quay"]), 50_000_000);
-    assert!(
-        bob.fail(&format!("send 0.6 {}", alice.account())).await.contains("needs 60000000 units")
-    );
+    assert!(bob.fail(&format!("send 0.6 {}", alice.account())).await.contains("needs 0.6 coins"));
     assert!(bob.fail("withdraw 0.1 --max-fee 0.00000001").await.contains("raise --max-fee"));
     assert!(bob.fail("deposit 1").await.contains("too little"));
 

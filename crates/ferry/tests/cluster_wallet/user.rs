@@ -10,7 +10,10 @@ use harness::{
 use ledger::{AccountKey, Nonce};
 use serde_json::Value;
 use tempfile::TempDir;
-use tokio::{io::AsyncWriteExt, process::Command};
+use tokio::{
+    io::AsyncWriteExt,
+    process::{Child, Command},
+};
 
 pub const FERRY: &str = env!("CARGO_BIN_EXE_ferry");
 pub const PATIENCE: Duration = Duration::from_secs(180);
@@ -84,9 +87,7 @@ impl User {
 
     /// The nonce of the payment that the wallet was last told no to.
     pub fn rejected_nonce(&self) -> Nonce {
-        let file: Value = serde_json::from_slice(&std::fs::read(&self.wallet).unwrap()).unwrap();
-        let memory = file["networks"].as_object().unwrap().values().next().unwrap();
-        Nonce(memory["rejected"].as_u64().unwrap())
+        Nonce(self.memory()["rejected"].as_u64().unwrap())
     }
 
     pub fn key(&self) -> AccountKey {
@@ -121,8 +122,24 @@ impl User {
         tokio::time::timeout(PATIENCE, poll).await.unwrap();
     }
 
-    async fn attempt(&self, command: &str, input: &str) -> Result<Value, Value> {
-        let mut child = Command::new(FERRY)
+    /// Kills a command as soon as the wallet's file has something under `field`.
+    pub async fn interrupt(&self, command: &str, field: &str) {
+        let mut child = self.start(command);
+        let is_empty = |it: &Value| it.is_null() || it.as_array().is_some_and(Vec::is_empty);
+        while is_empty(&self.memory()[field]) {
+            assert!(child.try_wait().unwrap().is_none(), "`{command}` ended by itself");
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        child.kill().await.unwrap();
+    }
+
+    fn memory(&self) -> Value {
+        let file: Value = serde_json::from_slice(&std::fs::read(&self.wallet).unwrap()).unwrap();
+        file["networks"].as_object().unwrap().values().next().cloned().unwrap_or_default()
+    }
+
+    fn start(&self, command: &str) -> Child {
+        Command::new(FERRY)
             .args(["wallet", "--json"].into_iter().chain(command.split(' ')))
             .env("FERRY_WALLET", &self.wallet)
             .env("FERRY_NETWORK", &self.network)
@@ -130,7 +147,11 @@ impl User {
             .stdout(Stdio::piped())
             .kill_on_drop(true)
             .spawn()
-            .unwrap();
+            .unwrap()
+    }
+
+    async fn attempt(&self, command: &str, input: &str) -> Result<Value, Value> {
+        let mut child = self.start(command);
         child.stdin.take().unwrap().write_all(input.as_bytes()).await.unwrap();
         let output =
             tokio::time::timeout(PATIENCE, child.wait_with_output()).await.unwrap().unwrap();

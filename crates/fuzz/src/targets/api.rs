@@ -54,7 +54,7 @@ pub fn routes() -> Target {
 
 fn call(tape: &mut Tape, chain: &Chain) -> (String, Vec<u8>) {
     let (request, min_height) = (tape.pick(&chain.requests), Height(1));
-    let (account, id) = (request.account, request.id());
+    let (account, id) = (ledger::AccountAddress::new(request.account, true), request.id());
     let mut post = |path: &str, body| (path.to_owned(), tape.json_text(&body, &body));
     let rows = post("/v1/rows?min_height=1", json!(chain.keys));
     let submission = post("/v1/requests", json!(request));

@@ -40,7 +40,7 @@ pub(super) async fn check(
     };
     findings.add("seat", seat(&name, operator, state.is_benched(member), state));
     let Some(operator) = operator.filter(|operator| operator.is_sitting()) else { return };
-    findings.add("bond", bond(operator, state.settings().bond));
+    findings.add("bond", bond(operator, state));
     // If Keelchain doesn't answer, its own check has said so.
     if let Some(url) = &subject.keelchain_url
         && let Ok(finding) = float(url, keypair.x_only_public_key().0, state).await
@@ -79,11 +79,12 @@ fn seat(name: &str, operator: Option<&Operator>, is_benched: bool, state: &State
     }
 }
 
-fn bond(operator: &Operator, wanted: Amount) -> Finding {
+fn bond(operator: &Operator, state: &State) -> Finding {
+    let wanted = state.settings().bond;
     if operator.bond >= wanted {
         return Finding::fine(format!("it is full, at {}", coins(operator.bond)));
     }
-    let (short, account) = (coins(wanted - operator.bond), operator.account);
+    let (short, account) = (coins(wanted - operator.bond), state.address_of(operator.account));
     Finding::failure(
         format!("it is short by {short}, so this operator may front nothing"),
         format!("Once Quay runs, send {short} to {account} on it, and run `ferry operator bond`."),

@@ -2,6 +2,7 @@
 
 use bitcoin::Amount;
 use params::Height;
+use params::coins;
 use serde::{Deserialize, Serialize};
 
 /// Each message completes "the request ...".
@@ -29,9 +30,9 @@ pub enum BridgeRefusal {
     TooEarly { until: Height },
     #[error("pays a script that is not a standard address")]
     UnpayableScript,
-    #[error("must be for {} to {} units", least.to_sat(), most.to_sat())]
+    #[error("must be for {} to {}", coins(*least), coins(*most))]
     AmountOutOfRange { least: Amount, most: Amount },
-    #[error("costs {} units, which is over its cap", fee.to_sat())]
+    #[error("costs {}, which is over its cap", coins(*fee))]
     FeeOverCap { fee: Amount },
     #[error("spends a baton that the lane's previous batch can't have made")]
     WrongBaton,
@@ -41,7 +42,7 @@ pub enum BridgeRefusal {
     TooMany,
     #[error("names a receipt that backs something else")]
     ReceiptHeld,
-    #[error("has receipts for only {} units", credit.to_sat())]
+    #[error("has receipts for only {}", coins(*credit))]
     TooLittleCredit { credit: Amount },
     #[error("names a lot that is not free for this operator")]
     LotUnavailable,
@@ -57,7 +58,7 @@ pub enum BridgeRefusal {
     KeyUsed,
     #[error("needs an http:// address of at most 200 characters")]
     BadUrl,
-    #[error("comes from an operator whose bond is {} units short", short.to_sat())]
+    #[error("comes from an operator whose bond is {} short", coins(*short))]
     BondShort { short: Amount },
     #[error(
         "can't be paid within 2 hours, as too many withdrawals wait; try again after the next Keelchain block"

@@ -6,7 +6,7 @@ use anyhow::{Context, bail};
 use bitcoin::{Amount, XOnlyPublicKey, secp256k1::schnorr::Signature};
 use graph::OperatorId;
 use ledger::{
-    AccountKey, Key, Outcome, Signer,
+    AccountAddress, AccountKey, Key, Outcome, Signer,
     bridge::{BridgeAction, Operator, Settings, Sitting, Statement},
     keys,
 };
@@ -70,6 +70,11 @@ impl Clerk {
         let id = self.sitting().await?.operator_with(self.key());
         let id = id.context("this key has no seat; see `ferry operator join`")?;
         Ok((id, self.row(&keys::operators(&id)).await?))
+    }
+
+    /// This operator's account on Quay, as a wallet takes it.
+    pub(super) fn address(&self) -> AccountAddress {
+        self.quay.network().address_of(self.signer.id())
     }
 
     pub(super) async fn balance(&self) -> anyhow::Result<Amount> {

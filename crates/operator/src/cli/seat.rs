@@ -23,7 +23,7 @@ impl Clerk {
             let (standing, bond) = (standing(&operator), coins(operator.bond));
             println!("operator {id}{mark}: {standing}, with a bond of {bond}");
         }
-        println!("This key's account {} holds {}.", self.signer.id(), coins(self.balance().await?));
+        println!("This key's account {} holds {}.", self.address(), coins(self.balance().await?));
         Ok(())
     }
 
@@ -39,7 +39,7 @@ impl Clerk {
         if self.sitting().await?.operator_with(self.key()).is_none() {
             let price = self.settings.bond + fee;
             println!("Ask the sitting operators to run: ferry operator admit {}", self.key());
-            println!("Send {} to this account on Quay: {}", coins(price), self.signer.id());
+            println!("Send {} to this account on Quay: {}", coins(price), self.address());
             self.wait_until_admissible(price).await?;
             self.ask(fee, BridgeAction::Seat(SeatAction::Join(newcomer))).await?;
         }
@@ -52,7 +52,7 @@ impl Clerk {
     pub(super) async fn fill_bond(&self) -> anyhow::Result<()> {
         let ((_, operator), full) = (self.seat().await?, self.settings.bond);
         if operator.bond < full {
-            let (short, account) = (full - operator.bond, self.signer.id());
+            let (short, account) = (full - operator.bond, self.address());
             let lacking = short.checked_sub(self.balance().await?).unwrap_or_default();
             ensure!(lacking == Amount::ZERO, "first send {} to account {account}", coins(lacking));
             self.ask_free(SeatAction::Bond(short)).await?;

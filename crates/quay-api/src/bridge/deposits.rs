@@ -2,7 +2,7 @@
 
 use bitcoin::{OutPoint, Txid};
 use ledger::bridge::{Deposit, DepositStatus, Stage};
-use ledger::{AccountId, Amount, Blob, State, keys};
+use ledger::{AccountAddress, Amount, Blob, State, keys};
 use params::Height;
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -33,8 +33,8 @@ pub struct DepositView {
     #[schema(value_type = OutPointText)]
     pub outpoint: OutPoint,
     /// The account that it is for.
-    #[schema(value_type = Hex32)]
-    pub account: AccountId,
+    #[schema(value_type = crate::schema::Account)]
+    pub account: AccountAddress,
     /// What was paid.
     #[schema(value_type = u64)]
     pub value: Amount,
@@ -77,7 +77,7 @@ impl DepositView {
         let (named, updated_height, reason) = progress(state, outpoint, deposit);
         Some(Self {
             outpoint,
-            account: deposit.account(),
+            account: state.address_of(deposit.account()),
             value: deposit.value,
             state: named,
             reason,

@@ -2,7 +2,7 @@
 
 use bitcoin::{Address, Txid};
 use ledger::bridge::{BatchId, ReclaimForm, Withdrawal, WithdrawalId, WithdrawalStatus};
-use ledger::{AccountId, Amount, Blob, State, keys};
+use ledger::{AccountAddress, AccountId, Amount, Blob, State, keys};
 use params::Height;
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -32,8 +32,8 @@ pub struct WithdrawalView {
     #[schema(value_type = u64)]
     pub id: WithdrawalId,
     /// Whose it is.
-    #[schema(value_type = Hex32)]
-    pub account: AccountId,
+    #[schema(value_type = crate::schema::Account)]
+    pub account: AccountAddress,
     /// Where it is paid.
     pub address: String,
     /// What is paid there.
@@ -82,7 +82,7 @@ impl WithdrawalView {
         let depth = payout.map_or(0, |by| by.height.depth_at(state.tip()));
         Some(Self {
             id,
-            account: row.account,
+            account: state.address_of(row.account),
             address: Address::from_script(&row.script, ADDRESSES).ok()?.to_string(),
             amount: row.amount,
             fee: row.fee,

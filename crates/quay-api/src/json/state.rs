@@ -4,7 +4,7 @@ use async_stream::try_stream;
 use axum::Json;
 use axum::response::sse::{Event, KeepAlive, Sse};
 use futures::Stream;
-use ledger::{Account, AccountId, Amount, Height, MAX_REQUEST_BYTES, Network, Nonce, codec, keys};
+use ledger::{Account, AccountAddress, AccountId, Amount, Height, MAX_REQUEST_BYTES, Network, Nonce, codec, keys};
 use quay_client::wire::{Keys, MAX_BATCH, MAX_CALL_BYTES};
 use quay_proof::ProvenRead;
 use serde::Serialize;
@@ -12,7 +12,7 @@ use utoipa::ToSchema;
 
 use super::{Answer, Body, Floor, Path, Problem, Query, Shared};
 use crate::error::ApiError;
-use crate::schema::{Hex, Hex32};
+use crate::schema::Hex;
 use crate::service::Service;
 
 #[derive(Serialize, ToSchema)]
@@ -47,6 +47,9 @@ pub(super) async fn network(service: Shared) -> Json<NetworkView> {
 
 #[derive(Serialize, ToSchema)]
 pub(super) struct AccountView {
+    /// Whose it is.
+    #[schema(value_type = crate::schema::Account)]
+    account: AccountAddress,
     /// What the account can spend. One that doesn't exist has 0.
     #[schema(value_type = u64)]
     balance: Amount,
@@ -70,21 +73,23 @@ async fn view_account(
     let row = proof.values.first().and_then(|row| row.value.as_deref());
     let account: Account = row.map(codec::decode).transpose()?.unwrap_or_default();
     let (balance, highest_nonce) = (account.balance, account.nonces.highest());
-    Ok(AccountView { balance, highest_nonce, height: proof.head.header.height, proof })
+    let account = service.replica.network().address_of(*id);
+    Ok(AccountView { account, balance, highest_nonce, height: proof.head.header.height, proof })
 }
 
 /// An account.
 #[utoipa::path(
     get,
     path = "/v1/accounts/{id}",
-    params(("id" = Hex32, Path, description = "The account's public key"), Floor),
+    params(("id" = crate::schema::Account, Path), Floor),
     responses((status = 200, body = AccountView), (status = "default", body = Problem)),
 )]
 pub(super) async fn account(
     service: Shared,
-    Path(id): Path<AccountId>,
+    Path(address): Path<AccountAddress>,
     Query(floor): Query<Floor>,
 ) -> Answer<AccountView> {
+    let id = address.on(service.replica.network())?;
     view_account(&service, &id, floor.min_height).await.map(Json)
 }
 
@@ -94,7 +99,7 @@ pub(super) async fn account(
 #[utoipa::path(
     get,
     path = "/v1/accounts/{id}/updates",
-    params(("id" = Hex32, Path, description = "The account's public key"), Floor),
+    params(("id" = crate::schema::Account, Path), Floor),
     responses(
         (status = 200, content_type = "text/event-stream", body = AccountView),
         (status = "default", body = Problem),
@@ -102,9 +107,10 @@ pub(super) async fn account(
 )]
 pub(super) async fn account_updates(
     service: Shared,
-    Path(id): Path<AccountId>,
+    Path(address): Path<AccountAddress>,
     Query(floor): Query<Floor>,
 ) -> Result<Sse<impl Stream<Item = Result<Event, axum::Error>>>, ApiError> {
+    let id = address.on(service.replica.network())?;
     service.reach(floor.min_height).await?;
     let (mut head, key) = (service.replica.watch(), keys::accounts(&id));
     let events = try_stream! {

@@ -10,7 +10,7 @@ use crate::served::Served;
 
 /// One field of every item, read in pages of two.
 async fn list(served: &mut Served, by: By, kind: &str, field: &str) -> Value {
-    let path = format!("accounts/{}/{kind}?limit=2", by.key().id());
+    let path = format!("accounts/{}/{kind}?limit=2", address(by));
     let (mut found, mut page) = (Vec::new(), served.get(&path).await);
     loop {
         found.extend(page["items"].as_array().unwrap().iter().map(|item| item[field].clone()));
@@ -51,7 +51,7 @@ async fn a_cursor_is_not_moved_by_new_withdrawals_and_shows_nobody_elses() {
     (0..5).for_each(|_| _ = served.world.withdraw(coins(1)));
     assert_eq!(list(&mut served, By::User, "withdrawals", "id").await, json!([4, 3, 2, 1, 0]));
     served.world.withdraw(coins(1));
-    let page = |by: By| format!("accounts/{}/withdrawals?limit=1&cursor=2", by.key().id());
+    let page = |by: By| format!("accounts/{}/withdrawals?limit=1&cursor=2", address(by));
     assert_eq!(served.get(&page(By::User)).await["items"][0]["id"], 2);
     assert_eq!(served.get(&page(By::Stranger)).await["items"], json!([]));
 }
@@ -69,7 +69,7 @@ async fn next_event(stream: &mut BodyDataStream) -> String {
 async fn a_stream_gives_each_crossing_and_then_only_changes_and_streams_are_bounded() {
     let mut served = Served::new();
     served.world.deposit([ledger::Amount::from_sat(1_000)]);
-    let path = format!("accounts/{}/updates", By::User.key().id());
+    let path = format!("accounts/{}/updates", address(By::User));
     let mut stream = served.call(&path).await.into_body().into_data_stream();
     assert!(next_event(&mut stream).await.contains("event: deposit"));
     served.world.withdraw(coins(1));
@@ -88,4 +88,8 @@ async fn a_stream_gives_each_crossing_and_then_only_changes_and_streams_are_boun
     assert_eq!(served.call(&path).await.status(), 429);
     drop(stream);
     assert_eq!(served.call(&path).await.status(), 200);
+}
+
+fn address(by: By) -> ledger::AccountAddress {
+    ledger::AccountAddress::new(by.key().id(), true)
 }

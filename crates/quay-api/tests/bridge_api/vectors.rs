@@ -31,7 +31,8 @@ async fn every_state_is_reached_and_the_vectors_are_written() {
         "parameters": served.get("parameters").await,
         "keys": {
             "mnemonic": MNEMONIC,
-            "account": keys.account.id(),
+            "accountKey": keys.account.id(),
+            "account": ledger::AccountAddress::new(keys.account.id(), true),
             "refundKey": keys.terms().refund_key,
             "address": keys.address(),
         },

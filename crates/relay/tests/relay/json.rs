@@ -29,7 +29,8 @@ async fn a_transfer_is_sent_looked_up_and_read_back_with_proofs() {
     assert_eq!(proof.verify(network).unwrap().1[0].0, request.id());
     assert_eq!(call(http().get(format!("{url}/v1/requests/{}", request.id()))).await, (200, sent));
 
-    let (_, account) = call(http().get(format!("{url}/v1/accounts/{SHOP}?min_height=2"))).await;
+    let shop = network.address_of(SHOP);
+    let (_, account) = call(http().get(format!("{url}/v1/accounts/{shop}?min_height=2"))).await;
     assert_eq!(account["balance"], 50);
     let proof: ProvenRead = serde_json::from_value(account["proof"].clone()).unwrap();
     let proven = proof.verify_one(network, &keys::accounts(&SHOP)).unwrap().unwrap();
@@ -44,12 +45,20 @@ async fn a_transfer_is_sent_looked_up_and_read_back_with_proofs() {
 async fn every_error_has_a_status_a_code_and_a_reason() {
     let chain = Chain::started();
     let url = chain.serve();
-    let (get, post) =
-        (|path| http().get(format!("{url}{path}")), || http().post(format!("{url}/v1/requests")));
+    let network = chain.replica.network();
+    let shop = network.address_of(SHOP).to_string();
+    let elsewhere = ledger::AccountAddress::new(SHOP, !network.devnet);
+    let (get, post) = (
+        |path: &str| http().get(format!("{url}{path}")),
+        || http().post(format!("{url}/v1/requests")),
+    );
     let cases = [
         (post().json(&chain.pay(1, u64::MAX)), 422, "rejected"),
         (post().json(&json!({"account": "xyz"})), 400, "malformed"),
         (get("/v1/accounts/xyz"), 400, "malformed"),
+        (get(&format!("/v1/accounts/{SHOP}")), 400, "malformed"),
+        (get(&format!("/v1/accounts/{}", shop.replacen('1', "1q", 1))), 400, "malformed"),
+        (get(&format!("/v1/accounts/{elsewhere}")), 400, "malformed"),
         (get("/v1/head?height=1"), 400, "malformed"),
         (get("/v1/head?min_height=9"), 503, "behind"),
         (get("/v2"), 404, "not_found"),
@@ -67,7 +76,8 @@ async fn blocks_and_accounts_are_pushed_as_they_change() {
     let chain = Chain::started();
     let url = chain.serve();
     let blocks = http().get(format!("{url}/v1/blocks/updates")).send().await.unwrap();
-    let account = http().get(format!("{url}/v1/accounts/{SHOP}/updates")).send().await.unwrap();
+    let shop = chain.replica.network().address_of(SHOP);
+    let account = http().get(format!("{url}/v1/accounts/{shop}/updates")).send().await.unwrap();
     chain.grow(vec![chain.pay(1, 50)]);
 
     for (mut stream, awaited) in [(blocks, r#""amount":50"#), (account, r#""balance":50"#)] {

@@ -1,15 +1,15 @@
-//! `deposit`, `withdraw` and `status`.
+//! `deposit` and `withdraw`.
 
 use anyhow::{Context, ensure};
 use bitcoin::{Amount, OutPoint, TxOut};
 use ledger::bridge::{Withdrawal, WithdrawalId};
 use serde_json::json;
 
-use super::{Report, Session, Withdraw, coins};
-use crate::{Bridge, DepositProgress, WithdrawalProgress};
-
-/// How many withdrawals `status` lists.
-const WITHDRAWALS_SHOWN: usize = 20;
+use super::{
+    Report, Session, Withdraw, coins,
+    payments::{Made, Payment},
+};
+use crate::{Bridge, DepositProgress, Error, WithdrawalProgress};
 
 impl Session {
     pub(super) async fn deposit(&mut self, amount: Option<Amount>) -> anyhow::Result<Report> {
@@ -29,8 +29,9 @@ impl Session {
         };
         ensure!(value >= least, "the smallest deposit is {}", coins(least));
         let output = TxOut { value, script_pubkey: address.script };
-        let outpoint = OutPoint::new(self.bridge.pay(&self.keys, output).await?.compute_txid(), 0);
+        let outpoint = OutPoint::new(self.pay_on_keelchain(output).await?.compute_txid(), 0);
         eprintln!("Paid {} to the deposit address {shown}", coins(value));
+        self.say_how_to_leave();
         let look = async |bridge: &Bridge| bridge.deposit_progress(outpoint).await;
         let is_done = |progress: &_| {
             use DepositProgress::*;
@@ -40,26 +41,49 @@ impl Session {
     }
 
     pub(super) async fn withdraw(&mut self, asked: Withdraw) -> anyhow::Result<Report> {
-        let to = asked.to.map(|to| to.require_network(keel_client::NETWORK)).transpose();
-        let to = to.context("that is not a Keelchain address")?.unwrap_or(self.keys.address());
-        let (script, amount) = (to.script_pubkey(), asked.amount);
-        let fee = self.bridge.quote(&script, amount).await?;
-        let quote = format!("Withdrawing {} to {to} costs {}", coins(amount), coins(fee));
-        if asked.quote {
-            return Ok(Report { text: quote, json: json!({ "amount": amount, "fee": fee }) });
-        }
-        let fee_max = asked.max_fee.unwrap_or(fee + fee / 4);
-        ensure!(fee <= fee_max, "{quote}; raise --max-fee, or wait for fees to fall");
-        eprintln!("{quote}, and at most {}", coins(fee_max));
-        let request = self.bridge.withdrawal(&self.signer, script, amount, fee_max);
-        let request = self.in_place_of_rejected(request).await?;
-        let first = self.carry_out(request).await?.context("Quay gave the withdrawal no number")?;
+        let to = asked.to.clone().unwrap_or(self.keys.address());
+        let payment = Payment::Withdrawal { script: to.script_pubkey(), amount: asked.amount };
+        let first = match (!asked.quote).then(|| self.resume(payment)).flatten() {
+            Some(Made::OnQuay(_, number)) => number,
+            _ => {
+                let (script, amount) = (to.script_pubkey(), asked.amount);
+                let fee = self.bridge.quote(&script, amount).await?;
+                let quote = format!("Withdrawing {} to {to} costs {}", coins(amount), coins(fee));
+                if asked.quote {
+                    return Ok(Report {
+                        text: quote,
+                        json: json!({ "amount": amount, "fee": fee }),
+                    });
+                }
+                let fee_max = asked.max_fee.unwrap_or(fee + fee / 4);
+                ensure!(fee <= fee_max, "{quote}; raise --max-fee, or wait for fees to fall");
+                eprintln!("{quote}, and at most {}", coins(fee_max));
+                let request = self.bridge.withdrawal(&self.signer, script, amount, fee_max);
+                self.pay_on_quay(request).await?.1
+            }
+        };
+        let first = first.context("Quay gave the withdrawal no number")?;
+        self.say_how_to_leave();
         let confirmed =
             || format!("withdrawal {first} is confirmed; `ferry wallet status` follows it");
         let row = self.bridge.read_withdrawal(WithdrawalId(first)).await;
+        if let Err(Error::Missing(_)) = row {
+            return Ok(Report::list("withdrawals", Vec::new(), "It ended long ago."));
+        }
         let more = row.with_context(confirmed)?.parts_after;
-        let is_done = |progress: &_| !matches!(progress, WithdrawalProgress::Waiting { .. });
+        let is_done = |progress: &_| {
+            !matches!(
+                progress,
+                WithdrawalProgress::Waiting { .. } | WithdrawalProgress::Sent { .. }
+            )
+        };
         self.follow_withdrawals((first..=first + u64::from(more)).map(WithdrawalId), is_done).await
+    }
+
+    fn say_how_to_leave(&self) {
+        if self.waits {
+            eprintln!("Ctrl-C ends only the waiting; `ferry wallet status` shows the rest.");
+        }
     }
 
     pub(super) async fn follow_withdrawals(
@@ -77,33 +101,6 @@ impl Session {
         }
         Ok(Report::list("withdrawals", lines, "No withdrawal has timed out."))
     }
-
-    pub(super) async fn status(&self) -> anyhow::Result<Report> {
-        let (mut deposits, mut withdrawals) = (Vec::new(), Vec::new());
-        for address in self.addresses().await? {
-            let outpoints = self.bridge.deposits_to(&address).await?;
-            if !outpoints.is_empty() {
-                // Quay may have stopped looking out for the address; this finds what it missed.
-                self.bridge.open(&self.signer, &address).await?;
-            }
-            for outpoint in outpoints {
-                deposits
-                    .push(deposit_line(outpoint, self.bridge.deposit_progress(outpoint).await?));
-            }
-        }
-        for (id, row) in self.bridge.withdrawals_of(&self.signer.id(), WITHDRAWALS_SHOWN).await? {
-            withdrawals.push(withdrawal_line(
-                id,
-                &row,
-                self.bridge.withdrawal_progress(&row).await?,
-            ));
-        }
-        let mut report = Report::list("deposits", deposits, "No recent deposits.");
-        let mut rest = Report::list("withdrawals", withdrawals, "No recent withdrawals.");
-        report.text += &format!("\n{}", rest.text);
-        report.json["withdrawals"] = rest.json["withdrawals"].take();
-        Ok(report)
-    }
 }
 
 pub(super) fn deposit_line(outpoint: OutPoint, progress: DepositProgress) -> Report {
@@ -112,7 +109,11 @@ pub(super) fn deposit_line(outpoint: OutPoint, progress: DepositProgress) -> Rep
     Report { text: format!("Deposit {outpoint}: {progress}"), json }
 }
 
-fn withdrawal_line(id: WithdrawalId, row: &Withdrawal, progress: WithdrawalProgress) -> Report {
+pub(super) fn withdrawal_line(
+    id: WithdrawalId,
+    row: &Withdrawal,
+    progress: WithdrawalProgress,
+) -> Report {
     let mut json = json!(progress);
     (json["withdrawal"], json["amount"], json["fee"]) =
         (json!(id), json!(row.amount), json!(row.fee));

@@ -5,9 +5,11 @@ use std::{collections::BTreeMap, io::Write, path::Path};
 use anyhow::{Context, bail};
 use bip39::Mnemonic;
 use ledger::{Height, NetworkId, Nonce, Request, bridge::Change};
+use quay_proof::CertifiedHeader;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
+use super::payments::{Made, Payment};
 use crate::Keys;
 
 /// The file's contents. Only its owner can read it.
@@ -28,6 +30,12 @@ pub(super) struct Memory {
     /// The nonce of the last payment, if nodes said no to it. The next payment takes it over.
     #[serde(default)]
     pub(super) rejected: Option<Nonce>,
+    /// Payments that were made by commands which didn't live to say so.
+    #[serde(default)]
+    pub(super) unreported: Vec<(Payment, Made)>,
+    /// The changes of sequencers, so that retired keys can't pass for the committee.
+    #[serde(default)]
+    pub(super) handovers: Vec<CertifiedHeader>,
     /// What made each roster after the founders', so that they are fetched once.
     #[serde(default)]
     pub(super) changes: Vec<Change>,

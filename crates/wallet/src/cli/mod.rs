@@ -3,17 +3,20 @@
 mod crossings;
 mod file;
 mod network;
+mod overview;
+mod payments;
 mod report;
 mod session;
 mod timeouts;
 
-use std::path::PathBuf;
+use std::{io::IsTerminal, path::PathBuf};
 
 use anyhow::Context;
+use bip39::Mnemonic;
 use bitcoin::{Address, Amount, Denomination, address::NetworkUnchecked};
 use clap::{Args, Subcommand};
 pub use file::WalletFile;
-use ledger::AccountId;
+use ledger::AccountAddress;
 pub use network::NetworkOptions;
 use report::Report;
 use serde_json::json;
@@ -61,13 +64,17 @@ pub enum Command {
         /// Coins to pay.
         #[arg(value_parser = parse_coins)]
         amount: Amount,
-        /// The account.
-        to: AccountId,
+        /// The account, which begins with quay1 (tquay1 on a devnet).
+        to: AccountAddress,
     },
     /// Move coins to Keelchain.
     Withdraw(Withdraw),
-    /// Show how far each deposit and withdrawal has come.
-    Status,
+    /// Show how far each deposit and withdrawal has come, newest first.
+    Status {
+        /// List every withdrawal that Quay still has, and not only the newest 20.
+        #[arg(long)]
+        all: bool,
+    },
     /// Take back every deposit that has timed out. It works while Quay is down.
     Refund {
         /// Units to pay for each vbyte, in place of the going rate. A higher one replaces a Refund
@@ -90,7 +97,8 @@ pub struct Withdraw {
     #[arg(value_parser = parse_coins)]
     pub amount: Amount,
     /// Where to pay them; by default, this wallet's own Keelchain address.
-    pub to: Option<Address<NetworkUnchecked>>,
+    #[arg(value_parser = parse_address)]
+    pub to: Option<Address>,
     /// The most to pay in fees; by default, a quarter more than the quote.
     #[arg(long, value_parser = parse_coins)]
     pub max_fee: Option<Amount>,
@@ -104,44 +112,62 @@ fn parse_coins(text: &str) -> Result<Amount, String> {
         .map_err(|error| format!("{error}; give coins with at most 8 decimals, such as 0.25"))
 }
 
+fn parse_address(text: &str) -> Result<Address, &'static str> {
+    match text.parse::<Address<NetworkUnchecked>>() {
+        Ok(address) => address
+            .require_network(keel_client::NETWORK)
+            .map_err(|_| "that address is for another chain; Keelchain's begin with bcrt1"),
+        Err(_) if text.parse::<AccountAddress>().is_ok() => {
+            Err("that is a Quay account; pay it with `ferry wallet send`")
+        }
+        Err(_) if text.contains(':') => Err("that is a URI; give only the address in it"),
+        Err(_) => Err("that is not a Keelchain address; check it for a wrong character"),
+    }
+}
+
 /// Runs one command, and prints its result.
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let as_json = arguments.json;
-    match perform(arguments).await {
-        Ok(report) if as_json => println!("{}", report.json),
-        Ok(report) => println!("{}", report.text),
-        Err(error) => {
-            if as_json {
-                println!("{}", json!({ "error": format!("{error:#}") }));
-            }
-            return Err(error);
+    perform(arguments).await.inspect_err(|error| {
+        if as_json {
+            println!("{}", json!({ "error": format!("{error:#}") }));
         }
-    }
-    Ok(())
+    })
 }
 
-async fn perform(arguments: Arguments) -> anyhow::Result<Report> {
-    let Arguments { wallet, network, no_wait, command, .. } = arguments;
-    let open = || Session::open(&wallet, network.load()?, !no_wait);
-    let online = async || open()?.online().await;
-    match command {
-        Command::New => {
-            let mnemonic = Keys::new_mnemonic();
-            let keys = WalletFile::create(&wallet, &mnemonic)?;
-            Ok(Report::identity(&keys).with_mnemonic(&mnemonic))
-        }
-        Command::Restore => {
-            eprintln!("Type the wallet's words on one line:");
-            let line = std::io::stdin().lines().next().context("no words were given")??;
-            let mnemonic = line.parse().context("those are not a wallet's words; check each")?;
-            Ok(Report::identity(&WalletFile::create(&wallet, &mnemonic)?))
-        }
-        Command::Balance => online().await?.balance().await,
-        Command::Deposit { amount } => online().await?.deposit(amount).await,
-        Command::Send { amount, to } => online().await?.send(to, amount).await,
-        Command::Withdraw(withdraw) => online().await?.withdraw(withdraw).await,
-        Command::Status => online().await?.status().await,
-        Command::Refund { fee_rate } => open()?.refund(fee_rate).await,
-        Command::Reclaim { from_vault } => online().await?.reclaim(from_vault).await,
+async fn perform(arguments: Arguments) -> anyhow::Result<()> {
+    let Arguments { wallet, network, json, no_wait, command } = arguments;
+    if let Command::New | Command::Restore = command {
+        let is_new = matches!(command, Command::New);
+        let mnemonic = if is_new { Keys::new_mnemonic() } else { read_words()? };
+        let keys = WalletFile::create(&wallet, &mnemonic)?;
+        let report = Report::identity(network.address_of(keys.account.id()), &keys);
+        if is_new { report.with_mnemonic(&mnemonic) } else { report }.print(json);
+        return Ok(());
     }
+    let mut session = Session::open(&wallet, network.load()?, !no_wait)?;
+    let mut report = match command {
+        Command::New | Command::Restore => unreachable!("they need no session"),
+        Command::Balance => session.balance().await,
+        Command::Deposit { amount } => session.online().await?.deposit(amount).await,
+        Command::Send { amount, to } => session.online().await?.send(to, amount).await,
+        Command::Withdraw(withdraw) => session.online().await?.withdraw(withdraw).await,
+        Command::Status { all } => session.status(all).await,
+        Command::Refund { fee_rate } => session.refund(fee_rate).await,
+        Command::Reclaim { from_vault } => session.online().await?.reclaim(from_vault).await,
+    }?;
+    if session.is_resumed {
+        report.json["resumed"] = true.into();
+    }
+    report.print(json);
+    session.finish()
+}
+
+/// A terminal doesn't show them.
+fn read_words() -> anyhow::Result<Mnemonic> {
+    let line = match std::io::stdin().is_terminal() {
+        true => rpassword::prompt_password("Type the wallet's words on one line (hidden): ")?,
+        false => std::io::stdin().lines().next().context("no words were given")??,
+    };
+    line.parse().context("those are not a wallet's words; check each")
 }

@@ -2,6 +2,8 @@
 
 use std::path::PathBuf;
 
+use ledger::{AccountAddress, AccountId};
+
 use crate::Public;
 
 /// A network file, and perhaps another Keelchain node.
@@ -22,6 +24,12 @@ pub struct NetworkOptions {
 }
 
 impl NetworkOptions {
+    /// How an account is written on this network. Where there is no network file yet, it is written
+    /// for a real one.
+    pub fn address_of(&self, id: AccountId) -> AccountAddress {
+        AccountAddress::new(id, Public::load(&self.network).is_ok_and(|it| it.network.devnet))
+    }
+
     /// The network file, with the Keelchain node that the user chose.
     pub fn load(&self) -> anyhow::Result<Public> {
         let public = Public::load(&self.network)?;

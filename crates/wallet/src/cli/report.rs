@@ -1,6 +1,7 @@
 //! What a command prints: words for a person, or the same as JSON.
 
 use bip39::Mnemonic;
+use ledger::AccountAddress;
 use serde_json::{Value, json};
 
 use crate::Keys;
@@ -11,8 +12,8 @@ pub(super) struct Report {
 }
 
 impl Report {
-    pub(super) fn identity(keys: &Keys) -> Self {
-        let (account, address) = (keys.account.id(), keys.address());
+    pub(super) fn identity(account: AccountAddress, keys: &Keys) -> Self {
+        let address = keys.address();
         Self {
             text: format!("Quay account:       {account}\nKeelchain address:  {address}"),
             json: json!({ "account": account, "keelchain_address": address }),
@@ -24,6 +25,10 @@ impl Report {
         self.text += &format!("\n  {mnemonic}");
         self.json["mnemonic"] = mnemonic.to_string().into();
         self
+    }
+
+    pub(super) fn print(self, as_json: bool) {
+        println!("{}", if as_json { self.json.to_string() } else { self.text });
     }
 
     /// A list under `name`, a line for each entry, or `if_empty`.

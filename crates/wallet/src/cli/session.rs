@@ -6,13 +6,11 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, bail};
-use bitcoin::Amount;
+use anyhow::Context;
 use graph::RosterId;
-use ledger::{AccountId, Action, Request, Signer};
-use serde_json::json;
+use ledger::Signer;
 
-use super::{Report, WalletFile, coins, file::Memory};
+use super::{WalletFile, file::Memory, payments::Payment};
 use crate::{Bridge, DepositAddress, Error, Keys, Public};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -21,7 +19,11 @@ pub(super) struct Session {
     pub(super) bridge: Bridge,
     pub(super) keys: Keys,
     pub(super) signer: Signer,
-    waits: bool,
+    /// The payment that this command is for.
+    pub(super) payment: Option<Payment>,
+    /// Whether an earlier run had made it.
+    pub(super) is_resumed: bool,
+    pub(super) waits: bool,
     file: WalletFile,
     path: PathBuf,
 }
@@ -31,27 +33,50 @@ impl Session {
     pub(super) fn open(path: &Path, public: Public, waits: bool) -> anyhow::Result<Self> {
         let ((file, keys), bridge) = (WalletFile::load(path)?, Bridge::new(public)?);
         if let Some(memory) = file.networks.get(&bridge.quay.network().id) {
-            bridge.quay.raise_floor(memory.floor);
+            bridge.quay.resume(&memory.handovers, memory.floor)?;
             for (id, change) in (1..).zip(&memory.changes) {
                 bridge.remember(RosterId(id), change.clone())?;
             }
         }
         let signer = bridge.quay.signer(keys.account.clone());
-        Ok(Self { bridge, keys, signer, waits, file, path: path.into() })
+        Ok(Self {
+            bridge,
+            keys,
+            signer,
+            payment: None,
+            is_resumed: false,
+            waits,
+            file,
+            path: path.into(),
+        })
     }
 
-    /// Catches up with Quay, and settles the request that an earlier run left unanswered.
-    pub(super) async fn online(mut self) -> anyhow::Result<Self> {
-        self.bridge.quay.refresh().await.context("can't reach Quay; is the bridge running?")?;
-        self.learn_rosters().await?;
-        if let Some(request) = self.memory().pending.clone() {
-            match self.carry_out(request).await {
-                Ok(_) => eprintln!("An earlier request, which had no answer, was carried out."),
-                Err(error) if self.memory().pending.is_some() => return Err(error),
-                Err(error) => eprintln!("An earlier request, which had no answer, ended: {error}"),
-            }
-        }
+    /// What every command that signs a request does first.
+    pub(super) async fn online(&mut self) -> anyhow::Result<&mut Self> {
+        self.catch_up().await?;
+        self.settle().await?;
         Ok(self)
+    }
+
+    pub(super) async fn catch_up(&mut self) -> anyhow::Result<()> {
+        match self.bridge.quay.refresh().await {
+            Err(error @ quay_client::Error::Unavailable(_)) => {
+                Err(error).context("can't reach Quay; is the bridge running?")
+            }
+            Err(error) => Err(error.into()),
+            Ok(_) => self.learn_rosters().await,
+        }
+    }
+
+    /// Gets the answer to the request that an earlier run left without one.
+    pub(super) async fn settle(&mut self) -> anyhow::Result<()> {
+        let Some(request) = self.memory().pending.clone() else { return Ok(()) };
+        match self.carry_out(request).await {
+            Ok(_) => eprintln!("An earlier request, which had no answer, was carried out."),
+            Err(error) if self.memory().pending.is_some() => return Err(error),
+            Err(error) => eprintln!("An earlier request, which had no answer, ended: {error}"),
+        }
+        Ok(())
     }
 
     pub(super) async fn learn_rosters(&mut self) -> anyhow::Result<()> {
@@ -86,45 +111,6 @@ impl Session {
         Ok(addresses)
     }
 
-    /// Saves the request before sending it, so that a crash can't make the user pay twice unawares.
-    pub(super) async fn carry_out(&mut self, request: Request) -> anyhow::Result<Option<u64>> {
-        self.memory().pending = Some(request.clone());
-        self.save()?;
-        let outcome = self.bridge.carry_out(request).await;
-        if let Err(Error::Quay(error @ quay_client::Error::Unavailable(_))) = outcome {
-            return Err(error).context(
-                "the request may still land, so don't repeat it; `ferry wallet status` settles it",
-            );
-        }
-        let memory = self.memory();
-        let sent = memory.pending.take().filter(|request| request.fee > Amount::ZERO);
-        if let Some(Request { nonce, .. }) = sent {
-            let is_proven = !matches!(outcome, Err(Error::Quay(_)));
-            memory.rejected = (!is_proven).then_some(nonce);
-        }
-        self.save()?;
-        Ok(outcome?)
-    }
-
-    /// Gives a payment the nonce of the last one, if that was rejected. Nothing proves a rejection,
-    /// and nodes that lied could otherwise land both it and the user's second try.
-    pub(super) async fn in_place_of_rejected(
-        &mut self,
-        request: Request,
-    ) -> anyhow::Result<Request> {
-        let Some(nonce) = self.memory().rejected else { return Ok(request) };
-        if self.bridge.quay.account(&self.signer.id()).await?.value.nonces.is_spent(nonce) {
-            self.memory().rejected = None;
-            self.save()?;
-            bail!(
-                "nothing was sent, because the request that was last reported as rejected has landed \
-                 after all; look at `ferry wallet balance` and `status` before you try again"
-            );
-        }
-        let network = self.bridge.quay.network().id;
-        Ok(self.keys.account.sign(network, nonce, request.fee, request.action))
-    }
-
     /// Shows each change of `look` until it `is_done`. Outages are waited out.
     pub(super) async fn follow<T: Display + PartialEq>(
         &mut self,
@@ -155,36 +141,15 @@ impl Session {
         }
     }
 
-    pub(super) async fn balance(&self) -> anyhow::Result<Report> {
-        let quay = self.bridge.quay.account(&self.signer.id()).await?.value.balance;
-        let keelchain: Amount =
-            self.bridge.coins(&self.keys).await?.iter().map(|it| it.value).sum();
-        let mut report = Report::identity(&self.keys);
-        report.text += &format!("\nOn Quay:            {}", coins(quay));
-        report.text += &format!("\nOn Keelchain:       {} confirmed", coins(keelchain));
-        (report.json["quay"], report.json["keelchain"]) = (json!(quay), json!(keelchain));
-        Ok(report)
-    }
-
-    pub(super) async fn send(&mut self, to: AccountId, amount: Amount) -> anyhow::Result<Report> {
-        let fee = self.bridge.quay.network().fee;
-        let request = self.signer.sign(fee, Action::Transfer { to, amount });
-        let request = self.in_place_of_rejected(request).await?;
-        let id = request.id();
-        self.carry_out(request).await?;
-        Ok(Report {
-            text: format!("Sent {} to {to}, for a fee of {}.", coins(amount), coins(fee)),
-            json: json!({ "request": id, "to": to, "amount": amount, "fee": fee }),
-        })
-    }
-
-    fn memory(&mut self) -> &mut Memory {
+    pub(super) fn memory(&mut self) -> &mut Memory {
         self.file.networks.entry(self.bridge.quay.network().id).or_default()
     }
 
-    fn save(&mut self) -> anyhow::Result<()> {
+    pub(super) fn save(&mut self) -> anyhow::Result<()> {
         let (floor, lineage) = (self.bridge.quay.floor(), self.bridge.lineage());
+        let handovers = self.bridge.quay.succession().since(0).to_vec();
         let memory = self.memory();
+        memory.handovers = handovers;
         (memory.floor, memory.changes) = (floor, lineage.changes().cloned().collect());
         self.file.save(&self.path)
     }

@@ -28,7 +28,7 @@ impl Session {
         }
         let (keelchain, keys) = (&self.bridge.keelchain, &self.keys);
         let refund_blocks = self.bridge.settings().params.refund_blocks;
-        let (mut lines, mut next) = (Vec::new(), None::<Height>);
+        let (mut lines, mut next, mut has_failed) = (Vec::new(), None::<Height>, false);
         let (params, terms) = (&self.bridge.settings().params, keys.terms());
         let address = |signpost: Signpost| (signpost.address(params, &terms), signpost);
         let (mut signposts, posted) = (self.known_signposts(), self.bridge.postings().await);
@@ -60,10 +60,11 @@ impl Session {
                 match sent {
                     Ok(refund) => lines
                         .push(deposit_line(coin.outpoint, DepositProgress::Refunding { refund })),
-                    Err(reason) => eprintln!(
-                        "Can't refund {} just now: {reason}. `--fee-rate` sets another fee.",
-                        coin.outpoint
-                    ),
+                    Err(reason) => {
+                        let deposit = coin.outpoint;
+                        eprintln!("Can't refund {deposit} just now: {reason}. `--fee-rate` sets another fee.");
+                        has_failed = true;
+                    }
                 }
             }
         }
@@ -73,7 +74,8 @@ impl Session {
         }
         let if_none = match next {
             Some(due) => format!("No deposit has timed out. The first will at block {due}."),
-            None => "No deposit was refunded.".into(),
+            None if has_failed => "No deposit was refunded.".into(),
+            None => "No deposit is due for a refund: none is waiting to be swept.".into(),
         };
         Ok(Report::list("refunds", lines, &if_none))
     }

@@ -3,7 +3,7 @@
 use axum::Json;
 use bitcoin::OutPoint;
 use ledger::bridge::WithdrawalId;
-use ledger::{AccountId, Blob, Height, keys};
+use ledger::{AccountAddress, Blob, Height, keys};
 use quay_client::wire::{Code, Problem};
 use quay_proof::ProvenRead;
 use replica::Head;
@@ -14,7 +14,7 @@ use super::head_from;
 use crate::bridge::{DepositView, WithdrawalView, withdrawals_of};
 use crate::error::ApiError;
 use crate::json::{Answer, Path, Query, Shared};
-use crate::schema::{Hex, Hex32, OutPointText};
+use crate::schema::{Hex, OutPointText};
 
 pub(super) const PAGE_MAX: usize = 100;
 const PAGE_DEFAULT: usize = 25;
@@ -172,14 +172,15 @@ pub(super) async fn withdrawal(
 #[utoipa::path(
     get,
     path = "/v1/bridge/accounts/{id}/deposits",
-    params(("id" = Hex32, Path, description = "The account's public key"), Paging),
+    params(("id" = crate::schema::Account, Path), Paging),
     responses((status = 200, body = Listed<DepositView>), (status = "default", body = Problem)),
 )]
 pub(super) async fn deposits(
     service: Shared,
-    Path(account): Path<AccountId>,
+    Path(address): Path<AccountAddress>,
     Query(paging): Query<Paging>,
 ) -> Answer<Listed<DepositView>> {
+    let account = address.on(service.replica.network())?;
     let (from, size) = (paging.cursor()?, page_size(paging.limit)?);
     head_from(&service, paging.min_height).await?;
     let page = service.desk.work(&service.replica, move |head, index| {
@@ -199,14 +200,15 @@ pub(super) async fn deposits(
 #[utoipa::path(
     get,
     path = "/v1/bridge/accounts/{id}/withdrawals",
-    params(("id" = Hex32, Path, description = "The account's public key"), Paging),
+    params(("id" = crate::schema::Account, Path), Paging),
     responses((status = 200, body = Listed<WithdrawalView>), (status = "default", body = Problem)),
 )]
 pub(super) async fn withdrawals(
     service: Shared,
-    Path(account): Path<AccountId>,
+    Path(address): Path<AccountAddress>,
     Query(paging): Query<Paging>,
 ) -> Answer<Listed<WithdrawalView>> {
+    let account = address.on(service.replica.network())?;
     let (from, size) = (paging.cursor()?.map(WithdrawalId), page_size(paging.limit)?);
     head_from(&service, paging.min_height).await?;
     let page = service.desk.work(&service.replica, move |head, _| {

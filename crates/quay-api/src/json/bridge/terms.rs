@@ -5,7 +5,7 @@ use bitcoin::{Address, XOnlyPublicKey};
 use graph::output::DepositOutput;
 use graph::{DepositTerms, Roster, RosterId};
 use ledger::bridge::Settings;
-use ledger::{AccountId, Height, Network, OutputKey};
+use ledger::{AccountAddress, Height, Network, OutputKey};
 use quay_client::wire::Problem;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -107,8 +107,8 @@ pub(super) async fn limits(service: Shared) -> Answer<Limits> {
 #[into_params(parameter_in = Query)]
 pub(super) struct Depositor {
     /// The Quay account to credit.
-    #[param(value_type = Hex32)]
-    account: AccountId,
+    #[param(value_type = crate::schema::Account)]
+    account: AccountAddress,
     /// The x-only public key that can take a deposit back.
     #[param(value_type = Hex32)]
     refund_key: OutputKey,
@@ -144,10 +144,11 @@ pub(super) async fn address(
     Query(by): Query<Depositor>,
 ) -> Answer<DepositAddress> {
     let head = head_from(&service, Height::GENESIS).await?;
+    let account = by.account.on(service.replica.network())?;
     let refund_key = XOnlyPublicKey::from_slice(&by.refund_key.0).map_err(rejected)?;
     let roster = head.state().roster_id();
     let context = head.state().context(roster).map_err(rejected)?;
-    let output = DepositOutput::new(context, &DepositTerms { account: by.account.0, refund_key });
+    let output = DepositOutput::new(context, &DepositTerms { account: account.0, refund_key });
     let address = Address::from_script(output.script_pubkey(), ADDRESSES).map_err(rejected)?;
     Ok(Json(DepositAddress { address: address.to_string(), script: address.into(), roster }))
 }

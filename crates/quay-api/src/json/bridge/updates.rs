@@ -5,7 +5,7 @@ use std::time::Duration;
 use async_stream::try_stream;
 use axum::response::sse::{Event, KeepAlive, Sse};
 use futures::Stream;
-use ledger::{AccountId, Height, State};
+use ledger::{AccountAddress, AccountId, Height, State};
 use quay_client::wire::Problem;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -15,7 +15,6 @@ use super::head_from;
 use crate::bridge::{DepositIndex, DepositView, WithdrawalView, withdrawals_of};
 use crate::error::ApiError;
 use crate::json::{Path, Query, Shared};
-use crate::schema::Hex32;
 
 /// Quay makes dozens of blocks a second, and a crossing changes a few times in a Keelchain block.
 const LOOK_EVERY: Duration = Duration::from_millis(500);
@@ -55,7 +54,7 @@ impl Crossing {
     get,
     path = "/v1/bridge/accounts/{id}/updates",
     operation_id = "crossing_updates",
-    params(("id" = Hex32, Path, description = "The account's public key"), Window),
+    params(("id" = crate::schema::Account, Path), Window),
     responses(
         (status = 200, content_type = "text/event-stream", body = Crossing),
         (status = 429, body = Problem, description = "The node has `streams_max` open"),
@@ -64,9 +63,10 @@ impl Crossing {
 )]
 pub(super) async fn updates(
     service: Shared,
-    Path(account): Path<AccountId>,
+    Path(address): Path<AccountAddress>,
     Query(window): Query<Window>,
 ) -> Result<Sse<impl Stream<Item = Result<Event, axum::Error>>>, ApiError> {
+    let account = address.on(service.replica.network())?;
     let size = page_size(window.limit)?;
     head_from(&service, Height::GENESIS).await?;
     let place = service.desk.open_stream()?;

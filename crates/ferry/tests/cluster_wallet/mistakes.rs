@@ -1,0 +1,62 @@
+//! Slips that must cost a user nothing, and outages that must not mislead one.
+
+use harness::bridge::{OPERATOR, SEQUENCER};
+
+use crate::{states, units, user::Town};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_command_that_is_interrupted_and_run_again_pays_once() {
+    let town = Town::with_no_blocks().await;
+    let (alice, bob) = (town.funded_user("alice").await, town.user("bob").await);
+    alice.interrupt("deposit 2", "unreported").await;
+    assert_eq!(alice.run("deposit 2 --no-wait").await["resumed"], true);
+    assert_eq!(states(&alice.run("status").await["deposits"]), ["unconfirmed"]);
+    let change = units(&alice.run("balance").await["keelchain_arriving"]);
+    assert!((799_990_000..800_000_000).contains(&change), "{change}");
+
+    town.bridge.start_mining().await.unwrap();
+    alice.until("status", |status| states(&status["deposits"]) == ["minted"]).await;
+    let (cluster, send) = (&town.bridge.cluster, format!("send 0.1 {}", bob.account()));
+    let half = &cluster.nodes_of(SEQUENCER)[..2];
+    cluster.pause(half).unwrap();
+    alice.interrupt(&send, "pending").await;
+    cluster.resume(half).unwrap();
+    assert_eq!(alice.run(&send).await["resumed"], true);
+    assert_eq!(units(&bob.run("balance").await["quay"]), 10_000_000);
+    alice.run(&send).await;
+    assert_eq!(units(&bob.run("balance").await["quay"]), 20_000_000, "this one was meant");
+
+    alice.interrupt("withdraw 0.5", "unreported").await;
+    assert_eq!(alice.run("withdraw 0.5").await["resumed"], true);
+    assert_eq!(alice.run("status").await["withdrawals"].as_array().unwrap().len(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_long_list_says_that_there_is_more_and_an_outage_hides_only_its_own_ledger() {
+    let town = Town::start().await;
+    let alice = town.funded_user("alice").await;
+    alice.run("deposit 2").await;
+    assert!(alice.fail(&format!("send 0 {}", alice.account())).await.contains("more than nothing"));
+    for _ in 0..21 {
+        alice.run("withdraw 0.01 --no-wait").await;
+    }
+    for (command, count, has_more) in [("status", 20, true), ("status --all", 21, false)] {
+        let status = alice.run(command).await;
+        assert_eq!(status["withdrawals"].as_array().unwrap().len(), count);
+        assert_eq!(status["more_withdrawals"], has_more);
+    }
+    let balance = alice.run("balance --keelchain http://127.0.0.1:1").await;
+    assert!(units(&balance["quay"]) > 0 && balance["keelchain"].is_null());
+
+    let address = alice.run("deposit").await["address"].take();
+    let address: bitcoin::Address<_> = serde_json::from_value(address).unwrap();
+    let cluster = &town.bridge.cluster;
+    cluster.kill(&[cluster.nodes_of(SEQUENCER), cluster.nodes_of(OPERATOR)].concat());
+    let script_pubkey = address.assume_checked().script_pubkey();
+    let deposit = bitcoin::TxOut { value: bitcoin::Amount::ONE_BTC, script_pubkey };
+    town.bridge.controls.fund(&[deposit]).await.unwrap();
+    let balance = alice.run("balance").await;
+    assert!(balance["quay"].is_null() && units(&balance["keelchain"]) > 0);
+    town.bridge.controls.mine(48).await.unwrap();
+    assert_eq!(states(&alice.run("status").await["deposits"]), ["refundable"]);
+}
