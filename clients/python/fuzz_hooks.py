@@ -9,6 +9,7 @@ import schemathesis
 
 KNOWN = json.loads(os.environ["FUZZ_KNOWN"])
 HEX32 = re.compile("[0-9a-fA-F]{64}")
+ACCOUNT = re.compile("t?quay1[02-9ac-hj-np-z]{58}")
 OUTPOINT = re.compile("[0-9a-fA-F]{64}(:|%3A)(0|[1-9][0-9]{0,8})")
 # No devnet gets this high in a test.
 FAR_HEIGHT = 10**6
@@ -34,12 +35,15 @@ def without_points(value):
 def before_call(ctx, case, kwargs):
     """Swaps some valid values for other valid ones. An invalid one is never touched."""
     path, names, query = case.operation.path, case.path_parameters or {}, case.query or {}
+    # A schema can't describe a checksum.
+    for fields in (names, query if isinstance(query, dict) else {}):
+        for name, value in fields.items():
+            if name in ("id", "account") and isinstance(value, str) and ACCOUNT.fullmatch(value):
+                fields[name] = KNOWN["account"]
     for name, value in names.items():
         if one_in(4, value):
             continue
-        if "/accounts/" in path and HEX32.fullmatch(str(value)):
-            names[name] = KNOWN["account"]
-        elif "/requests/" in path and HEX32.fullmatch(str(value)):
+        if "/requests/" in path and HEX32.fullmatch(str(value)):
             names[name] = KNOWN["request"]
         elif "/deposits/" in path and OUTPOINT.fullmatch(str(value)):
             names[name] = KNOWN["deposit"]

@@ -2,7 +2,7 @@
 
 import os
 
-from embit import ec, script
+from embit import bech32, ec, script
 from embit.networks import NETWORKS
 from embit.transaction import Transaction, TransactionInput, TransactionOutput
 from nacl.signing import SigningKey
@@ -33,7 +33,9 @@ def pay(key, address, amount):
 
 def test_a_deposit_built_by_embit_is_minted():
     keelchain_key, quay_key = ec.PrivateKey(os.urandom(32)), SigningKey.generate()
-    account, refund_key = bytes(quay_key.verify_key).hex(), keelchain_key.xonly()
+    words = bech32.convertbits(bytes(quay_key.verify_key), 8, 5)
+    account = bech32.bech32_encode(bech32.Encoding.BECH32M, "tquay", words)
+    refund_key = keelchain_key.xonly()
     query = f"account={account}&refund_key={refund_key.hex()}"
     offered = until(lambda: call(f"{QUAY}/v1/bridge/address?{query}"))
     opening = open_address(quay_key, offered["roster"], refund_key)

@@ -39,8 +39,12 @@ function readRows(path: string, feeMax: number): Row[] {
       throw new Error(`"${id}" must be an id of its own, made of a-z, 0-9, _ and -`);
     }
     seen.add(id);
-    scriptOf(address);
-    return { id, address, amount: parseCoins(coins), feeMax };
+    try {
+      scriptOf(address);
+      return { id, address, amount: parseCoins(coins), feeMax };
+    } catch (error) {
+      throw new Error(`${id}: ${(error as Error).message}`);
+    }
   });
 }
 
@@ -83,7 +87,7 @@ class Payer {
       }
       if (
         it.network !== this.bridge.network.id ||
-        it.request.account !== this.#wallet.keys.account
+        it.request.account !== this.#wallet.keys.accountKey
       ) {
         throw new Error("it was signed for another network or by another wallet");
       }

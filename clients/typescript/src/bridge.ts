@@ -1,11 +1,10 @@
-import { hex } from "@scure/base";
+import { accountOf, keyOf } from "./accounts.ts";
 import { checkDeposit, checkNoneLeftOut, checkWithdrawal, tipOf } from "./crossings.ts";
 import { demand } from "./errors.ts";
 import { Board } from "./keelchain/board.ts";
 import { Keelchain } from "./keelchain/client.ts";
 import type { Keys } from "./keys.ts";
 import { Quay } from "./quay/client.ts";
-import { raw32 } from "./quay/codec.ts";
 import { NoAnswer, type Node } from "./quay/nodes.ts";
 import * as rows from "./quay/rows.ts";
 import { Rosters } from "./rosters.ts";
@@ -69,38 +68,38 @@ export class Bridge {
     return this.#advice("quotes/withdrawal", { amount, address });
   }
 
-  async balance(account: api.Hex): Promise<number> {
-    return (await this.quay.get(rows.account(account)))?.balance ?? 0;
+  async balance(account: string): Promise<number> {
+    return (await this.quay.get(rows.account(keyOf(account, this.network))))?.balance ?? 0;
   }
 
   /** Null if Quay has not seen it mined, or has forgotten it. */
   async deposit(outpoint: string): Promise<api.Deposit | null> {
     const check = (told: api.Deposit, proven: rows.Rows) =>
-      checkDeposit({ ...told, outpoint: outpoint.toLowerCase() }, proven, this.params);
+      checkDeposit({ ...told, outpoint: outpoint.toLowerCase() }, proven, this.published);
     return this.#find(`deposits/${outpoint}`, rows.deposit(outpoint), check);
   }
 
   /** Null if there is none yet, or Quay has forgotten it. */
   async withdrawal(id: number): Promise<api.Withdrawal | null> {
     const check = (told: api.Withdrawal, proven: rows.Rows) =>
-      checkWithdrawal({ ...told, id }, proven, this.params);
+      checkWithdrawal({ ...told, id }, proven, this.published);
     return this.#find(`withdrawals/${id}`, rows.withdrawal(id), check);
   }
 
   /** Each is proven, but a node could leave one out. The balance is proven either way. */
-  deposits(account: api.Hex, paging: Paging = {}): Promise<api.Page<api.Deposit>> {
+  deposits(account: string, paging: Paging = {}): Promise<api.Page<api.Deposit>> {
     return this.#list(account, "deposits", paging, (page: api.Page<api.Deposit>, proven) => {
       const distinct = new Set(page.items.map((item) => item.outpoint));
       demand(distinct.size === page.items.length, "the page lists a deposit twice");
-      return page.items.map((told) => checkDeposit(told, proven, this.params));
+      return page.items.map((told) => checkDeposit(told, proven, this.published));
     });
   }
 
   /** Each is proven, and so is that none is left out. */
-  withdrawals(account: api.Hex, paging: Paging = {}): Promise<api.Page<api.Withdrawal>> {
+  withdrawals(account: string, paging: Paging = {}): Promise<api.Page<api.Withdrawal>> {
     return this.#list(account, "withdrawals", paging, (page: api.Page<api.Withdrawal>, proven) => {
-      checkNoneLeftOut(page, proven, { account, cursor: paging.cursor });
-      return page.items.map((told) => checkWithdrawal(told, proven, this.params));
+      checkNoneLeftOut(page, proven, { key: keyOf(account, this.network), cursor: paging.cursor });
+      return page.items.map((told) => checkWithdrawal(told, proven, this.published));
     });
   }
 
@@ -132,13 +131,13 @@ export class Bridge {
     });
   }
 
-  async #list<T extends { account: api.Hex }>(
-    account: api.Hex,
+  async #list<T extends { account: string }>(
+    account: string,
     kind: string,
     { cursor, limit }: Paging,
     check: (page: api.Page<T>, proven: rows.Rows) => T[],
   ): Promise<api.Page<T>> {
-    const owner = hex.encode(raw32(account));
+    const owner = accountOf(keyOf(account, this.network), this.network);
     return this.quay.nodes.ask("read", async (node) => {
       const found = await this.#proven(node, `accounts/${owner}/${kind}`, { cursor, limit });
       if (!found) throw new NoAnswer("it serves no bridge");

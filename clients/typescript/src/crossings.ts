@@ -1,9 +1,10 @@
 // Checking what a node says of a crossing, by working it out again from the rows that it proved.
 
+import { accountOf } from "./accounts.ts";
 import { demand } from "./errors.ts";
 import { addressOf } from "./keelchain/scripts.ts";
 import * as rows from "./quay/rows.ts";
-import type { Deposit, DepositState, Hex, Params, Withdrawal, WithdrawalState } from "./types.ts";
+import type { Deposit, DepositState, Hex, Public, Withdrawal, WithdrawalState } from "./types.ts";
 
 export function tipOf(proven: rows.Rows): number {
   const tip = proven.get(rows.keelchainHeight);
@@ -20,7 +21,8 @@ function agree<T extends object>(told: T, derived: T): T {
 }
 
 /** `swept` and `refunding` are told apart on the node's word. Neither is final. */
-export function checkDeposit(told: Deposit, proven: rows.Rows, params: Params): Deposit {
+export function checkDeposit(told: Deposit, proven: rows.Rows, published: Public): Deposit {
+  const { params } = published.settings;
   // Under a second spelling, one deposit could be passed off as two.
   demand(/^[0-9a-f]{64}:(0|[1-9]\d*)$/.test(told.outpoint), "an outpoint is misspelt");
   const [row, tip] = [proven.get(rows.deposit(told.outpoint)), tipOf(proven)];
@@ -41,7 +43,7 @@ export function checkDeposit(told: Deposit, proven: rows.Rows, params: Params): 
   const ending = "at" in status ? status : null;
   return agree(told, {
     outpoint: String(told.outpoint),
-    account: row.account,
+    account: accountOf(row.account, published.network),
     value: row.value,
     state,
     reason: String(told.reason),
@@ -54,7 +56,12 @@ export function checkDeposit(told: Deposit, proven: rows.Rows, params: Params): 
   });
 }
 
-export function checkWithdrawal(told: Withdrawal, proven: rows.Rows, params: Params): Withdrawal {
+export function checkWithdrawal(
+  told: Withdrawal,
+  proven: rows.Rows,
+  published: Public,
+): Withdrawal {
+  const { params } = published.settings;
   const [row, tip] = [proven.get(rows.withdrawal(told.id)), tipOf(proven)];
   demand(row, `there is no withdrawal ${told.id}`);
   const { status } = row;
@@ -76,7 +83,7 @@ export function checkWithdrawal(told: Withdrawal, proven: rows.Rows, params: Par
   const [state, updated_height] = progress();
   return agree(told, {
     id: told.id,
-    account: row.account,
+    account: accountOf(row.account, published.network),
     address: addressOf(row.script),
     amount: row.amount,
     fee: row.fee,
@@ -96,9 +103,9 @@ export function checkWithdrawal(told: Withdrawal, proven: rows.Rows, params: Par
 export function checkNoneLeftOut(
   page: { items: Withdrawal[]; next_cursor: string | null },
   proven: rows.Rows,
-  asked: { account: Hex; cursor?: string | null },
+  asked: { key: Hex; cursor?: string | null },
 ): void {
-  let next = asked.cursor ? Number(asked.cursor) : proven.get(rows.newestWithdrawal(asked.account));
+  let next = asked.cursor ? Number(asked.cursor) : proven.get(rows.newestWithdrawal(asked.key));
   // If Quay has forgotten the cursor's row since, the page starts at some older one.
   if (asked.cursor && proven.get(rows.withdrawal(Number(asked.cursor))) === null) {
     next = page.items.find((item) => item.id < Number(asked.cursor))?.id ?? null;

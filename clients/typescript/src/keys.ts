@@ -8,7 +8,6 @@ import { p2tr } from "@scure/btc-signer";
 import { taprootTweakPrivKey } from "@scure/btc-signer/utils.js";
 import { FerryError } from "./errors.ts";
 import { addressOf } from "./keelchain/scripts.ts";
-import { raw32 } from "./quay/codec.ts";
 import type { Hex } from "./types.ts";
 
 /** BIP 86's first address, so that any Bitcoin wallet with the mnemonic sees the same coins. */
@@ -21,18 +20,10 @@ export function newMnemonic(): string {
   return generateMnemonic(wordlist, 128);
 }
 
-/** Throws unless somebody could own the account: all zeros, for one, is a key that anyone can use. */
-export function checkAccount(account: Hex): void {
-  const key = raw32(account);
-  if (!ed25519.utils.isValidPublicKey(key) || ed25519.Point.fromBytes(key, true).isSmallOrder()) {
-    throw new FerryError(`nobody can own the account ${account}: check it`);
-  }
-}
-
 /** One user's keys on both ledgers: the same that `ferry wallet` derives. */
 export class Keys {
-  /** The Quay account. */
-  readonly account: Hex;
+  /** The Quay account's public key. {@link Wallet.account} is how people write it. */
+  readonly accountKey: Hex;
   /** The Keelchain key, which also takes deposits back. */
   readonly refundKey: Hex;
   /** The user's plain Keelchain address. */
@@ -44,7 +35,7 @@ export class Keys {
     // A key that comes from a seed has its secret.
     this.#accountSeed = master.derive(QUAY_PATH).privateKey!;
     this.#keelchainSecret = master.derive(KEELCHAIN_PATH).privateKey!;
-    this.account = hex.encode(ed25519.getPublicKey(this.#accountSeed));
+    this.accountKey = hex.encode(ed25519.getPublicKey(this.#accountSeed));
     const key = schnorr.getPublicKey(this.#keelchainSecret);
     this.refundKey = hex.encode(key);
     this.address = addressOf(p2tr(key).script);

@@ -101,7 +101,7 @@ export type DepositState =
 
 export interface Deposit {
   outpoint: string;
-  account: Hex;
+  account: string;
   value: number;
   state: DepositState;
   /** The node's words, which nothing checks. */
@@ -123,7 +123,7 @@ export type ReclaimForm = "on_quay" | "from_vault";
 
 export interface Withdrawal {
   id: number;
-  account: Hex;
+  account: string;
   address: string;
   amount: number;
   fee: number;

@@ -4,7 +4,7 @@
 import { createParser } from "eventsource-parser";
 import type { Bridge } from "./bridge.ts";
 import { UnreachableError } from "./errors.ts";
-import type { Deposit, Hex, Withdrawal } from "./types.ts";
+import type { Deposit, Withdrawal } from "./types.ts";
 
 const UNPROMPTED_MS = 5_000;
 const RECONNECT_MS = 1_000;
@@ -43,7 +43,7 @@ async function listen(url: () => string, ring: () => void, signal: AbortSignal):
 /** The newest `limit` crossings of each kind as they are now, and then each that changes. */
 export async function* updates(
   bridge: Bridge,
-  { account, limit }: { account: Hex; limit: number },
+  { account, limit }: { account: string; limit: number },
   signal: AbortSignal,
 ): AsyncGenerator<Update> {
   const ended = new AbortController();
@@ -69,7 +69,7 @@ export async function* updates(
 }
 
 /** Oldest first, or null while Quay is down. */
-async function read(bridge: Bridge, account: Hex, limit: number): Promise<Update[] | null> {
+async function read(bridge: Bridge, account: string, limit: number): Promise<Update[] | null> {
   try {
     const deposits = (await bridge.deposits(account, { limit })).items.reverse();
     const withdrawals = (await bridge.withdrawals(account, { limit })).items.reverse();

@@ -1,11 +1,17 @@
-import { hex } from "@scure/base";
+import { accountOf, keyOf } from "./accounts.ts";
 import { checkUnits } from "./amounts.ts";
 import type { Bridge, Paging } from "./bridge.ts";
 import { demand, FerryError, RefusedError, RejectedError, UnreachableError } from "./errors.ts";
 import { Deposits, type Payment, type Refund } from "./keelchain/refunds.ts";
-import { type DepositOutput, depositOutput, scriptOf, type Signpost } from "./keelchain/scripts.ts";
-import { type Coin, payment } from "./keelchain/transactions.ts";
-import { checkAccount, type Keys } from "./keys.ts";
+import {
+  type DepositOutput,
+  depositOutput,
+  scriptHexOf,
+  scriptOf,
+  type Signpost,
+} from "./keelchain/scripts.ts";
+import { type Coin, feeOfPayment, payment } from "./keelchain/transactions.ts";
+import type { Keys } from "./keys.ts";
 import type { Confirmed } from "./quay/client.ts";
 import { Rejections } from "./quay/rejections.ts";
 import {
@@ -17,7 +23,7 @@ import {
 } from "./quay/requests.ts";
 import * as rows from "./quay/rows.ts";
 import { Kept } from "./storage.ts";
-import type { Deposit, Hex, Page, ReclaimForm, Withdrawal } from "./types.ts";
+import type { Deposit, Page, ReclaimForm, Withdrawal } from "./types.ts";
 import { type Update, updates } from "./updates.ts";
 
 export interface Withdrawing {
@@ -29,6 +35,8 @@ export interface Withdrawing {
 
 /** One user on one bridge. Keep it: each new one leaves a gap in the account's nonces. */
 export class Wallet {
+  /** The user's Quay account, to give to whoever pays it. */
+  readonly account: string;
   readonly #pending: Kept<SignedRequest[]>;
   readonly #rejections: Rejections;
   /** Deriving one takes a while, and anyone can post signposts. */
@@ -39,16 +47,17 @@ export class Wallet {
     private readonly bridge: Bridge,
     readonly keys: Keys,
   ) {
-    this.#pending = new Kept(bridge.storage, `${bridge.network.id}/pending/${keys.account}`, []);
+    this.account = accountOf(keys.accountKey, bridge.network);
+    this.#pending = new Kept(bridge.storage, `${bridge.network.id}/pending/${keys.accountKey}`, []);
     this.#rejections = new Rejections(
       bridge.storage,
-      `${bridge.network.id}/rejected/${keys.account}`,
+      `${bridge.network.id}/rejected/${keys.accountKey}`,
     );
   }
 
   /** On Quay. */
   balance(): Promise<number> {
-    return this.bridge.balance(this.keys.account);
+    return this.bridge.balance(this.account);
   }
 
   /** What is mined at the user's own address, and not being spent. */
@@ -58,13 +67,13 @@ export class Wallet {
 
   /** An address that any wallet can pay, any number of times. Quay is looking out for it. */
   async depositAddress(): Promise<string> {
-    const [{ board, quay, rosters }, { account, refundKey }] = [this.bridge, this.keys];
+    const [{ board, quay, rosters }, { accountKey, refundKey }] = [this.bridge, this.keys];
     const { roster, signpost } = await rosters.toPay(quay, board);
     const opening = { bridge: { open_address: { roster, refund_key: refundKey } } };
     try {
       await quay.submit(this.sign(opening));
     } catch (error) {
-      const isOpen = () => quay.get(rows.openAddress(roster, account, refundKey));
+      const isOpen = () => quay.get(rows.openAddress(roster, accountKey, refundKey));
       if (!(error instanceof RejectedError && (await isOpen()))) throw error;
     }
     return depositOutput(signpost, this.bridge.params, this.keys).address;
@@ -72,10 +81,14 @@ export class Wallet {
 
   /** Pays an address from the user's Keelchain coins, and returns the payment's outpoint. */
   async pay(address: string, amount: number): Promise<string> {
-    const { keelchain } = this.bridge;
-    const output = { script: scriptOf(address), value: checkUnits(amount) };
-    const transaction = payment(this.keys, await this.#coins(), output, await keelchain.feeRate());
-    return `${await keelchain.send(transaction)}:0`;
+    const transaction = await this.#payment(address, amount, await this.#coins());
+    return `${await this.bridge.keelchain.send(transaction)}:0`;
+  }
+
+  /** What Keelchain's fee would be if {@link pay} were called now. */
+  async paymentFee(address: string, amount: number): Promise<number> {
+    const coins = await this.#coins();
+    return feeOfPayment(await this.#payment(address, amount, coins), coins);
   }
 
   /** Pays the deposit address, unless the amount is one that would not be minted. */
@@ -84,9 +97,8 @@ export class Wallet {
     return this.pay(await this.depositAddress(), amount);
   }
 
-  async send(account: Hex, amount: number): Promise<Confirmed> {
-    checkAccount(account);
-    return this.#spend({ transfer: { to: account, amount } });
+  async send(account: string, amount: number): Promise<Confirmed> {
+    return this.#spend({ transfer: { to: keyOf(account, this.bridge.network), amount } });
   }
 
   /** Returns the id of each part. */
@@ -107,16 +119,16 @@ export class Wallet {
   }
 
   deposits(paging?: Paging): Promise<Page<Deposit>> {
-    return this.bridge.deposits(this.keys.account, paging);
+    return this.bridge.deposits(this.account, paging);
   }
 
   withdrawals(paging?: Paging): Promise<Page<Withdrawal>> {
-    return this.bridge.withdrawals(this.keys.account, paging);
+    return this.bridge.withdrawals(this.account, paging);
   }
 
   /** The newest crossings as they are, and then as they change, until `signal` or a `break`. */
   updates(signal = new AbortController().signal, limit = 25): AsyncGenerator<Update> {
-    return updates(this.bridge, { account: this.keys.account, limit }, signal);
+    return updates(this.bridge, { account: this.account, limit }, signal);
   }
 
   /** Deposits that are not yet swept or refunded, on Keelchain's word alone. */
@@ -177,7 +189,7 @@ export class Wallet {
   async #spend(action: Action): Promise<Confirmed> {
     const nonce = this.#rejections.nonceFor(action);
     if (nonce !== undefined) {
-      const isSpent = await this.bridge.quay.isSpent(this.keys.account, nonce);
+      const isSpent = await this.bridge.quay.isSpent(this.keys.accountKey, nonce);
       // Another call may have taken it meanwhile.
       if (nonce !== this.#rejections.nonceFor(action)) return this.#spend(action);
       if (isSpent) {
@@ -189,6 +201,11 @@ export class Wallet {
       }
     }
     return this.submit(this.sign(action, nonce));
+  }
+
+  async #payment(address: string, amount: number, coins: Coin[]) {
+    const output = { script: scriptOf(address), value: checkUnits(amount) };
+    return payment(this.keys, coins, output, await this.bridge.keelchain.feeRate());
   }
 
   async #coins(): Promise<Coin[]> {
@@ -211,6 +228,6 @@ export class Wallet {
 }
 
 function withdrawalAction({ address, amount, feeMax }: Withdrawing): Action {
-  const script = hex.encode(scriptOf(address));
+  const script = scriptHexOf(address);
   return { bridge: { withdraw: { script, amount, fee_max: feeMax } } };
 }

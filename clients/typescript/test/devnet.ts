@@ -2,7 +2,7 @@
 
 import { readFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Bridge, Keys, newMnemonic, type Public, type Wallet } from "../src/index.ts";
+import { accountOf, Bridge, Keys, newMnemonic, type Public, type Wallet } from "../src/index.ts";
 
 const PATIENCE_MS = 180_000;
 
@@ -45,4 +45,8 @@ export async function depositor(amount: number): ReturnType<typeof user> {
   await made.wallet.deposit(amount);
   await until("the mint", () => made.wallet.balance());
   return made;
+}
+
+export function strangersAccount(): string {
+  return accountOf(stranger().accountKey, published.network);
 }

@@ -9,10 +9,13 @@ use rehearsal::{
     founding::{Endowment, fund, plant_trees},
 };
 
-use crate::{Scenario, Seat, scenario::USERS};
+use crate::{Fault, Scenario, Seat, scenario::USERS};
 
 /// Small blocks fill up with few transactions, which keeps storms and fee spikes cheap to run.
 const BLOCK_VBYTES: u32 = 5_000;
+
+/// As in `scenarios/long-squeeze.toml`. A squeeze fills it within ten blocks.
+const SQUEEZED_MEMPOOL_BLOCKS: u64 = 5;
 
 const FEE: Amount = Amount::from_sat(10);
 
@@ -53,9 +56,7 @@ pub(crate) fn found(scenario: &Scenario) -> anyhow::Result<Founded> {
     let newcomers = roster.operators.split_off(&OperatorId(scenario.operators));
     cast.context = Context::new(roster, params.clone())?.with_former(&newcomers);
     let context = &cast.context;
-    let rules =
-        keelchain::Rules { block_vbytes: BLOCK_VBYTES, seed: scenario.seed, ..Default::default() };
-    let mut keelchain = Ledger::new(rules);
+    let mut keelchain = new_keelchain(scenario);
     let ids = || (0..scenario.operators).map(OperatorId);
 
     let lots = scenario.lots.iter().map(|value| context.covenant().lot().holding(*value));
@@ -86,4 +87,14 @@ pub(crate) fn found(scenario: &Scenario) -> anyhow::Result<Founded> {
     let rules = Rules { sequencers: sequencers.collect(), turn_ms: 1, fee: FEE, devnet: true };
     let state = Genesis::new(rules, &state).state()?;
     Ok(Founded { cast, keelchain, state, purses })
+}
+
+fn new_keelchain(scenario: &Scenario) -> Ledger {
+    let mut rules =
+        keelchain::Rules { block_vbytes: BLOCK_VBYTES, seed: scenario.seed, ..Default::default() };
+    if scenario.faults.iter().any(|(_, fault)| matches!(fault, Fault::Squeeze { .. })) {
+        rules.mempool_vbytes = SQUEEZED_MEMPOOL_BLOCKS * u64::from(BLOCK_VBYTES);
+        rules.stranger_patience_blocks = u32::MAX;
+    }
+    Ledger::new(rules)
 }

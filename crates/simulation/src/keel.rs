@@ -84,6 +84,11 @@ impl Keel {
         FeeRate::from_sat_per_vb(units).expect("no block is bid up that far")
     }
 
+    pub(crate) fn is_mempool_tight(&self) -> bool {
+        let normal = keelchain::Rules::default().normal_units_per_vbyte;
+        self.ledger.mempool().floor_units_per_vbyte() > normal.into()
+    }
+
     /// The answer to an operator's questions.
     pub(crate) fn mempool(&mut self, questions: &[OutPoint]) -> Mempool {
         let answer = probe::mempool(&self.ledger, questions);

@@ -129,6 +129,9 @@ impl<'a> World<'a> {
             self.operators.iter_mut().for_each(|operator| operator.before_block(stage));
             stage.keel.mine(tick, stage.now_ms());
             stage.coverage.reach("keelchain: block");
+            if stage.keel.is_mempool_tight() {
+                stage.coverage.reach("keelchain: block under a floor above the normal rate");
+            }
         }
         books.check(stage, users)
     }

@@ -26,8 +26,19 @@ export function scriptOf(address: string): Uint8Array {
   try {
     return OutScript.encode(ADDRESSES.decode(address));
   } catch {
-    throw new FerryError(`"${address}" is not a Keelchain address`);
+    throw new FerryError(`"${address}" is not a Keelchain address: ${whyNot(address)}`);
   }
+}
+
+export function scriptHexOf(address: string): Hex {
+  return hex.encode(scriptOf(address));
+}
+
+function whyNot(address: string): string {
+  if (address.includes(":")) return "it is a URI, so give only the address in it";
+  if (/^t?quay1/i.test(address)) return "it is a Quay account";
+  if (/^(bc1|tb1|[13])/i.test(address)) return "it is for another chain";
+  return "check it for a wrong character";
 }
 
 function leaf(...script: ScriptType): Uint8Array {
@@ -112,7 +123,7 @@ export interface DepositOutput {
 export function depositOutput(
   { jointKey, rescueRoot }: Signpost,
   params: Params,
-  terms: { account: Hex; refundKey: Hex },
+  terms: { accountKey: Hex; refundKey: Hex },
 ): DepositOutput {
   const refundLeaf = Script.encode([
     hex.decode(terms.refundKey),
@@ -120,7 +131,7 @@ export function depositOutput(
     params.refund_blocks,
     "CHECKSEQUENCEVERIFY",
   ]);
-  const siblings = [commitment("account", hex.decode(terms.account)), rescueRoot];
+  const siblings = [commitment("account", hex.decode(terms.accountKey)), rescueRoot];
   const root = siblings.reduce((below, it) => branch(below, it), tapLeafHash(refundLeaf));
   const [pubkey, parity] = taprootTweakPubkey(jointKey, root);
   const script = OutScript.encode({ type: "tr", pubkey });

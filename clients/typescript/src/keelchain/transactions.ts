@@ -76,6 +76,14 @@ export function payment(keys: Keys, coins: Coin[], output: Output, feeRate: numb
   );
 }
 
+/** What a {@link payment} from `coins` leaves to the miner. It spends the largest first. */
+export function feeOfPayment(made: Transaction, coins: Coin[]): number {
+  const values = coins.map((coin) => coin.value).toSorted((one, other) => other - one);
+  const paid = Array.from({ length: made.outputsLength }, (_, at) => made.getOutput(at).amount);
+  const spent = values.slice(0, made.inputsLength).reduce((sum, value) => sum + value, 0);
+  return paid.reduce((left, value) => left - Number(value), spent);
+}
+
 /** Takes a deposit back to the user's own address. Keelchain takes it once `blocks` have passed. */
 export function refund(
   keys: Keys,

@@ -43,7 +43,7 @@ export class Quay {
 
   constructor(network: Network, urls: string[], options: { storage: Storage; timeoutMs: number }) {
     const seats = network.sequencers.length;
-    this.nodes = new Nodes(urls, seats - quorum(seats) + 1, options.timeoutMs);
+    this.nodes = new Nodes(urls, seats - quorum(seats) + 1, options.timeoutMs, seats);
     this.#floor = new Kept(options.storage, `${network.id}/floor`, 0);
     this.#handovers = new Kept(options.storage, `${network.id}/handovers`, []);
     this.#committees = new Committees(network);
@@ -158,7 +158,13 @@ export class Quay {
 
   #takeHandovers(handovers: CertifiedHeader[]): void {
     handovers.forEach((handover) => this.#committees.extend(handover));
-    this.#handovers.set(this.#committees.handovers);
+    const known = this.#committees.handovers;
+    const last = known.at(-1)?.header.height ?? 0;
+    // Whatever was certified past the end of an epoch, by that epoch's keys, is false.
+    if (known.length <= this.#handovers.get().length) return;
+    for (const height of this.#digests.keys()) if (height > last) this.#digests.delete(height);
+    this.#floor.set(last);
+    this.#handovers.set(known);
   }
 
   #remember(height: number, digest: Hex): void {

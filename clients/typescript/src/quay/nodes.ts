@@ -40,22 +40,33 @@ export class Node {
 }
 
 export class Nodes {
-  readonly #urls: string[];
-  #preferred: number;
+  #urls: string[];
+  readonly #sequencers: string[];
 
-  /** Nothing proves a "no", so it is believed from `believable` nodes, or from all if fewer. */
+  /**
+   * `urls` begin with the `seats` sequencers. Nothing proves a "no", so it is believed from
+   * `believable` of those, or from all if fewer. The rest may be operators, and all but one cheats.
+   */
   constructor(
     urls: string[],
     private readonly believable: number,
     private readonly timeoutMs: number,
+    seats = 3 * believable,
   ) {
     this.#urls = [...new Set(urls.map((url) => url.replace(/\/+$/, "")))];
-    this.#preferred = Math.floor(Math.random() * this.#urls.length);
+    this.#sequencers = this.#urls.slice(0, seats);
+    const first = Math.floor(Math.random() * this.#sequencers.length);
+    this.#urls.splice(
+      0,
+      seats,
+      ...this.#sequencers.slice(first),
+      ...this.#sequencers.slice(0, first),
+    );
   }
 
-  /** All of them, starting with the one that last answered well. */
+  /** All of them, starting with the one that last answered well, unless it has failed since. */
   get urls(): string[] {
-    return [...this.#urls.slice(this.#preferred), ...this.#urls.slice(0, this.#preferred)];
+    return [...this.#urls];
   }
 
   async ask<T>(kind: keyof typeof PATIENCE_MS, question: (node: Node) => Promise<T>): Promise<T> {
@@ -68,13 +79,15 @@ export class Nodes {
         if (patienceMs <= 0) break;
         try {
           const answer = await question(new Node(url, AbortSignal.timeout(patienceMs)));
-          this.#preferred = this.#urls.indexOf(url);
+          this.#urls = [url, ...this.#without(url)];
           return answer;
         } catch (error) {
           if (error instanceof ForkError) throw error;
+          if (!(error instanceof RejectedError)) this.#demote(url);
           if (error instanceof NoAnswer) {
             silence = `${url}: ${error.message}`;
           } else if (error instanceof RejectedError) {
+            if (!this.#sequencers.includes(url)) continue;
             denial = error.message;
             deniers.add(url);
           } else {
@@ -83,7 +96,7 @@ export class Nodes {
             liars.add(url);
           }
         }
-        if (deniers.size >= Math.min(this.believable, this.#urls.length)) {
+        if (deniers.size >= Math.min(this.believable, this.#sequencers.length)) {
           throw new RejectedError(denial);
         }
       }
@@ -96,5 +109,15 @@ export class Nodes {
   askAll<T>(question: (node: Node) => Promise<T>): Promise<PromiseSettledResult<T>[]> {
     const signal = AbortSignal.timeout(Math.min(PATIENCE_MS.read, this.timeoutMs));
     return Promise.allSettled(this.#urls.map((url) => question(new Node(url, signal))));
+  }
+
+  /** Puts a node last of its kind, and the sequencers first. */
+  #demote(url: string): void {
+    const rank = (it: string) => (this.#sequencers.includes(it) ? 0 : 1);
+    this.#urls = [...this.#without(url), url].sort((one, other) => rank(one) - rank(other));
+  }
+
+  #without(url: string): string[] {
+    return this.#urls.filter((other) => other !== url);
   }
 }

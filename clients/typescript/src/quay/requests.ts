@@ -53,7 +53,7 @@ export function signRequest(
   network: Hex,
   terms: { nonce: number; fee: number; action: Action },
 ): SignedRequest {
-  const request = { account: keys.account, ...terms };
+  const request = { account: keys.accountKey, ...terms };
   const namespace = utf8ToBytes("ferrybridge/quay/request");
   const message = join(blob(namespace), raw32(network), raw32(requestId(request)));
   return { ...request, signature: hex.encode(keys.signForQuay(message)) };

@@ -4,7 +4,15 @@ import { mkdtempSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { test } from "node:test";
 import { Bridge, Keys, parseCoins, RefusedError, RejectedError } from "../../src/index.ts";
-import { bridge, depositor, published, stranger, until, user } from "../devnet.ts";
+import {
+  bridge,
+  depositor,
+  published,
+  stranger,
+  strangersAccount,
+  until,
+  user,
+} from "../devnet.ts";
 
 test("coins go in, change hands and come out, at the prices quoted", async () => {
   const [{ wallet }, shop] = [await user(parseCoins("3")), bridge.wallet(stranger())];
@@ -18,7 +26,7 @@ test("coins go in, change hands and come out, at the prices quoted", async () =>
   assert.equal(await wallet.balance(), minted);
   assert.ok(minted! < quote.amount && quote.amount - minted! <= 20 * quote.fee);
 
-  await wallet.send(shop.keys.account, parseCoins("1"));
+  await wallet.send(shop.account, parseCoins("1"));
   const { amount, fee, total } = await bridge.quoteWithdrawal(parseCoins("0.5"), shop.keys.address);
   const withdrawing = { address: shop.keys.address, amount, feeMax: fee };
   await assert.rejects(shop.withdraw({ ...withdrawing, feeMax: fee - 1 }), RejectedError);
@@ -46,7 +54,7 @@ test("history comes in pages, and a request that is sent again lands once", asyn
   assert.deepEqual(wallet.pending, []);
 
   const most = Math.floor((await wallet.balance()) * 0.9);
-  const rivals = await Promise.allSettled([1, 2].map(() => wallet.send(stranger().account, most)));
+  const rivals = await Promise.allSettled([1, 2].map(() => wallet.send(strangersAccount(), most)));
   const errors = rivals.flatMap((it) => (it.status === "rejected" ? [it.reason] : []));
   assert.equal(errors.length, 1);
   assert.ok(errors[0] instanceof RefusedError || errors[0] instanceof RejectedError, errors[0]);
@@ -61,7 +69,7 @@ test("the mnemonic restores the same wallet in the command line", async (context
       input: mnemonic,
       encoding: "utf8",
     });
-  assert.match(ferry("restore"), new RegExp(wallet.keys.account));
+  assert.match(ferry("restore"), new RegExp(wallet.account));
   assert.match(ferry("deposit"), new RegExp(await wallet.depositAddress()));
 });
 

@@ -8,7 +8,7 @@ import {
   UnreachableError,
   type Wallet,
 } from "../../src/index.ts";
-import { depositor, published, stranger } from "../devnet.ts";
+import { depositor, published, stranger, strangersAccount } from "../devnet.ts";
 import { type Answer, type Call, forward, serve } from "../liar.ts";
 
 const honest = published.quay_urls[0]!;
@@ -21,7 +21,7 @@ const through = (urls: string[], timeoutMs = 60_000) =>
 const balance = (wallet: Wallet) => wallet.balance();
 const deposits = (wallet: Wallet) => wallet.deposits();
 const withdrawals = (wallet: Wallet) => wallet.withdrawals();
-const send = (wallet: Wallet) => wallet.send(wallet.keys.account, 1);
+const send = (wallet: Wallet) => wallet.send(wallet.account, 1);
 const votes = (json: any) => json.head.certificate.signatures;
 const ZEROS = "0".repeat(64);
 
@@ -84,7 +84,7 @@ test("a node that denies a withdrawal is not believed", async (context) => {
 
 test("a request whose answer is lost is kept, and resuming pays it once", async (context) => {
   const swallower = await serve(context, (call) => forward(honest, call).then(() => null));
-  const [cut, shop] = [through([swallower], 2_000), stranger().account];
+  const [cut, shop] = [through([swallower], 2_000), strangersAccount()];
   await assert.rejects(cut.wallet(victim.keys).send(shop, 7), UnreachableError);
 
   const bridge = new Bridge(published, { storage: cut.storage });
@@ -105,7 +105,7 @@ async function denied(context: TestContext, denies: (call: Call) => boolean) {
 test("a node that passes a payment on and denies it can't get it made twice", async (context) => {
   let isLying = true;
   const bridge = await denied(context, ({ url }) => isLying && url.pathname === "/v1/requests");
-  const shop = stranger().account;
+  const shop = strangersAccount();
   // Each try is by a new wallet, as after a page is loaded again.
   const pay = () => bridge.wallet(victim.keys).send(shop, 7);
   await assert.rejects(pay(), RejectedError);
@@ -124,7 +124,7 @@ test("nor can one that holds it back until the second try has landed", async (co
     held = call;
     return { status: 422, json: { message: "try again" } };
   });
-  const [bridge, shop] = [through([holder]), stranger().account];
+  const [bridge, shop] = [through([holder]), strangersAccount()];
   await assert.rejects(bridge.wallet(victim.keys).send(shop, 7), RejectedError);
   await bridge.wallet(victim.keys).send(shop, 8);
   await forward(honest, held!);

@@ -26,7 +26,7 @@ class Payouts {
 
   constructor(rows: number) {
     this.payees = Array.from({ length: rows }, stranger);
-    this.path = `${folder}/${this.payees[0]!.account}.csv`;
+    this.path = `${folder}/${this.payees[0]!.accountKey}.csv`;
     this.write("0.001");
   }
 

@@ -1,7 +1,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { FerryError, Keys, newMnemonic } from "../../src/index.ts";
-import { checkAccount } from "../../src/keys.ts";
+import { accountOf, FerryError, keyOf, Keys, newMnemonic } from "../../src/index.ts";
+
+const DEVNET = { devnet: true };
 
 test("a mnemonic may be typed carelessly, but not wrongly", () => {
   const words = newMnemonic();
@@ -11,8 +12,20 @@ test("a mnemonic may be typed carelessly, but not wrongly", () => {
 });
 
 test("an account that is anyone's, or that is no key, is refused", () => {
-  checkAccount(Keys.fromMnemonic(newMnemonic()).account);
   for (const start of ["00", "01", "02", "zz"]) {
-    assert.throws(() => checkAccount(start.padEnd(64, "0")), FerryError, start);
+    const check = () => keyOf(accountOf(start.padEnd(64, "0"), DEVNET), DEVNET);
+    assert.throws(check, FerryError, start);
   }
+});
+
+test("an account with any wrong character is refused, as is a bare key or another network's", () => {
+  const { accountKey } = Keys.fromMnemonic(newMnemonic());
+  const account = accountOf(accountKey, DEVNET);
+  assert.equal(keyOf(account.toUpperCase(), DEVNET), accountKey);
+  for (const [place, right] of [...account].entries()) {
+    const typo = account.slice(0, place) + (right === "x" ? "y" : "x") + account.slice(place + 1);
+    assert.throws(() => keyOf(typo, DEVNET), FerryError, typo);
+  }
+  assert.throws(() => keyOf(accountKey, DEVNET), /not a Quay account/);
+  assert.throws(() => keyOf(account, { devnet: false }), /another network/);
 });

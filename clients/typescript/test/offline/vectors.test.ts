@@ -15,7 +15,8 @@ const bridgeAt = (url: string) =>
   new Bridge({ ...vectors.parameters, quay_urls: [url], keelchain_url: "" });
 
 test("a mnemonic gives the same keys", () => {
-  assert.deepEqual({ mnemonic: vectors.keys.mnemonic, ...keys }, vectors.keys);
+  const { account } = bridgeAt("").wallet(keys);
+  assert.deepEqual({ mnemonic: vectors.keys.mnemonic, account, ...keys }, vectors.keys);
 });
 
 test("each action gives the same id and signature", () => {

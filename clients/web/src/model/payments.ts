@@ -11,7 +11,7 @@ export async function followPayments(
   wallet: Wallet,
   settled: Set<string>,
 ): Promise<Payment[]> {
-  const key = `ferrybridge/${bridge.network.id}/payments/${wallet.keys.account}`;
+  const key = `ferrybridge/${bridge.network.id}/payments/${wallet.keys.accountKey}`;
   const unspent = await wallet.payments();
   const known: Payment[] = JSON.parse(bridge.storage.getItem(key) ?? "[]");
   const gone = known.filter(

@@ -6,12 +6,14 @@ import { coins } from "./format.ts";
 
 const REQUESTED: Step = { title: "Confirmed on Quay" };
 
-export function withdrawalCrossing(row: Withdrawal, clock: Clock): Crossing {
+/** `sent` is a transaction in the mempool that pays it. */
+export function withdrawalCrossing(row: Withdrawal, clock: Clock, sent?: string): Crossing {
   const facts: Crossing["facts"] = [
     ["To", row.address],
     ["Fee", coins(row.fee)],
   ];
-  if (row.txid) facts.push(["Payout", row.txid]);
+  const payout = row.txid ?? (row.state === "batched" ? sent : undefined);
+  if (payout) facts.push(["Payout", payout]);
   const { confirmations } = row;
   const common = {
     id: String(row.id),
@@ -33,7 +35,8 @@ export function withdrawalCrossing(row: Withdrawal, clock: Clock): Crossing {
     case "batched": {
       const exit = { open: false, inBlocks: Math.max(1, row.reclaim_height - clock.height) };
       const done = row.state === "queued" ? 1 : 2;
-      return { ...common, status: "Waiting for an operator", tone: "busy", done, exit };
+      const status = payout ? "Sent, waiting for a block" : "Waiting for an operator";
+      return { ...common, status, tone: "busy", done, exit };
     }
     case "mined":
       return { ...common, status: "Paid, settling", tone: "busy", done: 3 };

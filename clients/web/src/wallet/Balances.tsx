@@ -9,7 +9,8 @@ import type { Account } from "./account.ts";
 
 const FAUCET_COINS = "10";
 
-export function Balances({ account: { keys, quay, keelchain, isQuayDown } }: { account: Account }) {
+export function Balances({ account }: { account: Account }) {
+  const { keys, wallet, quay, keelchain, isQuayDown } = account;
   const { hasControls } = useSite();
   const faucet = useTask();
   const gift: DevnetAct = {
@@ -30,7 +31,7 @@ export function Balances({ account: { keys, quay, keelchain, isQuayDown } }: { a
           )}
         </div>
         <Balance live={quay} />
-        <Copyable label="Quay account" text={keys.account} />
+        <Copyable label="Quay account" text={wallet.account} />
       </section>
       <section class="card" aria-label="On Keelchain">
         <div class="card-head">

@@ -60,7 +60,9 @@ function useCrossings(account: Account) {
   const isQuayFresher = account.keelchain.error !== undefined && !account.isQuayDown;
   const payments = isQuayFresher ? [] : (keelchain?.payments ?? []);
   const crossings = [
-    ...(quay?.withdrawals ?? []).map((row) => withdrawalCrossing(row, clock)),
+    ...(quay?.withdrawals ?? []).map((row) =>
+      withdrawalCrossing(row, clock, keelchain?.payouts.get(row.id)),
+    ),
     ...depositCrossings(quay?.deposits ?? [], payments, clock),
   ].sort(inOrderOfInterest);
   return { crossings, clock };

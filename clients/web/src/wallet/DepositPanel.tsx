@@ -28,9 +28,14 @@ export function DepositPanel({ account }: { account: Account }) {
     if (units === null) return null;
     checkAffordable(units, account.keelchain.value?.balance, "Keelchain");
     const quote = account.isQuayDown ? null : await bridge.quoteDeposit(units);
-    const rows: Proposal["rows"] = [["You pay", `${coins(units)}, and Keelchain's fee`]];
+    const fee = await account.wallet.paymentFee(address, units);
+    const rows: Proposal["rows"] = [
+      ["You pay", coins(units)],
+      ["Keelchain's fee", `about ${coins(fee)} more`],
+    ];
     if (quote) {
       rows.push(["Sweep fee", `about ${coins(quote.fee)}`]);
+      rows.push(["You get on Quay", `about ${coins(quote.minted)}`]);
       rows.push(["Minted after", wait(quote.expected_blocks, blockMs)]);
     } else {
       rows.push(["Minted", "only if Quay comes back in time"]);
@@ -59,7 +64,7 @@ export function DepositPanel({ account }: { account: Account }) {
         </div>
       </div>
       <hr />
-      <Review noun="deposit" propose={propose} onDone={onDone}>
+      <Review noun="deposit" holdsWhile={account.isQuayDown} propose={propose} onDone={onDone}>
         <Field label="Or deposit from this wallet" kind="coins" input={amount} />
       </Review>
     </div>

@@ -18,11 +18,13 @@ interface Props {
   /** Null if a field has shown its own problem. */
   propose: () => Promise<Proposal | null>;
   onDone: () => void;
+  /** An open review is worked out again when this changes. */
+  holdsWhile?: unknown;
   children: ComponentChildren;
 }
 
 /** A form whose costs are shown before anything is signed. */
-export function Review({ noun, propose, onDone, children }: Props) {
+export function Review({ noun, propose, onDone, holdsWhile, children }: Props) {
   const [proposal, setProposal] = useState<Proposal | null>(null);
   const task = useTask();
   const heading = useFocus<HTMLHeadingElement>(proposal !== null);
@@ -31,6 +33,13 @@ export function Review({ noun, propose, onDone, children }: Props) {
     if (wasReviewing.current && !proposal) box.current?.focus({ preventScroll: true });
     wasReviewing.current = proposal !== null;
   }, [proposal]);
+  useEffect(() => {
+    if (!proposal || task.isBusy) return;
+    void propose().then(
+      (fresh) => setProposal((open) => open && fresh),
+      () => {},
+    );
+  }, [holdsWhile]);
 
   const confirm = (proposal: Proposal) => async () => {
     try {

@@ -1,3 +1,4 @@
+import { accountOf, keyOf } from "@ferrybridge/client";
 import { coins, shorten } from "../model/format.ts";
 import { useSite } from "../site.ts";
 import { Field, useInput } from "../ui/Form.tsx";
@@ -6,13 +7,12 @@ import { checkAffordable, checkQuayIsUp, useAmount } from "./inputs.ts";
 import { type Proposal, Review } from "./Review.tsx";
 
 export function SendPanel({ account }: { account: Account }) {
-  const { fee } = useSite().parameters.network;
+  const { network } = useSite().parameters;
+  const { fee } = network;
   const amount = useAmount(1);
   const recipient = useInput((text) => {
-    if (/^[0-9a-f]{64}$/i.test(text)) return text.toLowerCase();
-    throw new Error(
-      "a Quay account is 64 hexadecimal digits. To pay a Keelchain address, withdraw",
-    );
+    if (/^bcrt1/i.test(text)) throw new Error("that is a Keelchain address. To pay it, withdraw");
+    return accountOf(keyOf(text, network), network);
   });
   const propose = async (): Promise<Proposal | null> => {
     const to = recipient.take();

@@ -10,11 +10,7 @@ export function WithdrawPanel({ account }: { account: Account }) {
   const { bridge, parameters, blockMs } = useSite();
   const amount = useAmount(parameters.settings.withdrawal_min);
   const recipient = useInput((text) => {
-    try {
-      if (text) scriptOf(text);
-    } catch {
-      throw new Error("that is not a Keelchain address. Check it for a wrong character");
-    }
+    if (text) scriptOf(text);
     return text || account.keys.address;
   });
   const propose = async (): Promise<Proposal | null> => {
@@ -41,6 +37,9 @@ export function WithdrawPanel({ account }: { account: Account }) {
       ["Promised within", wait(quote.promised_blocks, blockMs)],
       ["Else reclaimable after", wait(quote.reclaim_blocks, blockMs)],
     ];
+    if (address === account.address.value) {
+      rows.push(["Note", "This is your own deposit address, so the coins will come back to Quay."]);
+    }
     if (!quote.operators_paying) {
       rows.push(["Warning", "No operator is paying. You will probably have to reclaim this."]);
     }

@@ -6,6 +6,7 @@ import {
   type Keys,
   type Page,
   type Payment,
+  scriptHexOf,
   scriptOf,
   type Wallet,
   type Withdrawal,
@@ -22,7 +23,7 @@ export interface Account {
   keys: Keys;
   wallet: Wallet;
   quay: Live<OnQuay>;
-  keelchain: Live<{ height: number; balance: number; arriving: number; payments: Payment[] }>;
+  keelchain: Live<OnKeelchain>;
   /** The deposit address, once Quay is looking out for it. */
   address: Live<string>;
   /** Whether Quay has stopped answering, or has stopped following Keelchain. */
@@ -41,12 +42,27 @@ interface OnQuay {
   keelchainHeight: number;
 }
 
+interface OnKeelchain {
+  height: number;
+  balance: number;
+  arriving: number;
+  payments: Payment[];
+  /** By withdrawal, a transaction in the mempool that pays its amount to its address. */
+  payouts: Map<number, string>;
+}
+
 export function useAccount(keys: Keys): Account {
   const { bridge, pollMs, lateBlocks } = useSite();
   const wallet = useMemo(() => bridge.wallet(keys), [keys]);
   const [pages, settled] = [useRef(1), useRef(new Set<string>())];
   const quay = useLive(() => readQuay(wallet, pages.current), pollMs, [wallet]);
-  const keelchain = useLive(() => readKeelchain(bridge, wallet, settled.current), pollMs, [wallet]);
+  const batched = useRef<Withdrawal[]>([]);
+  batched.current = quay.value?.withdrawals.filter((it) => it.state === "batched") ?? [];
+  const keelchain = useLive(
+    () => readKeelchain(bridge, wallet, settled.current, batched.current),
+    pollMs,
+    [wallet],
+  );
   const address = useLive(
     useMemo(() => addressKeeper(bridge, wallet), [wallet]),
     4 * pollMs,
@@ -83,15 +99,28 @@ function addressKeeper(bridge: Bridge, wallet: Wallet): () => Promise<string> {
   };
 }
 
-async function readKeelchain(bridge: Bridge, wallet: Wallet, settled: Set<string>) {
+async function readKeelchain(
+  bridge: Bridge,
+  wallet: Wallet,
+  settled: Set<string>,
+  batched: Withdrawal[],
+): Promise<OnKeelchain> {
+  const addresses = new Set([wallet.keys.address, ...batched.map((it) => it.address)]);
   const [height, balance, unconfirmed, payments] = await Promise.all([
     bridge.keelchain.height(),
     wallet.keelchainBalance(),
-    bridge.keelchain.unconfirmed([scriptOf(wallet.keys.address)]).catch(() => []),
+    bridge.keelchain.unconfirmed([...addresses].map(scriptOf)).catch(() => []),
     followPayments(bridge, wallet, settled),
   ]);
-  const arriving = unconfirmed.reduce((sum, coin) => sum + coin.value, 0);
-  return { height, balance, arriving, payments };
+  const to = (address: string) =>
+    unconfirmed.filter((coin) => coin.script === scriptHexOf(address));
+  const arriving = to(wallet.keys.address).reduce((sum, coin) => sum + coin.value, 0);
+  const payouts = new Map<number, string>();
+  for (const { id, address, amount } of batched) {
+    const coin = to(address).find((it) => it.value === amount);
+    if (coin) payouts.set(id, coin.txid);
+  }
+  return { height, balance, arriving, payments, payouts };
 }
 
 async function readQuay(wallet: Wallet, pages: number): Promise<OnQuay> {

@@ -4,7 +4,10 @@ use async_stream::try_stream;
 use axum::Json;
 use axum::response::sse::{Event, KeepAlive, Sse};
 use futures::Stream;
-use ledger::{Account, AccountAddress, AccountId, Amount, Height, MAX_REQUEST_BYTES, Network, Nonce, codec, keys};
+use ledger::{
+    Account, AccountAddress, AccountId, Amount, Height, MAX_REQUEST_BYTES, Network, Nonce, codec,
+    keys,
+};
 use quay_client::wire::{Keys, MAX_BATCH, MAX_CALL_BYTES};
 use quay_proof::ProvenRead;
 use serde::Serialize;
