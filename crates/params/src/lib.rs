@@ -1,7 +1,7 @@
 //! The timeouts, stakes and units that every node of a deployment agrees on.
 
-mod bidding;
 mod amounts;
+mod bidding;
 mod fees;
 mod height;
 mod stake;
@@ -10,8 +10,8 @@ mod validate;
 use bitcoin::{Amount, FeeRate};
 use serde::{Deserialize, Serialize};
 
-pub use bidding::{Bidding, Market};
 pub use amounts::coins;
+pub use bidding::{Bidding, Market};
 pub use fees::{fee_at, scale};
 pub use height::Height;
 pub use validate::InvalidParams;

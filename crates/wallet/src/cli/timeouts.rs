@@ -62,7 +62,9 @@ impl Session {
                         .push(deposit_line(coin.outpoint, DepositProgress::Refunding { refund })),
                     Err(reason) => {
                         let deposit = coin.outpoint;
-                        eprintln!("Can't refund {deposit} just now: {reason}. `--fee-rate` sets another fee.");
+                        eprintln!(
+                            "Can't refund {deposit} just now: {reason}. `--fee-rate` sets another fee."
+                        );
                         has_failed = true;
                     }
                 }
