@@ -10,8 +10,8 @@ use commonware_consensus::marshal::{self, standard::Standard};
 use commonware_cryptography::ChaCha20Poly1305;
 use commonware_p2p::authenticated::lookup::{self, Network};
 use commonware_p2p::{Address, AddressableManager};
-use commonware_runtime::tokio::{self, Context, Runner};
-use commonware_runtime::{Quota, Supervisor};
+use commonware_runtime::tokio;
+use commonware_runtime::{Quota, Runner, Supervisor};
 use commonware_stream::cups::{self, Cups};
 use commonware_stream::sake::{self, Sake};
 use commonware_utils::ordered::Map;
@@ -19,6 +19,8 @@ use commonware_utils::{NZU32, NZUsize};
 use futures::FutureExt;
 use futures::future::{BoxFuture, select};
 
+use crate::monotonic::Monotonic;
+use crate::retimed::Retimed;
 use crate::{Block, Committee, Config, Links, Member, Scheme, Seat, StartError, Started};
 
 /// Disk flushes and block execution, of which only a few run at once.
@@ -34,6 +36,12 @@ const REDIAL_GAP: Duration = Duration::from_millis(250);
 /// A peer that breaks the protocol is cut off only briefly: once repaired, its vote may be needed.
 /// If it is still a cheat, catching it again costs a handshake and one bad message.
 const BLOCKED_FOR: Duration = Duration::from_secs(1);
+/// A handshake's timestamp is not checked, so that no clock can keep a sequencer from its peers. It
+/// would only spare the answer to a replayed first message, which can't complete a handshake.
+const HANDSHAKE_AGE_MAX: Duration = Duration::from_secs(u32::MAX as u64);
+
+/// tokio's runtime, on a clock that ignores steps of the wall clock.
+pub type Context = Retimed<tokio::Context, Monotonic>;
 
 /// Where sequencers reach each other.
 #[derive(Clone, Debug)]
@@ -44,8 +52,9 @@ pub struct Addresses {
     pub peers: BTreeMap<Seat, SocketAddr>,
 }
 
-/// A tokio runtime with one worker, whose stores are in `folder`.
-pub fn runner(folder: &Path) -> Runner {
+/// Runs `root` on a runtime with one worker, whose stores are in `folder`. commonware panics when
+/// they can't be read or written, and so does this.
+pub fn run<T>(folder: &Path, root: impl AsyncFnOnce(Context) -> T) -> T {
     let config = tokio::Config::new()
         .with_storage_directory(folder)
         .with_worker_threads(1)
@@ -53,7 +62,7 @@ pub fn runner(folder: &Path) -> Runner {
         .with_read_write_timeout(SILENCE_MAX)
         .with_tcp_nodelay(Some(true))
         .with_catch_panics(false);
-    Runner::new(config)
+    tokio::Runner::new(config).start(|context| root(Context::on(context, Monotonic::start())))
 }
 
 /// [Starts](crate::start) the engine with links to `addresses`. The future is boxed so that the
@@ -68,8 +77,8 @@ pub fn start(
         let sequencers = committee.seats().len();
         let handshake = Sake {
             signer: key.clone(),
-            synchrony_bound: Duration::from_secs(30),
-            max_handshake_age: Duration::from_secs(30),
+            synchrony_bound: HANDSHAKE_AGE_MAX,
+            max_handshake_age: HANDSHAKE_AGE_MAX,
             version: sake::Version::V1,
         };
         let message_bytes_max =

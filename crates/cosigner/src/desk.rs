@@ -47,7 +47,9 @@ impl Desk {
     /// return only then.
     pub fn fit_head(&self) -> Result<Head, Refusal> {
         let head = self.replica.head();
-        if !self.monitor.is_ready() || self.replica.stopped().is_some() {
+        // A signer that can't note what it signs would stall each plan that it joined.
+        let has_disk = !self.monitor.is_raised(node::Alarm::DiskFailed);
+        if !self.monitor.is_ready() || !has_disk || self.replica.stopped().is_some() {
             return Err(Refusal::Behind);
         }
         checks::view_is_current(head.state(), &self.feed.view())?;

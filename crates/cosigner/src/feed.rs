@@ -8,7 +8,7 @@ use ledger::{
     State,
     bridge::{Unknown, View},
 };
-use node::{Alarm, Monitor};
+use node::{Alarm, Monitor, OUTAGE_MAX};
 use params::Height;
 use parking_lot::RwLock;
 use replica::Replica;
@@ -56,14 +56,29 @@ impl Feed {
     }
 
     /// Follows Keelchain for ever, through outages and reorgs, and raises an alarm while a block
-    /// that Quay buried is off the chain.
+    /// that Quay buried is off the chain, or the Keelchain node is of no use.
     pub async fn follow(self, keelchain: Client, replica: Replica, monitor: Monitor) {
-        loop {
-            if let Err(error) = self.follow_afresh(&keelchain, &replica, &monitor).await {
-                tracing::warn!(%error, "can't follow Keelchain");
-                tokio::time::sleep(RETRY).await;
+        let following = async {
+            loop {
+                if let Err(error) = self.follow_afresh(&keelchain, &replica, &monitor).await {
+                    tracing::warn!(%error, "can't follow Keelchain");
+                    tokio::time::sleep(RETRY).await;
+                }
             }
-        }
+        };
+        let check = || async {
+            let buried = replica.head().state().keelchain().buried.height;
+            match keelchain.tip().await.map_err(|error| error.to_string())?.height {
+                tip if tip < buried.0 => {
+                    Err(format!("it is at block {tip}, and Quay has buried {buried}"))
+                }
+                _ => Ok(()),
+            }
+        };
+        tokio::join!(
+            following,
+            monitor.watchdog(Alarm::KeelchainLost, OUTAGE_MAX).keep_checking(check)
+        );
     }
 
     /// Returns when Quay has moved so far that none of the view is of use.

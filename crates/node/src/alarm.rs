@@ -6,9 +6,13 @@ use strum::{IntoStaticStr, VariantArray};
 #[derive(Debug, Clone, Copy, PartialEq, Eq, IntoStaticStr, VariantArray)]
 #[strum(serialize_all = "snake_case")]
 pub enum Alarm {
+    /// A claim's Challenge could have been mined two blocks ago, and wasn't.
+    ClaimUnchallenged,
+    /// A sequencer's wall clock is at odds with Quay's time.
+    ClockWrong,
     /// A block that Quay took as buried is off this node's Keelchain.
     DeepReorg,
-    /// The copy of Quay can't be written.
+    /// A file can't be written, and its rows are held in memory.
     DiskFailed,
     /// A sequencer signed two votes that contradict each other.
     Equivocation,
@@ -18,6 +22,10 @@ pub enum Alarm {
     HistoryLost,
     /// Quay's state breaks one of the ledger's invariants.
     InvariantBroken,
+    /// The Keelchain node doesn't answer, or lacks blocks that Quay has buried.
+    KeelchainLost,
+    /// A watcher can't copy new graphs from Quay.
+    MirrorStale,
     /// An operator has crashed or hung while deciding, and only vetoes and challenges.
     OnlyGuarding,
     /// Quay, as a watcher reads it, has stopped following Keelchain, so new graphs may not reach it.
@@ -26,10 +34,14 @@ pub enum Alarm {
     QuayForked,
     /// A certified block is invalid.
     QuayInvalidBlock,
+    /// A node that had caught up gets no more blocks.
+    QuayStalled,
     /// An operator has caught Quay at odds with Keelchain.
     QuayUntrusted,
     /// This sequencer's seat has gone to another.
     Replaced,
+    /// A task that should run as long as the node has panicked.
+    TaskCrashed,
     /// A watcher is so far behind Keelchain that it may not see a claim in time.
     WatcherBehind,
 }

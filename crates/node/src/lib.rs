@@ -5,6 +5,7 @@
 
 mod alarm;
 pub mod config;
+mod disk;
 mod file;
 mod http;
 mod limiter;
@@ -13,12 +14,15 @@ mod metrics;
 mod monitor;
 mod runtime;
 mod secret;
+mod watchdog;
 
 pub use alarm::Alarm;
+pub use disk::{FAILURE_FILE, check_writable, keep_mending, noting_failure};
 pub use file::create_file;
 pub use http::{OPEN_FILES_WANTED, listen, serve};
 pub use limiter::{BODY_BYTES_MAX, Caller, Share, decoding_bytes};
 pub use metrics::{Counter, Gauge, Gauges, Histogram, Metrics};
 pub use monitor::{Condition, Health, Monitor};
-pub use runtime::{Shutdown, run, runtime, shutdown_on_signal};
+pub use runtime::{Shutdown, panic_text, run, runtime, shutdown_on_signal};
 pub use secret::{Passphrase, Secret, SecretError};
+pub use watchdog::{OUTAGE_MAX, Watchdog};

@@ -30,6 +30,8 @@ pub fn init(config: &LogConfig) -> anyhow::Result<()> {
     let logs = tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_writer(std::io::stderr)
+        // It would report a line that can't be written on standard error too, which panics.
+        .log_internal_errors(false)
         .with_ansi(std::io::stderr().is_terminal());
     let _already_started =
         if config.json { logs.json().flatten_event(true).try_init() } else { logs.try_init() };

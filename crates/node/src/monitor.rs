@@ -19,7 +19,7 @@ const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset
 pub struct Health {
     /// Which kind of node this is.
     pub role: String,
-    /// Whether every condition is met. The status is 200 if so, and 503 if not.
+    /// Whether every condition is met, so that the node answers calls.
     pub ready: bool,
     /// The conditions that are not met.
     pub waiting_for: BTreeSet<String>,
@@ -28,6 +28,15 @@ pub struct Health {
     /// Whatever else the role shows, such as `height` and `leader`.
     #[serde(flatten)]
     pub details: BTreeMap<String, serde_json::Value>,
+}
+
+impl Health {
+    /// All that is wrong with the node, each as a predicate. `/health` is 200 only if there is
+    /// nothing, and `ferry status` and `ferry doctor` repeat it.
+    pub fn problems(&self) -> Vec<String> {
+        let alarms = self.alarms.iter().map(|(alarm, why)| format!("raises {alarm}: {why}"));
+        alarms.chain(self.waiting_for.iter().map(|what| format!("waits for {what}"))).collect()
+    }
 }
 
 /// A node's health and metrics. Clones share them.
@@ -90,6 +99,11 @@ impl Monitor {
         }
     }
 
+    /// Whether `alarm` is raised now.
+    pub fn is_raised(&self, alarm: Alarm) -> bool {
+        self.health.lock().alarms.contains_key(alarm.name())
+    }
+
     /// Whether every condition is met.
     pub fn is_ready(&self) -> bool {
         self.ready.get() == 1
@@ -105,8 +119,8 @@ impl Monitor {
         let (monitor, metrics) = (self.clone(), self.metrics.clone());
         let health = async move || {
             let health = monitor.health();
-            let status =
-                if health.ready { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
+            let is_well = health.problems().is_empty();
+            let status = if is_well { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
             (status, Json(health))
         };
         let metrics = async move || ([(header::CONTENT_TYPE, OPEN_METRICS)], metrics.encode());

@@ -24,12 +24,16 @@ pub fn run<T>(
 /// The runtime that [`run`] uses, for a role that has more than one.
 pub fn runtime(threads: usize) -> anyhow::Result<Runtime> {
     anyhow::ensure!(threads > 0, "a node needs at least one thread");
-    Builder::new_multi_thread()
+    let runtime = Builder::new_multi_thread()
         .worker_threads(threads)
         .max_blocking_threads(BLOCKING_THREADS_MAX)
         .enable_all()
         .build()
-        .context("can't start the runtime")
+        .context("can't start the runtime")?;
+    // With a handler, a write past the limit on a file's size fails, and doesn't end the process.
+    let _inside = runtime.enter();
+    let _handler_stays = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
+    Ok(runtime)
 }
 
 /// A [`Shutdown`] that fires on SIGINT or SIGTERM, for a role that brings its own tokio runtime.
@@ -47,4 +51,10 @@ pub fn shutdown_on_signal() -> anyhow::Result<Shutdown> {
         trigger.cancel();
     });
     Ok(shutdown)
+}
+
+/// What a panic said.
+pub fn panic_text(panic: &(dyn std::any::Any + Send)) -> &str {
+    let text = panic.downcast_ref::<String>().map(String::as_str);
+    text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("a panic")
 }

@@ -91,14 +91,34 @@ async fn health_follows_conditions_and_names_alarms() {
     monitor.metrics().counter("blocks", "Blocks").inc();
 
     let health = get(address, "/health").await;
-    assert!(health.starts_with("HTTP/1.0 200"));
+    assert!(health.starts_with("HTTP/1.0 503") && health.contains(r#""ready":true"#));
     assert!(health.contains(r#""alarms":{"quay_forked":"two blocks at height 7"},"height":7"#));
     let metrics = get(address, "/metrics").await;
     assert!(metrics.contains("ferry_blocks_total 2\n"));
     assert!(metrics.contains("ferry_alarm{name=\"quay_forked\"} 1\n"));
     monitor.clear(node::Alarm::QuayForked);
+    assert!(get(address, "/health").await.starts_with("HTTP/1.0 200"));
     assert!(get(address, "/metrics").await.contains("ferry_alarm{name=\"quay_forked\"} 0\n"));
 
     shutdown.cancel();
     server.await.unwrap();
+}
+
+#[tokio::test]
+async fn lasting_failures_and_panics_raise_alarms() {
+    let (monitor, alarm) = (Monitor::new("watcher"), node::Alarm::KeelchainLost);
+    let (failure, patience) = (Err::<(), _>("refused"), std::time::Duration::from_millis(20));
+    let mut watchdog = monitor.watchdog(alarm, patience);
+    for _ in 0..2 {
+        watchdog.note(&failure);
+        assert!(monitor.health().problems().is_empty());
+        tokio::time::sleep(patience).await;
+        watchdog.note(&failure);
+        assert_eq!(monitor.health().problems(), ["raises keelchain_lost: refused"]);
+        watchdog.note(&Ok::<_, &str>(()));
+    }
+    monitor.spawn("chores", async { panic!("a bug") });
+    while !monitor.is_raised(node::Alarm::TaskCrashed) {
+        tokio::task::yield_now().await;
+    }
 }

@@ -91,7 +91,13 @@ pub fn follow(
         replica,
         client,
     };
-    follower.run()
+    let expecting = crate::expect_blocks(follower.replica.clone(), monitor.clone());
+    async move {
+        tokio::select! {
+            stopped = follower.run() => stopped,
+            () = expecting => unreachable!("it checks for ever"),
+        }
+    }
 }
 
 struct Follower {

@@ -6,6 +6,7 @@
 mod config;
 mod follow;
 mod forward;
+mod upkeep;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -18,13 +19,15 @@ use ledger::{Genesis, codec};
 use node::{Monitor, Shutdown};
 use quay_client::Client;
 use replica::Replica;
+pub use upkeep::expect_blocks;
 use wallet::Public;
 
 /// The relay as a process, until SIGINT or SIGTERM.
 pub fn main(config_file: &Path) -> anyhow::Result<()> {
     let config = Config::load(config_file)?;
     node::logs::init(&config.log)?;
-    node::run(config.threads, async |shutdown| run(config, shutdown).await)
+    let (data_dir, threads) = (config.data_dir.clone(), config.threads);
+    node::noting_failure(&data_dir, || node::run(threads, async |stop| run(config, stop).await))
 }
 
 /// Runs a relay until `shutdown`. If following stops, the relay stays up to show why in `/health`.
@@ -32,11 +35,10 @@ pub async fn run(config: Config, shutdown: Shutdown) -> anyhow::Result<()> {
     let replica = open_replica(&config.genesis_file, &config.data_dir, &config.replica)?;
     let upstream = Client::new(replica.network().clone(), &config.upstream)?;
     let monitor = Monitor::new("relay");
-    let _follower = tokio::spawn(shutdown.clone().run_until_cancelled_owned(follow(
-        replica.clone(),
-        upstream.clone(),
-        &monitor,
-    )));
+    let following = follow(replica.clone(), upstream.clone(), &monitor);
+    monitor.spawn("following Quay", shutdown.clone().run_until_cancelled_owned(following));
+    let mended = replica.clone();
+    tokio::spawn(node::keep_mending(&monitor, move || Ok(mended.mend()?)));
     let sink = Arc::new(Forwarder::new(replica.clone(), upstream));
     let listener = node::listen(config.api_listen)?;
     tracing::info!(listen = %config.api_listen, height = %replica.head().height(), "relay started");
@@ -45,7 +47,7 @@ pub async fn run(config: Config, shutdown: Shutdown) -> anyhow::Result<()> {
         let (network, head) = (replica.network().clone(), replica.head());
         anyhow::ensure!(head.state().has_bridge(), "this Quay has no bridge: drop `keelchain_url`");
         let (overview, refreshing) = web::overview::start(replica.clone(), &url, monitor.clone());
-        let _refresher = tokio::spawn(shutdown.clone().run_until_cancelled_owned(refreshing));
+        monitor.spawn("the overview", shutdown.clone().run_until_cancelled_owned(refreshing));
         let public = Public::new(network, head.state(), Vec::new(), url);
         (documented, site) = (overview, web::site(public));
     }

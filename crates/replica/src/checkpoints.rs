@@ -8,15 +8,15 @@ use std::{
 
 use ledger::{Height, State, codec};
 use quay_proof::{CertifiedHeader, Succession};
-use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, TableError};
+use store::{Store, Table};
 
 use crate::{Head, Options, Restore, StoreError, snapshot::next_chunk};
 
 /// Row zero is the certified header, and the rest are the state's chunks in order.
-const PARTS: TableDefinition<u64, &[u8]> = TableDefinition::new("checkpoint");
+const PARTS: Table = Table(1);
 
 pub(crate) struct Checkpoints {
-    database: Arc<Database>,
+    store: Arc<Store>,
     /// The height of the saved state. With none saved, the genesis serves.
     saved: Height,
     saving: Option<JoinHandle<Result<Height, StoreError>>>,
@@ -29,14 +29,14 @@ pub(crate) struct Checkpoints {
 impl Checkpoints {
     /// Opens the store, and loads the saved state if there is one.
     pub(crate) fn open(
-        database: Database,
+        store: Arc<Store>,
         succession: &Succession,
         options: &Options,
     ) -> Result<(Self, Option<Head>), StoreError> {
-        let head = load(&database, succession)?;
+        let head = load(&store, succession)?;
         let random = options.background_checkpoints.then(|| RandomState::new().hash_one(()));
         let checkpoints = Self {
-            database: Arc::new(database),
+            store,
             saved: head.as_ref().map_or(Height::GENESIS, Head::height),
             saving: None,
             logged_bytes: 0,
@@ -63,10 +63,11 @@ impl Checkpoints {
         self.wait()?;
         self.logged_bytes = 0;
         let certified = head.certified().expect("every head after the genesis has a certificate");
-        let (database, state) = (self.database.clone(), head.state().clone());
-        let task = move || write(&database, &certified, &state);
+        let (store, state) = (self.store.clone(), head.state().clone());
+        let task = move || write(&store, &certified, &state);
         if in_background {
-            self.saving = Some(thread::Builder::new().name("checkpoint".into()).spawn(task)?);
+            let thread = thread::Builder::new().name("checkpoint".into()).spawn(task);
+            self.saving = Some(thread.map_err(|error| StoreError::Checkpoint(error.to_string()))?);
         } else {
             self.saved = task()?;
         }
@@ -75,7 +76,7 @@ impl Checkpoints {
 
     fn wait(&mut self) -> Result<(), StoreError> {
         if let Some(saving) = self.saving.take() {
-            let panicked = |_| StoreError::Disk("the checkpoint's thread panicked".into());
+            let panicked = |_| StoreError::Checkpoint("its thread panicked".into());
             self.saved = saving.join().map_err(panicked)??;
         }
         Ok(())
@@ -91,37 +92,35 @@ impl Drop for Checkpoints {
     }
 }
 
-fn write(database: &Database, head: &CertifiedHeader, state: &State) -> Result<Height, StoreError> {
-    let transaction = database.begin_write()?;
-    transaction.delete_table(PARTS)?;
-    {
-        let mut table = transaction.open_table(PARTS)?;
-        table.insert(0, &*codec::encode(head))?;
+pub(crate) fn discard(store: &Store) -> Result<(), StoreError> {
+    Ok(store.write(|batch| batch.clear(PARTS).and_then(|()| batch.mark_whole()))?)
+}
+
+fn write(store: &Store, head: &CertifiedHeader, state: &State) -> Result<Height, StoreError> {
+    store.write(|batch| {
+        batch.clear(PARTS)?;
+        batch.insert(PARTS, &0u64.to_be_bytes(), &codec::encode(head))?;
         let mut entries = state.entries().peekable();
-        for part in 1.. {
+        for part in 1u64.. {
             let chunk = next_chunk(&mut entries);
-            table.insert(part, &*codec::encode(&chunk))?;
+            batch.insert(PARTS, &part.to_be_bytes(), &codec::encode(&chunk))?;
             if chunk.last {
                 break;
             }
         }
-    }
-    transaction.commit()?;
+        batch.mark_whole()
+    })?;
     tracing::debug!(height = %head.header.height, "saved a checkpoint");
     Ok(head.header.height)
 }
 
-fn load(database: &Database, succession: &Succession) -> Result<Option<Head>, StoreError> {
-    let table = match database.begin_read()?.open_table(PARTS) {
-        Err(TableError::TableDoesNotExist(_)) => return Ok(None),
-        table => table?,
-    };
-    let mut parts = table.iter()?;
-    let head = parts.next().ok_or_else(|| StoreError::damaged("the checkpoint has no header"))?;
-    let head = codec::decode(head?.1.value())?;
+fn load(store: &Store, succession: &Succession) -> Result<Option<Head>, StoreError> {
+    let mut parts = store.rows(PARTS, &[]);
+    let Some(head) = parts.next() else { return Ok(None) };
+    let head = codec::decode(&head?.1)?;
     let mut restore = Restore::new(succession, head).map_err(StoreError::damaged)?;
     for part in parts {
-        restore.add(codec::decode(part?.1.value())?).map_err(StoreError::damaged)?;
+        restore.add(codec::decode(&part?.1)?).map_err(StoreError::damaged)?;
     }
     Ok(Some(restore.finish().map_err(StoreError::damaged)?.0))
 }

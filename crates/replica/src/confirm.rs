@@ -9,8 +9,11 @@ use ledger::{Block, Digest, Header, Height};
 use quay_proof::{CertifiedHeader, Run, Succession};
 
 use crate::{
-    ConfirmError, Executed, Flush, Head, Replica, Snapshot, checkpoints::Checkpoints,
-    handle::Shared, history::History, log::Record,
+    ConfirmError, Executed, Flush, Head, Replica, Snapshot, StoreError,
+    checkpoints::{self, Checkpoints},
+    handle::Shared,
+    history::History,
+    log::Record,
 };
 
 /// A lazy replica flushes when this much waits: some 80 blocks at rest, a few under full load.
@@ -109,13 +112,22 @@ impl Replica {
             }
             head.certified().iter().try_for_each(|certified| ours.learn(certified))?;
             self.0.adopt(&ours.succession)?;
-            writer.checkpoints.save(&head, false)?;
-            *self.0.history.lock() = History::starting_at(head.height().next());
-            (writer.unflushed, writer.unflushed_bytes) = (Vec::new(), 0);
-            self.0.flush(writer, &head)?;
+            self.0.start_again_at(writer, &head)?;
             self.0.publish(head);
             Ok(())
         })
+    }
+
+    /// Writes again from memory whatever the disk has refused or damaged. Call it now and then.
+    pub fn mend(&self) -> Result<(), StoreError> {
+        let Shared { log, checkpoint, .. } = &*self.0;
+        if !(log.0.is_whole()? && checkpoint.is_whole()?) {
+            let rewritten = self.write(|writer| self.0.start_again_at(writer, &self.head()));
+            rewritten.map_err(|error| StoreError::Checkpoint(error.to_string()))?;
+        }
+        // The checkpoint goes first, since the log may have dropped blocks that the old one needs.
+        checkpoint.save_back()?;
+        Ok(log.0.save_back()?)
     }
 
     /// Runs one change at a time, and none after a fatal error.
@@ -228,10 +240,10 @@ impl Shared {
             self.prune_and_flush(writer, &head)?;
         }
 
-        let durable = Height(self.durable_height.load(Ordering::Acquire));
+        let logged = Height(head.height().0 - writer.unflushed.len() as u64);
         let mut history = self.history.lock();
         records.iter().zip(sizes).for_each(|(record, size)| history.push(record.clone(), size));
-        history.shed(durable);
+        history.shed(logged);
         drop(history);
 
         self.publish(head.clone());
@@ -242,6 +254,21 @@ impl Shared {
         if is_checkpoint_due {
             writer.checkpoints.save(&head, self.options.background_checkpoints)?;
         }
+        Ok(())
+    }
+
+    /// Leaves on the disk the state at `head`, the handovers, and no blocks.
+    fn start_again_at(&self, writer: &mut Writer, head: &Head) -> Result<(), ConfirmError> {
+        if head.height() == Height::GENESIS {
+            checkpoints::discard(&self.checkpoint)?;
+        } else {
+            check_root(&head.executed)?;
+            writer.checkpoints.save(head, false)?;
+        }
+        *self.history.lock() = History::starting_at(head.height().next());
+        let succession = self.succession.lock().clone();
+        self.log.start_again(succession.since(0))?;
+        self.note_flushed(writer, head);
         Ok(())
     }
 
@@ -257,9 +284,15 @@ impl Shared {
         check_root(&head.executed)?;
         let oldest = self.history.lock().oldest();
         self.log.write(&writer.unflushed, oldest)?;
-        (writer.unflushed, writer.unflushed_bytes) = (Vec::new(), 0);
-        self.durable_height.store(head.height().0, Ordering::Release);
+        self.note_flushed(writer, head);
         Ok(())
+    }
+
+    fn note_flushed(&self, writer: &mut Writer, head: &Head) {
+        (writer.unflushed, writer.unflushed_bytes) = (Vec::new(), 0);
+        if self.check_saved().is_ok() {
+            self.durable_height.store(head.height().0, Ordering::Release);
+        }
     }
 
     fn publish(&self, head: Head) {

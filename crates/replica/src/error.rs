@@ -25,9 +25,14 @@ pub enum InvalidBlock {
 /// Why the disk can't be used.
 #[derive(Debug, Clone, thiserror::Error)]
 pub enum StoreError {
-    #[error("the disk failed: {0}")]
-    Disk(String),
-    #[error("the data is damaged or from another network (remove it to sync afresh): {0}")]
+    #[error(transparent)]
+    Disk(#[from] store::Error),
+    #[error("can't write a checkpoint: {0}")]
+    Checkpoint(String),
+    #[error(
+        "blocks.redb and checkpoint.redb are from another network, or don't fit together \
+         (move both away, and the node syncs afresh): {0}"
+    )]
     Damaged(String),
     #[error(transparent)]
     Genesis(#[from] GenesisError),
@@ -38,25 +43,6 @@ impl StoreError {
         Self::Damaged(reason.to_string())
     }
 }
-
-macro_rules! disk_errors {
-    ($($error:ty),*) => {
-        $(impl From<$error> for StoreError {
-            fn from(error: $error) -> Self {
-                Self::Disk(error.to_string())
-            }
-        })*
-    };
-}
-
-disk_errors!(
-    std::io::Error,
-    redb::CommitError,
-    redb::DatabaseError,
-    redb::StorageError,
-    redb::TableError,
-    redb::TransactionError
-);
 
 impl From<DecodeError> for StoreError {
     fn from(error: DecodeError) -> Self {

@@ -8,6 +8,7 @@ use std::sync::{
 use ledger::{Blob, Block, Digest, Height, InvalidBody, Network, Request, SequencerIndex};
 use parking_lot::Mutex;
 use quay_proof::Succession;
+use store::Store;
 use tokio::sync::{broadcast, watch};
 
 use crate::{
@@ -29,6 +30,7 @@ pub(crate) struct Shared {
     pub(crate) succession: Mutex<Arc<Succession>>,
     pub(crate) options: Options,
     pub(crate) log: Log,
+    pub(crate) checkpoint: Arc<Store>,
     pub(crate) writer: Mutex<Writer>,
     pub(crate) history: Mutex<History>,
     pub(crate) forks: Mutex<Forks>,
@@ -38,6 +40,13 @@ pub(crate) struct Shared {
     pub(crate) applied: broadcast::Sender<Arc<Applied>>,
     pub(crate) durable_height: AtomicU64,
     pub(crate) stopped: OnceLock<ConfirmError>,
+}
+
+impl Shared {
+    pub(crate) fn check_saved(&self) -> Result<(), store::Error> {
+        self.log.0.check_saved()?;
+        self.checkpoint.check_saved()
+    }
 }
 
 impl Replica {
@@ -70,6 +79,11 @@ impl Replica {
     /// The height that a crash now would come back to, at the least.
     pub fn durable_height(&self) -> Height {
         Height(self.0.durable_height.load(Ordering::Acquire))
+    }
+
+    /// Fails while the disk does, and the replica goes on from memory. See [`Replica::mend`].
+    pub fn check_saved(&self) -> Result<(), store::Error> {
+        self.0.check_saved()
     }
 
     /// The lowest height whose block can be served. It is above the head if none can.

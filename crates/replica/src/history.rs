@@ -87,11 +87,11 @@ impl History {
         self.recent_bytes += size_bytes;
     }
 
-    /// Lets go of whole blocks that can be read back from the disk, which has all up to `durable`.
-    pub(crate) fn shed(&mut self, durable: Height) {
+    /// Lets go of whole blocks that can be read back from the log, which has all up to `logged`.
+    pub(crate) fn shed(&mut self, logged: Height) {
         while self.recent_bytes > MAX_RECENT_BYTES
             && let Some((_, size_bytes)) =
-                self.recent.pop_front_if(|(record, _)| record.header().height <= durable)
+                self.recent.pop_front_if(|(record, _)| record.header().height <= logged)
         {
             self.recent_bytes -= size_bytes;
         }

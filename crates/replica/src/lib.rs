@@ -2,7 +2,7 @@
 //!
 //! The state and its Merkle trie live in memory, shared between the confirmed head and the forks
 //! above it. The disk holds a log of recent blocks and an occasional checkpoint of the whole state;
-//! starting up loads the checkpoint and replays the log.
+//! starting up loads the checkpoint and replays the log. If the disk fails it goes on from memory.
 //!
 //! Every call is synchronous and needs no runtime, so the same code runs in a seeded simulator.
 //! [`Replica::open`], [`Replica::confirm`] and [`Replica::install`] wait for the disk, and reads of

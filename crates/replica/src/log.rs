@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use ledger::{Block, Header, Height, Network, Outcome, codec};
 use quay_proof::{Certificate, CertifiedHeader, Succession};
-use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, TableError};
 use serde::Serialize;
+use store::{Batch, Fault, Store, Table};
 
 use crate::{Applied, StoreError};
 
-const BLOCKS: TableDefinition<u64, &[u8]> = TableDefinition::new("blocks");
+const BLOCKS: Table = Table(1);
 /// By the epoch that each ended. They are never pruned: every newcomer needs them all.
-const HANDOVERS: TableDefinition<u64, &[u8]> = TableDefinition::new("handovers");
+const HANDOVERS: Table = Table(2);
 
 /// A confirmed block as the log keeps it.
 #[derive(Clone)]
@@ -41,56 +41,51 @@ impl Record {
     }
 }
 
-pub(crate) struct Log(Database);
+#[derive(Clone)]
+pub(crate) struct Log(pub(crate) Arc<Store>);
+
+fn add_handovers(batch: &mut Batch, handovers: &[CertifiedHeader]) -> Result<(), Fault> {
+    handovers.iter().try_for_each(|handover| {
+        batch.insert(HANDOVERS, &handover.certificate.epoch.to_be_bytes(), &codec::encode(handover))
+    })
+}
 
 impl Log {
-    pub(crate) fn open(database: Database) -> Result<Self, StoreError> {
-        let log = Self(database);
-        // A table can't be read until a write has created it.
-        log.write(&[], Height::GENESIS)?;
-        Ok(log)
-    }
-
-    /// Adds `records` and drops those below `oldest`, durably and all or nothing.
+    /// Adds `records` and drops those below `oldest`, all or nothing.
     pub(crate) fn write(&self, records: &[Record], oldest: Height) -> Result<(), StoreError> {
-        let transaction = self.0.begin_write()?;
-        {
-            let mut table = transaction.open_table(BLOCKS)?;
+        Ok(self.0.write(|batch| {
             for record in records {
-                table.insert(record.header().height.0, &*codec::encode(&record.stored()))?;
+                let height = record.header().height.0.to_be_bytes();
+                batch.insert(BLOCKS, &height, &codec::encode(&record.stored()))?;
             }
-            table.retain_in(..oldest.0, |_, _| false)?;
-        }
-        Ok(transaction.commit()?)
+            batch.remove_below(BLOCKS, &oldest.0.to_be_bytes())
+        })?)
     }
 
-    /// Adds `handovers`, durably.
     pub(crate) fn write_handovers(&self, handovers: &[CertifiedHeader]) -> Result<(), StoreError> {
-        let transaction = self.0.begin_write()?;
-        {
-            let mut table = transaction.open_table(HANDOVERS)?;
-            for handover in handovers {
-                table.insert(handover.certificate.epoch, &*codec::encode(handover))?;
-            }
-        }
-        Ok(transaction.commit()?)
+        Ok(self.0.write(|batch| add_handovers(batch, handovers))?)
+    }
+
+    /// Drops every block, and holds only `handovers`.
+    pub(crate) fn start_again(&self, handovers: &[CertifiedHeader]) -> Result<(), StoreError> {
+        Ok(self.0.write(|batch| {
+            batch.clear(BLOCKS)?;
+            batch.clear(HANDOVERS)?;
+            add_handovers(batch, handovers)?;
+            batch.mark_whole()
+        })?)
     }
 
     pub(crate) fn succession(&self, network: Network) -> Result<Succession, StoreError> {
         let mut succession = Succession::new(network);
-        let table = match self.0.begin_read()?.open_table(HANDOVERS) {
-            Err(TableError::TableDoesNotExist(_)) => return Ok(succession),
-            table => table?,
-        };
-        for row in table.iter()? {
-            succession.learn(&codec::decode(row?.1.value())?).map_err(StoreError::damaged)?;
+        for row in self.0.rows(HANDOVERS, &[]) {
+            succession.learn(&codec::decode(&row?.1)?).map_err(StoreError::damaged)?;
         }
         Ok(succession)
     }
 
     pub(crate) fn get(&self, height: Height) -> Result<Option<Record>, StoreError> {
-        let table = self.0.begin_read()?.open_table(BLOCKS)?;
-        table.get(height.0)?.map(|bytes| Record::decode(bytes.value())).transpose()
+        self.0.get(BLOCKS, &height.0.to_be_bytes())?.map(|bytes| Record::decode(&bytes)).transpose()
     }
 
     /// Visits every record, oldest first.
@@ -98,7 +93,6 @@ impl Log {
         &self,
         mut visit: impl FnMut(Record) -> Result<(), StoreError>,
     ) -> Result<(), StoreError> {
-        let table = self.0.begin_read()?.open_table(BLOCKS)?;
-        table.iter()?.try_for_each(|row| visit(Record::decode(row?.1.value())?))
+        self.0.rows(BLOCKS, &[]).try_for_each(|row| visit(Record::decode(&row?.1)?))
     }
 }

@@ -2,15 +2,16 @@
 
 use std::{collections::HashMap, path::Path, sync::Arc};
 
-use ledger::{Execution, Genesis, Header, Network, State};
+use ledger::{Execution, Genesis, Header, Height, Network, State};
 use parking_lot::Mutex;
 use quay_proof::Certificate;
-use redb::{Builder, Database, StorageBackend};
+use redb::StorageBackend;
+use store::Store;
 use tokio::sync::{broadcast, watch};
 
 use crate::{
     Executed, Head, Options, Replica, StoreError,
-    checkpoints::Checkpoints,
+    checkpoints::{self, Checkpoints},
     confirm::Writer,
     handle::Shared,
     history::History,
@@ -18,25 +19,28 @@ use crate::{
     tree::{Row, Tree, TreeBuilder},
 };
 
-/// Both files are written once and rarely read, so the kernel's cache serves better than redb's.
-const CACHE_BYTES: usize = 4 << 20;
-
 /// How far a subscriber can fall behind before it is told that it lagged.
 const SUBSCRIPTION_BLOCKS: usize = 256;
 
-fn builder() -> Builder {
-    let mut builder = Builder::new();
-    builder.set_cache_size(CACHE_BYTES);
-    builder
-}
-
 impl Replica {
-    /// Opens the replica in `folder`, or starts one there from the genesis.
+    /// Opens the replica in `folder`, or starts one there from the genesis. If damage has taken
+    /// blocks it goes back to its checkpoint, and failing that to the genesis.
     pub fn open(folder: &Path, genesis: &Genesis, options: Options) -> Result<Self, StoreError> {
-        std::fs::create_dir_all(folder)?;
-        let log = open_file(folder, "blocks.redb")?;
-        let checkpoint = open_file(folder, "checkpoint.redb")?;
-        Self::start(log, checkpoint, genesis, options)
+        let log = Log(Arc::new(Store::open(&folder.join("blocks.redb"))?));
+        let checkpoint = Arc::new(Store::open(&folder.join("checkpoint.redb"))?);
+        let start = || Self::start(log.clone(), checkpoint.clone(), genesis, options.clone());
+        let started = start();
+        if !matches!(started, Err(StoreError::Damaged(_)))
+            || log.0.is_whole()? && checkpoint.is_whole()?
+        {
+            return started;
+        }
+        let from_checkpoint = log.write(&[], Height(u64::MAX)).and_then(|()| start());
+        from_checkpoint.or_else(|_| {
+            checkpoints::discard(&checkpoint)?;
+            log.start_again(&[])?;
+            start()
+        })
     }
 
     /// Like [`Replica::open`], on two files that the caller provides, such as simulated ones.
@@ -46,20 +50,24 @@ impl Replica {
         genesis: &Genesis,
         options: Options,
     ) -> Result<Self, StoreError> {
-        let log = builder().create_with_backend(log)?;
-        Self::start(log, builder().create_with_backend(checkpoint)?, genesis, options)
+        Self::start(
+            Log(Arc::new(Store::on(log)?)),
+            Arc::new(Store::on(checkpoint)?),
+            genesis,
+            options,
+        )
     }
 
     fn start(
-        log: Database,
-        checkpoint: Database,
+        log: Log,
+        checkpoint: Arc<Store>,
         genesis: &Genesis,
         options: Options,
     ) -> Result<Self, StoreError> {
         let network = genesis.network();
-        let log = Log::open(log)?;
         let succession = log.succession(network.clone())?;
-        let (mut checkpoints, saved) = Checkpoints::open(checkpoint, &succession, &options)?;
+        let (mut checkpoints, saved) =
+            Checkpoints::open(checkpoint.clone(), &succession, &options)?;
         let mut replay = Replay::new(saved.map_or_else(|| first_head(genesis, &network), Ok)?);
         log.scan(|record| replay.add(record))?;
         checkpoints.logged_bytes = replay.replayed_bytes;
@@ -70,6 +78,7 @@ impl Replica {
             succession: Mutex::new(Arc::new(succession)),
             options,
             log,
+            checkpoint,
             writer: Mutex::new(Writer::new(checkpoints)),
             history: Mutex::new(history),
             executions: Mutex::default(),
@@ -81,20 +90,6 @@ impl Replica {
             stopped: Default::default(),
         })))
     }
-}
-
-/// A database that is cut off while being created can't be opened, so it is made under another
-/// name and moved into place when whole.
-fn open_file(folder: &Path, name: &str) -> Result<Database, StoreError> {
-    let path = folder.join(name);
-    if !path.exists() {
-        let draft = path.with_extension("new");
-        std::fs::File::create(&draft)?;
-        drop(builder().create(&draft)?);
-        std::fs::rename(draft, &path)?;
-        std::fs::File::open(folder)?.sync_all()?;
-    }
-    Ok(builder().open(path)?)
 }
 
 fn first_head(genesis: &Genesis, network: &Network) -> Result<Head, StoreError> {
@@ -156,6 +151,9 @@ impl Replay {
 
     fn finish(mut self) -> Result<(Head, History), StoreError> {
         self.tree.absorb(self.changes.into_values().collect());
+        if self.replayed_bytes > 0 && self.certificate.is_none() {
+            return Err(StoreError::damaged("the log's last block has no certificate"));
+        }
         if self.replayed_bytes > 0 && self.tree.root() != self.header.state_root {
             return Err(StoreError::damaged("replaying the log gives another state root"));
         }

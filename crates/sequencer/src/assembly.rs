@@ -11,6 +11,7 @@ use futures::future::BoxFuture;
 use node::{Monitor, Secret};
 use replica::Replica;
 
+use crate::block_time::BlockTime;
 use crate::catch_up::{self, CatchUp};
 use crate::confirming::Confirming;
 use crate::herald::{self, Herald};
@@ -76,6 +77,7 @@ pub struct Sequencer<E> {
     /// The engine's blocks, and its view of the network.
     pub chain: Chain,
     pub(crate) herald: Herald,
+    pub(crate) block_time: BlockTime,
     context: E,
     replica: Replica,
     duties: Vec<Duty>,
@@ -155,7 +157,9 @@ impl<E: Runtime> Sequencer<E> {
         });
 
         let duties = duties.running;
-        Ok(Self { intake, chain, herald, context, replica, duties, vote: run })
+        let clock = context.child("block_time");
+        let block_time = BlockTime::new(move || clock.current());
+        Ok(Self { intake, chain, herald, block_time, context, replica, duties, vote: run })
     }
 
     /// The honest way to make blocks and judge them, with `witness` for what Keelchain holds.
@@ -165,6 +169,7 @@ impl<E: Runtime> Sequencer<E> {
             replica: self.replica.clone(),
             chain: self.chain.clone(),
             intake: self.intake.clone(),
+            block_time: self.block_time.clone(),
             witness,
             unsent: Arc::default(),
         })

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use anyhow::Context;
 use consensus::{Chain, Epochs, Outbox, Runtime, Seat};
 use ledger::codec;
 use quay_proof::CertifiedHeader;
@@ -28,6 +29,7 @@ pub(crate) struct Herald {
 pub(crate) fn align(epochs: &Epochs, replica: &Replica) -> anyhow::Result<Vec<CertifiedHeader>> {
     let mut news = Vec::new();
     for handover in replica.succession().since(epochs.sitting().epoch()) {
+        replica.check_saved().context("a handover must be on the disk before it is acted on")?;
         if epochs.hand_over(blocks::handover(handover)?)? {
             news.push(handover.clone());
         }

@@ -9,6 +9,7 @@
 
 mod assembly;
 mod audience;
+mod block_time;
 pub mod blocks;
 pub mod bridge;
 mod catch_up;

@@ -1,15 +1,16 @@
 //! A sequencer as a process: files, sockets and signals.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use anyhow::Context as _;
 use axum::Router;
-use commonware_runtime::tokio::Context;
-use commonware_runtime::{Metrics, Runner, Supervisor};
-use consensus::tcp::{self, Addresses};
-use consensus::{Application, Seat, Taps};
-use node::{Monitor, Secret, Shutdown};
+use commonware_runtime::{Metrics, Supervisor};
+use consensus::tcp::{self, Addresses, Context};
+use consensus::{Application, Seat, StartError, Taps};
+use node::{Alarm, Monitor, Secret, Shutdown};
 use replica::{Flush, Options, Replica};
 
 use crate::bridge::{self, Bridge};
@@ -53,14 +54,15 @@ impl Node<'_> {
 /// Runs a sequencer from its configuration file.
 pub fn main(config_file: &Path) -> anyhow::Result<()> {
     let config = Config::load(config_file)?;
-    run(&config, async |node| match &config.bridge {
+    let extend = async |node: Node<'_>| match &config.bridge {
         Some(bridge) => Ok(Bridge::start(bridge, &node)?.extend(&node)),
         None => {
             let has_bridge = node.setup.replica.head().state().has_bridge();
             anyhow::ensure!(!has_bridge, "the genesis has a bridge, so add a [bridge] section");
             Ok(node.plain())
         }
-    })
+    };
+    node::noting_failure(&config.data_dir, || run(&config, extend))
 }
 
 /// Runs a sequencer until it fails or gets a signal. `extend` is called inside the tokio runtime
@@ -70,6 +72,9 @@ pub fn run(
     extend: impl AsyncFnOnce(Node<'_>) -> anyhow::Result<Extension>,
 ) -> anyhow::Result<()> {
     node::logs::init(&config.log)?;
+    // Threads that share a runtime wake each other for every message. Apart, the engine and the
+    // calls each sleep until they have work, and no flood of calls stands in front of a vote.
+    let calls = node::runtime(config.tuning.threads.get())?;
     let setup = open(config)?;
     check_addresses(config, &setup)?;
     if !joining::await_seat(config, &setup)? {
@@ -81,10 +86,7 @@ pub fn run(
     let peers = config.peers.iter().map(|peer| (Seat(peer.index.into()), peer.address));
     let addresses = Addresses { listen: config.peer_listen, peers: peers.collect() };
 
-    // Threads that share a runtime wake each other for every message. Apart, the engine and the
-    // calls each sleep until they have work, and no flood of calls stands in front of a vote.
-    let calls = node::runtime(config.tuning.threads.get())?;
-    let ended = tcp::runner(&config.data_dir.join("engine")).start(async |context| {
+    let root = async |context: Context| {
         let shutdown = node::shutdown_on_signal()?;
         let listener = {
             let _in_calls = calls.enter();
@@ -96,6 +98,12 @@ pub fn run(
         let taps = engine.taps.clone();
         let sequencer = Sequencer::start(context.child("sequencer"), &setup, engine)?;
         let in_calls = calls.enter();
+        let (monitor, block_time) = (&setup.monitor, sequencer.block_time.clone());
+        let clock = move || std::future::ready(block_time.hear_wall_clock(SystemTime::now()));
+        tokio::spawn(monitor.watchdog(Alarm::ClockWrong, Duration::ZERO).keep_checking(clock));
+        tokio::spawn(relay::expect_blocks(setup.replica.clone(), monitor.clone()));
+        let mended = setup.replica.clone();
+        tokio::spawn(node::keep_mending(monitor, move || Ok(mended.mend()?)));
         if let Some(client) = joining::client(config, &setup.replica)? {
             tokio::spawn(joining::enquire(client, sequencer.herald.clone()));
         }
@@ -107,9 +115,29 @@ pub fn run(
             served = serving => served.context("the API failed"),
             failure = sequencer.run(proposer) => Err(failure),
         }
-    });
+    };
+    let folder = config.data_dir.join("engine");
+    let ended = catch_unwind(AssertUnwindSafe(|| tcp::run(&folder, root)));
     calls.shutdown_background();
-    ended
+    let failure = match ended {
+        Ok(Err(error)) if error.is::<StartError>() => error,
+        Ok(ended) => return ended,
+        Err(panic) => anyhow::anyhow!("{}", node::panic_text(&*panic)),
+    };
+    Err(failure.context(diagnose(&folder)))
+}
+
+/// The engine's own errors often leave out the cause, and never say what to do. Its files aren't
+/// replaced unasked, since they hold votes: too many sequencers forgetting at once could fork Quay.
+fn diagnose(folder: &Path) -> String {
+    match node::check_writable(folder.parent().unwrap_or(folder)) {
+        Err(error) => format!("{error:#}. Free or mend the disk, and start it again"),
+        Ok(()) => format!(
+            "the consensus engine has failed. If it does at every start, a file in {} is damaged: \
+             move that folder away, on at most two sequencers at a time, and it syncs from its peers",
+            folder.display()
+        ),
+    }
 }
 
 /// This comes before a candidate waits, so that it can't be voted in and then fail to start.

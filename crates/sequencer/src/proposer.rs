@@ -13,6 +13,7 @@ use ledger::{Blob, Body, Digest, MAX_BLOCK_BYTES, MAX_BODY_BYTES, State};
 use parking_lot::Mutex;
 use replica::{Executed, Replica};
 
+use crate::block_time::BlockTime;
 use crate::pool::Budget;
 use crate::{Intake, Witness, blocks, offload};
 
@@ -31,8 +32,6 @@ const BUSY_GAP: Duration = Duration::from_millis(300);
 /// Beside this many requests those costs are small, and a longer gap would only lower the capacity.
 const CROWDED_REQUESTS: usize = 1024;
 const CROWDED_GAP: Duration = Duration::from_millis(200);
-/// How far a block's time may be ahead of the voter's clock.
-const CLOCK_DRIFT_MAX: Duration = Duration::from_secs(2);
 /// A node with more confirmed blocks than this to execute leaves the work to the others.
 const LAG_BLOCKS_MAX: u64 = 16;
 /// On top of more bytes than this with no certificate, only an empty block gets a vote. They reach
@@ -48,6 +47,7 @@ pub(crate) struct Proposer<E> {
     pub replica: Replica,
     pub chain: Chain,
     pub intake: Intake,
+    pub block_time: BlockTime,
     pub witness: Arc<dyn Witness>,
     /// A block that was finished after its view had ended. If Quay is no further at this node's
     /// next turn, it is ready at once, so no block takes too long to make for Quay to go on.
@@ -120,8 +120,8 @@ impl<E: Runtime> Proposer<E> {
         };
         let has_room = unconfirmed_bytes <= UNCONFIRMED_BYTES_BUILT_ON;
         let (facts, requests) = if has_room { (facts, requests) } else { (None, Vec::new()) };
-        let (clock, began) = (self.context.child("filling"), self.context.current());
-        let (time_ms, unsent) = (unix_ms(began), self.unsent.clone());
+        let clock = self.context.child("filling");
+        let (time_ms, unsent) = (self.block_time.now_ms(), self.unsent.clone());
         let (replica, me) = (self.replica.clone(), blocks::index(self.intake.seat()));
         let filling_time = FILLING_TIME * (1 << self.chain.status().borrow().backoff);
         let build = move || {
@@ -149,8 +149,9 @@ impl<E: Runtime> Proposer<E> {
             BUSY_REQUESTS..CROWDED_REQUESTS => BUSY_GAP,
             CROWDED_REQUESTS.. => CROWDED_GAP,
         };
-        let made = SystemTime::UNIX_EPOCH + Duration::from_millis(parent.header().time_ms);
-        let (parent, until) = (parent.state(), latest.min(made + gap));
+        let age_ms = self.block_time.now_ms().saturating_sub(parent.header().time_ms);
+        let left = gap.saturating_sub(Duration::from_millis(age_ms));
+        let (parent, until) = (parent.state(), latest.min(self.context.current() + left));
         let mut sightings = self.witness.changes();
         while self.context.current() < until && self.witness.facts(parent).is_none() {
             tokio::select! {
@@ -180,10 +181,10 @@ impl<E: Runtime> Proposer<E> {
         }
         let parent = self.execute(ancestry).await?;
         // No block may be older than its parent, so a leader isn't to blame for a parent's time.
-        let is_later = block.header.time_ms > parent.header().time_ms;
-        let ahead_ms = block.header.time_ms.saturating_sub(unix_ms(self.context.current()));
-        if is_later && Duration::from_millis(ahead_ms) > CLOCK_DRIFT_MAX {
-            return Some(Err(format!("its time is {ahead_ms} ms ahead of this node's clock")));
+        if block.header.time_ms > parent.header().time_ms
+            && let Err(reason) = self.block_time.check(block.header.time_ms)
+        {
+            return Some(Err(reason));
         }
         if let Some(facts) = &block.body.facts
             && !self.agrees(parent.state(), facts).await?
@@ -252,6 +253,7 @@ impl<E: Runtime> Proposer<E> {
             let execute = move || replica.execute(&executed, blocks::decode(&block), |_| true);
             executed = offload(&self.context, execute).await.ok()?;
         }
+        self.block_time.hear_certified(executed.header().time_ms);
         Some(executed)
     }
 }
@@ -269,9 +271,4 @@ fn timely<T: Clone>(
         now < *until.get_or_insert(now + time) || *nth < REQUESTS_MIN
     };
     requests.iter().enumerate().take_while(has_time).map(|(_, request)| request.clone())
-}
-
-fn unix_ms(time: SystemTime) -> u64 {
-    let since = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-    since.as_millis().try_into().unwrap_or(u64::MAX)
 }

@@ -128,7 +128,7 @@ impl EvidenceFile {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
             read => read.and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)),
         };
-        evidence.with_context(|| format!("can't read {}", self.0.display()))
+        evidence.with_context(|| format!("can't read {}; move it away to start", self.0.display()))
     }
 
     fn save(&self, evidence: &[Evidence]) -> anyhow::Result<()> {

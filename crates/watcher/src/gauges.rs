@@ -1,6 +1,6 @@
 //! What a watcher sees, for `/health` and `/metrics`.
 
-use node::{Gauge, Monitor};
+use node::{Alarm, Gauge, Monitor};
 
 use crate::{Guard, OpenClaim};
 
@@ -29,6 +29,15 @@ impl Gauges {
         self.height.set(guard.tip().0.into());
         self.open.set(open.len() as i64);
         self.overdue.set(open.iter().filter(|claim| guard.is_overdue(claim)).count() as i64);
+        // One with no Challenge may be on a lot that never was.
+        match open.iter().find(|claim| claim.challenge.is_some() && guard.is_overdue(claim)) {
+            Some(OpenClaim { lot, .. }) => {
+                let reason =
+                    format!("no Challenge is mined on lot {lot}: {blocks_left} blocks are left");
+                self.monitor.raise(Alarm::ClaimUnchallenged, reason);
+            }
+            None => self.monitor.clear(Alarm::ClaimUnchallenged),
+        }
         self.blocks_left.set(blocks_left.into());
         self.monitor.show("watched_height", guard.tip().0);
         self.monitor.show("open_claims", open.len());

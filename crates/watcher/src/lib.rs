@@ -21,7 +21,7 @@ pub use copying::Source;
 pub use guard::{Guard, OpenClaim, challenge};
 use ledger::AccountKey;
 pub use mirror::Mirror;
-use node::{Monitor, Secret, Shutdown};
+use node::{Alarm, Monitor, OUTAGE_MAX, Secret, Shutdown};
 pub use watching::Watcher;
 
 /// Names the key of the account that a watcher's bounties are paid to.
@@ -31,7 +31,8 @@ pub const KEY_PURPOSE: &str = "quay watcher";
 pub fn main(arguments: Arguments) -> anyhow::Result<()> {
     let config = arguments.into_config()?;
     node::logs::init(&config.log)?;
-    node::run(1, async |shutdown| run(config, shutdown).await)
+    let data_dir = config.data_dir.clone();
+    node::noting_failure(&data_dir, || node::run(1, async |shutdown| run(config, shutdown).await))
 }
 
 /// Runs a watcher until `shutdown`.
@@ -48,6 +49,11 @@ pub async fn run(config: Config, shutdown: Shutdown) -> anyhow::Result<()> {
         reporter: key.map(|key| Arc::new(quay.signer(key))),
         quay,
     };
+    let node = watcher.keelchain.clone();
+    let answers = monitor.watchdog(Alarm::KeelchainLost, OUTAGE_MAX);
+    tokio::spawn(async move { answers.keep_checking(|| node.tip()).await });
+    let mirror = watcher.mirror.clone();
+    tokio::spawn(node::keep_mending(&monitor, move || Ok(mirror.save_back()?)));
     let (watching, _open_claims) = watcher.start(&monitor);
     let listener = node::listen(config.listen)?;
     let (keelchain, listen) = (&config.keelchain_url, config.listen);

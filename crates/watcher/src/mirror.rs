@@ -11,59 +11,39 @@ use ledger::{
     codec, keys,
 };
 use parking_lot::RwLock;
-use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
+use serde::de::DeserializeOwned;
+use store::{Batch, Fault, Store, Table};
 
 /// Settings, rosters and seed trees, as Quay stores them.
-const ROWS: TableDefinition<&[u8], &[u8]> = TableDefinition::new("rows");
+const ROWS: Table = Table(1);
 /// Each lot with its signatures.
-const LOTS: TableDefinition<u64, &[u8]> = TableDefinition::new("lots");
+const LOTS: Table = Table(2);
 /// For each lot of a roll that this node signed, an old lot that the roll spends. While that is
 /// unspent the roll can still be mined, whatever Quay says.
-const ROLLED: TableDefinition<u64, &[u8]> = TableDefinition::new("rolled");
+const ROLLED: Table = Table(3);
 /// Every lot below this has been looked at.
-const COPIED: TableDefinition<(), u64> = TableDefinition::new("copied");
-/// A watcher reads a graph only when its lot is claimed, so a cache buys little.
-const CACHE_BYTES: usize = 1 << 20;
+const COPIED: Table = Table(4);
 
 /// A lot's row and its signatures.
 pub(crate) type Graph = (Arc<Lot>, Arc<GraphSignatures>);
 
-/// The graphs on this node's disk. Clones share them.
+/// The graphs on this node's disk, or in its memory while that fails. Clones share them.
 #[derive(Clone)]
 pub struct Mirror {
-    database: Arc<Database>,
+    store: Arc<Store>,
     state: Arc<RwLock<State>>,
     one_in: u64,
     share: u64,
 }
 
 impl Mirror {
-    /// Opens the mirror in `folder`, or starts a new one if that is missing or damaged.
+    /// Opens the mirror in `folder`, or starts one there.
     pub fn open(folder: &Path, one_in: NonZeroU32) -> anyhow::Result<Self> {
-        std::fs::create_dir_all(folder)
-            .with_context(|| format!("can't make {}", folder.display()))?;
-        let file = folder.join("mirror.redb");
-        let (database, state) = match load(&file) {
-            Err(error)
-                if !matches!(
-                    error.downcast_ref(),
-                    Some(redb::DatabaseError::DatabaseAlreadyOpen)
-                ) =>
-            {
-                tracing::warn!(%error, "starting the mirror again");
-                std::fs::remove_file(&file)?;
-                load(&file)?
-            }
-            loaded => loaded?,
-        };
+        let store = Store::open(&folder.join("mirror.redb"))?;
+        let state = load(&store)?;
         let one_in = u64::from(one_in.get());
         let share = u64::from(std::process::id()) % one_in;
-        Ok(Self {
-            database: Arc::new(database),
-            state: Arc::new(RwLock::new(state)),
-            one_in,
-            share,
-        })
+        Ok(Self { store: Arc::new(store), state: Arc::new(RwLock::new(state)), one_in, share })
     }
 
     /// A state with nothing but the settings, rosters and seed trees: enough to derive any graph.
@@ -73,9 +53,12 @@ impl Mirror {
 
     /// A lot as it was when its graph was copied, and the graph's signatures.
     pub fn graph(&self, id: LotId) -> anyhow::Result<Option<Graph>> {
-        let table = self.database.begin_read()?.open_table(LOTS)?;
-        let row = table.get(id.0)?;
-        Ok(row.map(|row| codec::decode(row.value())).transpose()?)
+        self.read(LOTS, &key(id))
+    }
+
+    /// Returns the graphs to the disk if they are only in memory, or says why it can't.
+    pub fn save_back(&self) -> Result<(), store::Error> {
+        self.store.save_back()
     }
 
     /// Saves the graphs of a roll's new lots, with the rows that they are derived from. A captured
@@ -86,26 +69,36 @@ impl Mirror {
         let entry = |key: Blob| Some(Entry { value: state.read(&key)?, key });
         let lacking = self.lacking_rows(plan.signers.roster, trees).into_iter().map(entry);
         self.add_rows(&lacking.collect::<Option<Vec<_>>>().context("Quay lacks a row")?)?;
-        let (own, write) = (self.state(), self.database.begin_write()?);
+        let (own, mut rows) = (self.state(), Vec::new());
         for id in &plan.lots {
             let graph =
                 state.lots.get(id).zip(state.graphs.get(id)).context("no graph is stored")?;
             let is_same =
                 own.lot_graph(graph.0)?.messages() == state.lot_graph(graph.0)?.messages();
             anyhow::ensure!(is_same, "Quay has changed rows that lot {id} depends on");
-            let (row, mut lots) = (codec::encode(&graph), write.open_table(LOTS)?);
-            let was_other = lots.insert(id.0, &row[..])?.is_some_and(|was| was.value() != row);
-            anyhow::ensure!(!was_other, "Quay has given the number {id} to a second lot");
-            write.open_table(ROLLED)?.insert(id.0, &codec::encode(&old)[..])?;
+            rows.push((*id, codec::encode(&graph)));
         }
-        Ok(write.commit()?)
+        let reused = self.store.write(|batch| {
+            for (id, row) in &rows {
+                if batch.get(LOTS, &key(*id))?.is_some_and(|held| held != *row) {
+                    return Ok(Some(*id));
+                }
+            }
+            for (id, row) in &rows {
+                batch.insert(LOTS, &key(*id), row)?;
+                batch.insert(ROLLED, &key(*id), &codec::encode(&old))?;
+            }
+            Ok(None)
+        })?;
+        if let Some(id) = reused {
+            anyhow::bail!("Quay has given the number {id} to a second lot");
+        }
+        Ok(self.store.check_saved()?)
     }
 
     /// The old lot that must be spent before this one's graph is dropped, if there is one.
     pub(crate) fn rolled_from(&self, id: LotId) -> anyhow::Result<Option<OutPoint>> {
-        let table = self.database.begin_read()?.open_table(ROLLED)?;
-        let row = table.get(id.0)?;
-        Ok(row.map(|row| codec::decode(row.value())).transpose()?)
+        self.read(ROLLED, &key(id))
     }
 
     /// The keys of the rows that it lacks, of a Quay with this newest roster and this many trees.
@@ -126,27 +119,37 @@ impl Mirror {
     }
 
     pub(crate) fn copied(&self) -> anyhow::Result<LotId> {
-        let table = self.database.begin_read()?.open_table(COPIED)?;
-        let row = table.get(())?;
-        Ok(LotId(row.map_or(0, |row| row.value())))
+        Ok(self.read(COPIED, &[])?.unwrap_or(LotId(0)))
+    }
+
+    /// Whether damage has taken rows since this was last asked. Every lot must then be looked at again.
+    pub(crate) fn take_loss(&self) -> anyhow::Result<bool> {
+        if self.store.is_whole()? {
+            return Ok(false);
+        }
+        let state = self.state.read();
+        self.store.write(|batch| {
+            add_entries(batch, &Vec::from_iter(state.entries()))?;
+            batch.clear(COPIED)?;
+            batch.mark_whole()
+        })?;
+        Ok(true)
     }
 
     /// Up to `most` of the lots held, from `first` on.
     pub(crate) fn lots_from(&self, first: LotId, most: usize) -> anyhow::Result<Vec<Arc<Lot>>> {
-        let table = self.database.begin_read()?.open_table(LOTS)?;
-        let rows = table.range(first.0..)?.take(most);
-        rows.map(|row| Ok(codec::decode::<Graph>(row?.1.value())?.0)).collect()
+        let rows = self.store.rows(LOTS, &key(first)).take(most);
+        rows.map(|row| Ok(codec::decode::<Graph>(&row?.1)?.0)).collect()
     }
 
     /// A row that it has already stays as it is.
     pub(crate) fn add_rows(&self, rows: &[Entry]) -> anyhow::Result<()> {
         let mut shared = self.state.write();
-        let (mut state, write) = (shared.clone(), self.database.begin_write()?);
-        for Entry { key, value } in rows.iter().filter(|row| shared.read(&row.key).is_none()) {
-            state.restore_entry(key, value)?;
-            write.open_table(ROWS)?.insert(&key[..], &value[..])?;
-        }
-        write.commit()?;
+        let new =
+            Vec::from_iter(rows.iter().filter(|row| shared.read(&row.key).is_none()).cloned());
+        let mut state = shared.clone();
+        new.iter().try_for_each(|row| state.restore_entry(&row.key, &row.value))?;
+        self.store.write(|batch| add_entries(batch, &new))?;
         *shared = state;
         Ok(())
     }
@@ -157,34 +160,43 @@ impl Mirror {
         gone: &[LotId],
         copied: LotId,
     ) -> anyhow::Result<()> {
-        let write = self.database.begin_write()?;
-        {
-            let (mut lots, mut rolled) = (write.open_table(LOTS)?, write.open_table(ROLLED)?);
+        Ok(self.store.write(|batch| {
             for graph in new {
-                if rolled.get(graph.0.output.number)?.is_none() {
-                    lots.insert(graph.0.output.number, &codec::encode(graph)[..])?;
+                let lot = key(LotId(graph.0.output.number));
+                if batch.get(ROLLED, &lot)?.is_none() || batch.get(LOTS, &lot)?.is_none() {
+                    batch.insert(LOTS, &lot, &codec::encode(graph))?;
                 }
             }
             for id in gone {
-                rolled.remove(id.0)?;
-                lots.remove(id.0)?;
+                batch.remove(ROLLED, &key(*id))?;
+                batch.remove(LOTS, &key(*id))?;
             }
-            write.open_table(COPIED)?.insert((), copied.0)?;
-        }
-        Ok(write.commit()?)
+            batch.insert(COPIED, &[], &codec::encode(&copied))
+        })?)
+    }
+
+    fn read<V: DeserializeOwned>(&self, table: Table, key: &[u8]) -> anyhow::Result<Option<V>> {
+        Ok(self.store.get(table, key)?.map(|row| codec::decode(&row)).transpose()?)
     }
 }
 
-fn load(file: &Path) -> anyhow::Result<(Database, State)> {
-    let database = Database::builder().set_cache_size(CACHE_BYTES).create(file)?;
-    let (mut state, write) = (State::default(), database.begin_write()?);
-    for row in write.open_table(ROWS)?.iter()? {
+fn key(id: LotId) -> [u8; 8] {
+    id.0.to_be_bytes()
+}
+
+fn add_entries(batch: &mut Batch, rows: &[Entry]) -> Result<(), Fault> {
+    rows.iter().try_for_each(|row| batch.insert(ROWS, &row.key, &row.value))
+}
+
+/// Rosters and trees are copied in order and known by their count, so after a gap all start again.
+fn load(store: &Store) -> anyhow::Result<State> {
+    let mut state = State::default();
+    for row in store.rows(ROWS, &[]) {
         let (key, value) = row?;
-        state.restore_entry(key.value(), value.value())?;
+        state.restore_entry(&key, &value)?;
     }
-    write.open_table(LOTS)?;
-    write.open_table(ROLLED)?;
-    write.open_table(COPIED)?;
-    write.commit()?;
-    Ok((database, state))
+    let rosters = state.rosters.len().max(1) as u32;
+    let has_no_gap = (0..rosters).all(|id| state.rosters.contains(&RosterId(id)))
+        && (0..state.seed_trees.len() as u64).all(|id| state.seed_trees.contains(&TreeId(id)));
+    Ok(if has_no_gap { state } else { State::default() })
 }

@@ -6,7 +6,7 @@ mod captors;
 mod deep_reorg;
 
 use bitcoin::{BlockHash, hashes::Hash};
-use captors::{Captors, LOT, open_replica};
+use captors::{Captors, GUARD, LOT, open_replica};
 use ledger::bridge::BlockId;
 use quay_proof::Certificate;
 
@@ -39,6 +39,15 @@ async fn twelve_sequencers_take_a_lot_when_no_operator_is_live() {
 #[tokio::test(flavor = "multi_thread")]
 async fn twelve_sequencers_take_no_lot_while_one_honest_operator_is_live() {
     guarded(0).await.assert_claim_is_vetoed().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn twelve_sequencers_take_no_lot_from_an_operator_that_could_never_write_its_graph() {
+    let mut captors = Captors::start(0).await;
+    captors.bridge.cluster.set_writable(GUARD, false).unwrap();
+    captors.start_guard().await;
+    captors.until_alarm("disk_failed", "File too large").await;
+    captors.assert_claim_is_vetoed().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

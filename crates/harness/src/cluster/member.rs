@@ -43,6 +43,7 @@ pub(super) struct Member {
     folder: PathBuf,
     process: Option<Process>,
     paused: bool,
+    is_writable: bool,
     earlier_lives: Usage,
 }
 
@@ -55,6 +56,7 @@ impl Member {
             folder,
             process: None,
             paused: false,
+            is_writable: true,
             earlier_lives: Usage::default(),
         }
     }
@@ -70,13 +72,19 @@ impl Member {
         }
         let mut arguments: Vec<OsString> = self.command.iter().map(Into::into).collect();
         arguments.extend(["--config".into(), self.folder.join(CONFIG_FILE).into()]);
-        self.process = Some(Process::start(program, &arguments, &self.folder.join(LOG_FILE))?);
+        let log = self.folder.join(LOG_FILE);
+        self.process = Some(Process::start(program, &arguments, &log, self.is_writable)?);
         Ok(())
     }
 
     pub(super) fn signal(&mut self, signal: Signal) -> std::io::Result<()> {
         self.paused = signal == Signal::STOP;
         self.process.as_mut().map_or(Ok(()), |process| process.signal(signal))
+    }
+
+    pub(super) fn set_writable(&mut self, is_writable: bool) -> std::io::Result<()> {
+        self.is_writable = is_writable;
+        self.process.as_mut().map_or(Ok(()), |process| process.set_writable(is_writable))
     }
 
     /// Sends SIGKILL without waiting for the end, so that many nodes can die at one moment.

@@ -234,6 +234,11 @@ impl Cluster {
         self.signal(ids, Signal::CONT)
     }
 
+    /// Makes every write of a node fail, its log's too, now and after restarts; or undoes that.
+    pub fn set_writable(&self, id: NodeId, is_writable: bool) -> anyhow::Result<()> {
+        Ok(self.member(id).lock().set_writable(is_writable)?)
+    }
+
     /// Copies a node's disk, for a later start with [`Disk::Old`]. The node pauses meanwhile.
     pub fn copy_disk(&self, id: NodeId) -> anyhow::Result<()> {
         self.member(id).lock().copy_disk().with_context(|| format!("can't copy the disk of {id}"))

@@ -9,7 +9,7 @@ use std::sync::{LazyLock, mpsc};
 use std::time::Duration;
 
 use anyhow::Context;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process, prlimit};
 
 type Order = (Command, mpsc::SyncSender<io::Result<Child>>);
 
@@ -68,10 +68,15 @@ impl Process {
         program: &Path,
         arguments: &[OsString],
         log: &Path,
+        is_writable: bool,
     ) -> anyhow::Result<Self> {
         let log = File::options().create(true).append(true).open(log)?;
         let mut command = Command::new("setpriv");
-        command.args(["--pdeathsig", "KILL", "--"]).arg(program).args(arguments);
+        command.args(["--pdeathsig", "KILL", "--"]);
+        if !is_writable {
+            command.args(["prlimit", "--fsize=0:", "--"]);
+        }
+        command.arg(program).args(arguments);
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         let (reply, started) = mpsc::sync_channel(1);
         PARENT_THREAD.send((command, reply)).expect("the parent thread never ends");
@@ -83,6 +88,15 @@ impl Process {
         // The id of a child that has been waited for may belong to another process by now.
         if self.exit_status().is_none() {
             kill_process(Pid::from_child(&self.0), signal)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn set_writable(&mut self, is_writable: bool) -> io::Result<()> {
+        let usual = getrlimit(Resource::Fsize);
+        let current = if is_writable { usual.current } else { Some(0) };
+        if self.exit_status().is_none() {
+            prlimit(Some(Pid::from_child(&self.0)), Resource::Fsize, Rlimit { current, ..usual })?;
         }
         Ok(())
     }

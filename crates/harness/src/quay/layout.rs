@@ -124,7 +124,7 @@ impl Quay {
 }
 
 /// Adds a relay that follows the nodes at `upstream`. With a Keelchain node it serves the web app.
-pub(crate) fn add_relay(
+pub fn add_relay(
     cluster: &Cluster,
     id: NodeId,
     upstream: Vec<String>,

@@ -10,7 +10,7 @@ mod testbed;
 mod traffic;
 mod wallets;
 
-pub(crate) use layout::add_relay;
+pub use layout::add_relay;
 pub use layout::{Committee, GENESIS_FILE, Quay, RELAY, SEQUENCER};
 pub use liar::{Liar, Lie};
 pub use record::{Answer, Reading, Record, Sent};

@@ -2,6 +2,7 @@
 
 use futures::future::join_all;
 use ledger::{Network, State};
+use node::Health;
 use serde::Deserialize;
 
 use super::finding::Finding;
@@ -29,13 +30,21 @@ enum Standing {
 struct Peer {
     url: String,
     standing: Standing,
+    is_subject: bool,
     clock_ahead_ms: Option<i64>,
 }
 
 pub(super) struct Peers(Vec<Peer>);
 
 impl Peers {
-    pub async fn call(subject: &Subject, urls: &[String], caller: &Caller) -> Self {
+    pub async fn call(
+        subject: &Subject,
+        running: Option<&Health>,
+        urls: &[String],
+        caller: &Caller,
+    ) -> Self {
+        let index = |health: &Health| health.details.get("index").cloned();
+        let own_index = running.and_then(index);
         let call = async |url: &String| {
             let (health, described) =
                 tokio::join!(caller.health(url), caller.get::<Described>(url, "/v1/network"));
@@ -45,8 +54,10 @@ impl Peers {
                 (Ok(_), Err(_)) => Standing::Unready,
                 (Err(_), Err(_)) => Standing::Silent,
             };
+            let is_subject =
+                own_index.is_some() && health.as_ref().is_ok_and(|it| index(&it.body) == own_index);
             let clock_ahead_ms = health.ok().and_then(|answer| answer.clock_ahead_ms);
-            Peer { url: url.clone(), standing, clock_ahead_ms }
+            Peer { url: url.clone(), standing, is_subject, clock_ahead_ms }
         };
         Self(join_all(urls.iter().map(call)).await)
     }
@@ -87,7 +98,9 @@ impl Peers {
     /// Goes by the median, so that a few peers' bad clocks don't count against this one.
     pub fn judge_clock(&self, subject: &Subject) -> Finding {
         const SYNCHRONISE: &str = "Keep it synchronised: `timedatectl set-ntp true`.";
-        let mut gaps = Vec::from_iter(self.0.iter().filter_map(|peer| peer.clock_ahead_ms));
+        // A sequencer's list of peers has itself in it.
+        let others = self.0.iter().filter(|peer| !peer.is_subject);
+        let mut gaps = Vec::from_iter(others.filter_map(|peer| peer.clock_ahead_ms));
         gaps.sort_unstable();
         let Some(&ahead_ms) = gaps.get(gaps.len() / 2) else {
             return Finding::warning("no peer is up to compare it with", SYNCHRONISE);

@@ -57,8 +57,8 @@ pub(super) fn disk(subject: &Subject) -> Finding {
     let found = format!("{shown} has {free_mib} MiB free");
     if free_mib < FREE_MIB_MIN {
         Finding::failure(found, MAKE_ROOM)
-    } else if let Err(error) = tempfile::tempfile_in(folder) {
-        Finding::failure(format!("can't write in {shown}: {error}"), ALLOW)
+    } else if let Err(error) = node::check_writable(folder) {
+        Finding::failure(format!("{error:#}"), ALLOW)
     } else if free_mib < FREE_MIB_WANTED && subject.role != Role::Watcher {
         Finding::warning(found, MAKE_ROOM)
     } else {

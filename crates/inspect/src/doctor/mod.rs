@@ -62,7 +62,7 @@ async fn examine(subject: &Subject, findings: &mut Findings) -> anyhow::Result<(
     findings.add("disk", machine::disk(subject));
     findings.add("open_files", machine::open_files(subject));
 
-    let glimpse = examine_peers(subject, running.is_some(), &caller, findings).await?;
+    let glimpse = examine_peers(subject, running, &caller, findings).await?;
     // Before a bridge's first block, its genesis is all that there is to go by.
     let state = glimpse.map(|it| it.state).or_else(|| subject.genesis.clone());
     if let Some(url) = &subject.keelchain_url {
@@ -75,6 +75,9 @@ async fn examine(subject: &Subject, findings: &mut Findings) -> anyhow::Result<(
     }
     if let Some(health) = running {
         findings.add("health", judge_health(health));
+    } else if let Ok(error) = std::fs::read_to_string(subject.data_dir.join(node::FAILURE_FILE)) {
+        let found = format!("it ended with: {error}");
+        findings.add("last_run", Finding::failure(found, "Mend that, and start it."));
     }
     Ok(())
 }
@@ -82,22 +85,22 @@ async fn examine(subject: &Subject, findings: &mut Findings) -> anyhow::Result<(
 /// Returns what the peers prove of Quay, if they do.
 async fn examine_peers(
     subject: &Subject,
-    is_running: bool,
+    running: Option<&Health>,
     caller: &Caller,
     findings: &mut Findings,
 ) -> anyhow::Result<Option<Glimpse>> {
-    let mut peers = Peers::call(subject, &subject.quay_urls, caller).await;
+    let mut peers = Peers::call(subject, running, &subject.quay_urls, caller).await;
     let mut taken = None;
     if peers.has_any_ready() {
         let quay = glimpse::client(&subject.network, &subject.quay_urls)?;
         if let Ok(glimpse) = taken.insert(Glimpse::take(&quay).await) {
             let urls = subject.peer_urls(&quay, glimpse);
             if urls != subject.quay_urls {
-                peers = Peers::call(subject, &urls, caller).await;
+                peers = Peers::call(subject, running, &urls, caller).await;
             }
         }
     }
-    findings.add("peers", peers.judge(subject, is_running));
+    findings.add("peers", peers.judge(subject, running.is_some()));
     findings.add("clock", peers.judge_clock(subject));
     let Some(taken) = taken else { return Ok(None) };
     findings.add("quay", ledgers::quay(&taken));
@@ -105,18 +108,15 @@ async fn examine_peers(
 }
 
 fn judge_health(health: &Health) -> Finding {
-    if !health.alarms.is_empty() {
-        let alarms = health.alarms.iter().map(|(name, why)| format!("{name}: {why}"));
-        let remedy = "Follow each alarm's section of docs/runbook.md before you restart it.";
-        return Finding::failure(Vec::from_iter(alarms).join("; "), remedy);
-    }
-    if health.waiting_for.iter().eq([SEATED]) {
+    let problems = health.problems();
+    let remedy = if !health.alarms.is_empty() {
+        "Follow each alarm's section of docs/runbook.md before you restart it."
+    } else if health.waiting_for.iter().eq([SEATED]) {
         return Finding::fine("it follows Quay, and waits for its seat");
-    }
-    if !health.ready {
-        let waiting = Vec::from_iter(health.waiting_for.iter().cloned()).join(" and ");
-        let remedy = "If it has just started, wait. If not, see NodeNotReady in docs/runbook.md.";
-        return Finding::failure(format!("it runs, but waits for {waiting}"), remedy);
-    }
-    Finding::fine("it is ready, with no alarm")
+    } else if problems.is_empty() {
+        return Finding::fine("it is ready, with no alarm");
+    } else {
+        "If it has just started, wait. If not, see NodeNotReady in docs/runbook.md."
+    };
+    Finding::failure(format!("it {}", problems.join("; it ")), remedy)
 }

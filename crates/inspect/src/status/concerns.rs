@@ -54,8 +54,5 @@ fn of_node(node: &Node) -> Vec<String> {
         Heard::Error(error) => return vec![format!("{} doesn't answer: {error}", node.url)],
         Heard::Health(health) => health,
     };
-    let name = node.name();
-    let alarms = health.alarms.iter().map(|(alarm, why)| format!("{name} raises {alarm}: {why}"));
-    let waits = health.waiting_for.iter().map(|what| format!("{name} waits for {what}"));
-    alarms.chain(waits).collect()
+    health.problems().iter().map(|problem| format!("{} {problem}", node.name())).collect()
 }

@@ -45,9 +45,13 @@ impl View {
     /// Whether this view holds the block that Quay takes as buried, and all else that it needs.
     pub fn check(&self, state: &State) -> Result<(), Unknown> {
         let buried = state.keelchain().buried;
+        // A rival that isn't buried here is on the losing side of a shallow reorg, yet to be unwound.
+        let depth = self.tip().map_or(0, |tip| buried.height.depth_at(tip.height));
         match self.block_id(buried.height) {
-            Some(own) if own != buried => Err(Unknown::DeepReorg),
-            Some(_) if self.first() <= state.first_needed_block() => Ok(()),
+            Some(own) if own == buried && self.first() <= state.first_needed_block() => Ok(()),
+            Some(own) if own != buried && depth >= state.params().burial_blocks.into() => {
+                Err(Unknown::DeepReorg)
+            }
             _ => Err(Unknown::Behind),
         }
     }

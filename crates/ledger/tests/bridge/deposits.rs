@@ -183,6 +183,17 @@ fn a_sweep_that_a_reorg_moves_is_counted_from_its_new_block() {
 }
 
 #[test]
+fn a_view_that_has_yet_to_unwind_a_reorg_of_five_is_only_behind() {
+    let mut world = World::new();
+    world.mine(10);
+    let slow = world.view.clone();
+    world.reorg(Reorg { depth: 5, ..Reorg::default() });
+    let buried = world.state.keelchain().buried;
+    assert!(slow.block_id(buried.height).is_some_and(|own| own != buried));
+    assert_eq!(slow.check(&world.state), Err(Unknown::Behind));
+}
+
+#[test]
 fn a_reorg_of_a_buried_block_stops_all_facts() {
     let mut world = World::new();
     world.mine(10);

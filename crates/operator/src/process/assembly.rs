@@ -67,9 +67,19 @@ impl Node {
         monitor.show("operator", id.0);
         let until_shutdown = shutdown.clone();
         let feeding = feed.clone().follow(keelchain.clone(), replica.clone(), monitor.clone());
-        tokio::spawn(until_shutdown.clone().run_until_cancelled_owned(feeding));
+        monitor.spawn(
+            "following Keelchain",
+            until_shutdown.clone().run_until_cancelled_owned(feeding),
+        );
         let mirror = Mirror::open(&config.data_dir.join("watcher"), NonZero::<u32>::MIN)?;
         let logbook = Logbook::open(&config.data_dir, mirror.clone())?;
+        let (book, mended) = (logbook.clone(), replica.clone());
+        let mending = node::keep_mending(&monitor, move || {
+            let (book, replica) = (book.save_back(), mended.mend());
+            book?;
+            Ok(replica?)
+        });
+        tokio::spawn(until_shutdown.clone().run_until_cancelled_owned(mending));
         let beginning = logbook.clone().begin(keelchain.clone());
         tokio::spawn(until_shutdown.clone().run_until_cancelled_owned(beginning));
         let following = follow_quay(replica.clone(), quay.clone(), &monitor);
@@ -159,10 +169,8 @@ fn sequencers_client(config: &Config, replica: &Replica) -> anyhow::Result<quay_
 /// Turns a panic into an error. Code that reads Quay's state may lean on rules that only execution
 /// keeps, and a captured Quay's snapshot need keep none of them.
 pub(super) async fn contain<T>(work: impl Future<Output = T>) -> anyhow::Result<T> {
-    AssertUnwindSafe(work).catch_unwind().await.map_err(|panic| {
-        let text = panic.downcast_ref::<String>().map(String::as_str);
-        anyhow::anyhow!("{}", text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("a panic"))
-    })
+    let outcome = AssertUnwindSafe(work).catch_unwind().await;
+    outcome.map_err(|panic| anyhow::anyhow!("{}", node::panic_text(&*panic)))
 }
 
 fn veto_key(

@@ -93,9 +93,15 @@ impl<'a, C: Conduct> Driver<'a, C> {
     ) -> anyhow::Result<Self> {
         let (blocks, head) = (node.replica.subscribe(), node.replica.head());
         let (spare, spare_feed) = watch::channel(None);
-        tokio::spawn(lookout::run(node.keelchain.clone(), node.replica.clone(), spare));
+        node.monitor.spawn(
+            "the lookout",
+            lookout::run(node.keelchain.clone(), node.replica.clone(), spare),
+        );
         let (lacking, unposted) = watch::channel(Vec::new());
-        tokio::spawn(signposts::run(node.keelchain.clone(), node.replica.clone(), lacking));
+        node.monitor.spawn(
+            "signposts",
+            signposts::run(node.keelchain.clone(), node.replica.clone(), lacking),
+        );
         Ok(Self {
             unposted,
             spare_feed,

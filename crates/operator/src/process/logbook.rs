@@ -9,25 +9,23 @@ use std::{
     time::Duration,
 };
 
-use anyhow::Context;
 use bitcoin::OutPoint;
 use cosigner::{Keeper, Refusal};
 use ledger::{State, bridge::Plan, codec};
 use params::Height;
-use redb::{Database, TableDefinition};
 use signing::BatchId;
+use store::{Store, Table};
 use watcher::Mirror;
 
 /// Each lot's outpoint, with the name of its graph. No row is ever dropped, so that nothing Quay
 /// says of Keelchain's height can make the operator forget one.
-const GRAPHS: TableDefinition<&[u8], &[u8]> = TableDefinition::new("graphs");
-const CACHE_BYTES: usize = 1 << 20;
+const GRAPHS: Table = Table(1);
 const RETRY: Duration = Duration::from_millis(250);
 
 /// An operator's [`Keeper`]. Clones share it.
 #[derive(Clone)]
 pub struct Logbook {
-    database: Arc<Database>,
+    store: Arc<Store>,
     mirror: Mirror,
     /// Keelchain's height when this run began. The disk may lack what earlier runs signed, so a view
     /// must reach this far before it can show that a lot is not in the vault already.
@@ -37,10 +35,13 @@ pub struct Logbook {
 impl Logbook {
     /// Opens the logbook in `folder`, or starts one.
     pub fn open(folder: &Path, mirror: Mirror) -> anyhow::Result<Self> {
-        let file = folder.join("logbook.redb");
-        let database = Database::builder().set_cache_size(CACHE_BYTES).create(&file);
-        let database = database.with_context(|| format!("can't open {}", file.display()))?;
-        Ok(Self { database: Arc::new(database), mirror, began_at: Arc::default() })
+        let store = Arc::new(Store::open(&folder.join("logbook.redb"))?);
+        Ok(Self { store, mirror, began_at: Arc::default() })
+    }
+
+    /// Returns it and the mirror to the disk if they are only in memory, or says why it can't.
+    pub(super) fn save_back(&self) -> Result<(), store::Error> {
+        self.store.save_back().and(self.mirror.save_back())
     }
 
     /// Takes Keelchain's height. It allows no graph until then.
@@ -59,15 +60,13 @@ impl Logbook {
 
     /// Whether `graph` is the lot's first, which is on the disk when this returns.
     fn enter(&self, lot: OutPoint, graph: BatchId) -> anyhow::Result<bool> {
-        let (write, row) = (self.database.begin_write()?, codec::encode(&graph));
-        let mut graphs = write.open_table(GRAPHS)?;
-        let was_same = graphs.insert(&*codec::encode(&lot), &*row)?.map(|was| was.value() == row);
-        drop(graphs);
-        match was_same {
-            None => write.commit()?,
-            Some(_) => write.abort()?,
-        }
-        Ok(was_same.unwrap_or(true))
+        let (lot, graph) = (codec::encode(&lot), codec::encode(&graph));
+        let is_first = self.store.write(|batch| match batch.get(GRAPHS, &lot)? {
+            Some(signed) => Ok(signed == graph),
+            None => batch.insert(GRAPHS, &lot, &graph).map(|()| true),
+        })?;
+        self.store.check_saved()?;
+        Ok(is_first)
     }
 }
 

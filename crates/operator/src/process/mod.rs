@@ -31,7 +31,8 @@ use crate::Config;
 pub fn main(config_file: &Path) -> anyhow::Result<()> {
     let config = Config::load(config_file)?;
     node::logs::init(&config.log)?;
-    node::run(config.threads, async |shutdown| run(config, shutdown).await)
+    let (data_dir, threads) = (config.data_dir.clone(), config.threads);
+    node::noting_failure(&data_dir, || node::run(threads, async |stop| run(config, stop).await))
 }
 
 /// Runs an operator until `shutdown`.

@@ -5,6 +5,7 @@
 mod blocks;
 mod chain;
 mod crashes;
+mod damage;
 mod proofs;
 mod pruning;
 mod rarely;

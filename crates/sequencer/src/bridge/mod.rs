@@ -39,6 +39,7 @@ use tokio::sync::watch;
 pub use config::{Config, Tuning};
 use lateness::Strain;
 
+use crate::block_time::BlockTime;
 use crate::{Extension, Founder, Intake, Node, account_key, blocks, founding};
 
 /// A healthy Keelchain node answers in milliseconds, and every call is made again.
@@ -55,6 +56,7 @@ pub struct Bridge {
     index: SequencerIndex,
     operator_urls: Vec<String>,
     patience: Duration,
+    block_time: BlockTime,
     strain: Mutex<Strain>,
     status: watch::Receiver<consensus::Status>,
     signer: Signer,
@@ -67,13 +69,14 @@ impl Bridge {
         let bridge = Arc::new(Self::new(config, node)?);
         let Desk { feed, keelchain, replica, monitor, .. } = &*bridge.desk;
         gauges::register(&bridge.desk);
-        tokio::spawn(feed.clone().follow(keelchain.clone(), replica.clone(), monitor.clone()));
-        tokio::spawn(coordinator::run(bridge.clone()));
-        tokio::spawn(heartbeats::run(bridge.clone()));
-        tokio::spawn(chores::run(bridge.clone()));
-        tokio::spawn(courier::run(bridge.clone()));
-        tokio::spawn(early::run(bridge.clone()));
-        tokio::spawn(takes::run(bridge.clone()));
+        let following = feed.clone().follow(keelchain.clone(), replica.clone(), monitor.clone());
+        monitor.spawn("following Keelchain", following);
+        monitor.spawn("coordinating plans", coordinator::run(bridge.clone()));
+        monitor.spawn("heartbeats", heartbeats::run(bridge.clone()));
+        monitor.spawn("chores", chores::run(bridge.clone()));
+        monitor.spawn("carrying Payouts", courier::run(bridge.clone()));
+        monitor.spawn("early Takes", early::run(bridge.clone()));
+        monitor.spawn("sealing Takes", takes::run(bridge.clone()));
         Ok(bridge)
     }
 
@@ -130,6 +133,7 @@ impl Bridge {
             index,
             operator_urls: config.operator_urls.clone(),
             patience: Duration::from_millis(config.tuning.patience_ms.get()),
+            block_time: node.sequencer.block_time.clone(),
             strain: Mutex::default(),
             status: node.sequencer.chain.status(),
             signer: Signer::new(account_key(secret), network, now_micros),

@@ -10,7 +10,7 @@
 //! A FROST seal is among the Sweep's nonces and shares, so it adds no round.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use bitcoin::{Transaction, XOnlyPublicKey};
 use cosigner::{Answer, Call, Collector, Part, by_key, checks};
@@ -190,10 +190,10 @@ impl Signing {
             Some(Stage::Signing { until_ms }) => *until_ms,
             Some(Stage::Sent { .. }) | None => 0,
         };
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let left_ms = until_ms.saturating_sub(self.bridge.block_time.now_ms());
         let is_last_round =
             !matches!(call, Call::Nonces { .. } | Call::Shares { part: Part::Graph(_), .. });
-        TimeLeft { left: Duration::from_millis(until_ms).saturating_sub(now), is_last_round }
+        TimeLeft { left: Duration::from_millis(left_ms), is_last_round }
     }
 
     async fn work<T: Send + 'static>(&self, job: impl FnOnce(&State) -> T + Send + 'static) -> T {

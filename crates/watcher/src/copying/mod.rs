@@ -92,6 +92,9 @@ impl Copier {
 
     /// Copies the claimed lots and a few more. Returns whether the mirror is now complete.
     pub(crate) async fn step(&mut self, claimed: &[LotId]) -> anyhow::Result<bool> {
+        if self.mirror.take_loss()? {
+            self.next = LotId(0);
+        }
         let lots = self.copy_rows().await?;
         let fresh = self.source.first_lots(self.next..lots, |id| self.mirror.keeps(*id));
         let next = match fresh.last() {

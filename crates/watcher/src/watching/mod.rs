@@ -13,7 +13,7 @@ use ledger::{
     bridge::{BridgeAction, LotId},
     keys,
 };
-use node::{Condition, Counter, Monitor};
+use node::{Alarm, Condition, Counter, Monitor, OUTAGE_MAX};
 use params::Height;
 use tokio::sync::watch;
 
@@ -99,9 +99,12 @@ impl Watcher {
             monitor.show("mirror_complete", is_complete);
             complete.set(is_complete.into());
         };
+        let mut watchdog = monitor.watchdog(Alarm::MirrorStale, OUTAGE_MAX);
         loop {
             let Findings { tip, lacking, .. } = findings.borrow_and_update().clone();
-            let is_complete = match copier.step(&lacking).await {
+            let copied = copier.step(&lacking).await;
+            watchdog.note(&copied);
+            let is_complete = match copied {
                 Ok(is_complete) => is_complete,
                 Err(error) => {
                     tracing::debug!(%error, "can't copy graphs");

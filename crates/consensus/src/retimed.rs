@@ -1,0 +1,179 @@
+//! A runtime that differs from the one inside it only in its clock.
+
+use std::fmt::Display;
+use std::net::{IpAddr, SocketAddr};
+use std::ops::RangeInclusive;
+use std::time::{Duration, SystemTime};
+
+use commonware_runtime::signal::Signal;
+use commonware_runtime::telemetry::metrics::{Metric, Registered};
+use commonware_runtime::{
+    BlobVersion, Clock, Error, Handle, Metrics, Name, Network, Resolver, SinkOf, Spawner, Storage,
+    StreamOf, Supervisor,
+};
+use rand_core::{TryCryptoRng, TryRng};
+
+/// The clock of a [`Retimed`] runtime.
+pub trait Timekeeper: Send + Sync + 'static {
+    /// Its time.
+    fn now(&self) -> SystemTime;
+
+    /// Waits until its time is `deadline`.
+    fn wait(&self, deadline: SystemTime) -> impl Future<Output = ()> + Send + 'static + use<Self>;
+
+    /// The same clock, for the task named `label`.
+    fn for_task(&self, label: &'static str) -> Self;
+}
+
+/// `E`, on the time of `T`.
+pub struct Retimed<E, T> {
+    inner: E,
+    time: T,
+}
+
+impl<E, T> Retimed<E, T> {
+    pub(crate) fn on(inner: E, time: T) -> Self {
+        Self { inner, time }
+    }
+}
+
+impl<E: Clock, T: Timekeeper> Clock for Retimed<E, T> {
+    fn current(&self) -> SystemTime {
+        self.time.now()
+    }
+
+    fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<E, T> {
+        self.time.wait(self.current() + duration)
+    }
+
+    fn sleep_until(
+        &self,
+        deadline: SystemTime,
+    ) -> impl Future<Output = ()> + Send + 'static + use<E, T> {
+        self.time.wait(deadline)
+    }
+}
+
+impl<E: Clock, T: Timekeeper> governor::clock::Clock for Retimed<E, T> {
+    type Instant = SystemTime;
+
+    fn now(&self) -> SystemTime {
+        self.current()
+    }
+}
+
+impl<E: Clock, T: Timekeeper> governor::clock::ReasonablyRealtime for Retimed<E, T> {}
+
+impl<E: Supervisor, T: Timekeeper> Supervisor for Retimed<E, T> {
+    fn name(&self) -> Name {
+        self.inner.name()
+    }
+
+    fn child(&self, label: &'static str) -> Self {
+        Self { inner: self.inner.child(label), time: self.time.for_task(label) }
+    }
+
+    fn with_attribute(self, key: &'static str, value: impl Display) -> Self {
+        Self { inner: self.inner.with_attribute(key, value), ..self }
+    }
+}
+
+impl<E: Spawner, T: Timekeeper> Spawner for Retimed<E, T> {
+    fn shared(self, blocking: bool) -> Self {
+        Self { inner: self.inner.shared(blocking), ..self }
+    }
+
+    fn dedicated(self) -> Self {
+        Self { inner: self.inner.dedicated(), ..self }
+    }
+
+    fn spawn<F, Fut, R>(self, task: F) -> Handle<R>
+    where
+        F: FnOnce(Self) -> Fut + Send + 'static,
+        Fut: Future<Output = R> + Send + 'static,
+        R: Send + 'static,
+    {
+        let Self { inner, time } = self;
+        inner.spawn(move |inner| task(Self { inner, time }))
+    }
+
+    async fn stop(self, value: i32, timeout: Option<Duration>) -> Result<(), Error> {
+        self.inner.stop(value, timeout).await
+    }
+
+    fn stopped(&self) -> Signal {
+        self.inner.stopped()
+    }
+}
+
+impl<E: Metrics, T: Timekeeper> Metrics for Retimed<E, T> {
+    fn register<N: Into<String>, H: Into<String>, M: Metric>(
+        &self,
+        name: N,
+        help: H,
+        metric: M,
+    ) -> Registered<M> {
+        self.inner.register(name, help, metric)
+    }
+
+    fn encode(&self) -> String {
+        self.inner.encode()
+    }
+}
+
+impl<E: Storage, T: Timekeeper> Storage for Retimed<E, T> {
+    type Blob = E::Blob;
+
+    async fn open_versioned(
+        &self,
+        partition: &str,
+        name: &[u8],
+        versions: RangeInclusive<BlobVersion>,
+    ) -> Result<(E::Blob, u64, BlobVersion), Error> {
+        self.inner.open_versioned(partition, name, versions).await
+    }
+
+    async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
+        self.inner.remove(partition, name).await
+    }
+
+    async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
+        self.inner.scan(partition).await
+    }
+}
+
+impl<E: Network, T: Timekeeper> Network for Retimed<E, T> {
+    type Listener = E::Listener;
+
+    async fn bind(&self, socket: SocketAddr) -> Result<E::Listener, Error> {
+        self.inner.bind(socket).await
+    }
+
+    async fn dial(&self, socket: SocketAddr) -> Result<(SinkOf<E>, StreamOf<E>), Error> {
+        self.inner.dial(socket).await
+    }
+}
+
+impl<E: Resolver, T: Timekeeper> Resolver for Retimed<E, T> {
+    async fn resolve(&self, host: &str) -> Result<Vec<IpAddr>, Error> {
+        self.inner.resolve(host).await
+    }
+}
+
+impl<E: TryRng, T: Timekeeper> TryRng for Retimed<E, T> {
+    type Error = E::Error;
+
+    fn try_next_u32(&mut self) -> Result<u32, E::Error> {
+        self.inner.try_next_u32()
+    }
+
+    fn try_next_u64(&mut self) -> Result<u64, E::Error> {
+        self.inner.try_next_u64()
+    }
+
+    fn try_fill_bytes(&mut self, bytes: &mut [u8]) -> Result<(), E::Error> {
+        self.inner.try_fill_bytes(bytes)
+    }
+}
+
+impl<E: TryCryptoRng, T: Timekeeper> TryCryptoRng for Retimed<E, T> {}

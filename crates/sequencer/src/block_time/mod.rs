@@ -1,0 +1,115 @@
+//! The time that a sequencer dates its blocks with, and holds others' blocks to.
+//!
+//! It goes by the runtime's monotonic clock, so a step of the wall clock moves nothing at once. Block
+//! time can't go back, so when it is ahead of the wall clock it runs slower until the two meet.
+
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use parking_lot::Mutex;
+
+/// How far a block's time may be ahead of the voter's clock.
+const DRIFT_MS_MAX: i64 = 2_000;
+/// A node this far behind a certified block sets its clock by it. Any nearer, and a leader could
+/// push the honest nodes' clocks ahead a few at a time, each by the drift that the rest allow.
+const LAG_MS_MAX: i64 = 3 * DRIFT_MS_MAX;
+/// While block time is ahead it loses one part in this many, so timeouts in it stay nearly right.
+const SLEW: i64 = 10;
+/// A clock is fast if the blocks of [`FAST_FOR_MS`] have all looked older than this.
+const STALE_MS: i64 = 30_000;
+/// Longer than the turns of all the leaders that may cheat.
+const FAST_FOR_MS: i64 = 120_000;
+
+/// One sequencer's idea of Quay's time. Clones share it.
+#[derive(Clone)]
+pub(crate) struct BlockTime {
+    monotonic: Arc<dyn Fn() -> SystemTime + Send + Sync>,
+    offsets: Arc<Mutex<Offsets>>,
+}
+
+#[derive(Default)]
+struct Offsets {
+    /// How far the wall clock is ahead of the monotonic one.
+    wall_ms: i64,
+    /// How far certified blocks have set the monotonic clock ahead.
+    set_ms: i64,
+    /// The certified time that block time slews from, and the monotonic time when it was seen.
+    slew_from: Option<(i64, i64)>,
+    /// The first and last of an unbroken run of certified times that looked stale.
+    stale: Option<(i64, i64)>,
+}
+
+impl Offsets {
+    fn slewed(&self, now_ms: i64) -> Option<i64> {
+        let (time_ms, seen_ms) = self.slew_from?;
+        Some(time_ms.saturating_add((now_ms - seen_ms) * (SLEW - 1) / SLEW))
+    }
+}
+
+impl BlockTime {
+    pub fn new(monotonic: impl Fn() -> SystemTime + Send + Sync + 'static) -> Self {
+        Self { monotonic: Arc::new(monotonic), offsets: Arc::default() }
+    }
+
+    /// What a block made now is dated.
+    pub fn now_ms(&self) -> u64 {
+        let (now_ms, offsets) = (unix_ms((self.monotonic)()), self.offsets.lock());
+        let latest_ms = now_ms + offsets.set_ms;
+        let slewed_ms = offsets.slewed(now_ms).unwrap_or(latest_ms);
+        slewed_ms.max(now_ms + offsets.wall_ms).min(latest_ms).max(0).cast_unsigned()
+    }
+
+    /// Refuses a time that is too far ahead of both of this node's clocks.
+    pub fn check(&self, time_ms: u64) -> Result<(), String> {
+        let (now_ms, offsets) = (unix_ms((self.monotonic)()), self.offsets.lock());
+        match signed(time_ms) - now_ms - offsets.set_ms.max(offsets.wall_ms) {
+            ..=DRIFT_MS_MAX => Ok(()),
+            ahead_ms => Err(format!("its time is {ahead_ms} ms ahead of this node's clock")),
+        }
+    }
+
+    /// Takes the time of a block that a quorum has voted for.
+    pub fn hear_certified(&self, time_ms: u64) {
+        let (now_ms, mut offsets) = (unix_ms((self.monotonic)()), self.offsets.lock());
+        let time_ms = signed(time_ms);
+        if time_ms > now_ms + offsets.set_ms + LAG_MS_MAX {
+            offsets.set_ms = time_ms - now_ms;
+        }
+        if offsets.slewed(now_ms).is_none_or(|slewed_ms| time_ms > slewed_ms) {
+            offsets.slew_from = Some((time_ms, now_ms));
+        }
+        // The genesis has no time.
+        let is_stale = time_ms > 0 && time_ms + STALE_MS < now_ms + offsets.wall_ms;
+        let first_ms = offsets.stale.map_or(time_ms, |(first_ms, _)| first_ms);
+        offsets.stale = is_stale.then_some((first_ms, time_ms));
+    }
+
+    /// Takes the wall clock's time, and says so if that is at odds with Quay's.
+    pub fn hear_wall_clock(&self, wall: SystemTime) -> Result<(), String> {
+        let wall_ms = unix_ms(wall);
+        self.offsets.lock().wall_ms = wall_ms - unix_ms((self.monotonic)());
+        let stale = self.offsets.lock().stale.filter(|(first, last)| last - first > FAST_FOR_MS);
+        let quay_ms = stale.map_or_else(|| signed(self.now_ms()), |(_, last_ms)| last_ms);
+        let (gap_ms, side) =
+            (wall_ms - quay_ms, if wall_ms > quay_ms { "ahead of" } else { "behind" });
+        match gap_ms.abs() {
+            ..=DRIFT_MS_MAX => Ok(()),
+            gap_ms => {
+                Err(format!("this machine's clock is {} s {side} Quay's time", gap_ms / 1_000))
+            }
+        }
+    }
+}
+
+/// Leaves room to add and subtract.
+fn signed(time_ms: u64) -> i64 {
+    time_ms.min(1 << 60).cast_signed()
+}
+
+fn unix_ms(time: SystemTime) -> i64 {
+    let since = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+    signed(since.as_millis().try_into().unwrap_or(u64::MAX))
+}

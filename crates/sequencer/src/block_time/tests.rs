@@ -1,0 +1,119 @@
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, SystemTime};
+
+use super::BlockTime;
+
+const START_MS: u64 = 1_800_000_000_000;
+const HOUR_MS: i64 = 3_600_000;
+const QUORUM: usize = 9;
+
+/// Twelve sequencers that make a block a second, in turns of 30.
+struct Quay {
+    now_ms: Arc<AtomicU64>,
+    nodes: Vec<BlockTime>,
+    wall_errors_ms: [i64; 12],
+    time_ms: u64,
+}
+
+fn at(time_ms: u64, error_ms: i64) -> SystemTime {
+    SystemTime::UNIX_EPOCH + Duration::from_millis(time_ms.saturating_add_signed(error_ms))
+}
+
+impl Quay {
+    fn start(wall_errors_ms: [i64; 12]) -> Self {
+        let now_ms = Arc::new(AtomicU64::new(START_MS));
+        let mut quay = Self { now_ms, nodes: Vec::new(), wall_errors_ms, time_ms: 0 };
+        quay.restart();
+        quay
+    }
+
+    fn restart(&mut self) {
+        let start = |error_ms| {
+            let now_ms = self.now_ms.clone();
+            BlockTime::new(move || at(now_ms.load(Relaxed), error_ms))
+        };
+        self.nodes = self.wall_errors_ms.map(start).into();
+    }
+
+    fn alarms(&self) -> usize {
+        let wall = |error_ms| at(self.now_ms.load(Relaxed), error_ms);
+        let nodes = self.nodes.iter().zip(self.wall_errors_ms);
+        nodes.filter(|(node, error_ms)| node.hear_wall_clock(wall(*error_ms)).is_err()).count()
+    }
+
+    /// Returns how many blocks were refused.
+    fn run(&mut self, seconds: u64, date: impl Fn(usize, &Self) -> u64) -> usize {
+        let mut is_refused = || {
+            let second = self.now_ms.fetch_add(1_000, Relaxed) / 1_000;
+            self.alarms();
+            self.nodes.iter().for_each(|node| node.hear_certified(self.time_ms));
+            let time_ms = date((second / 30 % 12) as usize, self).max(self.time_ms);
+            let votes = self.nodes.iter().filter(|node| node.check(time_ms).is_ok()).count();
+            if votes >= QUORUM {
+                self.time_ms = time_ms;
+            }
+            votes < QUORUM
+        };
+        (0..seconds).filter(|_| is_refused()).count()
+    }
+
+    fn ahead_ms(&self) -> i64 {
+        self.time_ms.cast_signed() - self.now_ms.load(Relaxed).cast_signed()
+    }
+}
+
+fn honestly(leader: usize, quay: &Quay) -> u64 {
+    quay.nodes[leader].now_ms()
+}
+
+#[test]
+fn a_step_of_any_number_of_clocks_refuses_no_block_and_never_drags_the_time_ahead() {
+    for (stepped, step_ms) in (1..=12).flat_map(|count| [(count, HOUR_MS), (count, -HOUR_MS)]) {
+        let mut quay = Quay::start([0; 12]);
+        quay.run(10, honestly);
+        quay.wall_errors_ms[..stepped].fill(step_ms);
+        assert_eq!((quay.run(720, honestly), quay.alarms()), (0, stepped));
+        assert!((-73_000..=0).contains(&quay.ahead_ms()), "{}", quay.ahead_ms());
+        quay.wall_errors_ms.fill(0);
+        assert_eq!((quay.run(1, honestly), quay.alarms(), quay.ahead_ms()), (0, 0, 0));
+    }
+}
+
+#[test]
+fn a_time_that_began_an_hour_ahead_keeps_moving_and_comes_back_even_across_a_restart() {
+    let mut quay = Quay::start([HOUR_MS; 12]);
+    quay.run(10, honestly);
+    quay.wall_errors_ms.fill(0);
+    for _ in 0..2 {
+        let before_ms = quay.time_ms;
+        assert_eq!((quay.run(100, honestly), quay.alarms()), (0, 12));
+        assert!((88_000..=91_000).contains(&(quay.time_ms - before_ms)));
+        quay.restart();
+    }
+    assert_eq!((quay.run(36_000, honestly), quay.alarms(), quay.ahead_ms()), (0, 0, 0));
+}
+
+#[test]
+fn sequencers_that_start_with_wrong_clocks_raise_alarms_and_move_nothing() {
+    let mut quay = Quay::start([0, 0, 0, 0, 0, 0, 0, 0, -HOUR_MS, -HOUR_MS, -HOUR_MS, HOUR_MS]);
+    quay.time_ms = START_MS;
+    assert_eq!(
+        (quay.run(360, honestly), quay.alarms()),
+        (30, 4),
+        "only the fast one's turn is lost"
+    );
+    assert_eq!((quay.run(1, honestly), quay.ahead_ms()), (0, 0));
+}
+
+#[test]
+fn leaders_that_date_as_late_as_a_quorum_allows_cannot_push_the_clocks_ahead() {
+    let mut quay = Quay::start(std::array::from_fn(|index| index as i64 * 100));
+    let late = |_, quay: &Quay| {
+        let mut clocks = Vec::from_iter(quay.nodes.iter().map(BlockTime::now_ms));
+        clocks.sort_unstable();
+        clocks[12 - QUORUM] + 2_000
+    };
+    assert_eq!(quay.run(720, late), 0);
+    assert!(quay.ahead_ms() <= 3_100);
+}

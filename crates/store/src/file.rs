@@ -1,0 +1,52 @@
+//! A store's file, which is only ever replaced whole.
+
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::path::Path;
+
+use redb::StorageBackend;
+
+use crate::Fault;
+use crate::memory::Memory;
+
+/// The file, if there is one. On a disk that has turned read-only it can still be copied.
+pub(crate) fn open(path: &Path) -> io::Result<Option<File>> {
+    match File::options().read(true).write(true).open(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        Err(error) if error.kind() == ErrorKind::ReadOnlyFilesystem => File::open(path).map(Some),
+        opened => opened.map(Some),
+    }
+}
+
+/// Whether a person must mend this, as with a wrong path, or a second process on one folder.
+pub(crate) fn is_misuse(fault: &Fault) -> bool {
+    use ErrorKind::{NotADirectory, NotFound, PermissionDenied};
+    match fault {
+        Fault::Io(error) => matches!(error.kind(), NotADirectory | NotFound | PermissionDenied),
+        other => matches!(other, Fault::DatabaseAlreadyOpen),
+    }
+}
+
+/// Makes `bytes` the file at `path`, whole or not at all. A damaged one is kept beside it.
+pub(crate) fn replace(path: &Path, bytes: &Memory, is_damaged: bool) -> Result<File, Fault> {
+    let folder = path.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(Path::new("."));
+    std::fs::create_dir_all(folder)?;
+    // Finding that out by writing would fill the disk for its other users, at every attempt.
+    let disk = rustix::fs::statvfs(folder).map_err(io::Error::from)?;
+    if disk.f_bavail.saturating_mul(disk.f_frsize) < bytes.len()? {
+        let reason =
+            format!("the disk is full, and this needs {} MiB", bytes.len()?.div_ceil(1 << 20));
+        return Err(io::Error::new(ErrorKind::StorageFull, reason).into());
+    }
+    let draft = path.with_extension("new");
+    let file = File::options().read(true).write(true).create(true).truncate(true).open(&draft)?;
+    bytes.copy_to(&file).inspect_err(|_| _ = std::fs::remove_file(&draft))?;
+    if is_damaged {
+        // A link, so that no crash leaves the name with no file, which would read as a new store.
+        let aside = path.with_extension("damaged");
+        let _only_evidence = (std::fs::remove_file(&aside), std::fs::hard_link(path, &aside));
+    }
+    std::fs::rename(draft, path)?;
+    File::open(folder)?.sync_all()?;
+    Ok(file)
+}

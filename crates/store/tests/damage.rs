@@ -1,0 +1,113 @@
+//! Flipped bits and truncated files, on stores that are open and on ones that aren't.
+#![allow(clippy::unwrap_used)]
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use store::{Store, Table};
+
+const TABLE: Table = Table(1);
+const ROWS: u8 = 200;
+
+fn value(key: u8) -> Vec<u8> {
+    [&b"row"[..], &[key; 300]].concat()
+}
+
+fn filled(path: &Path) -> Store {
+    let store = Store::open(path).unwrap();
+    store
+        .write(|batch| (0..ROWS).try_for_each(|key| batch.insert(TABLE, &[key], &value(key))))
+        .unwrap();
+    store
+}
+
+/// Opened again, so that nothing is in its cache but the pages above the rows.
+fn reopened(path: &Path) -> Store {
+    drop(filled(path));
+    Store::open(path).unwrap()
+}
+
+fn flip(path: &Path, offset: usize, bit: usize) {
+    let (file, mut byte) = (File::options().read(true).write(true).open(path).unwrap(), [0]);
+    file.read_exact_at(&mut byte, offset as u64).unwrap();
+    file.write_all_at(&[byte[0] ^ (1 << bit)], offset as u64).unwrap();
+}
+
+/// How many rows are left. None may be wrong, a loss must be owned up to, and the store must work.
+fn survivors(store: &Store) -> usize {
+    let rows: Vec<_> = store.rows(TABLE, &[]).map(Result::unwrap).collect();
+    assert!(rows.iter().all(|(key, stored)| *stored == value(key[0])));
+    assert!(rows.len() == ROWS.into() || !store.is_whole().unwrap());
+    store.write(|batch| batch.insert(Table(2), b"key", b"value")).unwrap();
+    store.save_back().unwrap();
+    rows.len()
+}
+
+#[test]
+fn a_flipped_bit_costs_one_row_and_the_damaged_file_is_kept() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("store.redb");
+    drop(filled(&path));
+    let bytes = std::fs::read(&path).unwrap();
+    flip(&path, bytes.windows(303).position(|it| it == value(77)).unwrap() + 100, 0);
+    assert_eq!(survivors(&Store::open(&path).unwrap()), usize::from(ROWS) - 1);
+    assert!(path.with_extension("damaged").exists());
+
+    let store = Store::open(&path).unwrap();
+    assert!(!store.is_whole().unwrap(), "the loss is remembered until it is made up for");
+    store.write(|batch| batch.mark_whole()).unwrap();
+    assert!(store.is_whole().unwrap());
+}
+
+#[test]
+fn a_bit_that_flips_under_an_open_store_is_never_read_back() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("store.redb");
+    let store = reopened(&path);
+    // More than the cache holds.
+    (0..40).for_each(|key| store.write(|it| it.insert(Table(3), &[key], &[0; 1 << 18])).unwrap());
+    assert_eq!(store.rows(Table(3), &[]).count(), 40);
+    let bytes = std::fs::read(&path).unwrap();
+    flip(&path, bytes.windows(303).position(|it| it == value(77)).unwrap() + 100, 0);
+    assert_eq!(store.get(TABLE, &[77]).unwrap(), None);
+    assert_eq!(survivors(&store), usize::from(ROWS) - 1);
+}
+
+#[test]
+fn no_flip_in_the_head_of_any_page_gives_a_wrong_row_or_an_unusable_store() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("store.redb");
+    drop(filled(&path));
+    let bytes = std::fs::read(&path).unwrap();
+    let used = bytes.chunks(4096).enumerate().filter(|(_, page)| page.iter().any(|it| *it != 0));
+    let heads = used.flat_map(|(page, _)| [0, 2, 5, 9, 40, 81].map(|at| page * 4096 + at));
+    for (trial, offset) in (0..320).step_by(5).chain(heads).enumerate() {
+        std::fs::write(&path, &bytes).unwrap();
+        flip(&path, offset, trial % 8);
+        survivors(&Store::open(&path).unwrap());
+    }
+}
+
+#[test]
+fn a_truncated_file_is_started_again_whether_or_not_it_is_open() {
+    for (length, is_open) in
+        [0, 100, 5_000, 50_000].into_iter().flat_map(|it| [(it, true), (it, false)])
+    {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("store.redb");
+        let store = Some(reopened(&path)).filter(|_| is_open);
+        File::options().write(true).open(&path).unwrap().set_len(length).unwrap();
+        survivors(&store.unwrap_or_else(|| Store::open(&path).unwrap()));
+        survivors(&Store::open(&path).unwrap());
+    }
+}
+
+#[test]
+fn a_file_that_is_in_use_is_refused_by_name_and_left_alone() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("store.redb");
+    let store = filled(&path);
+    assert!(Store::open(&path).err().unwrap().to_string().contains("store.redb"));
+    assert_eq!(survivors(&store), usize::from(ROWS));
+}

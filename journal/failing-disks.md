@@ -1,0 +1,58 @@
+# Failing disks, and other failures in silence
+
+## The problem
+
+An independent review filled a watcher's disk for 45 s. The watcher never challenged again, and `/health`, the log and `doctor` all said that it was
+well. After one I/O error redb refuses every call until it is reopened, and the error was logged at debug level and retried for ever. Operators on
+the same disk stopped following Quay, so they lacked the graphs of newer lots. A relay served a block with a flipped bit, since redb checks its
+checksums only when it repairs.
+
+## Options
+
+Only the last was built. The others were ruled out on paper.
+
+| when a write fails | why not |
+| --- | --- |
+| End, and be restarted | With the disk still full nothing starts, and nobody guards the vault. |
+| Reopen the file | Opening repairs it, which writes. And new lots have nowhere to go. |
+| Each owner holds back its unsaved rows | Three mechanisms, for the replica, the mirror and the logbook, and old graphs still can't be read. |
+| **Copy the file into memory and open redb on that** | |
+
+`crates/store` does this under all three, which hardly know of it. The cost is the files' size in memory: by [the sizing guide](../docs/sizing.md) about
+800 MiB for an operator at the peak, and 32 MB for a watcher. Every second it tries to write a new file and rename it over the old. Two things must be on the disk
+before they are acted on, and ask: an operator's note of the graph that it signs, and a sequencer's handover.
+
+## Damage
+
+redb checks every page on opening, and each row has a CRC-64 for what changes later. On damage the intact rows are copied to a new file, from both ends as far
+as the pages can be followed. Starting empty would be simpler, but one bit would cost an operator every graph and its whole logbook, which it needs most when Quay
+won't give them back. The loss is recorded in the new file until the owner has made up for it: the mirror looks at every lot again, and the replica writes a
+checkpoint, or at the start goes back to its last.
+
+The first salvage closed the damaged database when it was done, and a test that flips bits in each page's head aborted the process: closing commits, the commit
+panicked, and so did a destructor behind it. The database is now dropped while the thread unwinds, when redb writes nothing.
+
+The consensus engine's files are not repaired. They hold votes, and a bug that made all sequencers drop theirs at once could fork Quay. commonware panics on them,
+often without the cause, so the sequencer catches that, tries a write to tell a full disk from damage, and names the folder and the remedy.
+
+## What else was silent
+
+| found by reading | now |
+| --- | --- |
+| A log line that couldn't be written was reported on the same standard error, which panics | It is dropped |
+| A Keelchain node that is gone or far behind was retried for ever | `keelchain_lost` |
+| A ready node with no new blocks, and a watcher that can't read Quay | `quay_stalled`, `mirror_stale` |
+| A Challenge that isn't mined showed only in a metric | `claim_unchallenged` |
+| A panic in a spawned task, such as the coordinator's, ended only that task | `task_crashed` |
+| `/health` was 200 beside an alarm | 503, and `status` and `doctor` print the same list |
+
+## A false alarm
+
+A reorg of 5 has 6 new blocks, so Quay buries the first of them while a slow node still holds the old branch, and that node raised `deep_reorg`. The review blamed the
+unwinding, but a view that hasn't begun to unwind does the same. A rival block now counts only if it is buried in the node's own view.
+
+## What is left
+
+- A file that is damaged *and* was not closed cleanly can't be salvaged, since redb won't open it. It starts empty, as a lost disk does.
+- A bit that flips in a page's head under a running node can still abort it in that way. The file is repaired when it starts again.
+- A disk that hangs, and returns no error, holds up whatever waits for it.
