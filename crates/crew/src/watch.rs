@@ -13,22 +13,25 @@ use watcher::Guard;
 
 use crate::Crew;
 
+/// A real mirror drops the lots that both ledgers are done with, but only this often.
+const PRUNING_BLOCKS: u32 = 16;
+
 #[derive(Clone)]
 pub struct Watch {
     /// Why Keelchain refused the watcher's last Challenge.
     pub refusal: Option<String>,
     guard: Guard,
     followed: Vec<(u32, BlockHash)>,
-    /// A real one drops the lots that Quay has dropped, but only every 16 blocks.
-    mirror: BTreeMap<LotId, (Arc<Lot>, Arc<GraphSignatures>)>,
+    /// Each lot's rows, and the last block at which Quay had them.
+    mirror: BTreeMap<LotId, (Arc<Lot>, Arc<GraphSignatures>, Height)>,
 }
 
 impl Watch {
-    /// It follows Keelchain from its present tip, which no reorg may take.
+    /// It follows Keelchain from the block that Quay takes as buried.
     pub fn new(world: &World) -> Self {
-        let (guard, tip) =
-            (Guard::new(world.state.params().clone()), world.keelchain.chain().tip());
-        let followed = vec![(tip.height, tip.hash)];
+        let (guard, buried) =
+            (Guard::new(world.state.params().clone()), world.state.keelchain().buried);
+        let followed = vec![(buried.height.0, buried.hash)];
         Self { refusal: None, guard, followed, mirror: BTreeMap::new() }
     }
 
@@ -41,14 +44,18 @@ impl Watch {
 
     /// What the operator's driver does before each step.
     fn copy_and_recall(&mut self, crew: &mut Crew) {
-        let world = &crew.world;
+        let (world, tip) = (&crew.world, crew.world.state.tip());
         for (id, graph) in world.state.graphs.iter() {
             let lot = world.state.lots.get(id).unwrap();
-            self.mirror.entry(*id).or_insert_with(|| (lot.clone(), graph.clone()));
+            self.mirror.entry(*id).or_insert_with(|| (lot.clone(), graph.clone(), tip)).2 = tip;
         }
+        self.mirror.retain(|_, (lot, _, seen)| {
+            tip.since(*seen) <= PRUNING_BLOCKS
+                || world.keelchain.chain().coin(&lot.output.outpoint).is_some()
+        });
         let mut copies = world.state.clone();
         for id in Operator::lots_to_recall(&world.state, &world.view) {
-            let Some((lot, graph)) = self.mirror.get(&id).cloned() else { continue };
+            let Some((lot, graph, _)) = self.mirror.get(&id).cloned() else { continue };
             copies.lots.insert(id, lot);
             copies.graphs.insert(id, graph);
         }
@@ -78,7 +85,7 @@ impl Watch {
             guard.saw(ticket, spender, guard.tip());
         }
         guard.arm(|claim| {
-            let (lot, graph) = self.mirror.get(&claim.lot)?;
+            let (lot, graph, _) = self.mirror.get(&claim.lot)?;
             Some(watcher::challenge(&world.state, (lot, graph), claim))
         });
         for challenge in guard.due() {

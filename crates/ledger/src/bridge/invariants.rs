@@ -247,7 +247,8 @@ impl State {
         }
         self.attempts.iter().try_for_each(|(&(id, txid), _)| {
             let lane = present(self.batches.get(&id), Row::Batch(id))?.lane;
-            self.check_watched(OutPoint::new(txid, Payout::BATON_VOUT), Subject::Baton(lane))
+            let baton = OutPoint::new(txid, Payout::BATON_VOUT);
+            self.unless_stolen(self.check_watched(baton, Subject::Baton(lane)))
         })
     }
 

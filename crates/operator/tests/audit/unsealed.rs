@@ -9,7 +9,6 @@ mod late;
 mod parked;
 mod pools;
 mod rolled;
-mod search;
 mod squeeze;
 mod stage;
 mod stakes;

@@ -1,0 +1,66 @@
+//! One game's settings, and the adversary's powers in it. All are within the trust table.
+
+use fastrand::Rng;
+
+/// The operators that run the real code.
+pub(crate) const HONEST: [u16; 2] = [0, 1];
+/// The operators whose keys the adversary has. A newcomer is its too, but only sits.
+pub(crate) const CHEATS: [u16; 2] = [2, 3];
+
+/// How much of Keelchain the adversary owns.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Miners {
+    /// Every block. No Challenge need ever land, and an honest claim can be robbed of its stake.
+    Owned,
+    /// Two blocks in a row at most, and one reorg in twelve blocks. Honest stakes must survive that.
+    Shared,
+}
+
+/// What a game is played under.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Rules {
+    /// As in [`params::Params`].
+    pub veto_operators: u16,
+    /// As in [`params::Params`]: the second lock.
+    pub sealed_takes: bool,
+    /// Whether an operator has just joined, so that every lot is due to be rolled.
+    pub has_newcomer: bool,
+    /// Whose the blocks are.
+    pub miners: Miners,
+    /// Whether 6 to 8 cheating sequencers keep two forks of Quay. Each side then keeps every rule,
+    /// since all of its certificates and seals have an honest signer.
+    pub is_forked: bool,
+}
+
+impl Rules {
+    /// A quarter of all games are forked, and three eighths have the lock off.
+    pub fn draw(seed: u64) -> Self {
+        let mut dice = Rng::with_seed(!seed);
+        let is_forked = dice.u8(..4) == 0;
+        Self {
+            veto_operators: [0, 0, 1, 2][dice.usize(..4)],
+            sealed_takes: is_forked || dice.bool(),
+            has_newcomer: dice.bool(),
+            miners: if is_forked || dice.u8(..3) > 0 { Miners::Owned } else { Miners::Shared },
+            is_forked,
+        }
+    }
+
+    /// With the lock off only a Challenge stops a false claim, so some miner must take it.
+    pub(crate) fn allow_false_claims(self) -> bool {
+        self.sealed_takes || self.miners == Miners::Shared
+    }
+
+    /// Their names in the count of paths.
+    pub(crate) fn names(self) -> [&'static str; 3] {
+        [
+            if self.veto_operators > 0 { "rules: veto on" } else { "rules: veto off" },
+            if self.sealed_takes { "rules: lock on" } else { "rules: lock off" },
+            match self.miners {
+                _ if self.is_forked => "rules: Quay is forked",
+                Miners::Owned => "rules: the adversary mines every block",
+                Miners::Shared => "rules: some miners are honest",
+            },
+        ]
+    }
+}

@@ -1,0 +1,32 @@
+//! A slice of the search, for CI.
+
+mod search {
+    const GAMES: u64 = 400;
+
+    /// A check proves nothing about a path that no game takes.
+    const PATHS: [&str; 14] = [
+        "rules: Quay is forked",
+        "rules: lock off",
+        "rules: some miners are honest",
+        "rules: veto on",
+        "Keelchain refused a script",
+        "Quay: a lot was rolled",
+        "Quay: a lot went to the other side",
+        "Quay: credit was forfeited",
+        "a Challenge of an honest claim",
+        "a Veto of an honest claim",
+        "a cheat's Take",
+        "a cheat's gate is spent alone",
+        "a Void, or a harbour payout",
+        "an honest Take",
+    ];
+
+    #[test]
+    fn no_order_of_approved_spends_parts_the_vault_from_quays_books() {
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(6).build().unwrap();
+        let (failed, coverage) = pool.install(|| ::search::play_all(0..GAMES));
+        assert_eq!(failed, 0, "replay one: cargo run --release -p search -- --trace --games N");
+        let missed = Vec::from_iter(PATHS.into_iter().filter(|path| coverage.times(path) == 0));
+        assert!(missed.is_empty(), "no game reached {missed:?}:\n{coverage}");
+    }
+}
