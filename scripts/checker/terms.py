@@ -6,6 +6,7 @@ from functools import lru_cache
 from .record import variant
 
 NO_ROOM = {"Rejected": {"would_be_refused": {"bridge": "no_room"}}}
+NO_ROOM_IN_BLOCK = {"refused": {"bridge": "no_room"}}
 FORGED = {"Rejected": "bad_signature"}
 BLOCK_REQUESTS_MAX = 4_096
 BATCH_WITHDRAWALS = 209
@@ -19,11 +20,19 @@ def answered(run, answer):
     return (it for it in run.lines["submission"] if it["sent"]["answer"] == answer)
 
 
+def told_of_no_room(run):
+    """At the door, or in a block."""
+    yield from answered(run, NO_ROOM)
+    yield from (it for it in run.lines["submission"]
+                if it["sent"]["answer"].get("Confirmed", {}).get("outcome") == NO_ROOM_IN_BLOCK)
+
+
 def turned_away(run):
-    """A withdrawal with no room, or a forgery, is in no block, so it costs nothing and isn't paid."""
-    for entry in answered(run, NO_ROOM):
+    """A withdrawal with no room isn't paid. One that the door stopped, like a forgery, is in no block."""
+    for entry in told_of_no_room(run):
         script = entry["sent"]["request"]["action"]["bridge"]["withdraw"]["script"]
-        holds = not (entry["id"] in run.landed or run.paid.get(script) or run.parts.get(script))
+        is_charged = entry["sent"]["answer"] == NO_ROOM and entry["id"] in run.landed
+        holds = not (is_charged or run.paid.get(script) or run.parts.get(script))
         run.expect("turned away", holds, f"{entry['id']} had no room, and was carried out")
     for entry in answered(run, FORGED):
         run.expect("forged", entry["id"] not in run.landed, f"{entry['id']} is forged, and landed")
@@ -47,7 +56,7 @@ def had_no_room(run):
         unpaid = [it for it in spans if it[0] <= last and it[2] > first - LAG_BLOCKS]
         return batches(len(unpaid), sum(it[1] for it in unpaid)) + len({it[0] for it in unpaid})
 
-    for entry in answered(run, NO_ROOM):
+    for entry in told_of_no_room(run):
         sent = entry["sent"]
         own = batches(1, sent["request"]["action"]["bridge"]["withdraw"]["amount"])
         ahead = waiting(run.tip(sent["due_ms"]), run.tip(sent["ended_ms"]))

@@ -70,6 +70,12 @@ export interface DepositQuote {
   fee_rate: number;
   expected_blocks: number;
   refund_blocks: number;
+  /** If not, the deposit will probably have to be refunded. */
+  operators_signing: boolean;
+  /** If not, nothing is minted, paid or reclaimed until Quay follows it again. */
+  following_keelchain: boolean;
+  /** The newest Keelchain block that Quay has acted on. */
+  keelchain_height: number;
 }
 
 export interface WithdrawalQuote {
@@ -85,6 +91,10 @@ export interface WithdrawalQuote {
   /** If not, the withdrawal will probably have to be reclaimed. */
   operators_paying: boolean;
   reclaim_blocks: number;
+  /** If not, nothing is minted, paid or reclaimed until Quay follows it again. */
+  following_keelchain: boolean;
+  /** The newest Keelchain block that Quay has acted on. */
+  keelchain_height: number;
 }
 
 /** Only `minted` and `refunded` are final. */

@@ -5,15 +5,17 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context as _, ensure};
-use bitcoin::{OutPoint, ScriptBuf};
+use bitcoin::{Amount, OutPoint, ScriptBuf};
 use graph::{Context, DepositTerms, RosterId, output::DepositOutput};
-use ledger::bridge::{BridgeAction, Change, Lineage, Sitting, WithdrawalId, WithdrawalStatus};
-use ledger::{Action, Block, Height, RequestId};
+use ledger::bridge::{
+    BridgeAction, BridgeRefusal, Change, Lineage, Sitting, WithdrawalId, WithdrawalStatus,
+};
+use ledger::{AccountId, Action, Block, Height, Outcome, Refusal, RequestId};
 use rayon::prelude::*;
 
 use crate::faults::Faults;
 use crate::founding::Founding;
-use crate::record::{self, Answer, Deposit, Entry, Start};
+use crate::record::{self, Answer, Deposit, Entry, Start, Submission};
 use crate::rows::Row;
 
 pub struct Notes {
@@ -35,6 +37,12 @@ pub struct Notes {
     pub endings: HashMap<WithdrawalId, WithdrawalStatus>,
     /// The requests that clients saw refused in a block.
     pub refused: HashSet<RequestId>,
+    /// For each withdrawal whose outcome a client saw, whether it was refused for want of room.
+    pub had_no_room: HashMap<RequestId, bool>,
+    /// Whether any was, in a block or at a door.
+    pub ran_out_of_room: bool,
+    /// The account and amount of each withdrawal whose row a client saw.
+    pub withdrawers: BTreeMap<WithdrawalId, (AccountId, Amount)>,
     /// Whether a client saw a fork. The record then follows one branch, and may end early.
     pub is_forked: bool,
     /// For each Quay height, the first moment at which any client knew it to be confirmed.
@@ -52,6 +60,9 @@ struct Draft {
     changes: BTreeMap<RosterId, Change>,
     endings: HashMap<WithdrawalId, WithdrawalStatus>,
     refused: HashSet<RequestId>,
+    had_no_room: HashMap<RequestId, bool>,
+    ran_out_of_room: bool,
+    withdrawers: BTreeMap<WithdrawalId, (AccountId, Amount)>,
     is_forked: bool,
     blocks: usize,
     seen_ms: BTreeMap<Height, u64>,
@@ -89,6 +100,7 @@ impl Draft {
                 *first_ms = due_ms.min(*first_ms);
             }
             Entry::Submission(sent) => {
+                self.note_room(&sent);
                 if let Answer::Confirmed { outcome, proof, .. } = &sent.answer {
                     self.see(proof.height, sent.ended_ms);
                     self.refused.extend((!outcome.is_accepted()).then(|| sent.request.id()));
@@ -128,8 +140,29 @@ impl Draft {
         }
     }
 
+    fn note_room(&mut self, sent: &Submission) {
+        use BridgeRefusal::{AmountOutOfRange, NoRoom};
+        let Action::Bridge(BridgeAction::Withdraw { .. }) = sent.request.action else { return };
+        match &sent.answer {
+            Answer::Confirmed { outcome, .. } => {
+                // The most that one request may take is what the lanes could ever have room for.
+                let had_no_room = matches!(
+                    outcome,
+                    Outcome::Refused(Refusal::Bridge(NoRoom | AmountOutOfRange { .. }))
+                );
+                self.had_no_room.insert(sent.request.id(), had_no_room);
+                self.ran_out_of_room |= *outcome == Outcome::Refused(NoRoom.into());
+            }
+            Answer::Rejected(reason) => self.ran_out_of_room |= *reason == NoRoom.into(),
+            Answer::Failed(_) => {}
+        }
+    }
+
     fn note_row(&mut self, row: Row) {
         use WithdrawalStatus::{Paid, Reclaimed};
+        if let Row::Withdrawal(id, Some(row)) = &row {
+            self.withdrawers.insert(*id, (row.account, row.amount));
+        }
         match row {
             Row::Roster(id, Some(sitting)) => {
                 self.changes.extend(sitting.change().map(|it| (id, it.clone())))
@@ -181,6 +214,9 @@ impl Draft {
             contexts,
             endings: self.endings,
             refused: self.refused,
+            had_no_room: self.had_no_room,
+            ran_out_of_room: self.ran_out_of_room,
+            withdrawers: self.withdrawers,
             is_forked: self.is_forked,
             confirmed_ms,
         })

@@ -55,6 +55,11 @@ impl Charter {
             "there must be 2 to {LANES_MAX} lanes"
         );
         ensure!(self.terms.turn_ms > 0, "a turn must last some time");
+        let least_ms = Settings::least_signing_ms(self.sequencers().count(), self.terms.turn_ms);
+        ensure!(
+            self.terms.settings.signing_ms >= least_ms,
+            "signing_ms must be at least {least_ms}, or cheating leaders could make every plan lapse"
+        );
         let roster = Roster {
             operators: self.operators().map(|(id, party)| (id, party.key)).collect(),
             sequencers: self.sequencers().map(|(party, _)| party.key).collect(),

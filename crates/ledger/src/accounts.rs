@@ -25,6 +25,11 @@ impl State {
         self.accounts.iter().map(|(_, account)| account.balance).sum()
     }
 
+    /// The fees that were burned since the genesis.
+    pub fn total_burned(&self) -> Amount {
+        self.burned.get(&()).copied().unwrap_or_default()
+    }
+
     /// Adds coins to an account, creating it if need be.
     ///
     /// # Panics

@@ -44,10 +44,18 @@ impl From<BridgeRefusal> for Rejection {
 impl State {
     /// The least fee at which `request` may enter a block, or why it may not at any fee. This is
     /// the whole policy against spam: a free action must be limited here in some other way.
+    ///
+    /// No rule here may depend on a quantity that other users move, such as the lanes' room. A
+    /// request that passed the door must be able to land, and be refused with a proof.
     pub fn required_fee(&self, request: &Request) -> Result<Amount, Rejection> {
         match &request.action {
             Action::Transfer { .. } => Ok(self.rules().fee),
-            Action::Bridge(action) => Ok(self.bridge_fee(request.account, action)?),
+            Action::Bridge(action) => {
+                let fee = self.bridge_fee(request.account, action)?;
+                // Any fee spends a nonce, and a stranger's nonce has its price.
+                let spends_nonce = action.is_open_to_strangers() && request.fee > Amount::ZERO;
+                Ok(if spends_nonce { self.rules().fee } else { fee })
+            }
             Action::Endorse(candidacy) => {
                 let seat = self.endorser(request.account, candidacy.as_deref());
                 seat.map(|_| Amount::ZERO).map_err(|why| Rejection::WouldBeRefused(why.into()))

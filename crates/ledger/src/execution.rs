@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 
 use crate::{
-    AccountId, Action, Blob, Body, Candidacy, CommitteeRefusal, Event, MAX_BODY_BYTES, Outcome,
-    Refusal, Rejection, Request, RequestId, SequencerIndex, Slot, State, Successor, Writes,
+    AccountId, Action, Amount, Blob, Body, Candidacy, CommitteeRefusal, Event, MAX_BODY_BYTES,
+    Outcome, Refusal, Rejection, Request, RequestId, SequencerIndex, Slot, State, Successor,
+    Writes,
     bridge::{Facts, Step},
     codec,
 };
@@ -93,15 +94,17 @@ impl Execution {
         self.room_bytes =
             self.room_bytes.checked_sub(request.size_bytes()).ok_or(InvalidBody::TooLarge)?;
 
-        let is_open =
-            matches!(&request.action, Action::Bridge(action) if action.is_open_to_strangers());
-        if !is_open || self.state.accounts.contains(&request.account) {
+        if !request.is_free_to_strangers() {
             self.state.accounts.upsert(request.account, |account| {
                 account.nonces.spend(request.nonce);
                 account.balance -= request.fee;
             });
         }
-        self.state.credit(self.fee_account, request.fee);
+        let burned = self.state.rules().burned_of(request.fee);
+        if burned > Amount::ZERO {
+            self.state.burned.upsert((), |sum| *sum += burned);
+        }
+        self.state.credit(self.fee_account, request.fee - burned);
         let outcome = match self.act(request.account, &request.action) {
             Ok(number) => Outcome::Accepted { number },
             Err(refusal) => Outcome::Refused(refusal),

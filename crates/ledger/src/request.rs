@@ -41,7 +41,7 @@ pub struct Request {
     pub account: AccountId,
     /// Any nonce that the account hasn't spent. Consecutive ones keep the account small.
     pub nonce: Nonce,
-    /// Paid to the block's proposer, whether the action is accepted or refused.
+    /// Paid whether the action is accepted or refused. Some is burned, and the proposer gets the rest.
     pub fee: Amount,
     /// What to do.
     pub action: Action,
@@ -55,6 +55,12 @@ impl Request {
     pub fn id(&self) -> RequestId {
         let Self { account, nonce, fee, action, signature: _ } = self;
         RequestId(Digest::of("quay/request", &(account, nonce, fee, action)).0)
+    }
+
+    /// Whether it leaves its sender's account as it was, or makes none.
+    pub(crate) fn is_free_to_strangers(&self) -> bool {
+        self.fee == Amount::ZERO
+            && matches!(&self.action, Action::Bridge(action) if action.is_open_to_strangers())
     }
 
     /// The space that the request takes in a block.

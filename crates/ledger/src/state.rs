@@ -74,6 +74,10 @@ tables! {
     4 retired: AccountId => (),
     /// The roster that each replacement began, by the first of Quay's seed trees that is under it.
     5 tree_rosters: TreeId => RosterId,
+    /// One row: the fees that were burned. The vault holds those coins, and owes them to nobody.
+    6 burned: () => Amount,
+    /// One row: how long crossings have been standing still. Only quotes read it.
+    7 delays: () => Delays,
 
     /// One row, fixed at genesis: the bridge's constants.
     10 settings: () => Settings,

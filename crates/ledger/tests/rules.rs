@@ -41,7 +41,8 @@ fn units(state: &State, account: u8) -> u64 {
 fn a_transfer_pays_its_receiver_and_the_proposer_and_leaves_the_parent_alone() {
     let parent = start();
     let after = run(&parent, &[transfer(0, 0, 5, 30)]).unwrap().state;
-    assert_eq!([0, 5, SEQUENCER].map(|account| units(&after, account)), [68, 30, 2]);
+    assert_eq!([0, 5, SEQUENCER].map(|account| units(&after, account)), [68, 30, 1]);
+    assert_eq!(after.total_burned(), Amount::ONE_SAT);
     assert_eq!(units(&parent, 0), 100);
 }
 
@@ -210,7 +211,7 @@ proptest! {
                 stored.insert(row.key.to_vec().into(), row.value.unwrap().to_vec().into());
             }
             state = effects.state;
-            prop_assert_eq!(state.total_balance(), Amount::from_sat(300));
+            prop_assert_eq!(state.total_balance() + state.total_burned(), Amount::from_sat(300));
         }
         let stored: Vec<_> = stored.into_iter().map(|(key, value)| Entry { key, value }).collect();
         prop_assert!(State::restore(&stored).unwrap().entries().eq(state.entries()));

@@ -75,20 +75,24 @@ where
 async fn submit(service: Arc<Service>, call: Submit) -> Result<impl Frames<Submit>, ApiError> {
     let count = call.requests.len();
     let mut submission = Submission::start(service, call.min_height, call.requests).await?;
-    let (mut rejected, mut busy) = (Vec::new(), 0);
-    for (position, reason) in submission.turned_away.drain(..) {
-        match reason {
-            TurnedAway::Rejected(rejection) => rejected.push((position, rejection)),
-            TurnedAway::Busy => busy += 1,
-        }
-    }
-    if busy == count.max(1) {
+    let busy = submission.turned_away.iter().filter(|(_, reason)| *reason == TurnedAway::Busy);
+    if busy.count() == count.max(1) {
         return Err(TurnedAway::Busy.into());
     }
+    let rejections = |submission: &mut Submission| {
+        let rejected = submission.turned_away.drain(..).filter_map(|(position, it)| match it {
+            TurnedAway::Rejected(rejection) => Some((position, rejection)),
+            TurnedAway::Busy => None,
+        });
+        SubmitNews::Rejected(rejected.collect())
+    };
     Ok(try_stream! {
-        yield vec![SubmitNews::Rejected(rejected)];
+        yield vec![rejections(&mut submission)];
         while let Some(proofs) = submission.next().await? {
-            yield proofs.into_iter().map(Box::new).map(SubmitNews::Confirmed).collect();
+            yield match proofs.is_empty() {
+                true => vec![rejections(&mut submission)],
+                false => proofs.into_iter().map(Box::new).map(SubmitNews::Confirmed).collect(),
+            };
         }
     })
 }

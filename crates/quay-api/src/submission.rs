@@ -14,12 +14,17 @@ use crate::service::Service;
 /// How long a caller is kept waiting for an outcome. It can then send the request again.
 const OUTCOME_WAIT: Duration = Duration::from_secs(10);
 
+/// A request that has waited this long is checked again with each block. Pools drop one that can no
+/// longer land, such as the second report of a false claim, and its caller must hear of that.
+const RECHECK_AFTER: Duration = Duration::from_secs(1);
+
 /// Requests that have been handed over.
 pub(crate) struct Submission {
-    /// Those that the node didn't take, by their position.
+    /// Those that the node didn't take or has dropped since, by their position.
     pub(crate) turned_away: Vec<(usize, TurnedAway)>,
-    awaited: Vec<RequestId>,
-    deadline: Instant,
+    awaited: Vec<(usize, RequestId)>,
+    requests: Vec<Request>,
+    began: Instant,
     service: Arc<Service>,
 }
 
@@ -32,11 +37,11 @@ impl Submission {
     ) -> Result<Self, ApiError> {
         service.reach(min_height).await?;
         service.submitted.inc_by(requests.len() as u64);
-        let deadline = Instant::now() + OUTCOME_WAIT;
         let mut submission = Self {
             turned_away: Vec::new(),
             awaited: Vec::new(),
-            deadline,
+            requests: requests.clone(),
+            began: Instant::now(),
             service: service.clone(),
         };
         let has_landed = |id: &RequestId| service.replica.height_of(id).is_some();
@@ -69,7 +74,7 @@ impl Submission {
 
     fn note(&mut self, (position, id): (usize, RequestId), verdict: Result<(), TurnedAway>) {
         match verdict {
-            Ok(()) => self.awaited.push(id),
+            Ok(()) => self.awaited.push((position, id)),
             Err(reason) => {
                 self.service.rejected.inc_by((reason != TurnedAway::Busy).into());
                 self.turned_away.push((position, reason));
@@ -77,17 +82,32 @@ impl Submission {
         }
     }
 
-    /// The next outcomes, or `None` when all are in or the time is up.
+    /// The next outcomes, or `None` when all are in or the time is up. There are none if the news is
+    /// in `turned_away`.
     pub(crate) async fn next(&mut self) -> Result<Option<Vec<ProvenOutcomes>>, ApiError> {
         let replica = &self.service.replica;
         let mut head = replica.watch();
         while !self.awaited.is_empty() {
-            let landed: Vec<_> =
-                self.awaited.extract_if(.., |id| replica.height_of(id).is_some()).collect();
+            // Taken first, so that a request whose own block spent its nonce is found to have landed.
+            let newest = replica.head();
+            let landed = self.awaited.extract_if(.., |(_, id)| replica.height_of(id).is_some());
+            let landed: Vec<_> = landed.map(|(_, id)| id).collect();
             if !landed.is_empty() {
                 return self.service.outcomes(landed).await.map(Some);
             }
-            if !matches!(timeout_at(self.deadline, head.changed()).await, Ok(Ok(()))) {
+            if self.began.elapsed() >= RECHECK_AFTER {
+                self.awaited.retain(|&(position, _)| {
+                    let Err(why) = newest.state().admit(&self.requests[position]) else {
+                        return true;
+                    };
+                    self.turned_away.push((position, TurnedAway::Rejected(why)));
+                    false
+                });
+                if !self.turned_away.is_empty() {
+                    return Ok(Some(Vec::new()));
+                }
+            }
+            if !matches!(timeout_at(self.began + OUTCOME_WAIT, head.changed()).await, Ok(Ok(()))) {
                 break;
             }
         }

@@ -45,7 +45,8 @@ pub struct Submit {
 /// What a node has to say about a [`Submit`].
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum SubmitNews {
-    /// Comes first: the requests that the node turned away, by their position in the call.
+    /// The requests that the node turned away, by their position in the call. It comes first, and
+    /// again if one that the node took can no longer land.
     Rejected(
         #[serde(deserialize_with = "codec::at_most::<MAX_BATCH, _, _>")] Vec<(usize, Rejection)>,
     ),

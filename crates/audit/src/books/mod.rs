@@ -7,6 +7,7 @@ mod accounts;
 mod committee;
 mod facts;
 mod requests;
+mod room;
 mod seats;
 mod withdrawals;
 
@@ -38,7 +39,7 @@ const RUNS_AT_ONCE: usize = 256;
 #[derive(Debug, Clone, Copy)]
 pub struct Page {
     pub digest: Digest,
-    /// The opening balances and bonds, plus all mints, less the bonds that were burnt.
+    /// The opening balances and bonds, plus all mints, less the bonds and fees that were burned.
     pub issued: SignedAmount,
     /// What Takes and harbour payouts have since paid of that.
     pub redeemed: SignedAmount,

@@ -50,9 +50,12 @@ impl Books<'_> {
         }
         if request.fee > Amount::ZERO {
             self.accounts.change(payer).balance -= signed(request.fee);
-            self.accounts.credit(proposer, signed(request.fee));
+            let half = Amount::from_sat(self.founding.network.fee.to_sat().div_ceil(2));
+            let burned = signed(request.fee.min(half));
+            self.accounts.credit(proposer, signed(request.fee) - burned);
+            self.page.issued -= burned;
         }
-        let verdict = self.enter_action(id, request, payer);
+        let verdict = self.enter_action((id, request), payer, found);
         if verdict != Verdict::Unjudged && !self.nonces.insert((payer, request.nonce.0)) {
             let text = format!("request {id} in Quay block {at} uses a nonce a second time");
             found.add(Promise::Final, text);
@@ -60,7 +63,12 @@ impl Books<'_> {
         self.requests.entry(id).or_insert(Landed { at, verdict });
     }
 
-    fn enter_action(&mut self, id: RequestId, request: &Request, payer: AccountIndex) -> Verdict {
+    fn enter_action(
+        &mut self,
+        (id, request): (RequestId, &Request),
+        payer: AccountIndex,
+        found: &mut Violations,
+    ) -> Verdict {
         match &request.action {
             Action::Transfer { to, amount } if self.debit(id, payer, *amount) => {
                 self.accounts.credit(*to, signed(*amount));
@@ -70,7 +78,11 @@ impl Books<'_> {
             Action::Bridge(BridgeAction::Withdraw { script, amount, fee_max }) => {
                 let parts = self.price(script, *amount);
                 let fee = parts.iter().map(|(_, fee)| *fee).sum();
-                if !parts.is_empty() && fee <= *fee_max && self.debit(id, payer, *amount + fee) {
+                if !parts.is_empty()
+                    && !self.had_no_room((id, request.account), &parts, found)
+                    && fee <= *fee_max
+                    && self.debit(id, payer, *amount + fee)
+                {
                     self.escrow(payer, script, &parts)
                 } else {
                     Verdict::Refused

@@ -34,6 +34,8 @@ pub struct Withdrawals {
     pub parts: Vec<Part>,
     /// What each payout gave users, and the fees that they paid for it.
     pub paid_by: HashMap<TransactionIndex, (Amount, Amount)>,
+    /// How many parts Quay has yet to settle, and what they ask for.
+    pub unsettled: (u64, Amount),
     open: BTreeSet<(ScriptIndex, Amount, WithdrawalId)>,
     /// The last withdrawal to have ended, of those that ask for each output.
     ended: HashMap<(ScriptIndex, Amount), WithdrawalId>,
@@ -59,6 +61,11 @@ impl Withdrawals {
 
     fn end(&mut self, id: WithdrawalId) -> &mut Part {
         let part = &mut self.parts[id.0 as usize];
+        if part.payout.is_none() {
+            let (count, amount) = self.unsettled;
+            self.unsettled =
+                (count.saturating_sub(1), amount.checked_sub(part.amount).unwrap_or_default());
+        }
         if let Some(script) = part.script {
             self.open.remove(&(script, part.amount, id));
             self.ended.insert((script, part.amount), id);
@@ -78,6 +85,7 @@ impl Books<'_> {
         let first = WithdrawalId(all.parts.len() as u64);
         for (id, &(amount, fee)) in (first.0..).map(WithdrawalId).zip(parts) {
             all.open.extend(script.map(|script| (script, amount, id)));
+            all.unsettled = (all.unsettled.0 + 1, all.unsettled.1 + amount);
             all.parts.push(Part {
                 account,
                 script,

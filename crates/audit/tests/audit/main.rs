@@ -7,5 +7,6 @@ mod doctored_ledgers;
 mod doctored_waits;
 mod honest;
 mod plays;
+mod room;
 mod story;
 mod unusable;

@@ -10,6 +10,7 @@ use wallet::{cli::WalletFile, coins};
 
 use super::burial::bury;
 use super::files;
+use crate::card::{Card, Seat};
 use crate::{Charter, Deed, Override, Terms};
 
 const LANES: usize = 32;
@@ -64,10 +65,15 @@ pub(super) async fn run(arguments: Arguments) -> anyhow::Result<()> {
 impl Arguments {
     fn charter(&self) -> anyhow::Result<Charter> {
         let (mut settings, mut lanes) = (Settings::new(Params::production()), LANES);
+        let cards: Vec<Card> =
+            self.cards.iter().map(|file| files::read(file)).collect::<Result<_, _>>()?;
+        let sequencers = cards.iter().filter(|it| matches!(it.party.seat, Seat::Sequencer { .. }));
+        let least_ms = Settings::least_signing_ms(sequencers.count(), self.turn_ms);
+        settings.signing_ms = settings.signing_ms.max(least_ms);
         Override::apply(&self.set, &mut settings, &mut lanes)?;
         let (turn_ms, quay_seeds) = (self.turn_ms, self.quay_seeds);
         Ok(Charter {
-            cards: self.cards.iter().map(|file| files::read(file)).collect::<Result<_, _>>()?,
+            cards,
             terms: Terms { settings, lanes, turn_ms, quay_fee: QUAY_FEE, quay_seeds },
         })
     }

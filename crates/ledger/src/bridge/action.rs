@@ -69,8 +69,8 @@ pub enum BridgeAction {
 }
 
 impl BridgeAction {
-    /// Whether someone with no coins may send it. Such a request makes no account and so may
-    /// spend no nonce: what stops a replay is that it is admitted only while it has an effect.
+    /// Whether someone with no coins may send it. With no fee it spends no nonce, since nonces
+    /// are kept for good: what stops a replay is that it is admitted only while it has an effect.
     pub(crate) fn is_open_to_strangers(&self) -> bool {
         matches!(self, Self::OpenAddress { .. } | Self::ReportClaim { .. })
     }
@@ -93,10 +93,7 @@ impl State {
             return Err(BridgeRefusal::TooLarge);
         }
         match action {
-            Withdraw { script, amount, .. } => {
-                self.waiting().check_room(self.settings(), script, *amount)?;
-                return Ok(self.rules().fee);
-            }
+            Withdraw { .. } => return Ok(self.rules().fee),
             Seat(action) => return self.seat_fee(from, action),
             OpenAddress { roster, refund_key } => self.may_open(*roster, from, *refund_key),
             Reclaim { withdrawal, form } => self.may_reclaim(from, *withdrawal, *form),

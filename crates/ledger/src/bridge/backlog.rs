@@ -59,6 +59,13 @@ impl Backlog {
         settings.withdrawal_in(self.limit.unwrap_or(usize::MAX).saturating_sub(self.batches))
     }
 
+    /// How many Keelchain blocks the lanes need for the batches ahead of this withdrawal's last.
+    pub fn blocks_ahead(&self, settings: &Settings, script: &Script, amount: Amount) -> u32 {
+        let ahead = self.with(settings, script, amount).batches.saturating_sub(1);
+        let cleared = self.limit.unwrap_or(self.ceiling).max(1);
+        (ahead * usize::from(clearing_blocks(&settings.params)) / cleared) as u32
+    }
+
     /// Whether the lanes can pay this withdrawal in time, if anyone is paying.
     pub fn check_room(
         &self,
@@ -91,6 +98,11 @@ impl Backlog {
         }
         self
     }
+}
+
+/// What is confirmed must be paid in time even if the deepest reorg takes its blocks away.
+fn clearing_blocks(params: &Params) -> u16 {
+    Params::PAYOUT_BLOCKS.saturating_sub(params.burial_blocks).max(1)
 }
 
 impl Pace {
@@ -134,8 +146,7 @@ impl State {
     /// Counts afresh. Between Keelchain blocks nothing is mined, and cutting a batch changes no count.
     pub(super) fn count_backlog(&mut self) {
         let round = self.operators_lanes().count();
-        // What is confirmed must be paid in time even if the deepest reorg takes its blocks away.
-        let blocks = Params::PAYOUT_BLOCKS.saturating_sub(self.params().burial_blocks).max(1);
+        let blocks = clearing_blocks(self.params());
         let ceiling = round * usize::from(blocks);
         let limit = self.pace.get(&()).unwrap_or(&Pace::default()).limit(round, blocks.into());
         let cut = self.operators_lanes().flat_map(|lane| &lane.batches);

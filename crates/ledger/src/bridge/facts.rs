@@ -226,6 +226,7 @@ impl Step<'_> {
         }
         if is_higher {
             self.note_pace();
+            self.note_delays();
         }
         new_tip
     }

@@ -11,6 +11,7 @@
 //! | `congestion`, `slow_start` | how many plans are signed at once |
 //! | `backlog`, `withdrawals`, `lanes`, `payouts`, `pledges` | a withdrawal, from escrow to its payout |
 //! | `receipts`, `receipt_spends`, `lots`, `releases`, `takes`, `bonds` | an operator's credit, from its payout to its Take |
+//! | `delays` | whether crossings are moving, for quotes |
 //! | `reclaims`, `escapes` | the timeout paths |
 //! | `view`, `gathering`, `facts` | Keelchain |
 //! | `members`, `rosters`, `bench`, `seeds`, `notices` | who signs, and who can claim |
@@ -31,6 +32,7 @@ mod charter;
 mod congestion;
 mod costs;
 mod defect;
+mod delays;
 mod deposits;
 mod descent;
 mod escapes;
@@ -81,6 +83,7 @@ pub use bench::Absence;
 pub use bonds::{Operator, Suspicion};
 pub use charter::{Change, Lineage, Statement};
 pub use defect::{Defect, Row};
+pub use delays::Delays;
 pub use deposits::{Deposit, DepositStatus};
 pub use escapes::Harbour;
 pub use event::{Alarm, BridgeEvent};

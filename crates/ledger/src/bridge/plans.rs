@@ -12,8 +12,8 @@ use params::Height;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    BridgeEvent, BridgeRefusal, DepositStatus, LotId, Member, PlanId, Roll, Row, Sealing, Signers,
-    Sitting, Step, Task,
+    BridgeEvent, BridgeRefusal, DepositStatus, LotId, Member, Mined, PlanId, Roll, Row, Sealing,
+    Signers, Sitting, Step, Task,
 };
 use crate::budget::{READ, WRITE};
 use crate::{SequencerIndex, State};
@@ -128,8 +128,12 @@ impl State {
     }
 
     fn is_mined(&self, plan: &Plan) -> bool {
+        self.mined_sweep(plan).is_some()
+    }
+
+    pub(super) fn mined_sweep(&self, plan: &Plan) -> Option<Mined> {
         let first = plan.sweep.deposits.first();
-        first.and_then(|it| self.spender(&it.coin.outpoint)).is_some_and(|by| by.txid == plan.txid)
+        first.and_then(|it| self.spender(&it.coin.outpoint)).filter(|by| by.txid == plan.txid)
     }
 
     fn plan_being_signed(&self, by: SequencerIndex, id: PlanId) -> Result<&Plan, BridgeRefusal> {

@@ -80,6 +80,12 @@ impl Settings {
         }
     }
 
+    /// The least `signing_ms` that cheating leaders can't use up, by leaving a coordinator's requests
+    /// out of all their turns in a row. It leaves one honest turn.
+    pub fn least_signing_ms(sequencers: usize, turn_ms: u64) -> u64 {
+        turn_ms.saturating_mul((sequencers - params::quorum(sequencers) + 1) as u64)
+    }
+
     /// Whether a bridge can run on these. They may come from another party's deed.
     pub(super) fn are_sound(&self) -> bool {
         let amounts = [self.deposit_min, self.withdrawal_min, self.baton_value, self.bond];

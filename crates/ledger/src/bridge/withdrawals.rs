@@ -66,6 +66,7 @@ impl State {
         fee_max: Amount,
     ) -> Result<Amount, BridgeRefusal> {
         let fee = self.settings().quote(self.keelchain().fee_rate, script, amount)?;
+        self.waiting().check_room(self.settings(), script, amount)?;
         if fee > fee_max { Err(BridgeRefusal::FeeOverCap { fee }) } else { Ok(amount + fee) }
     }
 }

@@ -191,3 +191,24 @@ fn a_vetoed_escape_sends_the_user_back_to_quay() {
     let lot = world.state.lots.get(&lot).unwrap();
     assert!(lot.is_free_for(Claimant::Operator(OperatorId(0))) && !lot.is_free_for(Claimant::Quay));
 }
+
+#[test]
+fn a_withdrawal_made_while_quay_catches_up_gets_its_whole_timeout() {
+    let mut world = World::new();
+    (0..40).for_each(|_| _ = world.keelchain.mine(world.time_ms));
+    world.follow();
+    world.pass();
+    assert!(!world.state.is_following_keelchain(world.time_ms));
+    let withdrawal = world.withdraw(coins(1));
+    world.learn();
+    let until = world.state.tip() + (world.state.params().reclaim_blocks - 1);
+    let reclaim = BridgeAction::Reclaim { withdrawal, form: ReclaimForm::OnQuay };
+    assert_eq!(world.ask(By::User, reclaim), Err(BridgeRefusal::TooEarly { until }));
+
+    // A leader can't put the timeout off by naming a height that voters haven't seen.
+    world.keelchain.mine(world.time_ms);
+    world.follow();
+    let mut facts = world.view.news(&world.state).unwrap().unwrap();
+    facts.reached = Some(facts.tip.height + 1u32);
+    assert!(world.view.agrees(&world.state, &facts).is_err());
+}

@@ -104,10 +104,11 @@ pub(super) async fn submit(
     let request = Request { account, nonce, fee, action, signature };
     let id = request.id();
     let mut submission = Submission::start(service.0, floor.min_height, vec![request]).await?;
+    let proofs = submission.next().await?;
     if let Some((_, reason)) = submission.turned_away.pop() {
         return Err(reason.into());
     }
-    let status = Status::new(id, submission.next().await?.and_then(|mut proofs| proofs.pop()));
+    let status = Status::new(id, proofs.and_then(|mut proofs| proofs.pop()));
     let code = match status {
         Status::Pending { .. } => StatusCode::ACCEPTED,
         Status::Confirmed { .. } => StatusCode::OK,

@@ -174,10 +174,20 @@ impl World {
         let network =
             self.played.as_ref().map_or(NetworkId([0; 32]), |_| self.genesis.network().id);
         let request = by.key().sign(network, Nonce(self.blocks), fee, action);
+        let no_room = Refusal::from(BridgeRefusal::NoRoom);
         match self.state.admit(&request) {
             Err(Rejection::WouldBeRefused(refusal)) => Outcome::Refused(refusal),
+            _ if self.state.screen(&request) == Err(Rejection::WouldBeRefused(no_room.clone())) => {
+                Outcome::Refused(no_room)
+            }
             _ => self.execute(Body { facts: None, requests: vec![request] }).outcomes.remove(0).1,
         }
+    }
+
+    /// Makes one Quay block of these requests, with no check at the door.
+    pub fn land(&mut self, requests: Vec<ledger::Request>) -> Vec<Outcome> {
+        let outcomes = self.execute(Body { facts: None, requests }).outcomes;
+        outcomes.into_iter().map(|(_, outcome)| outcome).collect()
     }
 
     /// The sequencer that holds `seat` now.
@@ -250,7 +260,7 @@ impl World {
         self.state.balance(&of.key().id())
     }
 
-    /// What the vault holds beyond what Quay owes.
+    /// What the vault holds beyond what Quay owes and the fees that it burned.
     pub fn margin(&self) -> Option<Amount> {
         let (state, chain) = (&self.state, self.keelchain.chain());
         let held = |outpoint: &OutPoint| {
@@ -272,7 +282,7 @@ impl World {
         let owed = (escrow.map(|(_, it)| it.amount + it.fee))
             .chain(state.operators.iter().map(|(_, it)| it.bond))
             .chain(state.receipts.iter().map(|(_, it)| it.credit));
-        vault.checked_sub(state.total_balance() + owed.sum())
+        vault.checked_sub(state.total_balance() + state.total_burned() + owed.sum())
     }
 
     fn execute(&mut self, body: Body) -> Effects {

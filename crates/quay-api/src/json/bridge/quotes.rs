@@ -1,9 +1,11 @@
 //! What a crossing would cost now, and how long it takes.
 
+use std::time::SystemTime;
+
 use axum::Json;
 use bitcoin::{Address, FeeRate};
 use ledger::bridge::BridgeRefusal;
-use ledger::{Amount, Height};
+use ledger::{Amount, Height, State};
 use params::Params;
 use quay_client::wire::Problem;
 use serde::{Deserialize, Serialize};
@@ -36,10 +38,18 @@ pub(super) struct DepositQuote {
     minted: u64,
     /// The going rate, in units for 1,000 vbytes.
     fee_rate: u64,
-    /// Keelchain blocks from sending the payment to the mint, if nothing goes wrong.
+    /// Keelchain blocks from sending the payment to the mint. It grows while deposits are held up.
     expected_blocks: u32,
     /// Blocks until it can be refunded, if it is not minted.
     refund_blocks: u16,
+    /// False from when deposits have waited 4 blocks with no Sweep mined, until one is. This one will
+    /// then probably have to be refunded.
+    operators_signing: bool,
+    /// False if Quay is catching up with Keelchain, or has had no block of it for eight times the
+    /// usual gap. Nothing is minted, paid or reclaimed until it follows again.
+    following_keelchain: bool,
+    /// The newest Keelchain block that Quay has acted on. Compare it with your own node's.
+    keelchain_height: u32,
 }
 
 /// What a deposit is likely to cost, and how long it takes.
@@ -65,8 +75,11 @@ pub(super) async fn deposit_quote(
         fee,
         minted: amount - fee,
         fee_rate: per_kilo_vbyte(state.keelchain().fee_rate),
-        expected_blocks: until_buried(params),
+        expected_blocks: until_buried(params, until_mined(state, state.delays().unswept_blocks, 0)),
         refund_blocks: params.refund_blocks,
+        operators_signing: state.are_deposits_moving(),
+        following_keelchain: is_following(state),
+        keelchain_height: state.tip().0,
     }))
 }
 
@@ -95,16 +108,22 @@ pub(super) struct WithdrawalQuote {
     parts: usize,
     /// The going rate, in units for 1,000 vbytes.
     fee_rate: u64,
-    /// Keelchain blocks until its payout is mined, if operators are live and no queue has formed.
+    /// Keelchain blocks until its payout is mined. It grows with the queue, and while nothing is paid.
     expected_blocks: u32,
     /// Blocks until that payout is buried.
     final_blocks: u32,
     /// Blocks within which it is paid if one honest operator is live.
     promised_blocks: u16,
-    /// False when next to nothing has been paid for an hour. It will then probably be reclaimed.
+    /// False from when withdrawals have waited 4 blocks with none paid, until one is, or if next to
+    /// nothing has been paid for an hour. This one will then probably be reclaimed.
     operators_paying: bool,
     /// Blocks until it can be reclaimed, if it is not paid.
     reclaim_blocks: u16,
+    /// False if Quay is catching up with Keelchain, or has had no block of it for eight times the
+    /// usual gap. Nothing is minted, paid or reclaimed until it follows again.
+    following_keelchain: bool,
+    /// The newest Keelchain block that Quay has acted on. Compare it with your own node's.
+    keelchain_height: u32,
 }
 
 /// What a withdrawal would cost now, and how long it takes.
@@ -132,6 +151,8 @@ pub(super) async fn withdrawal_quote(
     backlog.check_room(state.settings(), &script, Amount::from_sat(amount)).map_err(refused)?;
     let fee = parts.iter().map(|(_, fee)| fee.to_sat()).sum();
     let request_fee = state.rules().fee.to_sat();
+    let queue_blocks = backlog.blocks_ahead(state.settings(), &script, Amount::from_sat(amount));
+    let expected_blocks = until_mined(state, state.delays().unpaid_blocks, queue_blocks);
     Ok(Json(WithdrawalQuote {
         amount,
         fee,
@@ -139,16 +160,32 @@ pub(super) async fn withdrawal_quote(
         total: amount + fee + request_fee,
         parts: parts.len(),
         fee_rate: per_kilo_vbyte(fee_rate),
-        expected_blocks: CROSSING_BLOCKS,
-        final_blocks: until_buried(params),
+        expected_blocks,
+        final_blocks: until_buried(params, expected_blocks),
         promised_blocks: Params::PAYOUT_BLOCKS,
-        operators_paying: backlog.are_operators_paying(),
+        operators_paying: state.are_withdrawals_moving(),
         reclaim_blocks: params.reclaim_blocks,
+        following_keelchain: is_following(state),
+        keelchain_height: state.tip().0,
     }))
 }
 
-fn until_buried(params: &Params) -> u32 {
-    CROSSING_BLOCKS + u32::from(params.burial_blocks) - 1
+/// Work that has stood still for longer than a crossing takes is likely to stand as long again.
+fn until_mined(state: &State, stalled_blocks: u32, queue_blocks: u32) -> u32 {
+    CROSSING_BLOCKS
+        .max(stalled_blocks)
+        .saturating_add(queue_blocks)
+        .saturating_add(state.blocks_behind())
+}
+
+fn until_buried(params: &Params, mining_blocks: u32) -> u32 {
+    mining_blocks.saturating_add(u32::from(params.burial_blocks) - 1)
+}
+
+/// By this node's clock, since Quay's own stands still if Quay does.
+fn is_following(state: &State) -> bool {
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    state.is_following_keelchain(now.as_millis().try_into().unwrap_or(u64::MAX))
 }
 
 fn per_kilo_vbyte(fee_rate: FeeRate) -> u64 {
