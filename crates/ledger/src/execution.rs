@@ -7,6 +7,7 @@ use crate::{
     Outcome, Refusal, Rejection, Request, RequestId, SequencerIndex, Slot, State, Successor,
     Writes,
     bridge::{Facts, Step},
+    budget::Budget,
     codec,
 };
 
@@ -18,6 +19,8 @@ pub enum InvalidBody {
     UnknownProposer(SequencerIndex),
     #[error("the body takes more than {MAX_BODY_BYTES} bytes")]
     TooLarge,
+    #[error("the requests take more work than one block may")]
+    OverBudget,
     #[error("the facts are malformed or impossible, or this Quay has no bridge")]
     BadFacts,
     #[error("request {id} may not be in the block: {reason}")]
@@ -46,6 +49,7 @@ pub struct Execution {
     new_tip: bool,
     fee_account: AccountId,
     room_bytes: usize,
+    budget: Budget,
     outcomes: Vec<(RequestId, Outcome)>,
     events: Vec<Event>,
     /// The candidate that a quorum has endorsed. It takes its seat as the block ends.
@@ -65,6 +69,7 @@ impl Execution {
             new_tip: false,
             fee_account: *proposer.ok_or(InvalidBody::UnknownProposer(slot.proposer))?,
             room_bytes: room_bytes.ok_or(InvalidBody::TooLarge)?,
+            budget: Budget::REQUESTS,
             outcomes: Vec::new(),
             events: Vec::new(),
             elected: None,
@@ -91,8 +96,15 @@ impl Execution {
     pub fn apply(&mut self, request: &Request) -> Result<(), InvalidBody> {
         let id = request.id();
         self.state.admit(request).map_err(|reason| InvalidBody::Inadmissible { id, reason })?;
-        self.room_bytes =
-            self.room_bytes.checked_sub(request.size_bytes()).ok_or(InvalidBody::TooLarge)?;
+        let size_bytes = request.size_bytes();
+        let room_bytes = self.room_bytes.checked_sub(size_bytes).ok_or(InvalidBody::TooLarge)?;
+        if let Action::Bridge(action) = &request.action
+            && let cost @ 1.. = self.state.action_cost(request.account, action, size_bytes)
+            && !self.budget.allows(cost)
+        {
+            return Err(InvalidBody::OverBudget);
+        }
+        self.room_bytes = room_bytes;
 
         if !request.is_free_to_strangers() {
             self.state.accounts.upsert(request.account, |account| {

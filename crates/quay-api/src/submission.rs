@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use ledger::{Height, Rejection, Request, RequestId};
 use quay_proof::ProvenOutcomes;
+use replica::Head;
 use tokio::time::{Instant, timeout_at};
 
 use crate::TurnedAway;
@@ -25,6 +26,8 @@ pub(crate) struct Submission {
     awaited: Vec<(usize, RequestId)>,
     requests: Vec<Request>,
     began: Instant,
+    /// The newest block then. A request that it didn't admit was taken on a newer node's word.
+    first_head: Head,
     service: Arc<Service>,
 }
 
@@ -42,6 +45,7 @@ impl Submission {
             awaited: Vec::new(),
             requests: requests.clone(),
             began: Instant::now(),
+            first_head: service.replica.head(),
             service: service.clone(),
         };
         let has_landed = |id: &RequestId| service.replica.height_of(id).is_some();
@@ -97,7 +101,10 @@ impl Submission {
             }
             if self.began.elapsed() >= RECHECK_AFTER {
                 self.awaited.retain(|&(position, _)| {
-                    let Err(why) = newest.state().admit(&self.requests[position]) else {
+                    let admit = |head: &Head| head.state().admit(&self.requests[position]);
+                    let Some(why) =
+                        admit(&newest).err().filter(|_| admit(&self.first_head).is_ok())
+                    else {
                         return true;
                     };
                     self.turned_away.push((position, TurnedAway::Rejected(why)));

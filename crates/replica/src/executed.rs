@@ -120,6 +120,7 @@ impl Executed {
             match execution.apply(&request) {
                 Ok(()) => requests.push(request),
                 Err(InvalidBody::Inadmissible { id, reason }) => rejected.push((id, reason)),
+                Err(InvalidBody::OverBudget) => {}
                 Err(InvalidBody::TooLarge) => break,
                 Err(invalid) => return Err(invalid),
             }

@@ -2,13 +2,50 @@
 
 use std::collections::BTreeSet;
 
-use bitcoin::OutPoint;
+use bitcoin::{Amount, OutPoint};
 
-use super::{LotId, Mined, Plan, PlanId, Subject};
-use crate::State;
-use crate::budget::{DERIVE, WRITE};
+use super::settings::PARTS_MAX;
+use super::{BridgeAction, LotId, Mined, Plan, PlanId, Subject};
+use crate::budget::{DERIVE, READ, WRITE};
+use crate::{AccountId, State};
+
+/// Parts of a withdrawal that can be priced in the time of one [`READ`].
+const PARTS_A_READ: u64 = 16;
+/// Bytes of a member's request that can be hashed and gone through in that time.
+const BYTES_A_READ: usize = 8;
 
 impl State {
+    /// What an admitted request costs beyond the few rows that any does.
+    pub(crate) fn action_cost(
+        &self,
+        from: AccountId,
+        action: &BridgeAction,
+        size_bytes: usize,
+    ) -> usize {
+        use BridgeAction::*;
+        let parts = |amount: Amount| amount.to_sat() / self.settings().batch_max.to_sat();
+        let own = match action {
+            Reclaim { .. } | ReportClaim { .. } => return 0,
+            Withdraw { amount, .. } => {
+                // What it can't afford is only priced, or overdrafts could use up the budget.
+                let priced = parts(*amount).min(PARTS_MAX);
+                let made = if *amount <= self.balance(&from) { priced } else { 0 };
+                return READ * (priced / PARTS_A_READ) as usize + 4 * WRITE * made as usize;
+            }
+            StoreGraph { lot, .. } => {
+                let plan = self.lots.get(lot).and_then(|lot| self.plans.get(&lot.plan()?));
+                let is_verified =
+                    plan.is_some_and(|it| !self.needs_an_honest_signer(it, it.signers.roster));
+                usize::from(is_verified) * self.graph_cost()
+            }
+            Accuse { members } => READ * members.len(),
+            Seat(_) | AddSeeds(_) => DERIVE,
+            MakeSealKey(_) => DERIVE * self.rules().sequencers.len(),
+            _ => 0,
+        };
+        own + DERIVE + size_bytes / BYTES_A_READ
+    }
+
     /// What it costs to make a plan, to give it up or to settle it.
     pub(super) fn plan_cost(&self, plan: &Plan) -> usize {
         let lots = plan.lots.len() + plan.roll.as_ref().map_or(0, |roll| roll.lots.len());

@@ -101,7 +101,7 @@ impl State {
     /// Whether one of a plan's deposits can't be spent without the members of `roster`, who
     /// check the stored graphs first. An older address may be under keys that are all cheats' by
     /// now, and they could sign the Sweep by themselves.
-    fn needs_an_honest_signer(&self, plan: &Plan, roster: RosterId) -> bool {
+    pub(super) fn needs_an_honest_signer(&self, plan: &Plan, roster: RosterId) -> bool {
         let Ok(now) = self.sitting(roster).map(Sitting::roster) else { return false };
         let earlier = plan.sweep.deposits.iter().filter_map(|it| self.sitting(it.roster).ok());
         earlier.map(Sitting::roster).any(|then| {

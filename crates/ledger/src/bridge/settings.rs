@@ -11,7 +11,7 @@ use crate::State;
 /// Each withdrawal pays for all of it, since it may be alone in its batch.
 const PAYOUT_OVERHEAD_VBYTES: u64 = 560;
 /// Keeps what one request adds to a block's work small.
-const PARTS_MAX: u64 = 4_096;
+pub(super) const PARTS_MAX: u64 = 4_096;
 
 /// Two days. Finished crossings are in every node's memory, at about a MiB for each block of the peak.
 const HISTORY_BLOCKS: u32 = 288;
