@@ -59,7 +59,7 @@ of checked requests must compare signatures as well as ids.
 
 ## Limits
 
-- Accounts are never deleted, since that would free their nonces. The fee is the only brake on making new ones.
+- Accounts are never deleted, since that would free their nonces. The fee is the only brake on making new ones, and half of it is [burned](burned-fees.md).
 - Requests don't expire. To cancel one, land another with the same nonce.
 - Outcomes live in the block log, not the state. Once the block is pruned, or on a node that has just synced its state, sending the
   request again is still harmless, but the answer is `NonceSpent` and not the first outcome.

@@ -1,0 +1,22 @@
+# Quotes that warn
+
+## The problem
+
+With every operator stopped, an independent review was quoted `operators_paying: true` and 2 blocks for over 60 blocks. The flag came from the lanes' pace, in which an idle lane keeps up, so a quiet
+bridge never looked silent. It was told the same after a deep reorg had stopped Quay for good. And after a long outage, 7 of 176 withdrawals could be reclaimed within seconds, because they were dated by a
+Keelchain height that Quay was about to race past.
+
+## What was chosen
+
+**Count the blocks that work has stood still.** One row counts those that withdrawals have waited since a Payout was mined, and likewise for deposits and Sweeps. At 4 the quote warns. Changing the pace itself was turned down,
+since it decides which withdrawals Quay takes, and is right for that. Heartbeats from operators would find an idle bridge's failure too, but an operator that answers need not pay, and Quay would never be at rest.
+
+**Judge a stop by the usual gap between blocks.** A relay has no Keelchain node, and no setting gives the block time, so Quay keeps the mean of its last 32 gaps. Eight times that happens by chance once in 3,000 blocks (derived),
+and takes 80 minutes to show. So the quote also gives Quay's height, which a wallet can compare with its own node's at once.
+
+**Let the facts say how far Keelchain has got.** A leader that is ahead of Quay names its own height less one, and a voter accepts any height that it has seen. The other way was for leaders to hold withdrawals back while
+catching up, which leaves requests unanswered. A cheating leader can leave the height out, but can't lower one that an honest leader has given.
+
+## Limits
+
+The first user of an idle, dead bridge gets no warning, and the first after the operators' return gets a false one. One cheat that pays a batch every third block hides the first flag, until the pace shows it.
