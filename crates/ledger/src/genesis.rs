@@ -31,7 +31,7 @@ impl Rules {
     /// The part of a request's fee that nobody gets: half of the least fee. A request can add an
     /// account or a gap in its nonces for good, and a leader must not buy those from itself.
     pub fn burned_of(&self, fee: Amount) -> Amount {
-        fee.min(self.fee - self.fee / 2)
+        fee.min(self.fee / 2)
     }
 }
 

@@ -50,8 +50,7 @@ impl Books<'_> {
         }
         if request.fee > Amount::ZERO {
             self.accounts.change(payer).balance -= signed(request.fee);
-            let half = Amount::from_sat(self.founding.network.fee.to_sat().div_ceil(2));
-            let burned = signed(request.fee.min(half));
+            let burned = signed(request.fee.min(self.founding.network.fee / 2));
             self.accounts.credit(proposer, signed(request.fee) - burned);
             self.page.issued -= burned;
         }

@@ -87,8 +87,7 @@ fn replay(
             bail!("request {id} is not a transfer");
         };
         ensure!(pay(balances, from, proposer, request.fee), "request {id} couldn't pay its fee");
-        let burned = Amount::from_sat(network.fee.to_sat().div_ceil(2));
-        *balances.entry(proposer).or_default() -= burned.min(request.fee);
+        *balances.entry(proposer).or_default() -= request.fee.min(network.fee / 2);
         let landing = (block.header.height, pay(balances, from, to, amount));
         ensure!(landings.insert(id, landing).is_none(), "request {id} landed twice");
     }

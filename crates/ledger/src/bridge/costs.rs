@@ -40,7 +40,7 @@ impl State {
             }
             Accuse { members } => READ * members.len(),
             Seat(_) | AddSeeds(_) => DERIVE,
-            MakeSealKey(_) => DERIVE * self.rules().sequencers.len(),
+            MakeSealKey(_) | StoreTakeSeal { .. } => DERIVE * self.rules().sequencers.len(),
             _ => 0,
         };
         own + DERIVE + size_bytes / BYTES_A_READ

@@ -32,12 +32,14 @@ impl State {
         self.defect.get(&()).copied().map_or(Ok(()), Err)
     }
 
-    /// All that Quay owes: balances, escrow, bonds and credit.
+    /// All that Quay owes: balances, escrow, bonds and credit. Burned fees count too, since their
+    /// coins never leave the vault.
     pub fn owed(&self) -> Amount {
         let escrow = self.withdrawals.iter().filter(|(_, it)| {
             !matches!(it.status, WithdrawalStatus::Paid(_) | WithdrawalStatus::Reclaimed(_))
         });
         sum((self.accounts.iter().map(|(_, it)| it.balance))
+            .chain([self.total_burned()])
             .chain(escrow.flat_map(|(_, it)| [it.amount, it.fee]))
             .chain(self.operators.iter().map(|(_, it)| it.bond))
             .chain(self.receipts.iter().map(|(_, it)| it.credit)))

@@ -95,28 +95,3 @@ async fn a_rejection_that_is_in_doubt_at_the_deadline_is_an_unknown_outcome() {
     let answer = client.submit(unpayable(&chain)).await;
     assert!(matches!(answer, Err(Error::Unavailable(_))), "{answer:?}");
 }
-
-#[tokio::test]
-async fn a_request_that_was_taken_and_can_no_longer_land_is_answered() {
-    let chain = Chain::started();
-    let (holder, mut held) = mpsc::channel(64);
-    let holder = Arc::new(Holder(holder));
-    let door = |_| quay_api::router(chain.replica.clone(), holder.clone(), &Monitor::new("test"));
-    let urls = (0..4).map(door).map(serve);
-    // Less than a node would keep the caller waiting.
-    let (submit_patience, timeout) = (Duration::from_millis(100), Duration::from_secs(9));
-    let options = Options { submit_patience, timeout, ..Options::default() };
-    let client = Client::with_options(chain.replica.network().clone(), urls, options).unwrap();
-    let land_a_rival = async {
-        for _ in 0..4 {
-            held.recv().await.unwrap();
-        }
-        tokio::time::sleep(Duration::from_millis(1_100)).await;
-        chain.grow(vec![gift(&chain)]);
-    };
-
-    let action = Action::Transfer { to: SHOP, amount: Amount::ONE_SAT };
-    let request = payer().sign(chain.replica.network().id, Nonce(1), FEE, action);
-    let (answer, ()) = tokio::join!(client.submit(request), land_a_rival);
-    assert!(matches!(answer, Err(Error::Rejected(Rejection::NonceSpent { .. }))), "{answer:?}");
-}

@@ -87,7 +87,7 @@ impl Accounts {
     ) -> Result<(), Violation> {
         let mut debits: Vec<_> =
             block.requests.iter().map(|(it, _)| (it.account, it.fee)).collect();
-        let burned = Amount::from_sat(block.state.rules().fee.to_sat().div_ceil(2));
+        let burned = block.state.rules().fee / 2;
         let fees = debits.iter().filter_map(|(_, fee)| fee.checked_sub(burned)).sum();
         self.credit(self.sequencers[usize::from(block.proposer.0)], fees);
         self.sequencers.clone_from(&block.state.rules().sequencers);
