@@ -139,21 +139,33 @@ impl Survey<'_> {
     /// Deposits in the blocks from `unseen` on, and earlier ones to addresses just opened.
     fn payments(&self, unseen: Height) -> BTreeMap<OutPoint, Arrival> {
         let (mut found, keys) = (BTreeMap::new(), self.state.keys_to_scan());
+        let arrival = |(height, block, output): (Height, &Summary, &Output)| {
+            let outpoint = OutPoint::new(block.txid(output.transaction), output.vout);
+            (outpoint, Arrival { outpoint, value: output.value, key: output.key, height })
+        };
+        let mut earlier = Vec::new();
         for (height, block) in self.blocks(self.state.first_needed_block()) {
-            let arrival = |output: &Output| {
-                let outpoint = OutPoint::new(block.txid(output.transaction), output.vout);
-                (outpoint, Arrival { outpoint, value: output.value, key: output.key, height })
-            };
+            let placed = |output| (height, block, output);
             if height >= unseen {
                 // A known deposit must be found again even if its address has closed since.
-                found.extend(block.outputs.iter().map(arrival).filter(|(outpoint, it)| {
-                    self.state.address_keys.contains(&it.key)
-                        || self.state.deposits.contains(outpoint)
-                }));
-            } else {
-                found.extend(keys.iter().flat_map(|key| block.paying(*key)).map(arrival));
+                found.extend(block.outputs.iter().map(placed).map(arrival).filter(
+                    |(outpoint, it)| {
+                        self.state.address_keys.contains(&it.key)
+                            || self.state.deposits.contains(outpoint)
+                    },
+                ));
+                continue;
+            }
+            earlier.extend(keys.iter().flat_map(|key| block.paying(*key)).map(placed));
+            // One address may have been paid in every output of every block, and the largest count.
+            if earlier.len() > ARRIVALS_MAX {
+                earlier.select_nth_unstable_by_key(ARRIVALS_MAX, |(height, _, output)| {
+                    (std::cmp::Reverse(output.value), *height, output.transaction, output.vout)
+                });
+                earlier.truncate(ARRIVALS_MAX);
             }
         }
+        found.extend(earlier.into_iter().map(arrival));
         found
     }
 

@@ -25,6 +25,7 @@ impl Sink for Holder {
 #[tokio::test]
 async fn its_sender_is_told_why() {
     let mut served = Served::new();
+    served.catch_up();
     let network = served.replica.network().clone();
     let [held, rival] = [1, 2].map(|units| {
         let action =
