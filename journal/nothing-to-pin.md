@@ -30,6 +30,9 @@ The operator doesn't ask whether the mempool is full. It sends two bumps from on
 The second replaces the first whenever its ancestors got in. Under a floor of ten times normal, a claim with three levels is mined 3 blocks after its lot is
 reserved, plus its own block.
 
+The first version had a deadlock, which a test then showed: eight lots reserved in quiet times hold all eight petty coins for their Releases, and if fees rise before
+their branches are mined, no coin is left for a bump. A claim now spends its own Release's coin as a last resort, and asks for another Release.
+
 ## Quay's branches and claims
 
 When they are needed the operators are gone, and the user may have no coins.
@@ -66,5 +69,7 @@ and its operator out of new lots. It now believes four times more for each block
 ## What is left
 
 - Fixed fees still end somewhere. Above 40 times normal, Quay's branches and claims wait for someone to bump them, and no command does that.
+- Nothing refills the harbour lane's baton once the operators are gone. It pays for about 20 full harbour payouts at normal fees, and 2 at tenfold (derived). Later users must take their coins on Quay.
+  Their withdrawal fees would about cover it, but those are given back, and using them would be the first fee ever to leave the vault.
 - A small deposit that can't pay its share drops out of a pool that is planned again. If most do, the rest may not outbid the old Sweep. For deposits of the least
   size that starts at about 50 times normal fees (derived). A Refund at a high enough rate still works.

@@ -2,6 +2,7 @@
 
 use bitcoin::FeeRate;
 use graph::{Coin, Draft};
+use ledger::bridge::Reservation;
 use params::scale;
 
 use super::{
@@ -17,7 +18,7 @@ use super::{
 pub(super) fn mine(
     turn: &mut Turn,
     path: Vec<Draft>,
-    petty: &mut Option<Coin>,
+    (petty, held): (&mut Option<Coin>, &Reservation),
     rate: FeeRate,
 ) -> Outcome {
     let fees: Vec<_> = path.iter().map(Draft::fee).collect();
@@ -26,7 +27,10 @@ pub(super) fn mine(
     if rate <= turn.sight.state.params().normal_fee_rate {
         return Ok(());
     }
-    *petty = petty.or_else(|| turn.funds.take_petty());
+    // Releases may hold every petty coin while they wait for these branches. Another can be asked for.
+    let funding = held.releases.iter().flat_map(|(_, release)| &release.funding);
+    let last_resort = funding.copied().find(|coin| turn.wallet.has(&[*coin]));
+    *petty = petty.or_else(|| turn.funds.take_petty()).or(last_resort);
     let Some(petty) = *petty else { return Ok(()) };
     let mut path = signed.iter().zip(fees);
     if let Some(first) = path.next() {

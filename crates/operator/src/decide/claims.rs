@@ -71,7 +71,7 @@ fn claim(turn: &mut Turn, (lot, held): (&Lot, &Reservation), waiting: &mut Waiti
     let claim = match turn.wallet.seed_status(turn.context(), seed)? {
         SeedStatus::Behind(path) => {
             let rate = LEISURELY.needed(going, waited_blocks);
-            return branches::mine(turn, path, &mut waiting.petty, rate);
+            return branches::mine(turn, path, (&mut waiting.petty, held), rate);
         }
         SeedStatus::Ready => Claim::Unmined(turn.sign(graph.claim().clone())?, waited_blocks),
         SeedStatus::Gone => {

@@ -1,6 +1,6 @@
 //! Production's timeouts, and a mempool that stays full and takes nothing under ten times the normal rate.
 
-use bitcoin::FeeRate;
+use bitcoin::{FeeRate, OutPoint};
 use graph::{Claimant, OperatorId, Refund, output::DepositOutput};
 use keelchain::Strangers;
 use ledger::bridge::{BridgeAction, DepositStatus, LotStatus, ReclaimForm, WithdrawalStatus};
@@ -12,8 +12,16 @@ const FILLER_VBYTES: u64 = 99_000;
 
 /// Fills the mempool at `times` the normal rate. Strangers who pay more fill every block, so it stays full.
 fn squeeze(world: &mut World, times: u32) {
+    let own = coins_to_fill(world);
+    squeeze_with(world, own, times);
+}
+
+fn coins_to_fill(world: &mut World) -> Vec<OutPoint> {
     let count = world.keelchain.rules().mempool_vbytes / FILLER_VBYTES + 8;
-    let own = coins_of_stranger(world, coins(1), count as usize);
+    coins_of_stranger(world, coins(1), count as usize)
+}
+
+fn squeeze_with(world: &mut World, own: Vec<OutPoint>, times: u32) {
     world.keelchain.set_strangers(Strangers::new(1.2, f64::from(times) * 1.2).unwrap());
     let kept = coins(1) - units(FILLER_VBYTES * 10 * u64::from(times));
     for coin in own {
@@ -52,6 +60,26 @@ fn a_claim_costs_a_block_for_each_level_of_its_branches() {
         world.state.lots.iter().any(|(_, lot)| matches!(lot.status, LotStatus::Released { .. }))
     });
     assert_eq!(blocks, 2 + 6, "two levels more of three, and the Release's burial");
+}
+
+/// Each Release has a petty coin, and the branches had needed none.
+#[test]
+fn so_do_claims_that_took_every_petty_coin_just_before_fees_rose() {
+    let values = [20, 18, 18, 18, 18, 18, 18, 18].map(coins);
+    let mut stage = Stage::new([&values[..], &[coins(400)]].concat());
+    stage.crew.keep_only(|id| id == 0);
+    let own = coins_to_fill(stage.world());
+    values.into_iter().for_each(|value| _ = stage.world().earn(0, value));
+    stage.crew.ticks(40);
+    let count = |world: &World, is_it: fn(&LotStatus) -> bool| {
+        world.state.lots.iter().filter(|(_, lot)| is_it(&lot.status)).count()
+    };
+    assert_eq!(count(stage.world(), |it| matches!(it, LotStatus::Reserved(_))), 8);
+    stage.world().keelchain.clear_mempool();
+    squeeze_with(stage.world(), own, 10);
+    run_until(&mut stage, 16, |world| {
+        count(world, |it| matches!(it, LotStatus::Released { .. })) == 8
+    });
 }
 
 #[test]
