@@ -17,8 +17,13 @@ pub struct Arguments {
     #[arg(long, value_name = "FILE", conflicts_with_all = ["keelchain", "key", "data", "listen"])]
     pub config: Option<PathBuf>,
     /// The bridge's public network file, for a watcher with no TOML file.
-    #[arg(long, env = "FERRY_NETWORK", value_name = "FILE", required_unless_present = "config")]
-    network: Option<PathBuf>,
+    #[arg(
+        long,
+        env = "FERRY_NETWORK",
+        value_name = "FILE",
+        default_value = ".ferry/devnet/network.json"
+    )]
+    network: PathBuf,
     /// Your own Keelchain node [default: the one that the network file names]
     #[arg(long, value_name = "URL")]
     keelchain: Option<String>,
@@ -39,7 +44,7 @@ impl Arguments {
         if let Some(file) = &self.config {
             return Ok(Config::load(file)?);
         }
-        let network_file = self.network.unwrap_or_default();
+        let network_file = self.network;
         let NetworkFile { network, quay_urls, keelchain_url } = NetworkFile::load(&network_file)?;
         Ok(Config {
             key_file: self.key,

@@ -25,6 +25,8 @@ export interface Crossing {
   carrier: { name: string; txid: string; isMined: boolean } | null;
   /** The way out that is open, or how far off it is. */
   exit: { open: true } | { open: false; inBlocks: number } | null;
+  /** Whether its Refund waits in the mempool, and could be sent again at today's fee rate. */
+  mayBump?: boolean;
   facts: [string, string][];
 }
 

@@ -52,9 +52,10 @@ function crossing(payment: Payment, row: Deposit | null, clock: Clock): Crossing
   if (spender?.is_refund) {
     const isBuried = row?.state === "refunded" || spender.confirmations >= clock.burialBlocks;
     const steps = refunding(spender, clock);
+    const isUnmined = spender.confirmations === 0;
     return isBuried
       ? { ...common, status: "Refunded", tone: "neutral", steps, done: 4 }
-      : { ...common, status: "Refunding", tone: "busy", steps, done: 3 };
+      : { ...common, status: "Refunding", tone: "busy", steps, done: 3, mayBump: isUnmined };
   }
   const steps = minting(spender, clock);
   if (mined_height === null && !spender?.confirmations) {

@@ -39,7 +39,7 @@ export function Timeline({ crossing, account }: { crossing: Crossing; account: A
             ))}
           </ol>
           {seen.current.note && <Notice tone="neutral">{seen.current.note}</Notice>}
-          {crossing.exit && (
+          {(crossing.exit || crossing.mayBump) && (
             <Exit {...{ crossing, account }} onTaken={() => summary.current?.focus()} />
           )}
           <Facts
@@ -99,6 +99,18 @@ function Exit(props: { crossing: Crossing; account: Account; onTaken: () => void
       throw new Error("Keelchain doesn't let it be refunded just now. Try after the next block");
     if ("error" in own) throw new Error(own.error);
   };
+  if (crossing.mayBump) {
+    return (
+      <>
+        <div class="row">
+          <Button isBusy={task.isBusy} onClick={take(refund)}>
+            Send it again at today's fee
+          </Button>
+        </div>
+        <Outcome task={task} />
+      </>
+    );
+  }
   const reclaim = (form: "on_quay" | "from_vault") =>
     take(() => account.wallet.reclaim(Number(crossing.id), form));
   const { escape_blocks, veto_operators } = parameters.settings.params;

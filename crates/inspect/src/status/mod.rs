@@ -62,6 +62,10 @@ async fn gather(public: &Public, arguments: &Arguments) -> anyhow::Result<Report
             let counted = count_vault(&quay, &public.keelchain_url).await;
             report.vault = report.note("can't count the vault", counted);
         }
+    } else {
+        let node = keel_client::Client::new(&public.keelchain_url).with_timeout(crate::PATIENCE);
+        let tip = node.tip().await.map_err(anyhow::Error::from);
+        report.keelchain_alone = report.note("can't read Keelchain", tip).map(|tip| tip.height);
     }
     urls.extend(arguments.node.iter().cloned());
     let mut seen = std::collections::BTreeSet::new();

@@ -18,6 +18,8 @@ pub(super) struct Report {
     pub network: String,
     pub quay: Option<Quay>,
     pub keelchain: Option<Agreement>,
+    /// Keelchain's height, where Quay can't be read to compare with it.
+    pub keelchain_alone: Option<u32>,
     pub vault: Option<Sample>,
     pub claims: Option<Claims>,
     pub operators: Vec<Seat>,

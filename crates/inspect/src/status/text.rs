@@ -34,7 +34,8 @@ impl Report {
         });
         let keelchain = self
             .keelchain
-            .map(|it| format!("block {}; Quay is {} behind", it.height, it.quay_lag_blocks.max(0)));
+            .map(|it| format!("block {}; Quay is {} behind", it.height, it.quay_lag_blocks.max(0)))
+            .or(self.keelchain_alone.map(|height| format!("block {height}")));
         let vault = self.vault.map(|it| {
             let (buried, minted) = (coins(it.buried), coins(it.minted));
             format!("{buried} buried, against {minted} minted, at block {}", it.height)

@@ -75,6 +75,16 @@ fn a_slice_of_seeds_keeps_every_promise_while_sequencers_are_replaced() {
     assert_reached(&coverage, &["quay: replaces a sequencer", "quay: outlives the founders' seal"]);
 }
 
+#[test]
+fn a_slice_of_seeds_keeps_every_promise_at_productions_timing() {
+    let coverage = run_all((0..48).map(Scenario::draw_production));
+    let squeeze = "keelchain: block under a floor above the normal rate";
+    assert_reached(&coverage, &[squeeze, "buried: Challenge", "buried: Take", "buried: Refund"]);
+    assert!(
+        coverage.times("quay: block, empty or not") > 2_000 * coverage.times("keelchain: block")
+    );
+}
+
 /// Each hash map is keyed afresh, so its order differs between the two runs.
 #[test]
 fn a_seed_replays_exactly() {
