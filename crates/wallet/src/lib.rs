@@ -12,6 +12,7 @@ mod keys;
 mod paying;
 mod public;
 mod signposts;
+mod warnings;
 mod withdrawals;
 
 pub use bridge::Bridge;
@@ -21,4 +22,5 @@ pub use keys::Keys;
 pub use params::coins;
 pub use paying::payment;
 pub use public::Public;
+pub use warnings::Warning;
 pub use withdrawals::WithdrawalProgress;

@@ -6,7 +6,7 @@ import { Copyable, Loading, Notice } from "../ui/parts.tsx";
 import { QrCode } from "../ui/QrCode.tsx";
 import type { Account } from "./account.ts";
 import { checkAffordable, useAmount } from "./inputs.ts";
-import { type Proposal, Review } from "./Review.tsx";
+import { type Proposal, QUAY_BEHIND, Review } from "./Review.tsx";
 
 export function DepositPanel({ account }: { account: Account }) {
   const { bridge, parameters, blockMs } = useSite();
@@ -41,6 +41,10 @@ export function DepositPanel({ account }: { account: Account }) {
       rows.push(["Minted", "only if Quay comes back in time"]);
     }
     rows.push(["Else refundable after", wait(params.refund_blocks, blockMs)]);
+    if (quote?.following_keelchain === false) rows.push(QUAY_BEHIND);
+    else if (quote?.operators_signing === false) {
+      rows.push(["Warning", "No deposit is being swept. You will probably have to refund this."]);
+    }
     const carryOut = async () => {
       await account.wallet.pay(address, units);
       return `Paid ${coins(units)} to your deposit address.`;

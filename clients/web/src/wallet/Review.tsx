@@ -12,6 +12,11 @@ export interface Proposal {
   carryOut: () => Promise<string>;
 }
 
+export const QUAY_BEHIND: Proposal["rows"][number] = [
+  "Warning",
+  "Quay is not following Keelchain. Nothing is minted, paid or reclaimed until it does.",
+];
+
 interface Props {
   /** "deposit", "payment" or "withdrawal". */
   noun: string;

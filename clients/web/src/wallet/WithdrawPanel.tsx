@@ -4,7 +4,7 @@ import { useSite } from "../site.ts";
 import { Field, useInput } from "../ui/Form.tsx";
 import type { Account } from "./account.ts";
 import { checkAffordable, checkQuayIsUp, useAmount } from "./inputs.ts";
-import { type Proposal, Review } from "./Review.tsx";
+import { type Proposal, QUAY_BEHIND, Review } from "./Review.tsx";
 
 export function WithdrawPanel({ account }: { account: Account }) {
   const { bridge, parameters, blockMs } = useSite();
@@ -40,7 +40,8 @@ export function WithdrawPanel({ account }: { account: Account }) {
     if (address === account.address.value) {
       rows.push(["Note", "This is your own deposit address, so the coins will come back to Quay."]);
     }
-    if (!quote.operators_paying) {
+    if (!quote.following_keelchain) rows.push(QUAY_BEHIND);
+    else if (!quote.operators_paying) {
       rows.push(["Warning", "No operator is paying. You will probably have to reclaim this."]);
     }
     return { rows, carryOut };

@@ -146,6 +146,10 @@ async fn with_every_operator_dead_one_command_takes_either_timeout_path() {
         );
     }
     bob.until("status", |status| states(&status["withdrawals"]) == ["reclaimable"]).await;
+    assert_eq!(
+        bob.run("withdraw 0.1 --quote").await["warnings"],
+        serde_json::json!(["nobody_pays"])
+    );
 
     let (back, out) = tokio::join!(alice.run("reclaim"), bob.run("reclaim --from-vault"));
     assert_eq!(states(&back["withdrawals"]), ["reclaimed"]);

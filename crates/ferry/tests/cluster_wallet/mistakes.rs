@@ -60,3 +60,13 @@ async fn a_long_list_says_that_there_is_more_and_an_outage_hides_only_its_own_le
     town.bridge.controls.mine(48).await.unwrap();
     assert_eq!(states(&alice.run("status").await["deposits"]), ["refundable"]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_quay_that_has_stopped_following_keelchain_draws_a_warning() {
+    let town = Town::with_no_blocks().await;
+    let (alice, cluster) = (town.user("alice").await, &town.bridge.cluster);
+    assert!(alice.run("withdraw 1 --quote").await["warnings"].is_null());
+    cluster.kill(&cluster.nodes_of(SEQUENCER)[..2]);
+    town.bridge.controls.mine(3).await.unwrap();
+    assert_eq!(alice.run("withdraw 1 --quote").await["warnings"][0], "quay_behind");
+}

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Payer, Step};
+use super::{Backlog, Payer, Step};
 use crate::State;
 
 /// One block to cut a batch or sign a plan, one for its first owner to fail, and one for a reorg.
@@ -30,6 +30,18 @@ pub struct Delays {
     gaps_seen: u64,
 }
 
+impl Delays {
+    /// Whether a withdrawal is likely to be paid.
+    pub fn are_withdrawals_moving(&self, backlog: &Backlog) -> bool {
+        self.unpaid_blocks < STALLED_BLOCKS && backlog.are_operators_paying()
+    }
+
+    /// Whether a deposit is likely to be swept.
+    pub fn are_deposits_moving(&self) -> bool {
+        self.unswept_blocks < STALLED_BLOCKS
+    }
+}
+
 impl State {
     /// How long each kind of work has stood still.
     pub fn delays(&self) -> Delays {
@@ -38,12 +50,12 @@ impl State {
 
     /// Whether a withdrawal is likely to be paid.
     pub fn are_withdrawals_moving(&self) -> bool {
-        self.delays().unpaid_blocks < STALLED_BLOCKS && self.waiting().are_operators_paying()
+        self.delays().are_withdrawals_moving(&self.waiting())
     }
 
     /// Whether a deposit is likely to be swept.
     pub fn are_deposits_moving(&self) -> bool {
-        self.delays().unswept_blocks < STALLED_BLOCKS
+        self.delays().are_deposits_moving()
     }
 
     /// False if Quay is catching up with Keelchain, or has had no block of it for far too long.

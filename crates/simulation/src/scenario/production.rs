@@ -8,7 +8,7 @@ use params::Params;
 use super::{Disk, Fault, Scenario, Seat, TICK_MS, TICKS_PER_BLOCK, Trouble, dice::pick};
 
 const BLOCK_TICKS: u32 = (600_000 / TICK_MS) as u32;
-const TURN_TICKS: u32 = (30_000 / TICK_MS) as u32;
+const TURN_MS: u64 = 30_000;
 /// Takes come 144 blocks in and Refunds 288, so some storms are this many times as long.
 const STRETCHES: [u32; 3] = [1, 1, 4];
 /// A squeeze lasts from a few hours to over two days.
@@ -47,8 +47,9 @@ impl Scenario {
         let params = drawn.params.clone();
         drawn.params =
             Params { release_blocks, take_blocks, refund_blocks, escape_blocks, ..params };
-        (drawn.signing_ms, drawn.history_blocks) = (usual.signing_ms, usual.history_blocks);
-        (self.ticks_per_block, self.turn_ticks) = (BLOCK_TICKS, TURN_TICKS);
+        drawn.signing_ms = Settings::least_signing_ms(self.sequencers.into(), TURN_MS);
+        drawn.history_blocks = usual.history_blocks;
+        (self.ticks_per_block, self.turn_ticks) = (BLOCK_TICKS, (TURN_MS / TICK_MS) as u32);
     }
 
     /// Moves all that is planned to any tick of the same part of its block. What was drawn for one

@@ -1,5 +1,7 @@
 //! `deposit` and `withdraw`.
 
+use std::io::{IsTerminal, stdin};
+
 use anyhow::{Context, ensure};
 use bitcoin::{Amount, OutPoint, TxOut};
 use ledger::bridge::{Withdrawal, WithdrawalId};
@@ -9,7 +11,7 @@ use super::{
     Report, Session, Withdraw, coins,
     payments::{Made, Payment},
 };
-use crate::{Bridge, DepositProgress, Error, WithdrawalProgress};
+use crate::{Bridge, DepositProgress, Error, Warning, WithdrawalProgress};
 
 impl Session {
     pub(super) async fn deposit(&mut self, amount: Option<Amount>) -> anyhow::Result<Report> {
@@ -17,6 +19,7 @@ impl Session {
         // The address may be under a roster newer than the last save.
         self.learn_rosters().await?;
         let (shown, least) = (address.address(), self.bridge.settings().deposit_min);
+        self.warn(self.bridge.deposit_warnings().await?);
         let Some(value) = amount else {
             return Ok(Report {
                 text: format!(
@@ -28,6 +31,7 @@ impl Session {
             });
         };
         ensure!(value >= least, "the smallest deposit is {}", coins(least));
+        self.ask_to_go_on()?;
         let output = TxOut { value, script_pubkey: address.script };
         let outpoint = OutPoint::new(self.pay_on_keelchain(output).await?.compute_txid(), 0);
         eprintln!("Paid {} to the deposit address {shown}", coins(value));
@@ -49,6 +53,7 @@ impl Session {
                 let (script, amount) = (to.script_pubkey(), asked.amount);
                 let fee = self.bridge.quote(&script, amount).await?;
                 let quote = format!("Withdrawing {} to {to} costs {}", coins(amount), coins(fee));
+                self.warn(self.bridge.withdrawal_warnings().await?);
                 if asked.quote {
                     return Ok(Report {
                         text: quote,
@@ -58,6 +63,7 @@ impl Session {
                 let fee_max = asked.max_fee.unwrap_or(fee + fee / 4);
                 ensure!(fee <= fee_max, "{quote}; raise --max-fee, or wait for fees to fall");
                 eprintln!("{quote}, and at most {}", coins(fee_max));
+                self.ask_to_go_on()?;
                 let request = self.bridge.withdrawal(&self.signer, script, amount, fee_max);
                 self.pay_on_quay(request).await?.1
             }
@@ -78,6 +84,21 @@ impl Session {
             )
         };
         self.follow_withdrawals((first..=first + u64::from(more)).map(WithdrawalId), is_done).await
+    }
+
+    fn warn(&mut self, warnings: Vec<Warning>) {
+        warnings.iter().for_each(|warning| eprintln!("Warning: {warning}"));
+        self.warnings = warnings;
+    }
+
+    /// After a warning, a person is asked. A script can't be, and finds the warnings in a quote.
+    fn ask_to_go_on(&self) -> anyhow::Result<()> {
+        if !self.warnings.is_empty() && stdin().is_terminal() {
+            eprint!("Go on all the same? [y/N] ");
+            let answer = stdin().lines().next().transpose()?.unwrap_or_default();
+            ensure!(["y", "yes"].contains(&&*answer.trim().to_lowercase()), "nothing was sent");
+        }
+        Ok(())
     }
 
     fn say_how_to_leave(&self) {

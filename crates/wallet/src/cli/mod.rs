@@ -159,6 +159,9 @@ async fn perform(arguments: Arguments) -> anyhow::Result<()> {
     if session.is_resumed {
         report.json["resumed"] = true.into();
     }
+    if !session.warnings.is_empty() {
+        report.json["warnings"] = json!(session.warnings);
+    }
     report.print(json);
     session.finish()
 }

@@ -11,7 +11,7 @@ use graph::RosterId;
 use ledger::Signer;
 
 use super::{WalletFile, file::Memory, payments::Payment};
-use crate::{Bridge, DepositAddress, Error, Keys, Public};
+use crate::{Bridge, DepositAddress, Error, Keys, Public, Warning};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -23,6 +23,8 @@ pub(super) struct Session {
     pub(super) payment: Option<Payment>,
     /// Whether an earlier run had made it.
     pub(super) is_resumed: bool,
+    /// What the user has been warned of.
+    pub(super) warnings: Vec<Warning>,
     pub(super) waits: bool,
     file: WalletFile,
     path: PathBuf,
@@ -45,6 +47,7 @@ impl Session {
             signer,
             payment: None,
             is_resumed: false,
+            warnings: Vec::new(),
             waits,
             file,
             path: path.into(),
