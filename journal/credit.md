@@ -40,7 +40,13 @@ forgive it. It has to: a side of a fork can't tell a mistake from a Merge that t
 - A transaction's id doesn't cover the scripts that it spends. A Cash that lists a reserved receipt as *funding* has the id of one that lists it as a receipt. Only the receipts that an approval names move.
 - `ferry operator drain` emptied the wallet that a Cash needs for its fee, and swept receipts with it. It now leaves both.
 
+## How it was checked
+
+We took out 20 defences, one at a time, and each failed a test in `credit.rs` or `forks.rs` under `crates/ledger/tests/bridge`. The simulation was clean
+on 300 seeds in each of its three modes, which buried 451 Cashes and forfeited 37 receipts of cheats. The audit checks from Keelchain
+that a Payout's credit stays in its receipt until that is spent.
+
 ## What is left
 
 A cheat can hold a lot for ever, by reserving it and destroying its receipts, at the price of the lot. It could already, by never claiming.
-If all 32 approvals of a receipt name funding that is then spent by hand, the receipt is stuck. A leaver whose key is lost never goes, if it has a receipt.
+If all 32 approvals of a receipt name funding that is gone, the receipt is stuck; the node keeps the last 8 for that, and bumps by CPFP. A leaver whose key is lost never goes, if it has a receipt.

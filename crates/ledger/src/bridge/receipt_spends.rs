@@ -44,20 +44,14 @@ impl State {
         all.take_while(move |(key, _)| key.0 == operator).map(|(_, spend)| spend)
     }
 
-    /// Whether Quay would approve one more Merge or Cash of these receipts.
-    pub fn may_merge_or_cash(
-        &self,
-        operator: OperatorId,
-        receipts: &[Coin],
-    ) -> Result<(), BridgeRefusal> {
-        self.credit_of(operator, receipts, |receipt| receipt.hold.is_none())?;
-        let is_full = |receipt: &Receipt| {
+    /// How many more Merges and Cashes of these receipts Quay would approve.
+    pub fn approvals_left(&self, operator: OperatorId, receipts: &[Coin]) -> usize {
+        let used = |receipt: &Receipt| {
             let spends = receipt.spends.iter().map(|it| self.receipt_spends.get(&(operator, *it)));
-            let counted = spends.filter(|it| !matches!(it, Some(ReceiptSpend::Release { .. })));
-            counted.count() >= APPROVALS_MAX
+            spends.filter(|it| !matches!(it, Some(ReceiptSpend::Release { .. }))).count()
         };
-        let mut rows = receipts.iter().filter_map(|it| self.receipts.get(&(operator, it.outpoint)));
-        if rows.any(is_full) { Err(BridgeRefusal::TooMany) } else { Ok(()) }
+        let rows = receipts.iter().filter_map(|it| self.receipts.get(&(operator, it.outpoint)));
+        APPROVALS_MAX.saturating_sub(rows.map(used).max().unwrap_or(0))
     }
 }
 
@@ -100,11 +94,14 @@ impl Step<'_> {
         spend: ReceiptSpend,
         funding: &[Coin],
     ) -> Result<(), BridgeRefusal> {
-        match self.receipt_spends.get(&(operator, txid)) {
-            Some(known) if known.receipts() == spend.receipts() => return Ok(()),
-            Some(_) => return Err(BridgeRefusal::AlreadyDone),
-            None if funding.len() > FUNDING_COINS_MAX => return Err(BridgeRefusal::TooMany),
-            None => self.may_merge_or_cash(operator, spend.receipts())?,
+        if let Some(known) = self.receipt_spends.get(&(operator, txid)) {
+            let is_same = known.receipts() == spend.receipts();
+            return is_same.then_some(()).ok_or(BridgeRefusal::AlreadyDone);
+        }
+        self.credit_of(operator, spend.receipts(), |receipt| receipt.hold.is_none())?;
+        if funding.len() > FUNDING_COINS_MAX || self.approvals_left(operator, spend.receipts()) == 0
+        {
+            return Err(BridgeRefusal::TooMany);
         }
         self.remember_spend(operator, txid, spend);
         Ok(())

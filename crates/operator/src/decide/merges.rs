@@ -17,6 +17,9 @@ use super::{
 
 /// Keeps a Merge or a Cash inside the limit on a free request.
 pub(crate) const RECEIPTS_MAX: usize = 64;
+/// Approvals that no fee bump uses. A reorg can take a funding coin, and only a new approval can
+/// name another.
+const APPROVALS_KEPT: usize = 8;
 
 /// Where receipts' credit is to go.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -96,7 +99,7 @@ pub(super) fn run(turn: &mut Turn) {
     }
 }
 
-/// Sends it, and raises its fee by RBF while Quay will approve another, and then by CPFP.
+/// Sends it, and raises its fee by RBF while it has approvals to spare, and then by CPFP.
 fn push(turn: &mut Turn, spend: &ReceiptSpend, terms: Terms) -> Outcome {
     let draft = match spend {
         ReceiptSpend::Merge { merge, .. } => merge.draft(turn.context())?,
@@ -107,14 +110,14 @@ fn push(turn: &mut Turn, spend: &ReceiptSpend, terms: Terms) -> Outcome {
     let fee_rate = LEISURELY.bid(going, 0).max(replacing(terms.fee_rate));
     let is_asking =
         turn.is_pending(|it| matches!(it, BridgeAction::Merge(_) | BridgeAction::Cash(_)));
-    let may_ask = turn.sight.state.may_merge_or_cash(turn.keys.id, terms.receipts).is_ok();
-    match (is_funded, may_ask) {
-        (true, _) if terms.fee_rate >= going => return turn.send(draft),
-        (true, false) => return send_with_child(turn, draft, fee_rate),
-        (false, false) => return Err(graph::Error::Empty("approval whose funding is unspent")),
-        (_, true) if is_asking => {}
-        (true, true) => Terms { fee_rate, ..terms }.request(turn),
-        (false, true) => ask(turn, terms.goal, terms.receipts.to_vec()),
+    let left = turn.sight.state.approvals_left(turn.keys.id, terms.receipts);
+    match is_funded {
+        true if terms.fee_rate >= going => return turn.send(draft),
+        true if left <= APPROVALS_KEPT => return send_with_child(turn, draft, fee_rate),
+        false if left == 0 => return Err(graph::Error::Empty("approval whose funding is unspent")),
+        _ if is_asking => {}
+        true => Terms { fee_rate, ..terms }.request(turn),
+        false => ask(turn, terms.goal, terms.receipts.to_vec()),
     }
     Ok(())
 }
