@@ -122,3 +122,13 @@ fn an_operator_saves_up_for_a_large_lot_that_holds_a_leavers_bond() {
     assert!(!crew.world.state.lots.contains(&LotId(0)));
     assert_eq!(crew.world.seat(2).tenure, Tenure::Gone);
 }
+
+#[test]
+fn a_small_straggler_is_claimed_while_a_large_one_is_saved_for() {
+    let mut crew = after_an_ejection(vec![coins(200), Amount::from_sat(500_000)]);
+    crew.keep_only(|id| id == 0);
+    crew.world.leave(2).unwrap();
+    crew.batch(coins(41));
+    crew.run(REPAID_BLOCKS);
+    assert!(!crew.world.state.lots.contains(&LotId(1)), "the small lot is still there");
+}
