@@ -510,7 +510,7 @@ These come from reading, and the figures are derived.
 | 49 | low | A harbour payout spends 8 outputs at most, so a withdrawal larger than any 8 of them waits. Later, smaller ones go past it, and each delays it until more lots have come. | Each of those takes its own coins out of the vault, and the large one can still take the coins on Quay. |
 | 50 | low | A roll whose fare a reorg took can be mined at any later time. An honest claim on one of its lots then leaves its stake in the gate, where the operator doesn't collect it. | It takes a reorg and a cheating coordinator. The claimant keeps its credit, and its key can spend the gate. Quay forgets the lot with the roll, so collecting would need a new record, for a loss of one stake. |
 | 51 | low | Cheats' offers with imaginary coins are kept until their batch is settled, and two of each cheat's are looked into before an honest Payout is carried. | The allowance is for each operator, and an honest operator sends its own Payout. |
-| 52 | low | [Narrowed](hostile-peers.md). Floods of bandwidth aren't shared out by address, nor are the threads that check signatures and make proofs. | That is for a proxy in front of the node. Reclaims now have a queue of their own, which goes ahead with the chores (`a_reclaim_is_a_chore`). |
+| 52 | low | [Narrowed](hostile-peers.md). Floods of bandwidth aren't shared out by address. | That is for a proxy in front of the node. Reclaims now have a queue of their own, which goes ahead with the chores (`a_reclaim_is_a_chore`). |
 
 ## Attacks that failed in the fourth review
 

@@ -278,7 +278,11 @@ fn doors() -> Vec<Door> {
     };
     let (call_bytes, block_bytes) = (wire::MAX_CALL_BYTES, MAX_BLOCK_BYTES);
     let plain = Place::Route { extra_bytes_a_byte: 0 };
-    let identify = |bytes: &[u8]| (sequencer::blocks::FORMAT.identify)(bytes).is_some();
+    let identify = |bytes: &[u8]| {
+        // A flood changes the body and not the header's digest of it, which costs as much to refuse.
+        black_box((sequencer::blocks::FORMAT.identify)(bytes));
+        codec::decode_prefix::<ledger::Header>(bytes).is_ok()
+    };
     vec![
         route(batches().map(|requests| Submit { min_height, requests })),
         route([Read { min_height, keys: keys.clone() }]),
@@ -289,7 +293,7 @@ fn doors() -> Vec<Door> {
         door("/v1/requests", plain, call_bytes, parses::<Request>, json(&requests)),
         door("/v1/rows", plain, call_bytes, parses::<wire::Keys>, json([["", ""]])),
         door("/v1/cosign", plain, call_bytes, decodes::<Envelope>, encoded([envelope])),
-        door("a peer's block, named", Place::Engine, block_bytes, identify, blocks.clone()),
+        door("a peer's block, named", Place::Engine, block_bytes, identify, blocks[..1].to_vec()),
         door("a leader's block", Place::Aside, block_bytes, decodes::<Block>, blocks),
         door("forwarded", Place::Aside, 2 << 20, decodes::<Vec<Request>>, encoded(batches())),
         door(

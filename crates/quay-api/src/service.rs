@@ -118,6 +118,11 @@ impl Service {
         &self,
         job: impl FnOnce(&Replica) -> T + Send + 'static,
     ) -> Result<T, ApiError> {
+        let place = node::worker_place().await;
+        let job = move |replica: &Replica| {
+            let _place = place;
+            job(replica)
+        };
         self.in_turn(&self.slow_jobs, job).await
     }
 

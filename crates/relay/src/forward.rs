@@ -29,14 +29,14 @@ pub struct Forwarder {
     budget: Arc<Semaphore>,
     /// A request that its sender repeats is passed on once, since that is done until it lands.
     on_their_way: Arc<Mutex<HashSet<RequestId>>>,
-    signature_jobs: Semaphore,
+    signature_jobs: Arc<Semaphore>,
 }
 
 impl Forwarder {
     /// Checks them against `replica`, and passes them to the nodes of `upstream`.
     pub fn new(replica: Replica, upstream: Client) -> Self {
         let budget = Arc::new(Semaphore::new(BUDGET_BYTES));
-        let signature_jobs = Semaphore::new(MAX_SIGNATURE_JOBS);
+        let signature_jobs = Arc::new(Semaphore::new(MAX_SIGNATURE_JOBS));
         Self { replica, upstream, budget, on_their_way: Arc::default(), signature_jobs }
     }
 
@@ -84,8 +84,12 @@ impl Sink for Forwarder {
     fn submit(&self, requests: Vec<Request>) -> BoxFuture<'_, Vec<Result<(), TurnedAway>>> {
         Box::pin(async move {
             let (network, count) = (self.replica.network().id, requests.len());
-            let _place = self.signature_jobs.acquire().await;
-            let check = move || (replica::check_signatures(network, &requests), requests);
+            let places =
+                (node::worker_place().await, self.signature_jobs.clone().acquire_owned().await);
+            let check = move || {
+                let _places = places;
+                (replica::check_signatures(network, &requests), requests)
+            };
             let Ok((signed, requests)) = tokio::task::spawn_blocking(check).await else {
                 return vec![Err(TurnedAway::Busy); count];
             };

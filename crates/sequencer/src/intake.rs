@@ -161,7 +161,12 @@ impl Sink for Intake {
                 return self.take(requests);
             }
             let (intake, count) = (self.clone(), requests.len());
-            let taken = tokio::task::spawn_blocking(move || intake.take(requests)).await;
+            let place = node::worker_place().await;
+            let take = move || {
+                let _place = place;
+                intake.take(requests)
+            };
+            let taken = tokio::task::spawn_blocking(take).await;
             taken.unwrap_or_else(|_| vec![Err(TurnedAway::Busy); count])
         }
         .boxed()

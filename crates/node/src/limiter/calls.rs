@@ -96,6 +96,7 @@ impl Caller {
         head.extensions.insert(self.clone());
         let kind = Work::call(body.len());
         let answering = routes.oneshot(Request::from_parts(head, Body::from(body)));
+        let answering = self.line.processor().workers.clone().lend(answering);
         let Ok(response) = time_slices::run(&self.line, kind, pin!(answering)).await;
         drop(decoding);
 

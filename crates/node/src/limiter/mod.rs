@@ -1,6 +1,6 @@
 //! The one limiter in front of every route of every role.
 //!
-//! It shares out connections, memory and the serving thread's time among parties: an address, or a
+//! It shares out connections, memory and the processor among parties: an address, or a
 //! member that has proved who it is. When room runs out it is the greediest party that goes without.
 //! Otherwise idle calls could keep every member out for good.
 
@@ -8,6 +8,7 @@ mod calls;
 #[cfg(test)]
 mod tests;
 mod time_slices;
+mod workers;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -22,6 +23,8 @@ use parking_lot::Mutex;
 use time_slices::{TimeSlices, Work};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
+use workers::Workers;
+pub use workers::worker_place;
 
 /// The memory that all connections, calls and answers may hold together.
 const BUDGET_BYTES: usize = 128 << 20;
@@ -49,7 +52,14 @@ enum Party {
 struct Account {
     /// Oldest first.
     lines: BTreeMap<u64, Arc<Line>>,
-    time: Arc<TimeSlices>,
+    processor: Arc<Processor>,
+}
+
+/// A party's part of the processor.
+#[derive(Default)]
+struct Processor {
+    slices: TimeSlices,
+    workers: Workers,
 }
 
 type Accounts = BTreeMap<Party, Account>;
@@ -57,7 +67,7 @@ type Accounts = BTreeMap<Party, Account>;
 /// One connection.
 struct Line {
     serial: u64,
-    owner: Mutex<(Party, Arc<TimeSlices>)>,
+    owner: Mutex<(Party, Arc<Processor>)>,
     held_bytes: AtomicUsize,
     hung_up: CancellationToken,
 }
@@ -121,7 +131,7 @@ impl Limiter {
         let account = accounts.entry(party.clone()).or_default();
         let line = Arc::new(Line {
             serial: self.accepted.fetch_add(1, Ordering::Relaxed),
-            owner: Mutex::new((party, account.time.clone())),
+            owner: Mutex::new((party, account.processor.clone())),
             held_bytes: AtomicUsize::new(0),
             hung_up: CancellationToken::new(),
         });
@@ -140,7 +150,7 @@ impl Caller {
         let mut accounts = self.limiter.accounts.lock();
         if let Some(line) = self.leave(&mut accounts) {
             let account = accounts.entry(party.clone()).or_default();
-            *line.owner.lock() = (party, account.time.clone());
+            *line.owner.lock() = (party, account.processor.clone());
             account.lines.insert(line.serial, line);
         }
     }
@@ -243,6 +253,10 @@ impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for Caller 
 }
 
 impl Line {
+    fn processor(&self) -> Arc<Processor> {
+        self.owner.lock().1.clone()
+    }
+
     fn held_bytes(&self) -> usize {
         self.held_bytes.load(Ordering::Relaxed)
     }

@@ -1,5 +1,7 @@
 use std::time::Instant;
 
+use futures::FutureExt;
+
 use super::*;
 
 const MEMBER: [u8; 4] = [10, 0, 0, 1];
@@ -62,4 +64,12 @@ async fn a_party_with_many_slow_calls_takes_turns_with_the_others() {
     let behind = async move { done.load(Ordering::Relaxed) };
     let behind = tokio::spawn(call(limiter.admit(MEMBER.into(), 100), behind));
     assert_eq!(behind.await.unwrap(), 1);
+}
+
+#[tokio::test]
+async fn a_party_whose_jobs_have_all_of_its_places_holds_up_only_itself() {
+    let (greedy, other) = (Workers::default(), Workers::default());
+    let place = |party: &Workers| party.clone().lend(worker_place()).now_or_never().flatten();
+    let jobs = Vec::from_iter(std::iter::from_fn(|| place(&greedy)).take(100));
+    assert!(jobs.len() == 8 && place(&other).is_some());
 }

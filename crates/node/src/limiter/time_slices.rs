@@ -48,8 +48,8 @@ pub(super) async fn run<T>(
     mut work: impl Future<Output = T> + Unpin,
 ) -> T {
     loop {
-        let slices = line.owner.lock().1.clone();
-        let queue = &slices.0[kind as usize];
+        let processor = line.processor();
+        let queue = &processor.slices.0[kind as usize];
         queue.wait_for_slice().await;
         let began = Instant::now();
         let step = futures::poll!(&mut work);
