@@ -1,5 +1,7 @@
 //! A copy of Quay that has frozen still answers, with proofs. Only Keelchain shows that it is old.
 
+use std::time::{Duration, Instant};
+
 use ledger::keys;
 use node::{Alarm, Monitor};
 use params::Height;
@@ -10,6 +12,8 @@ use super::{Findings, IDLE, Watcher};
 /// A Sweep is buried in this many blocks, so a watcher that is no further behind has the graph of
 /// every lot that holds minted coins.
 const LAG_BLOCKS_MAX: u32 = 6;
+/// Quay needs a moment to follow many blocks that come at once.
+const GRACE: Duration = IDLE.saturating_mul(3);
 
 impl Watcher {
     /// Raises [`Alarm::QuayBehind`] while Quay's Keelchain tip, as last read, is far below its own.
@@ -18,7 +22,7 @@ impl Watcher {
         mut findings: watch::Receiver<Findings>,
         monitor: &Monitor,
     ) -> anyhow::Result<()> {
-        let mut quays = Height::default();
+        let (mut quays, mut level_at) = (Height::default(), Instant::now());
         loop {
             let own = findings.borrow_and_update().tip;
             let is_behind = |quays| own.since(quays) > LAG_BLOCKS_MAX;
@@ -26,12 +30,13 @@ impl Watcher {
                 let rows = self.source.read(&[keys::keelchain(&())]).await.unwrap_or_default();
                 quays = rows.into_iter().flatten().next().map_or(quays, |row| row.tip.height);
             }
-            if is_behind(quays) {
+            if !is_behind(quays) {
+                level_at = Instant::now();
+                monitor.clear(Alarm::QuayBehind);
+            } else if level_at.elapsed() > GRACE {
                 let reason =
                     format!("Keelchain is at block {own}, and Quay was last seen at {quays}");
                 monitor.raise(Alarm::QuayBehind, reason);
-            } else {
-                monitor.clear(Alarm::QuayBehind);
             }
             let _ = tokio::time::timeout(IDLE, findings.changed()).await;
         }

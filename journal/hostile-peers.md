@@ -1,0 +1,82 @@
+# Hostile peers and callers
+
+An independent review halted Quay with one sequencer, froze every follower with another, and filled a node's memory from outside in 11 seconds.
+The five attacks had one cause: work was done, or memory held, before anyone had been charged for it. Each is now a test.
+
+| attack | before, as the review measured it | now |
+| --- | --- | --- |
+| Blocks full of keys, to four voters | 0.63 s to name a block, on the thread that votes; 5 or 6 blocks in 150 s | 2.4 ms; 229 blocks in 150 s, as on an idle Quay |
+| The same keys from a stranger, on 64 connections | an honest call waited 3.4 s | 47 ms, while the stranger made 858 calls a second |
+| `/metrics`, never read | 4,622 MiB | under the bound [below](#how-far-a-node-grows) |
+| Snapshot chunks that nobody asked for | 63 MiB became 2,194 | 63 MiB became 77 |
+| 17 full blocks under one certificate | a run of 67 MiB, which no follower would read | the longest run is 11 MiB |
+| A snapshot, one row every 4 s | held for as long as the cheat liked | left after 5 s |
+
+## One limiter
+
+There were three: connections by address, a budget of bytes in front of some routes, and a waiting room for the signers' route. Routes were
+open unless someone remembered to wrap them. The limiter now lives in `node::serve`, so a route can't be served without it.
+
+The signers' waiting room dropped the oldest calls, so no number of addresses could keep a member out. Sharing by address alone would
+lose that: 128 addresses leave each party 1 MiB (derived), and a coordinator keeps 512 calls open. So a connection that has carried a signed
+call is counted as that member's, with the weight of 32 addresses.
+
+For time, a token bucket for each address would hold a busy relay back while the thread was idle. Deficit round robin holds nobody back: a party that has
+used 5 ms yields until the others have run.
+
+### How far a node grows
+
+Moving the budget passed the review's test, and was not enough. `growth::` tried other floods, each on a fresh sequencer:
+
+| flood, from one address | with the budget moved, MiB | now, MiB |
+| --- | ---: | ---: |
+| 1,000 bodies that never end | | 146 |
+| 4,000 heads that never end | 148 | 152 |
+| `/metrics` on 4,000 connections | 278 | 181 |
+| 400,000 calls whose refusals nobody takes | 832 | 140 |
+| 100,000 calls with 250 headers of one byte each | 638 | 210 |
+| 128,000 bodies that never begin | 250 | 92 |
+| 50,000 reads of 1,024 empty keys | | 142 |
+| a peer's largest messages, on four channels | 34 | 34 |
+
+HTTP/2 brings a thousand calls in one read and starts a task for each, and every other connection did the same before the first task ran
+and was refused. So a head is now charged as it is parsed, a connection pays for its own buffers, refusals are counted too, and calls that follow a hang-up get no task.
+An answer is also copied to its exact size: `/metrics` was built in a buffer that doubled, and 128 MiB of answers took the node to 330.
+
+## Runs
+
+Either a follower learns to read a run of any length, or consensus makes no long ones. Sending headers first and then a body a frame does the first, but the replica
+confirms a run whole, so memory would still be the cheat's to choose. So voters refuse a block that isn't empty on top of 8 MiB with no certificate.
+The review suggested 16 MiB. A node reads four runs at once for strangers, and a run can take 11 times its size once decoded, so I took less.
+
+A sequencer that was away fetches blocks without their certificates, and can still hold a long run. It answers `behind` for that height. Any block past the limit had
+six honest voters with a nearer certificate, and followers move on to them.
+
+## The dearest message
+
+`fuzz`'s `dearest` test finds each list in each kind of message by trial, and fills it. Its first version ranked broken messages too, and
+found little but serde reserving 1 MiB for a length that nothing followed. Times are of one core on a busy machine.
+
+| message | limit, KiB | most memory, KiB | most time, ms |
+| --- | ---: | ---: | ---: |
+| a call to submit requests | 1,024 | 3,696 | 10 |
+| any other call | 1,024 | 1,152 | 3 |
+| a leader's block, off the thread that votes | 4,096 | 45,322 | 139 |
+| forwarded requests | 2,048 | 22,662 | 88 |
+| a snapshot's chunk | 4,096 | 5,893 | 5 |
+| a signer's answer | 1,024 | 24,576 | 34 |
+| a node's answer to a request or a look-up | 4,096 | 49,148 | 40 |
+| a run of blocks | 16,384 | 181,302 | 570 |
+
+The worst request is a graph with one claim, whose map has room for eleven. A batch of requests pays for that.
+
+A dealing's keys now stay bytes. The few other keys in requests are still parsed as they are decoded: a batch is counted first, and a key then costs less
+than the signature beside it. My first try made the dealing's keys plain arrays, which JSON can't have as a map's keys. The search found that.
+
+## What is left
+
+- The links decrypt on the thread that votes, before a peer's bytes are counted. Only their rate of messages bounds that.
+- A peer can ask for full blocks and read them slowly. The queue for it was 256 messages and is now 32, or 128 MiB (derived; no test holds a link half open).
+- A follower that is behind holds up to 33 runs. A leader that fills its blocks with the dearest requests could take that past 256 MiB (derived).
+- Strangers behind a member's own proxy can keep out its first call, before it has proved itself.
+- A snapshot can still be dragged out to a second for each MiB of the state, by each cheat in turn.
