@@ -5,7 +5,7 @@ The five attacks had one cause: work was done, or memory held, before anyone had
 
 | attack | before, as the review measured it | now |
 | --- | --- | --- |
-| Blocks full of keys, to four voters | 0.63 s to name a block, on the thread that votes; 5 or 6 blocks in 150 s | 2.4 ms; 229 blocks in 150 s, as on an idle Quay |
+| Blocks full of keys, to four voters | 0.63 s to name a block, on the thread that votes; 5 or 6 blocks in 150 s | 2.4 ms; 228 blocks in 150 s, as on an idle Quay |
 | The same keys from a stranger, on 64 connections | an honest call waited 3.4 s | 47 ms, while the stranger made 858 calls a second |
 | `/metrics`, never read | 4,622 MiB | under the bound [below](#how-far-a-node-grows) |
 | Snapshot chunks that nobody asked for | 63 MiB became 2,194 | 63 MiB became 77 |

@@ -26,8 +26,9 @@ pub const BODY_BYTES_MAX: usize = 1 << 20;
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 /// What a call costs before its first byte: its task, its stream and their buffers.
 const CALL_BYTES: usize = 8 << 10;
-/// What a header costs besides its text. HTTP/2 can repeat one for a byte.
-const HEADER_BYTES: usize = 128;
+/// What a header costs besides its text. HTTP/2 can repeat one for a byte, and the map that holds
+/// them leaves a trail of smaller buffers as it grows.
+const HEADER_BYTES: usize = 512;
 /// A decoded body takes at most this many times its size, unless its route pays for more. `fuzz`'s
 /// `dearest` test holds decoders to it.
 const DECODED_BYTES_A_BYTE: usize = 4;
