@@ -268,6 +268,9 @@ impl Scenario {
             Timeouts::Test => Params::test(),
             Timeouts::Production => Params::production(),
         });
+        // As at a real founding, long turns lengthen the time to sign.
+        let least_ms = Settings::least_signing_ms(cluster.sequencers, blueprint.turn_ms);
+        blueprint.settings.signing_ms = blueprint.settings.signing_ms.max(least_ms);
         let params = &mut blueprint.settings.params;
         params.veto_operators = cluster.veto_operators;
         params.sealed_takes = cluster.sealed_takes;
