@@ -2,6 +2,7 @@
 //! operator makes false claims, and the one node that could challenge them has been through it.
 #![allow(clippy::unwrap_used, reason = "a test's helpers may panic too")]
 
+mod alarms;
 mod clocks;
 mod disks;
 mod rig;

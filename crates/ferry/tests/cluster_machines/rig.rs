@@ -14,7 +14,7 @@ use harness::scenario::{Scenario, Victims};
 use ledger::keys;
 use tokio::process::Command;
 
-const FERRY: &str = env!("CARGO_BIN_EXE_ferry");
+pub const FERRY: &str = env!("CARGO_BIN_EXE_ferry");
 const PATIENCE: Duration = Duration::from_secs(90);
 pub const A_SEQUENCER: NodeId = NodeId { role: SEQUENCER, index: 3 };
 pub const THE_RELAY: NodeId = NodeId { role: RELAY, index: 0 };
@@ -124,15 +124,19 @@ impl Rig {
         until("blocks", async || (height().await >= end).then_some(())).await;
     }
 
-    /// One operator claims every lot that it can. Returns when the guard has seen more than `lots`
-    /// of those claims, and none is open.
-    pub async fn assert_challenges_more_than(&self, lots: u64) {
+    /// One operator starts claiming every lot that it can.
+    pub async fn start_false_claims(&self) {
         let mut plot = self.plot.clone();
         let how = std::mem::take(&mut plot.orders[0].cheat.how);
         plot.publish(self.cluster().folder()).unwrap();
         self.pass_blocks(2).await;
         (plot.orders[0].cheat.how, plot.orders[0].cheat.claims) = (how, None);
         plot.publish(self.cluster().folder()).unwrap();
+    }
+
+    /// Returns when the guard has seen more than `lots` false claims, and none is open.
+    pub async fn assert_challenges_more_than(&self, lots: u64) {
+        self.start_false_claims().await;
         let open =
             async || self.cluster().health(self.guard).await.ok()?.details["open_claims"].as_u64();
         until("false claims", async || open().await.filter(|open| *open > lots)).await;
