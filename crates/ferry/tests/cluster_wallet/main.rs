@@ -131,6 +131,23 @@ async fn an_address_paid_thrice_mints_twice_and_refunds_the_tiny_payment_with_ev
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_refund_that_waits_is_replaced_at_the_rate_that_its_user_names() {
+    let town = Town::start().await;
+    let (dave, controls) = (town.user("dave").await, &town.bridge.controls);
+    let address = serde_json::from_value(dave.run("deposit").await["address"].take()).unwrap();
+    let script_pubkey = Address::<NetworkUnchecked>::assume_checked(address).script_pubkey();
+    controls.set_pace(keel_client::Pace::OnDemand).await.unwrap();
+    controls.fund(&[TxOut { value: Amount::from_sat(50_000), script_pubkey }]).await.unwrap();
+    controls.mine(48).await.unwrap();
+    for command in ["refund", "refund --fee-rate 100"] {
+        assert_eq!(states(&dave.run(command).await["refunds"]), ["refunding"]);
+    }
+    controls.mine(1).await.unwrap();
+    let back = town.bridge.keelchain.scan(&[dave.script()]).await.unwrap().unspents;
+    assert_eq!(back[0].output.value.to_sat(), 50_000 - 145 * 100);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn with_every_operator_dead_one_command_takes_either_timeout_path() {
     let town = Town::start().await;
     let (alice, bob) = (town.funded_user("alice").await, town.user("bob").await);
