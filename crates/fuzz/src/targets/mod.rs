@@ -10,6 +10,7 @@ mod json_rpc;
 mod logbook;
 mod proofs;
 mod signers;
+mod starving;
 mod transactions;
 
 use crate::Tape;
@@ -22,6 +23,7 @@ pub type Target = Box<dyn FnMut(&mut Tape)>;
 pub const TARGETS: &[(&str, fn() -> Target)] = &[
     ("keelchain_script", transactions::script),
     ("keelchain_mempool", transactions::mempool),
+    ("starving", starving::cheapest),
     ("keelchain_calls", json_rpc::calls),
     ("keelchain_replies", json_rpc::replies),
     ("web_keelchain", json_rpc::passage),

@@ -1,0 +1,99 @@
+//! A search for the cheapest way to keep a transaction of the graph out of blocks.
+//!
+//! The attacker has any coins, and builds floods, families, pins and replacements between the
+//! victim's sends. Each block that the victim misses must have cost it a block at the victim's rate.
+//! It may not bribe or reorg, and the victim sends last: `operator/tests/audit` prices those three.
+
+mod attacker;
+mod victim;
+
+use std::collections::BTreeSet;
+
+use bitcoin::{
+    Amount, OutPoint, ScriptBuf, Transaction, TxIn, TxOut, absolute::LockTime, transaction::Version,
+};
+use keelchain::{Floor, Ledger, Rules};
+
+use crate::{Tape, Target};
+use attacker::Attacker;
+use victim::{Shape, Victim};
+
+/// A hundredth of the real ones, as are the attacker's largest transactions, near enough.
+const BLOCK_VBYTES: u32 = 10_000;
+const MEMPOOL_VBYTES: u64 = 30_000;
+/// What a block has left after its header and its coinbase.
+const BLOCK_ROOM_VBYTES: u64 = BLOCK_VBYTES as u64 - 300;
+const BLOCKS_MAX: usize = 8;
+const MOVES_A_BLOCK_MAX: usize = 6;
+const NOW_MS: u64 = 1_800_000_000_000;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Finding {
+    /// This transaction missed blocks that nobody paid for.
+    Starved(&'static str),
+    /// A package counts for more than one that is ahead of it.
+    RankingRose,
+    /// After a block, the floor is more than half of a full mempool pays.
+    FloorUnpaid,
+}
+
+pub fn cheapest() -> Target {
+    let shapes = Shape::of_the_graph();
+    Box::new(move |tape| assert_eq!(play(tape, &shapes, Floor::Sound), BTreeSet::new()))
+}
+
+fn play(tape: &mut Tape, shapes: &[Shape], floor: Floor) -> BTreeSet<Finding> {
+    let rules =
+        Rules { block_vbytes: BLOCK_VBYTES, mempool_vbytes: MEMPOOL_VBYTES, ..Rules::default() };
+    let mut ledger = Ledger::new(rules);
+    ledger.set_floor(floor);
+    let mut attacker = Attacker::new(&mut ledger);
+    let victim = Victim::new(tape, shapes, &mut ledger);
+    let (mut findings, mut paid, mut owed) = (BTreeSet::new(), Amount::ZERO, Amount::ZERO);
+    for _ in 0..BLOCKS_MAX {
+        for _ in 0..tape.below(MOVES_A_BLOCK_MAX + 1) {
+            attacker.act(tape, &mut ledger, &victim);
+            findings.extend(ranking_rises(&ledger).then_some(Finding::RankingRose));
+        }
+        victim.send(&mut ledger);
+        let block = ledger.mine(NOW_MS);
+        findings.extend(is_floor_unpaid(&ledger).then_some(Finding::FloorUnpaid));
+        if victim.is_mined(&ledger) {
+            break;
+        }
+        paid += block.transactions[1..].iter().map(|it| it.fee).sum();
+        owed += victim.price_of_a_block();
+        findings.extend((paid < owed).then_some(Finding::Starved(victim.name())));
+    }
+    findings
+}
+
+fn ranking_rises(ledger: &Ledger) -> bool {
+    let ranking = ledger.mempool().ranking();
+    !ranking.is_sorted_by(|ahead, behind| ahead.rate.compare_rate(&behind.rate).is_ge())
+}
+
+fn is_floor_unpaid(ledger: &Ledger) -> bool {
+    let mempool = ledger.mempool();
+    mempool.fees().to_sat() < (mempool.floor_units_per_vbyte() - 1) * (MEMPOOL_VBYTES / 2)
+}
+
+/// Coins are kept in anchors, which need no signature.
+fn anchor(value: Amount) -> TxOut {
+    TxOut { value, script_pubkey: ScriptBuf::new_p2a() }
+}
+
+/// A transaction that is padded to about `vbytes`, if it is smaller.
+fn spend(version: Version, inputs: &[OutPoint], kept: &[Amount], vbytes: u64) -> Transaction {
+    let input = |coin: &OutPoint| TxIn { previous_output: *coin, ..TxIn::default() };
+    let (input, output) = (inputs.iter().map(input).collect(), kept.iter().copied().map(anchor));
+    let mut transaction =
+        Transaction { version, lock_time: LockTime::ZERO, input, output: output.collect() };
+    let room = (vbytes as usize).saturating_sub(transaction.vsize() + 12).max(4);
+    let script_pubkey = [vec![0x6a], vec![0; room]].concat().into();
+    transaction.output.push(TxOut { value: Amount::ZERO, script_pubkey });
+    transaction
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,34 @@
+//! The search finds the two ways of starving a transaction that the project has had.
+
+use super::*;
+
+const INPUTS_MAX: u64 = 20_000;
+
+/// How many random inputs it takes to find `wanted`.
+fn inputs_until(wanted: Finding, shape: Shape, floor: Floor) -> u64 {
+    let finds = |seed: &u64| {
+        let mut random = fastrand::Rng::with_seed(*seed);
+        let input = Vec::from_iter((0..256).map(|_| random.u8(..)));
+        play(&mut Tape::new(&input), &[shape], floor).contains(&wanted)
+    };
+    let inputs = (1..=INPUTS_MAX).find(finds).unwrap_or_else(|| panic!("no {wanted:?}"));
+    println!("{wanted:?} after {inputs} inputs");
+    inputs
+}
+
+fn shape(name: &str) -> Shape {
+    Shape::of_the_graph().into_iter().find(|shape| shape.name.starts_with(name)).unwrap()
+}
+
+#[test]
+fn a_hostile_floor_starves_a_challenge_and_breaks_both_invariants() {
+    for wanted in [Finding::Starved("Challenge"), Finding::RankingRose, Finding::FloorUnpaid] {
+        inputs_until(wanted, shape("Challenge"), Floor::Hostile);
+    }
+}
+
+#[test]
+fn an_anchor_on_a_version_2_sweep_lets_a_stranger_pin_it() {
+    let sweep = Shape { version: Version::TWO, is_open: true, ..shape("Sweep") };
+    inputs_until(Finding::Starved(sweep.name), sweep, Floor::Sound);
+}
