@@ -43,6 +43,21 @@ units against a normal 10.
 
 This one leans the kind way, and the docs say so: on a real node the bridge would have to raise fees by itself.
 
+## A floor that nobody paid
+
+An independent review showed that the one ranking was not in order. Once a child has paid for a parent of 100,000 vbytes, a second child ranks next, alone, at 1,500 times
+the rate. Evicting it set the floor there, and parents whose children were then replaced kept the mempool over half full, so the floor never fell. For 112 coins it stood at
+361,524 units a vbyte with every block empty. The estimate read the same ranking.
+
+| option | |
+| --- | --- |
+| Merge a cluster's packages into chunks, as Core does | Exact, but it is the optimiser that we chose not to write. |
+| **Count each package at the least rate of those ahead of it** | One line, and blocks don't change. The same flood sets a floor of 236. |
+| Let the floor decay with time, as Core's does | Keelchain has no clock of its own, and no invariant would follow. |
+| **After each block, lower it to what half of a full mempool pays** | Then a floor is always paid for, which a fuzzer can check. |
+
+The second choice leans the kind way: as we remember it, Core's floor takes hours to halve. So the old rules stay, as `floor = "hostile"`, and the bridge's tests of theft run under both.
+
 ## What a reorg gives back
 
 Core applies its limits to returning transactions, and may drop some. Here they skip the relay rules, because a scenario

@@ -59,7 +59,6 @@ In the worst storm 39 operators claim every lot of a vault of 2,000,000 coins. A
 | false claims | 625,000 | 313,000 | **156,000** | 78,000 | 39,000 |
 | full blocks that they take | 236 | 118 | **59** | 29 | 15 |
 | stakes that the gang burns, in coins | 78,000 | 78,000 | **78,000** | 78,000 | 78,000 |
-| coins to outbid the Challenges for 132 blocks | 119,000 | 238,000 | **475,000** | 950,000 | 1,900,000 |
 | **Measured** | not run | | | | |
 | false claims mined | | 312,924 | **156,818** | 78,667 | 39,591 |
 | blocks until it was over, to the next 5 | | 140 | **70** | 45 | 25 |
@@ -71,8 +70,8 @@ No false claim was paid. The lot's size sets how *long* the storm lasts, and not
 stays. The gang pays the same either way, so halving the lots doubles what its money buys. With 10-minute blocks, Keelchain is jammed for about 10 hours at 500 and
 20 at 250.
 
-The row on outbidding is the best argument for larger lots. [That attack](../docs/graph.md#settings) costs about 950 lots, so only at 2,000 would the stakes alone nearly guard the
-whole vault. But that needs lots that are really so large, and the peak's deposits don't make them. A founder who expects a large vault and rich operators
+We once counted the price of outbidding the Challenges as the best argument for larger lots. But [the cheap ways to keep one out](../docs/graph.md#settings) fill no block, and
+no size of lot makes the stakes alone enough. A founder who expects a large vault and rich operators
 could reasonably choose 1,000: it was no worse than 500 in bytes or coins owed. We didn't, because it doubles the batch, and so the least that an operator must
 hold to be of use. Safety rests on one operator being honest, so we would rather that more could afford to join.
 

@@ -74,7 +74,7 @@ could stumble into that in five ways.
 
 | how | what prevents it |
 | --- | --- |
-| A bump is evicted, its coin funds a Payout, and someone sends the bump again. | Small coins never fund Payouts, and large ones never fund bumps. Value alone tells them apart, so an empty disk does too. |
+| A bump is evicted, its coin funds a Payout, and someone sends the bump again. | Small coins never fund Payouts, and a large one that funds a bump is noted on Quay. Value alone tells them apart, so an empty disk does too. |
 | It restarts, and splits a coin that its last run had just offered. | No splitting until every batch from before the start is mined. |
 | It restarts, or a reorg comes, and it offers a coin that its own split is spending. | It asks the mempool about its own coins before each offer. |
 | Keelchain forgets its split, it restarts and offers the coin, and a stranger sends the split again. | Quay notes the coin before the split is signed; see [simulation](simulation.md). |

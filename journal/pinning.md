@@ -9,7 +9,7 @@ and which attack turned out to matter.
 | --- | --- | --- |
 | Park a large Payout, with a 1,000-vbyte child, just under the going rate | Only while blocks are full. Otherwise it is mined, and the cheat has paid the users. | It raises the price of the honest Payout, by a sum that version 3 bounds. |
 | Replace the honest Payout, then double-spend the replacement | If the block comes before the honest one is sent again | It needs an approval and a seal each time, and the cheat is barred once the double spend is mined. |
-| Hang 1,000 vbytes on a Challenge's anchor | Only against a bump | Nothing that I could see: a child can't slow its parent, and a stake outbids all else. |
+| Hang 1,000 vbytes on a Challenge's anchor | Only against a bump | Nothing that I could see: a child can't slow its parent. A stake doesn't outbid all else, though ([late Challenges](late-challenges.md)). |
 | Pay the miner to leave the honest Payout out | Always | The most, by far. |
 
 The last was not in the design's list. A side payment may be negative, and it may be made before its transaction is

@@ -57,5 +57,6 @@ threshold signature, or one day a proof, would replace that file.
 
 It also assumes that nobody outbids the Challenges for a whole window. I first took that to be absurdly expensive, at 7.2
 times the lot for each block. That is true of one lot. But a full block shuts out every Challenge at once, so the price is shared, and
-breaks even near 950 lots with the production timeouts (*derived* in `docs/graph.md`). A vault of 2 million coins has 4,000.
-Watchers who bump with their own coins are therefore part of the defence, and not a convenience.
+breaks even near 950 lots, I then thought. That was wrong too. Nobody needs to fill a block: a miner who leaves a Challenge out gives up one stake, and a
+mempool's floor keeps it out of empty blocks. Against stakes alone, a theft pays at **one** lot ([late Challenges](late-challenges.md)).
+Operators who bump with their own coins are therefore part of the defence, and not a convenience.

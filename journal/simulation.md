@@ -94,7 +94,7 @@ ordinary burst, when every stock dips. So the stay is cut only where a plan fail
 claimed nothing, not even the one of 0.0016. They now take small stragglers meanwhile, one at a time. The leaver still waits for withdrawals to earn the large one.
 
 **Seeds 18243, 7088 (`--shifting`) and 7718 (`--replacing`): the check was wrong.** After a reorg the going rate was 14,000 times normal, and an honest Payout paid over 0.1 coin.
-That is the documented rule: a Payout has no cap, and two of the operator's tests demand that it pay such a rate. Waiting one more block would often be cheaper, but admission
+That was the documented rule: a Payout had no cap (it is now a coin), and two of the operator's tests demand that it pay such a rate. Waiting one more block would often be cheaper, but admission
 already spends all 12 blocks on the queue and one reorg. So the operator is unchanged, and still bears that cost. The check keeps its limit for all but a Payout to users. That may pass it only
 up to a tenth over a rate that Keelchain really quoted, as far as the batch's age lets it be believed. The new check catches both a ladder with no ceiling and a spike that is believed at once.
 

@@ -3,16 +3,19 @@
 use bitcoin::{Amount, OutPoint, Transaction, transaction::Version};
 use keelchain::Ledger;
 
-use super::{NOW_MS, anchor, spend, victim::Victim};
+use super::{anchor, spend, victim::Victim};
 use crate::Tape;
 
 const COINS: usize = 200;
 const COIN: Amount = Amount::from_int_btc(1_000);
-const SIZES_VBYTES: [u64; 5] = [2_000, 1_000, 400, 150, 65];
+const SIZES_VBYTES: [u64; 8] = [2_000, 2_000, 2_000, 2_000, 1_000, 400, 150, 65];
 const FLOOD_MAX: usize = 24;
 const CHILDREN_MAX: usize = 3;
 
+#[derive(Clone)]
 pub struct Attacker {
+    /// Its moves pay about this. It seldom changes, since attacks are made of near misses.
+    rate: u64,
     /// Confirmed coins that it has not used yet.
     fresh: Vec<OutPoint>,
     /// The coins that pay for its children. Spending one again takes its child away.
@@ -20,20 +23,20 @@ pub struct Attacker {
 }
 
 impl Attacker {
+    /// Its coins come with the next block.
     pub fn new(ledger: &mut Ledger) -> Self {
         let fresh = ledger.faucet(&vec![anchor(COIN); COINS]).unwrap();
-        ledger.mine(NOW_MS);
-        Self { fresh, levers: Vec::new() }
+        Self { rate: 0, fresh, levers: Vec::new() }
     }
 
     /// The mempool may refuse any of it.
     pub fn act(&mut self, tape: &mut Tape, ledger: &mut Ledger, victim: &Victim) {
         let vbytes = *tape.pick(&SIZES_VBYTES);
-        // From about 8 times the victim's fee, for a transaction of any size, down to nothing.
-        let fee = Amount::from_sat(
-            (victim.fee().to_sat() * (8 + tape.below(8) as u64)) >> tape.below(14),
-        );
-        let count = 1 + tape.below(FLOOD_MAX);
+        if self.rate == 0 || tape.one_in(4) {
+            self.rate = (victim.rate() * 2) >> tape.below(8);
+        }
+        let fee = Amount::from_sat(self.rate * vbytes * (7 + tape.below(3) as u64) / 8);
+        let count = FLOOD_MAX - tape.below(FLOOD_MAX);
         match tape.below(5) {
             0 => (0..count).for_each(|_| _ = self.fill(ledger, vbytes, fee)),
             1 => (0..count).for_each(|_| _ = self.bring_in(ledger, vbytes, fee)),
@@ -81,7 +84,7 @@ impl Attacker {
         (vbytes, fee): (u64, Amount),
         links: usize,
     ) -> Option<()> {
-        let (mut last, version) = victim.opening()?;
+        let (mut last, version) = victim.expose(ledger)?;
         for _ in 0..links {
             let kept = (ledger.output(&last)?.value + COIN).checked_sub(fee)?;
             let link = spend(version, &[last, self.lever()?], &[kept], vbytes);

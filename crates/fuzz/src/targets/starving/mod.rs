@@ -37,21 +37,36 @@ enum Finding {
     FloorUnpaid,
 }
 
-pub fn cheapest() -> Target {
-    let shapes = Shape::of_the_graph();
-    Box::new(move |tape| assert_eq!(play(tape, &shapes, Floor::Sound), BTreeSet::new()))
+/// Where every game begins.
+#[derive(Clone)]
+struct Start {
+    ledger: Ledger,
+    attacker: Attacker,
+    victims_coins: Vec<OutPoint>,
 }
 
-fn play(tape: &mut Tape, shapes: &[Shape], floor: Floor) -> BTreeSet<Finding> {
-    let rules =
-        Rules { block_vbytes: BLOCK_VBYTES, mempool_vbytes: MEMPOOL_VBYTES, ..Rules::default() };
-    let mut ledger = Ledger::new(rules);
-    ledger.set_floor(floor);
-    let mut attacker = Attacker::new(&mut ledger);
-    let victim = Victim::new(tape, shapes, &mut ledger);
+impl Start {
+    fn new(floor: Floor) -> Self {
+        let (block_vbytes, mempool_vbytes) = (BLOCK_VBYTES, MEMPOOL_VBYTES);
+        let mut ledger = Ledger::new(Rules { block_vbytes, mempool_vbytes, ..Rules::default() });
+        ledger.set_floor(floor);
+        let (attacker, victims_coins) = (Attacker::new(&mut ledger), Victim::fund(&mut ledger));
+        ledger.mine(NOW_MS);
+        Self { ledger, attacker, victims_coins }
+    }
+}
+
+pub fn cheapest() -> Target {
+    let (start, shapes) = (Start::new(Floor::Sound), Shape::of_the_graph());
+    Box::new(move |tape| assert_eq!(play(tape, &start, &shapes), BTreeSet::new()))
+}
+
+fn play(tape: &mut Tape, start: &Start, shapes: &[Shape]) -> BTreeSet<Finding> {
+    let Start { mut ledger, mut attacker, victims_coins } = start.clone();
+    let victim = Victim::new(tape, shapes, &victims_coins, &mut ledger);
     let (mut findings, mut paid, mut owed) = (BTreeSet::new(), Amount::ZERO, Amount::ZERO);
     for _ in 0..BLOCKS_MAX {
-        for _ in 0..tape.below(MOVES_A_BLOCK_MAX + 1) {
+        for _ in tape.below(MOVES_A_BLOCK_MAX)..MOVES_A_BLOCK_MAX {
             attacker.act(tape, &mut ledger, &victim);
             findings.extend(ranking_rises(&ledger).then_some(Finding::RankingRose));
         }

@@ -2,18 +2,18 @@
 
 use super::*;
 
-const INPUTS_MAX: u64 = 20_000;
+const INPUTS_MAX: u64 = 5_000;
 
-/// How many random inputs it takes to find `wanted`.
-fn inputs_until(wanted: Finding, shape: Shape, floor: Floor) -> u64 {
+/// Prints how many random inputs it takes.
+fn find(wanted: Finding, shape: Shape, floor: Floor) {
+    let start = Start::new(floor);
     let finds = |seed: &u64| {
         let mut random = fastrand::Rng::with_seed(*seed);
         let input = Vec::from_iter((0..256).map(|_| random.u8(..)));
-        play(&mut Tape::new(&input), &[shape], floor).contains(&wanted)
+        play(&mut Tape::new(&input), &start, &[shape]).contains(&wanted)
     };
     let inputs = (1..=INPUTS_MAX).find(finds).unwrap_or_else(|| panic!("no {wanted:?}"));
     println!("{wanted:?} after {inputs} inputs");
-    inputs
 }
 
 fn shape(name: &str) -> Shape {
@@ -23,12 +23,12 @@ fn shape(name: &str) -> Shape {
 #[test]
 fn a_hostile_floor_starves_a_challenge_and_breaks_both_invariants() {
     for wanted in [Finding::Starved("Challenge"), Finding::RankingRose, Finding::FloorUnpaid] {
-        inputs_until(wanted, shape("Challenge"), Floor::Hostile);
+        find(wanted, shape("Challenge"), Floor::Hostile);
     }
 }
 
 #[test]
 fn an_anchor_on_a_version_2_sweep_lets_a_stranger_pin_it() {
     let sweep = Shape { version: Version::TWO, is_open: true, ..shape("Sweep") };
-    inputs_until(Finding::Starved(sweep.name), sweep, Floor::Sound);
+    find(Finding::Starved(sweep.name), sweep, Floor::Sound);
 }

@@ -4,7 +4,7 @@ use bitcoin::{Amount, OutPoint, Transaction, transaction::Version};
 use keelchain::Ledger;
 use rehearsal::{Cast, Step, imaginary_faucet, stories};
 
-use super::{BLOCK_ROOM_VBYTES, NOW_MS, anchor, spend};
+use super::{BLOCK_ROOM_VBYTES, anchor, spend};
 use crate::Tape;
 
 /// The steps of the graph that nothing waits for.
@@ -13,6 +13,7 @@ const VBYTES_MAX: u64 = 2_000;
 const CHILD_VBYTES: u64 = 153;
 /// A stranger's child under a v3 parent. It is the only pin that the graph means to allow.
 const PIN_VBYTES: u64 = 1_000;
+const COIN: Amount = Amount::from_int_btc(100);
 const OPEN_VALUE: Amount = Amount::from_sat(1_000);
 
 /// All that the mempool's rules can tell one of the graph's transactions by.
@@ -61,14 +62,16 @@ pub struct Victim {
 }
 
 impl Victim {
+    /// Its coins, which come with the next block.
+    pub fn fund(ledger: &mut Ledger) -> Vec<OutPoint> {
+        ledger.faucet(&[anchor(COIN), anchor(COIN)]).unwrap()
+    }
+
     /// It pays from the start, or it waits at the least rate and is then raised by RBF or by CPFP.
-    pub fn new(tape: &mut Tape, shapes: &[Shape], ledger: &mut Ledger) -> Self {
+    pub fn new(tape: &mut Tape, shapes: &[Shape], coins: &[OutPoint], ledger: &mut Ledger) -> Self {
         let (shape, rate) = (*tape.pick(shapes), *tape.pick(&[1_000, 100, 8_000, 360_000]));
-        let funds = Amount::from_int_btc(100);
-        let coins = ledger.faucet(&[anchor(funds), anchor(funds)]).unwrap();
-        ledger.mine(NOW_MS);
         let paying = |rate: u64| {
-            let change = funds - OPEN_VALUE - Amount::from_sat(rate * shape.vbytes);
+            let change = COIN - OPEN_VALUE - Amount::from_sat(rate * shape.vbytes);
             spend(shape.version, &coins[..1], &[OPEN_VALUE, change], shape.vbytes)
         };
         let (exposed, package, vbytes) = match tape.below(2 + usize::from(shape.is_open)) {
@@ -77,12 +80,14 @@ impl Victim {
             _ => {
                 let (parent, vbytes) = (paying(1), shape.vbytes + CHILD_VBYTES);
                 let inputs = [OutPoint::new(parent.compute_txid(), 0), coins[1]];
-                let change = funds - Amount::from_sat(rate * vbytes);
+                let change = COIN - Amount::from_sat(rate * vbytes);
                 let child = spend(shape.version, &inputs, &[change], CHILD_VBYTES);
                 (parent.clone(), vec![parent, child], vbytes)
             }
         };
-        ledger.submit(exposed.clone()).unwrap();
+        if exposed != package[package.len() - 1] {
+            ledger.submit(exposed.clone()).unwrap();
+        }
         Self { shape, coin: coins[0], package, fee: Amount::from_sat(rate * vbytes), exposed }
     }
 
@@ -90,14 +95,14 @@ impl Victim {
         self.shape.name
     }
 
-    pub fn fee(&self) -> Amount {
-        self.fee
+    pub fn rate(&self) -> u64 {
+        self.fee.to_sat() / self.vbytes()
     }
 
-    /// The output that a stranger can spend, with its transaction's version.
-    pub fn opening(&self) -> Option<(OutPoint, Version)> {
-        let outpoint = OutPoint::new(self.exposed.compute_txid(), 0);
-        self.shape.is_open.then_some((outpoint, self.shape.version))
+    /// Sends it as a stranger could, and returns the output that one can spend, with its version.
+    pub fn expose(&self, ledger: &mut Ledger) -> Option<(OutPoint, Version)> {
+        let txid = self.shape.is_open.then(|| ledger.submit(self.exposed.clone()))?.ok()?;
+        Some((OutPoint::new(txid, 0), self.shape.version))
     }
 
     pub fn send(&self, ledger: &mut Ledger) {
@@ -112,9 +117,12 @@ impl Victim {
     /// What it costs to leave no room for it at its rate. A pin thins that rate by its own size,
     /// and a replacement's relay fee and the floor's rounding take a unit each.
     pub fn price_of_a_block(&self) -> Amount {
-        let own: u64 = self.package.iter().map(|it| it.vsize() as u64).sum();
-        let vbytes = own + if self.shape.is_open { PIN_VBYTES } else { 0 };
+        let vbytes = self.vbytes() + if self.shape.is_open { PIN_VBYTES } else { 0 };
         let rate = (self.fee.to_sat() / vbytes).saturating_sub(2);
         Amount::from_sat(rate * (BLOCK_ROOM_VBYTES - vbytes))
+    }
+
+    fn vbytes(&self) -> u64 {
+        self.package.iter().map(|it| it.vsize() as u64).sum()
     }
 }

@@ -1,0 +1,68 @@
+# Late Challenges
+
+## The problem
+
+A Challenge's fee is its claim's stake, fixed when the lot is made. We said that operators bump late ones, and priced a theft at 950 lots. An independent review stole three lots
+for 112 coins by raising the mempool's floor, and one for 0.5 coin by paying the miner. The bump had one coin of 0.05, which can't raise the rate of a stake over 0.089, and it
+was never tried while the Challenge's own rate looked high enough. [The floor is mended](keelchain-fee-market.md#a-floor-that-nobody-paid), but a real mempool is not ours to mend.
+
+## What to bid
+
+| option | why not, or why |
+| --- | --- |
+| The going rate, or the floor | A bribe, a pin and a cycled child show in neither. |
+| A case for each: read the side payment, price the pin | We did that for Payouts. A real miner doesn't publish its bribes. |
+| 110% of the Challenge's own rate, once it is very late | It passes the review's tests, and loses to a bribe of three stakes. |
+| **The market's price, or else doublings that reach a ceiling with a third of the window left** | It needn't know why it is being left out. |
+
+`params::Bidding` is that rule, and Releases use it too. Whole doublings keep a Release within the 32 that Quay approves. They overpay by twice at most.
+
+A Challenge stays in the mempool when its child is cycled out, and the child is sent again in each round. Whoever replaces it must pay its fee, so cycling is a bribe by another name.
+
+## How much
+
+A tenth of the lot, held for 36 blocks, makes bribing cost 3.6 lots. A higher ceiling would give miners more reason to wait for it.
+
+Our first version had only that share, so lots under 10 coins were lost to the review's floor: a Challenge is 139 vbytes whatever it guards. The ceiling is now 2 coins at least.
+That has a price. Under such a floor, each false claim on a tiny lot costs the cheat 0.0014 coin, besides its bond, and costs an operator a coin.
+
+With the second lock, or when Quay approved the claim, no lot is at risk, and the ceiling is 0.025. Otherwise bribed miners could milk operators for Challenges that guard nothing.
+
+## Which coins
+
+| option | why not, or why |
+| --- | --- |
+| The float | A thief can withdraw all of it first. And a child that is held back can get its signer barred, if its coin later funds a Payout. |
+| Larger petty coins | Every small coin would stop funding Payouts. |
+| A script of its own for a reserve | Clean, but every wallet, view and audit would need to learn it. |
+| **Coins of one exact value, and then the float** | A scan finds them with no disk and no Quay. Float that funds a child is noted on Quay, as for any payment to oneself, but the child doesn't wait for that. |
+
+The float is used only after a third of the window. In a storm many Challenges are briefly late behind one another, and tying up the float for them would stop Payouts.
+
+## What was measured
+
+In memory, with production's timeouts, the second lock off and **one** operator with 1,000 coins (`crates/operator/tests/audit/late.rs`). The window is 108 blocks.
+
+| attack | blocks to spare | the operator paid, in coins |
+| --- | ---: | ---: |
+| 60 claims on lots of 0.01 to 500, under a floor of 361,524 | 63 | 62.8 |
+| a bribe of 1 coin in every block, on a lot of 500 | 56 | 0.78 |
+| of 10 | 42 | 12.5 |
+| of 45 | 35 | 50 |
+| of 52 | **never mined** | 0 |
+
+A cheat that cycled the child out before every block spent 92 of its 100 coins in 67 blocks, and then lost.
+
+## Two neighbours
+
+**A Release** could lose its stake to two reorgs of five, since one can put the Claim five blocks before it was sent. Production now waits 36 blocks, which leaves a window of 108
+instead of 132. Its fee stopped near 0.01 coin with 0.5 at stake; it now climbs to the stake, from the reserve.
+
+**A Payout** believed any going rate after six blocks, and paid 35.5 coins to deliver 2. Its operator now sets a ceiling. It is an amount and not a rate, since an amount is what one can afford.
+
+## What is left
+
+- A floor or a bribe above the ceiling wins, and so do more claims than the operators have coins for. [The prices](../docs/graph.md#settings) are finite, and the lowest is far below the vault.
+- A Release is three to seven times a Challenge's size. So between their two rates, a floor lets in only the Challenge, and an honest stake is lost if its Claim was mined alone.
+- While Quay is silent, a Release's child is sent apart from it, which doesn't pass a floor.
+- Watchers have no coins, and an operator that is `only_guarding` doesn't bump.
