@@ -39,6 +39,8 @@ With the second lock, or when Quay approved the claim, no lot is at risk, and th
 
 The float is used only after a third of the window. In a storm many Challenges are briefly late behind one another, and tying up the float for them would stop Payouts.
 
+Making up the reserve has no deadline. One version did it at once, at the hostile floor's rate, and wasted 8 coins; a payment to oneself now costs a full stake at most.
+
 ## What was measured
 
 In memory, with production's timeouts, the second lock off and **one** operator with 1,000 coins (`crates/operator/tests/audit/late.rs`). The window is 108 blocks.

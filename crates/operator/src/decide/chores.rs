@@ -92,13 +92,16 @@ impl Chores {
     }
 }
 
-/// Raises a payment's fee to the going rate, if its coins can pay that.
+/// Raises a payment's fee to the going rate, if its coins can pay that. It has no deadline, so it
+/// waits out a rate that would cost more than a full stake.
 fn keep_up(turn: &Turn, payment: &mut Payment, waited_blocks: u32) -> Outcome {
     let going = turn.patient_rate(waited_blocks);
     if payment.fee_rate < going {
         let fee_rate = LEISURELY.bid(going, 0).max(replacing(payment.fee_rate));
         let raised = Payment { fee_rate, ..payment.clone() };
-        if raised.draft(turn.context().wallet(turn.keys.id)?).is_ok() {
+        let (params, draft) =
+            (turn.context().params(), raised.draft(turn.context().wallet(turn.keys.id)?));
+        if draft.is_ok_and(|it| it.fee() <= params.stake(params.lot_max).max(petty_value(params))) {
             *payment = raised;
         }
     }
