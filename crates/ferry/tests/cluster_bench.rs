@@ -57,6 +57,11 @@ fn the_promises_hold_through_every_fault() {
 }
 
 #[test]
+fn operators_get_outbid_challenges_mined_by_cpfp() {
+    assert_passes("../operator/scenarios/outbid-challenges.toml");
+}
+
+#[test]
 fn three_operators_gather_vetoes_against_a_captured_quay() {
     assert_passes("../operator/scenarios/veto-by-three.toml");
 }

@@ -202,6 +202,19 @@ fn a_challenge_that_its_stake_does_not_get_mined_is_bumped() {
     assert!(is_spent(&crew, graph.gate()));
 }
 
+/// Quay sealed the Release, so neither a Challenge nor the second lock would save the lot.
+#[test]
+fn a_veto_that_a_large_stake_does_not_get_mined_is_bumped() {
+    let mut crew = Crew::new(4, 1, vec![coins(89), coins(100)], coins(1_000));
+    crew.keep_only(|id| id == 0);
+    let graph = steal(&mut crew, LOT);
+    crew.world.keelchain.set_strangers(Strangers::new(1.2, 9_000.0).unwrap());
+    crew.run(2);
+    assert!(!is_spent(&crew, graph.gate()));
+    crew.run(1);
+    assert!(is_spent(&crew, graph.gate()));
+}
+
 #[test]
 fn true_facts_move_the_checked_state_on_and_a_false_one_freezes_it() {
     let mut crew = Crew::small();

@@ -169,6 +169,27 @@ fn a_payout_is_bumped_when_fees_jump_tenfold() {
 }
 
 #[test]
+fn a_payout_pays_no_more_than_its_operators_ceiling_and_another_may_pay_more() {
+    let (mut crew, ceiling) = (Crew::small(), Amount::from_sat(500_000));
+    crew.keep_only(|id| id == 0);
+    let generous = crew.policy.clone();
+    crew.policy.payout_fee_max = ceiling;
+    crew.restart(0);
+    let id = crew.batch(coins(5));
+    crew.world.keelchain.set_strangers(Strangers::new(1.2, 500.0).unwrap());
+    crew.run(8);
+    let mempool = crew.world.keelchain.mempool();
+    let payouts = crew.world.state.attempts.iter().filter_map(|((_, txid), _)| mempool.get(txid));
+    let fees = Vec::from_iter(payouts.map(|it| it.transaction.fee));
+    assert!(matches!(fees[..], [fee] if ceiling / 4 < fee && fee <= ceiling), "{fees:?}");
+
+    crew.policy = generous;
+    crew.restart(1);
+    crew.run(8);
+    assert!(crew.wait_blocks(id) <= 12);
+}
+
+#[test]
 fn a_spike_of_one_block_is_waited_out_but_lasting_high_fees_are_paid() {
     let spike = Strangers::new(1.2, 5_000.0).unwrap();
     for (is_lasting, wait_blocks_max, fees_max) in [(false, 5, coins(1) / 10), (true, 7, coins(1))]
