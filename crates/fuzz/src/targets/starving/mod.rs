@@ -18,7 +18,7 @@ use crate::{Tape, Target};
 use attacker::Attacker;
 use victim::{Shape, Victim};
 
-/// A hundredth of the real ones, as are the attacker's largest transactions, near enough.
+/// A hundredth of a real one. The mempool is smaller still, so that a few moves fill it.
 const BLOCK_VBYTES: u32 = 10_000;
 const MEMPOOL_VBYTES: u64 = 30_000;
 /// What a block has left after its header and its coinbase.

@@ -4,7 +4,7 @@ use bitcoin::{Amount, OutPoint, Transaction, transaction::Version};
 use keelchain::Ledger;
 use rehearsal::{Cast, Step, imaginary_faucet, stories};
 
-use super::{BLOCK_ROOM_VBYTES, anchor, spend};
+use super::{BLOCK_ROOM_VBYTES, anchor, attacker::PACKAGE_VBYTES_MAX, spend};
 use crate::Tape;
 
 /// The steps of the graph that nothing waits for.
@@ -115,11 +115,12 @@ impl Victim {
     }
 
     /// What it costs to leave no room for it at its rate. A pin thins that rate by its own size,
-    /// and a replacement's relay fee and the floor's rounding take a unit each.
+    /// and a replacement's relay fee and the floor's rounding take a unit each. Under a floor it can't
+    /// use the gap that the attacker's last package leaves in a block, so that needn't be paid for.
     pub fn price_of_a_block(&self) -> Amount {
         let vbytes = self.vbytes() + if self.shape.is_open { PIN_VBYTES } else { 0 };
         let rate = (self.fee.to_sat() / vbytes).saturating_sub(2);
-        Amount::from_sat(rate * (BLOCK_ROOM_VBYTES - vbytes))
+        Amount::from_sat(rate * (BLOCK_ROOM_VBYTES - vbytes.max(PACKAGE_VBYTES_MAX)))
     }
 
     fn vbytes(&self) -> u64 {
