@@ -58,7 +58,7 @@ A cheat that cycled the child out before every block spent 92 of its 100 coins i
 ## Searching for a cheaper way
 
 The fuzz target `starving` takes the version, size and open outputs of each transaction of the graph, and lets an attacker build floods, families, pins and replacements against it in a small
-mempool. It fails if a missed block wasn't paid for. From random inputs it finds the old floor after 32 (its two invariants after 1 and 11), and the pin on a Sweep's old anchor after 129.
+mempool. It fails if a missed block wasn't paid for. From random inputs it starves a Challenge under the old floor after 130 (and breaks its two invariants after 1 and 11), and finds the pin on a Sweep's old anchor after 129.
 Under the sound floor, 60,000 found nothing.
 
 Its first price was a whole block, and it beat that at once: a transaction that is under the floor can't use the gap at the end of a block. So the true price is a block less the

@@ -139,11 +139,11 @@ impl Race {
             return Ok(());
         }
         let vbytes = least_vbytes(turn, open)?;
+        let most = rate_max(turn, vbytes);
         let entry_rate = rival.map_or(FeeRate::ZERO, |rival| {
-            rival.replaced_at(vbytes).max(making_up(turn, open, rival, needed))
+            rival.replaced_at(vbytes).max(making_up(turn, open, rival, needed).min(most))
         });
         // An offer that can't get in would only tie up coins.
-        let most = rate_max(turn, vbytes);
         if entry_rate.max(turn.mempool.floor) > most {
             turn.duties.extend(pass(turn.sight, turn.keys.id, open.id, open.batch));
             return Ok(());
