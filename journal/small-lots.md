@@ -18,6 +18,8 @@ The bars are 0.001, 0.008, 0.064, 0.5, 4, 33 and 250 coins. So a block makes six
 planned again aren't counted or held. A deposit whose address was open in time is in the block's first pool, and waits for nothing. One that is held joins the next block's first, so the most that a stranger
 can cost a latecomer is one block.
 
+The review's 1,000 payments now make 3 lots, with 0.17 coin of seeds. Its leaver is tied by 27 lots, and by none 200 blocks later.
+
 The count is read from the plans of that height, so it needs no row of its own.
 
 ## Which lots get an Escape
