@@ -43,6 +43,8 @@ pub struct Crew {
     pub is_sealing: bool,
     /// Turned off to leave them with Keelchain's last answers, as a slow link does.
     pub is_answering: bool,
+    /// Turned off as if they had started while Quay was out of reach.
+    pub is_caught_up: bool,
     answers: BTreeMap<u16, Mempool>,
     decided: Vec<(u16, Duty)>,
     now_ms: u64,
@@ -89,6 +91,7 @@ impl Crew {
             requests: Vec::new(),
             is_sealing: true,
             is_answering: true,
+            is_caught_up: true,
             answers: BTreeMap::new(),
             decided: Vec::new(),
             now_ms: 0,
@@ -152,7 +155,7 @@ impl Crew {
             view,
             open_claims: &self.open_claims,
             pending: &[],
-            is_caught_up: true,
+            is_caught_up: self.is_caught_up,
             is_betrayed: false,
             now_ms: self.now_ms,
         };

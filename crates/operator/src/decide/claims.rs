@@ -1,4 +1,4 @@
-//! Carrying a reserved lot through to its Take: branches, then Claim and Release, then the wait.
+//! Carrying a reserved lot through to its Release: branches, then Claim and Release together.
 
 use std::collections::BTreeMap;
 
@@ -10,7 +10,6 @@ use super::{
     SeedStatus, branches,
     fees::LEISURELY,
     releases::{self, Claim},
-    takes::{Unsealed, take},
     turn::{Outcome, Turn, report},
     wallet::first_input,
 };
@@ -19,7 +18,6 @@ use super::{
 pub(super) struct Claims {
     /// The claims that are waiting for their branches, or for their Claim.
     waiting: BTreeMap<LotId, Waiting>,
-    unsealed: Unsealed,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -32,32 +30,21 @@ struct Waiting {
 impl Claims {
     pub(super) fn run(&mut self, turn: &mut Turn) {
         let (me, tip) = (turn.keys.id, turn.sight.tip());
-        self.unsealed.retain(|gate, _| turn.sight.state.watches.contains(gate));
         let mut earlier = std::mem::take(&mut self.waiting);
         for Waiting { petty, .. } in earlier.values_mut() {
             *petty = petty.filter(|coin| turn.wallet.has(&[*coin]));
             turn.funds.take(petty.as_slice());
         }
         for (&id, lot) in turn.sight.state.lots.iter() {
-            match &lot.status {
-                LotStatus::Reserved(held)
-                    if held.operator == me && turn.sight.view.spender(&held.ticket).is_none() =>
-                {
-                    let waiting =
-                        earlier.remove(&id).unwrap_or(Waiting { since: tip, petty: None });
-                    report(
-                        "claim",
-                        claim(turn, (lot, held), self.waiting.entry(id).or_insert(waiting)),
-                    );
-                }
-                // If Takes need no seal, a mined Release is enough: Quay may halt before its burial.
-                LotStatus::Reserved(Reservation { operator, gate, .. })
-                | LotStatus::Released { operator, gate, .. }
-                    if *operator == me =>
-                {
-                    report("take", take(turn, &mut self.unsealed, lot, *gate));
-                }
-                _ => {}
+            if let LotStatus::Reserved(held) = &lot.status
+                && held.operator == me
+                && turn.sight.view.spender(&held.ticket).is_none()
+            {
+                let waiting = earlier.remove(&id).unwrap_or(Waiting { since: tip, petty: None });
+                report(
+                    "claim",
+                    claim(turn, (lot, held), self.waiting.entry(id).or_insert(waiting)),
+                );
             }
         }
     }

@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 
 use bitcoin::OutPoint;
 use graph::{Claimant, Draft};
-use ledger::bridge::{Approval, Lot, LotId};
+use ledger::bridge::{Approval, Lot, LotId, LotStatus};
 use params::Height;
 
 use super::{
     fees::{LEISURELY, rate_of},
     funds::petty_fee_max,
-    turn::{Outcome, Turn},
+    turn::{Outcome, Turn, report},
 };
 
 /// A Take has no deadline, so it waits out a floor that would cost more than this share of its lot.
@@ -19,9 +19,34 @@ const LOT_PER_FEE: u64 = 100;
 const TAKE_VBYTES: u64 = 456;
 
 /// The block since which each matured gate has been seen to lack its seal.
-pub(super) type Unsealed = BTreeMap<OutPoint, Height>;
+#[derive(Debug, Default)]
+pub(super) struct Takes(BTreeMap<OutPoint, Height>);
 
-pub(super) fn take(turn: &mut Turn, unsealed: &mut Unsealed, lot: &Lot, gate: OutPoint) -> Outcome {
+impl Takes {
+    /// It needs no word from Quay: the last state that it has will do, even after a restart.
+    pub(super) fn run(&mut self, turn: &mut Turn) {
+        let (state, view) = (turn.sight.state, turn.sight.view);
+        if turn.sight.tip() < state.tip() {
+            return;
+        }
+        self.0.retain(|gate, _| state.watches.contains(gate));
+        for (_, lot) in state.lots.iter() {
+            let (operator, gate) = match &lot.status {
+                // If Takes need no seal, a mined Release is enough: Quay may halt before its burial.
+                LotStatus::Reserved(held) if view.spender(&held.ticket).is_some() => {
+                    (held.operator, held.gate)
+                }
+                LotStatus::Released { operator, gate, .. } => (*operator, *gate),
+                _ => continue,
+            };
+            if operator == turn.keys.id {
+                report("take", take(turn, self, lot, gate));
+            }
+        }
+    }
+}
+
+fn take(turn: &mut Turn, Takes(unsealed): &mut Takes, lot: &Lot, gate: OutPoint) -> Outcome {
     let (state, view, me) = (turn.sight.state, turn.sight.view, turn.keys.id);
     let tip = turn.sight.tip();
     if view.spender(&gate).is_some() {

@@ -54,6 +54,7 @@ fn a_stored_seal_takes_the_lot_though_quay_has_halted_since() {
     let mut claim = Claim::released();
     claim.crew.world.store_take_seals();
     claim.crew.restart(0);
+    claim.crew.is_caught_up = false;
     claim.halt_quay(34);
     assert_eq!(claim.spent(), [true; 2]);
 }

@@ -11,7 +11,7 @@ use ledger::{
 
 use super::{
     Breach, Duty, Keys, Mempool, OpenBatch, Sight, Spending, Wallet, chores, claims, credit, late,
-    merges, offers, open_batches, payouts,
+    merges, offers, open_batches, payouts, takes,
     turn::{Turn, report},
     vetoes,
 };
@@ -48,6 +48,7 @@ pub struct Operator {
     wallet: Wallet,
     races: payouts::Races,
     claims: claims::Claims,
+    takes: takes::Takes,
     late: late::Late,
     chores: chores::Chores,
     vetoes: vetoes::Vetoes,
@@ -69,6 +70,7 @@ impl Operator {
             policy,
             races: Default::default(),
             claims: Default::default(),
+            takes: Default::default(),
             late: Default::default(),
             chores: Default::default(),
             vetoes: Default::default(),
@@ -198,6 +200,7 @@ impl Operator {
         if sight.is_current() {
             self.claims.run(turn);
         }
+        self.takes.run(turn);
         // One that has stopped fronting still wants back what it fronted before.
         if sight.is_current() && !sight.is_betrayed {
             merges::run(turn);
