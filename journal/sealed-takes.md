@@ -44,7 +44,12 @@ With `sealed_takes = false` it is the only guard, and the reviews' attacks on th
 
 ## Measured
 
-RUNS
+`bribed-miners` at full size on 8 cores, at eb243b6. 39 operators make 20 false claims each, and no Challenge is mined for 60 blocks.
+
+| `sealed_takes` | seed | false claims that matured | lots lost | violations that the audit found | honest Takes, of which early | vbytes a crossing | CPU ms a crossing |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| on | 1 | 780 | 0 | 0 | 65, 55 | 200.9 | 156.4 |
+| off | 1 | 780 | **780** | 781 | 63, 54 | 198.5 | 155.4 |
 
 ## Wrong guesses
 
@@ -52,5 +57,8 @@ RUNS
   The whole lock hangs on that one block, so `validate` refuses a `take_blocks` of 65,535, where there is no longer wait.
 - An operator first counted its wait for a seal from the Claim's height. Its view forgets a Claim soon after the window while Quay is live, so one that was
   refused the seal would never have given up. It now counts from when it first found the seal missing.
+- Storing the seal was not enough. An operator did nothing about its claims until it had caught up with Quay, so one that restarted during a halt sat on
+  its seals. With all sequencers down for 55 blocks and the operators restarted, the median repayment took 86 blocks. It takes 44 now that Takes go by the last state on disk.
+  The slowest still waited for Quay, probably because their seals had not been written to disk when the operators were killed.
 - The lock hides bugs. With it on, a watcher that misses a Challenge costs nothing, and tests that were written to catch that would pass. They run with it off,
   and a scenario now fails if any false claim outlives its window, unless miners are bribed.
