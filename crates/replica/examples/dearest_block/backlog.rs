@@ -17,7 +17,8 @@ const ESCAPING: usize = WALLETS / 2;
 const LEAVERS: u16 = 10;
 
 pub fn world(scale: usize) -> World {
-    let lots = vec![coins(500); LOTS * scale];
+    // Keelchain has too few coins for ten times the vault, so there are more rows of less value.
+    let lots = vec![coins(500) / scale as u64; LOTS * scale];
     let size = Size { seeds: 4 * lots.len() as u32, lots, lanes: 32 };
     let mut world = World::sized(Cast::new(OPERATORS, 4, 0).unwrap(), |_| {}, &size);
     (world.must_be_solvent, world.checks_invariants) = (false, false);
@@ -30,7 +31,8 @@ pub fn world(scale: usize) -> World {
     world.withdraw(coins(250 * 31));
     world.mine(8);
     let (script, first) = (world.user_script(), world.state.next_numbers().withdrawals);
-    let withdraw = BridgeAction::Withdraw { script, amount: coins(5), fee_max: coins(1) };
+    let amount = coins(5) / scale as u64;
+    let withdraw = BridgeAction::Withdraw { script, amount, fee_max: coins(1) };
     land(&mut world, 1 << 32, ESCAPING * scale, |_| withdraw.clone());
     for operator in OPERATORS - LEAVERS..OPERATORS {
         world.leave(operator).unwrap();
