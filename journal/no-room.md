@@ -20,8 +20,16 @@ The first three rows are the review's measurements, on a busy machine. The last 
 
 [We had turned the refusal down](admission.md) because it costs the user a fee and fills blocks. That weighed 100 units against a wait that we hadn't seen.
 
-Both were built, since some rules of admission must stay: a free request is kept out unless it has an effect, and a rival can spend a nonce. After a second, a node checks each waiting request
-against every new block, and sends the rejection if it has stopped passing.
+Both were built, since some rules of admission must stay: a free request is kept out unless it has an effect, and a rival can spend a nonce. A node checks each waiting request
+about once a second, and sends the rejection if it has stopped passing.
+
+## Ten times the peak still fails
+
+`peak` at `--load 10`, cut to 40 blocks, ran once on ten 8-core machines with both changes. It **broke promise 3** far more often than before: 224,404 times, with a longest confirmation of 50 s. No other promise was broken, and nothing was left unfinished.
+
+Reads were slow too, 26 s for the slowest 1%, so this is not the silence above. A crossing took 12.3 ms of CPU where an earlier build on other machines took 6.4, and the operators, which answer the users, had 3,355 s of it on 48 cores.
+One of their machines lost 18% of its working time to its host. Quay confirmed about 3.6 blocks a second, which is under 15,000 requests, and 17,500 were offered (derived). We haven't found how much is the machines, how much these refusals, and
+how much other changes of the same day. In that run a node checked its waiting requests with every block.
 
 ## The audit
 

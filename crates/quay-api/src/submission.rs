@@ -15,7 +15,7 @@ use crate::service::Service;
 /// How long a caller is kept waiting for an outcome. It can then send the request again.
 const OUTCOME_WAIT: Duration = Duration::from_secs(10);
 
-/// A request that has waited this long is checked again with each block. Pools drop one that can no
+/// A request that waits is checked again, at most this often. Pools drop one that can no
 /// longer land, such as the second report of a false claim, and its caller must hear of that.
 const RECHECK_AFTER: Duration = Duration::from_secs(1);
 
@@ -26,7 +26,8 @@ pub(crate) struct Submission {
     awaited: Vec<(usize, RequestId)>,
     requests: Vec<Request>,
     began: Instant,
-    /// The newest block then. A request that it didn't admit was taken on a newer node's word.
+    checked: Instant,
+    /// The newest block when it began. A request that it didn't admit was taken on a newer node's word.
     first_head: Head,
     service: Arc<Service>,
 }
@@ -45,6 +46,7 @@ impl Submission {
             awaited: Vec::new(),
             requests: requests.clone(),
             began: Instant::now(),
+            checked: Instant::now(),
             first_head: service.replica.head(),
             service: service.clone(),
         };
@@ -99,7 +101,8 @@ impl Submission {
             if !landed.is_empty() {
                 return self.service.outcomes(landed).await.map(Some);
             }
-            if self.began.elapsed() >= RECHECK_AFTER {
+            if self.checked.elapsed() >= RECHECK_AFTER {
+                self.checked = Instant::now();
                 self.awaited.retain(|&(position, _)| {
                     let admit = |head: &Head| head.state().admit(&self.requests[position]);
                     let Some(why) =
