@@ -1,10 +1,10 @@
 //! What must hold after every move, and at the end. The world itself checks the ledger's
 //! invariants after every Quay block.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{Amount, OutPoint, Txid};
-use graph::{Cash, Coin, OperatorId};
+use graph::{Cash, ClaimTag, Coin, OperatorId};
 use ledger::{
     Event,
     bridge::{Alarm, BridgeAction, BridgeEvent, LotStatus, WithdrawalId, WithdrawalStatus},
@@ -52,7 +52,8 @@ pub enum Fault {
 
 #[derive(Default)]
 pub(crate) struct Books {
-    pub(crate) honest_claims: HashSet<Txid>,
+    pub(crate) honest_claims: BTreeSet<Txid>,
+    pub(crate) has_restarted: bool,
     earned: BTreeMap<OperatorId, Amount>,
     repaid: BTreeMap<OperatorId, Amount>,
     /// The bonds and credit that cheats have thrown away.
@@ -159,9 +160,15 @@ impl Game {
             LotStatus::Released { operator, .. } => is_honest(operator),
             _ => false,
         });
+        // An operator that restarts forgets a gate whose lot has gone.
+        let chain = self.world().keelchain.chain();
+        let mut gates = self.books.honest_claims.iter().map(|claim| ClaimTag::gate_of(*claim));
+        let is_stake_due = self.rules.miners == Miners::Shared && !self.books.has_restarted;
+        let stake = gates.find(|gate| is_stake_due && chain.coin(gate).is_some());
         let receipt = state.receipts.iter().find(|(key, it)| is_honest(&key.0) && !it.is_free());
         (withdrawal.map(|(id, it)| format!("withdrawal {id} is {:?}", it.status)))
             .or_else(|| claim.map(|(id, _)| format!("an honest claim on lot {id} is still open")))
+            .or_else(|| stake.map(|gate| format!("an honest stake is left in {gate}")))
             .or_else(|| receipt.map(|(key, it)| format!("an honest receipt {key:?} is {it:?}")))
     }
 

@@ -4,7 +4,7 @@
 //! | --- | --- |
 //! | `operator` | the order of the work in a step. Start here |
 //! | `lanes`, `order`, `stagger`, `payouts`, `offers` | which batches to pay, when, and at what fee |
-//! | `credit`, `lots`, `claims`, `releases` | which lots to claim, and each step to their Takes |
+//! | `credit`, `lots`, `claims`, `releases`, `takes`, `stakes` | which lots to claim, and each step to their Takes |
 //! | `merges` | how Merges and Cashes get mined |
 //! | `vetoes`, `objection`, `late`, `scrutiny` | which claims to kill, and when to stop trusting Quay |
 //! | `wallet`, `funds`, `selection`, `chores`, `seeds`, `upkeep` | which coins pay for what |
@@ -30,6 +30,7 @@ mod seeds;
 mod selection;
 mod sight;
 mod stagger;
+mod stakes;
 mod takes;
 mod turn;
 mod upkeep;

@@ -1,9 +1,11 @@
-//! What an operator keeps of a roll before it signs one.
+//! What an operator keeps of a roll before it signs one, and gets back when one beats its claim.
 
 use std::{num::NonZero, sync::Arc};
 
+use crew::Crew;
 use graph::OperatorId;
-use rehearsal::world::World;
+use ledger::bridge::LotStatus;
+use rehearsal::world::{By, World, coins};
 use watcher::Mirror;
 
 #[test]
@@ -24,4 +26,36 @@ fn the_graphs_of_a_signed_roll_are_kept_and_quay_cant_replace_them() {
     world.state.graphs.update(&id, |graph| Arc::make_mut(graph).claims.remove(&OperatorId(0)));
     assert!(mirror.keep_roll(&world.state, &plan).is_err());
     assert!(holds_a_valid_graph());
+}
+
+#[test]
+fn a_roll_that_beats_an_honest_claim_costs_it_neither_credit_nor_stake() {
+    for veto_operators in [0, 1] {
+        let mut crew = Crew::with_veto(veto_operators, 1);
+        crew.world.join();
+        let (_, roll) = crew.world.signed_roll(3);
+        // Its lots are passed over until its fare has timed out. No other roll is signed.
+        crew.world.time_ms += 60_000;
+        crew.world.mine(48);
+        crew.world.earn(0, coins(110));
+        let released = |crew: &Crew| {
+            crew.world.state.lots.iter().find_map(|(_, lot)| match lot.status {
+                LotStatus::Released { gate, .. } => Some(gate),
+                _ => None,
+            })
+        };
+        let mut gates = (0..60).filter_map(|_| {
+            crew.world.time_ms += 60_000;
+            crew.run(1);
+            released(&crew)
+        });
+        let gate = gates.next().unwrap();
+        crew.world.send(&roll);
+        crew.run(40);
+
+        assert!(crew.world.balance(By::Operator(0)) >= coins(100));
+        let recovery = crew.world.keelchain.chain().spender(&gate).unwrap();
+        let wallet = crew.world.cast.context.wallet(OperatorId(0)).unwrap().script_pubkey();
+        assert_eq!(&recovery.transaction.body.output[0].script_pubkey, wallet);
+    }
 }

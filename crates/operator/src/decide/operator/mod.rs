@@ -11,7 +11,7 @@ use ledger::{
 
 use super::{
     Breach, Duty, Keys, Mempool, OpenBatch, Sight, Spending, Wallet, chores, claims, credit, late,
-    merges, offers, open_batches, payouts, takes,
+    merges, offers, open_batches, payouts, stakes, takes,
     turn::{Turn, report},
     vetoes,
 };
@@ -49,6 +49,7 @@ pub struct Operator {
     races: payouts::Races,
     claims: claims::Claims,
     takes: takes::Takes,
+    stakes: stakes::Stakes,
     late: late::Late,
     chores: chores::Chores,
     vetoes: vetoes::Vetoes,
@@ -71,6 +72,7 @@ impl Operator {
             races: Default::default(),
             claims: Default::default(),
             takes: Default::default(),
+            stakes: Default::default(),
             late: Default::default(),
             chores: Default::default(),
             vetoes: Default::default(),
@@ -201,6 +203,7 @@ impl Operator {
             self.claims.run(turn);
         }
         self.takes.run(turn);
+        self.stakes.run(turn);
         // One that has stopped fronting still wants back what it fronted before.
         if sight.is_current() && !sight.is_betrayed {
             merges::run(turn);
