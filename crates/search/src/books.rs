@@ -30,8 +30,10 @@ pub enum Fault {
     Insolvent,
     #[error("somebody lost {0}, which is in the vault and owed to nobody")]
     Lost(Amount),
-    #[error("the vault was robbed on a fork: it holds {vault}, and the sides owe {owed:?}")]
-    ForkRobbed { owed: [Amount; 2], vault: Amount },
+    #[error(
+        "the vault was robbed on a fork: it holds {vault}, and the two sides can still take {owed}"
+    )]
+    ForkRobbed { owed: Amount, vault: Amount },
     #[error("an alarm was raised inside the trust assumptions: {0}")]
     Alarm(Alarm),
     #[error("the credit in {0} was forfeited, though its owner didn't destroy it")]

@@ -6,11 +6,13 @@ use std::{collections::BTreeMap, mem::swap};
 
 use bitcoin::Amount;
 use crew::Watch;
+use keelchain::chain::Chain;
 use ledger::{
     State,
-    bridge::{LotStatus, View},
+    bridge::{Alarm, Hold, LotStatus, View},
 };
 use operator::Operator;
+use rehearsal::world::BOND;
 
 use crate::{books::Fault, game::Game, rules::HONEST};
 
@@ -47,27 +49,46 @@ impl Game {
         if world.state.has_rogue_seal() {
             self.coverage.reach("a side of a fork has seen the other's seal");
         }
-        check_vault([&world.state, &other.state])
+        check_vault([&world.state, &other.state], world.keelchain.chain())
     }
 }
 
-/// The members can settle on either side. So the lots and harbours that either knows of must
-/// cover all that one of them owes and has promised: the one whose Payout was mined first.
-fn check_vault(sides: [&State; 2]) -> Result<(), Fault> {
+/// The members can settle on the side whose Payout was mined first, or on either while there is
+/// none. So the lots and harbours that the two know of must cover all that such a side owes, and
+/// all that the other can still take with its released lots and its receipts.
+fn check_vault(sides: [&State; 2], chain: &Chain) -> Result<(), Fault> {
     let coins = sides.iter().flat_map(|state| {
         let lots = state.lots.iter().filter(|(_, lot)| lot.plan().is_none());
         let harbours = state.harbours.iter().map(|(outpoint, it)| (*outpoint, it.value));
         lots.map(|(_, lot)| (lot.output.outpoint, lot.output.value)).chain(harbours)
     });
     let vault: Amount = BTreeMap::from_iter(coins).into_values().sum();
-    let owed = sides.map(|state| {
-        let lots = state.lots.iter().map(|(_, lot)| lot);
-        let released = lots.filter(|lot| matches!(lot.status, LotStatus::Released { .. }));
-        state.owed() + released.map(|lot| lot.output.value).sum()
+    let lots = sides.iter().flat_map(|state| state.lots.iter());
+    let released = lots.filter_map(|(_, lot)| match lot.status {
+        LotStatus::Released { gate, .. } => Some((gate, lot.output.value)),
+        _ => None,
     });
-    if owed.iter().any(|owed| *owed <= vault) {
-        Ok(())
-    } else {
-        Err(Fault::ForkRobbed { owed, vault })
+    let released: Amount = BTreeMap::from_iter(released).into_values().sum();
+    for [first, second] in [sides, [sides[1], sides[0]]] {
+        let usable = second.receipts.iter().filter(|(key, receipt)| {
+            receipt.hold != Some(Hold::Frozen) && !first.receipts.contains(key)
+        });
+        // Each side ejects the other's claimants, and their bonds must not hide a robbery.
+        let ejected = first.operators.iter().filter(|(_, it)| it.ejected).map(|_| BOND);
+        let owed = first.owed() + released + usable.map(|(_, it)| it.credit).chain(ejected).sum();
+        if overtaken_at(first, chain) >= overtaken_at(second, chain) && owed > vault {
+            return Err(Fault::ForkRobbed { owed, vault });
+        }
     }
+    Ok(())
+}
+
+/// The block, and the place in it, of the first seal that only the other side approved.
+fn overtaken_at(state: &State, chain: &Chain) -> (u32, usize) {
+    let places = state.alarms.iter().filter_map(|(_, alarm)| {
+        let Alarm::RogueSeal { by } = alarm else { return None };
+        let height = chain.transaction(by)?.height;
+        Some((height, chain.at(height)?.transactions.iter().position(|it| it.txid == *by)?))
+    });
+    places.min().unwrap_or((u32::MAX, 0))
 }

@@ -13,7 +13,7 @@ use simulation::Coverage;
 use crate::{
     books::{Books, Fault},
     fork::Side,
-    harvest::{DESTROYED, PAYS_A_CHEAT},
+    harvest::{ENDS_A_CHEATS_CLAIM, PAYS_A_CHEAT, RELEASE},
     hoard::Hoard,
     opening,
     rules::{HONEST, Miners, Rules},
@@ -104,8 +104,9 @@ impl Game {
 
     /// Finishes every claim that can be finished, since a robbery shows only once its lots are gone.
     fn take_all_that_it_can(&mut self) -> Result<(), Fault> {
+        let skips_releases = self.dice.bool();
         for blocks in [6, 0, 30, 0, 6, 0] {
-            self.mine_claims();
+            self.mine_claims(skips_releases);
             match self.rules.miners {
                 Miners::Owned => self.mine_empty(blocks),
                 Miners::Shared => (0..blocks).for_each(|_| self.mine_honestly()),
@@ -149,7 +150,9 @@ impl Game {
     /// or the ones that end a story early would end nearly all of them.
     pub(crate) fn fancies(&mut self, kind: &'static str) -> bool {
         let tastes = match kind {
-            DESTROYED | HONEST_MINERS => [0, 0, 1, 4],
+            HONEST_MINERS => [0, 0, 1, 4],
+            _ if ENDS_A_CHEATS_CLAIM.contains(&kind) => [0, 0, 1, 4],
+            RELEASE => [0, 1, 4, 7],
             _ if PAYS_A_CHEAT.contains(&kind) => [1, 4, 7, 7],
             _ => [0, 1, 4, 7],
         };

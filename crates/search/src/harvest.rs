@@ -16,10 +16,14 @@ pub(crate) const RELEASE: Kind = "a cheat's Release";
 pub(crate) const PAYOUT: Kind = "a cheat's Payout";
 pub(crate) const DESTROYED: Kind = "a receipt is destroyed";
 pub(crate) const HONEST_CHALLENGED: Kind = "a Challenge of an honest claim";
+const CHALLENGED: Kind = "a Challenge of a cheat's claim";
+const VETOED: Kind = "a Veto of a cheat's claim";
+const GATE_ALONE: Kind = "a cheat's gate is spent alone";
 const TAKE: Kind = "a cheat's Take";
 const UNRELEASED_TAKE: Kind = "a cheat's Take, signed before Quay saw its Release";
 const EARLY_TAKE: Kind = "an early Take";
 const KEY_THEFT: Kind = "a lot whose signers are all cheats is spent";
+pub(crate) const ENDS_A_CHEATS_CLAIM: [Kind; 4] = [DESTROYED, CHALLENGED, VETOED, GATE_ALONE];
 pub(crate) const PAYS_A_CHEAT: [Kind; 7] =
     [PAYOUT, CLAIM, RELEASE, TAKE, UNRELEASED_TAKE, EARLY_TAKE, KEY_THEFT];
 
@@ -77,13 +81,12 @@ impl Game {
             self.keep_take(UNRELEASED_TAKE, (lot, &graph), &loot());
             self.take_by_the_stakes_path(lot, &graph);
             let stake = Draft::emptying(vec![graph.stake()], &loot(), RATE).unwrap();
-            self.sign_and_keep("a cheat's gate is spent alone", stake, id);
+            self.sign_and_keep(GATE_ALONE, stake, id);
         }
-        let kind = if is_honest { HONEST_CHALLENGED } else { "a Challenge of a cheat's claim" };
+        let kind = if is_honest { HONEST_CHALLENGED } else { CHALLENGED };
         self.hoard.keep(kind, graph.challenge(&signatures).unwrap());
         if let Ok(veto) = graph.veto(&signatures) {
-            let kind =
-                if is_honest { "a Veto of an honest claim" } else { "a Veto of a cheat's claim" };
+            let kind = if is_honest { "a Veto of an honest claim" } else { VETOED };
             self.keep_veto(kind, veto);
         }
     }

@@ -6,7 +6,7 @@ use keelchain::Verified;
 
 use crate::{
     game::Game,
-    harvest::PAYS_A_CHEAT,
+    harvest::{DESTROYED, PAYS_A_CHEAT, RELEASE},
     hoard::{Kind, PLAIN},
     rules::Miners,
 };
@@ -54,11 +54,15 @@ impl Game {
         }
     }
 
-    /// Mines every Payout, Claim, Release and Take of the cheats' that it can.
-    pub(crate) fn mine_claims(&mut self) {
+    /// Mines every Payout, Claim, Release and Take of the cheats' that it can. If it skips their
+    /// Releases, it may destroy their receipts instead.
+    pub(crate) fn mine_claims(&mut self, skips_releases: bool) {
         self.work();
-        let picked =
-            self.pick_from_hoard(0, |_, kind| kind == PLAIN || PAYS_A_CHEAT.contains(&kind));
+        let picked = self.pick_from_hoard(0, |game, kind| match kind {
+            RELEASE => !skips_releases,
+            DESTROYED => skips_releases && game.dice.bool(),
+            _ => kind == PLAIN || PAYS_A_CHEAT.contains(&kind),
+        });
         self.mine_branch(&[[&picked[..], &picked].concat()]);
     }
 

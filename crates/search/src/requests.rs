@@ -17,8 +17,10 @@ use crate::{
 /// A move is given one of the cheats, and returns nothing if it couldn't be made.
 type Move = fn(&mut Game, u16) -> Option<()>;
 
-/// Those that most stories need. The others are made only as often as the game's taste has it.
-const COMMON: [(&str, Move); 4] = [
+/// Those that most stories need, and a Release twice as often.
+/// The others are made only as often as the game's taste has it.
+const COMMON: [(&str, Move); 5] = [
+    ("a cheat has a Release approved", Game::release),
     ("a cheat has a Release approved", Game::release),
     ("a user withdraws", |game, _| {
         let amount = game.dice.u64(5..=20);
