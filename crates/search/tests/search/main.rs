@@ -1,7 +1,7 @@
 //! A slice of the search, for CI.
 
 mod search {
-    const GAMES: u64 = 400;
+    const GAMES: u64 = 1_000;
 
     /// A check proves nothing about a path that no game takes.
     const PATHS: [&str; 14] = [
