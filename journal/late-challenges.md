@@ -74,6 +74,7 @@ instead of 132. Its fee stopped near 0.01 coin with 0.5 at stake; it now climbs 
 ## What is left
 
 - A floor or a bribe above the ceiling wins, and so do more claims than the operators have coins for. [The prices](../docs/graph.md#settings) are finite, and the lowest is far below the vault.
+- Under such a floor a gang can empty an operator's wallet with claims on small lots, and only then claim the large ones.
 - A Release is three to seven times a Challenge's size. So between their two rates, a floor lets in only the Challenge, and an honest stake is lost if its Claim was mined alone.
 - While Quay is silent, a Release's child is sent apart from it, which doesn't pass a floor.
 - Watchers have no coins, and an operator that is `only_guarding` doesn't bump.

@@ -135,8 +135,8 @@ impl Kill<'_> {
     }
 }
 
-/// One for each claim, the most urgent first. A Veto goes before its claim's Challenge, which a
-/// seal could still undo.
+/// One for each claim, the most urgent first and then the largest stakes. A Veto stands in for its
+/// claim's Challenge, which a seal could still undo.
 fn late_kills<'a>(
     turn: &Turn<'a>,
     objections: impl Iterator<Item = &'a Objection>,
@@ -160,7 +160,8 @@ fn late_kills<'a>(
     }));
     late.sort_by_key(|kill| {
         let own_order = kill.claim.as_byte_array()[usize::from(me) % 32].wrapping_add(me as u8);
-        (kill.at_risk.is_none(), kill.deadline.0 / SAME_DEADLINE_BLOCKS, own_order)
+        let deadline = kill.deadline.0 / SAME_DEADLINE_BLOCKS;
+        (kill.at_risk.is_none(), deadline, Reverse(kill.fee), own_order)
     });
     late
 }

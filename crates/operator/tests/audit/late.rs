@@ -62,6 +62,15 @@ fn one_operator_gets_sixty_challenges_of_every_size_over_a_hostile_floor() {
 }
 
 #[test]
+fn of_claims_with_one_deadline_the_largest_are_saved_first() {
+    let mut stage = alone_with([vec![coins(500); 2], vec![coins(1); 30]].concat());
+    let flood = Flood::new(stage.world(), 235);
+    let claims = stage.claim_falsely(&Vec::from_iter((0..32).map(LotId)));
+    flood.raise_floor(stage.world());
+    assert!(slack(&mut stage, &claims[..2]) >= TAKE_BLOCKS - RELEASE_BLOCKS - 3);
+}
+
+#[test]
 fn withdrawals_that_take_all_of_the_float_leave_enough_for_a_challenge() {
     let mut stage = alone_with(vec![coins(500); 4]);
     let flood = Flood::new(stage.world(), 235);
