@@ -33,6 +33,16 @@ A node that starts behind Quay's time sets its monotonic clock by a certified bl
 leader could then date a block just out of the slowest voters' reach, lift them above the rest, and repeat. So the lag must be 6 s, which a
 quorum's vote can't open between clocks that agree.
 
+## Measured
+
+Twelve sequencers ran under load on one machine, whose real clock was stepped every 12 s.
+
+| step | none | +1 h | back to right | -1 h | back to right |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| longest gap between blocks | 0.19 s | 0.12 s | 0.12 s | 0.13 s | 0.11 s |
+| blocks | 348 | 347 | 363 | 355 | 345 |
+| `clock_wrong` | no | yes | no | yes | no |
+
 ## What is left
 
 - A node that has once been an hour ahead allows blocks that far ahead until it is restarted. It takes 6 such nodes and a cheating leader to use that.

@@ -35,6 +35,19 @@ panicked, and so did a destructor behind it. The database is now dropped while t
 The consensus engine's files are not repaired. They hold votes, and a bug that made all sequencers drop theirs at once could fork Quay. commonware panics on them,
 often without the cause, so the sequencer catches that, tries a write to tell a full disk from damage, and names the folder and the remedy.
 
+## On disks that were really full
+
+CI fails writes with a limit on the size of files. Once, by hand, each node had a tmpfs of its own, and those of a sequencer, a relay and the vault's only guard were
+filled under the same load. The guard's and the relay's stayed full for 34 s, and the false claims came after 15.
+
+| the only guard | false claims mined | challenged while the disk was full | promises broken | 3 s after there was room |
+| --- | ---: | ---: | ---: | --- |
+| a watcher | 53 | 53 | 0 | no alarm |
+| an operator | 49 | 49 | 0 | no alarm |
+
+The sequencer ended with "No space left on device", which the scenario's report counts as a crash, and rejoined when it was started. `doctor` showed its note of
+the error as empty, so the note is now written whole or not at all.
+
 ## What else was silent
 
 | found by reading | now |

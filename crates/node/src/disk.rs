@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 
-use crate::{Alarm, Monitor};
+use crate::{Alarm, Monitor, create_file};
 
 /// In `data_dir`, from when a node ends with an error until it is started again.
 pub const FAILURE_FILE: &str = "failure.txt";
@@ -43,5 +43,6 @@ pub fn noting_failure(
 ) -> anyhow::Result<()> {
     let file = data_dir.join(FAILURE_FILE);
     let _seldom_there = std::fs::remove_file(&file);
-    run().inspect_err(|error| _ = std::fs::write(&file, format!("{error:#}")))
+    // Whole or not at all: a full disk would leave an empty file.
+    run().inspect_err(|error| _ = create_file(&file, format!("{error:#}").as_bytes(), 0o600))
 }
