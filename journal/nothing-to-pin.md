@@ -66,6 +66,17 @@ outbids them up to about 45 times the normal rate, and a half-full one up to 22 
 Splits, seed roots, fares and Merges have no output that a stranger can spend. But a payment never believed a rate over 20 times normal, so a higher floor kept it out for good,
 and its operator out of new lots. It now believes four times more for each block that it has waited.
 
+## What it costs
+
+One run of each, on seed 1 and one machine of 8 cores, at `64fd636`. Waits are in blocks.
+
+| | deposit, p50 and p99 | repayment, p50 and p99 | result |
+| --- | ---: | ---: | --- |
+| `peak.toml --load 0.2` | 7, 7 | 53, 93 | passed |
+| `long-squeeze.toml` | 7, 9 | 121, 205 | passed |
+
+The code before was not run beside them. The full peak was tried too, and collapsed from its first blocks: it needs about 14 cores (derived).
+
 ## What is left
 
 - Fixed fees still end somewhere. Above 40 times normal, Quay's branches and claims wait for someone to bump them, and no command does that.
