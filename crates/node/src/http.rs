@@ -13,7 +13,6 @@ use futures::FutureExt;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::server::graceful::GracefulShutdown;
-use hyper_util::service::TowerToHyperService;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::Semaphore;
@@ -72,13 +71,13 @@ pub async fn serve(listener: TcpListener, router: Router, shutdown: Shutdown) {
             Ok((stream, from, place)) => {
                 let caller = limiter.admit(from.ip(), CONNECTIONS_MAX);
                 let (payer, router) = (caller.clone(), router.clone());
-                let service = tower::service_fn(move |request: Request<_>| {
+                // Tower's adapter would put this off until the call's task first ran.
+                let service = hyper::service::service_fn(move |request: Request<_>| {
                     let answer = payer.clone().call(router.clone(), request.map(Body::new));
                     answer.map(Ok::<_, Infallible>)
                 });
                 let protocols = protocols(caller.clone());
-                let connection = protocols
-                    .serve_connection(TokioIo::new(stream), TowerToHyperService::new(service));
+                let connection = protocols.serve_connection(TokioIo::new(stream), service);
                 let connection = connections.watch(connection.into_owned());
                 tokio::spawn(async move {
                     if let Some(Err(error)) = caller.attend(connection).await {

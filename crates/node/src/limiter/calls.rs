@@ -26,9 +26,8 @@ pub const BODY_BYTES_MAX: usize = 1 << 20;
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 /// What a call costs before its first byte: its task, its stream and their buffers.
 const CALL_BYTES: usize = 8 << 10;
-/// What a header costs besides its text. HTTP/2 can repeat one for a byte, and the map that holds
-/// them leaves a trail of smaller buffers as it grows.
-const HEADER_BYTES: usize = 512;
+/// What a header, or room for one, costs besides its text. HTTP/2 can repeat one for a byte.
+const HEADER_BYTES: usize = 128;
 /// A decoded body takes at most this many times its size, unless its route pays for more. `fuzz`'s
 /// `dearest` test holds decoders to it.
 const DECODED_BYTES_A_BYTE: usize = 4;
@@ -68,7 +67,8 @@ pub fn decoding_bytes(body_bytes: usize) -> usize {
 fn head_bytes(head: &Parts) -> usize {
     let headers = head.headers.iter().map(|(name, value)| name.as_str().len() + value.len());
     let target_bytes = head.uri.path_and_query().map_or(0, |target| target.as_str().len());
-    CALL_BYTES + 2 * target_bytes + headers.map(|text| text + HEADER_BYTES).sum::<usize>()
+    let slots = head.headers.len() + head.headers.capacity();
+    CALL_BYTES + 2 * target_bytes + headers.sum::<usize>() + slots * HEADER_BYTES
 }
 
 impl Caller {
