@@ -30,17 +30,19 @@ Moving the budget passed the review's test, and was not enough. `growth::` tried
 
 | flood, from one address | with the budget moved, MiB | now, MiB |
 | --- | ---: | ---: |
-| 1,000 bodies that never end | | 146 |
-| 4,000 heads that never end | 148 | 152 |
-| `/metrics` on 4,000 connections | 278 | 181 |
-| 400,000 calls whose refusals nobody takes | 832 | 140 |
-| 100,000 calls with 250 headers of one byte each | 638 | 210 |
-| 128,000 bodies that never begin | 250 | 92 |
-| 50,000 reads of 1,024 empty keys | | 142 |
+| 1,000 bodies that never end | | 150 |
+| 4,000 heads that never end | 148 | 150 |
+| `/metrics` on 4,000 connections | 278 | 162 |
+| 400,000 calls whose refusals nobody takes | 832 | 96 |
+| 100,000 calls with 250 headers of one byte each | 638 | 104 |
+| 128,000 bodies that never begin | 250 | 80 |
+| 50,000 reads of 1,024 empty keys | | 102 |
 | a peer's largest messages, on four channels | 34 | 34 |
 
 HTTP/2 brings a thousand calls in one read and starts a task for each, and every other connection did the same before the first task ran
 and was refused. So a head is now charged as it is parsed, a connection pays for its own buffers, refusals are counted too, and calls that follow a hang-up get no task.
+The flood of headers then took 210 MiB in one run and 256 in the next. I blamed the allocator and raised a header's price, and it took 314. The cause was Tower's
+adapter for hyper, which puts a call off until its task first runs, so nothing was being charged early after all.
 An answer is also copied to its exact size: `/metrics` was built in a buffer that doubled, and 128 MiB of answers took the node to 330.
 
 ## Runs
@@ -72,6 +74,19 @@ The worst request is a graph with one claim, whose map has room for eleven. A ba
 
 A dealing's keys now stay bytes. The few other keys in requests are still parsed as they are decoded: a batch is counted first, and a key then costs less
 than the signature beside it. My first try made the dealing's keys plain arrays, which JSON can't have as a map's keys. The search found that.
+
+## What it costs
+
+`ferry quay-bench` on one machine of 8 cores, three runs of each build in turn, before the last two changes to the limiter:
+
+| load | build | sequencers' cores | p50, ms | p99, ms |
+| --- | --- | --- | --- | --- |
+| 12 sequencers, 10,000 transfers a second | before | 4.09 to 4.45 | 305 to 333 | 443 to 488 |
+| | after | 4.10 to 4.43 | 307 to 338 | 441 to 470 |
+| 4 sequencers, 20,000 transfers and 20,000 reads a second, from one address | before | 3.11 to 3.24 | 375 to 495 | 633 to 1,009 |
+| | after | 3.23 to 3.61 | 502 to 753 | 1,118 to 1,493 |
+
+The first is unchanged. The second carries the same rate with longer waits. One party there uses up slice after slice, which is the likely cause, but I didn't isolate it.
 
 ## What is left
 
