@@ -189,10 +189,15 @@ impl Fork {
         let (effects, idle) = (execution.finish(), self.begin(None).unwrap().finish());
         assert_eq!(effects.state.owed(), self.state.owed(), "{request:?}");
         if !effects.outcomes[0].1.is_accepted() {
-            let accounts = ledger::keys::accounts(&request.account).bytes()[0];
-            let [written, idle] = [&effects.writes, &idle.writes]
-                .map(|writes| Vec::from_iter(writes.iter().filter(|it| it.key[0] != accounts)));
+            let (accounts, burned) =
+                (ledger::keys::accounts(&request.account), ledger::keys::burned(&()));
+            let fees = [accounts.bytes()[0], burned.bytes()[0]];
+            let [written, idle] = [&effects.writes, &idle.writes].map(|writes| {
+                Vec::from_iter(writes.iter().filter(|it| !fees.contains(&it.key[0])))
+            });
             assert_eq!(written, idle, "refused: {request:?}");
+            let burned = effects.state.total_burned() - self.state.total_burned();
+            assert_eq!(burned, request.fee.min(self.state.rules().fee / 2), "{request:?}");
             let paid = self.state.balance(&request.account) - request.fee;
             assert!(effects.state.balance(&request.account) >= paid, "refused: {request:?}");
         }
