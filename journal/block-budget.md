@@ -40,6 +40,9 @@ then mutates the dearest mix. Times are CPU time on an AMD EPYC virtual machine,
 | state | mixes tried | dearest block, in the ledger | with the trie | slowest facts, to work out |
 | --- | ---: | ---: | ---: | ---: |
 | The brief's: 813,660 rows | 40 | 408 ms | 471 ms | 197 ms |
+| Ten times the rows, 8,121,982, for the same coins, on a crowded machine | 20 | 608 ms | 777 ms | 246 ms |
+
+A voter does both, so at ten times the two worst cases together would pass a second; they came from different mixes. Founding that state takes 9 minutes.
 
 The search is crude. Nearly the same mix measured 408 ms and 240, so noise steers it as much as cost does. It sends no Release, graph or seal, and no Sweep is signed in it.
 
