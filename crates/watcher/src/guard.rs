@@ -18,7 +18,7 @@ use params::{Height, Params};
 /// A Challenge that has missed this many blocks is being outbid, or was never sent.
 const OVERDUE_BLOCKS: u32 = 2;
 
-/// A mined Claim whose ticket no mined transaction spends.
+/// A mined Claim whose Challenge could still be mined: neither its ticket nor its gate is spent.
 #[derive(Debug, Clone)]
 pub struct OpenClaim {
     /// The Claim.
@@ -49,6 +49,9 @@ enum Ticket {
 struct Tracked {
     claim: OpenClaim,
     ticket: Ticket,
+    /// Whether it is the gate that is spent, and the ticket was left behind: by a Veto, a Take, or
+    /// the claimant's recovering its stake.
+    is_gate_spent: bool,
     /// Of its Challenge, once that has been built.
     challenge_txid: Option<Txid>,
 }
@@ -104,7 +107,12 @@ impl Guard {
                     OpenClaim { txid, lot: LotId(lot), operator, mined: height, challenge: None };
                 self.claims.insert(
                     txid,
-                    Tracked { claim, ticket: Ticket::Unchecked, challenge_txid: None },
+                    Tracked {
+                        claim,
+                        ticket: Ticket::Unchecked,
+                        is_gate_spent: false,
+                        challenge_txid: None,
+                    },
                 );
             }
         }
@@ -131,6 +139,7 @@ impl Guard {
     }
 
     /// The tickets that are new, or could be challenged: the new first, then the oldest open ones.
+    /// The gate is listed too if a Challenge is overdue and not in the mempool.
     pub fn tickets_to_check(&self) -> Vec<OutPoint> {
         let is_wanted = |it: &&Tracked| match it.ticket {
             Ticket::Unchecked => true,
@@ -140,13 +149,24 @@ impl Guard {
         };
         let mut wanted = Vec::from_iter(self.claims.values().filter(is_wanted));
         wanted.sort_by_key(|it| (it.ticket != Ticket::Unchecked, !it.is_open(), it.claim.mined));
-        wanted.iter().map(|it| ClaimTag::ticket_of(it.claim.txid)).collect()
+        let outputs = |it: &&Tracked| {
+            let is_doubted = it.ticket == Ticket::Unspent && self.is_overdue(&it.claim);
+            let ticket = (!it.is_gate_spent).then(|| ClaimTag::ticket_of(it.claim.txid));
+            let gate = (it.is_gate_spent || is_doubted).then(|| ClaimTag::gate_of(it.claim.txid));
+            ticket.into_iter().chain(gate)
+        };
+        wanted.iter().flat_map(outputs).collect()
     }
 
-    /// Notes what spends a ticket. `tip` is Keelchain's height at the look-up.
-    pub fn saw(&mut self, ticket: OutPoint, spender: Option<Spender>, tip: Height) {
-        if let Some(tracked) = self.claims.get_mut(&ticket.txid) {
+    /// Notes what spends a ticket or a gate. `tip` is Keelchain's height at the look-up.
+    pub fn saw(&mut self, output: OutPoint, spender: Option<Spender>, tip: Height) {
+        let is_gate = output == ClaimTag::gate_of(output.txid);
+        let is_mined = spender.as_ref().is_some_and(|it| it.block.is_some());
+        let is_news = |it: &&mut Tracked| is_gate == it.is_gate_spent || (is_gate && is_mined);
+        if let Some(tracked) = self.claims.get_mut(&output.txid).filter(is_news) {
+            tracked.is_gate_spent = is_gate && is_mined;
             tracked.ticket = match spender {
+                _ if is_gate && !is_mined => Ticket::Unchecked,
                 None => Ticket::Unspent,
                 Some(Spender { txid, block: None }) => Ticket::Wanted(txid),
                 Some(Spender { block: Some(block), .. }) => {

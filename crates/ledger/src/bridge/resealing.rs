@@ -31,7 +31,7 @@ impl State {
     }
 
     /// Whether the sitting sequencers can seal what was made under `roster`.
-    pub(super) fn can_seal(&self, roster: RosterId) -> bool {
+    pub fn can_seal(&self, roster: RosterId) -> bool {
         self.keys_held(roster, self.seal_keys()) >= self.quorum()
     }
 

@@ -202,6 +202,26 @@ fn a_challenge_that_its_stake_does_not_get_mined_is_bumped() {
     assert!(is_spent(&crew, graph.gate()));
 }
 
+/// Its ticket stays unspent for ever. An operator that took it for open would sign its float into
+/// children of a Challenge that can never be mined.
+#[test]
+fn a_vetoed_claim_is_no_longer_open() {
+    let mut crew = Crew::with_veto(1, 3);
+    let mut watch = crew::Watch::new(&crew.world);
+    let (graph, claim) = crew.world.claim(3, LOT);
+    crew.world.mine_alone(&claim);
+    for _ in 0..16 {
+        watch.round(&mut crew);
+        crew.run(1);
+    }
+    assert!(is_spent(&crew, graph.gate()) && !is_spent(&crew, graph.ticket()));
+    for _ in 0..16 {
+        watch.round(&mut crew);
+        assert!(crew.open_claims.is_empty());
+        crew.run(1);
+    }
+}
+
 /// Quay sealed the Release, so neither a Challenge nor the second lock would save the lot.
 #[test]
 fn a_veto_that_a_large_stake_does_not_get_mined_is_bumped() {

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bitcoin::Amount;
+use bitcoin::{Amount, OutPoint};
 use graph::{Claimant, OperatorId};
 use ledger::bridge::{Member, ReclaimForm, WithdrawalId};
 use params::{Height, Params};
@@ -39,6 +39,8 @@ pub(super) struct Deadlines {
     abandoned: BTreeSet<usize>,
     /// When each user was first seen to want its coins back on Quay.
     reclaims: BTreeMap<WithdrawalId, Height>,
+    /// Deposits that waited in the mempool until too few of their addresses' sequencers were left.
+    outlived_keys: BTreeSet<OutPoint>,
     is_liquid: bool,
     /// Only these are sure to sit, and to be named in every lot's vetoes.
     stayers: BTreeSet<OperatorId>,
@@ -47,7 +49,7 @@ pub(super) struct Deadlines {
 impl Deadlines {
     pub(super) fn new(scenario: &Scenario) -> Self {
         let batches = (scenario.lanes as u64 - 1) * u64::from(Params::PAYOUT_BLOCKS) / 3;
-        let (congested, guarded, abandoned, reclaims) = Default::default();
+        let (congested, guarded, abandoned, reclaims, outlived_keys) = Default::default();
         Self {
             backlog_max: scenario.settings.batch_max * batches,
             is_swollen: false,
@@ -55,6 +57,7 @@ impl Deadlines {
             guarded,
             abandoned,
             reclaims,
+            outlived_keys,
             is_liquid: scenario.is_liquid(),
             stayers: scenario.stayers(),
         }
@@ -81,8 +84,11 @@ impl Deadlines {
     }
 
     /// A deposit need not be minted, but one that is left to its Refund for no reason is a jam.
-    pub(super) fn check_deposits(&self, stage: &Stage, users: &Users) -> Result<(), Violation> {
+    pub(super) fn check_deposits(&mut self, stage: &Stage, users: &Users) -> Result<(), Violation> {
         let (state, keel) = (stage.quay.state(), &stage.keel);
+        let unmined = users.deposits.iter().filter(|it| keel.depth_of(it.coin.outpoint.txid) == 0);
+        self.outlived_keys
+            .extend(unmined.filter(|it| !state.can_seal(it.roster)).map(|it| it.coin.outpoint));
         // With the veto on, a few cheats may freeze deposits: that is its price.
         let may_freeze = state.params().veto_is_on() && !stage.nodes.values().all(Node::is_honest);
         let calm = stage.nodes.values().map(|it| it.calm_since).fold(keel.calm_since, Height::max);
@@ -90,6 +96,7 @@ impl Deadlines {
             let depth = keel.chain().coin(&it.coin.outpoint).map(|(_, mined)| keel.depth(mined));
             depth == Some(JAMMED_BLOCKS)
                 && keel.tip().since(calm) >= JAMMED_BLOCKS
+                && !self.outlived_keys.contains(&it.coin.outpoint)
                 && it.coin.value >= state.settings().deposit_min * 10
         });
         match jammed.filter(|_| !may_freeze) {

@@ -26,7 +26,7 @@ pub(crate) struct Paid {
     pub(crate) plan: Deposit,
     pub(crate) coin: Coin,
     pub(crate) purse: Coin,
-    roster: RosterId,
+    pub(crate) roster: RosterId,
     terms: DepositTerms,
     payment: Transaction,
 }
