@@ -60,8 +60,16 @@ impl Client {
 
     /// Asks every node for its handovers and its newest header, and returns the new floor. A client
     /// that has just started should call this, or a node could show it a true but ancient state.
-    /// It fails at once if every node refuses the connection or gives a false answer.
     pub async fn refresh(&self) -> Result<Height, Error> {
+        match self.refresh_if_up().await {
+            Err(Error::Unavailable(_)) => self.head().await.map(|_| self.floor()),
+            refreshed => refreshed,
+        }
+    }
+
+    /// As [`Client::refresh`], but it doesn't wait for nodes to start: it fails at once if each
+    /// refuses the connection or gives a false answer.
+    pub async fn refresh_if_up(&self) -> Result<Height, Error> {
         let (core, call) = (&self.core, &Read { min_height: Height::GENESIS, keys: Vec::new() });
         let look = async |node| {
             core.fetch_handovers(node).await?;
@@ -90,10 +98,10 @@ impl Client {
             let absent = || Error::Unavailable(absences.pop().unwrap_or_default());
             return Err(lies.pop().map_or_else(absent, Error::OtherNetwork));
         }
-        if answers == 0 {
-            self.head().await?;
+        match answers {
+            0 => Err(Error::Unavailable("no node is ready".into())),
+            _ => Ok(self.floor()),
         }
-        Ok(self.floor())
     }
 
     /// The greatest height that any node proves when asked once, or the genesis' if none does.

@@ -16,8 +16,8 @@ use party::{FERRY, Party, field};
 use serde_json::Value;
 use tempfile::TempDir;
 
-const TERMS: &str =
-    "--turn-ms 100 --quay-seeds 16 --set lanes=3 --set take_blocks=36 --set bond=100000000";
+const TERMS: &str = "--turn-ms 100 --quay-seeds 16 --set lanes=3 --set release_blocks=12 \
+     --set take_blocks=36 --set bond=100000000";
 const WATCHER_WITH_A_TEST_KEY: &str = r#"
     key_file = "test-key"
     network_file = "network.json"

@@ -14,6 +14,7 @@ use crate::DepositProgress;
 
 /// How long Quay's nodes may all stay silent before the wallet does without them.
 const QUAY_PATIENCE: Duration = Duration::from_secs(10);
+const SILENT: &str = "Quay doesn't answer; is the bridge running?";
 /// How many withdrawals `status` lists, unless it is asked for all.
 const WITHDRAWALS_SHOWN: usize = 20;
 
@@ -108,8 +109,12 @@ impl Session {
     }
 
     async fn connect_promptly(&mut self) -> anyhow::Result<()> {
-        let caught_up = tokio::time::timeout(QUAY_PATIENCE, self.catch_up()).await;
-        caught_up.ok().context("Quay doesn't answer")??;
+        let refreshed = tokio::time::timeout(QUAY_PATIENCE, self.bridge.quay.refresh_if_up()).await;
+        match refreshed.ok().context(SILENT)? {
+            Err(quay_client::Error::Unavailable(_)) => anyhow::bail!(SILENT),
+            refreshed => refreshed?,
+        };
+        self.learn_rosters().await?;
         if !matches!(tokio::time::timeout(QUAY_PATIENCE, self.settle()).await, Ok(Ok(()))) {
             eprintln!("An earlier request still has no answer, and may yet land.");
         }

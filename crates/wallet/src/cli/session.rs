@@ -56,19 +56,17 @@ impl Session {
 
     /// What every command that signs a request does first.
     pub(super) async fn online(&mut self) -> anyhow::Result<&mut Self> {
-        self.catch_up().await?;
+        match self.bridge.quay.refresh_if_up().await {
+            Err(quay_client::Error::Unavailable(_)) => {
+                eprintln!("Quay doesn't answer. Trying for half a minute; nothing has been sent.");
+                let refreshed = self.bridge.quay.refresh().await;
+                refreshed.context("can't reach Quay; is the bridge running?")?
+            }
+            refreshed => refreshed?,
+        };
+        self.learn_rosters().await?;
         self.settle().await?;
         Ok(self)
-    }
-
-    pub(super) async fn catch_up(&mut self) -> anyhow::Result<()> {
-        match self.bridge.quay.refresh().await {
-            Err(error @ quay_client::Error::Unavailable(_)) => {
-                Err(error).context("can't reach Quay; is the bridge running?")
-            }
-            Err(error) => Err(error.into()),
-            Ok(_) => self.learn_rosters().await,
-        }
     }
 
     /// Gets the answer to the request that an earlier run left without one.
