@@ -49,7 +49,12 @@ With `sealed_takes = false` it is the only guard, and the reviews' attacks on th
 | `sealed_takes` | seed | false claims that matured | lots lost | violations that the audit found | honest Takes, of which early | vbytes a crossing | CPU ms a crossing |
 | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
 | on | 1 | 780 | 0 | 0 | 65, 55 | 200.9 | 156.4 |
+| on | 2 | 780 | 0 | 0 | 68, 52 | 205.7 | 160.3 |
+| on | 3 | 780 | 0 | 0 | 59, 49 | 207.6 | 122.1 |
 | off | 1 | 780 | **780** | 781 | 63, 54 | 198.5 | 155.4 |
+
+Seed 3 ran on another machine. On that one, `peak` at a quarter of its load cost 31.2 ms of CPU a crossing with the lock on and 30.7 with it off, one run
+each, and every Take was early. At full load that machine was overloaded before the first claim, so the lock's cost there is not measured.
 
 ## Wrong guesses
 
