@@ -88,6 +88,8 @@ than the signature beside it. My first try made the dealing's keys plain arrays,
 
 The first is unchanged. The second carries the same rate with longer waits. One party there uses up slice after slice, which is the likely cause, but I didn't isolate it.
 
+The whole bridge at half the peak for 20 blocks, one run of each on that machine, took 16.4 ms of CPU a crossing before and 15.7 after.
+
 ## What is left
 
 - The links decrypt on the thread that votes, before a peer's bytes are counted. Only their rate of messages bounds that.
