@@ -28,11 +28,13 @@ impl std::str::FromStr for Override {
 
 impl Override {
     /// Sets `lanes`, or fields of [`params::Params`] and [`Settings`] by their names. Amounts are in
-    /// units. The settings start from the defaults that follow from the changed timeouts and lot size.
+    /// units. The settings start from the defaults that follow from the changed timeouts and lot size,
+    /// but for `signing_ms`, which follows from the length of a turn.
     pub fn apply(all: &[Self], settings: &mut Settings, lanes: &mut usize) -> anyhow::Result<()> {
         let mut left = all.to_vec();
         let params = patch(&settings.params, &mut left)?;
-        *settings = patch(&Settings::new(params), &mut left)?;
+        let defaults = Settings { signing_ms: settings.signing_ms, ..Settings::new(params) };
+        *settings = patch(&defaults, &mut left)?;
         for Self { key, value } in left {
             if key != "lanes" {
                 bail!("`{key}` is not `lanes` or one of the bridge's settings");
