@@ -26,7 +26,7 @@ that each take a hundred times as long as a transfer.
 `ledger/src/budget.rs` has three prices: a read, a write and a derivation. They are rough, and the benchmark below is what checks them.
 
 - **Tasks.** Each has its own budget, so none starves another. One that runs out leaves its place in the `agenda` table, and leaders make blocks until that is empty.
-- **Facts.** Spends are cut off by what they will cost to act on, in the order of the chain. The rest come in Quay's next block; before, they waited for Keelchain's.
+- **Facts.** Spends are cut off by what they will cost to act on, in the order of the chain. The rest come in Quay's next block; before, they waited for Keelchain's. Quay takes no new height [until they are done](reviews-of-the-cures.md#credit-and-the-second-lock).
 - **Claims.** The newly buried block is always examined whole, since that is what costs a bond. The five after it get what is left, so a flood can delay a report but not a slashing.
 - **Requests.** Transfers, reclaims and withdrawals of one part are limited only by their number, so members' duties can't use up users' room. The rest share a budget, and a block over it is invalid.
 

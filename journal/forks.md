@@ -46,6 +46,6 @@ Only a baton or a harbour output sets this off, because spending one takes a sea
 
 ## What is left
 
-Six can still spend twice inside Quay, have one balance paid by two honest operators, and stop the bridge. Coins in the harbour can be paid out on both sides, so
-the claim needs an honest operator that vetoes Escapes. With `sealed_takes = false` it also needs every Challenge to land. Nine can do
+Six can still spend twice inside Quay, have one balance paid by two honest operators, and stop the bridge. A balance can be paid from the harbour on one side and by a Payout on the other, so
+the claim needs every Escape vetoed, and [six can make a lot whose Escape the honest operator can't veto](reviews-of-the-cures.md#credit-and-the-second-lock). With `sealed_takes = false` it also needs every Challenge to land. Nine can do
 [anything](signatures-alone.md). No fork has been played with real processes beyond raising the alarm, nor across a replacement of sequencers.

@@ -164,10 +164,16 @@ impl State {
         let mut heights = (arrivals.clone().map(|it| it.height))
             .chain(facts.spends.iter().map(|it| it.by.height))
             .chain(facts.false_claims.iter().map(|it| it.height));
-        (self.tip()..=self.tip() + 1u32).contains(&tip)
+        (self.tip()..=self.next_tip()).contains(&tip)
             && facts.buried.height == self.buried_by(tip)
             && heights.all(|height| height <= tip)
             && arrivals.clone().all(|it| it.value <= Amount::MAX_MONEY)
+    }
+
+    /// The highest tip that the next facts may bring. Quay stays at a block until it has acted on all of
+    /// its spends, or a backlog could outlast the blocks that a view keeps, and they would be missed.
+    pub(super) fn next_tip(&self) -> Height {
+        self.tip() + u32::from(!self.agenda.contains(&Task::LearnSpends))
     }
 
     /// The height that Quay takes as buried once it has seen `tip`.

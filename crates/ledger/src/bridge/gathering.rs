@@ -60,7 +60,7 @@ impl View {
     /// Keelchain block at a time, so that facts stay small however far behind it is.
     pub fn news(&self, state: &State) -> Result<Option<Facts>, Unknown> {
         self.check(state)?;
-        let tip = self.block_id(state.tip() + 1u32).or_else(|| self.block_id(state.tip()));
+        let tip = self.block_id(state.next_tip()).or_else(|| self.block_id(state.tip()));
         let mut facts = self.gather(state, tip.ok_or(Unknown::Behind)?)?;
         // Voters may not have the newest block yet.
         let reached = self.tip().map(|own| Height(own.height.0.saturating_sub(1)));
@@ -74,7 +74,7 @@ impl View {
 
     /// Whether a voter should accept `facts` on top of `state`.
     pub fn agrees(&self, state: &State, facts: &Facts) -> Result<bool, Unknown> {
-        if !(state.tip()..=state.tip() + 1u32).contains(&facts.tip.height) {
+        if !(state.tip()..=state.next_tip()).contains(&facts.tip.height) {
             return Ok(false);
         }
         self.check(state)?;
