@@ -22,13 +22,15 @@ impl Cluster {
         self.nodes().into_iter().try_for_each(|id| self.check_not_crashed(id))
     }
 
-    /// Fails if a local node's log shows a crash that its process outlived, as an operator's does.
+    /// Fails if a local node's log shows a crash that its process outlived, as an operator's does,
+    /// or a copy of Quay that broke an invariant.
     pub fn check_none_outlived_a_crash(&self) -> anyhow::Result<()> {
-        let alarm = node::Alarm::OnlyGuarding.name();
+        let alarms =
+            [node::Alarm::OnlyGuarding, node::Alarm::InvariantBroken].map(node::Alarm::name);
         self.nodes().into_iter().try_for_each(|id| {
             let log = self.log(id);
-            let line = log.lines().find(|line| line.contains(alarm));
-            line.map_or(Ok(()), |line| bail!("{id} crashed or hung: {line}"))
+            let line = log.lines().find(|line| alarms.iter().any(|alarm| line.contains(alarm)));
+            line.map_or(Ok(()), |line| bail!("{id} crashed, hung or broke an invariant: {line}"))
         })
     }
 

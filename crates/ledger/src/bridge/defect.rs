@@ -7,7 +7,7 @@ use bitcoin::{Amount, OutPoint, Txid};
 use graph::OperatorId;
 use serde::{Deserialize, Serialize};
 
-use super::{BatchId, LaneId, LotId, PlanId, WithdrawalId};
+use super::{AddressId, BatchId, LaneId, LotId, PlanId, WithdrawalId};
 use crate::State;
 
 /// Names a row of the state.
@@ -16,6 +16,7 @@ use crate::State;
 pub enum Row {
     Watch(OutPoint),
     Operator(OperatorId),
+    Address(AddressId),
     Deposit(OutPoint),
     Plan(PlanId),
     Lot(LotId),

@@ -77,7 +77,7 @@ impl Step<'_> {
         let Arrival { outpoint, value, key, height } = *arrival;
         if self.deposits.update(&outpoint, |deposit| deposit.mined = Some(height)).is_none() {
             let Some(id) = self.address_keys.get(&key).copied() else { return };
-            let Some(address) = self.addresses.get(&id) else { return };
+            let Some(address) = self.addresses.get(&id) else { return self.miss(Row::Address(id)) };
             let sweepable = self.settings().deposit_min..=self.settings().deposit_max();
             let deposit = Deposit {
                 roster: address.roster,

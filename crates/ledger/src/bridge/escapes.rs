@@ -68,7 +68,9 @@ impl State {
 
     /// Notes whether a withdrawal's owner wants it paid out of the vault.
     pub(super) fn set_escaping(&mut self, id: WithdrawalId, is_escaping: bool) {
-        let Some(amount) = self.withdrawals.get(&id).map(|it| it.amount) else { return };
+        let Some(amount) = self.withdrawals.get(&id).map(|it| it.amount) else {
+            return self.miss(Row::Withdrawal(id));
+        };
         if is_escaping && self.escaping.insert(id, ()).is_none() {
             self.escaping_amount.upsert((), |sum| *sum += amount);
         } else if !is_escaping && self.escaping.remove(&id).is_some() {
