@@ -17,6 +17,9 @@ was never tried while the Challenge's own rate looked high enough. [The floor is
 
 `params::Bidding` is that rule, and Releases use it too. Whole doublings keep a Release within the 32 that Quay approves. They overpay by twice at most.
 
+It rises eightfold a block at most. Without that, the simulation (`--replacing`, seed 514) had operators return at an Escape's deadline, lose one block to a reorg, and pay 3.56 coins into
+empty blocks. So one that first sees a claim with under 11 blocks left may not reach its ceiling in time.
+
 A Challenge stays in the mempool when its child is cycled out, and the child is sent again in each round. Whoever replaces it must pay its fee, so cycling is a bribe by another name.
 
 ## How much
@@ -55,11 +58,20 @@ In memory, with production's timeouts, the second lock off and **one** operator 
 
 A cheat that cycled the child out before every block spent 92 of its 100 coins in 67 blocks, and then lost.
 
+In real processes, on 8 cores, with Keelchain's favour for paying callers off:
+
+| scenario, on seed 1 | false claims | least slack, in blocks | longest withdrawal |
+| --- | ---: | ---: | ---: |
+| `claim-storm` | 156,848 | 20 of 23 | 6 |
+| the same, with the second lock off | 156,719 | 13 of 23 | 5 |
+| `long-squeeze` | 2,000 | 107 of 107 | 5 |
+| `crates/operator/scenarios/outbid-challenges.toml`, where only children save the small lots | 26 | 9 of 23 | |
+
 ## Searching for a cheaper way
 
 The fuzz target `starving` takes the version, size and open outputs of each transaction of the graph, and lets an attacker build floods, families, pins and replacements against it in a small
 mempool. It fails if a missed block wasn't paid for. From random inputs it starves a Challenge under the old floor after 130 (and breaks its two invariants after 1 and 11), and finds the pin on a Sweep's old anchor after 129.
-Under the sound floor, 60,000 found nothing.
+Under the sound floor, 60,000 found nothing, and nor did 41,130 under libFuzzer.
 
 Its first price was a whole block, and it beat that at once: a transaction that is under the floor can't use the gap at the end of a block. So the true price is a block less the
 attacker's largest package, a tenth of a real one. It doesn't bribe, reorg, cycle after the victim's last send, or hold a seal.

@@ -83,6 +83,7 @@ advantage no longer rests on the number of calls.
 
 ## What is left
 
+- **A real node has no paying line.** So it is now a setting, `favours_payers`, and scenarios run without it. [The storm still passes](late-challenges.md#what-was-measured), with less slack. We haven't repeated the floods that way.
 - **Payouts, Vetoes and bumps have less help.** A batch of Vetoes brings stakes, so it should fare as Challenges do (reasoned; not run under a flood). A Payout or a bump
   is one call after a few look-ups, and each waits in the common line. From an address of its own that is one turn for each other address. From the flood's
   address it is one for each connection, and at 1,248 that made withdrawals late.

@@ -6,6 +6,8 @@ use crate::{fee_at, scale};
 
 /// A bid is this far above the market, so that a small drift doesn't force another.
 const MARGIN_PERCENT: u64 = 110;
+/// However little time is left. One who comes late shouldn't pay the ceiling for one unlucky block.
+const DOUBLINGS_A_BLOCK_MAX: u32 = 3;
 
 /// What block space costs, as far as a node can see.
 #[derive(Clone, Copy, Debug)]
@@ -38,7 +40,7 @@ impl Bidding {
     ///
     /// It is at least the market's price. What the market doesn't show (a pin, a cycled child, a
     /// bribe) is met by doublings, evenly spaced from the normal rate, that reach the ceiling with
-    /// a third of the time left. So it never pays much more than it must, and whoever keeps it out
+    /// a third of the time left, if there were a dozen blocks to begin with. So it never pays much more than it must, and whoever keeps it out
     /// must beat the ceiling in each block of that third.
     pub fn fee(&self, market: Market) -> Option<Amount> {
         let lacking = |rate| fee_at(rate, self.vbytes).checked_sub(self.paid).unwrap_or_default();
@@ -54,8 +56,9 @@ impl Bidding {
 
     fn climb(&self, start: Amount) -> Amount {
         let (waited, left) = (u64::from(self.waited_blocks), u64::from(self.left_blocks));
-        let steps = ((waited + left) * 2 / 3).max(1);
         let doublings = (self.ceiling.to_sat() / start.to_sat().max(1)).max(1).ilog2();
+        let least_steps = doublings.div_ceil(DOUBLINGS_A_BLOCK_MAX).max(1);
+        let steps = ((waited + left) * 2 / 3).max(least_steps.into());
         let to_come = (u64::from(doublings) * steps.saturating_sub(waited)).div_ceil(steps);
         Amount::from_sat(self.ceiling.to_sat() >> to_come)
     }

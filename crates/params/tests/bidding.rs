@@ -21,11 +21,20 @@ fn bids(window_blocks: u32, paid: Amount, market: Market) -> Vec<Option<Amount>>
 
 #[test]
 fn it_starts_near_the_normal_rate_and_holds_the_ceiling_for_the_last_third() {
-    for window_blocks in 2..200 {
+    for window_blocks in 11..200 {
         let bids = bids(window_blocks, Amount::ZERO, market(1, 10));
         assert!(bids[0] < Some(Amount::from_sat(20 * VBYTES)) && bids.is_sorted());
         let at_ceiling = bids.iter().filter(|bid| **bid == Some(CEILING)).count();
         assert!(at_ceiling >= window_blocks as usize / 3);
+    }
+}
+
+#[test]
+fn it_rises_eightfold_a_block_at_most_however_late_it_begins() {
+    for window_blocks in 2..200 {
+        let bids =
+            Vec::from_iter(bids(window_blocks, Amount::ZERO, market(1, 10)).into_iter().flatten());
+        assert!(bids.windows(2).all(|pair| pair[1].to_sat() / 8 <= pair[0].to_sat()));
     }
 }
 
