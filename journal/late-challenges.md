@@ -65,6 +65,7 @@ In real processes, on 8 cores, with Keelchain's favour for paying callers off:
 | `claim-storm` | 156,848 | 20 of 23 | 6 |
 | the same, with the second lock off | 156,719 | 13 of 23 | 5 |
 | `long-squeeze` | 2,000 | 107 of 107 | 5 |
+| the same, on seed 2 | 2,000 | 107 of 107 | 6 |
 | `crates/operator/scenarios/outbid-challenges.toml`, where only children save the small lots | 26 | 9 of 23 | |
 
 ## Searching for a cheaper way
@@ -79,7 +80,8 @@ attacker's largest package, a tenth of a real one. It doesn't bribe, reorg, cycl
 ## Two neighbours
 
 **A Release** could lose its stake to two reorgs of five, since one can put the Claim five blocks before it was sent. Production now waits 36 blocks, which leaves a window of 108
-instead of 132. Its fee stopped near 0.01 coin with 0.5 at stake; it now climbs to the stake, from the reserve.
+instead of 132. Its fee stopped near 0.01 coin with 0.5 at stake; it now climbs to the stake, from the reserve. The climb begins when the operator first sees the Claim alone: counted from the Claim's
+block, seed 77 of the simulation paid 0.24 coin when the going rate asked 0.0007.
 
 **A Payout** believed any going rate after six blocks, and paid 35.5 coins to deliver 2. Its operator now sets a ceiling. It is an amount and not a rate, since an amount is what one can afford.
 

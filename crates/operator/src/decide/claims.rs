@@ -23,6 +23,8 @@ pub(super) struct Claims {
 #[derive(Debug, Clone, Copy)]
 struct Waiting {
     since: Height,
+    /// When its Claim was first seen mined without its Release.
+    exposed: Option<Height>,
     /// The coin behind its branches' bumps. A higher bump reuses it.
     petty: Option<Coin>,
 }
@@ -40,7 +42,11 @@ impl Claims {
                 && held.operator == me
                 && turn.sight.view.spender(&held.ticket).is_none()
             {
-                let waiting = earlier.remove(&id).unwrap_or(Waiting { since: tip, petty: None });
+                let waiting = earlier.remove(&id).unwrap_or(Waiting {
+                    since: tip,
+                    exposed: None,
+                    petty: None,
+                });
                 report(
                     "claim",
                     claim(turn, (lot, held), self.waiting.entry(id).or_insert(waiting)),
@@ -63,7 +69,13 @@ fn claim(turn: &mut Turn, (lot, held): (&Lot, &Reservation), waiting: &mut Waiti
         SeedStatus::Ready => Claim::Unmined(turn.sign(graph.claim().clone())?, waited_blocks),
         SeedStatus::Gone => {
             let mined = turn.sight.view.spender(&first_input(graph.claim()));
-            Claim::Mined(mined.map_or(u32::MAX, |it| it.height.depth_at(turn.sight.tip())))
+            let tip = turn.sight.tip();
+            let depth = mined.map_or(u32::MAX, |it| it.height.depth_at(tip));
+            let left_blocks = u32::from(state.params().release_blocks).saturating_sub(depth);
+            Claim::Mined {
+                waited_blocks: tip.since(*waiting.exposed.get_or_insert(tip)),
+                left_blocks,
+            }
         }
     };
     releases::send(turn, (lot, held), &graph, claim)

@@ -24,8 +24,8 @@ pub(super) const CHILD_VBYTES: u64 = 111;
 pub(super) enum Claim {
     /// It goes out with the Release, and has waited this many blocks.
     Unmined(Transaction, u32),
-    /// It is this deep, so the Challenge is on its way.
-    Mined(u32),
+    /// It has been seen mined alone for `waited_blocks`, and can be challenged after `left_blocks`.
+    Mined { waited_blocks: u32, left_blocks: u32 },
 }
 
 /// What a claim's Releases can offer.
@@ -50,7 +50,9 @@ pub(super) fn send(
     let draft = sample.draft(turn.sight.state.context(lot.signers.roster)?, graph)?;
     let means = Means::new(turn, lot, &draft, best);
     let bid = match claim {
-        Claim::Mined(depth) => means.urgent_rate(turn, depth),
+        Claim::Mined { waited_blocks, left_blocks } => {
+            means.urgent_rate(turn, waited_blocks, left_blocks)
+        }
         Claim::Unmined(..) if best.is_some() && held.releases.len() >= LEISURELY_RELEASES_MAX => {
             None
         }
@@ -66,13 +68,13 @@ pub(super) fn send(
     let parent = match (claim, bid) {
         (Claim::Unmined(parent, _), _) => Some(parent),
         // A higher Release was due a block ago, so Quay isn't answering.
-        (Claim::Mined(depth @ 2..), Some(bid))
-            if means.urgent_rate(turn, depth - 1).is_some_and(is_short_of) =>
+        (Claim::Mined { waited_blocks: waited @ 1.., left_blocks }, Some(bid))
+            if means.urgent_rate(turn, waited - 1, left_blocks + 1).is_some_and(is_short_of) =>
         {
             report("child", push_with_child(turn, &draft, bid));
             None
         }
-        (Claim::Mined(_), _) => None,
+        (Claim::Mined { .. }, _) => None,
     };
     turn.send_sealed(Approval::Release { lot: id, txid: draft.txid() }, draft, parent)
 }
@@ -93,14 +95,13 @@ impl Means {
         bid.min(rate_of(self.ceiling, self.vbytes))
     }
 
-    fn urgent_rate(&self, turn: &Turn, depth: u32) -> Option<FeeRate> {
-        let release_blocks = u32::from(turn.sight.state.params().release_blocks);
+    fn urgent_rate(&self, turn: &Turn, waited_blocks: u32, left_blocks: u32) -> Option<FeeRate> {
         let bidding = Bidding {
             vbytes: self.vbytes,
             paid: Amount::ZERO,
             ceiling: self.ceiling,
-            waited_blocks: depth.min(release_blocks),
-            left_blocks: release_blocks.saturating_sub(depth),
+            waited_blocks,
+            left_blocks,
         };
         let fee = bidding.fee(turn.market())?;
         Some(rate_of(fee, self.vbytes))
