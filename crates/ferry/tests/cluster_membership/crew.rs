@@ -44,7 +44,8 @@ impl Crew {
             let sponsor = self.wallet("sponsor", "new").await?;
             self.pay(address(&sponsor["keelchain_address"])?, Amount::from_int_btc(12)).await?;
             self.wallet("sponsor", "deposit 11").await?;
-            self.wallet("sponsor", &format!("send 10.5 {}", account.id())).await?;
+            let account = self.quay.network().address_of(account.id());
+            self.wallet("sponsor", &format!("send 10.5 {account}")).await?;
             for admitter in admitters {
                 self.operator(*admitter, &format!("admit {key}")).await?;
             }
