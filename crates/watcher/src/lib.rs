@@ -51,9 +51,8 @@ pub async fn run(config: Config, shutdown: Shutdown) -> anyhow::Result<()> {
     };
     let node = watcher.keelchain.clone();
     let answers = monitor.watchdog(Alarm::KeelchainLost, OUTAGE_MAX);
-    tokio::spawn(async move { answers.keep_checking(|| node.tip()).await });
     let mirror = watcher.mirror.clone();
-    tokio::spawn(node::keep_mending(&monitor, move || Ok(mirror.save_back()?)));
+    let mending = node::keep_mending(&monitor, move || Ok(mirror.save_back()?));
     let (watching, _open_claims) = watcher.start(&monitor);
     let listener = node::listen(config.listen)?;
     let (keelchain, listen) = (&config.keelchain_url, config.listen);
@@ -61,5 +60,7 @@ pub async fn run(config: Config, shutdown: Shutdown) -> anyhow::Result<()> {
     tokio::select! {
         () = node::serve(listener, monitor.router(), shutdown) => Ok(()),
         stopped = watching => stopped,
+        _ = answers.keep_checking(|| node.tip()) => unreachable!("it checks for ever"),
+        _ = mending => unreachable!("it mends for ever"),
     }
 }
