@@ -66,6 +66,7 @@ In real processes, on 8 cores, with Keelchain's favour for paying callers off:
 | the same, with the second lock off | 156,719 | 13 of 23 | 5 |
 | `long-squeeze` | 2,000 | 107 of 107 | 5 |
 | the same, on seed 2 | 2,000 | 107 of 107 | 6 |
+| on seed 3 | 2,000 | 106 of 107 | 6 |
 | `crates/operator/scenarios/outbid-challenges.toml`, where only children save the small lots | 26 | 9 of 23 | |
 
 ## Searching for a cheaper way
