@@ -173,7 +173,10 @@ impl Guard {
                     // A storm leaves a great many of these, and a reorg that reopens one arms it again.
                     tracked.claim.challenge = None;
                     match tracked.ticket {
-                        Ticket::Spent(before, _) if before == block => Ticket::Buried,
+                        Ticket::Spent(before, noticed) if before == block => {
+                            let is_buried = self.tip >= noticed + self.params.burial_blocks;
+                            if is_buried { Ticket::Buried } else { tracked.ticket }
+                        }
                         _ => Ticket::Spent(block, tip),
                     }
                 }

@@ -149,3 +149,8 @@ fn seed_18243_a_payout_in_a_block_of_stakes_pays_no_more_than_the_market_asks() 
     let others = [Scenario::draw_shifting(7088), Scenario::draw_replacing(7718)];
     run_unsealed([Scenario::draw(18243)].into_iter().chain(others));
 }
+
+#[test]
+fn seed_1336_a_challenge_that_is_seen_on_both_its_inputs_is_not_yet_buried() {
+    run_all([422, 1336, 4401, 6634].into_iter().map(Scenario::draw));
+}
