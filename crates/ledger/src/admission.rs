@@ -26,6 +26,9 @@ pub enum Rejection {
     FeeUnpayable { balance: Amount },
     #[error("the action would be refused: it {0}")]
     WouldBeRefused(Refusal),
+    /// A node's own verdict, which the ledger never gives.
+    #[error("Quay is being sent more than it can carry: try again in a moment")]
+    Overloaded,
 }
 
 impl Rejection {

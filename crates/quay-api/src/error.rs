@@ -6,6 +6,7 @@ use axum::Json;
 use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
+use ledger::Rejection;
 use ledger::codec::DecodeError;
 use quay_client::wire::{Code, Problem};
 use replica::HistoryError;
@@ -50,6 +51,7 @@ impl From<HistoryError> for ApiError {
 impl From<TurnedAway> for ApiError {
     fn from(reason: TurnedAway) -> Self {
         match reason {
+            TurnedAway::Rejected(why @ Rejection::Overloaded) => Self::new(Code::Busy, why),
             TurnedAway::Rejected(rejection) => Self::new(Code::Rejected, rejection),
             TurnedAway::Busy => Self::new(Code::Busy, "the node has no room for more requests"),
         }

@@ -66,6 +66,9 @@ pub(crate) enum Failure {
     /// The node did nothing wrong, but its word is not enough.
     #[error("it left requests unconfirmed")]
     Unsettled,
+    /// It took none of the requests that are left, for now.
+    #[error("it is overloaded")]
+    Overloaded,
     #[error(transparent)]
     Fork(Arc<Fork>),
 }

@@ -2,11 +2,12 @@
 //! the first proven answer wins. A slow node is not hung up on, as all may be equally slow.
 
 use std::collections::VecDeque;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::future::{AbortHandle, Aborted, abortable};
 use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryFutureExt};
 use tokio::time::{Instant, sleep_until};
 
 use crate::Error;
@@ -37,7 +38,16 @@ impl Core {
         F: Future<Output = Result<(), Failure>>,
     {
         let patience = self.submissions.at_least(self.options.submit_patience);
-        self.submissions.time(self.race(patience, attempt)).await
+        let (began, met_overload) = (Instant::now(), AtomicBool::new(false));
+        let note = |failure: &Failure| {
+            met_overload.fetch_or(matches!(failure, Failure::Overloaded), Ordering::Relaxed);
+        };
+        let ending = self.race(patience, |node| attempt(node).inspect_err(note)).await;
+        // Being turned away is quick just when confirmations are slow.
+        if !met_overload.into_inner() || began.elapsed() > patience {
+            self.submissions.note(began.elapsed());
+        }
+        ending
     }
 
     /// Makes `attempt`s at nodes until one succeeds, enough refuse, or the timeout passes.
@@ -87,11 +97,13 @@ impl Core {
                 self.nodes.lied(node);
             }
             Failure::Unreachable(_) | Failure::Unconnected(_) => self.nodes.lapsed(node),
-            Failure::Refused(problem) if problem.code == Code::Behind => self.nodes.was_slow(node),
+            Failure::Refused(problem) if matches!(problem.code, Code::Behind | Code::Busy) => {
+                self.nodes.was_slow(node)
+            }
             Failure::Refused(problem) if is_the_nodes_fault(problem.code) => {
                 self.nodes.lapsed(node)
             }
-            Failure::Refused(_) | Failure::Unsettled => {}
+            Failure::Refused(_) | Failure::Unsettled | Failure::Overloaded => {}
         }
         Ok(trouble)
     }
@@ -154,6 +166,10 @@ impl<'a> Race<'a> {
     fn failed(&mut self, node: usize, failure: Failure) -> Result<(), Error> {
         self.running.retain(|(busy, _)| *busy != node);
         self.trouble = self.core.blame(node, &failure)?;
+        // The node that is still at work has most likely taken the requests, and needs its time.
+        if matches!(failure, Failure::Overloaded) && !self.running.is_empty() {
+            return Ok(());
+        }
         if let Failure::Refused(problem) = failure
             && !is_the_nodes_fault(problem.code)
             && let Some(verdict) = self.refusals.add(self.core.jury, node, problem)

@@ -11,7 +11,7 @@ use futures::future::BoxFuture;
 use ledger::{Rejection, Request, RequestId};
 use parking_lot::Mutex;
 use quay_api::{Sink, TurnedAway};
-use quay_client::Client;
+use quay_client::{Client, Error};
 use replica::Replica;
 use tokio::sync::Semaphore;
 
@@ -21,6 +21,10 @@ const BUDGET_BYTES: usize = 16 << 20;
 const OVERHEAD_BYTES: usize = 1024;
 const MAX_SIGNATURE_JOBS: usize = 2;
 const SCREEN_EVERY: Duration = Duration::from_millis(500);
+/// A request that overloaded sequencers turn away is offered so often, and so far apart. That lasts
+/// as long as its caller waits here, having been told that it was taken.
+const OFFERS_MAX: u32 = 5;
+const OFFER_EVERY: Duration = Duration::from_secs(2);
 
 /// Takes the requests that are sent to a node with no vote.
 pub struct Forwarder {
@@ -58,7 +62,7 @@ impl Forwarder {
         tokio::spawn(async move {
             // The caller hears of the outcome from this relay's replica.
             tokio::select! {
-                answer = upstream.submit(request.clone()) => if let Err(error) = answer {
+                answer = pass_on(&upstream, &request) => if let Err(error) = answer {
                     tracing::debug!(%error, "a forwarded request was not confirmed");
                 },
                 () = until_rejected(&replica, &request) => {}
@@ -68,6 +72,16 @@ impl Forwarder {
         });
         Ok(())
     }
+}
+
+async fn pass_on(upstream: &Client, request: &Request) -> Result<(), Error> {
+    for _ in 0..OFFERS_MAX {
+        match upstream.submit(request.clone()).await {
+            Err(Error::Rejected(Rejection::Overloaded)) => tokio::time::sleep(OFFER_EVERY).await,
+            answer => return answer.map(drop),
+        }
+    }
+    Err(Error::Rejected(Rejection::Overloaded))
 }
 
 /// Like a sequencer's pool, a relay gives up a request that others would by now be rejecting.

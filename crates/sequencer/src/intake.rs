@@ -56,7 +56,13 @@ impl Intake {
     /// waiting passes again. Being taken is no promise: only a confirmed block is.
     pub fn take(&self, requests: Vec<Request>) -> Vec<Result<(), TurnedAway>> {
         let requests = requests.into_iter().map(|request| (self.seat(), request)).collect();
-        let results = self.check_and_pool(requests, State::screen);
+        // Decided once, so that a caller has no part of its batch to take elsewhere.
+        let is_overloaded = self.pool().is_overloaded();
+        let results = self.check_and_pool(requests, |state, request| {
+            state.screen(request)?;
+            let is_shed = is_overloaded && self.pool().is_sheddable(request, state);
+            if is_shed { Err(Rejection::Overloaded) } else { Ok(()) }
+        });
         self.0.submitted.notify_one();
         results
     }
@@ -115,7 +121,8 @@ impl Intake {
 
     /// Forgets requests that a confirmed block has used up.
     pub(crate) fn retire<'a>(&self, confirmed: impl Iterator<Item = &'a Request>) {
-        self.change(|pool| confirmed.for_each(|request| pool.retire(request)));
+        let now = (self.0.clock)();
+        self.change(|pool| pool.retire_block(now, confirmed));
     }
 
     /// See [`Pool::sweep`].

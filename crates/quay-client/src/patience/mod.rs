@@ -50,7 +50,8 @@ impl Patience {
         result
     }
 
-    fn note(&self, took: Duration) {
+    /// Takes the time of a call that has just ended into account.
+    pub(crate) fn note(&self, took: Duration) {
         let mut guard = self.usual.lock();
         // While this call was waiting the client wasn't quiet.
         let usual = guard.0.saturating_sub(guard.1.elapsed().saturating_sub(took) / FADING);

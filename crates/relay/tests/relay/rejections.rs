@@ -1,6 +1,7 @@
 //! A "no" from some nodes, while another has taken the request.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -94,4 +95,55 @@ async fn a_rejection_that_is_in_doubt_at_the_deadline_is_an_unknown_outcome() {
     let (client, _held) = behind_a_holder(&chain, 2);
     let answer = client.submit(unpayable(&chain)).await;
     assert!(matches!(answer, Err(Error::Unavailable(_))), "{answer:?}");
+}
+
+/// Turns every request away, and counts them.
+#[derive(Default)]
+struct Overloaded(AtomicUsize);
+
+impl Sink for Overloaded {
+    fn submit(&self, requests: Vec<Request>) -> BoxFuture<'_, Vec<Result<(), TurnedAway>>> {
+        self.0.fetch_add(requests.len(), Ordering::Relaxed);
+        Box::pin(
+            async move { vec![Err(TurnedAway::Rejected(Rejection::Overloaded)); requests.len()] },
+        )
+    }
+}
+
+/// A client that asks `first` and then three overloaded nodes, and the sink that those share.
+fn among_the_overloaded(chain: &Chain, first: Arc<dyn Sink>) -> (Client, Arc<Overloaded>) {
+    let rest = Arc::new(Overloaded::default());
+    let sinks = [first, rest.clone(), rest.clone(), rest.clone()];
+    let urls = sinks
+        .map(|sink| serve(quay_api::router(chain.replica.clone(), sink, &Monitor::new("test"))));
+    let options = Options { first_choices: 1, ..Options::default() };
+    (Client::with_options(chain.replica.network().clone(), urls, options).unwrap(), rest)
+}
+
+#[tokio::test]
+async fn overloaded_nodes_give_a_verdict_and_are_asked_once_each_at_most() {
+    let chain = Chain::started();
+    let (client, rest) = among_the_overloaded(&chain, Arc::new(Overloaded::default()));
+    let answer = client.submit(gift(&chain)).await;
+    assert!(matches!(answer, Err(Error::Rejected(Rejection::Overloaded))), "{answer:?}");
+    assert!(rest.0.load(Ordering::Relaxed) <= 3);
+}
+
+#[tokio::test]
+async fn a_request_that_waits_in_one_queue_outlasts_the_overload_of_the_others() {
+    let chain = Chain::started();
+    let (holder, mut held) = mpsc::channel(64);
+    let (client, rest) = among_the_overloaded(&chain, Arc::new(Holder(holder)));
+    let land_later = async {
+        let copy = held.recv().await.unwrap();
+        // Longer than a client gives a rejected request's copies.
+        tokio::time::sleep(Duration::from_secs(6)).await;
+        let asked = rest.0.load(Ordering::Relaxed);
+        chain.grow(vec![copy]);
+        asked
+    };
+
+    let (answer, asked) = tokio::join!(client.submit(gift(&chain)), land_later);
+    assert!(answer.unwrap().value.is_accepted());
+    assert!(asked <= 6, "it was sent {asked} times more");
 }

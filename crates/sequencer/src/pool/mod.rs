@@ -3,6 +3,7 @@
 //! Each [`Source`] has a queue with its own share of the memory, and blocks draw from the queues in
 //! turn. So a flood can crowd out only requests of its own kind that came the same way.
 
+mod pace;
 #[cfg(test)]
 mod tests;
 
@@ -12,6 +13,7 @@ use std::time::SystemTime;
 use consensus::Seat;
 use ledger::bridge::BridgeAction;
 use ledger::{AccountId, Action, Amount, Nonce, Request, State};
+use pace::Pace;
 
 /// What a request's indexes take, on top of its encoding.
 const OVERHEAD_BYTES: usize = 320;
@@ -26,6 +28,8 @@ const DUTY_BYTES_PERCENT: usize = 75;
 /// Behind so many that blocks have yet to reach, a request is only waiting its turn. Checking it or
 /// sending it again would cost more the longer the queue is, and so keep the queue long.
 const FRONT_REQUESTS: usize = 16;
+/// A queue no longer than this is no backlog, however slowly it moves.
+const BACKLOG_MIN: usize = 256;
 
 /// Of two requests with the same one, only one can land.
 type Ticket = (AccountId, Nonce);
@@ -130,13 +134,15 @@ pub(crate) struct Pool {
     own: BTreeMap<u64, Source>,
     fees_promised: HashMap<AccountId, Amount>,
     arrivals: u64,
+    /// That of the paying requests that came in through this sequencer.
+    pace: Pace,
 }
 
 impl Pool {
     /// The pool of `seat`, with `paying_bytes` for the paying requests of each sequencer.
     pub fn new(seat: Seat, paying_bytes: usize) -> Self {
-        let (queues, places, own, fees_promised) = Default::default();
-        Self { seat, paying_bytes, queues, places, own, fees_promised, arrivals: 0 }
+        let (queues, places, own, fees_promised, pace) = Default::default();
+        Self { seat, paying_bytes, queues, places, own, fees_promised, arrivals: 0, pace }
     }
 
     pub fn len(&self) -> usize {
@@ -154,6 +160,21 @@ impl Pool {
         let source = Source::of(request, origin, confirmed);
         let used = self.queues.get(&source).map_or(0, |queue| queue.bytes);
         used + cost_bytes(request) <= source.share_bytes(self.paying_bytes)
+    }
+
+    /// Whether a paying request that came in here now would wait too long behind the others.
+    pub fn is_overloaded(&self) -> bool {
+        let wait = self.queues.get(&Source::Paying(self.seat)).and_then(|queue| {
+            let arrival = queue.by_arrival.keys().nth(BACKLOG_MIN)?;
+            self.pace.wait(*arrival, queue.by_arrival.len())
+        });
+        wait.is_some_and(|wait| wait > pace::WAIT_MAX)
+    }
+
+    /// Whether overload turns `request` away. Duties, reclaims, reports and new addresses have
+    /// queues of their own, and someone's coins may wait for each.
+    pub fn is_sheddable(&self, request: &Request, confirmed: &State) -> bool {
+        Source::of(request, self.seat, confirmed) == Source::Paying(self.seat)
     }
 
     /// Adds a signed request that `confirmed` admits, and says whether it is new.
@@ -187,8 +208,18 @@ impl Pool {
         Ok(true)
     }
 
+    /// Retires the requests of a block that was confirmed `now`.
+    pub fn retire_block<'a>(&mut self, now: SystemTime, block: impl Iterator<Item = &'a Request>) {
+        let paying = |pool: &Self| {
+            pool.queues.get(&Source::Paying(pool.seat)).map_or(0, |queue| queue.by_arrival.len())
+        };
+        let before = paying(self);
+        block.for_each(|request| self.retire(request));
+        self.pace.note(now, self.arrivals, before - paying(self));
+    }
+
     /// Drops whichever request has the nonce that `confirmed` spent.
-    pub fn retire(&mut self, confirmed: &Request) {
+    fn retire(&mut self, confirmed: &Request) {
         if let Some((source, arrival)) = self.places.get(&ticket(confirmed)) {
             self.queues
                 .entry(*source)

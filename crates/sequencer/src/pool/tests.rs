@@ -3,6 +3,7 @@ use std::time::{Duration, SystemTime};
 use consensus::Seat;
 use ledger::{AccountKey, Action, Amount, Genesis, NetworkId, Nonce, Request, Rules, State};
 
+use super::pace::WAIT_MAX;
 use super::{
     BridgeAction, Budget, CHORES_FIRST, DUTIES_MAX, FRONT_REQUESTS, Pool, Source, Unpooled,
     cost_bytes,
@@ -166,4 +167,76 @@ fn of_a_long_queue_only_the_front_and_what_was_passed_over_is_sent_again() {
     assert!(
         pool.own_overdue(NOW).eq(requests[..100].iter().chain(&requests[101..][..FRONT_REQUESTS]))
     );
+}
+
+const BLOCK_GAP: Duration = Duration::from_millis(250);
+
+/// A pool that is offered transfers at its door, and whose blocks take at most `capacity` of them.
+struct Door {
+    pool: Pool,
+    state: State,
+    sample: Request,
+    now: SystemTime,
+    capacity: usize,
+    offered: u64,
+    turned_away: usize,
+}
+
+impl Door {
+    fn new(capacity: usize) -> Self {
+        let (pool, state, sample) = (pool_of(1 << 20), rich(), transfer(1, 0, 1));
+        Self { pool, state, sample, now: NOW, capacity, offered: 0, turned_away: 0 }
+    }
+
+    /// Lets the time of one block pass, in which `count` are offered.
+    fn offer(&mut self, count: usize) {
+        self.now += BLOCK_GAP;
+        if self.pool.is_overloaded() {
+            self.turned_away += count;
+            return;
+        }
+        for _ in 0..count {
+            self.offered += 1;
+            // A pool leaves signatures to its caller.
+            let request = Request { nonce: Nonce(self.offered), ..self.sample.clone() };
+            self.pool.insert((Seat(0), self.now), request, &self.state).unwrap();
+        }
+    }
+
+    /// Confirms a block, and says how many it took.
+    fn confirm(&mut self) -> usize {
+        let budget = Budget { requests: self.capacity, bytes: usize::MAX / 100 };
+        let block = self.pool.select(&self.state, budget);
+        self.pool.retire_block(self.now, block.iter());
+        block.len()
+    }
+}
+
+#[test]
+fn under_a_lasting_overload_the_wait_is_bounded_and_every_block_is_full() {
+    for (capacity, offered) in [(100, 120), (100, 300), (500, 1500)] {
+        let mut door = Door::new(capacity);
+        for _ in 0..200 {
+            door.offer(offered);
+            assert_eq!(door.confirm(), capacity);
+            let wait = BLOCK_GAP * (door.pool.len() / capacity) as u32;
+            assert!(wait <= WAIT_MAX + Duration::from_secs(1), "{wait:?} at {offered} a block");
+        }
+    }
+}
+
+#[test]
+fn neither_a_stall_nor_a_burst_after_a_quiet_spell_turns_anybody_away() {
+    let mut door = Door::new(400);
+    for (blocks, offered, is_stalled) in
+        [(20, 1, false), (1, 3000, false), (20, 50, false), (80, 50, true), (20, 50, false)]
+    {
+        for _ in 0..blocks {
+            door.offer(offered);
+            if !is_stalled {
+                door.confirm();
+            }
+        }
+    }
+    assert_eq!((door.turned_away, door.pool.len()), (0, 0));
 }

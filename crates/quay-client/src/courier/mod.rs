@@ -1,6 +1,9 @@
 //! Sending requests until each has a proven outcome. Requests that come close together travel as
 //! one batch, so that they share a call, a signature check and a certificate.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -70,6 +73,10 @@ impl Hearing {
     fn rejected(&mut self, jury: Jury, node: usize, rejection: Rejection) -> Option<Rejection> {
         self.not_taken_by(node);
         let verdict = self.rejections.add(jury, node, rejection)?;
+        // Other nodes' queues are no reason for a holder to drop its copy.
+        if verdict == Rejection::Overloaded && !self.holders.is_empty() {
+            return None;
+        }
         if verdict.can_pass() && (self.doubted.is_some() || !self.holders.is_empty()) {
             self.doubted = Some(verdict);
             return None;
@@ -80,26 +87,39 @@ impl Hearing {
 
 /// Starts the task that gathers requests into batches. It ends with the last clone of the client.
 pub(crate) fn spawn(core: Arc<Core>) -> mpsc::Sender<Pending> {
-    let (outbox, mut queue) = mpsc::channel::<Pending>(MAX_BATCH);
+    let (outbox, queue) = mpsc::channel(MAX_BATCH);
     tokio::spawn(async move {
-        while let Some(first) = queue.recv().await {
-            let mut size_bytes = first.request.size_bytes();
-            let mut batch = vec![first];
-            while batch.len() < MAX_BATCH
-                && size_bytes < FULL_BATCH_BYTES
-                && let Ok(next) = queue.try_recv()
-            {
-                size_bytes += next.request.size_bytes();
-                batch.push(next);
-            }
-            tokio::spawn(Delivery::new(core.clone(), batch).run());
-            if queue.is_empty() {
-                let pause = core.submissions.usual() / BATCHES_WAITING;
-                sleep(pause.clamp(GATHERING, GATHERING_MAX)).await;
-            }
-        }
+        let deliver = |batch| drop(tokio::spawn(Delivery::new(core.clone(), batch).run()));
+        gather(queue, || core.submissions.usual(), deliver).await
     });
     outbox
+}
+
+/// Cuts `queue` into batches, given how long one usually takes. A full batch leaves at once, or the
+/// pause would cap the rate of requests just when they are slow, and so keep them slow.
+async fn gather(
+    mut queue: mpsc::Receiver<Pending>,
+    usual: impl Fn() -> Duration,
+    mut deliver: impl FnMut(Vec<Pending>),
+) {
+    let mut paused_until = Instant::now();
+    while let Some(first) = queue.recv().await {
+        let mut size_bytes = first.request.size_bytes();
+        let mut batch = vec![first];
+        while batch.len() < MAX_BATCH && size_bytes < FULL_BATCH_BYTES {
+            let next = match queue.try_recv() {
+                Err(_) if Instant::now() < paused_until => {
+                    timeout_at(paused_until, queue.recv()).await.ok().flatten()
+                }
+                ready => ready.ok(),
+            };
+            let Some(next) = next else { break };
+            size_bytes += next.request.size_bytes();
+            batch.push(next);
+        }
+        deliver(batch);
+        paused_until = Instant::now() + (usual() / BATCHES_WAITING).clamp(GATHERING, GATHERING_MAX);
+    }
 }
 
 /// One batch on its way.
@@ -173,16 +193,19 @@ impl Delivery {
         let call = Submit { min_height: self.core.heads.floor(), requests };
         let news = self.core.transport.call(node, &call).await;
         let mut news = news.inspect_err(|failure| self.take_back(node, &sent, failure))?;
+        let mut is_overloaded = false;
         // One frame of rejections and one for each request is the most that a node has to say.
         for _ in 0..=sent.len() + 1 {
             match news.next().await? {
                 Some(SubmitNews::Rejected(rejected)) => {
+                    is_overloaded |= rejected.iter().any(|(_, why)| *why == Rejection::Overloaded);
                     self.count_rejections(node, &sent, rejected)?
                 }
                 Some(SubmitNews::Confirmed(proof)) => {
                     self.confirm(self.core.check_outcomes(node, &proof).await?)
                 }
                 None if self.is_race_over() => return Ok(()),
+                None if is_overloaded => return Err(Failure::Overloaded),
                 None => return Err(Failure::Unsettled),
             }
         }
