@@ -77,6 +77,8 @@ pub(super) enum End {
     Taken,
     Challenged,
     Vetoed,
+    /// The claimant took its stake back, and no lot.
+    Recovered,
 }
 
 impl Reading {
@@ -165,7 +167,9 @@ impl Reading {
             if let Claimant::Operator(operator) = tag.claimant {
                 *self.taken.entry(operator).or_default() += left;
             }
+            let burns_stake = it.body.output.contains(&graph::output::anchor::output());
             let end = match (left, it.body.input.len()) {
+                (Amount::ZERO, _) if !burns_stake => End::Recovered,
                 (Amount::ZERO, 1) => End::Vetoed,
                 (Amount::ZERO, _) => End::Challenged,
                 _ => End::Taken,

@@ -28,6 +28,7 @@ pub(super) fn note_move(stage: &mut Stage, it: &Move) {
             (Claimant::Quay, End::Taken) => "buried: Escape",
             (Claimant::Quay, _) => "buried: Veto of an Escape",
             (_, End::Taken) => "buried: Take",
+            (_, End::Recovered) => "buried: a stake taken back",
             (claimant, _) if is_honest(claimant) => {
                 "buried: a slow honest operator loses its stake"
             }
