@@ -35,7 +35,7 @@ Our guess for the misses: each side forfeits the credit that was spent on the ot
 - **One invariant was wrong.** Both sides of a fork can approve the same Void, and one may then find its baton spent by a rogue seal.
 
 It found no robbery of the vault under the credit rule and the lock. Games 0 to 39,999 were clean at dfedc75, in 477 s and 419 s on two machines of 8 cores. So 100,000 take about 5 minutes on 64 cores (derived).
-The rarest paths were an Escape that was mined (533 games) and an honest Veto or recovered stake (281).
+Games 40,000 to 69,999 were clean at 91baf9e. In the first 40,000, the rarest paths were an Escape that was mined (533 games) and an honest Veto or recovered stake (281).
 
 ## Planted bugs
 
