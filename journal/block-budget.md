@@ -28,7 +28,7 @@ that each take a hundred times as long as a transfer.
 - **Tasks.** Each has its own budget, so none starves another. One that runs out leaves its place in the `agenda` table, and leaders make blocks until that is empty.
 - **Facts.** Spends are cut off by what they will cost to act on, in the order of the chain. The rest come in Quay's next block; before, they waited for Keelchain's. Quay takes no new height [until they are done](reviews-of-the-cures.md#credit-and-the-second-lock).
 - **Claims.** The newly buried block is always examined whole, since that is what costs a bond. The five after it get what is left, so a flood can delay a report but not a slashing.
-- **Requests.** Transfers, reclaims and withdrawals of one part are limited only by their number, so members' duties can't use up users' room. The rest share a budget, and a block over it is invalid.
+- **Requests.** Transfers, reclaims and withdrawals of one part are limited only by their number, so members' duties can't use up users' room. Duties have one budget and users' dearer requests another, and a block over either is invalid.
 
 ## The dearest block
 
@@ -50,6 +50,7 @@ The search is crude. Nearly the same mix measured 408 ms and 240, so noise steer
 
 - **Single passes**: over the watched outputs for each set of facts, over the lots for each search for rolls or Escapes, and over the open plans. They grow with the state, but none is inside a loop without being charged.
 - **One piece of work is never split.** The largest is verifying a held-back Sweep's graphs when it is buried, after the members who vouched for them have changed. That is about 10 ms a lot, so a deposit of 50,000 coins would take a second (derived).
+- **A lot's covenant** takes 1.7 ms to derive, and is remembered instead of charged. A node that has restarted pays that once for each set of signers in the vault.
 - **A queue of deposits that can't be swept** costs its task's whole budget in every block for as long as it lasts, and a new deposit waits one Quay block for each 12,500 ahead of it (derived).
 
 ## The signing deadline

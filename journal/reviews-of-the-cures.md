@@ -21,3 +21,24 @@ It needs the veto off, and a fork that lasts `escape_blocks`, two weeks in produ
 
 **What held, by reading.** One id read as two kinds of spend, or at two values. Receipts passed off as funding. Every order of Release, Take, Challenge, roll and stake in one block, with the lock on and off. The stake's leaf beside the lot.
 Early Takes, and stored seals after a replacement. Bonds across rotation, leaving and ejection. Getting below `seats()` with no stand-ins. Removing the watch on a baton, or a rogue seal's alarm.
+
+## The work in a block
+
+The aim was to halt Quay or starve someone: as a stranger, or as 39 operators and 3 sequencers. The tests are in `crates/ledger/tests/bridge/budgets.rs`, but for the second, which is in `crates/sequencer/src/pool/tests.rs`.
+
+**One sequencer could keep every new deposit address out (high, fixed).** Duties go first in a block, and shared one budget with `OpenAddress`. Twenty free, refused `StoreGraph`s used it up, in honest leaders' blocks too. All they need is a plan
+whose graphs Quay verifies, which any deposit to an address from before a rotation makes. Now duties and users have a budget each, together a quarter more than the one was: `one_sequencers_duties_keep_no_new_address_out`.
+
+**Cheats' old accounts could keep every honest duty out (high, fixed).** Each key that ever sat has a free queue, and blocks took the queues in the order of their accounts, which cheats choose. With 5 KiB duties about 170 fill a block,
+and 39 operators have 195 after a month of rotating (derived). Now the queue that has gone unserved for longest is first: `a_member_is_served_however_many_sort_before_it`.
+
+**A block of refused Releases took 5.2 s (medium, fixed).** A cheating coordinator can give each of its lots other signers. Past 256 such sets the cache of covenants was emptied again and again, and each miss took 1.7 ms that no budget counted.
+Transactions that pose as Claims would have slowed the facts in the same way, which no leader can skip (reasoned). Now no lot's covenant is forgotten: `no_lots_covenant_is_derived_twice`.
+
+**A flood of addresses could starve the search for earlier payments (low, fixed).** A block could open more than the 2,048 that the next looks up, lowest key first. Now it opens about 2,200 and the next looks up 3,072: `a_block_opens_no_more_addresses_than_the_next_looks_up`.
+
+**Open, all low and reasoned.** Each old account can still hold 4 MiB of every sequencer's pool. Burying a receipt is charged the same however many approved spends it has. Batches are cut, and late plans given up, on a Keelchain block's first facts even if its
+newest spends are left over, which can cost a block or a signing. Someone who pays 16,384 larger outputs to an address and opens it late can push a deposit out of the facts, to be refunded.
+
+**What held.** A full block of each of five duties took at most 186 ms with 40 operators. By reading: every task's cursor moves on, spends keep the chain's order and no transaction is split, nothing that a node caches changes a result,
+and small pools can't hold a deposit for more than a Keelchain block or two.

@@ -59,7 +59,7 @@ a claimant needs about one for each lot in the vault.
 Opening an address is free, and Quay looks for earlier payments to it in the last `refund_blocks` blocks. The list of
 addresses to look up was cleared only by facts, and there were facts only with a Keelchain block or a payment. So each
 proposal searched the whole list again: up to 500,000 addresses in 288 blocks, 144 million searches (derived, not timed),
-inside a leader's timeout. One set of facts now looks up 2,048 at most, and that many waiting is itself news.
+inside a leader's timeout. One set of facts now looks up 3,072 at most, and that many waiting is itself news.
 
 ### 5. The size of facts
 
@@ -142,7 +142,7 @@ What is left, and why. The figures are derived.
 | 11 | low | Lots under 1.95 coins have no Escape, and cheats can use up the seeds for those under 62.5. This was underrated: it [also ended all rolls](small-lots.md), which is mended. | An Escape matters only once every operator has gone, and the user then has the coins on Quay. Anyone may give more seeds. |
 | 12 | low | An operator can reserve a lot and cancel by spending its receipts. A later Claim on that lot costs it the stake but not the bond. | The Challenge still kills it, and the stake pays for that. It takes a lot's worth of real credit, once a lot. An honest operator's cancelled Claim is signed too, and anyone who kept it could send it, so the cure would let a stranger take an honest bond. |
 | 13 | low | Trees' rows are kept for good. So are the stored plans of a deposit that a reorg took, or that nobody refunds. | A tree now has 12 seeds or more, so 39 cheats add about 3 rows of 50 bytes for each lot. Watchers copy trees by number, and removing one would cost more than that. A stored plan's Sweep may be signed, and if Quay forgot it and it was mined, its deposits would be lost. Each such deposit takes a reorg, or gives up 0.001 coin or more. |
-| 14 | low | A flood of free addresses can push an unpaid one off the list, or delay the look-up of one that was paid before it was opened. | It takes 500,000 requests, or 2,048 in every Quay block. Opening the address again finds the payment, and the deposit stays refundable. Only a fee would stop it, and a new user has nothing to pay one with. |
+| 14 | low | A flood of free addresses can push an unpaid one off the list, or delay the look-up of one that was paid before it was opened. | It takes 500,000 requests. Opening the address again finds the payment, and the deposit stays refundable. Only a fee would stop it, and a new user has nothing to pay one with. |
 
 ## Attacks that failed
 

@@ -20,8 +20,10 @@ impl Budget {
     pub(crate) const TASK: Self = Self(200_000);
     /// For the spends in a block's facts.
     pub(crate) const SPENDS: Self = Self(1_000_000);
-    /// For a block's requests. Those that users send most are cheap, and only their number is limited.
-    pub(crate) const REQUESTS: Self = Self(800_000);
+    /// For a block's duties.
+    pub(crate) const DUTIES: Self = Self(400_000);
+    /// For its users' requests. Those that they send most are cheap, and only their number is limited.
+    pub(crate) const USERS: Self = Self(600_000);
 
     pub(crate) fn charge(&mut self, cost: usize) {
         self.0 = self.0.saturating_sub(cost);

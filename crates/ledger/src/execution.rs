@@ -6,7 +6,7 @@ use crate::{
     AccountId, Action, Amount, Blob, Body, Candidacy, CommitteeRefusal, Event, MAX_BODY_BYTES,
     Outcome, Refusal, Rejection, Request, RequestId, SequencerIndex, Slot, State, Successor,
     Writes,
-    bridge::{Facts, Step},
+    bridge::{BridgeAction, Facts, Step},
     budget::Budget,
     codec,
 };
@@ -49,7 +49,9 @@ pub struct Execution {
     new_tip: bool,
     fee_account: AccountId,
     room_bytes: usize,
-    budget: Budget,
+    /// Duties go first in a block, so cheats could use up any budget that they shared with users.
+    duties_budget: Budget,
+    users_budget: Budget,
     outcomes: Vec<(RequestId, Outcome)>,
     events: Vec<Event>,
     /// The candidate that a quorum has endorsed. It takes its seat as the block ends.
@@ -69,7 +71,8 @@ impl Execution {
             new_tip: false,
             fee_account: *proposer.ok_or(InvalidBody::UnknownProposer(slot.proposer))?,
             room_bytes: room_bytes.ok_or(InvalidBody::TooLarge)?,
-            budget: Budget::REQUESTS,
+            duties_budget: Budget::DUTIES,
+            users_budget: Budget::USERS,
             outcomes: Vec::new(),
             events: Vec::new(),
             elected: None,
@@ -100,9 +103,14 @@ impl Execution {
         let room_bytes = self.room_bytes.checked_sub(size_bytes).ok_or(InvalidBody::TooLarge)?;
         if let Action::Bridge(action) = &request.action
             && let cost @ 1.. = self.state.action_cost(request.account, action, size_bytes)
-            && !self.budget.allows(cost)
         {
-            return Err(InvalidBody::OverBudget);
+            let budget = match action {
+                BridgeAction::OpenAddress { .. } | BridgeAction::Withdraw { .. } => {
+                    &mut self.users_budget
+                }
+                _ => &mut self.duties_budget,
+            };
+            budget.allows(cost).then_some(()).ok_or(InvalidBody::OverBudget)?;
         }
         self.room_bytes = room_bytes;
 

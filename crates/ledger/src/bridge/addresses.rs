@@ -13,8 +13,9 @@ use crate::{AccountId, Digest, OutputKey, State};
 /// How many of its deposits an address lists.
 const DEPOSITS_LISTED: usize = 16;
 /// How many new addresses one set of facts looks up in the blocks before they were opened. Every
-/// proposal does that work, so a flood of addresses must not add to it.
-pub(super) const SCANNED_MAX: usize = 2_048;
+/// proposal does that work, so a flood of addresses must not add to it. It is more than a block's
+/// budget can open, or those that sort last would never be reached.
+pub(super) const SCANNED_MAX: usize = 3_072;
 
 /// Names an address without the curve arithmetic that its script takes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -1,7 +1,7 @@
 //! Who sits on the bridge, and the scripts that follow from their keys.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, HashMap, HashSet},
     sync::{Arc, OnceLock},
 };
 
@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 use super::{BridgeRefusal, Change, Member};
 use crate::{Digest, SequencerIndex, State};
 
-/// Each pattern of absences has a covenant of its own, so the ones remembered need a bound.
-const COVENANTS_KEPT: usize = 256;
+/// Each pattern of absences has a covenant of its own, so only this many that guard no lot are kept.
+const SPARE_COVENANTS: usize = 256;
 
 /// The makers of a lot's covenant.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -119,8 +119,12 @@ impl Sitting {
         self.context.get_or_init(derive).as_ref().map_err(Clone::clone)
     }
 
-    /// The covenant of some of this roster's members.
-    pub fn covenant(&self, signers: &Signers) -> Result<Arc<Covenant>, graph::Error> {
+    /// The covenant of some of this roster's members. Those `in_use` are not forgotten to make room.
+    fn covenant<'a>(
+        &self,
+        signers: &Signers,
+        in_use: impl Iterator<Item = &'a Signers>,
+    ) -> Result<Arc<Covenant>, graph::Error> {
         if let Some(covenant) = self.covenants.lock().get(signers) {
             return Ok(covenant.clone());
         }
@@ -136,8 +140,9 @@ impl Sitting {
         let keys = operators.chain(stand_ins).collect::<Result<Vec<_>, _>>()?;
         let covenant = Arc::new(Covenant::new(self.context()?, keys)?);
         let mut covenants = self.covenants.lock();
-        if covenants.len() >= COVENANTS_KEPT {
-            covenants.clear();
+        if !covenants.is_empty() && covenants.len().is_multiple_of(SPARE_COVENANTS) {
+            let in_use: HashSet<_> = in_use.collect();
+            covenants.retain(|signers, _| in_use.contains(signers));
         }
         covenants.insert(signers.clone(), covenant.clone());
         Ok(covenant)
@@ -187,9 +192,11 @@ impl State {
         (0..self.rosters.len() as u32).rev().filter_map(|id| self.sitting(RosterId(id)).ok())
     }
 
-    /// The covenant of these signers.
+    /// The covenant of these signers. Deriving one takes milliseconds that no budget counts, so a
+    /// lot's is remembered from its planning on.
     pub fn covenant(&self, signers: &Signers) -> Result<Arc<Covenant>, graph::Error> {
-        self.sitting(signers.roster)?.covenant(signers)
+        let in_use = self.lots.iter().map(|(_, lot)| &lot.signers);
+        self.sitting(signers.roster)?.covenant(signers, in_use)
     }
 
     /// The operators of the newest roster.

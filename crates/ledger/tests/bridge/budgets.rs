@@ -1,9 +1,11 @@
 //! Work that one block's budget doesn't cover is done by the next blocks.
 
+use std::sync::Arc;
+
 use bitcoin::{Amount, FeeRate};
 use graph::{OperatorId, output::DepositOutput};
-use ledger::bridge::{BridgeAction, Member, ReclaimForm, Settings, Task, WithdrawalId};
-use ledger::{Execution, InvalidBody, NetworkId, Nonce, Request, Slot};
+use ledger::bridge::{BridgeAction, Lot, LotId, Member, ReclaimForm, Settings, Task, WithdrawalId};
+use ledger::{AccountKey, Execution, InvalidBody, NetworkId, Nonce, Request, Slot};
 use rehearsal::Cast;
 use rehearsal::world::{By, Size, World, coins};
 
@@ -87,10 +89,7 @@ fn users_whom_the_vault_cant_serve_all_go_back_to_quay_over_several_blocks() {
     let reclaim = |nth| BridgeAction::Reclaim { withdrawal: WithdrawalId(first + nth), form };
     world.land(many(&world, By::User, USERS, reclaim));
     for id in world.state.lots.iter().map(|(id, _)| *id).collect::<Vec<_>>() {
-        world
-            .state
-            .lots
-            .update(&id, |lot| std::sync::Arc::make_mut(lot).answered.push(graph::Claimant::Quay));
+        world.state.lots.update(&id, |lot| Arc::make_mut(lot).answered.push(graph::Claimant::Quay));
     }
     begin_block(&mut world);
     world.pass();
@@ -105,8 +104,7 @@ fn dear_requests_fill_a_blocks_budget_and_keep_no_transfer_out() {
     let world = World::new();
     let members = vec![Member::Operator(OperatorId(0)); 2_500];
     let accuse = |_| BridgeAction::Accuse { members: members.clone() };
-    let slot = Slot { height: ledger::Height(1), time_ms: 0, proposer: world.proposer };
-    let mut block = Execution::begin(&world.state, slot, None).unwrap();
+    let mut block = next_block(&world);
     let requests = many(&world, By::Sequencer(0), 500, accuse);
     assert_eq!(requests.iter().try_for_each(|it| block.apply(it)), Err(InvalidBody::OverBudget));
 
@@ -116,6 +114,67 @@ fn dear_requests_fill_a_blocks_budget_and_keep_no_transfer_out() {
         block.apply(&By::User.key().sign(NetworkId([0; 32]), Nonce(0), fee, transfer)),
         Ok(())
     );
+}
+
+fn next_block(world: &World) -> Execution {
+    let slot = Slot { height: ledger::Height(1), time_ms: 0, proposer: world.proposer };
+    Execution::begin(&world.state, slot, None).unwrap()
+}
+
+/// Honest leaders put duties first, and take 64 of each member's.
+#[test]
+fn one_sequencers_duties_keep_no_new_address_out() {
+    let size = Size { lots: vec![coins(100); 5], lanes: 3, seeds: 16 };
+    let mut world = World::sized(Cast::new(40, 4, 0).unwrap(), |_| {}, &size);
+    world.open().unwrap();
+    // Quay itself verifies the graphs of a deposit to an address from before a rotation.
+    world.rotate(0);
+    let [deposit] = world.deposit([coins(1)]);
+    let lot = world.state.plans.get(&world.plan_of(deposit)).unwrap().lots[0];
+    let signatures = world.state.graphs.iter().next().unwrap().1;
+    let store = |_| BridgeAction::StoreGraph { lot, signatures: signatures.clone() };
+    let mut block = next_block(&world);
+    let duties = many(&world, By::Sequencer(3), 64, store);
+    assert_eq!(duties.iter().try_for_each(|it| block.apply(it)), Err(InvalidBody::OverBudget));
+
+    let (roster, refund_key) = (world.state.roster_id(), world.terms().refund_key);
+    let open = many(&world, By::Stranger, 1, |_| BridgeAction::OpenAddress { roster, refund_key });
+    assert_eq!(block.apply(&open[0]), Ok(()));
+}
+
+/// New addresses are looked up in the order of their keys, so a backlog would starve the highest.
+#[test]
+fn a_block_opens_no_more_addresses_than_the_next_looks_up() {
+    let mut world = World::new();
+    let (roster, refund_key) = (world.state.roster_id(), world.terms().refund_key);
+    let open = many(&world, By::Stranger, 1, |_| BridgeAction::OpenAddress { roster, refund_key });
+    let mut block = next_block(&world);
+    for nth in 0..4_096u16 {
+        let mut seed = [7; 32];
+        seed[..2].copy_from_slice(&nth.to_le_bytes());
+        let account = AccountKey::from_seed(seed).id();
+        let _over_budget = block.apply(&Request { account, ..open[0].clone() });
+    }
+    world.state = block.finish().state;
+    assert!(world.state.unscanned.len() > 1_000);
+    begin_block(&mut world);
+    assert_eq!(world.state.unscanned.len(), 0);
+}
+
+/// A cheating coordinator can give each of its lots other signers, by accusing some. With 40
+/// operators, a block of refused Releases that derived one covenant after another took 5 s.
+#[test]
+fn no_lots_covenant_is_derived_twice() {
+    let mut state = World::of(Cast::new(10, 4, 0).unwrap(), |_| {}).state;
+    let first = state.lots.iter().next().unwrap().1.clone();
+    let mut derived = Vec::new();
+    for absent in 0..512 {
+        let mut lot = Lot::clone(&first);
+        lot.signers.operators.retain(|id| absent >> id.0 & 1 == 0);
+        derived.push((state.covenant(&lot.signers).unwrap(), lot.signers.clone()));
+        state.lots.insert(LotId(100 + absent), Arc::new(lot));
+    }
+    assert!(derived.iter().all(|(it, signers)| Arc::ptr_eq(it, &state.covenant(signers).unwrap())));
 }
 
 #[test]

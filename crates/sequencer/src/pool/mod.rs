@@ -115,6 +115,8 @@ struct Queue {
     bytes: usize,
     /// The latest arrival that a block has taken. Earlier ones that still wait were passed over.
     reached: u64,
+    /// How many requests blocks had taken from the pool when they last took one of these.
+    served: u64,
 }
 
 impl Queue {
@@ -134,6 +136,7 @@ pub(crate) struct Pool {
     own: BTreeMap<u64, Source>,
     fees_promised: HashMap<AccountId, Amount>,
     arrivals: u64,
+    departures: u64,
     /// That of the paying requests that came in through this sequencer.
     pace: Pace,
 }
@@ -141,8 +144,8 @@ pub(crate) struct Pool {
 impl Pool {
     /// The pool of `seat`, with `paying_bytes` for the paying requests of each sequencer.
     pub fn new(seat: Seat, paying_bytes: usize) -> Self {
-        let (queues, places, own, fees_promised, pace) = Default::default();
-        Self { seat, paying_bytes, queues, places, own, fees_promised, arrivals: 0, pace }
+        let (queues, places, own, fees_promised, arrivals, departures, pace) = Default::default();
+        Self { seat, paying_bytes, queues, places, own, fees_promised, arrivals, departures, pace }
     }
 
     pub fn len(&self) -> usize {
@@ -220,19 +223,25 @@ impl Pool {
 
     /// Drops whichever request has the nonce that `confirmed` spent.
     fn retire(&mut self, confirmed: &Request) {
-        if let Some((source, arrival)) = self.places.get(&ticket(confirmed)) {
-            self.queues
-                .entry(*source)
-                .and_modify(|queue| queue.reached = queue.reached.max(*arrival));
+        if let Some((source, arrival)) = self.places.get(&ticket(confirmed))
+            && let Some(queue) = self.queues.get_mut(source)
+        {
+            self.departures += 1;
+            (queue.reached, queue.served) = (queue.reached.max(*arrival), self.departures);
         }
         self.remove(ticket(confirmed));
     }
 
     /// Chores, and then the oldest requests of each queue in turn, that `parent` admits. They stay
     /// in the pool, because the block may never be confirmed.
+    ///
+    /// There may be more members' accounts than a block has room for, so the queue that has gone
+    /// unserved for longest is first.
     pub fn select(&self, parent: &State, mut budget: Budget) -> Vec<Request> {
         let is_admitted = |waiting: &&Waiting| parent.admit(&waiting.request).is_ok();
-        let due = self.queues.iter().map(|(source, it)| {
+        let mut in_order = Vec::from_iter(&self.queues);
+        in_order.sort_by_key(|(source, queue)| (!source.is_chore(), queue.served));
+        let due = in_order.into_iter().map(|(source, it)| {
             (source, it.by_arrival.values().filter(is_admitted).take(source.requests_a_block()))
         });
         let (mut queues, mut selected) = (Vec::from_iter(due), Vec::new());

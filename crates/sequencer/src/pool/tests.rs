@@ -1,3 +1,4 @@
+use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
 
 use consensus::Seat;
@@ -106,17 +107,22 @@ fn block_beside_floods_of(members: u8, requests: usize) -> Vec<Request> {
 }
 
 fn block_within(members: u8, budget: Budget) -> Vec<Request> {
-    let (mut pool, mut state) = (pool_of(8_000), state_funding(&[99], Amount::ONE_BTC));
+    let (pool, state) = flooded_by(members);
+    pool.select(&state, budget)
+}
+
+fn flooded_by(members: u8) -> (Pool, State) {
+    let (mut pool, mut state) = (pool_of(8_000), state_funding(&[255], Amount::ONE_BTC));
     let sequencers = (0..members).map(|it| AccountKey::from_seed([it; 32]).id()).collect();
     state.rules.insert((), Rules { sequencers, ..state.rules().clone() });
-    for (wallet, fee) in (0..members).map(|it| (it, Amount::ZERO)).chain([(99, FEE)]) {
+    for (wallet, fee) in (0..members).map(|it| (it, Amount::ZERO)).chain([(255, FEE)]) {
         let sample = Request { fee, ..transfer(wallet, 0, 1) };
         for request in (0..1_000).map(|it| Request { nonce: Nonce(it), ..sample.clone() }) {
             assert!(pool.insert((Seat(0), NOW), request, &state).unwrap());
         }
     }
     state.rules.insert((), Rules { fee: Amount::ZERO, ..state.rules().clone() });
-    pool.select(&state, budget)
+    (pool, state)
 }
 
 fn is_chore(request: &&Request) -> bool {
@@ -145,6 +151,22 @@ fn large_duties_leave_users_a_quarter_of_a_blocks_bytes() {
         let chores = block.iter().filter(is_chore).count();
         assert_eq!((chores, block.len()), (32, 43), "beside {members} members");
     }
+}
+
+/// An operator's earlier keys keep their accounts, so 39 cheats have 195 after a month of rotating,
+/// and can choose how they sort. A real block has room for 300 of an operator's largest duties.
+#[test]
+fn a_member_is_served_however_many_sort_before_it() {
+    let (mut pool, state) = flooded_by(196);
+    let budget = Budget { requests: 4_096, bytes: 400 * transfer(0, 0, 1).size_bytes() };
+    let mut served = BTreeSet::new();
+    for _ in 0..2 {
+        for request in pool.select(&state, budget) {
+            pool.retire(&request);
+            served.insert(request.account);
+        }
+    }
+    assert_eq!(served.len(), 196 + 1);
 }
 
 #[test]
