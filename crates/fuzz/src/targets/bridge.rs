@@ -6,7 +6,8 @@ use bitcoin::{Amount, OutPoint};
 use graph::OperatorId;
 use ledger::{
     Action, Blob, Body, Execution, Height, Nonce, Request, SequencerIndex, Slot, State,
-    bridge::Facts, codec,
+    bridge::{Facts, WithdrawalStatus},
+    codec,
 };
 use operator::{Keys, Mempool, Operator, Policy, Sight, Spending};
 use rehearsal::world::{By, RATE, coins};
@@ -187,7 +188,7 @@ impl Fork {
             return;
         }
         let (effects, idle) = (execution.finish(), self.begin(None).unwrap().finish());
-        assert_eq!(effects.state.owed(), self.state.owed(), "{request:?}");
+        assert_eq!(owed_units(&effects.state), owed_units(&self.state), "{request:?}");
         if !effects.outcomes[0].1.is_accepted() {
             let (accounts, burned) =
                 (ledger::keys::accounts(&request.account), ledger::keys::burned(&()));
@@ -203,4 +204,16 @@ impl Fork {
         }
         self.state = effects.state;
     }
+}
+
+/// Balances, burned fees, escrow, bonds and credit. The ledger's own sum is under test too.
+fn owed_units(state: &State) -> u128 {
+    let escrow = state.withdrawals.iter().filter(|(_, it)| {
+        !matches!(it.status, WithdrawalStatus::Paid(_) | WithdrawalStatus::Reclaimed(_))
+    });
+    let balances = state.accounts.iter().map(|(_, it)| it.balance).chain([state.total_burned()]);
+    let owed = (escrow.flat_map(|(_, it)| [it.amount, it.fee]))
+        .chain(state.operators.iter().map(|(_, it)| it.bond))
+        .chain(state.receipts.iter().map(|(_, it)| it.credit));
+    balances.chain(owed).map(|amount| u128::from(amount.to_sat())).sum()
 }

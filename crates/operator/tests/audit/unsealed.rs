@@ -1,10 +1,11 @@
 //! The attacks of `main.rs` with `sealed_takes` off, where the Challenge alone guards the vault.
 #![allow(clippy::unwrap_used, reason = "a test's helpers may panic too")]
-#![allow(dead_code, reason = "some helpers serve only the tests that no Take bears on")]
 
 mod branches;
 mod bumps;
 mod floor;
+mod growth;
+mod halts;
 mod late;
 mod parked;
 mod pools;

@@ -41,6 +41,8 @@ pub(super) struct Deadlines {
     reclaims: BTreeMap<WithdrawalId, Height>,
     /// Deposits that waited in the mempool until too few of their addresses' sequencers were left.
     outlived_keys: BTreeSet<OutPoint>,
+    /// Only a squeeze keeps a deposit waiting for so long.
+    is_squeezed: bool,
     is_liquid: bool,
     /// Only these are sure to sit, and to be named in every lot's vetoes.
     stayers: BTreeSet<OperatorId>,
@@ -58,6 +60,7 @@ impl Deadlines {
             abandoned,
             reclaims,
             outlived_keys,
+            is_squeezed: scenario.is_squeezed(),
             is_liquid: scenario.is_liquid(),
             stayers: scenario.stayers(),
         }
@@ -87,8 +90,8 @@ impl Deadlines {
     pub(super) fn check_deposits(&mut self, stage: &Stage, users: &Users) -> Result<(), Violation> {
         let (state, keel) = (stage.quay.state(), &stage.keel);
         let unmined = users.deposits.iter().filter(|it| keel.depth_of(it.coin.outpoint.txid) == 0);
-        self.outlived_keys
-            .extend(unmined.filter(|it| !state.can_seal(it.roster)).map(|it| it.coin.outpoint));
+        let outlived = unmined.filter(|it| self.is_squeezed && !state.can_seal(it.roster));
+        self.outlived_keys.extend(outlived.map(|it| it.coin.outpoint));
         // With the veto on, a few cheats may freeze deposits: that is its price.
         let may_freeze = state.params().veto_is_on() && !stage.nodes.values().all(Node::is_honest);
         let calm = stage.nodes.values().map(|it| it.calm_since).fold(keel.calm_since, Height::max);

@@ -172,6 +172,10 @@ impl Scenario {
             .chain(self.withdrawals.iter().map(|it| it.tick))
     }
 
+    pub(crate) fn is_squeezed(&self) -> bool {
+        self.faults.iter().any(|(_, fault)| matches!(fault, Fault::Squeeze { .. }))
+    }
+
     /// Whether one operator could front every withdrawal alone.
     pub fn is_liquid(&self) -> bool {
         self.wallet >= self.settings.params.lot_max * AMPLE_LOTS

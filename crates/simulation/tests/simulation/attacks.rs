@@ -12,16 +12,15 @@ use simulation::{
     Cheat, Deposit, Disk, Fault, Scenario, Seat, TICKS_PER_BLOCK, Trouble, Withdrawal,
 };
 
-use crate::{assert_reached, run_all};
+use crate::{assert_reached, run_both_ways, with_sealed_takes};
 
 const OPERATORS: u16 = 5;
 const SEQUENCERS: u8 = 4;
 
-/// A seed's traffic and settings, with no faults, no veto, no seal on Takes, and only these cheats.
+/// A seed's traffic and settings, with no faults, no veto, and only these cheats.
 fn staged(seed: u64, cheats: impl Iterator<Item = Member>, cheat: Cheat) -> Scenario {
     let mut scenario = Scenario::draw(seed);
     scenario.settings.params.veto_operators = 0;
-    scenario.settings.params.sealed_takes = false;
     Scenario {
         operators: OPERATORS,
         sequencers: SEQUENCERS,
@@ -41,23 +40,28 @@ fn sequencers(count: u8) -> impl Iterator<Item = Member> {
 
 #[test]
 fn a_withheld_sweep_is_minted_when_it_comes_out() {
-    let coverage = run_all((0..24).map(|seed| staged(seed, sequencers(1), Cheat::WithholdSweep)));
+    let coverage =
+        run_both_ways((0..24).map(|seed| staged(seed, sequencers(1), Cheat::WithholdSweep)));
     assert_reached(&coverage, &["quay: mints for a plan that it had given up"]);
 }
 
 /// A lie that gets through breaks whichever promise it happens to touch, so every seed's is shown.
 #[test]
 fn a_leaders_false_facts_are_voted_down() {
-    let verdicts = Vec::from_par_iter(
-        (0..48).into_par_iter().map(|seed| staged(seed, sequencers(1), Cheat::FalseFacts).run()),
-    );
+    [false, true].into_iter().for_each(vote_down_false_facts);
+}
+
+fn vote_down_false_facts(sealed_takes: bool) {
+    let lie =
+        |seed| with_sealed_takes(staged(seed, sequencers(1), Cheat::FalseFacts), sealed_takes);
+    let verdicts = Vec::from_par_iter((0..48).into_par_iter().map(|seed| lie(seed).run()));
     let broken = verdicts.iter().zip(0..).filter_map(|(verdict, seed)| {
         verdict.as_ref().err().map(|violation| format!("seed {seed}: {violation}\n"))
     });
     let broken = String::from_iter(broken);
     assert!(broken.is_empty(), "{broken}");
     let coverage = verdicts.into_iter().flatten().map(|report| report.coverage).sum();
-    assert_reached(&coverage, &["cheat: proposes false facts", "quay: facts voted down"]);
+    assert_reached(&[coverage], &["cheat: proposes false facts", "quay: facts voted down"]);
 }
 
 /// Four cheats claim 120 lots each, which fills about 20 blocks.
@@ -67,8 +71,9 @@ fn no_challenge_is_buried_under_a_storm_of_claims() {
         lots: vec![Amount::ONE_BTC; 120],
         ..staged(seed, all_operators_but_one(), Cheat::ClaimStorm)
     };
-    let coverage = run_all((0..2).map(storm));
-    assert!(coverage.times("buried: Challenge") >= 900, "{coverage}");
+    for coverage in run_both_ways((0..2).map(storm)) {
+        assert!(coverage.times("buried: Challenge") >= 900, "{coverage}");
+    }
 }
 
 #[test]
@@ -78,21 +83,22 @@ fn an_escape_that_sequencers_force_is_vetoed() {
         scenario.withdrawals.iter_mut().for_each(|it| it.reclaim = Some(ReclaimForm::FromVault));
         scenario
     };
-    let coverage = run_all((0..4).map(starved));
+    let coverage = run_both_ways((0..4).map(starved));
     assert_reached(&coverage, &["buried: Veto of an Escape"]);
-    assert_eq!(coverage.times("buried: Escape"), 0);
+    assert_eq!(coverage.map(|it| it.times("buried: Escape")), [0; 2]);
 }
 
 #[test]
 fn a_cycled_payout_is_still_in_time() {
-    let coverage = run_all((0..8).map(|seed| staged(seed, all_operators_but_one(), Cheat::Cycle)));
+    let coverage =
+        run_both_ways((0..8).map(|seed| staged(seed, all_operators_but_one(), Cheat::Cycle)));
     assert_reached(&coverage, &["cheat: cycles a Payout out"]);
 }
 
 #[test]
 fn a_receipt_is_repaid_once() {
     let reuse = |seed| staged(seed, all_operators_but_one(), Cheat::ReuseReceipts);
-    let coverage = run_all((0..8).map(reuse));
+    let coverage = run_both_ways((0..8).map(reuse));
     assert_reached(&coverage, &["cheat: reuses receipts", "cheat: spends reserved receipts"]);
 }
 
@@ -107,7 +113,7 @@ fn a_signer_that_keeps_restarting_never_reuses_a_nonce() {
         let faults = ticks.map(|tick| (tick, Fault::Node { seat, trouble, ticks: 0 })).collect();
         Scenario { faults, ..scenario }
     };
-    assert_reached(&run_all((0..8).map(fishing)), &["cheat: asks for a second share"]);
+    assert_reached(&run_both_ways((0..8).map(fishing)), &["cheat: asks for a second share"]);
 }
 
 /// The one honest operator is away, and blocks stay too dear for the pin ever to be mined.
@@ -123,7 +129,7 @@ fn a_void_outbids_a_pin() {
         ];
         Scenario { faults: faults.map(|fault| (0, fault)).into(), ..scenario }
     };
-    assert_reached(&run_all((0..4).map(pinned)), &["cheat: pins a baton", "buried: Void"]);
+    assert_reached(&run_both_ways((0..4).map(pinned)), &["cheat: pins a baton", "buried: Void"]);
 }
 
 /// A silent operator makes every plan need three of the four sequencers. An honest one earns a long
@@ -146,7 +152,10 @@ fn a_cheat_cannot_keep_an_honest_sequencer_on_the_bench() {
         let faults = ticks.take(STORMY_BLOCKS as usize / 8).map(|tick| (tick, crash)).collect();
         Scenario { stormy_blocks: STORMY_BLOCKS, lag_percent: 0, deposits, faults, ..scenario }
     };
-    assert_reached(&run_all((0..8).map(shut_out)), &["cheat: slanders", "buried: Sweep by rescue"]);
+    assert_reached(
+        &run_both_ways((0..8).map(shut_out)),
+        &["cheat: slanders", "buried: Sweep by rescue"],
+    );
 }
 
 /// One cheat has imaginary seeds, and the others never restock.
@@ -161,7 +170,7 @@ fn a_burst_of_deposits_leaves_the_honest_operator_out_of_no_lot() {
         scenario.deposits.push(Deposit { user: 0, value, pay_tick: tick, open_tick: tick });
         Scenario { spare_seeds: 3, wallet: lot_max * 24, ..scenario }
     };
-    let coverage = run_all((0..8).map(burst));
+    let coverage = run_both_ways((0..8).map(burst));
     assert_reached(&coverage, &["cheat: imagines seeds", "quay: holds a deposit for seeds"]);
 }
 
@@ -184,6 +193,6 @@ fn a_drained_baton_blocks_no_reclaim_and_is_refilled() {
         let withdrawals = (0..=8).map(withdraw).collect();
         Scenario { lanes: 2, withdrawals, faults: vec![(0, away)], ..scenario }
     };
-    let coverage = run_all((0..4).map(drained));
+    let coverage = run_both_ways((0..4).map(drained));
     assert_reached(&coverage, &["cheat: holds a Void back", "buried: refill of a baton"]);
 }

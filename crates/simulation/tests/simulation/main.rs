@@ -17,7 +17,26 @@ fn run_all(scenarios: impl Iterator<Item = Scenario>) -> Coverage {
     coverage.sum()
 }
 
-fn assert_reached(coverage: &Coverage, paths: &[&str]) {
-    let missed: Vec<_> = paths.iter().filter(|path| coverage.times(path) == 0).collect();
-    assert!(missed.is_empty(), "never reached {missed:?}:\n{coverage}");
+/// A seal on the Take would hide a Challenge that comes too late, and a bridge has one by default.
+/// So a scenario is played both ways.
+fn with_sealed_takes(mut scenario: Scenario, sealed_takes: bool) -> Scenario {
+    scenario.settings.params.sealed_takes = sealed_takes;
+    scenario
+}
+
+/// Runs them all without the second lock, and then with it.
+fn run_both_ways(scenarios: impl Iterator<Item = Scenario>) -> [Coverage; 2] {
+    let scenarios = Vec::from_iter(scenarios);
+    [false, true].map(|sealed_takes| {
+        println!("sealed_takes = {sealed_takes}");
+        run_all(scenarios.iter().map(|it| with_sealed_takes(it.clone(), sealed_takes)))
+    })
+}
+
+/// Each of these runs took each of these paths.
+fn assert_reached(runs: &[Coverage], paths: &[&str]) {
+    for coverage in runs {
+        let missed: Vec<_> = paths.iter().filter(|path| coverage.times(path) == 0).collect();
+        assert!(missed.is_empty(), "never reached {missed:?}:\n{coverage}");
+    }
 }

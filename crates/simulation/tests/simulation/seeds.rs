@@ -1,31 +1,12 @@
 //! Scenarios just as their seeds draw them.
 
-use simulation::{Coverage, Scenario};
+use simulation::Scenario;
 
-use crate::{assert_reached, run_all};
-
-fn with_sealed_takes(mut scenario: Scenario, sealed_takes: bool) -> Scenario {
-    scenario.settings.params.sealed_takes = sealed_takes;
-    scenario
-}
-
-/// A seal on the Take would hide a Challenge that comes too late.
-fn run_unsealed(scenarios: impl Iterator<Item = Scenario>) -> Coverage {
-    run_all(scenarios.map(|it| with_sealed_takes(it, false)))
-}
-
-#[test]
-fn a_slice_of_seeds_keeps_every_promise_with_sealed_takes() {
-    let draws = [Scenario::draw, Scenario::draw_shifting, Scenario::draw_replacing];
-    let scenarios = draws.into_iter().flat_map(|draw| (0..60).map(draw));
-    let coverage = run_all(scenarios.map(|it| with_sealed_takes(it, true)));
-    let paths = ["signing: a Take's seal is stored", "buried: Take", "quay: replaces a sequencer"];
-    assert_reached(&coverage, &paths);
-}
+use crate::{assert_reached, run_all, run_both_ways};
 
 #[test]
 fn a_slice_of_seeds_keeps_every_promise() {
-    let coverage = run_unsealed((0..200).map(Scenario::draw));
+    let coverage = run_both_ways((0..200).map(Scenario::draw));
     assert_reached(
         &coverage,
         &[
@@ -51,11 +32,12 @@ fn a_slice_of_seeds_keeps_every_promise() {
             "reorg: revives a loser",
         ],
     );
+    assert_reached(&coverage[1..], &["signing: a Take's seal is stored"]);
 }
 
 #[test]
 fn a_slice_of_seeds_keeps_every_promise_while_operators_come_and_go() {
-    let coverage = run_unsealed((0..200).map(Scenario::draw_shifting));
+    let coverage = run_both_ways((0..200).map(Scenario::draw_shifting));
     assert_reached(
         &coverage,
         &[
@@ -71,7 +53,7 @@ fn a_slice_of_seeds_keeps_every_promise_while_operators_come_and_go() {
 
 #[test]
 fn a_slice_of_seeds_keeps_every_promise_while_sequencers_are_replaced() {
-    let coverage = run_unsealed((0..200).map(Scenario::draw_replacing));
+    let coverage = run_both_ways((0..200).map(Scenario::draw_replacing));
     assert_reached(&coverage, &["quay: replaces a sequencer", "quay: outlives the founders' seal"]);
 }
 
@@ -79,10 +61,10 @@ fn a_slice_of_seeds_keeps_every_promise_while_sequencers_are_replaced() {
 fn a_slice_of_seeds_keeps_every_promise_at_productions_timing() {
     let coverage = run_all((0..48).map(Scenario::draw_production));
     let squeeze = "keelchain: block under a floor above the normal rate";
-    assert_reached(&coverage, &[squeeze, "buried: Challenge", "buried: Take", "buried: Refund"]);
     assert!(
         coverage.times("quay: block, empty or not") > 2_000 * coverage.times("keelchain: block")
     );
+    assert_reached(&[coverage], &[squeeze, "buried: Challenge", "buried: Take", "buried: Refund"]);
 }
 
 /// Each hash map is keyed afresh, so its order differs between the two runs.
@@ -101,53 +83,53 @@ fn variations(seed: u64) -> impl Iterator<Item = Scenario> {
 
 #[test]
 fn seed_134_a_sweep_takes_deposits_from_before_and_after_a_replacement() {
-    run_unsealed((134..150).map(|luck| Scenario { seed: luck, ..Scenario::draw_replacing(134) }));
+    run_both_ways((134..150).map(|luck| Scenario { seed: luck, ..Scenario::draw_replacing(134) }));
 }
 
 #[test]
 fn seed_11987_a_chore_from_before_a_crash_does_not_get_an_operator_barred() {
-    run_unsealed(variations(11987));
+    run_both_ways(variations(11987));
 }
 
 #[test]
 fn seed_8691_a_late_payout_does_not_multiply_a_spike_in_full() {
-    run_unsealed(variations(8691));
+    run_both_ways(variations(8691));
 }
 
 #[test]
 fn seed_22321_a_void_that_was_held_back_is_replaced_though_fees_have_fallen() {
-    run_unsealed(variations(22321).chain([16582, 20286].map(Scenario::draw)));
+    run_both_ways(variations(22321).chain([16582, 20286].map(Scenario::draw)));
 }
 
 #[test]
 fn seed_4942_lots_are_rolled_though_one_coordinator_has_benched_their_signer() {
-    run_unsealed([4942].into_iter().map(Scenario::draw_shifting));
+    run_both_ways([4942].into_iter().map(Scenario::draw_shifting));
 }
 
 #[test]
 fn seed_7553_a_merge_that_lost_a_receipt_to_its_rival_is_asked_for_again() {
-    run_unsealed([7553].into_iter().map(Scenario::draw_replacing));
+    run_both_ways([7553].into_iter().map(Scenario::draw_replacing));
 }
 
 #[test]
 fn seed_20041_a_void_does_not_strand_a_user_who_still_wants_to_be_paid() {
-    run_unsealed(variations(20041));
+    run_both_ways(variations(20041));
 }
 
 #[test]
 fn seed_23015_the_only_operator_with_seeds_is_not_kept_on_the_bench() {
-    run_unsealed([23015].into_iter().map(Scenario::draw));
+    run_both_ways([23015].into_iter().map(Scenario::draw));
 }
 
 #[test]
 fn seed_4923_a_small_straggler_is_claimed_while_a_large_one_is_saved_for() {
-    run_unsealed([4923].into_iter().map(Scenario::draw_replacing));
+    run_both_ways([4923].into_iter().map(Scenario::draw_replacing));
 }
 
 #[test]
 fn seed_18243_a_payout_in_a_block_of_stakes_pays_no_more_than_the_market_asks() {
     let others = [Scenario::draw_shifting(7088), Scenario::draw_replacing(7718)];
-    run_unsealed([Scenario::draw(18243)].into_iter().chain(others));
+    run_both_ways([Scenario::draw(18243)].into_iter().chain(others));
 }
 
 #[test]
