@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{Amount, OutPoint};
 use graph::{Claimant, OperatorId};
-use ledger::bridge::{Member, ReclaimForm, WithdrawalId};
+use ledger::bridge::{LotId, Member, ReclaimForm, WithdrawalId};
 use params::{Height, Params};
 
 use super::{
@@ -136,8 +136,10 @@ impl Deadlines {
             (Claimant::Quay, End::Taken) if depth == 1 && self.guarded >= claimed + VETO_BLOCKS => {
                 Err(Violation::Unopposed(txid))
             }
+            // Its lot has gone, so the stake was all that it could have.
+            (_, End::Recovered) if !stage.quay.state().lots.contains(&LotId(tag.lot)) => Ok(()),
             // A slow operator may lose its stake, and so may one whose peers can't hear Quay.
-            (Claimant::Operator(operator), End::Challenged | End::Vetoed)
+            (Claimant::Operator(operator), End::Challenged | End::Vetoed | End::Recovered)
                 if stage.is_honest(operator) =>
             {
                 let own = stage.node(Member::Operator(operator)).calm_since;
