@@ -49,4 +49,5 @@ handovers. Its floor then stayed at the false height, and honest nodes looked be
 
 Now the floor belongs to the newest committee known, and falls to that committee's last block when a handover is learnt. `refresh` asks every node for handovers first,
 wallets save them, and a follower starts from its replica's. Retired keys can also sign a false *handover*. A new client that is shown two stops, as for a fork:
-nothing in the two chains says which is Quay's. So retired keys can still stop a client that has never been online, but not deceive one that reaches an honest node.
+nothing in the two chains says which is Quay's. So retired keys can still stop a client that has never been online, but not deceive one that hears from an honest node in time.
+The first form of these cures had holes, which [the next review](reviews-of-the-cures.md) found.

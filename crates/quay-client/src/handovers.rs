@@ -18,7 +18,10 @@ impl Client {
     pub fn resume(&self, handovers: &[CertifiedHeader], floor: Height) -> Result<(), Error> {
         let learnt = handovers.iter().try_for_each(|handover| self.core.learn(handover));
         learnt.map_err(|_| Error::Setup("the saved handovers are not this network's".into()))?;
-        self.core.heads.recall(floor);
+        // A floor from before a handover may be the work of the keys that it retired.
+        if self.succession().since(0).len() == handovers.len() {
+            self.core.heads.recall(floor);
+        }
         Ok(())
     }
 

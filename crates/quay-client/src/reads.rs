@@ -4,6 +4,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use ledger::{Account, AccountId, Blob, Header, Height, Key, codec, keys};
 use serde::de::DeserializeOwned;
+use tokio::time::{Instant, timeout_at};
 
 use crate::error::Failure;
 use crate::shared::Core;
@@ -77,14 +78,15 @@ impl Client {
         };
         let ask = |node| look(node).map(move |answer| (node, answer));
         let mut asked: FuturesUnordered<_> = (0..core.transport.nodes()).map(ask).collect();
-        let (mut answers, mut jurors, mut patience) = (0, 0, core.options.timeout);
+        let (mut answers, mut deadline) = (0, Instant::now() + core.options.timeout);
         let (mut lies, mut absences) = (Vec::new(), Vec::new());
-        while jurors < core.jury.most()
-            && let Ok(Some((node, answer))) = tokio::time::timeout(patience, asked.next()).await
-        {
+        // No number of answers is enough, since the first choices may all have retired.
+        while let Ok(Some((node, answer))) = timeout_at(deadline, asked.next()).await {
             let Err(failure) = answer else {
-                (answers, patience) = (answers + 1, core.options.submit_patience);
-                jurors += usize::from(node < core.jury.nodes);
+                if answers == 0 || node < core.jury.nodes {
+                    deadline = Instant::now() + core.options.submit_patience;
+                }
+                answers += 1;
                 continue;
             };
             let trouble = core.blame(node, &failure)?;

@@ -39,6 +39,7 @@ export class Quay {
   readonly #handovers: Kept<CertifiedHeader[]>;
   readonly #floor: Kept<number>;
   readonly #digests = new Map<number, Hex>();
+  readonly #surveys = new Map<number, Promise<CertifiedHeader[][]>>();
   #fork?: ForkError;
 
   constructor(network: Network, urls: string[], options: { storage: Storage; timeoutMs: number }) {
@@ -137,23 +138,42 @@ export class Quay {
     const { header } = head;
     const digest = headerDigest(header);
     if (this.#digests.get(header.height) !== digest) {
-      await this.#learnHandovers(node, head.certificate.epoch);
+      await this.#learnHandovers(node, head);
       this.#committees.verify(head);
       this.#remember(header.height - 1, header.parent.toLowerCase());
       this.#remember(header.height, digest);
-      if (header.successor) this.#takeHandovers([head]);
     }
     if (header.height > this.floor) this.#floor.set(header.height);
     return header;
   }
 
-  async #learnHandovers(node: Node, epoch: number): Promise<void> {
-    const { handovers } = this.#committees;
-    while (handovers.length < epoch) {
-      const from = handovers.length;
-      this.#takeHandovers(await node.call("/v1/handovers", { from }));
-      demand(handovers.length > from, `no handover leads to epoch ${epoch}`);
+  /** Handovers are kept for good, and retired keys can sign one, so all nodes are asked for a rival. */
+  async #learnHandovers(node: Node, head: CertifiedHeader): Promise<void> {
+    const [known, { epoch }] = [this.#committees.handovers.length, head.certificate];
+    const shown = this.#committees.upTo(known);
+    while (shown.handovers.length < epoch) {
+      const from = shown.handovers.length;
+      for (const handover of await node.call("/v1/handovers", { from })) shown.extend(handover);
+      demand(shown.handovers.length > from, `no handover leads to epoch ${epoch}`);
     }
+    if (head.header.successor) shown.extend(head);
+    if (shown.handovers.length === known) return;
+    if ((await this.#survey(known)).some((page) => shown.isRivalledBy(page, known))) {
+      this.#fork = new ForkError("a committee has signed two rival handovers");
+      throw this.#fork;
+    }
+    this.#takeHandovers(shown.handovers);
+  }
+
+  /** Each node's handovers. Calls that meet a new epoch together share one survey. */
+  #survey(from: number): Promise<CertifiedHeader[][]> {
+    const ask = async () => {
+      const pages = await this.nodes.askAll((node) => node.call("/v1/handovers", { from }));
+      this.#surveys.delete(from);
+      return pages.flatMap((page) => (page.status === "fulfilled" ? [page.value] : []));
+    };
+    if (!this.#surveys.has(from)) this.#surveys.set(from, ask());
+    return this.#surveys.get(from)!;
   }
 
   #takeHandovers(handovers: CertifiedHeader[]): void {

@@ -64,6 +64,30 @@ export class Committees {
     this.handovers.push(trimmed(handover));
   }
 
+  /** A copy that knows of nothing after `epoch`. */
+  upTo(epoch: number): Committees {
+    const copy = new Committees(this.network);
+    copy.handovers.push(...this.handovers.slice(0, epoch));
+    copy.#keys.push(...this.#keys.slice(1, epoch + 1));
+    return copy;
+  }
+
+  /** Whether a node's handovers from epoch `from` prove that a committee signed two successions. */
+  isRivalledBy(page: CertifiedHeader[], from: number): boolean {
+    try {
+      const differs = ({ header }: CertifiedHeader, index: number) =>
+        headerDigest(header) !== headerDigest(page[index]!.header);
+      const index = this.handovers.slice(from).findIndex(differs);
+      if (index < 0) return false;
+      const rivals = this.upTo(from + index);
+      rivals.extend(page[index]!);
+      return rivals.handovers.length > from + index;
+    } catch {
+      // The page is short, misshapen or forged.
+      return false;
+    }
+  }
+
   /** Checks that a quorum of those who sat at its height confirmed the header. */
   verify({ header, certificate }: CertifiedHeader): void {
     const { epoch, view, parent_view, signatures } = certificate;

@@ -107,6 +107,12 @@ test("a cap can be raised, but a row can't be changed", async () => {
   assert.deepEqual(await file.counts(), [1]);
 });
 
+test("a bad address is reported with its row", async () => {
+  const file = new Payouts(1);
+  writeFileSync(file.path, "id,address,coins\nrent,bcrt1typo,1\n");
+  assert.match((await file.run()).errors, /^rent: /);
+});
+
 test("a node that passes a request on and then denies it can't get a row paid twice", async (context) => {
   const honest = published.quay_urls[0]!;
   const denier = await serve(context, async (call) => {

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { Bridge, ForkError, ProofError, type Storage } from "../../src/index.ts";
+import { Node } from "../../src/quay/nodes.ts";
 import { serve } from "../liar.ts";
 import { vectors } from "../vectors.ts";
 
@@ -48,6 +49,19 @@ test("two rival blocks stop it for good", async (context) => {
   await show(heads.early);
   await assert.rejects(show(heads.rival), ForkError);
   await assert.rejects(show(heads.late), ForkError);
+});
+
+test("a handover by retired keys is not kept while any node shows its rival", async (context) => {
+  const showing = (handovers: unknown[], head: unknown) =>
+    serve(context, async ({ url }) => {
+      const page = handovers.slice(Number(url.searchParams.get("from")));
+      return { status: 200, json: url.pathname === "/v1/handovers" ? page : { head, values: [] } };
+    });
+  const liar = await showing([heads.rival_handover], heads.rival_handover);
+  const quay_urls = [liar, await showing(heads.handovers, heads.late)];
+  const { quay, storage } = new Bridge({ ...vectors.parameters, quay_urls, keelchain_url: "" });
+  await assert.rejects(quay.readFrom(new Node(liar, AbortSignal.timeout(60_000)), []), ForkError);
+  assert.equal(await (await client(context, heads.handovers, storage)).show(heads.late), 30);
 });
 
 test("a true block in capitals is no rival", async (context) => {

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { accountOf, FerryError, keyOf, Keys, newMnemonic } from "../../src/index.ts";
+import { accountOf, FerryError, keyOf, Keys, newMnemonic, scriptOf } from "../../src/index.ts";
 
 const DEVNET = { devnet: true };
 
@@ -28,4 +28,11 @@ test("an account with any wrong character is refused, as is a bare key or anothe
   }
   assert.throws(() => keyOf(accountKey, DEVNET), /not a Quay account/);
   assert.throws(() => keyOf(account, { devnet: false }), /another network/);
+});
+
+test("an address of the wrong kind is not called mistyped", () => {
+  const keys = Keys.fromMnemonic(newMnemonic());
+  assert.throws(() => scriptOf(`bitcoin:${keys.address}`), /a URI/);
+  assert.throws(() => scriptOf(accountOf(keys.accountKey, DEVNET)), /a Quay account/);
+  assert.throws(() => scriptOf("bc1qw508d6qejxtdg4y5r3zarvary0c5xw7kv8f3t4"), /another chain/);
 });

@@ -68,6 +68,8 @@ export function useAccount(keys: Keys): Account {
     4 * pollMs,
     [wallet],
   );
+  // Reads stay with a node for as long as its proofs hold, and an old block's hold for ever.
+  useLive(() => bridge.quay.refresh(), 12 * pollMs);
   const resent = useLive(() => wallet.resume(), 4 * pollMs, [wallet]);
   const hasUnanswered = (resent.value ?? []).some(isUnanswered) && wallet.pending.length > 0;
 

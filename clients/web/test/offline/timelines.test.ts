@@ -72,6 +72,10 @@ test("a withdrawal keeps its timeline when its payout is lost or replaced", () =
   assert.equal(paidBy("y", 1).id, waiting.id);
 });
 
+test("a payout in the mempool is shown", () => {
+  assert.equal(withdrawalCrossing(WITHDRAWAL, CLOCK, "x").status, "Sent, waiting for a block");
+});
+
 test("amounts are exact, and waits are in blocks and in time", () => {
   assert.equal(amount(2_099_999_999_999_999), "20,999,999.99999999");
   assert.match(wait(12, 600_000), /^12 blocks \(about\s2\shours\)$/);

@@ -1,8 +1,12 @@
 //! Slips that must cost a user nothing, and outages that must not mislead one.
 
 use harness::bridge::{OPERATOR, SEQUENCER};
+use tokio::process::Command;
 
-use crate::{states, units, user::Town};
+use crate::{
+    states, units,
+    user::{FERRY, Town},
+};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_command_that_is_interrupted_and_run_again_pays_once() {
@@ -29,6 +33,64 @@ async fn a_command_that_is_interrupted_and_run_again_pays_once() {
     alice.interrupt("withdraw 0.5", "unreported").await;
     assert_eq!(alice.run("withdraw 0.5").await["resumed"], true);
     assert_eq!(alice.run("status").await["withdrawals"].as_array().unwrap().len(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_command_that_waits_in_one_terminal_undoes_nothing_that_was_done_in_another() {
+    let town = Town::start().await;
+    let (alice, bob) = (town.funded_user("alice").await, town.user("bob").await);
+    alice.run("deposit 2").await;
+    town.bridge.controls.set_pace(keel_client::Pace::OnDemand).await.unwrap();
+    let mut waiting = alice.start_until("deposit 1", "unreported").await;
+
+    let (cluster, send) = (&town.bridge.cluster, format!("send 0.1 {}", bob.account()));
+    let half = &cluster.nodes_of(SEQUENCER)[..2];
+    cluster.pause(half).unwrap();
+    alice.interrupt(&send, "pending").await;
+    cluster.resume(half).unwrap();
+    alice.run("withdraw 1 --quote").await;
+
+    town.bridge.start_mining().await.unwrap();
+    assert!(waiting.wait().await.unwrap().success());
+    alice.run(&send).await;
+    assert_eq!(units(&bob.run("balance").await["quay"]), 10_000_000);
+}
+
+/// As in `until ferry wallet send …; do sleep 5; done`, with a node that keeps what it rejects.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_command_that_is_tried_until_it_succeeds_pays_once() {
+    let town = Town::start().await;
+    let (alice, bob) = (town.funded_user("alice").await, town.user("bob").await);
+    let send = format!("send 0.1 {}", bob.account());
+    alice.fail(&send).await;
+    alice.run("deposit 2").await;
+    let quay = wallet::Bridge::new(town.bridge.public.clone()).unwrap().quay;
+    let (network, amount) = (quay.network(), bitcoin::Amount::from_sat(10_000_000));
+    let action = ledger::Action::Transfer { to: bob.key().id(), amount };
+    let kept = alice.key().sign(network.id, alice.rejected_nonce(), network.fee, action);
+    assert!(quay.submit(kept).await.unwrap().value.is_accepted());
+
+    while alice.attempt(&send, "").await.is_err() {}
+    assert_eq!(units(&bob.run("balance").await["quay"]), 10_000_000);
+    alice.run(&send).await;
+    assert_eq!(units(&bob.run("balance").await["quay"]), 20_000_000, "this one was meant");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_address_of_the_wrong_kind_is_called_that() {
+    let town = Town::with_no_blocks().await;
+    let alice = town.user("alice").await;
+    for (address, complaint) in [
+        (alice.account(), "that is a Quay account"),
+        ("bc1qw508d6qejxtdg4y5r3zarvary0c5xw7kv8f3t4", "for another chain"),
+        ("bitcoin:bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080", "that is a URI"),
+        ("bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt081", "a wrong character"),
+    ] {
+        let ran = Command::new(FERRY).args(["wallet", "withdraw", "1", address]).output().await;
+        assert!(String::from_utf8(ran.unwrap().stderr).unwrap().contains(complaint), "{address}");
+    }
+    let real = ledger::AccountAddress::new(alice.key().id(), false);
+    assert!(alice.fail(&format!("send 1 {real}")).await.contains("not for a devnet"));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -69,4 +131,15 @@ async fn a_quay_that_has_stopped_following_keelchain_draws_a_warning() {
     cluster.kill(&cluster.nodes_of(SEQUENCER)[..2]);
     town.bridge.controls.mine(3).await.unwrap();
     assert_eq!(alice.run("withdraw 1 --quote").await["warnings"][0], "quay_behind");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_payout_in_the_mempool_is_shown() {
+    let town = Town::start().await;
+    let (alice, controls) = (town.funded_user("alice").await, &town.bridge.controls);
+    alice.run("deposit 2").await;
+    controls.set_pace(keel_client::Pace::OnDemand).await.unwrap();
+    alice.run("withdraw 1 --no-wait").await;
+    controls.mine(1).await.unwrap();
+    alice.until("status", |status| states(&status["withdrawals"]) == ["sent"]).await;
 }

@@ -87,7 +87,7 @@ impl User {
 
     /// The nonce of the payment that the wallet was last told no to.
     pub fn rejected_nonce(&self) -> Nonce {
-        Nonce(self.memory()["rejected"].as_u64().unwrap())
+        Nonce(self.memory()["rejections"][0]["nonce"].as_u64().unwrap())
     }
 
     pub fn key(&self) -> AccountKey {
@@ -124,13 +124,18 @@ impl User {
 
     /// Kills a command as soon as the wallet's file has something under `field`.
     pub async fn interrupt(&self, command: &str, field: &str) {
+        self.start_until(command, field).await.kill().await.unwrap();
+    }
+
+    /// Starts a command, and returns as soon as the wallet's file has something under `field`.
+    pub async fn start_until(&self, command: &str, field: &str) -> Child {
         let mut child = self.start(command);
         let is_empty = |it: &Value| it.is_null() || it.as_array().is_some_and(Vec::is_empty);
         while is_empty(&self.memory()[field]) {
             assert!(child.try_wait().unwrap().is_none(), "`{command}` ended by itself");
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
-        child.kill().await.unwrap();
+        child
     }
 
     fn memory(&self) -> Value {
@@ -150,7 +155,7 @@ impl User {
             .unwrap()
     }
 
-    async fn attempt(&self, command: &str, input: &str) -> Result<Value, Value> {
+    pub async fn attempt(&self, command: &str, input: &str) -> Result<Value, Value> {
         let mut child = self.start(command);
         child.stdin.take().unwrap().write_all(input.as_bytes()).await.unwrap();
         let output =

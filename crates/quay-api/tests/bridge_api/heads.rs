@@ -36,6 +36,7 @@ pub fn vectors(network: &Network) -> Value {
         "rival": certified(&founders, rival, &everyone),
         "handovers": handovers,
         "handover_by_too_few": certified(&founders, handing(10, 0), &SEEDS[..2]),
+        "rival_handover": certified(&founders, handing(40, 0), &everyone),
         "late": certified(&latest, at(30), &everyone),
         "late_by_the_founders": certified(&founders, at(40), &everyone),
     })

@@ -1,10 +1,10 @@
 //! A wallet on disk. Only the mnemonic can't be replaced; the rest saves time.
 
-use std::{collections::BTreeMap, io::Write, path::Path};
+use std::{collections::BTreeMap, fs::File, io::Write, path::Path};
 
 use anyhow::{Context, bail};
 use bip39::Mnemonic;
-use ledger::{Height, NetworkId, Nonce, Request, bridge::Change};
+use ledger::{Height, NetworkId, Request, bridge::Change};
 use quay_proof::CertifiedHeader;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
@@ -27,9 +27,9 @@ pub(super) struct Memory {
     pub(super) floor: Height,
     /// A request that was sent with no answer yet. It is sent again, never signed again.
     pub(super) pending: Option<Request>,
-    /// The nonce of the last payment, if nodes said no to it. The next payment takes it over.
+    /// The latest payments, if nodes said no to them. They share a nonce, which the next takes over.
     #[serde(default)]
-    pub(super) rejected: Option<Nonce>,
+    pub(super) rejections: Vec<Request>,
     /// Payments that were made by commands which didn't live to say so.
     #[serde(default)]
     pub(super) unreported: Vec<(Payment, Made)>,
@@ -49,7 +49,7 @@ impl WalletFile {
         }
         let wallet = Self { mnemonic: mnemonic.to_string(), networks: BTreeMap::new() };
         wallet.write_beside(path)?.persist_noclobber(path)?;
-        std::fs::File::open(folder_of(path))?.sync_all()?;
+        File::open(folder_of(path))?.sync_all()?;
         Ok(Keys::from_mnemonic(mnemonic))
     }
 
@@ -64,9 +64,21 @@ impl WalletFile {
         Ok((wallet, keys))
     }
 
+    /// Keeps other commands from the wallet until the result is dropped. Where no lock can be made,
+    /// no wallet can be written either, and `refund` still works.
+    pub(super) fn lock(path: &Path) -> anyhow::Result<Option<File>> {
+        let lock = path.exists().then(|| File::create(path.with_added_extension("lock")));
+        let Some(Ok(lock)) = lock else { return Ok(None) };
+        if lock.try_lock().is_err() {
+            eprintln!("Waiting for another command that is using this wallet.");
+            lock.lock()?;
+        }
+        Ok(Some(lock))
+    }
+
     pub(super) fn save(&self, path: &Path) -> anyhow::Result<()> {
         self.write_beside(path)?.persist(path)?;
-        Ok(std::fs::File::open(folder_of(path))?.sync_all()?)
+        Ok(File::open(folder_of(path))?.sync_all()?)
     }
 
     fn write_beside(&self, path: &Path) -> anyhow::Result<NamedTempFile> {

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use anyhow::Context;
 use bitcoin::Amount;
 use serde_json::json;
 
@@ -14,7 +13,6 @@ use crate::DepositProgress;
 
 /// How long Quay's nodes may all stay silent before the wallet does without them.
 const QUAY_PATIENCE: Duration = Duration::from_secs(10);
-const SILENT: &str = "Quay doesn't answer; is the bridge running?";
 /// How many withdrawals `status` lists, unless it is asked for all.
 const WITHDRAWALS_SHOWN: usize = 20;
 
@@ -109,12 +107,7 @@ impl Session {
     }
 
     async fn connect_promptly(&mut self) -> anyhow::Result<()> {
-        let refreshed = tokio::time::timeout(QUAY_PATIENCE, self.bridge.quay.refresh_if_up()).await;
-        match refreshed.ok().context(SILENT)? {
-            Err(quay_client::Error::Unavailable(_)) => anyhow::bail!(SILENT),
-            refreshed => refreshed?,
-        };
-        self.learn_rosters().await?;
+        self.connect_within(QUAY_PATIENCE).await?;
         if !matches!(tokio::time::timeout(QUAY_PATIENCE, self.settle()).await, Ok(Ok(()))) {
             eprintln!("An earlier request still has no answer, and may yet land.");
         }

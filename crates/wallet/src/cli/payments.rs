@@ -15,6 +15,8 @@ use crate::{Error, paying};
 
 const RESUMED: &str = "An earlier run of this command made this payment and was interrupted, so no \
                        other is made. To pay a second time, run it again once it has finished.";
+const LANDED: &str = "An earlier run of this command was told that this payment was rejected. It has \
+                      landed after all, so no other is made.";
 
 /// What a command pays. Fees are left out, as they may differ from one run to the next.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -136,7 +138,8 @@ impl Session {
         memory.pending = None;
         if let Some(payment) = Payment::of(&request.action) {
             let is_proven = !matches!(outcome, Err(Error::Quay(_)));
-            memory.rejected = (!is_proven).then_some(request.nonce);
+            memory.rejections.retain(|it| !is_proven && *it != request);
+            memory.rejections.extend((!is_proven).then(|| request.clone()));
             let made = outcome.as_ref().map(|number| Made::OnQuay(request.id(), *number));
             memory.unreported.extend(made.ok().map(|made| (payment, made)));
         }
@@ -145,11 +148,22 @@ impl Session {
     }
 
     /// Gives a payment the nonce of the last one, if that was rejected. Nothing proves a rejection,
-    /// and nodes that lied could otherwise land both it and the user's second try.
+    /// and nodes that lied could otherwise land both it and the user's second try. If this very
+    /// payment has landed after all, its request is returned, which gives its outcome again.
     async fn in_place_of_rejected(&mut self, request: Request) -> anyhow::Result<Request> {
-        let Some(nonce) = self.memory().rejected else { return Ok(request) };
+        let rejections = self.memory().rejections.clone();
+        let Some(nonce) = rejections.last().map(|it| it.nonce) else { return Ok(request) };
         if self.bridge.quay.account(&self.signer.id()).await?.value.nonces.is_spent(nonce) {
-            self.memory().rejected = None;
+            for earlier in rejections {
+                if Payment::of(&earlier.action) == self.payment
+                    && self.bridge.quay.outcome(earlier.id()).await?.is_some()
+                {
+                    eprintln!("{LANDED}");
+                    self.is_resumed = true;
+                    return Ok(earlier);
+                }
+            }
+            self.memory().rejections.clear();
             self.save()?;
             bail!(
                 "nothing was sent, because the request that was last reported as rejected has landed \

@@ -2,6 +2,7 @@
 
 use std::{
     fmt::Display,
+    fs::File,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -28,20 +29,16 @@ pub(super) struct Session {
     pub(super) waits: bool,
     file: WalletFile,
     path: PathBuf,
+    /// Held from reading the file to saving it. A command lets go while it waits for blocks.
+    lock: Option<File>,
 }
 
 impl Session {
     /// Touches no network.
     pub(super) fn open(path: &Path, public: Public, waits: bool) -> anyhow::Result<Self> {
         let ((file, keys), bridge) = (WalletFile::load(path)?, Bridge::new(public)?);
-        if let Some(memory) = file.networks.get(&bridge.quay.network().id) {
-            bridge.quay.resume(&memory.handovers, memory.floor)?;
-            for (id, change) in (1..).zip(&memory.changes) {
-                bridge.remember(RosterId(id), change.clone())?;
-            }
-        }
         let signer = bridge.quay.signer(keys.account.clone());
-        Ok(Self {
+        let mut session = Self {
             bridge,
             keys,
             signer,
@@ -51,7 +48,23 @@ impl Session {
             waits,
             file,
             path: path.into(),
-        })
+            lock: None,
+        };
+        session.take_file()?;
+        Ok(session)
+    }
+
+    /// Locks the wallet's file, and takes in what other commands have saved there.
+    fn take_file(&mut self) -> anyhow::Result<()> {
+        self.lock = WalletFile::lock(&self.path)?;
+        self.file = WalletFile::load(&self.path)?.0;
+        if let Some(memory) = self.file.networks.get(&self.bridge.quay.network().id) {
+            self.bridge.quay.resume(&memory.handovers, memory.floor)?;
+            for (id, change) in (1..).zip(&memory.changes) {
+                self.bridge.remember(RosterId(id), change.clone())?;
+            }
+        }
+        Ok(())
     }
 
     /// What every command that signs a request does first.
@@ -80,6 +93,17 @@ impl Session {
         Ok(())
     }
 
+    /// Asks every node, and not one, since the handovers and rosters that it hears of are kept for good.
+    pub(super) async fn connect_within(&mut self, patience: Duration) -> anyhow::Result<()> {
+        const SILENT: &str = "Quay doesn't answer; is the bridge running?";
+        let refreshed = tokio::time::timeout(patience, self.bridge.quay.refresh_if_up()).await;
+        match refreshed.ok().context(SILENT)? {
+            Err(quay_client::Error::Unavailable(_)) => anyhow::bail!(SILENT),
+            refreshed => refreshed?,
+        };
+        self.learn_rosters().await
+    }
+
     pub(super) async fn learn_rosters(&mut self) -> anyhow::Result<()> {
         for id in 0..=self.bridge.current_roster().await?.0 {
             self.bridge.roster(RosterId(id)).await?;
@@ -88,12 +112,13 @@ impl Session {
     }
 
     /// The address to pay. After a change of operators there may be none for some blocks.
-    pub(super) async fn open_address(&self) -> Result<DepositAddress, Error> {
+    pub(super) async fn open_address(&mut self) -> anyhow::Result<DepositAddress> {
+        self.lock = None;
         let mut has_said_why = false;
         loop {
             match self.bridge.open_address(&self.signer, self.keys.terms()).await {
                 Err(Error::Unposted) if self.waits => {}
-                opened => return opened,
+                opened => return self.take_file().and(Ok(opened?)),
             }
             if !std::mem::replace(&mut has_said_why, true) {
                 eprintln!("The operators have changed. Waiting until Keelchain shows that.");
@@ -119,10 +144,12 @@ impl Session {
         look: impl AsyncFn(&Bridge) -> Result<T, Error>,
         is_done: impl Fn(&T) -> bool,
     ) -> anyhow::Result<T> {
+        self.lock = None;
         let mut shown = String::new();
         loop {
             let line = match look(&self.bridge).await {
                 Ok(progress) if is_done(&progress) || !self.waits => {
+                    self.take_file()?;
                     self.save()?;
                     return Ok(progress);
                 }

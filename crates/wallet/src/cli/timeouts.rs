@@ -23,7 +23,8 @@ const WITHDRAWALS_SEARCHED: usize = 10_000;
 
 impl Session {
     pub(super) async fn refund(&mut self, units_a_vbyte: Option<u32>) -> anyhow::Result<Report> {
-        if !matches!(tokio::time::timeout(QUAY_PATIENCE, self.learn_rosters()).await, Ok(Ok(()))) {
+        let connected = tokio::time::timeout(QUAY_PATIENCE, self.connect_within(QUAY_PATIENCE));
+        if !matches!(connected.await, Ok(Ok(()))) {
             eprintln!("Quay doesn't answer; going by the signposts on Keelchain.");
         }
         let (keelchain, keys) = (&self.bridge.keelchain, &self.keys);
