@@ -42,3 +42,32 @@ newest spends are left over, which can cost a block or a signing. Someone who pa
 
 **What held.** A full block of each of five duties took at most 186 ms with 40 operators. By reading: every task's cursor moves on, spends keep the chain's order and no transaction is split, nothing that a node caches changes a result,
 and small pools can't hold a deposit for more than a Keelchain block or two.
+
+## Wallets and clients
+
+The aim was to make a wallet pay twice, or show what is false: as lying nodes, with a retired committee's keys, or by a user's ordinary slips.
+
+**Two terminals paid twice (medium, fixed).** Each command read the wallet's file once, and wrote its own copy back. A `deposit` that waits an hour for its mint so erased the record of a `send` that was interrupted meanwhile,
+and the rerun paid again. A command now holds a lock on the file, lets go while it waits for blocks, and then reads the file anew: `a_command_that_waits_in_one_terminal_undoes_nothing_that_was_done_in_another`.
+
+**A retry loop paid twice (medium, fixed).** One node keeps a request that was rejected for an overdraft, and lands it when the coins come. The next run failed with "landed after all" and forgot it, and the run after that paid.
+The wallet now keeps the rejected requests, and takes the one that landed as this command's result: `a_command_that_is_tried_until_it_succeeds_pays_once`.
+
+**Retired keys still deceived a client that asked an honest node (medium, fixed).** `refresh` ended once 9 of the first 12 URLs had answered, and those are the retired committee's own. It now hears every node that answers within
+0.75 s of the last sequencer, so a node that hangs costs each command that long: `nor_do_they_when_they_are_most_of_its_first_choices_and_the_nearest`.
+`refund` never refreshed, and saved whatever handovers one node showed it (reasoned; it now refreshes).
+
+**The TypeScript client kept the first handover that it was shown (medium, fixed).** A false one made every honest node a liar for good. It now asks all nodes for a rival first, and stops if there is one:
+`a handover by retired keys is not kept while any node shows its rival`.
+
+**One sequencer could freeze a page (low, reasoned, fixed).** Reads stay with a node while its proofs hold, and the web app never asked the others how far Quay had come. It now does so every minute.
+
+**Open, all low and reasoned.**
+- The record of an interrupted command never expires. The same command weeks later pays nothing, says why, and exits with 0. So does one that is run while the first still waits.
+- If a request with no answer has landed and its block has been pruned, the rerun fails once, and the next pays again. In TypeScript a rejected request that lands does the same.
+- A client whose honest nodes are all slower than that wait keeps a false handover until its file or storage is made anew.
+- The TypeScript client doesn't follow a seat to its successor, so it has no verdict on a rejected request once 9 founders are gone.
+- A deposit that is evicted from the mempool is waited for without end, and can't be bumped.
+
+**What held, by reading.** A kill at each step of `send`, `withdraw` and `deposit`. The count of refusals, with 3 sequencers and 39 operators lying. The floor across handovers, and reading one's own writes.
+The list of withdrawals when one in its middle is forgotten. Every spelling of an account. The CSV payer's journal.
