@@ -60,7 +60,13 @@ impl State {
     pub fn rolls_due(&self, gathering: bool) -> usize {
         let able = self.sequencers().filter_map(|index| Some((index, self.signers_for(index)?)));
         // One coordinator's grudge against an old signer must not hide the rolls that others can run.
-        let best = able.min_by_key(|(_, signers)| Reverse(signers.operators.len()));
+        let grudges = |index| {
+            self.serving_operators()
+                .filter(|id| self.is_benched_by(Member::Operator(*id), index))
+                .count()
+        };
+        let best =
+            able.min_by_key(|(index, signers)| (Reverse(signers.operators.len()), grudges(*index)));
         let Some((coordinator, signers)) = best else { return 0 };
         let due = self.lots_due(coordinator, &signers, gathering);
         let Some((roll, _)) = self.next_roll(&due, &signers, Amount::ONE_SAT) else { return 0 };

@@ -103,7 +103,7 @@ fn seed_22321_a_void_that_was_held_back_is_replaced_though_fees_have_fallen() {
 
 #[test]
 fn seed_4942_lots_are_rolled_though_one_coordinator_has_benched_their_signer() {
-    run_both_ways([4942].into_iter().map(Scenario::draw_shifting));
+    run_both_ways([4942, 3532].into_iter().map(Scenario::draw_shifting));
 }
 
 #[test]

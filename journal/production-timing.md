@@ -1,0 +1,41 @@
+# The simulation at production's timing
+
+## The problem
+
+Independent reviews robbed the vault and halted Quay after 62,000 simulated runs had passed. Four of their findings needed ten-minute blocks or 30-second turns, and
+others a mempool that stays full. The simulation had 8 ticks to a block, turns of a second at most, the tests' timeouts, and strangers who gave up after 3 blocks.
+
+A run at production's timing has about 500 Keelchain blocks of 2,400 ticks. At 260 µs a tick that is five minutes a seed, and 10,000 seeds would take 870 core-hours.
+
+## Options
+
+| | cost of a seed | why not |
+| --- | ---: | --- |
+| Production's timeouts, still with 8 ticks a block | about 1 s (derived) | A plan could not lapse twice in a block, nor a turn outlast a deadline. Those were the findings. |
+| Every node acts in every tick | 300 s (derived) | Too slow to run on each change. |
+| Each node says when it next needs to act | | The nodes' code would need a second account of its own timers, and the simulation would believe it. |
+| **Nodes act often after news, and less often as it ages** | 4 to 7 s | Chosen |
+
+News is a Keelchain block, a fault, a user's act, an honest node's request, or a Quay block that did something. For 2 seconds after it every node acts in every tick. Then the
+gaps grow fourfold, up to an eighth of a block, which is as often as nodes act with the tests' timing. Quay makes an empty block in every tick between, and the ledger executes each. If one
+would change a row, as when a plan lapses, time stops there and the nodes act. What cheats keep sending is not news, or one cheat would cost 2,400 ticks a block.
+
+A block of the tests' length is over before the first gap, so one loop serves both timings. We checked that 40 old seeds gave the same counts as before, path for path.
+
+What it can't show: a node's reaction to another's *transaction*, which makes no news, may come up to 75 s late. That errs against the honest nodes.
+
+## What it found
+
+Of the first 1,360 seeds, two failed.
+
+**Seed 873: an honest operator's float was locked up.** A Veto spends a claim's gate and leaves its ticket. Watchers looked only at tickets, so the claim stayed open to them for 432 blocks.
+The operator made up for that by looking for the gate's spend in its view, which holds 288. In the 144 blocks between, it signed coin after coin into children of a Challenge that could never be mined,
+until it had none to pay a withdrawal with. With the tests' timeouts the gap opens 48 blocks after the claim, and few runs lasted so long. The cure is in the watcher: a claim is closed when either input of its
+Challenge is spent.
+
+**That cure robbed the vault.** A mined Challenge spends both inputs, so the watcher now saw its block twice in one round. It had always taken a second sight of the same block to mean "buried", because it looked again only after
+six blocks. So a reorg could remove a Challenge that was never sent again. The 4,800 further seeds at production's timing all passed. With the tests' timing, 11 of 10,000 failed, 6 of them by theft. We had thought
+of production's timing as the harder test. It is only a different one, and both are needed after every change. The watcher now counts the blocks.
+
+**Seed 1299: a wrong check.** A user's payment waited 195 blocks under a full mempool. Meanwhile all four sequencers were replaced and two operators rotated, so nobody was left who could sweep its address. It was
+refunded, as promised. The check that a deposit is swept "with nothing amiss" now leaves out a payment that was still unmined when its address lost its seal.
