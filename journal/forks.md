@@ -25,7 +25,7 @@ The sides share only Keelchain, so every cure makes them compete for an output t
 A Payout spends a baton. A side that sees a baton spent by a transaction that it never approved credits nothing after that. So the side that
 credits the last credited Payout approved all the earlier ones, at the same values, and together they are part of one valid history. Each
 receipt is then spent once, by a transaction that can't be read two ways, and with `sealed_takes` no lot leaves without such a spend. So the lots that
-are taken add up to no more than one history burned. This is reasoning, backed by those tests, and not a proof.
+are taken add up to no more than one history burned. A harbour payout has no receipt, so [its announcement](announcements.md) takes that place in the order. This is reasoning, backed by those tests, and not a proof.
 
 ## Options
 
@@ -46,6 +46,5 @@ Only a baton or a harbour output sets this off, because spending one takes a sea
 
 ## What is left
 
-Six can still spend twice inside Quay, have one balance paid by two honest operators, and stop the bridge. A balance can be paid from the harbour on one side and by a Payout on the other, so
-the claim needs every Escape vetoed, and [six can make a lot whose Escape the honest operator can't veto](reviews-of-the-cures.md#credit-and-the-second-lock). With `sealed_takes = false` it also needs every Challenge to land. Nine can do
+Six can still spend twice inside Quay, have one balance paid by two honest operators, and stop the bridge. They can move a lot into the harbour, though not out of it twice. With `sealed_takes = false` it also needs every Challenge to land. Nine can do
 [anything](signatures-alone.md). No fork has been played with real processes beyond raising the alarm, nor across a replacement of sequencers.

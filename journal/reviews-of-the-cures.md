@@ -10,14 +10,14 @@ The aim was to get more out than was paid in: as 39 operators and 3 sequencers, 
 one side, and mine the other's Payout behind some 288 Refunds that each end enough lapsed plans to fill a block's budget. The Payout leaves the view unread, no receipt is frozen, and
 100 coins took 200. Now Quay stays at a height until its spends are done. The test, `a_side_that_catches_up_through_a_flood_of_spends_misses_no_rogue_seal`, pads its plans; real ones would take about 144,000 deposits of 0.001 coin (derived).
 
-**Six sequencers and an operator still rob a lot, through an Escape (high, open).** The honest operator was meant to veto it. But one accusation leaves it out of a lot's signers, and Quay stores graphs unverified. The side that it follows
+**Six sequencers and an operator still rob a lot, through an Escape (high, [fixed](announcements.md)).** The honest operator was meant to veto it. But one accusation leaves it out of a lot's signers, and Quay stores graphs unverified. The side that it follows
 stores junk, the other stores the true graph, and both mint. The other side escapes the lot and seals a harbour payout, which the thief holds until the first has credited its Payout of the same balance. A deposit of 101 coins
-took 200, half of it a lot that the honest operator had signed: `a_balance_is_paid_twice_through_an_escape_that_the_honest_operator_cant_veto`, which passes because the theft succeeds.
+took 200, half of it a lot that the honest operator had signed. The test is now `a_balance_is_paid_once_through_an_escape_that_the_honest_operator_cant_veto`.
 It needs the veto off, and a fork that lasts `escape_blocks`, two weeks in production, with Quay's claim in plain sight.
 
 - Verifying the graph is not enough: one side can roll such a lot into one that the other never hears of (reasoned).
 - The cure is to make the sides compete for an output first (reasoned). Before each harbour batch, Quay would spend the harbour's baton by a Void that states the batch's amount, and approve the payout only once that is buried with no rogue seal.
-  Another side then has either set as much aside or frozen its receipts. It costs 6 blocks a batch, and a change to the audit's books.
+  Another side then has either set as much aside or frozen its receipts.
 
 **What held, by reading.** One id read as two kinds of spend, or at two values. Receipts passed off as funding. Every order of Release, Take, Challenge, roll and stake in one block, with the lock on and off. The stake's leaf beside the lot.
 Early Takes, and stored seals after a replacement. Bonds across rotation, leaving and ejection. Getting below `seats()` with no stand-ins. Removing the watch on a baton, or a rogue seal's alarm.

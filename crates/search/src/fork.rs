@@ -76,11 +76,27 @@ fn check_vault(sides: [&State; 2], chain: &Chain) -> Result<(), Fault> {
         // Each side ejects the other's claimants, and their bonds must not hide a robbery.
         let ejected = first.operators.iter().filter(|(_, it)| it.ejected).map(|_| BOND);
         let owed = first.owed() + released + usable.map(|(_, it)| it.credit).chain(ejected).sum();
+        let owed = owed - paid_by_the_other(first, chain);
         if overtaken_at(first, chain) >= overtaken_at(second, chain) && owed > vault {
             return Err(Fault::ForkRobbed { owed, vault });
         }
     }
     Ok(())
+}
+
+/// The escrow that this side set aside for an announcement, whose payout the other side then made.
+fn paid_by_the_other(state: &State, chain: &Chain) -> Amount {
+    let paid = state.lanes.iter().filter_map(|(_, lane)| {
+        let Alarm::RogueSeal { by } = state.alarms.get(&lane.baton.outpoint)? else { return None };
+        let batch = state.batches.get(lane.batches.first()?)?;
+        let spends_a_harbour = {
+            let mut block = chain.at(chain.transaction(by)?.height)?.transactions.iter();
+            block.find(|it| it.txid == *by)?.body.input.len() > 1
+        };
+        let is_announced = batch.is_from_vault() && !batch.awaits_announcement();
+        (is_announced && spends_a_harbour).then_some(batch.amount)
+    });
+    paid.sum()
 }
 
 /// The block, and the place in it, of the first seal that only the other side approved.

@@ -59,7 +59,10 @@ impl Game {
             let last = drafts.len().saturating_sub(1);
             for (nth, draft) in drafts.into_iter().enumerate() {
                 let kind = match approval {
-                    Approval::Attempt { .. } => "a Void, or a harbour payout",
+                    Approval::Attempt { .. } if draft.unsigned().input.len() > 1 => {
+                        "a harbour payout"
+                    }
+                    Approval::Attempt { .. } => "a Void",
                     _ if nth == last => "an Escape",
                     _ if nth + 1 == last => "Quay's claim",
                     _ => crate::hoard::PLAIN,

@@ -174,12 +174,11 @@ impl Game {
         world.keelchain.faucet(&[address.holding(value)]).ok().map(drop)
     }
 
-    /// A fork can pay out a harbour twice, so there the trust table asks for every Escape's Veto.
     fn reclaim(&mut self, _: u16) -> Option<()> {
         let state = self.world().state.clone();
         let waiting = state.batches.iter().flat_map(|(_, batch)| batch.withdrawals.iter());
         let withdrawal = *self.pick(waiting.chain(state.queued.iter().map(|(id, _)| id)))?;
-        let is_from_vault = !self.rules.is_forked && self.dice.u8(..3) > 0;
+        let is_from_vault = self.dice.u8(..3) > 0;
         let form = if is_from_vault { ReclaimForm::FromVault } else { ReclaimForm::OnQuay };
         self.crew.world.ask(By::User, BridgeAction::Reclaim { withdrawal, form }).ok().map(drop)
     }

@@ -2,6 +2,10 @@
 //!
 //! Quay claims whole lots into the harbour and pays batches from there. Any operator can veto such
 //! a claim, and the users then get their coins back on Quay.
+//!
+//! A harbour payout can't be frozen afterwards, as a receipt can, and a seal never expires. So each is
+//! announced first, by a Void that states its amount, and approved only once that is buried. The other
+//! side of a fork has then either set as much aside, or seen a rogue seal.
 
 use std::{cmp::Reverse, collections::BinaryHeap};
 
@@ -55,6 +59,24 @@ impl State {
         coins.sort_by_key(|coin| Reverse(coin.value));
         coins.truncate(HARBOURS_MAX);
         coins
+    }
+
+    /// What one more harbour payout could spend, and in how many inputs, once all that is mined is
+    /// buried. Counting on that lets its announcement be buried meanwhile.
+    fn harbour_to_come(&self) -> (Amount, usize) {
+        let lots = self.escapes.iter().filter_map(|(id, _)| self.lots.get(id));
+        let escaped = lots.filter(|lot| {
+            let spender = self.spender(&lot.output.outpoint).map(|by| by.txid);
+            matches!(lot.status, LotStatus::Escaping { escape, .. } if spender == Some(escape))
+        });
+        let held = self.largest_harbours(|it| it.plans.is_empty()).into_iter().map(|it| it.value);
+        let mut values = Vec::from_iter(escaped.map(|lot| lot.output.value).chain(held));
+        values.sort_unstable_by_key(|value| Reverse(*value));
+        values.truncate(HARBOURS_MAX);
+        let earlier = self.lanes.get(&HARBOUR_LANE).into_iter().flat_map(|lane| &lane.batches);
+        let promised = earlier.filter_map(|id| self.batches.get(id)).map(|it| it.amount).sum();
+        let left = values.iter().copied().sum::<Amount>().checked_sub(promised);
+        (left.unwrap_or_default(), values.len())
     }
 
     /// What users want out of the vault, beyond what is in the harbour or on its way there.
@@ -150,19 +172,35 @@ impl Step<'_> {
         {
             return;
         }
-        let coins = self.largest_harbours(|it| it.batch.is_none() && it.plans.is_empty());
-        let room_bytes = USER_BYTES_MAX - coins.len() * HARBOUR_INPUT_VBYTES;
-        let held = coins.iter().map(|coin| coin.value).sum();
+        let (held, inputs) = self.harbour_to_come();
+        let room_bytes = USER_BYTES_MAX - inputs * HARBOUR_INPUT_VBYTES;
         // Enough is on its way for everyone, so one that must wait for more need hold up no other.
         let is_covered = |id: &_| self.withdrawals.get(id).is_some_and(|it| it.amount <= held);
         let withdrawals =
             self.fill(self.waiting_for_harbour().filter(is_covered), held, room_bytes);
         if !withdrawals.is_empty() {
-            let id = self.make_batch(HARBOUR_LANE, withdrawals, coins.clone());
-            for coin in coins {
-                self.harbours.update(&coin.outpoint, |harbour| harbour.batch = Some(id));
-            }
+            self.make_batch(HARBOUR_LANE, withdrawals);
         }
+    }
+
+    /// Gives a batch whose announcement is buried the harbour outputs that pay it. If a reorg
+    /// has left too few it is voided, since only a spend of the announced baton may free its escrow.
+    pub(super) fn fund_harbour_batch(&mut self, id: BatchId) {
+        let Some(batch) = self.batches.get(&id) else { return self.miss(Row::Batch(id)) };
+        let rows = batch.withdrawals.iter().filter_map(|id| self.withdrawals.get(id));
+        let user_bytes: usize = rows.map(|it| it.output().size()).sum();
+        let mut coins = self.largest_harbours(|it| it.batch.is_none() && it.plans.is_empty());
+        coins.truncate(USER_BYTES_MAX.saturating_sub(user_bytes) / HARBOUR_INPUT_VBYTES);
+        if coins.iter().map(|coin| coin.value).sum::<Amount>() < batch.amount {
+            coins.clear();
+        }
+        for coin in &coins {
+            self.harbours.update(&coin.outpoint, |harbour| harbour.batch = Some(id));
+        }
+        self.batches.update(&id, |batch| {
+            (batch.mined, batch.baton_roster) = (None, batch.roster);
+            (batch.is_reclaimed, batch.harbours) = (coins.is_empty(), coins);
+        });
     }
 
     /// No operator earned the users' fees, so they get them back.

@@ -59,7 +59,7 @@ pub struct Batch {
     pub passes: u16,
     /// If there are any, it is paid from these and not by an operator.
     pub harbours: Vec<Coin>,
-    /// Whether one of its users has taken the timeout path.
+    /// Whether it is to be voided, as when one of its users has taken the timeout path.
     pub is_reclaimed: bool,
     /// The attempt that is mined, though not yet buried.
     pub mined: Option<Mined>,
@@ -67,6 +67,19 @@ pub struct Batch {
     pub baton_roster: RosterId,
     /// The roster of the baton that it makes, and of any harbour change. All rivals share it.
     pub roster: RosterId,
+}
+
+impl Batch {
+    /// Whether Quay cut it to be paid out of the vault, so that no operator may pay it.
+    pub fn is_from_vault(&self) -> bool {
+        self.lane == HARBOUR_LANE && !self.withdrawals.is_empty()
+    }
+
+    /// Whether its Voids announce it. The one that is buried doesn't settle it, but makes the baton
+    /// that will.
+    pub fn awaits_announcement(&self) -> bool {
+        self.is_from_vault() && self.harbours.is_empty() && !self.is_reclaimed
+    }
 }
 
 /// The operator that batches go to. It gets about a lot's worth in a row, so that it can claim
@@ -106,7 +119,7 @@ impl State {
         mut batches: impl Iterator<Item = &'a BatchId>,
     ) -> Option<Coin> {
         batches.try_fold(lane.baton, |_, batch| {
-            let mined = self.batches.get(batch)?.mined?;
+            let mined = self.batches.get(batch).filter(|it| !it.awaits_announcement())?.mined?;
             Some(self.attempts.get(&(*batch, mined.txid))?.next_baton)
         })
     }
@@ -173,7 +186,7 @@ impl Step<'_> {
             }
             let queued = self.queued.iter().map(|(id, _)| *id);
             let withdrawals = self.fill(queued, self.settings().batch_max, USER_BYTES_MAX);
-            self.make_batch(lane, withdrawals, Vec::new());
+            self.make_batch(lane, withdrawals);
         }
     }
 
@@ -182,16 +195,11 @@ impl Step<'_> {
         let is_low = |lane| self.last_baton(lane).is_some_and(|baton| self.is_low(baton));
         let low = self.lanes.iter().filter(|(_, lane)| is_low(lane)).map(|(id, _)| *id);
         for lane in low.collect::<Vec<_>>() {
-            self.make_batch(lane, Vec::new(), Vec::new());
+            self.make_batch(lane, Vec::new());
         }
     }
 
-    pub(super) fn make_batch(
-        &mut self,
-        lane: LaneId,
-        withdrawals: Vec<WithdrawalId>,
-        harbours: Vec<Coin>,
-    ) -> BatchId {
+    pub(super) fn make_batch(&mut self, lane: LaneId, withdrawals: Vec<WithdrawalId>) -> BatchId {
         let id = BatchId(self.next_number(|counters| &mut counters.batches));
         let rows = || withdrawals.iter().filter_map(|id| self.withdrawals.get(id));
         let (amount, fees) = (rows().map(|it| it.amount).sum(), rows().map(|it| it.fee).sum());
@@ -203,20 +211,23 @@ impl Step<'_> {
             lane.batches.push(id);
             std::mem::replace(&mut lane.roster, roster)
         });
-        let batch = Batch {
+        let mut batch = Batch {
             lane,
             withdrawals: withdrawals.into(),
             amount,
             fees,
             made: self.tip(),
-            assigned: if harbours.is_empty() { self.assign(amount) } else { None },
+            assigned: None,
             passes: 0,
-            harbours,
+            harbours: Vec::new(),
             is_reclaimed: false,
             mined: None,
             baton_roster: baton_roster.unwrap_or(roster),
             roster,
         };
+        if !batch.is_from_vault() {
+            batch.assigned = self.assign(amount);
+        }
         self.batches.insert(id, batch);
         self.emit(BridgeEvent::Batched { batch: id });
         id

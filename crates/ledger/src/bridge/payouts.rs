@@ -85,6 +85,9 @@ impl State {
         let rows = batch.withdrawals.iter().filter_map(|id| self.withdrawals.get(id));
         let users = rows.map(|withdrawal| withdrawal.output()).collect();
         match payer.clone() {
+            Payer::Nobody(void) if batch.awaits_announcement() => {
+                void.announcing(batch.amount, old, context)
+            }
             Payer::Nobody(void) => void.moving(old, context),
             Payer::Harbour(baton, fee_rate) => {
                 let harbour = |coin: &Coin| {
@@ -137,7 +140,7 @@ impl State {
         }
         self.wait_for(row.barred_until)?;
         match batch.assigned {
-            _ if !batch.harbours.is_empty() => Err(BridgeRefusal::NotYours),
+            _ if batch.is_from_vault() => Err(BridgeRefusal::NotYours),
             Some(assigned) if assigned != operator => self.wait_for(batch.made + 1u32),
             _ => Ok(()),
         }
@@ -221,11 +224,12 @@ impl Step<'_> {
         let Some((id, winner)) = winner else {
             return self.raise(baton, Alarm::RogueSeal { by: by.txid });
         };
-        self.lanes.update(&lane, |lane| {
-            lane.baton = winner.next_baton;
-            lane.batches.remove(0);
-        });
+        self.lanes.update(&lane, |lane| lane.baton = winner.next_baton);
         self.drop_attempts(id, by.txid);
+        if self.batches.get(&id).is_some_and(Batch::awaits_announcement) {
+            return self.fund_harbour_batch(id);
+        }
+        self.lanes.update(&lane, |lane| lane.batches.remove(0));
         let Some(batch) = self.batches.remove(&id) else { return self.miss(Row::Batch(id)) };
         match winner.payer {
             Payer::Nobody(_) => return self.void_batch(&batch),

@@ -19,7 +19,7 @@ use crate::{AccountId, State};
 const VOID_DOUBLINGS_MAX: usize = 6;
 /// A Void leaves this share of a full baton for the Void of each later batch in its lane.
 const FULL_PER_LATER_VOID: u64 = 16;
-/// Nothing can be parked in a harbour payout's way, so it only has to follow the market.
+/// Nothing can be parked in the way of a harbour payout or its announcement, so they only follow the market.
 const HARBOUR_DOUBLINGS_MAX: usize = 2;
 /// Quay's own attempts start a little above the going rate.
 const FIRST_FEE_PERCENT: u64 = 125;
@@ -50,7 +50,7 @@ impl State {
         let is_open = match withdrawal.status {
             WithdrawalStatus::Queued | WithdrawalStatus::Escaping => true,
             WithdrawalStatus::Batched(batch) => {
-                self.batches.get(&batch).is_some_and(|batch| batch.harbours.is_empty())
+                self.batches.get(&batch).is_some_and(|batch| !batch.is_from_vault())
             }
             WithdrawalStatus::Paid(_) | WithdrawalStatus::Reclaimed(_) => false,
         };
@@ -76,13 +76,15 @@ impl State {
         };
         if earlier >= OWN_ATTEMPTS_MAX {
             None
+        } else if batch.awaits_announcement() {
+            Some((id, Payer::Nobody(Void { baton, fee_rate: rate(HARBOUR_DOUBLINGS_MAX) })))
         } else if !batch.harbours.is_empty() && !self.has_rogue_seal() {
             Some((id, Payer::Harbour(baton, rate(HARBOUR_DOUBLINGS_MAX))))
         } else {
             // A later batch can be voided only after this one is settled.
             let least = self.outbidding_rate(id).filter(|_| earlier <= VOID_DOUBLINGS_MAX);
             let fee_rate = rate(VOID_DOUBLINGS_MAX).max(least.unwrap_or(FeeRate::ZERO));
-            let is_due = |batch: &Batch| batch.is_reclaimed || !batch.harbours.is_empty();
+            let is_due = |batch: &Batch| batch.is_reclaimed || batch.is_from_vault();
             let later = unmined.clone().count() as u64 - 1;
             let kept = self.settings().baton_value / FULL_PER_LATER_VOID * later;
             let void = Void { baton, fee_rate: fee_rate.min(self.rate_max(batch, baton, kept)?) };

@@ -218,7 +218,7 @@ impl Step<'_> {
             stale.pop_if(|(id, _)| **id != HARBOUR_LANE);
         }
         for lane in stale.into_iter().map(|(id, _)| *id).collect::<Vec<_>>() {
-            let id = self.make_batch(lane, Vec::new(), Vec::new());
+            let id = self.make_batch(lane, Vec::new());
             self.batches.update(&id, |batch| batch.is_reclaimed = true);
         }
     }

@@ -327,7 +327,7 @@ fn after_a_rogue_seal_a_batch_that_the_harbour_was_to_pay_is_voided() {
     world.mine(18);
     let form = ReclaimForm::FromVault;
     world.ask(By::User, BridgeAction::Reclaim { withdrawal, form }).unwrap();
-    while world.state.harbours.is_empty() {
+    while world.state.harbours.iter().all(|(_, harbour)| harbour.batch.is_none()) {
         world.mine_with_sequencers(1);
     }
     let [harbour_payout] = world.state.own_approvals()[..] else { panic!("only it is due") };

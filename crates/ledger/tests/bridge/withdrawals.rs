@@ -161,6 +161,26 @@ fn with_no_operator_a_user_is_paid_out_of_the_vault_and_the_change_returns_to_a_
 }
 
 #[test]
+fn a_batch_whose_escape_a_reorg_puts_after_its_announcement_is_voided_and_paid_later() {
+    let mut world = World::new();
+    let id = world.withdraw(coins(5));
+    world.mine(18);
+    reclaim(&mut world, id, ReclaimForm::FromVault).unwrap();
+    while !world.state.batches.iter().any(|(_, batch)| batch.awaits_announcement()) {
+        world.mine_with_sequencers(1);
+    }
+    let batch = world.batch_of(id);
+    let announcement = world.state.approved(world.state.own_approvals()[0]).unwrap().remove(0);
+    let announcement = world.cast.seal(announcement).unwrap().finish().unwrap();
+    world.reorg(Reorg { depth: 1, conflicts: vec![announcement], ..Reorg::default() });
+    world.mine_with_sequencers(6);
+    assert!(world.state.batches.get(&batch).unwrap().is_reclaimed);
+    assert_eq!(world.status(id), WithdrawalStatus::Batched(batch));
+    world.mine_with_sequencers(20);
+    assert_eq!((received(&world), world.margin()), (coins(5), Some(Amount::ZERO)));
+}
+
+#[test]
 fn a_withdrawal_that_the_harbour_can_not_pay_yet_holds_up_no_other() {
     let mut world = World::new();
     let [large, small] = [coins(150), coins(5)].map(|amount| world.withdraw(amount));

@@ -4,7 +4,7 @@ mod search {
     const GAMES: u64 = 1_000;
 
     /// A check proves nothing about a path that no game takes.
-    const PATHS: [&str; 14] = [
+    const PATHS: [&str; 15] = [
         "rules: Quay is forked",
         "rules: lock off",
         "rules: some miners are honest",
@@ -17,7 +17,8 @@ mod search {
         "a Veto of an honest claim",
         "a cheat's Take",
         "a cheat's gate is spent alone",
-        "a Void, or a harbour payout",
+        "a Void",
+        "a harbour payout",
         "an honest Take",
     ];
 
