@@ -66,8 +66,8 @@ pub struct Guard {
     claims: BTreeMap<Txid, Tracked>,
 }
 
-/// The Challenge of `claim`; nothing if it only poses as a Claim on this lot. `state` needs only
-/// its rosters and seed trees.
+/// The Challenge of `claim`; nothing if it only poses as a Claim on this lot, or if the lot's graph
+/// is false. `state` needs only its rosters and seed trees.
 pub fn challenge(
     state: &State,
     (lot, signatures): (&Lot, &GraphSignatures),
@@ -75,7 +75,8 @@ pub fn challenge(
 ) -> Option<Transaction> {
     let graph = state.claim_graph(lot, claim.operator).ok()?;
     let signatures = signatures.claims.get(&claim.operator)?;
-    graph.challenge(signatures).ok().filter(|_| graph.claim().txid() == claim.txid)
+    let is_real = graph.claim().txid() == claim.txid && lot.check_claim(&graph, signatures).is_ok();
+    graph.challenge(signatures).ok().filter(|_| is_real)
 }
 
 impl Guard {

@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bitcoin::{OutPoint, Txid};
 use graph::{
-    ClaimGraph, Claimant, Coin, Context, EscapeGraph, InputSeal, LotGraph, LotPlan, OperatorId,
-    RosterId, SeedTree,
+    ClaimGraph, ClaimSignatures, Claimant, Coin, Context, EscapeGraph, InputSeal, LotGraph,
+    LotPlan, OperatorId, RosterId, SeedTree,
 };
 use params::Height;
 use serde::{Deserialize, Serialize};
@@ -70,6 +70,16 @@ impl Lot {
         self.status == LotStatus::Free
             && self.seeds.contains_key(&claimant)
             && !self.answered.contains(&claimant)
+    }
+
+    /// Quay stores a plan's graphs unverified, so until its Sweep is buried they may be false. No
+    /// honest signer funds such a lot, but it can be claimed, and no Challenge or Veto of that is valid.
+    pub fn check_claim(
+        &self,
+        graph: &ClaimGraph,
+        signatures: &ClaimSignatures,
+    ) -> Result<(), graph::Error> {
+        self.plan().map_or(Ok(()), |_| graph.verify(signatures))
     }
 
     /// The oldest roster whose seal it needs.

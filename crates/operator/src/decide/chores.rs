@@ -63,7 +63,10 @@ impl Chores {
         let is_busy = self.under_way.iter().any(|(it, _)| turn.wallet.has(&it.funding))
             || state.batches.range(..first_own).any(|(_, batch)| batch.mined.is_none());
         let payment = if is_busy { None } else { plan(turn, outputs)? };
-        if let Some(payment) = payment.or_else(|| free_forgotten(turn)) {
+        // Its fee never falls, so one that can't pay it now would hold up all others for good.
+        let own = turn.context().wallet(turn.keys.id)?;
+        let payment = payment.or_else(|| free_forgotten(turn)).filter(|it| it.draft(own).is_ok());
+        if let Some(payment) = payment {
             turn.funds.take(&payment.funding);
             self.under_way.push((payment, [tip; 2]));
         }

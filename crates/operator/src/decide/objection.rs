@@ -53,7 +53,9 @@ impl Objection {
             }
             Claimant::Operator(operator) => {
                 let signatures = signatures.claims.get(&operator).ok_or_else(lacking)?;
-                (state.claim_graph(lot, operator)?.veto(signatures)?, state.params().take_blocks)
+                let graph = state.claim_graph(lot, operator)?;
+                lot.check_claim(&graph, signatures)?;
+                (graph.veto(signatures)?, state.params().take_blocks)
             }
         };
         let keypair = keys.veto.as_ref().unwrap_or(&keys.keypair);

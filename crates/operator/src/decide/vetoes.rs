@@ -12,6 +12,7 @@ use ledger::{
     State,
     bridge::{Lot, LotId, LotStatus, Mined},
 };
+use signing::Error::{BadSignature, SignatureCount};
 
 use super::{Keys, Sight, VetoShare, objection::Objection};
 use crate::Policy;
@@ -28,7 +29,7 @@ pub(super) struct Vetoes {
     pub(super) older: Vec<(ClaimTag, Mined)>,
     /// The oldest claims that it condemns.
     pub(super) objections: BTreeMap<Txid, Objection>,
-    /// Transactions that only carry a Claim's tag.
+    /// Transactions that only carry a Claim's tag, or that claim a lot whose graph is false.
     impostors: HashSet<Txid>,
     /// Since when each claim has been overdue for an approval.
     doubted_since_ms: HashMap<Txid, u64>,
@@ -155,6 +156,9 @@ impl Vetoes {
         if verdict.is_condemned && !is_spent {
             match derive(|| Objection::new(keys, state, (lot, tag.claimant), claim)) {
                 Ok(objection) => _ = self.objections.insert(claim.txid, objection),
+                Err(graph::Error::Signing(BadSignature(_) | SignatureCount { .. })) => {
+                    self.impostors.insert(claim.txid);
+                }
                 Err(error) => tracing::warn!(claim = %claim.txid, %error, "can't veto"),
             }
         }

@@ -4,6 +4,7 @@
 mod branches;
 mod bumps;
 mod floor;
+mod freezes;
 mod growth;
 mod halts;
 mod late;
