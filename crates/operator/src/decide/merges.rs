@@ -6,12 +6,10 @@ use std::{cmp::Reverse, collections::BTreeSet};
 use bitcoin::FeeRate;
 use graph::{Cash, Coin, Draft, Merge, OperatorId};
 use ledger::bridge::{BridgeAction, Receipt, ReceiptSpend};
-use params::{DUST_VALUE, fee_at};
 
 use super::{
     Duty,
     fees::{LEISURELY, replacing},
-    releases::CHILD_VBYTES,
     turn::{Outcome, Turn, report},
 };
 
@@ -122,18 +120,8 @@ fn push(turn: &mut Turn, spend: &ReceiptSpend, terms: Terms) -> Outcome {
     Ok(())
 }
 
-/// The last output of a funded Merge or Cash is the wallet's.
 fn send_with_child(turn: &mut Turn, parent: Draft, fee_rate: FeeRate) -> Outcome {
-    let wallet = turn.context().wallet(turn.keys.id)?;
-    let last = parent.unsigned().output.len() as u32 - 1;
-    let is_own = |vout: &u32| {
-        parent.unsigned().output[*vout as usize].script_pubkey == *wallet.script_pubkey()
-    };
-    let change = Some(last).filter(is_own).and_then(|vout| parent.coin(vout));
-    let change = change.ok_or(graph::Error::Empty("change output"))?;
-    let fee = fee_at(fee_rate, parent.vbytes() + CHILD_VBYTES);
-    let rest = (change.value + parent.fee()).checked_sub(fee).unwrap_or_default().max(DUST_VALUE);
-    let child = Draft::v2(vec![wallet.spend(change)], vec![wallet.holding(rest)])?;
+    let child = turn.child_of(&parent, fee_rate)?;
     let package = [turn.sign(parent)?, turn.sign(child)?];
     turn.duties.push(Duty::SendPackage(Box::new(package)));
     Ok(())

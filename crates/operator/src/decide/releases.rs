@@ -16,9 +16,6 @@ use super::{
 const LEISURELY_RELEASES_MAX: usize = 16;
 /// A Release that pays this share of what would be bid now is left alone.
 const ENOUGH_PERCENT: u64 = 90;
-const RELEASE_CHANGE_VOUT: u32 = Release::RECEIPT_VOUT + 1;
-/// One coin in, and one out.
-pub(super) const CHILD_VBYTES: u64 = 111;
 
 /// Where a Release's Claim is.
 pub(super) enum Claim {
@@ -71,7 +68,7 @@ pub(super) fn send(
         (Claim::Mined { waited_blocks: waited @ 1.., left_blocks }, Some(bid))
             if means.urgent_rate(turn, waited - 1, left_blocks + 1).is_some_and(is_short_of) =>
         {
-            report("child", push_with_child(turn, &draft, bid));
+            report("child", turn.child_of(&draft, bid).and_then(|child| turn.send(child)));
             None
         }
         (Claim::Mined { .. }, _) => None,
@@ -122,14 +119,4 @@ impl Means {
 /// What a coin can pay in fees, with room for rounding and for change.
 fn spendable(coin: &Coin) -> Amount {
     coin.value.checked_sub(DUST_VALUE * 3).unwrap_or_default()
-}
-
-/// Raises a waiting Release's fee out of its change, which needs no new seal.
-fn push_with_child(turn: &mut Turn, release: &Draft, fee_rate: FeeRate) -> Outcome {
-    let wallet = turn.context().wallet(turn.keys.id)?;
-    let change = release.coin(RELEASE_CHANGE_VOUT).ok_or(graph::Error::Empty("change output"))?;
-    let both = fee_at(fee_rate, release.vbytes() + CHILD_VBYTES);
-    let fee = both.checked_sub(release.fee()).unwrap_or_default();
-    let rest = change.value.checked_sub(fee).unwrap_or_default().max(DUST_VALUE);
-    turn.send(Draft::v3(vec![wallet.spend(change)], vec![wallet.holding(rest)])?)
 }

@@ -1,9 +1,9 @@
 //! What every part of an operator's deciding shares during one step.
 
-use bitcoin::{Amount, FeeRate, Transaction};
+use bitcoin::{Amount, FeeRate, Transaction, absolute::LockTime};
 use graph::{Bump, Coin, Context, Draft};
 use ledger::bridge::{Approval, BridgeAction};
-use params::Market;
+use params::{DUST_VALUE, Market, fee_at};
 
 use super::{
     Duty, Keys, Mempool, Sight, Wallet,
@@ -11,6 +11,9 @@ use super::{
     funds::{Funds, funding_of},
 };
 use crate::Policy;
+
+/// One coin in, and one out.
+const CHILD_VBYTES: u64 = 111;
 
 /// A draft fails only on a value that is too small for its fee, or on a row that Quay shouldn't
 /// hold. Either way the duty is skipped, and the others go on.
@@ -87,6 +90,19 @@ impl<'a> Turn<'a> {
         let draft = Box::new(draft.sign(&self.keys.keypair)?);
         self.duties.push(Duty::SendSealed { approval, draft, claim });
         Ok(())
+    }
+
+    /// A CPFP child out of the change that is `parent`'s last output. It needs no word from Quay.
+    pub(super) fn child_of(&self, parent: &Draft, rate: FeeRate) -> Result<Draft, graph::Error> {
+        let (wallet, body) = (self.context().wallet(self.keys.id)?, parent.unsigned());
+        let last = body.output.last().filter(|it| it.script_pubkey == *wallet.script_pubkey());
+        let change = last.and_then(|_| parent.coin(body.output.len() as u32 - 1));
+        let change = change.ok_or(graph::Error::Empty("change output"))?;
+        let both = fee_at(rate, parent.vbytes() + CHILD_VBYTES);
+        let fee = both.checked_sub(parent.fee()).unwrap_or_default();
+        let rest = change.value.checked_sub(fee).unwrap_or_default().max(DUST_VALUE);
+        let (inputs, outputs) = (vec![wallet.spend(change)], vec![wallet.holding(rest)]);
+        Draft::new(body.version, LockTime::ZERO, inputs, outputs)
     }
 
     /// Sends `parent`, which pays `fee`, with a child that brings the two up to `fee_rate`.
