@@ -10,7 +10,7 @@ use tokio::task::JoinHandle;
 
 use crate::Error;
 use crate::error::Failure;
-use crate::wire::{Call, Submit};
+use crate::wire::{Call, Lookup, Submit};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A connection that is in use and answers no ping for this long is given up.
@@ -23,7 +23,7 @@ const LENGTH_BYTES: usize = size_of::<u32>();
 /// Two HTTP/2 connections for each node, opened when first needed.
 pub(crate) struct Transport {
     /// A node that is a block behind holds each read for a moment. A busy client's reads can then
-    /// fill a connection, so requests have their own.
+    /// fill a connection, so requests have their own. So do look-ups, which settle a doubted request.
     for_requests: reqwest::Client,
     for_the_rest: reqwest::Client,
     urls: RwLock<Vec<Url>>,
@@ -65,7 +65,8 @@ impl Transport {
     pub(crate) async fn call<C: Call>(&self, node: usize, call: &C) -> Result<Frames<C>, Failure> {
         let mut url = self.url(node);
         url.set_path(C::PATH);
-        let http = if C::PATH == Submit::PATH { &self.for_requests } else { &self.for_the_rest };
+        let is_for_a_request = [Submit::PATH, Lookup::PATH].contains(&C::PATH);
+        let http = if is_for_a_request { &self.for_requests } else { &self.for_the_rest };
         let mut response = http.post(url).body(codec::encode(call)).send().await?;
         if response.status().is_success() {
             return Ok(Frames { response, buffer: BytesMut::new(), decoding: None });
