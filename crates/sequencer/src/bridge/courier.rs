@@ -21,6 +21,9 @@ use super::Bridge;
 const OPERATORS_START: Duration = Duration::from_millis(200);
 /// Each sequencer waits this much longer than the one before it in a batch's line.
 const STAGGER: Duration = Duration::from_millis(100);
+/// So many of a batch's best Payouts have their funding checked before anyone asks. A late batch has
+/// offers from every operator, and a call for each would swamp a Keelchain node that is slow already.
+const CHECKED_AHEAD: usize = 2;
 
 /// One go at a batch. Another follows with each new offer, and each new Keelchain block.
 struct Trip {
@@ -66,7 +69,8 @@ async fn carry(bridge: Arc<Bridge>, head: Head, load: Load) {
     };
     // Whoever asks for the seal then finds this node's answer ready.
     let check = |(txid, _): &_| desk.check_funding(state, Approval::Attempt { batch, txid: *txid });
-    let (spenders, _) = tokio::join!(look, join_all(load.payouts.iter().map(check)));
+    let checks = join_all(load.payouts.iter().take(CHECKED_AHEAD).map(check));
+    let (spenders, _) = tokio::join!(look, checks);
     let Ok(&[spender]) = spenders.as_deref() else { return };
     if spender.is_some_and(|it| it.block.is_some()) {
         return;
