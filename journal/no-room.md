@@ -29,7 +29,7 @@ about once a second, and sends the rejection if it has stopped passing.
 
 Reads were slow too, 26 s for the slowest 1%, so this is not the silence above. A crossing took 12.3 ms of CPU where an earlier build on other machines took 6.4, and the operators, which answer the users, had 3,355 s of it on 48 cores.
 One of their machines lost 18% of its working time to its host. Quay confirmed about 3.6 blocks a second, which is under 15,000 requests, and 17,500 were offered (derived). We haven't found how much is the machines, how much these refusals, and
-how much other changes of the same day. In that run a node checked its waiting requests with every block.
+how much other changes of the same day. In that run a node checked its waiting requests with every block. [The causes were found later](load-shedding.md).
 
 ## The audit
 

@@ -113,4 +113,4 @@ a second: nobody is blamed sooner than one patience after it.
   blocks it is about a third short of CPU (derived). It then carried 735, 543 and 381 crossings a block on the last three builds of the table, of 1,300, and 474, 410 and 599 on three others. It refunded up to 13,695 deposits. No run ran out of memory, and every one finished.
 - **The likely reason is that Quay takes one Keelchain block in each of its own**, and there those took longer than Keelchain's, so it fell behind the chain. Load 3 does the same. With 10-minute blocks that can't happen.
 - **Stretched timeouts make each dead or cheating leader dearer**, up to 8 times in those runs, and the machine was sometimes idle.
-- Nobody is turned away for lack of CPU, so under a lasting overload waits grow until the pool is full.
+- Nobody was turned away for lack of CPU, so under a lasting overload waits grew until the pool was full. [Now they are](load-shedding.md).
