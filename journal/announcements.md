@@ -34,6 +34,13 @@ So whatever leaves the vault was burned in one history. This is reasoning, backe
 
 No row changed its format, and neither did the books of the audit or the simulation: to them an announcement is a Void.
 
+## How it was tested
+
+With the announcement taken out (`pay-from-the-harbour-unannounced`), the ledger's tests take 200 coins for 100, and with it 100 at most. They try an old lot, one with a junk graph and one that a side never heard of.
+
+The search had left Escapes out of its forked games. Allowing them was not enough: 2,000 games missed the planted bug, in which 32 Escapes were mined. So now some games fork while a lot is escaping.
+Games 368 and 2,603 then catch it, and 3,000 games pass without it, with 218 Escapes.
+
 ## What is left
 
 Six can still escape a lot that the honest operator didn't sign. Its coins then lie under the seal alone, until they are swept back.

@@ -9,10 +9,10 @@ use crew::Watch;
 use keelchain::chain::Chain;
 use ledger::{
     State,
-    bridge::{Alarm, Hold, LotStatus, View},
+    bridge::{Alarm, BridgeAction, Hold, LotStatus, ReclaimForm, View},
 };
 use operator::Operator;
-use rehearsal::world::BOND;
+use rehearsal::world::{BOND, By};
 
 use crate::{books::Fault, game::Game, rules::HONEST};
 
@@ -32,6 +32,39 @@ impl Game {
         let (state, view) = (self.world().state.clone(), self.world().view.clone());
         tracing::info!("Quay forks, and the other side has operators {:?}", operators.keys());
         self.other_side = Some(Side { state, view, operators, watch: self.watch.clone() });
+    }
+
+    /// Forks while Quay escapes a lot for a user, who takes the coins on the other side instead. No
+    /// operator acts until the lot is in the harbour, as if none could veto.
+    pub(crate) fn fork_during_an_escape(&mut self) -> Result<(), Fault> {
+        let Some(withdrawal) = self.withdraw(10) else {
+            self.fork();
+            return Ok(());
+        };
+        let reclaim = |game: &mut Self, form| {
+            let reclaim = BridgeAction::Reclaim { withdrawal, form };
+            let _paid_already = game.crew.world.ask(By::User, reclaim);
+        };
+        let params = self.world().state.params().clone();
+        self.mine_empty(params.reclaim_blocks.into());
+        reclaim(self, ReclaimForm::FromVault);
+        (0..params.escape_blocks).for_each(|_| self.mine_quays_own());
+        self.fork();
+        self.switch_sides()?;
+        reclaim(self, ReclaimForm::OnQuay);
+        self.switch_sides()?;
+        for _ in 0..2 * params.burial_blocks {
+            if self.world().state.harbours.is_empty() {
+                self.mine_quays_own();
+            }
+        }
+        Ok(())
+    }
+
+    fn mine_quays_own(&mut self) {
+        self.hoard.note_watches(&self.crew.world.state);
+        self.send_quays_own();
+        self.crew.world.mine(1);
     }
 
     /// Has the other side catch up, and checks the vault now that both know the same blocks.

@@ -71,7 +71,10 @@ impl Game {
         let fork_at = self.rules.is_forked.then(|| self.dice.usize(..MOVES / 4));
         for nth in 0..MOVES {
             if fork_at == Some(nth) {
-                self.fork();
+                match self.rules.veto_operators == 0 && nth % 2 == 0 {
+                    true => self.fork_during_an_escape()?,
+                    false => self.fork(),
+                }
             }
             match self.dice.u8(..20) {
                 0..=8 => self.request(),

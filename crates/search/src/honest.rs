@@ -53,7 +53,7 @@ impl Game {
         }
     }
 
-    fn send_quays_own(&mut self) {
+    pub(crate) fn send_quays_own(&mut self) {
         for approval in self.world().state.own_approvals() {
             let drafts = self.world().state.approved(approval).unwrap_or_default();
             let last = drafts.len().saturating_sub(1);
