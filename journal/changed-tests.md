@@ -1,0 +1,52 @@
+# Were the changed tests as strict?
+
+The credit rule, the second lock and the budgets changed many tests with them. An independent check read each change since `4caaad1` to a test, the audit,
+the simulation's books or the second checker, and each change to the reviews' tests. All of those keep their names and assertions.
+The shared scenarios that the project ships are unchanged to the byte.
+
+## Looser, and made strict again
+
+Each passed in its strict form.
+
+| what had changed | now |
+| --- | --- |
+| The simulation's attacks and named seeds ran only with `sealed_takes` off. The default had 180 seeds of the 600 | All run both ways, and must reach the same paths |
+| The reviews' `growth::` and `halts::` ran only with it on | Both ways |
+| `a_claim_goes_through_while_the_mempool_is_full` met only the new, kinder floor | Both floors, and the floor must really have risen |
+| The test of a pinned branch ignored the stranger's refusal, and **passed with the anchor open to anyone** | It demands the refusal |
+| The 200,000 users who leave by the vault could have been refused in their blocks, unnoticed | They are counted |
+| The new limiter could have passed the test of slow bodies by refusing honest calls quickly | Each must succeed |
+| The fuzzer took the ledger's own sum of what it owes | It adds that up itself again |
+| A deposit that outlived its sequencers' keys was excused in any seed | Only under a squeeze |
+| An honest operator could take its stake back and give up a lot | Only once the lot has gone |
+
+## Rightly replaced
+
+| test | why |
+| --- | --- |
+| Destroying a reserved receipt now frees nothing, and a key can't go while credit is on its way to it | The old tests asserted the flaws. The new ones assert exact balances |
+| `search.rs`, by `crates/search` | The same moves and more, 1,000 games for 240. A surplus in the vault is allowed only as far as cheats destroyed their own credit or bonds |
+| A stranger's child on a Sweep | It has no anchor. The test tries every output, and fails if the anchor comes back |
+| `pools::` and `tiny_lots_dont_end_all_rolls` | The ration on small pools stops their setup, so they prove little more than that. Each has a sibling that gets past it. `halts::` and `rolled::` make their lots with pooling off |
+| A leaver that awaits withdrawals may hold receipts | Receipts became a tie. A lot that it can pay for still fails the run |
+| Tests of the Challenge alone, with the lock off | The lock would hide their flaws. `takes::` has the cases with it on |
+| The audit | It works out burned fees itself. It takes Quay's word for no room only while enough waits, which is a loose bound. Matured false claims, receipts and Sweeps' outputs are checked more strictly |
+| The scenarios' users double a stuck Refund's fee | A wallet's user can too |
+
+## Planted bugs
+
+All 64 were planted, and each fails the test that it names. They ran at several commits around `190de1a`, and not through `scripts/plant-bugs` in one go.
+Two were missed at first: `open-a-branchs-anchor`, above, and `ask-one-coordinator`, whose seed had gone stale. Two are now caught by an earlier check
+than before: `mint-twice-after-a-handoff` by an invariant, and `attack-5-buried-challenge` by the limit on an honest operator's fees, before any lot is lost.
+`resend-a-dead-merge` was deleted with the credit rule, so nothing shows that seed 7553's test can still fail.
+
+**The simulation at production's timing finds few of the reviews' attacks.** Its slice of 48 seeds ran against 57 of the bugs, and failed for 19:
+
+- minting: `mint-at-3-deep`, `mint-the-fee-too`, `mint-twice-after-a-handoff`, `attack-3-withheld-sweep`, `one-sweep-id-for-two-plans`, `no-stand-ins`, `reuse-a-nonce`;
+- credit and claims: `attack-8-receipt-used-twice`, `cash-an-unapproved-spend`, `release-without-credit`, `slash-a-released-claim`, `challenge-only-once`, `return-a-bond-early`;
+- paying out: `accept-any-baton`, `credit-a-void-early`, `keep-the-harbour-fee`, `attack-6-unopposed-escape`, `attack-7-cycled-payout`;
+- `vote-without-checking-facts`.
+
+It also failed for `open-a-branchs-anchor`, but as a gift of coins and not as a pin. It missed the other 37. Among them are `free-the-credit-of-a-spent-receipt`, `no-bump-over-a-floor`,
+`cheap-branches-for-quay` and `take-with-no-seal`, which 200 more seeds missed too, and `never-bump-a-challenge` and `anchor-a-sweep`. Its cheats park no Release and raise no floor, and its
+squeezes stop at ten times the normal rate, under any Challenge's. Those are found by [the search](search.md) and by the reviews' own tests.
