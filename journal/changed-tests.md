@@ -35,7 +35,7 @@ Each passed in its strict form.
 
 ## Planted bugs
 
-All 64 were planted, and each fails the test that it names. They ran at several commits around `190de1a`, and not through `scripts/plant-bugs` in one go.
+All 64 that there were then were planted, and each fails the test that it names. They ran at several commits around `190de1a`, and not through `scripts/plant-bugs` in one go.
 Two were missed at first: `open-a-branchs-anchor`, above, and `ask-one-coordinator`, whose seed had gone stale. Two are now caught by an earlier check
 than before: `mint-twice-after-a-handoff` by an invariant, and `attack-5-buried-challenge` by the limit on an honest operator's fees, before any lot is lost.
 `resend-a-dead-merge` was deleted with the credit rule, so nothing shows that seed 7553's test can still fail.
