@@ -19,15 +19,15 @@ Only the last was built. The others were ruled out on paper.
 | **Copy the file into memory and open redb on that** | |
 
 `crates/store` does this under all three, which hardly know of it. The cost is the files' size in memory: by [the sizing guide](../docs/sizing.md) about
-800 MiB for an operator at the peak, and 32 MB for a watcher. Every second it tries to write a new file and rename it over the old. Two things must be on the disk
-before they are acted on, and ask: an operator's note of the graph that it signs, and a sequencer's handover.
+800 MiB for an operator at the peak, and 32 MB for a watcher. Every second it tries to write a new file and rename it over the old. Three things must be on the disk
+before they are acted on, and ask: an operator's note of the graph that it signs, the graphs of a Sweep that it signs, and a sequencer's handover.
 
 ## Damage
 
 redb checks every page on opening, and each row has a CRC-64 for what changes later. On damage the intact rows are copied to a new file, from both ends as far
 as the pages can be followed. Starting empty would be simpler, but one bit would cost an operator every graph and its whole logbook, which it needs most when Quay
 won't give them back. The loss is recorded in the new file until the owner has made up for it: the mirror looks at every lot again, and the replica writes a
-checkpoint, or at the start goes back to its last.
+checkpoint, or at the start goes back to its last. Nothing can make up for a logbook's entries, so the operator signs no graph until a person says that it may.
 
 The first salvage closed the damaged database when it was done, and a test that flips bits in each page's head aborted the process: closing commits, the commit
 panicked, and so did a destructor behind it. The database is now dropped while the thread unwinds, when redb writes nothing.
@@ -66,6 +66,6 @@ unwinding, but a view that hasn't begun to unwind does the same. A rival block n
 
 ## What is left
 
-- A file that is damaged *and* was not closed cleanly can't be salvaged, since redb won't open it. It starts empty, as a lost disk does.
+- A replica's file that is damaged *and* was not closed cleanly can't be salvaged, since redb won't open it. It starts empty, as a lost disk does. The logbook and the mirror [pay a second sync](reviews-of-the-cures.md#failing-disks) to avoid that.
 - A bit that flips in a page's head under a running node can still abort it in that way. The file is repaired when it starts again.
-- A disk that hangs, and returns no error, holds up whatever waits for it.
+- A disk that hangs, and returns no error, holds up whatever waits for it. A write that hangs raises `disk_failed`, but a read doesn't.

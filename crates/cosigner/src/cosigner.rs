@@ -77,8 +77,7 @@ impl Cosigner {
                 if let Part::Graph(lot) = part {
                     self.check_graph(state, feed, &work, *lot)?;
                 } else {
-                    work.check_sweep(state, feed)?;
-                    self.keep_roll(state, &work)?;
+                    self.check_sweep(state, feed, &work)?;
                 }
                 Ok(Answer::Shares(work.progress(*part)?.session.lock().shares(nonces)?))
             }
@@ -91,14 +90,14 @@ impl Cosigner {
             }
             Call::Rescue { plan } => {
                 let work = self.work_as_signer(state, caller, *plan)?;
-                work.check_sweep(state, feed)?;
+                self.check_sweep(state, feed, &work)?;
                 let messages = work.sweep.messages(&self.me.keypair.x_only_public_key().0);
                 Ok(Answer::Rescue(signing::sign(&self.me.keypair, &messages)?))
             }
             Call::Seal(_) if matches!(self.me.member, Member::Operator(_)) => Err(Refusal::NotMine),
             Call::Seal(Approval::Sweep { plan }) => {
                 let work = self.work(state, caller, *plan)?;
-                work.check_sweep(state, feed)?;
+                self.check_sweep(state, feed, &work)?;
                 self.seal(state, std::slice::from_ref(&work.sweep))
             }
             Call::Seal(approval) => {
@@ -129,12 +128,11 @@ impl Cosigner {
         }
     }
 
-    /// Saves a roll's graphs, once, before any share of its Sweep.
-    fn keep_roll(&self, state: &State, work: &Work) -> Result<(), Refusal> {
-        let Some(keeper) = self.keeper.as_ref().filter(|_| work.plan.roll.is_some()) else {
-            return Ok(());
-        };
-        work.graphs_kept.get_or_init(|| keeper.keep_roll(state, &work.plan)).clone()
+    /// The gate before every signature on a Sweep. It saves the plan's graphs, once.
+    fn check_sweep(&self, state: &State, feed: &Feed, work: &Work) -> Result<(), Refusal> {
+        work.check_sweep(state, feed)?;
+        let Some(keeper) = &self.keeper else { return Ok(()) };
+        work.graphs_kept.get_or_init(|| keeper.keep_graphs(state, &work.plan)).clone()
     }
 
     fn draw_nonces(&self, task: &Task) -> Result<(Secret, Nonces), Refusal> {

@@ -18,6 +18,6 @@ pub trait Keeper: Send + Sync + 'static {
         unmined_at: Height,
     ) -> Result<(), Refusal>;
 
-    /// Saves the graphs of a roll's new lots.
-    fn keep_roll(&self, state: &State, plan: &Plan) -> Result<(), Refusal>;
+    /// Saves the graphs of a plan's new lots, or refuses.
+    fn keep_graphs(&self, state: &State, plan: &Plan) -> Result<(), Refusal>;
 }

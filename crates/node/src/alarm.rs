@@ -12,7 +12,7 @@ pub enum Alarm {
     ClockWrong,
     /// A block that Quay took as buried is off this node's Keelchain.
     DeepReorg,
-    /// A file can't be written, and its rows are held in memory.
+    /// A file can't be written, the disk hangs, or an operator's logbook has lost entries.
     DiskFailed,
     /// A sequencer signed two votes that contradict each other.
     Equivocation,

@@ -7,22 +7,29 @@ use std::time::Duration;
 
 use anyhow::Context;
 
-use crate::{Alarm, Monitor, create_file};
+use crate::{Alarm, Monitor, OUTAGE_MAX, create_file};
 
 /// In `data_dir`, from when a node ends with an error until it is started again.
 pub const FAILURE_FILE: &str = "failure.txt";
 /// More than a disk that has just refused a write is likely to take.
 const PROBE_BYTES: usize = 4 << 20;
 
-/// Calls `mend` every second, and raises an alarm while it fails. It may wait for the disk.
+/// Calls `mend` every second, and raises an alarm while it fails, or has hung on the disk.
 pub fn keep_mending<M: Fn() -> anyhow::Result<()> + Send + Sync + 'static>(
     monitor: &Monitor,
     mend: M,
 ) -> impl Future<Output = ()> + Send + use<M> {
-    let mend = Arc::new(mend);
+    let (mend, alarms) = (Arc::new(mend), monitor.clone());
     monitor.watchdog(Alarm::DiskFailed, Duration::ZERO).keep_checking(move || {
-        let mend = mend.clone();
-        async move { tokio::task::spawn_blocking(move || mend()).await? }
+        let (mend, alarms) = (mend.clone(), alarms.clone());
+        async move {
+            let mut mending = tokio::task::spawn_blocking(move || mend());
+            if let Ok(outcome) = tokio::time::timeout(OUTAGE_MAX, &mut mending).await {
+                return outcome?;
+            }
+            alarms.raise(Alarm::DiskFailed, "the disk doesn't answer");
+            mending.await?
+        }
     })
 }
 

@@ -122,3 +122,21 @@ async fn lasting_failures_and_panics_raise_alarms() {
         tokio::task::yield_now().await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_disk_that_hangs_raises_an_alarm() {
+    let (monitor, disk) =
+        (Monitor::new("watcher"), std::sync::Arc::new(tokio::sync::Notify::new()));
+    let (runtime, hung) = (tokio::runtime::Handle::current(), disk.clone());
+    let mending = tokio::spawn(node::keep_mending(&monitor, move || {
+        runtime.block_on(hung.notified());
+        Ok(())
+    }));
+    for _ in 0..3 {
+        tokio::time::advance(node::OUTAGE_MAX).await;
+    }
+    let is_raised = monitor.is_raised(node::Alarm::DiskFailed);
+    mending.abort();
+    disk.notify_one();
+    assert!(is_raised);
+}

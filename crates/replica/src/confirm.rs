@@ -126,7 +126,8 @@ impl Replica {
             rewritten.map_err(|error| StoreError::Checkpoint(error.to_string()))?;
         }
         // The checkpoint goes first, since the log may have dropped blocks that the old one needs.
-        checkpoint.save_back()?;
+        // One that is being written is not waited for: a large one would pass for a disk that hangs.
+        checkpoint.check_saved().or_else(|_| checkpoint.save_back())?;
         Ok(log.0.save_back()?)
     }
 
@@ -274,7 +275,10 @@ impl Shared {
 
     fn prune_and_flush(&self, writer: &mut Writer, head: &Head) -> Result<(), ConfirmError> {
         let checkpoint = writer.checkpoints.saved()?;
-        self.history.lock().prune(self.options.history_bytes, checkpoint);
+        // A log on the disk must still reach back to the checkpoint that is there.
+        if self.checkpoint.check_saved().is_ok() || self.log.0.check_saved().is_err() {
+            self.history.lock().prune(self.options.history_bytes, checkpoint);
+        }
         self.flush(writer, head)
     }
 

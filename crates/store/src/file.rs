@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use redb::StorageBackend;
@@ -16,6 +17,12 @@ pub(crate) fn open(path: &Path) -> io::Result<Option<File>> {
         Err(error) if error.kind() == ErrorKind::ReadOnlyFilesystem => File::open(path).map(Some),
         opened => opened.map(Some),
     }
+}
+
+/// Writes to a file that was deleted or moved away succeed, but no restart would find them.
+pub(crate) fn check_is_at(path: &Path, file: &File) -> io::Result<()> {
+    let is_same = std::fs::metadata(path)?.ino() == file.metadata()?.ino();
+    is_same.then_some(()).ok_or_else(|| io::Error::other("another file has taken its place"))
 }
 
 /// Whether a person must mend this, as with a wrong path, or a second process on one folder.

@@ -71,6 +71,11 @@ impl Batch<'_> {
         self.remove_between(&[table.0], &[table.0 + 1])
     }
 
+    /// Whether no row has been lost to damage since [`Batch::mark_whole`].
+    pub fn is_whole(&self) -> Result<bool, Fault> {
+        Ok(self.get(LOSS, &[])?.is_none())
+    }
+
     /// Says that whatever damage took has been made up for.
     pub fn mark_whole(&mut self) -> Result<(), Fault> {
         self.remove(LOSS, &[])
@@ -86,16 +91,18 @@ impl Batch<'_> {
 pub(crate) fn prepare(database: Database) -> Result<Database, Fault> {
     let exists = database.begin_read()?.open_table(ROWS).is_ok();
     if !exists {
-        write(&database, |batch| batch.clear(LOSS))?;
+        write(&database, false, |batch| batch.clear(LOSS))?;
     }
     Ok(database)
 }
 
 pub(crate) fn write<T>(
     database: &Database,
+    is_irreplaceable: bool,
     change: impl FnOnce(&mut Batch) -> Result<T, Fault>,
 ) -> Result<T, Fault> {
-    let transaction = database.begin_write()?;
+    let mut transaction = database.begin_write()?;
+    transaction.set_quick_repair(is_irreplaceable);
     let mut batch = Batch { rows: transaction.open_table(ROWS)?, is_changed: false };
     let (outcome, is_changed) = (change(&mut batch)?, batch.is_changed);
     drop(batch);
@@ -133,7 +140,7 @@ pub(crate) fn page(database: &Database, table: Table, first: &[u8]) -> Result<Ve
 
 /// Copies the intact rows of `damaged`: from each end, as far as its pages can be followed.
 pub(crate) fn salvage(damaged: Option<&Database>, new: &Database) -> Result<(), Fault> {
-    write(new, |batch| {
+    write(new, false, |batch| {
         for (damaged, is_backward) in damaged.into_iter().flat_map(|it| [(it, false), (it, true)]) {
             let _at_the_damage = contain(|| {
                 let rows = damaged.begin_read()?.open_table(ROWS)?;

@@ -18,6 +18,7 @@ const CACHE_BYTES: usize = 2 << 20;
 pub struct Store {
     path: PathBuf,
     open: RwLock<Open>,
+    is_irreplaceable: bool,
 }
 
 struct Open {
@@ -67,14 +68,21 @@ impl Store {
     /// Opens the file, or starts one. A disk that is full or failing is no error here.
     pub fn open(path: &Path) -> Result<Self, Error> {
         let open = Open::at(path).map_err(|fault| error(path, fault))?;
-        Ok(Self { path: path.to_owned(), open: RwLock::new(open) })
+        Ok(Self { path: path.to_owned(), open: RwLock::new(open), is_irreplaceable: false })
+    }
+
+    /// For rows that can't be fetched again, at the price of a second sync in each commit. Without
+    /// it, damage that is found after a crash undoes the last commit unnoticed, or costs every row.
+    pub fn irreplaceable(self) -> Self {
+        Self { is_irreplaceable: true, ..self }
     }
 
     /// A store on a file that the caller provides, such as a simulated one. It mends nothing.
     pub fn on(backend: impl StorageBackend) -> Result<Self, Error> {
         let path = PathBuf::from("a backend");
         let database = Some(open_on(backend, true).map_err(|fault| error(&path, fault))?);
-        Ok(Self { path, open: RwLock::new(Open { database, place: Place::Given, moves: 0 }) })
+        let open = RwLock::new(Open { database, place: Place::Given, moves: 0 });
+        Ok(Self { path, open, is_irreplaceable: false })
     }
 
     /// A row's value.
@@ -104,7 +112,7 @@ impl Store {
     /// Makes a batch of changes, which is durable if [`Store::check_saved`] then passes. After a
     /// fault `change` runs again, and may find its changes made.
     pub fn write<T>(&self, change: impl Fn(&mut Batch) -> Result<T, Fault>) -> Result<T, Error> {
-        self.attempt(|database| rows::write(database, &change))
+        self.attempt(|database| rows::write(database, self.is_irreplaceable, &change))
     }
 
     /// Whether no row has been lost to damage since [`Batch::mark_whole`].
@@ -112,16 +120,21 @@ impl Store {
         Ok(self.get(LOSS, &[])?.is_none())
     }
 
-    /// Fails, with the cause, while the rows are only in memory.
+    /// Fails, with the cause, while the rows are only in memory, or their file is gone.
     pub fn check_saved(&self) -> Result<(), Error> {
         match &self.open.read().place {
             Place::Memory { reason, .. } => Err(error(&self.path, reason)),
-            Place::Disk(_) | Place::Given => Ok(()),
+            Place::Disk(file) => {
+                file::check_is_at(&self.path, file).map_err(|it| error(&self.path, it))
+            }
+            Place::Given => Ok(()),
         }
     }
 
-    /// Returns the rows to the disk, if they are only in memory. Call it now and then.
+    /// Returns the rows to the disk, if they aren't there. Call it now and then. It waits for any
+    /// write that is under way, so it hangs if the disk does.
     pub fn save_back(&self) -> Result<(), Error> {
+        self.write(|_| Ok(()))?;
         if self.check_saved().is_ok() {
             return Ok(());
         }
@@ -212,6 +225,11 @@ impl Open {
     }
 
     fn save_back(&mut self, path: &Path) -> Result<(), Fault> {
+        if let Place::Disk(file) = &self.place
+            && let Err(gone) = file::check_is_at(path, file)
+        {
+            self.recover(path, gone.into())?;
+        }
         let Place::Memory { bytes, reason, is_file_damaged } = &mut self.place else {
             return Ok(());
         };

@@ -4,6 +4,9 @@
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::Barrier;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
 
 use store::{Store, Table};
 
@@ -110,4 +113,54 @@ fn a_file_that_is_in_use_is_refused_by_name_and_left_alone() {
     let store = filled(&path);
     assert!(Store::open(&path).err().unwrap().to_string().contains("store.redb"));
     assert_eq!(survivors(&store), usize::from(ROWS));
+}
+
+/// What a crash leaves is the file as it is while it is open.
+#[test]
+fn a_bit_that_flips_after_a_crash_costs_one_row_and_undoes_no_commit() {
+    for key in [ROWS - 1, 77] {
+        let folder = tempfile::tempdir().unwrap();
+        let [path, left] = ["store.redb", "left.redb"].map(|name| folder.path().join(name));
+        let store = Store::open(&path).unwrap().irreplaceable();
+        (0..ROWS).for_each(|key| store.write(|it| it.insert(TABLE, &[key], &value(key))).unwrap());
+        let mut bytes = std::fs::read(&path).unwrap();
+        let (mut from, row) = (0, value(key));
+        while let Some(at) = bytes[from..].windows(303).position(|it| it == row) {
+            from += at + 100;
+            bytes[from] ^= 1;
+        }
+        std::fs::write(&left, bytes).unwrap();
+        assert_eq!(survivors(&Store::open(&left).unwrap()), usize::from(ROWS) - 1);
+    }
+}
+
+#[test]
+fn a_file_that_is_deleted_under_an_open_store_does_not_count_as_saved_and_is_written_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("data/store.redb");
+    let store = filled(&path);
+    std::fs::remove_dir_all(path.parent().unwrap()).unwrap();
+    assert!(store.check_saved().is_err());
+    store.save_back().unwrap();
+    drop(store);
+    assert_eq!(survivors(&Store::open(&path).unwrap()), usize::from(ROWS));
+}
+
+#[test]
+fn saving_back_waits_for_a_write_that_hangs() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = filled(&folder.path().join("store.redb"));
+    let (has_begun, has_ended) = (Barrier::new(2), AtomicBool::new(false));
+    let hang = |_: &mut store::Batch| {
+        has_begun.wait();
+        std::thread::sleep(Duration::from_millis(200));
+        has_ended.store(true, SeqCst);
+        Ok(())
+    };
+    std::thread::scope(|scope| {
+        scope.spawn(|| store.write(hang).unwrap());
+        has_begun.wait();
+        store.save_back().unwrap();
+        assert!(has_ended.load(SeqCst));
+    });
 }

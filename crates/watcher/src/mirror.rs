@@ -1,4 +1,4 @@
-//! Copies of the rows of Quay that a challenge needs. All of it can be fetched again.
+//! Copies of the rows of Quay that a challenge needs. An honest Quay can give them all again.
 
 use std::{num::NonZeroU32, path::Path, sync::Arc};
 
@@ -18,9 +18,9 @@ use store::{Batch, Fault, Store, Table};
 const ROWS: Table = Table(1);
 /// Each lot with its signatures.
 const LOTS: Table = Table(2);
-/// For each lot of a roll that this node signed, an old lot that the roll spends. While that is
-/// unspent the roll can still be mined, whatever Quay says.
-const ROLLED: Table = Table(3);
+/// For each lot of a Sweep that this node signed, a deposit that the Sweep spends. While that is
+/// unspent the Sweep can still be mined, whatever Quay says.
+const SIGNED: Table = Table(3);
 /// Every lot below this has been looked at.
 const COPIED: Table = Table(4);
 
@@ -39,7 +39,7 @@ pub struct Mirror {
 impl Mirror {
     /// Opens the mirror in `folder`, or starts one there.
     pub fn open(folder: &Path, one_in: NonZeroU32) -> anyhow::Result<Self> {
-        let store = Store::open(&folder.join("mirror.redb"))?;
+        let store = Store::open(&folder.join("mirror.redb"))?.irreplaceable();
         let state = load(&store)?;
         let one_in = u64::from(one_in.get());
         let share = u64::from(std::process::id()) % one_in;
@@ -61,10 +61,11 @@ impl Mirror {
         self.store.save_back()
     }
 
-    /// Saves the graphs of a roll's new lots, with the rows that they are derived from. A captured
-    /// Quay could otherwise hold the signed roll back, drop its graphs, and then claim its lots.
-    pub fn keep_roll(&self, state: &State, plan: &Plan) -> anyhow::Result<()> {
-        let old = plan.sweep.rolled_coins().first().context("the plan rolls no lot")?.outpoint;
+    /// Saves the graphs of a plan's new lots, with the rows that they are derived from. A captured
+    /// Quay could otherwise hold the signed Sweep back and drop its graphs, or after a crash show
+    /// other lots under their numbers, and then claim the lots.
+    pub fn keep_graphs(&self, state: &State, plan: &Plan) -> anyhow::Result<()> {
+        let deposit = plan.sweep.deposits.first().context("it sweeps no deposit")?.coin.outpoint;
         let trees = state.seed_trees.len() as u64;
         let entry = |key: Blob| Some(Entry { value: state.read(&key)?, key });
         let lacking = self.lacking_rows(plan.signers.roster, trees).into_iter().map(entry);
@@ -86,7 +87,7 @@ impl Mirror {
             }
             for (id, row) in &rows {
                 batch.insert(LOTS, &key(*id), row)?;
-                batch.insert(ROLLED, &key(*id), &codec::encode(&old))?;
+                batch.insert(SIGNED, &key(*id), &codec::encode(&deposit))?;
             }
             Ok(None)
         })?;
@@ -96,9 +97,9 @@ impl Mirror {
         Ok(self.store.check_saved()?)
     }
 
-    /// The old lot that must be spent before this one's graph is dropped, if there is one.
-    pub(crate) fn rolled_from(&self, id: LotId) -> anyhow::Result<Option<OutPoint>> {
-        self.read(ROLLED, &key(id))
+    /// The deposit that must be spent before this one's graph is dropped, if there is one.
+    pub(crate) fn swept_from(&self, id: LotId) -> anyhow::Result<Option<OutPoint>> {
+        self.read(SIGNED, &key(id))
     }
 
     /// The keys of the rows that it lacks, of a Quay with this newest roster and this many trees.
@@ -163,12 +164,12 @@ impl Mirror {
         Ok(self.store.write(|batch| {
             for graph in new {
                 let lot = key(LotId(graph.0.output.number));
-                if batch.get(ROLLED, &lot)?.is_none() || batch.get(LOTS, &lot)?.is_none() {
+                if batch.get(SIGNED, &lot)?.is_none() || batch.get(LOTS, &lot)?.is_none() {
                     batch.insert(LOTS, &lot, &codec::encode(graph))?;
                 }
             }
             for id in gone {
-                batch.remove(ROLLED, &key(*id))?;
+                batch.remove(SIGNED, &key(*id))?;
                 batch.remove(LOTS, &key(*id))?;
             }
             batch.insert(COPIED, &[], &codec::encode(&copied))

@@ -4,11 +4,12 @@
 //! The replica can't say: a crash loses its newest blocks, and a captured Quay may then show others.
 
 use std::{
-    path::Path,
+    path::{Path, PathBuf},
     sync::{Arc, OnceLock},
     time::Duration,
 };
 
+use anyhow::Context;
 use bitcoin::OutPoint;
 use cosigner::{Keeper, Refusal};
 use ledger::{State, bridge::Plan, codec};
@@ -26,6 +27,8 @@ const RETRY: Duration = Duration::from_millis(250);
 #[derive(Clone)]
 pub struct Logbook {
     store: Arc<Store>,
+    /// A file that the owner creates to let it sign again after damage.
+    consent: PathBuf,
     mirror: Mirror,
     /// Keelchain's height when this run began. The disk may lack what earlier runs signed, so a view
     /// must reach this far before it can show that a lot is not in the vault already.
@@ -35,13 +38,27 @@ pub struct Logbook {
 impl Logbook {
     /// Opens the logbook in `folder`, or starts one.
     pub fn open(folder: &Path, mirror: Mirror) -> anyhow::Result<Self> {
-        let store = Arc::new(Store::open(&folder.join("logbook.redb"))?);
-        Ok(Self { store, mirror, began_at: Arc::default() })
+        let store = Arc::new(Store::open(&folder.join("logbook.redb"))?.irreplaceable());
+        let consent = folder.join("accept-logbook-loss");
+        Ok(Self { store, consent, mirror, began_at: Arc::default() })
     }
 
-    /// Returns it and the mirror to the disk if they are only in memory, or says why it can't.
-    pub(super) fn save_back(&self) -> Result<(), store::Error> {
-        self.store.save_back().and(self.mirror.save_back())
+    /// Returns it and the mirror to the disk if they are only in memory, or says why it is unfit.
+    pub(super) fn save_back(&self) -> anyhow::Result<()> {
+        self.store.save_back().and(self.mirror.save_back())?;
+        self.check_whole()
+    }
+
+    /// Nobody can give lost entries back, so it is for a person to say that it may go on.
+    fn check_whole(&self) -> anyhow::Result<()> {
+        if !self.store.is_whole()? {
+            std::fs::remove_file(&self.consent).with_context(|| {
+                let consent = self.consent.display();
+                format!("the logbook was damaged: if Quay is honest, create the file {consent}")
+            })?;
+            self.store.write(|batch| batch.mark_whole())?;
+        }
+        Ok(())
     }
 
     /// Takes Keelchain's height. It allows no graph until then.
@@ -60,9 +77,12 @@ impl Logbook {
 
     /// Whether `graph` is the lot's first, which is on the disk when this returns.
     fn enter(&self, lot: OutPoint, graph: BatchId) -> anyhow::Result<bool> {
+        self.check_whole()?;
         let (lot, graph) = (codec::encode(&lot), codec::encode(&graph));
         let is_first = self.store.write(|batch| match batch.get(GRAPHS, &lot)? {
             Some(signed) => Ok(signed == graph),
+            // This very look-up may have met the damage.
+            None if !batch.is_whole()? => Ok(false),
             None => batch.insert(GRAPHS, &lot, &graph).map(|()| true),
         })?;
         self.store.check_saved()?;
@@ -85,7 +105,7 @@ impl Keeper for Logbook {
         is_first.then_some(()).ok_or(Refusal::SecondGraph(lot))
     }
 
-    fn keep_roll(&self, state: &State, plan: &Plan) -> Result<(), Refusal> {
-        self.mirror.keep_roll(state, plan).map_err(|error| Refusal::Unkept(error.to_string()))
+    fn keep_graphs(&self, state: &State, plan: &Plan) -> Result<(), Refusal> {
+        self.mirror.keep_graphs(state, plan).map_err(|error| Refusal::Unkept(error.to_string()))
     }
 }

@@ -15,7 +15,7 @@ fn the_graphs_of_a_signed_roll_are_kept_and_quay_cant_replace_them() {
     let (fare, _) = world.signed_roll(0);
     let plan = world.state.plans.get(&world.plan_of(fare)).unwrap().clone();
     let open = || Mirror::open(folder.path(), NonZero::<u32>::MIN).unwrap();
-    open().keep_roll(&world.state, &plan).unwrap();
+    open().keep_graphs(&world.state, &plan).unwrap();
 
     let (mirror, id) = (open(), plan.lots[0]);
     let holds_a_valid_graph = || {
@@ -24,7 +24,7 @@ fn the_graphs_of_a_signed_roll_are_kept_and_quay_cant_replace_them() {
     };
     assert!(holds_a_valid_graph());
     world.state.graphs.update(&id, |graph| Arc::make_mut(graph).claims.remove(&OperatorId(0)));
-    assert!(mirror.keep_roll(&world.state, &plan).is_err());
+    assert!(mirror.keep_graphs(&world.state, &plan).is_err());
     assert!(holds_a_valid_graph());
 }
 

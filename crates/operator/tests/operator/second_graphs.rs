@@ -6,7 +6,7 @@ use cosigner::{Answer, Call, Collector, Cosigner, Feed, Identity, Part, Refusal}
 use graph::{Claimant, Coin, RosterId};
 use ledger::{
     NetworkId, State,
-    bridge::{Member, PlanId, View},
+    bridge::{LotId, Member, PlanId, View},
 };
 use operator::Logbook;
 use rehearsal::world::{World, coins};
@@ -23,9 +23,13 @@ struct Captured {
 
 impl Captured {
     fn new() -> Self {
+        Self::depositing(2)
+    }
+
+    fn depositing(amount: u64) -> Self {
         let mut world = World::new();
         world.open().unwrap();
-        let [deposit] = world.deposit([coins(2)]);
+        let [deposit] = world.deposit([coins(amount)]);
         let (plan, mut forged) = (world.plan_of(deposit), world.state.clone());
         let lot = forged.plans.get(&plan).unwrap().lots[0];
         forged.lots.update(&lot, |lot| {
@@ -34,8 +38,12 @@ impl Captured {
         Self { world, deposit, plan, forged }
     }
 
-    /// Starts the honest operator on `disk`, and asks for its shares of the lot's graph in `state`.
-    fn ask(&self, disk: &TempDir, state: &State, view: &View) -> Result<(), Refusal> {
+    fn lot(&self) -> LotId {
+        self.world.state.plans.get(&self.plan).unwrap().lots[0]
+    }
+
+    /// Every operator. The first is the honest one, on `disk`.
+    fn start(&self, disk: &TempDir, state: &State, view: &View) -> (Vec<Cosigner>, Feed) {
         let mirror = Mirror::open(disk.path(), NonZero::<u32>::MIN).unwrap();
         let logbook = Logbook::open(disk.path(), mirror).unwrap();
         logbook.begin_at(self.world.view.tip().unwrap().height);
@@ -48,12 +56,33 @@ impl Captured {
         let founders = state.rosters.get(&RosterId(0)).unwrap().clone();
         let mut signers = vec![start(&keypairs[0]).guarding(founders, logbook)];
         signers.extend(keypairs[1..].iter().map(start));
+        (signers, feed)
+    }
 
+    /// Starts the honest operator on `disk`, and asks for its shares of the lot's graph in `state`.
+    fn ask(&self, disk: &TempDir, state: &State, view: &View) -> Result<(), Refusal> {
+        self.ask_for(Part::Graph(self.lot()), disk, state, view)
+    }
+
+    /// Has the lot's graph stored, and asks likewise for its shares of the Sweep.
+    fn ask_for_the_sweep(&mut self, disk: &TempDir) -> Result<(), Refusal> {
+        self.world.sign_plan(self.plan);
+        self.ask_for(Part::Sweep(RosterId(0)), disk, &self.world.state, &self.world.view)
+    }
+
+    fn ask_for(
+        &self,
+        part: Part,
+        disk: &TempDir,
+        state: &State,
+        view: &View,
+    ) -> Result<(), Refusal> {
+        let (signers, feed) = self.start(disk, state, view);
         let (plan, row) = (self.plan, state.plans.get(&self.plan).unwrap());
-        let (part, caller) = (Part::Graph(row.lots[0]), Member::Sequencer(row.coordinator));
+        let caller = Member::Sequencer(row.coordinator);
         let task = part.task(state, row, &state.sweep_draft(row).unwrap()).unwrap();
         let mut collector = Collector::new(task);
-        for (signer, keypair) in signers.iter().zip(keypairs) {
+        for (signer, keypair) in signers.iter().zip(&self.world.cast.operators) {
             let answer = signer.answer(state, &feed, caller, &Call::Nonces { plan, part })?;
             let Answer::Nonces(nonces) = answer else { panic!("{answer:?}") };
             collector.add_nonces(&keypair.x_only_public_key().0, &nonces).unwrap();
@@ -88,6 +117,62 @@ fn nor_while_its_view_is_still_passing_through_the_blocks_before_the_sweep() {
     it.world.sweep(it.deposit);
     it.world.mine(1);
     assert_eq!(it.ask(&tempdir().unwrap(), &it.forged, &early_view), Err(Refusal::Behind));
+}
+
+/// The replica is flushed, and the mirror follows it, only some seconds later.
+#[test]
+fn a_crash_just_after_it_signed_a_sweep_does_not_cost_it_the_graph() {
+    let (mut it, disk) = (Captured::new(), tempdir().unwrap());
+    assert_eq!(it.ask_for_the_sweep(&disk), Ok(()));
+    let mirror = Mirror::open(disk.path(), NonZero::<u32>::MIN).unwrap();
+    let (lot, signatures) = mirror.graph(it.lot()).unwrap().unwrap();
+    mirror.state().lot_graph(&lot).unwrap().verify(&signatures).unwrap();
+}
+
+#[test]
+fn nor_if_it_signed_that_sweep_as_a_rescuer() {
+    let (mut it, disk) = (Captured::new(), tempdir().unwrap());
+    it.world.sign_plan(it.plan);
+    let (state, call) = (&it.world.state, Call::Rescue { plan: it.plan });
+    let caller = Member::Sequencer(state.plans.get(&it.plan).unwrap().coordinator);
+    let (signers, feed) = it.start(&disk, state, &it.world.view);
+    signers[0].answer(state, &feed, caller, &call).unwrap();
+    drop(signers);
+    let mirror = Mirror::open(disk.path(), NonZero::<u32>::MIN).unwrap();
+    assert!(mirror.graph(it.lot()).unwrap().is_some());
+}
+
+/// The mirror holds one graph for each number, so it could guard only one of the two lots.
+#[test]
+fn after_a_crash_it_signs_no_sweep_whose_lot_has_the_number_of_another() {
+    let (mut first, mut second) = (Captured::depositing(2), Captured::depositing(3));
+    let disk = tempdir().unwrap();
+    assert_eq!(first.lot(), second.lot());
+    assert_eq!(first.ask_for_the_sweep(&disk), Ok(()));
+    let refusal = second.ask_for_the_sweep(&disk).unwrap_err();
+    assert!(refusal.to_string().contains("to a second lot"), "{refusal}");
+}
+
+#[test]
+fn with_a_damaged_logbook_it_signs_no_graph_until_its_owner_accepts_the_loss() {
+    let (it, disk) = (Captured::new(), tempdir().unwrap());
+    let (honest, view) = (&it.world.state, &it.world.view);
+    assert_eq!(it.ask(&disk, honest, view), Ok(()));
+    let key = ledger::codec::encode(&honest.lots.get(&it.lot()).unwrap().output.outpoint);
+    let path = disk.path().join("logbook.redb");
+    let mut bytes = std::fs::read(&path).unwrap();
+    while let Some(at) = bytes.windows(key.len()).position(|it| it == &key[..]) {
+        bytes[at] ^= 1;
+    }
+    std::fs::write(&path, bytes).unwrap();
+    for _restart in 0..2 {
+        assert!(matches!(it.ask(&disk, &it.forged, view), Err(Refusal::Unkept(_))));
+    }
+
+    let consent = disk.path().join("accept-logbook-loss");
+    std::fs::write(&consent, "").unwrap();
+    assert_eq!(it.ask(&disk, honest, view), Ok(()));
+    assert!(!consent.exists(), "the next loss needs a consent of its own");
 }
 
 /// What is left: nothing but its disk knew of the first graph.

@@ -53,3 +53,16 @@ fn a_running_replica_serves_no_damaged_block_and_writes_its_files_again() {
     drop(follower);
     assert_same_head(&open(), &chain.leader);
 }
+
+/// A disk that is nearly full has room for blocks, which reuse pages, and none for a checkpoint.
+#[test]
+fn no_block_is_dropped_for_a_checkpoint_that_is_only_in_memory() {
+    let (chain, folder) = (Chain::new(10), tempfile::tempdir().unwrap());
+    std::fs::create_dir(folder.path().join("checkpoint.new")).unwrap();
+    let open = || Replica::open(folder.path(), &chain.genesis, forgetful()).unwrap();
+    let follower = open();
+    (0..20).for_each(|_| follower.confirm(vec![chain.grow(1, 5)]).unwrap());
+    assert!(follower.mend().is_err());
+    drop(follower);
+    assert_same_head(&open(), &chain.leader);
+}

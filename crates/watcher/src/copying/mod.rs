@@ -130,21 +130,21 @@ impl Copier {
         let rows = self.source.read(&spent.iter().map(keys::lots).collect::<Vec<_>>()).await?;
         let mut gone = Vec::new();
         for (id, row) in spent.into_iter().zip(rows) {
-            if row.is_none() && !self.awaits_roll(keelchain, id).await? {
+            if row.is_none() && !self.awaits_sweep(keelchain, id).await? {
                 gone.push(id);
             }
         }
         if gone.is_empty() { Ok(()) } else { self.store(Vec::new(), gone).await }
     }
 
-    /// Whether this is a lot of a roll that this node signed, and that could still be mined.
-    async fn awaits_roll(
+    /// Whether this is a lot of a Sweep that this node signed, and that could still be mined.
+    async fn awaits_sweep(
         &self,
         keelchain: &keel_client::Client,
         id: LotId,
     ) -> anyhow::Result<bool> {
-        let Some(old) = self.mirror.rolled_from(id)? else { return Ok(false) };
-        let Some(spender) = keelchain.spenders(&[old]).await?.pop().flatten() else {
+        let Some(deposit) = self.mirror.swept_from(id)? else { return Ok(false) };
+        let Some(spender) = keelchain.spenders(&[deposit]).await?.pop().flatten() else {
             return Ok(true);
         };
         let burial_blocks = u32::from(self.mirror.state().params().burial_blocks);
