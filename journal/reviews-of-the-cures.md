@@ -71,3 +71,32 @@ The wallet now keeps the rejected requests, and takes the one that landed as thi
 
 **What held, by reading.** A kill at each step of `send`, `withdraw` and `deposit`. The count of refusals, with 3 sequencers and 39 operators lying. The floor across handovers, and reading one's own writes.
 The list of withdrawals when one in its middle is forgotten. Every spelling of an account. The CSV payer's journal.
+
+## Failing disks
+
+The aim was to make a node lose what it had saved and go on as if it hadn't. The tests are in the operator's `second_graphs.rs`, and in the store's and the replica's `damage.rs`.
+
+**A crash could leave an operator without the graph of a lot that it had signed (high, fixed).** It saved graphs before signing only for rolls, and not even then if it signed as a rescuer. Others reached its disk up to 5 s later,
+through the mirror. Worse, the mirror could be ahead of the replica: after a crash a captured Quay could give a number to a second lot, whose graph the mirror would never copy. Twelve sequencers could then claim that lot unopposed
+(this last step is reasoned). Now every signature on a Sweep passes one gate, which saves the graphs and refuses a number that is taken. It costs a synced write for each plan, and two derivations of 0.4 ms beside the 14 ms of signing a lot.
+Tests: `a_crash_just_after_it_signed_a_sweep_does_not_cost_it_the_graph` and the two after it.
+
+**The log was pruned for a checkpoint that was only in memory (medium, fixed).** A disk that is nearly full takes blocks, which reuse pages, and no checkpoint. After a restart the files didn't fit together, the node refused to start,
+and its state was gone. Sequencers with disks of one size could all get there together (reasoned). Test: `no_block_is_dropped_for_a_checkpoint_that_is_only_in_memory`.
+
+**One bit and a crash undid a commit unnoticed (medium, fixed).** redb takes a damaged last commit for a torn one and goes back, so the store said that it was whole. A bit in an older page cost all 200 rows of the test.
+The logbook and the mirror now commit in two phases, with redb's quick repair, and lose one row and say so. The replica doesn't pay that second sync, since its rows can be fetched again. Test: `a_bit_that_flips_after_a_crash_costs_one_row_and_undoes_no_commit`.
+
+**A damaged logbook signed a second graph (medium, fixed).** Nothing read its mark of loss. Now it signs no graph, and raises `disk_failed`, until its owner creates a file. With the veto on, deposits wait for that.
+Test: `with_a_damaged_logbook_it_signs_no_graph_until_its_owner_accepts_the_loss`.
+
+**A disk that hung raised no alarm (medium, fixed for writes).** The check each second never touched the store, and had no time limit. Tests: `saving_back_waits_for_a_write_that_hangs`, and the node's `a_disk_that_hangs_raises_an_alarm`.
+
+**Rows written to a deleted file counted as saved (low, fixed).** Now the store checks that its file is still at its path, and writes it again. Test: `a_file_that_is_deleted_under_an_open_store_does_not_count_as_saved_and_is_written_again`.
+
+**Open, all low and reasoned.** A read that hangs raises no alarm. A graph that damage takes, and that Quay won't give again, is missed in silence. A flip of the bit in redb's header that picks the commit still undoes one.
+A logbook that is deleted while the node is down reads as new. A disk that fails every read for a while costs all of a file's rows, though the file is kept as `.damaged`.
+A crash while only one of the replica's two files is in memory, just after a snapshot or a handover, can still make the node refuse to start. It names the remedy.
+
+**What held, by reading.** A kill at any point of a salvage or of saving back leaves the old file or the new, with its mark of loss. Nothing is signed on rows that are only in memory, and the engine prunes no block that isn't on the disk.
+No row is served without its checksum.
