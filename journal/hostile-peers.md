@@ -19,7 +19,8 @@ open unless someone remembered to wrap them. The limiter now lives in `node::ser
 
 The signers' waiting room dropped the oldest calls, so no number of addresses could keep a member out. Sharing by address alone would
 lose that: 128 addresses leave each party 1 MiB (derived), and a coordinator keeps 512 calls open. So a connection that has carried a signed
-call is counted as that member's, with the weight of 32 addresses.
+call is counted as that member's, with the weight of 32 addresses if it is a sequencer.
+Greed was at first what a party held at that moment. [A later review](reviews-of-the-cures.md#bytes-from-peers-and-strangers) froze followers with that.
 
 For time, a token bucket for each address would hold a busy relay back while the thread was idle. Deficit round robin holds nobody back: a party that has
 used 5 ms yields until the others have run.
@@ -93,7 +94,7 @@ The whole bridge at half the peak for 20 blocks, one run of each on that machine
 ## What is left
 
 - The links decrypt on the thread that votes, before a peer's bytes are counted. Only their rate of messages bounds that.
-- A peer can ask for full blocks and read them slowly. The queue for it was 256 messages and is now 32, or 128 MiB (derived; no test holds a link half open).
+- A peer can ask for full blocks and read them slowly. The queue for it was 256 messages and is now 32, and 8 more are being sent: 160 MiB for each such peer (derived; no test holds a link half open).
 - A follower that is behind holds up to 33 runs. A leader that fills its blocks with the dearest requests could take that past 256 MiB (derived).
 - Strangers behind a member's own proxy can keep out its first call, before it has proved itself.
 - A snapshot can still be dragged out to a second for each MiB of the state, by each cheat in turn.

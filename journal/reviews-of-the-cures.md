@@ -100,3 +100,30 @@ A crash while only one of the replica's two files is in memory, just after a sna
 
 **What held, by reading.** A kill at any point of a salvage or of saving back leaves the old file or the new, with its mark of loss. Nothing is signed on rows that are only in memory, and the engine prunes no block that isn't on the disk.
 No row is served without its checksum.
+
+## Bytes from peers and strangers
+
+The aim was to halt Quay, freeze a follower or fill a node. All four findings had one cause: [the cure](hostile-peers.md) charged for what a party sends, and not for what it asks for or how long it sits.
+
+**Cheats that sat on a node's room froze its followers (high, fixed).** Room was taken only from a party that held twice as much at that moment. With 39 addresses and 3 sequencers holding equal weights, no answer over half a MiB
+could leave, and a run can't be split. One operator alone, with the weight of 32 addresses, would have stopped any run over 2 MiB, and 39 would have kept a signer's first call out (derived). Now greed is memory over the last 25 s,
+it outlasts a reconnection, an operator weighs as one address, and the API's snapshots come in 192 KiB chunks: `relay`'s `crowds::cheats_that_sit_on_all_of_a_nodes_room_dont_keep_a_large_block_from_a_follower`.
+
+**One address held every follower back (high, fixed).** Reads of blocks had one queue for all. Behind 8,000 calls for an old block, three new ones took 19.6 s to reach a follower, and a second is enough to bench an operator.
+Now a party has 8 places in that queue, and they take 0.03 s: `crowds::a_stranger_that_asks_for_old_blocks_by_the_thousand_doesnt_hold_up_a_follower`.
+
+**Three sequencers kept a fourth from ever getting a snapshot (high, fixed).** Their questions filled the one queue that the links have for a channel, so a sequencer with an empty disk got no answer from anyone. The three could then halt Quay by not voting.
+Now peers take turns, and it is back in 6 s: `cluster_quay`'s `questions::questions_about_snapshots_dont_keep_a_sequencer_with_no_disk_from_getting_one`.
+
+**A question of 42 bytes fetched 4 MiB, 500 times a second (medium, fixed).** The block was the cheat's own, and never proposed. One cheat grew a victim by 321 MiB, and could have filled its link (reasoned).
+Now a peer is sent at most 16 MiB of answers a second, and it grew by 88: `questions::asking_for_a_full_block_again_and_again_neither_halts_nor_grows_a_sequencer`.
+
+**Open, all reasoned.**
+
+- Medium: cheats that fill a node's room only for instants, while a large run is leaving, build up no history and can have its follower hung up on. Some hundreds of addresses that sit can still keep large runs in, and some thousands a member's first call.
+- Medium: blocks of the dearest requests can take a lagging follower past 256 MiB, and a node that reads four such runs for strangers. So can two sequencers that read their blocks slowly.
+- Medium: cheats' forwarded requests can fill that channel's queue as the snapshots' was, so that a request waits for the turn of the sequencer that took it.
+- Low: two networks of strangers can take all 1,024 places for handshakes on a peer address that has no firewall. Whoever overhears a signed call can pose as that member to that node's limiter.
+
+**What held.** `growth::` passed 12 times in 12 on 8 cores, at 182 MiB at most. Its one failure was on code from before a head was charged as it is parsed, when headers took up to 314 MiB.
+By reading: a body in another encoding gets no vote, a leader can't ratchet honest clocks ahead, and a replayed handshake reserves nothing for its peer. Slow links were not tried.

@@ -23,7 +23,7 @@ use crate::timing::{FETCH_RETRY, FETCH_TIMEOUT};
 use crate::voter::Voter;
 use crate::{
     Activity, Application, Block, BlockFormat, Chain, Channel, Epochs, Evidence, Inbox, Links,
-    Member, Outbox, Runtime, StartError, Status, Taps, Timing,
+    Member, Outbox, Runtime, StartError, Status, Taps, Timing, answers,
 };
 
 /// Proposals held from each peer until their view comes.
@@ -93,7 +93,8 @@ where
     let repairing = repairing(me, links.peers.clone(), links.blocker.clone());
     let pace = Pace::new(context.current());
     let paced = Paced::new(context.child("repair"), pace.clone());
-    let repairer = repair::init(paced, repairing, links.take(&context, Channel::BlockRepair));
+    let ends = answers::charged(&context, links.take(&context, Channel::BlockRepair));
+    let repairer = repair::init(paced, repairing, ends);
     let genesis = config.genesis.clone();
     let (store, marshal) =
         stores.marshal(context.child("store"), &epochs, config.format, genesis).await?;

@@ -6,6 +6,7 @@
 //! and [`Evidence`] of equivocation. It knows nothing of the ledger, so that its slow generic code is
 //! compiled once. The same code runs over [`tcp`] and in commonware's seeded simulator.
 
+mod answers;
 mod block;
 mod chain;
 mod closing;

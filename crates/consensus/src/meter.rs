@@ -20,24 +20,28 @@ pub(crate) struct Metered<R, C> {
 
 /// The bytes that each peer has had let through in the current second.
 #[derive(Debug)]
-struct Meter<P> {
+pub(crate) struct Meter<P> {
     bytes_max: usize,
     since: SystemTime,
     spent_bytes: BTreeMap<P, usize>,
 }
 
 impl<P: Ord> Meter<P> {
-    fn new(bytes_max: usize) -> Self {
+    pub fn new(bytes_max: usize) -> Self {
         Self { bytes_max, since: SystemTime::UNIX_EPOCH, spent_bytes: BTreeMap::new() }
     }
 
-    fn spend(&mut self, peer: P, size_bytes: usize, now: SystemTime) -> bool {
+    pub fn spent_bytes(&mut self, peer: P, now: SystemTime) -> &mut usize {
         if !now.duration_since(self.since).is_ok_and(|age| age < Duration::from_secs(1)) {
             self.since = now;
             self.spent_bytes.clear();
         }
-        let spent_bytes = self.spent_bytes.entry(peer).or_default();
-        let fits = *spent_bytes + size_bytes <= self.bytes_max;
+        self.spent_bytes.entry(peer).or_default()
+    }
+
+    pub fn spend(&mut self, peer: P, size_bytes: usize, now: SystemTime) -> bool {
+        let (bytes_max, spent_bytes) = (self.bytes_max, self.spent_bytes(peer, now));
+        let fits = *spent_bytes + size_bytes <= bytes_max;
         *spent_bytes += if fits { size_bytes } else { 0 };
         fits
     }

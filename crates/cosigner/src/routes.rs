@@ -43,11 +43,12 @@ impl Door {
         }
         let envelope: Envelope = codec::decode(&body).map_err(|_| Refusal::Unauthenticated)?;
         self.me.authenticate(self.replica.head().state(), &envelope)?;
-        connection.vouch(envelope.caller);
-        let calls_max = match envelope.caller {
-            Member::Sequencer(_) => COORDINATOR_CALLS_MAX,
-            Member::Operator(_) => OPERATOR_CALLS_MAX,
+        // All operators but one may cheat, so each gets no more room than an address.
+        let (calls_max, shares) = match envelope.caller {
+            Member::Sequencer(_) => (COORDINATOR_CALLS_MAX, node::SHARES_MAX),
+            Member::Operator(_) => (OPERATOR_CALLS_MAX, 1),
         };
+        connection.vouch(envelope.caller, shares);
         let make = || Arc::new(Semaphore::new(calls_max));
         let places = self.places.lock().entry(envelope.caller).or_insert_with(make).clone();
         let _place = places.try_acquire().map_err(|_| Refusal::Busy)?;

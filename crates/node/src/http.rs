@@ -16,6 +16,7 @@ use hyper_util::server::graceful::GracefulShutdown;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
 
 use crate::Shutdown;
 use crate::limiter::{Caller, Limiter};
@@ -58,6 +59,8 @@ fn allow_open_files() -> std::io::Result<()> {
 /// Every call passes the [limiter](crate::Caller) first.
 pub async fn serve(listener: TcpListener, router: Router, shutdown: Shutdown) {
     let (router, limiter) = (router.with_state(()), Limiter::new());
+    let mut sampling = JoinSet::new();
+    sampling.spawn(limiter.clone().keep_sampling());
     // The one spare place is for the newcomer that another connection is dropped for.
     let places = Arc::new(Semaphore::new(CONNECTIONS_MAX + 1));
     let connections = GracefulShutdown::new();

@@ -20,7 +20,9 @@ pub use alarm::Alarm;
 pub use disk::{FAILURE_FILE, check_writable, keep_mending, noting_failure};
 pub use file::create_file;
 pub use http::{OPEN_FILES_WANTED, listen, serve};
-pub use limiter::{BODY_BYTES_MAX, Caller, Share, decoding_bytes, worker_place};
+pub use limiter::{
+    BODY_BYTES_MAX, Caller, SHARES_MAX, Share, UNSAMPLED_BYTES, decoding_bytes, worker_place,
+};
 pub use metrics::{Counter, Gauge, Gauges, Histogram, Metrics};
 pub use monitor::{Condition, Health, Monitor};
 pub use runtime::{Shutdown, panic_text, run, runtime, shutdown_on_signal};

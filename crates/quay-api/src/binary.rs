@@ -20,6 +20,10 @@ use crate::error::ApiError;
 use crate::service::{Service, end_of};
 use crate::submission::Submission;
 
+/// A download holds a chunk for minutes on end, and starts again if it is hung up on. So it stays
+/// within what the limiter never calls greedy.
+const CHUNK_BYTES: usize = node::UNSAMPLED_BYTES * 3 / 4;
+
 /// The answer to a call `C`. An error in it ends the stream, as the status has left by then.
 ///
 /// It yields all the frames that it holds at once. The limiter counts only what has been yielded, and
@@ -116,7 +120,10 @@ async fn follow(
     service: Arc<Service>,
     Follow { mut after }: Follow,
 ) -> Result<impl Frames<Follow>, ApiError> {
-    let mut runs = service.runs(after).await?;
+    // A call costs its sender nothing, so a party's calls take turns. Later portions are paid for
+    // by taking the one before.
+    let place = node::worker_place().await;
+    let mut runs = service.runs(after, place).await?;
     let mut head = service.replica.watch();
     Ok(try_stream! {
         loop {
@@ -125,7 +132,7 @@ async fn follow(
             if head.wait_for(|head| head.height() > after).await.is_err() {
                 break;
             }
-            runs = service.runs(after).await?;
+            runs = service.runs(after, None).await?;
         }
     })
 }
@@ -141,7 +148,9 @@ async fn snapshot(
         yield vec![SnapshotPart::Head(Box::new(head))];
         let (mut cursor, mut last) = (None::<ledger::Blob>, false);
         while !last {
-            let chunk = service.slowly(move |replica| replica.snapshot_chunk(height, cursor.as_deref()));
+            let chunk = service.slowly(move |replica| {
+                replica.snapshot_chunk_within(height, cursor.as_deref(), CHUNK_BYTES)
+            });
             let chunk = chunk.await?.map_err(|error| ApiError::new(Code::Pruned, error))?;
             (cursor, last) = (chunk.entries.last().map(|entry| entry.key.clone()), chunk.last);
             yield vec![SnapshotPart::Chunk(chunk)];

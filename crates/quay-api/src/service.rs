@@ -8,7 +8,7 @@ use node::{Counter, Metrics};
 use quay_client::wire::{Code, MAX_READ_BYTES};
 use quay_proof::{ProvenOutcomes, ProvenRead, Run};
 use replica::{Head, Replica};
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::Sink;
 use crate::bridge::Desk;
@@ -22,6 +22,9 @@ const MAX_SLOW_JOBS: usize = 4;
 const MAX_QUICK_KEYS: usize = 16;
 /// Blocks are read and sent in portions of about this size.
 const PORTION_BYTES: usize = 256 << 10;
+
+/// From [`node::worker_place`].
+type Place = Option<OwnedSemaphorePermit>;
 
 pub(crate) struct Service {
     pub(crate) replica: Replica,
@@ -109,32 +112,28 @@ impl Service {
     }
 
     /// The next portion of blocks above `after`: none, if there are none yet.
-    pub(crate) async fn runs(&self, after: Height) -> Result<Vec<Run>, ApiError> {
+    pub(crate) async fn runs(&self, after: Height, place: Place) -> Result<Vec<Run>, ApiError> {
         let read = move |replica: &Replica| replica.runs_after(after, PORTION_BYTES);
-        Ok(self.in_turn(&self.block_jobs, read).await??)
+        Ok(self.in_turn(&self.block_jobs, place, read).await??)
     }
 
     pub(crate) async fn slowly<T: Send + 'static>(
         &self,
         job: impl FnOnce(&Replica) -> T + Send + 'static,
     ) -> Result<T, ApiError> {
-        let place = node::worker_place().await;
-        let job = move |replica: &Replica| {
-            let _place = place;
-            job(replica)
-        };
-        self.in_turn(&self.slow_jobs, job).await
+        self.in_turn(&self.slow_jobs, node::worker_place().await, job).await
     }
 
     async fn in_turn<T: Send + 'static>(
         &self,
         places: &Arc<Semaphore>,
+        callers_place: Place,
         job: impl FnOnce(&Replica) -> T + Send + 'static,
     ) -> Result<T, ApiError> {
         let place = places.clone().acquire_owned().await.expect("it is never closed");
         let replica = self.replica.clone();
         let done = tokio::task::spawn_blocking(move || {
-            let _place = place;
+            let _places = (place, callers_place);
             job(&replica)
         });
         done.await.map_err(|error| ApiError::new(Code::Internal, error))

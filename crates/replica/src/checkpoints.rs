@@ -102,7 +102,7 @@ fn write(store: &Store, head: &CertifiedHeader, state: &State) -> Result<Height,
         batch.insert(PARTS, &0u64.to_be_bytes(), &codec::encode(head))?;
         let mut entries = state.entries().peekable();
         for part in 1u64.. {
-            let chunk = next_chunk(&mut entries);
+            let chunk = next_chunk(&mut entries, quay_proof::MAX_CHUNK_BYTES);
             batch.insert(PARTS, &part.to_be_bytes(), &codec::encode(&chunk))?;
             if chunk.last {
                 break;

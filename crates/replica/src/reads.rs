@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, HashSet};
 
 use ledger::{Blob, Height, RequestId, codec};
 use quay_proof::{
-    CertifiedHeader, MAX_RUN_BYTES, ProvenOutcome, ProvenOutcomes, ProvenRead, ProvenValue, Run,
-    SnapshotChunk,
+    CertifiedHeader, MAX_CHUNK_BYTES, MAX_RUN_BYTES, ProvenOutcome, ProvenOutcomes, ProvenRead,
+    ProvenValue, Run, SnapshotChunk,
 };
 
 use crate::{
@@ -118,11 +118,21 @@ impl Replica {
         height: Height,
         after: Option<&[u8]>,
     ) -> Result<SnapshotChunk, SnapshotError> {
+        self.snapshot_chunk_within(height, after, MAX_CHUNK_BYTES)
+    }
+
+    /// The same, of at most `bytes_max` unless its one entry is larger.
+    pub fn snapshot_chunk_within(
+        &self,
+        height: Height,
+        after: Option<&[u8]>,
+        bytes_max: usize,
+    ) -> Result<SnapshotChunk, SnapshotError> {
         let now = self.head().height();
         let state = self.0.pins.lock().state(height, now).ok_or(SnapshotError::NotHeld(height))?;
         Ok(match after {
-            Some(key) => next_chunk(&mut state.entries_after(key)?.peekable()),
-            None => next_chunk(&mut state.entries().peekable()),
+            Some(key) => next_chunk(&mut state.entries_after(key)?.peekable(), bytes_max),
+            None => next_chunk(&mut state.entries().peekable(), bytes_max),
         })
     }
 }

@@ -4,16 +4,19 @@
 use std::{iter::Peekable, sync::Arc, time::Duration};
 
 use ledger::{Blob, Entry, State, codec};
-use quay_proof::{CertifiedHeader, Committees, MAX_CHUNK_BYTES, MAX_CHUNK_ENTRIES, SnapshotChunk};
+use quay_proof::{CertifiedHeader, Committees, MAX_CHUNK_ENTRIES, SnapshotChunk};
 
 use crate::{Executed, Head, SnapshotError, tree::TreeBuilder};
 
 /// Takes the next chunk's worth of entries.
-pub(crate) fn next_chunk(entries: &mut Peekable<impl Iterator<Item = Entry>>) -> SnapshotChunk {
+pub(crate) fn next_chunk(
+    entries: &mut Peekable<impl Iterator<Item = Entry>>,
+    bytes_max: usize,
+) -> SnapshotChunk {
     let (mut taken, mut size_bytes) = (Vec::new(), 0);
     while let Some(entry) = entries.next_if(|entry| {
         size_bytes += codec::encoded_bytes(entry);
-        (size_bytes <= MAX_CHUNK_BYTES && taken.len() < MAX_CHUNK_ENTRIES) || taken.is_empty()
+        (size_bytes <= bytes_max && taken.len() < MAX_CHUNK_ENTRIES) || taken.is_empty()
     }) {
         taken.push(entry);
     }

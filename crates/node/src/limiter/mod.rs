@@ -3,6 +3,9 @@
 //! It shares out connections, memory and the processor among parties: an address, or a
 //! member that has proved who it is. When room runs out it is the greediest party that goes without.
 //! Otherwise idle calls could keep every member out for good.
+//!
+//! Greed is memory times how long it is held. By memory alone, a few parties that sat on all of it
+//! would make an honest follower the greediest whenever its next block was a large one.
 
 mod calls;
 #[cfg(test)]
@@ -14,6 +17,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::net::{IpAddr, Ipv6Addr};
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
@@ -36,8 +40,16 @@ const REFUSALS_MAX: usize = 4096;
 const ROOM_TIMEOUT: Duration = Duration::from_secs(1);
 /// A party is hung up on only for one that holds this many times less, so equals leave each other be.
 const GREED: usize = 2;
-/// A member may hold as much as this many addresses, which strangers can get by the hundred.
-const MEMBER_SHARES: usize = 32;
+/// The most addresses that a member can count for. Strangers can get them by the hundred.
+pub const SHARES_MAX: usize = 32;
+/// The time between samples of what each party holds. It is random, so that nobody can dodge them.
+const SAMPLE_GAP_MS: Range<u64> = 50..150;
+/// A sample fades by one part in this many at each later one, so it counts for about 25 s.
+const SAMPLES_REMEMBERED: usize = 256;
+/// A party may hold this much for as long as it likes, as every follower does.
+pub const UNSAMPLED_BYTES: usize = 256 << 10;
+/// With more accounts than this, parties that have no connection are forgotten.
+const ACCOUNTS_MAX: usize = 8192;
 /// One subscriber has all the IPv6 addresses that share these bits.
 const SUBSCRIBER_MASK: u128 = u128::MAX << 64;
 
@@ -45,7 +57,7 @@ const SUBSCRIBER_MASK: u128 = u128::MAX << 64;
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 enum Party {
     Address(IpAddr),
-    Member(Arc<str>),
+    Member { name: Arc<str>, shares: usize },
 }
 
 #[derive(Default)]
@@ -53,6 +65,8 @@ struct Account {
     /// Oldest first.
     lines: BTreeMap<u64, Arc<Line>>,
     processor: Arc<Processor>,
+    /// The sum of its fading samples. It outlasts the connections, or reconnecting would clear it.
+    past_bytes: usize,
 }
 
 /// A party's part of the processor.
@@ -99,9 +113,15 @@ impl Party {
     /// What `amount` of anything weighs against another party's.
     fn weigh(&self, amount: usize) -> usize {
         match self {
-            Self::Address(_) => amount * MEMBER_SHARES,
-            Self::Member(_) => amount,
+            Self::Address(_) => amount * SHARES_MAX,
+            Self::Member { shares, .. } => amount * SHARES_MAX / shares,
         }
+    }
+}
+
+impl Account {
+    fn held_bytes(&self) -> usize {
+        self.lines.values().map(|line| line.held_bytes()).sum()
     }
 }
 
@@ -114,6 +134,24 @@ impl Limiter {
             accepted: AtomicU64::new(0),
             refused: AtomicU64::new(0),
         })
+    }
+
+    /// Notes what each party holds, for ever.
+    pub(crate) async fn keep_sampling(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(Duration::from_millis(fastrand::u64(SAMPLE_GAP_MS))).await;
+            self.sample();
+        }
+    }
+
+    fn sample(&self) {
+        let mut accounts = self.accounts.lock();
+        let is_crowded = accounts.len() > ACCOUNTS_MAX;
+        accounts.retain(|_, account| {
+            account.past_bytes -= account.past_bytes.div_ceil(SAMPLES_REMEMBERED);
+            account.past_bytes += account.held_bytes().saturating_sub(UNSAMPLED_BYTES);
+            !account.lines.is_empty() || (account.past_bytes > 0 && !is_crowded)
+        });
     }
 
     /// Past `connections_max`, the party with the most connections loses its oldest.
@@ -142,11 +180,12 @@ impl Limiter {
 
 impl Caller {
     /// Counts this connection as `member`'s from now on, once a call on it has proved that.
-    pub fn vouch(&self, member: impl Display) {
-        if matches!(self.line.owner.lock().0, Party::Member(_)) {
+    /// A member may hold as much as `shares` addresses, so cheats among them can crowd out as many.
+    pub fn vouch(&self, member: impl Display, shares: usize) {
+        if matches!(self.line.owner.lock().0, Party::Member { .. }) {
             return;
         }
-        let party = Party::Member(member.to_string().into());
+        let party = Party::Member { name: member.to_string().into(), shares };
         let mut accounts = self.limiter.accounts.lock();
         if let Some(line) = self.leave(&mut accounts) {
             let account = accounts.entry(party.clone()).or_default();
@@ -179,12 +218,7 @@ impl Caller {
     /// Takes the connection out of its party's account, if it is still there.
     fn leave(&self, accounts: &mut Accounts) -> Option<Arc<Line>> {
         let party = self.line.owner.lock().0.clone();
-        let lines = &mut accounts.get_mut(&party)?.lines;
-        let line = lines.remove(&self.line.serial);
-        if lines.is_empty() {
-            accounts.remove(&party);
-        }
-        line
+        accounts.get_mut(&party)?.lines.remove(&self.line.serial)
     }
 
     /// Takes `size_bytes` of the budget, from a far greedier party if there is no other room.
@@ -215,25 +249,29 @@ impl Caller {
         Share { line: self.line.clone(), size_bytes, permit: None }
     }
 
-    /// Hangs up on enough of the greediest party's connections to free `size_bytes`, if that party
-    /// holds far more than this caller's. Returns whether it did.
+    /// Hangs up on enough connections to free `size_bytes`, if parties far greedier than this
+    /// caller's hold that much. Returns whether it did.
     fn make_room(&self, size_bytes: usize) -> bool {
-        let weight = |party: &Party, account: &Account| {
-            party.weigh(account.lines.values().map(|line| line.held_bytes()).sum())
-        };
+        let greed = |party: &Party, it: &Account| party.weigh(it.past_bytes + it.held_bytes());
         let mut accounts = self.limiter.accounts.lock();
         let party = self.line.owner.lock().0.clone();
         let is_connected = |account: &&Account| account.lines.contains_key(&self.line.serial);
         let Some(own) = accounts.get(&party).filter(is_connected) else { return false };
-        let own_weight = weight(&party, own);
-        let greediest = accounts.iter_mut().max_by_key(|(party, account)| weight(party, account));
-        let greediest = greediest.filter(|(party, it)| weight(party, it) > GREED * own_weight);
-        let Some((_, Account { lines, .. })) = greediest else { return false };
-        let mut largest = Vec::from_iter(lines.iter().map(|(at, it)| (it.held_bytes(), *at)));
-        largest.sort_unstable_by_key(|line| Reverse(*line));
+        let own_greed = greed(&party, own);
+        let others = accounts.iter_mut().map(|(party, it)| (greed(party, it), it));
+        let mut greedy = Vec::from_iter(others.filter(|(greed, _)| *greed > GREED * own_greed));
+        if greedy.iter().map(|(_, account)| account.held_bytes()).sum::<usize>() < size_bytes {
+            return false;
+        }
+        greedy.sort_unstable_by_key(|(greed, _)| Reverse(*greed));
         let mut freed_bytes = 0;
-        for (line_bytes, serial) in largest {
-            if freed_bytes < size_bytes {
+        for (_, Account { lines, .. }) in greedy {
+            let mut largest = Vec::from_iter(lines.iter().map(|(at, it)| (it.held_bytes(), *at)));
+            largest.sort_unstable_by_key(|line| Reverse(*line));
+            for (line_bytes, serial) in largest {
+                if freed_bytes >= size_bytes {
+                    return true;
+                }
                 lines.remove(&serial).inspect(|line| line.hung_up.cancel());
                 freed_bytes += line_bytes;
             }

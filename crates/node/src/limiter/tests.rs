@@ -41,9 +41,32 @@ fn a_member_that_has_proved_itself_takes_room_from_strangers_even_at_its_own_add
     let [member, stranger] = [MEMBER; 2].map(|address| limiter.admit(address.into(), 4));
     let _held = [member.hold(100), stranger.hold(10)];
     assert!(!gets(&member, 1));
-    member.vouch("operator 7");
+    member.vouch("sequencer 7", SHARES_MAX);
     assert!(!gets(&stranger, 1) && gets(&member, 1));
     assert_eq!(hung_up([&member, &stranger]), [false, true]);
+}
+
+#[test]
+fn parties_that_sit_on_room_give_way_to_a_large_answer_though_they_reconnect() {
+    let limiter = Limiter::new();
+    let sit = |host| {
+        let caller = limiter.admit([10, 0, 1, host].into(), 1_000);
+        (caller.hold(1 << 20), caller)
+    };
+    let follower = limiter.admit(MEMBER.into(), 1_000);
+    for _ in 0..50 {
+        let sitters = Vec::from_iter((0..128).map(sit));
+        limiter.sample();
+        sitters.iter().for_each(|(_, caller)| drop(caller.leave(&mut limiter.accounts.lock())));
+    }
+    limiter.sample();
+    let sitters = Vec::from_iter((0..128).map(sit));
+    assert!(gets(&follower, 12 << 20));
+    let gone = hung_up(sitters.iter().map(|(_, caller)| caller));
+    assert_eq!(gone.iter().filter(|is_gone| **is_gone).count(), 12);
+
+    let (_answer, newcomer) = (follower.hold(12 << 20), sit(200).1);
+    assert!(gets(&newcomer, 1 << 20) && hung_up([&follower]) == [false]);
 }
 
 #[tokio::test]

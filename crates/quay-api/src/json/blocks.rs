@@ -89,7 +89,7 @@ pub(super) async fn blocks(
     service: Shared,
     Query(Cursor { after }): Query<Cursor>,
 ) -> Answer<Page> {
-    let runs = service.runs(after).await?;
+    let runs = service.runs(after, node::worker_place().await).await?;
     Ok(Json(Page { next_after: end_of(&runs).unwrap_or(after), runs }))
 }
 

@@ -4,6 +4,7 @@
 
 mod chain;
 mod client;
+mod crowds;
 mod following;
 mod handovers;
 mod json;
