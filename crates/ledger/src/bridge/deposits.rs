@@ -56,16 +56,21 @@ impl Deposit {
 impl State {
     /// The last height at which a deposit mined at `mined` is planned. That leaves time for a slow
     /// Sweep to be buried before the Refund could race it.
-    pub fn last_planning_height(&self, mined: Height) -> Height {
+    ///
+    /// One that has a plan already goes on until its Refund could be sent. The others in a stuck
+    /// Sweep may need its share of the fee to replace it.
+    pub fn last_planning_height(&self, deposit: &Deposit, mined: Height) -> Height {
         let params = self.params();
-        mined + params.refund_blocks.saturating_sub(2 * params.burial_blocks)
+        let spare_blocks = if deposit.plans.is_empty() { 2 * params.burial_blocks } else { 2 };
+        mined + params.refund_blocks.saturating_sub(spare_blocks)
     }
 
     /// Whether a deposit should be given a plan now.
     pub(super) fn needs_plan(&self, outpoint: &OutPoint, deposit: &Deposit) -> bool {
         deposit.status == DepositStatus::Waiting
             && deposit.mined.is_some_and(|mined| {
-                self.tip() <= self.last_planning_height(mined) || self.is_due_a_resweep(deposit)
+                self.tip() <= self.last_planning_height(deposit, mined)
+                    || self.is_due_a_resweep(deposit)
             })
             && self.spender(outpoint).is_none()
             && !deposit.plans.iter().any(|plan| self.open_plans.contains(plan))

@@ -4,13 +4,13 @@
 //! stored plan are pooled again only with each other, and a stuck Sweep holds up nobody else.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Bound::{Excluded, Unbounded},
 };
 
 use bitcoin::{Amount, FeeRate, OutPoint};
 use graph::{RolledLots, SweptDeposit};
-use params::Height;
+use params::{Height, scale};
 
 use super::{Deposit, PlanId, Roll, Signers, Step};
 use crate::budget::{Budget, DERIVE, READ, WRITE};
@@ -22,6 +22,8 @@ const INPUT_VBYTES_MAX: u64 = 90_000;
 const POOLED_LOTS_MAX: u64 = 8;
 /// Each small pool of a Keelchain block must hold this many times more than the last had to.
 const SMALL_POOL_STEP: u64 = 8;
+/// A Sweep that offered this share of the going rate and wasn't mined is not short of fees.
+const AMPLE_FEE_PERCENT: u64 = 200;
 
 /// Deposits chosen for one Sweep.
 #[derive(Default)]
@@ -111,8 +113,10 @@ impl Step<'_> {
                 None => stale.push(key),
                 Some((_, Some(plan))) if key.0 > self.first_needed_block() => {
                     let again = pass.met.insert(plan).then(|| self.queued_of(plan));
-                    budget.charge(again.as_ref().map_or(0, |it| DERIVE + 2 * WRITE * it.len()));
-                    pass.again.extend(again);
+                    for places in again.into_iter().flatten() {
+                        budget.charge(DERIVE + 2 * WRITE * places.len());
+                        pass.again.push_back(places);
+                    }
                 }
                 // Signers can't see a deposit this old, so it needs a fresh one beside it. A pool
                 // takes those of one plan only.
@@ -157,16 +161,31 @@ impl State {
         !pool.is_closed && pool.value < least
     }
 
-    /// The places in the queue of the deposits whose last plan was `id`.
-    fn queued_of(&self, id: PlanId) -> BTreeSet<Place> {
-        let swept = self.plans.get(&id).into_iter().flat_map(|plan| &plan.sweep.deposits);
-        let places = swept.filter_map(|SweptDeposit { coin, .. }| {
-            let deposit = self.deposits.get(&coin.outpoint)?;
-            (deposit.plans.last() == Some(&id)).then_some((deposit.mined?, coin.outpoint))
-        });
-        places
-            .filter(|it| self.unplanned.get(it).is_some_and(|held| *held != Some(self.tip())))
-            .collect()
+    /// The places in the queue of the deposits whose last plan was `id`, for each pool that they make.
+    ///
+    /// They stay together while its Sweep may be waiting in the mempool, since only all of them can
+    /// outbid it. Otherwise each roster's go their own way: an old roster's keys may all be cheats',
+    /// who can keep a Sweep out with a spend of their own deposit.
+    fn queued_of(&self, id: PlanId) -> Vec<BTreeSet<Place>> {
+        let Some(plan) = self.plans.get(&id) else { return Vec::new() };
+        let may_wait = plan.fee_rate < scale(self.keelchain().fee_rate, AMPLE_FEE_PERCENT);
+        let mut pools = BTreeMap::<_, BTreeSet<_>>::new();
+        for SweptDeposit { coin, roster, .. } in &plan.sweep.deposits {
+            let deposit = self.deposits.get(&coin.outpoint);
+            if let Some(mined) =
+                deposit.filter(|it| it.plans.last() == Some(&id)).and_then(|it| it.mined)
+                && self
+                    .unplanned
+                    .get(&(mined, coin.outpoint))
+                    .is_some_and(|held| *held != Some(self.tip()))
+            {
+                pools
+                    .entry((!may_wait).then_some(roster))
+                    .or_default()
+                    .insert((mined, coin.outpoint));
+            }
+        }
+        pools.into_values().collect()
     }
 
     /// The deposit at this place in the queue, unless it has moved or needs no plan.

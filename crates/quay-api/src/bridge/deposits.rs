@@ -125,8 +125,8 @@ fn progress(
         (DepositStatus::Unsweepable, _, Some(mined)) => {
             (Unsweepable, mined, "it is too small or too large; take it back after its timeout")
         }
-        (.., Some(mined)) if tip > state.last_planning_height(mined) => {
-            let since = state.last_planning_height(mined) + 1u32;
+        (.., Some(mined)) if tip > state.last_planning_height(deposit, mined) => {
+            let since = state.last_planning_height(deposit, mined) + 1u32;
             (Expiring, since, "it is too late for a new Sweep; take it back after its timeout")
         }
         (.., Some(mined)) => {
