@@ -127,3 +127,27 @@ Now a peer is sent at most 16 MiB of answers a second, and it grew by 88: `quest
 
 **What held.** `growth::` passed 12 times in 12 on 8 cores, at 182 MiB at most. Its one failure was on code from before a head was charged as it is parsed, when headers took up to 314 MiB.
 By reading: a body in another encoding gets no vote, a leader can't ratchet honest clocks ahead, and a replayed handshake reserves nothing for its peer. Slow links were not tried.
+
+## Users' transactions in the mempool
+
+The aim was to freeze a user's money, with a mempool that stays full: as a stranger, as 39 operators or as 3 sequencers. The tests are in `crates/operator/tests/audit`.
+
+**A Payout on a cheap parent was never outbid (high, fixed).** Funding must be confirmed when a Payout is sealed, but a reorg can undo that. Operators took the better of a rival's rate with its ancestors and its rate with
+its descendants, and with no child the second is its own. So a Payout at 17 times the going rate, on a parent of 9,900 vbytes that tenfold fees had left behind, looked sure to be mined. It was still waiting after 46 blocks.
+A rival with a parent now counts at their joint rate: `a_payout_on_a_cheap_parent_makes_no_withdrawal_late`.
+
+**Cheats could push honest deposits to their Refund (high, fixed).** If the honest operator joined later, cheats hold every key of an older address. They pay one in each block, and park a spend of that deposit that no Sweep can
+afford to replace. All who shared its pool were retried with it until they timed out. Now a pool that twice the going rate didn't get mined is split by roster: `a_deposit_that_cheats_can_spend_holds_up_no_other`.
+Splitting at once would have been wrong, since only the whole pool can outbid a Sweep that is merely stuck.
+
+**A stranger could strand a deposit in a stuck Sweep (medium, fixed).** It opens an address that it paid 100 times, 276 blocks ago. Those deposits join one pool and are then too old for another, so if fees rise the honest one
+can't outbid the first Sweep alone. Retries now go on until two blocks before the timeout: `deposits_that_are_nearly_timed_out_leave_no_other_in_a_stuck_sweep`.
+
+**Open, all low and reasoned.**
+- A parked spend of an old address's deposit still costs its pool two more tries, about 6 blocks, and nearly four times the going rate. Honest deposits to that same roster stay with it.
+- Deposits also leave a stuck Sweep when a reorg takes them, or when a rescue at a retry's rate would cost over three quarters of their value. The rest then wait for fees to fall.
+- After a handover, a timed-out deposit with a parked Refund can spoil one try of each fresh pool that it joins. A full pool of such deposits leaves no room for the fresh one that it needs.
+- Keelchain lets a coinbase be spent at once. Bitcoin doesn't, so there a miner's payment to a deposit address would hold up its pool for 100 blocks.
+
+**What held, by reading.** No child can be hung on a Sweep's lots, and no signer can swell its witness. A half-full baton outbids any parked Payout at tenfold fees, with a parent or a child.
+A stranger's fares stop no roll. Small pools hold an honest deposit for a block, or one more for each cheating coordinator. Seeds allotted to a deposit that is abandoned come back.

@@ -170,9 +170,11 @@ impl Race {
 }
 
 impl Rival {
-    /// The rate at which a miner would take it, alone or with its child.
+    /// The rate at which a miner would take it, with its parent or its child. Version 3 allows only
+    /// one of those, and a reorg can give it a parent.
     fn mining_rate(&self) -> FeeRate {
-        rate_of(self.fee, self.vbytes).max(rate_of(self.family_fee, self.family_vbytes))
+        let (rate, has_parent) = (rate_of(self.fee, self.vbytes), self.vbytes > self.family_vbytes);
+        if has_parent { rate } else { rate.max(rate_of(self.family_fee, self.family_vbytes)) }
     }
 
     /// The rate at which a transaction of at least `vbytes` replaces it: one that pays for all

@@ -110,9 +110,9 @@ pub enum Spending {
 pub struct Rival {
     /// Its id.
     pub txid: Txid,
-    /// Its size.
+    /// Its size with its ancestors.
     pub vbytes: u64,
-    /// What miners get for it, side payments included.
+    /// What miners get for those, side payments included.
     pub fee: Amount,
     /// Its size with its descendants.
     pub family_vbytes: u64,
