@@ -147,7 +147,8 @@ can't outbid the first Sweep alone. Retries now go on until two blocks before th
 - A parked spend of an old address's deposit still costs its pool two more tries, about 6 blocks, and nearly four times the going rate. Honest deposits to that same roster stay with it.
 - Deposits also leave a stuck Sweep when a reorg takes them, or when a rescue at a retry's rate would cost over three quarters of their value. The rest then wait for fees to fall.
 - After a handover, a timed-out deposit with a parked Refund can spoil one try of each fresh pool that it joins. A full pool of such deposits leaves no room for the fresh one that it needs.
+- A reorg returns a Payout's mined descendants to the mempool, whatever their size. If fees have risen too, an operator pays for them all to replace it, and a Void may not be able to.
 - Keelchain lets a coinbase be spent at once. Bitcoin doesn't, so there a miner's payment to a deposit address would hold up its pool for 100 blocks.
 
-**What held, by reading.** No child can be hung on a Sweep's lots, and no signer can swell its witness. A half-full baton outbids any parked Payout at tenfold fees, with a parent or a child.
+**What held, by reading.** No child can be hung on a Sweep's lots, and no signer can swell its witness. A half-full baton outbids any parked Payout at tenfold fees, with a parent or one child.
 A stranger's fares stop no roll. Small pools hold an honest deposit for a block, or one more for each cheating coordinator. Seeds allotted to a deposit that is abandoned come back.

@@ -57,11 +57,13 @@ impl State {
     /// The last height at which a deposit mined at `mined` is planned. That leaves time for a slow
     /// Sweep to be buried before the Refund could race it.
     ///
-    /// One that has a plan already goes on until its Refund could be sent. The others in a stuck
+    /// One with a stored plan goes on until its Refund could be sent. The others in a stuck
     /// Sweep may need its share of the fee to replace it.
     pub fn last_planning_height(&self, deposit: &Deposit, mined: Height) -> Height {
         let params = self.params();
-        let spare_blocks = if deposit.plans.is_empty() { 2 * params.burial_blocks } else { 2 };
+        let mut plans = deposit.plans.iter().filter_map(|id| self.plans.get(id));
+        let spare_blocks =
+            if plans.any(|it| self.is_stored(it)) { 2 } else { 2 * params.burial_blocks };
         mined + params.refund_blocks.saturating_sub(spare_blocks)
     }
 

@@ -170,11 +170,12 @@ impl Race {
 }
 
 impl Rival {
-    /// The rate at which a miner would take it, with its parent or its child. Version 3 allows only
-    /// one of those, and a reorg can give it a parent.
+    /// The rate at which a miner would take it, alone or with its child. But a reorg can give it
+    /// ancestors, and if those outweigh its family, that family's rate says nothing.
     fn mining_rate(&self) -> FeeRate {
-        let (rate, has_parent) = (rate_of(self.fee, self.vbytes), self.vbytes > self.family_vbytes);
-        if has_parent { rate } else { rate.max(rate_of(self.family_fee, self.family_vbytes)) }
+        let (rate, family) =
+            (rate_of(self.fee, self.vbytes), rate_of(self.family_fee, self.family_vbytes));
+        if self.vbytes > self.family_vbytes { rate } else { rate.max(family) }
     }
 
     /// The rate at which a transaction of at least `vbytes` replaces it: one that pays for all
