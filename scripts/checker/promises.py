@@ -24,16 +24,21 @@ def backed(run):
         buried = state["keelchain"][None]["buried"]["height"]
         depth = run.tip(head["time_ms"]) - buried + 1
         run.expect(1, depth >= run.params["burial_blocks"], f"block {buried} isn't buried")
-        owed = sum(it["balance"] for it in state["account"].values())
-        owed += sum(it["bond"] for it in state["operator"].values())
-        owed += sum(it["credit"] for it in state["receipt"].values())
-        owed += sum(it["output"]["value"] for it in state["lot"].values()
-                    if variant(it["status"])[0] == "released")
-        owed += sum(it["amount"] + it["fee"] for it in state["withdrawal"].values()
-                    if variant(it["status"])[0] not in ENDINGS)
-        *_, (_, _, _, coins) = run.vault(run.final[:buried + 1])
-        spare = sum(coins.values()) - owed
-        run.expect(1, spare >= 0, f"Quay block {head['height']} owes {-spare} units too many")
+        left = spare(run, state, buried)
+        run.expect(1, left >= 0, f"Quay block {head['height']} owes {-left} units too many")
+
+
+def spare(run, state, buried):
+    """What the vault holds at this height beyond the state's debts and its burned fees."""
+    owed = sum(it["balance"] for it in state["account"].values()) + state["burned"].get(None, 0)
+    owed += sum(it["bond"] for it in state["operator"].values())
+    owed += sum(it["credit"] for it in state["receipt"].values())
+    owed += sum(it["output"]["value"] for it in state["lot"].values()
+                if variant(it["status"])[0] == "released")
+    owed += sum(it["amount"] + it["fee"] for it in state["withdrawal"].values()
+                if variant(it["status"])[0] not in ENDINGS)
+    *_, (_, _, _, coins) = run.vault(run.final[:buried + 1])
+    return sum(coins.values()) - owed
 
 
 def accounted(run):

@@ -3,6 +3,7 @@
 from collections import Counter, defaultdict
 from functools import lru_cache
 
+from .promises import PAYOUT_BLOCKS, WAIT_MS_MAX, has_quorum_for
 from .record import variant
 
 NO_ROOM = {"Rejected": {"would_be_refused": {"bridge": "no_room"}}}
@@ -75,6 +76,25 @@ def answered_once(run):
             holds = all(answer[it] == first[it] for it in ("height", "outcome"))
             holds = holds and run.landed[entry["id"]] == 1
             run.expect("once", holds, f"request {entry['id']} has two places or outcomes")
+
+
+def all_answered(run):
+    """A client gives up on a request or a read, hostile or not, only if Quay lacked a quorum."""
+    calls = [(it["sent"]["due_ms"], it["sent"]["ended_ms"], "Failed" not in it["sent"]["answer"])
+             for it in run.lines["submission"]]
+    calls += [(it["sent_ms"], it["ended_ms"], it["proof"]) for it in run.lines["read"]]
+    for from_ms, until_ms, is_answered in calls:
+        span_ms = min(until_ms - from_ms - 1, WAIT_MS_MAX)
+        holds = is_answered or not has_quorum_for(run, from_ms, until_ms, span_ms)
+        run.expect("answered", holds, f"a call at {from_ms} had no answer in {until_ms - from_ms} ms")
+
+
+def fresh_timeouts(run):
+    """A withdrawal's timeout starts late enough to leave operators their 2 hours."""
+    for sent, fields in run.withdrawals:
+        for part in run.parts[fields["script"]]:
+            left = part["requested"] + run.params["reclaim_blocks"] - run.tip(sent["due_ms"])
+            run.expect("timeouts", left >= PAYOUT_BLOCKS, f"{part['script']} had {left} blocks")
 
 
 def bounded(run):
@@ -158,7 +178,7 @@ def seats_kept(run):
 
 
 CHECKS = (turned_away, had_no_room, answered_once, bounded, as_asked, final_states, no_skimming,
-          seats_kept)
+          seats_kept, all_answered, fresh_timeouts)
 
 
 def swap(holder, key, value):
@@ -183,6 +203,16 @@ def turned_away_when_idle(run):
 
 def landed_twice(run):
     return swap(run.landed, next(iter(run.confirmed)), 2)
+
+
+def given_up_on(run):
+    entry, due_ms = run.lines["submission"][0], run.connected_ms[0]
+    times = {"due_ms": due_ms - WAIT_MS_MAX, "ended_ms": due_ms - 1}
+    return swap(entry, "sent", {**entry["sent"], "answer": {"Failed": ""}, **times})
+
+
+def timed_from_long_ago(run):
+    return swap(run.parts[run.withdrawals[0][1]["script"]][0], "requested", -PAYOUT_BLOCKS)
 
 
 def stuffed_block(run):
@@ -215,6 +245,8 @@ SPOILERS = (
     (turned_away, paid_though_turned_away),
     (had_no_room, turned_away_when_idle),
     (answered_once, landed_twice),
+    (all_answered, given_up_on),
+    (fresh_timeouts, timed_from_long_ago),
     (bounded, stuffed_block),
     (as_asked, anothers_withdrawal),
     (final_states, paid_before_it_was_mined),

@@ -9,7 +9,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context as _, Result};
 use audit::record::{self, Entry, GENESIS_FILE};
-use bitcoin::OutPoint;
+use bitcoin::{Amount, OutPoint};
 use graph::{OperatorId, RosterId};
 use ledger::bridge::{self, LaneId, LotId, WithdrawalId};
 use ledger::{Account, AccountId, Genesis, codec, keys};
@@ -41,6 +41,7 @@ fn founding(genesis: &Genesis) -> Result<Value> {
         "lanes": genesis.rows().filter(|(key, _)| key[0] == lanes).count(),
         "deposits_per_sweep": settings.deposits_per_sweep,
         "sequencers": genesis.network().sequencers.len(),
+        "least_fee": genesis.network().fee,
         "params": settings.params,
         "rows": rows.collect::<Result<Vec<_>>>()?,
     }))
@@ -65,7 +66,9 @@ fn line(entry: Entry) -> Result<Value> {
         Entry::QuayBlocks { run, .. } => {
             let blocks = run.blocks.iter().map(|block| {
                 let requests: Vec<_> = block.body.requests.iter().map(|it| it.id()).collect();
-                json!({"digest": block.digest(), "header": block.header, "requests": requests})
+                let fees: Vec<_> = block.body.requests.iter().map(|it| it.fee).collect();
+                let (digest, header) = (block.digest(), &block.header);
+                json!({"digest": digest, "header": header, "requests": requests, "fees": fees})
             });
             json!(["quay", blocks.collect::<Vec<_>>()])
         }
@@ -96,6 +99,8 @@ fn row(key: &[u8], value: Option<&[u8]>) -> Result<Value> {
     let (outpoint, operator) = (OutPoint::null(), OperatorId(0));
     if prefix == keys::accounts(&AccountId([0; 32])).bytes()[0] {
         decoded::<AccountId, Account>("account", key, value)
+    } else if prefix == keys::burned(&()).bytes()[0] {
+        decoded::<(), Amount>("burned", key, value)
     } else if prefix == keys::deposits(&outpoint).bytes()[0] {
         decoded::<OutPoint, bridge::Deposit>("deposit", key, value)
     } else if prefix == keys::withdrawals(&WithdrawalId(0)).bytes()[0] {
