@@ -66,13 +66,16 @@ def endings(run, table, promise):
 def minted_once(run):
     """2: each mined deposit has the one ending that Keelchain gave it, and was credited once."""
     endings(run, "deposit", 2)
+    # A run doesn't wait for hostile deposits, so it may end before one's Sweep is buried.
+    buried = run.closing["keelchain"][None]["buried"]["height"]
+    unburied = {it["txid"] for _, it in run.transactions(run.final[buried + 1:])} - run.refunds
     for outpoint, deposit in run.deposits.items():
         mined, spender = run.mined.get(outpoint.split(":")[0]), run.spender.get(outpoint)
         versions = run.seen["deposit"].get(outpoint)
         kind, fields = variant(versions[-1][1]["status"]) if versions else (None, None)
         if mined is None:
             run.expect(2, kind != "minted", f"{outpoint} vanished, and was minted")
-        elif spender is None:
+        elif spender is None or spender["txid"] in unburied:
             run.expect(2, deposit["hostile"] and kind != "minted", f"{outpoint} has no ending")
         elif spender["txid"] in run.refunds:
             waited = run.mined[spender["txid"]] - mined
