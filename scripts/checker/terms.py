@@ -92,10 +92,14 @@ def all_answered(run):
 
 
 def fresh_timeouts(run):
-    """A withdrawal's timeout starts late enough to leave operators their 2 hours."""
+    """A withdrawal's timeout leaves operators their 2 hours, from the last height that Quay could know."""
+    cuts = [(run.tip(it["from_ms"]), run.tip(it["until_ms"] or run.connected_ms[-1]))
+            for it in run.lines["fault"] if it["role"] == "keelchain" and variant(it["kind"])[0] == "Cut"]
     for sent, fields in run.withdrawals:
+        tip = run.tip(sent["due_ms"])
+        known = min([tip] + [first for first, last in cuts if first <= tip <= last])
         for part in run.parts[fields["script"]]:
-            left = part["requested"] + run.params["reclaim_blocks"] - run.tip(sent["due_ms"])
+            left = part["requested"] + run.params["reclaim_blocks"] - known
             run.expect("timeouts", left >= PAYOUT_BLOCKS, f"{part['script']} had {left} blocks")
 
 
