@@ -63,11 +63,15 @@ Only requests that pay the fee are shed. Duties, reclaims, reports and new addre
 | Shedding, and `busy` | 154,209 | 57 | 27 | 415,327 | 5,612 | 12.4 |
 | And full batches | 367 | 41 | 8.6 | 214,052 | 6,835 | 10.3 |
 | And look-ups | **0** | 8.8 | 5.3 | 220,126 | 7,267 | 10.0 |
+| And funding: all five | **4,899** | 46 | 32 | 236,894 | 6,920 | 10.7 |
+| The same, for all 120 blocks, on ten other machines | **557,936** | 100 | 79 | 1,461,473 | 5,904 | 13.9 |
 
-The first column is every violation that the audit counted, all of promise 3.
+The first column is every violation that the audit counted, all of promise 3. **So load 10 still breaks that promise.** The users' machine is about four fifths busy in these runs. It lost 9 to 16% of its time to its host in the run with 4,899,
+and about 4% in the one with none. That may be the difference, but we haven't ruled out the fifth cure.
 
-With all five cures, the short peak above took 12.82, 13.49 and 12.72 ms a crossing. `no-room` passed with a longest answer of 1.8 s, and `leader-and-three-die` at load 0.4 with nobody turned away.
-`five-times-peak` passed too, at 8.6 ms a crossing and with 939 ms for the slowest 1% of confirmations, whose limit is 1,000.
+With all five cures, the short peak above took 12.82, 13.49 and 12.72 ms a crossing. `no-room` passed with a longest answer of 1.8 s, as did `overload`, and `leader-and-three-die` at load 0.4 with nobody turned away.
+`five-times-peak` passed too, at 8.6 ms a crossing and with 939 ms for the slowest 1% of confirmations, whose limit is 1,000. On the same machines `4caaad1` took 8.7 and 889,
+and fronted 45,792 coins at most against 46,345.
 
 ## What is left
 
