@@ -152,3 +152,23 @@ can't outbid the first Sweep alone. Retries now go on until two blocks before th
 
 **What held, by reading.** No child can be hung on a Sweep's lots, and no signer can swell its witness. A half-full baton outbids any parked Payout at tenfold fees, with a parent or one child.
 A stranger's fares stop no roll. Small pools hold an honest deposit for a block, or one more for each cheating coordinator. Seeds allotted to a deposit that is abandoned come back.
+
+## An operator's own coins
+
+The aim was to freeze or drain the only honest operator, at a modest price. The tests are in `crates/operator/tests/audit/freezes.rs`.
+
+**Claims on lots with false graphs tied up the whole float (high, fixed).** A cheating coordinator stores junk for a plan, a reorg of one block takes its deposit back so that the plan stays, and a cheat claims its lots.
+Their Challenges and Vetoes are invalid, so they are late for ever, and each held coins for a child. With the lock off or the veto on, 40 such claims stopped Payouts, for one bond. Now a planned lot's signatures are
+verified first: `claims_on_lots_with_false_graphs_stop_no_payout`.
+
+**Gifts could freeze credit for good (high, fixed).** A stranger pays the operator a small coin, the operator funds a Release with it, and a reorg of one block takes it back. After 32 of those Quay approves no more, and 500 coins stayed
+reserved. Cashes fell the same way. Now only buried coins fund the second half of the approvals: `gifts_that_reorgs_take_back_use_up_no_claims_releases`.
+
+**A restart could deadlock the wallet (medium, fixed).** Chores waited until every older batch was paid, and one that needs over eight coins waited for the chore that gathers them. The wait is gone: Quay refuses an offer whose coin is set aside,
+and a chore whose coin is pledged is dropped: `an_operator_that_restarts_with_crumbs_gathers_them`.
+
+**Dust could stop all chores until a restart (medium, fixed).** Under a floor of 300 times normal, a payment that couldn't pay for the dust that it gathered was kept for ever, so no petty coins or seeds were made: `a_gift_of_dust_stops_no_chore`.
+
+**Open, and reasoned.** [The drain under a hostile floor](late-challenges.md#what-is-left) stands. Under that floor a Take pays up to a hundredth of its lot, and a recovered stake has no ceiling but itself (both low).
+
+**What held, by reading.** The watcher's spent gates across reorgs. Cycling several children with one fee. Getting the operator barred through a bump or a Release. Stopping it with a false fact or a seal, as one cheat.

@@ -26,6 +26,7 @@ impl State {
     pub fn may_fund(&self, operator: OperatorId, coin: OutPoint, batch: BatchId) -> bool {
         let pledge = self.pledges.get(&(operator, coin));
         pledge.is_none_or(|it| it.batch == batch || self.spender(&it.baton).is_some())
+            && !self.coins_aside_by(operator).contains(&coin)
     }
 
     /// The coins that an operator may have signed away in payments of its own.
@@ -35,8 +36,8 @@ impl State {
 }
 
 impl Step<'_> {
-    /// Quay only remembers these, for an operator that restarts with no disk. Anyone may have kept
-    /// the payment, and could get its signer barred if one of its coins went on to fund a Payout.
+    /// No Payout is approved with these from now on, not even one that was asked for before a restart.
+    /// Anyone may have kept the payment, and could then get its signer barred.
     pub(super) fn set_aside(&mut self, operator: OperatorId, coins: &[OutPoint]) {
         let all = [self.coins_aside_by(operator), coins].concat();
         self.coins_aside.insert(operator, all[all.len().saturating_sub(COINS_ASIDE_MAX)..].into());

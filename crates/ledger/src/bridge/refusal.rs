@@ -36,7 +36,9 @@ pub enum BridgeRefusal {
     FeeOverCap { fee: Amount },
     #[error("spends a baton that the lane's previous batch can't have made")]
     WrongBaton,
-    #[error("is funded by a coin that another batch's Payout may still spend")]
+    #[error(
+        "is funded by a coin that is set aside, or that another batch's Payout may still spend"
+    )]
     FundingPledged,
     #[error("is one too many of its kind")]
     TooMany,

@@ -3,7 +3,7 @@
 
 use bitcoin::{Amount, TxOut};
 use graph::{Coin, Payment, Signpost};
-use ledger::bridge::{BatchId, BridgeAction};
+use ledger::bridge::BridgeAction;
 use params::Height;
 
 use super::{
@@ -35,9 +35,6 @@ const FORGOTTEN_BLOCKS: u32 = 2;
 pub(super) struct Chores {
     /// Each with the first and the last block at which it was seen unmined.
     under_way: Vec<(Payment, [Height; 2])>,
-    /// The first batch made since this operator started. An earlier run may have offered any coin
-    /// for an earlier one, in a request that has yet to land.
-    first_own_batch: Option<BatchId>,
     /// Since when a payment of an earlier run's has been in the mempool.
     forgotten_since: Option<Height>,
     /// The signposts that Keelchain lacks.
@@ -58,10 +55,10 @@ impl Chores {
         if self.awaits_forgotten(turn) {
             outputs.clear();
         }
-        let next_batch = BatchId(state.next_numbers().batches);
-        let first_own = *self.first_own_batch.get_or_insert(next_batch);
-        let is_busy = self.under_way.iter().any(|(it, _)| turn.wallet.has(&it.funding))
-            || state.batches.range(..first_own).any(|(_, batch)| batch.mined.is_none());
+        // An earlier run's offer may land late, though not once its coins are set aside.
+        let is_pledged = |coin: &Coin| state.pledges.contains(&(turn.keys.id, coin.outpoint));
+        self.under_way.retain(|(it, _)| !it.funding.iter().any(is_pledged));
+        let is_busy = self.under_way.iter().any(|(it, _)| turn.wallet.has(&it.funding));
         let payment = if is_busy { None } else { plan(turn, outputs)? };
         // Its fee never falls, so one that can't pay it now would hold up all others for good.
         let own = turn.context().wallet(turn.keys.id)?;

@@ -11,7 +11,7 @@ use bitcoin::{Amount, OutPoint};
 use graph::{Coin, OperatorId};
 use ledger::{
     State,
-    bridge::{BatchId, BridgeAction, Hold, LotStatus},
+    bridge::{APPROVALS_MAX, BatchId, BridgeAction, Hold, LotStatus},
 };
 use params::{DUST_VALUE, Params, fee_at};
 
@@ -96,9 +96,26 @@ impl<'a> Funds<'a> {
         })
     }
 
+    /// Whether `coin` may fund a spend of receipts for which Quay has given this many approvals. A
+    /// stranger's gifts, each taken back by a reorg, would otherwise use them all up.
+    pub(super) fn is_safe_after(&self, approvals: usize, coin: &Coin) -> bool {
+        approvals < APPROVALS_MAX / 2 || self.is_buried(coin)
+    }
+
+    fn is_buried(&self, coin: &Coin) -> bool {
+        self.wallet.depth(coin) >= self.sight.state.params().burial_blocks.into()
+    }
+
     /// Takes the largest idle petty coin.
     pub(super) fn take_petty(&mut self) -> Option<Coin> {
-        let petty = self.idle().filter(|coin| is_petty(self.sight.state.params(), coin));
+        self.take_petty_after(0)
+    }
+
+    /// The same, of those that [are safe](Self::is_safe_after) after this many approvals.
+    pub(super) fn take_petty_after(&mut self, approvals: usize) -> Option<Coin> {
+        let params = self.sight.state.params();
+        let petty =
+            self.idle().filter(|it| is_petty(params, it) && self.is_safe_after(approvals, it));
         let coin = petty.max_by_key(|coin| coin.value)?;
         self.take(&[coin]);
         Some(coin)
@@ -116,7 +133,7 @@ impl<'a> Funds<'a> {
         for coin in float.filter(|coin| self.is_clear_for(state, coin, batch)) {
             let first_set = match state.pledges.get(&(self.operator, coin.outpoint)) {
                 Some(pledge) if pledge.batch == batch => 0,
-                None if self.wallet.depth(&coin) >= state.params().burial_blocks.into() => 1,
+                None if self.is_buried(&coin) => 1,
                 None => 2,
                 Some(pledge)
                     if state.may_fund(self.operator, coin.outpoint, batch)

@@ -5,7 +5,7 @@ use std::{cmp::Reverse, collections::BTreeSet};
 
 use bitcoin::FeeRate;
 use graph::{Cash, Coin, Draft, Merge, OperatorId};
-use ledger::bridge::{BridgeAction, Receipt, ReceiptSpend};
+use ledger::bridge::{APPROVALS_MAX, BridgeAction, Receipt, ReceiptSpend};
 
 use super::{
     Duty,
@@ -74,7 +74,8 @@ pub(super) fn is_orphan(turn: &Turn, receipt: &Receipt) -> bool {
 
 /// Asks Quay to approve a Merge or a Cash of these receipts, at the going rate.
 pub(super) fn ask(turn: &mut Turn, goal: Goal, receipts: Vec<Coin>) {
-    let Some(petty) = turn.funds.take_petty() else { return };
+    let approvals = APPROVALS_MAX - turn.sight.state.approvals_left(turn.keys.id, &receipts);
+    let Some(petty) = turn.funds.take_petty_after(approvals) else { return };
     let fee_rate = LEISURELY.bid(turn.patient_rate(0), 0);
     Terms { goal, receipts: &receipts, funding: &[petty], fee_rate }.request(turn);
 }

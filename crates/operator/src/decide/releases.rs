@@ -45,7 +45,7 @@ pub(super) fn send(
     let best = funded.max_by_key(|(_, release)| release.fee_rate).map(|(_, release)| release);
     let Some(sample) = best.or(held.releases.last().map(|(_, it)| it)) else { return Ok(()) };
     let draft = sample.draft(turn.sight.state.context(lot.signers.roster)?, graph)?;
-    let means = Means::new(turn, lot, &draft, best);
+    let means = Means::new(turn, (lot, held), &draft, best);
     let bid = match claim {
         Claim::Mined { waited_blocks, left_blocks } => {
             means.urgent_rate(turn, waited_blocks, left_blocks)
@@ -77,11 +77,18 @@ pub(super) fn send(
 }
 
 impl Means {
-    fn new(turn: &Turn, lot: &Lot, draft: &Draft, best: Option<&Release>) -> Self {
+    fn new(
+        turn: &Turn,
+        (lot, held): (&Lot, &Reservation),
+        draft: &Draft,
+        best: Option<&Release>,
+    ) -> Self {
         let params = turn.sight.state.params();
         let mut spare = Vec::from_iter(turn.funds.for_fees(&[]).filter(|it| !is_float(params, it)));
         spare.sort_by_key(|coin| coin.value);
-        let coins = Vec::from_iter(best.iter().flat_map(|it| it.funding.clone()).chain(spare));
+        let coins = best.iter().flat_map(|it| it.funding.clone()).chain(spare);
+        let coins =
+            Vec::from_iter(coins.filter(|it| turn.funds.is_safe_after(held.releases.len(), it)));
         let largest = coins.iter().map(spendable).max().unwrap_or_default();
         let ceiling = params.stake(lot.output.value).max(petty_fee_max(params)).min(largest);
         Self { vbytes: CLAIM_VBYTES + draft.vbytes(), coins, ceiling }
