@@ -13,7 +13,7 @@ We had relied on an honest operator's Veto, and the cheats can keep that operato
 | Quay verifies the graph of any lot that a sitting operator didn't sign | An operator can't veto a lot that its side never heard of. It would also put signature checks in the block's budget, for every lot after one ejection |
 | Freeze receipts once a lot is stolen, and hold them while the harbour has coins | It delays no user. But a deposit that only one side mints can still be escaped unseen, and its depositor bears the loss |
 | A harbour payout spends every lane's baton | It then conflicts with every Payout, but one stuck lane stops it, and 32 seals leave little room in a version 3 transaction |
-| **Announce each by a Void that states its amount, and approve it once that is buried** | Chosen. It depends on no operator, no graph and no knowledge of the lot |
+| **Announce each by a Void that commits to its outputs, and approve it once that is buried** | Chosen. It depends on no operator, no graph and no knowledge of the lot |
 
 ## Why it is enough
 
@@ -21,9 +21,12 @@ Take an announcement, and a Payout that only the other side approved.
 
 - If the Payout is mined first, the announcing side has seen a rogue seal by the time that its announcement is buried, and approves no harbour payout.
 - If it is mined later, and its side didn't approve the announcement, that side has seen a rogue seal, and freezes the receipt.
-- If its side approved the announcement too, it holds the same amount in escrow until a spend of that baton, which it approved, is buried. So the Payout was for other coins.
+- If its side approved the announcement too, it holds the same payments in escrow until a spend of that baton, which it approved, is buried. So the Payout was for other coins.
 
 So whatever leaves the vault was burned in one history. This is reasoning, backed by tests, and not a proof.
+
+At first the Void stated only the amount, in a stamp. That was not enough: the escrow on the other side could be [another user's](reviews-of-the-cures.md#forks-and-announcements).
+A stamp's 56 bits are too few for a hash, so the Void has an `OP_RETURN`, of 43 vB.
 
 ## What it costs
 

@@ -172,3 +172,21 @@ and a chore whose coin is pledged is dropped: `an_operator_that_restarts_with_cr
 **Open, and reasoned.** [The drain under a hostile floor](late-challenges.md#what-is-left) stands. Under that floor a Take pays up to a hundredth of its lot, and a recovered stake has no ceiling but itself (both low).
 
 **What held, by reading.** The watcher's spent gates across reorgs. Cycling several children with one fee. Getting the operator barred through a bump or a Release. Stopping it with a false fact or a seal, as one cheat.
+
+## Forks and announcements
+
+The aim was to rob the vault as 6 to 8 sequencers and all operators but one, and with 3 to harm a user's escrow through an announcement. The test is in `crates/ledger/tests/bridge/forks.rs`.
+
+**One user's escrow covered a harbour payout to another (high, fixed).** An announcement stated only an amount. So one side cut a batch for the thief, the other cut one of the same total for an honest user, and both approved one Void.
+The first sealed its harbour payout, while on the second the thief still had its balance, and was credited for fronting it. A balance of 100 coins took 200, the honest user was never paid, and neither side's books were covered.
+It needs an Escape that nobody vetoes. Now the Void has a hash of the users' outputs: `one_users_escrow_covers_no_harbour_payout_to_another`.
+The search's check of the vault excused this very loss, since `paid_by_the_other` wrote off the escrow whoever was paid. It now does so only if the batch's own outputs were.
+
+**Open, all low and reasoned.**
+- A side can count the last honest operator's departure and leave out an honest newcomer. Its new lots then have neither an honest signer nor stand-ins.
+- A side that has ejected every honest operator gives out addresses whose key path is the cheats' alone. Stand-ins guard lots, and not deposits.
+- A user can't leave a batch once it is cut for the harbour. If fees rise until the baton can't pay for the payout, the user waits for them to fall. An announcement at about 100 times the normal rate can also leave the baton too little for good.
+- If a reorg puts a Veto in the place of a mined Escape, its batch's users aren't sent back to Quay. Quay claims another lot for them, unless they ask.
+
+**What held, by reading.** One Release for lots of two values (a gate commits to its lot). One id read as a Void, an announcement or a harbour payout. Harbours swept back into lots, and rolls that one side never hears of.
+A fork between an announcement and its payout. Batons, harbours and the FROST key across a replacement of sequencers. An attempt that a side approves after the other has mined it. Every reorg of an Escape, its announcement and an earlier batch.

@@ -100,7 +100,7 @@ pub(crate) fn unspendable_key(purpose: &str) -> XOnlyPublicKey {
         .expect("half of all hashes are points")
 }
 
-fn labelled_hash(purpose: &str, data: &[u8]) -> [u8; 32] {
+pub(crate) fn labelled_hash(purpose: &str, data: &[u8]) -> [u8; 32] {
     sha256::Hash::hash(&[b"ferrybridge/", purpose.as_bytes(), b"\0", data].concat()).to_byte_array()
 }
 

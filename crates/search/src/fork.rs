@@ -6,6 +6,7 @@ use std::{collections::BTreeMap, mem::swap};
 
 use bitcoin::Amount;
 use crew::Watch;
+use graph::HarbourPayout;
 use keelchain::chain::Chain;
 use ledger::{
     State,
@@ -117,17 +118,18 @@ fn check_vault(sides: [&State; 2], chain: &Chain) -> Result<(), Fault> {
     Ok(())
 }
 
-/// The escrow that this side set aside for an announcement, whose payout the other side then made.
+/// The escrow that this side set aside for an announcement, whose very users the other side then paid.
 fn paid_by_the_other(state: &State, chain: &Chain) -> Amount {
     let paid = state.lanes.iter().filter_map(|(_, lane)| {
         let Alarm::RogueSeal { by } = state.alarms.get(&lane.baton.outpoint)? else { return None };
         let batch = state.batches.get(lane.batches.first()?)?;
-        let spends_a_harbour = {
-            let mut block = chain.at(chain.transaction(by)?.height)?.transactions.iter();
-            block.find(|it| it.txid == *by)?.body.input.len() > 1
-        };
+        let mut block = chain.at(chain.transaction(by)?.height)?.transactions.iter();
+        let outputs = &block.find(|it| it.txid == *by)?.body.output;
+        let paid = outputs.get(HarbourPayout::FIRST_USER_VOUT as usize..)?;
+        let users = batch.withdrawals.iter().filter_map(|id| state.withdrawals.get(id));
+        let pays_its_users = paid.starts_with(&Vec::from_iter(users.map(|it| it.output())));
         let is_announced = batch.is_from_vault() && !batch.awaits_announcement();
-        (is_announced && spends_a_harbour).then_some(batch.amount)
+        (is_announced && pays_its_users).then_some(batch.amount)
     });
     paid.sum()
 }

@@ -19,8 +19,6 @@ pub(super) enum Stamp {
     Claim = 0xB000_0000,
     /// A Payout's credit.
     Credit = 0xC000_0000,
-    /// What a Void announces that the harbour will pay.
-    Announcement = 0xD000_0000,
 }
 
 impl Stamp {

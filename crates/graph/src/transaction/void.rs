@@ -1,12 +1,7 @@
-use bitcoin::{Amount, FeeRate};
+use bitcoin::{Amount, FeeRate, ScriptBuf, TxOut, consensus};
 use serde::{Deserialize, Serialize};
 
-use super::stamp::Stamp;
-use crate::{
-    Coin, Context, Draft, Error,
-    draft::V3,
-    fee::{self, Fee},
-};
+use crate::{Coin, Context, Draft, Error, fee::Fee, taproot::labelled_hash};
 
 /// Void: baton → next baton. It pays nobody, and once it is buried no payout of the batch can be.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,20 +20,30 @@ impl Void {
 
     /// The same, for a baton that was made under the `old` roster and moves to the `new`.
     pub fn moving(&self, old: &Context, new: &Context) -> Result<Draft, Error> {
-        let baton = new.baton();
-        let inputs = vec![old.baton().spend(self.baton)];
-        let outputs =
-            Fee::at(self.fee_rate).rest_to(baton.script_pubkey(), 0, &inputs, Vec::new())?;
-        Draft::v3(inputs, outputs)
+        self.with_outputs(Vec::new(), old, new)
     }
 
-    /// The same, stating the `amount` of the harbour payout that will spend its baton. Two sides of
-    /// a fork then approve one transaction only if both have set that much aside.
-    pub fn announcing(&self, amount: Amount, old: &Context, new: &Context) -> Result<Draft, Error> {
-        let (lock_time, sequence) = Stamp::Announcement.write(fee::sum([amount])?.to_sat());
-        let inputs = vec![old.baton().spend(self.baton).with_sequence(sequence)];
-        let outputs =
-            Fee::at(self.fee_rate).rest_to(new.baton().script_pubkey(), 0, &inputs, Vec::new())?;
-        Draft::new(V3, lock_time, inputs, outputs)
+    /// The same, with a hash of the `users` that the harbour payout which spends its baton will pay.
+    /// Two sides of a fork then approve one transaction only if both owe those very outputs.
+    pub fn announcing(
+        &self,
+        users: &[TxOut],
+        old: &Context,
+        new: &Context,
+    ) -> Result<Draft, Error> {
+        let users = Vec::from_iter(users.iter().flat_map(consensus::serialize));
+        let script_pubkey = ScriptBuf::new_op_return(labelled_hash("announcement", &users));
+        self.with_outputs(vec![TxOut { value: Amount::ZERO, script_pubkey }], old, new)
+    }
+
+    fn with_outputs(
+        &self,
+        later: Vec<TxOut>,
+        old: &Context,
+        new: &Context,
+    ) -> Result<Draft, Error> {
+        let (inputs, baton) = (vec![old.baton().spend(self.baton)], new.baton());
+        let outputs = Fee::at(self.fee_rate).rest_to(baton.script_pubkey(), 0, &inputs, later)?;
+        Draft::v3(inputs, outputs)
     }
 }

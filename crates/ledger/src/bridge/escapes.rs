@@ -4,8 +4,8 @@
 //! a claim, and the users then get their coins back on Quay.
 //!
 //! A harbour payout can't be frozen afterwards, as a receipt can, and a seal never expires. So each is
-//! announced first, by a Void that states its amount, and approved only once that is buried. The other
-//! side of a fork has then either set as much aside, or seen a rogue seal.
+//! announced first, by a Void that commits to its users' outputs, and approved only once that is buried.
+//! The other side of a fork has then either set the same payments aside, or seen a rogue seal.
 
 use std::{cmp::Reverse, collections::BinaryHeap};
 

@@ -83,10 +83,10 @@ impl State {
     pub fn attempt_draft(&self, batch: &Batch, payer: &Payer) -> Result<Draft, graph::Error> {
         let (old, context) = (self.context(batch.baton_roster)?, self.context(batch.roster)?);
         let rows = batch.withdrawals.iter().filter_map(|id| self.withdrawals.get(id));
-        let users = rows.map(|withdrawal| withdrawal.output()).collect();
+        let users: Vec<_> = rows.map(|withdrawal| withdrawal.output()).collect();
         match payer.clone() {
             Payer::Nobody(void) if batch.awaits_announcement() => {
-                void.announcing(batch.amount, old, context)
+                void.announcing(&users, old, context)
             }
             Payer::Nobody(void) => void.moving(old, context),
             Payer::Harbour(baton, fee_rate) => {
