@@ -9,7 +9,7 @@ use rehearsal::{
     founding::{Endowment, fund, plant_trees},
 };
 
-use crate::{Scenario, Seat, scenario::USERS};
+use crate::{Cheat, Scenario, Seat, scenario::USERS};
 
 /// Small blocks fill up with few transactions, which keeps storms and fee spikes cheap to run.
 const BLOCK_VBYTES: u32 = 5_000;
@@ -92,8 +92,11 @@ pub(crate) fn found(scenario: &Scenario) -> anyhow::Result<Founded> {
 fn new_keelchain(scenario: &Scenario) -> Ledger {
     let mut rules =
         keelchain::Rules { block_vbytes: BLOCK_VBYTES, seed: scenario.seed, ..Default::default() };
-    if scenario.is_squeezed() {
+    let is_flooded = scenario.cheats.values().any(|it| it.contains(&Cheat::RaiseFloor));
+    if scenario.is_squeezed() || is_flooded {
         rules.mempool_vbytes = SQUEEZED_MEMPOOL_BLOCKS * u64::from(BLOCK_VBYTES);
+    }
+    if scenario.is_squeezed() {
         rules.stranger_patience_blocks = u32::MAX;
     }
     Ledger::new(rules)

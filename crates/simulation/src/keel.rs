@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use bitcoin::{Block, FeeRate, OutPoint, SignedAmount, Transaction, Txid};
+use bitcoin::{Amount, Block, FeeRate, OutPoint, SignedAmount, Transaction, Txid};
 use crew::probe;
 use graph::ClaimTag;
 use keelchain::{
@@ -34,6 +34,8 @@ pub(crate) struct Keel {
     pub(crate) calm_since: Height,
     /// The highest going rate that an operator was told at each tip.
     pub(crate) quoted: BTreeMap<Height, FeeRate>,
+    /// The Challenges that a cheat has bid against with the second lock off, each with its lot's value.
+    pub(crate) outbid: BTreeMap<Txid, Amount>,
     /// Each with the tick at which it arrives.
     in_flight: Vec<(u32, Parcel)>,
     /// What a miner of another branch may have heard of, each with the tip at which it was last sent.
@@ -43,8 +45,17 @@ pub(crate) struct Keel {
 impl Keel {
     pub(crate) fn new(ledger: Ledger) -> Self {
         let calm_since = Height(ledger.chain().tip().height);
-        let (quoted, in_flight, heard) = Default::default();
-        Self { ledger, crowded_until: 0, forgetful_until: 0, calm_since, quoted, in_flight, heard }
+        let (quoted, outbid, in_flight, heard) = Default::default();
+        Self {
+            ledger,
+            crowded_until: 0,
+            forgetful_until: 0,
+            calm_since,
+            quoted,
+            outbid,
+            in_flight,
+            heard,
+        }
     }
 
     pub(crate) fn chain(&self) -> &Chain {
@@ -129,6 +140,18 @@ impl Keel {
         let units = rate.to_sat_per_vb_ceil() * transaction.vsize() as u64;
         let bribe = SignedAmount::from_sat(units.cast_signed());
         let _may_be_refused = self.ledger.prioritise(transaction.compute_txid(), bribe);
+    }
+
+    /// Pays the miner on the side, as if the transaction's fee were that much lower.
+    pub(crate) fn oppose(&mut self, transaction: &Transaction, payment: Amount) {
+        let by = SignedAmount::from_sat(-payment.to_sat().cast_signed());
+        let _may_be_refused = self.ledger.prioritise(transaction.compute_txid(), by);
+    }
+
+    /// The opposite of [`Self::oppose`].
+    pub(crate) fn favour(&mut self, transaction: &Transaction, payment: Amount) {
+        let by = SignedAmount::from_sat(payment.to_sat().cast_signed());
+        let _may_be_refused = self.ledger.prioritise(transaction.compute_txid(), by);
     }
 
     /// Lets a later reorg mine it.

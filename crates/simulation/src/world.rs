@@ -128,6 +128,7 @@ impl<'a> World<'a> {
         if stage.tick.is_multiple_of(scenario.ticks_per_block) {
             self.operators.iter_mut().for_each(|operator| operator.before_block(stage));
             stage.keel.mine(tick, stage.now_ms());
+            self.operators.iter_mut().for_each(|operator| operator.after_block(stage));
             stage.coverage.reach("keelchain: block");
             if stage.keel.is_mempool_tight() {
                 stage.coverage.reach("keelchain: block under a floor above the normal rate");

@@ -10,8 +10,12 @@ use super::chain::Reading;
 use crate::{Violation, stage::Stage};
 
 /// The dearest that an honest bid gets: a Release at 128 times a tenfold fee. Only a Payout that
-/// the market forces higher may pass it.
+/// the market forces higher may pass it, or a bump that a cheat does.
 const FEE_MAX: Amount = Amount::from_sat(10_000_000);
+/// What `docs/operator.md` lets a bump pay to save a lot: this part of it,
+const BUMP_PART: u64 = 10;
+/// or this much if that is more.
+const BUMP_MAX: Amount = Amount::from_int_btc(2);
 /// What `docs/operator.md` lets a Payout believe of the going rate: this many times the normal one,
 const BELIEVED_TIMES: u64 = 20;
 /// and this many times more for each block of its batch's age.
@@ -99,8 +103,15 @@ fn is_wasted(stage: &Stage, chain: &Reading, id: OperatorId, it: &Verified) -> b
             || is_gift(output)
             || *output == anchor::output())
     });
-    let is_dear = it.fee > FEE_MAX && forced_fee(stage, id, it).is_none_or(|most| it.fee > most);
+    let forced = || forced_fee(stage, id, it).or_else(|| forced_bump(stage, it));
+    let is_dear = it.fee > FEE_MAX && forced().is_none_or(|most| it.fee > most);
     is_its && ClaimTag::read(&it.body).is_none() && (strays || is_dear)
+}
+
+/// If this is the child of a Challenge that a cheat bid against, the ceiling for its lot.
+fn forced_bump(stage: &Stage, it: &Verified) -> Option<Amount> {
+    let lot = it.spent().find_map(|coin| stage.keel.outbid.get(&coin.txid))?;
+    Some((*lot / BUMP_PART).max(BUMP_MAX))
 }
 
 /// If this is the operator's Payout to users, the most that the market has asked of it. Promise 3

@@ -20,10 +20,10 @@ const BLOCKS_PER_CLAIM: u8 = 8;
 #[derive(Default)]
 pub(super) struct Claims(BTreeMap<LotId, Raid>);
 
-struct Raid {
-    graph: ClaimGraph,
+pub(super) struct Raid {
+    pub(super) graph: ClaimGraph,
     /// The branches down to the seed, and then the Claim.
-    steps: Vec<Transaction>,
+    pub(super) steps: Vec<Transaction>,
 }
 
 impl Claims {
@@ -65,7 +65,7 @@ impl Claims {
 }
 
 impl Raid {
-    fn new(stage: &Stage, state: &State, lot: &Lot, id: OperatorId) -> Option<Self> {
+    pub(super) fn new(stage: &Stage, state: &State, lot: &Lot, id: OperatorId) -> Option<Self> {
         let graph = state.claim_graph(lot, id).ok()?;
         let (tree, index) = state.seed_of(lot, Claimant::Operator(id)).ok()?;
         let drafts = tree.branches(state.latest_context(), index).ok()?;
@@ -73,23 +73,56 @@ impl Raid {
         Some(Self { steps: drafts.map(|it| signed(stage, id, it)).collect::<Option<_>>()?, graph })
     }
 
-    fn press(&self, stage: &mut Stage, state: &State, lot: LotId) {
-        let (id, depth) = (self.graph.operator(), stage.keel.depth_of(self.graph.claim().txid()));
-        if depth == 0 {
+    pub(super) fn press(&self, stage: &mut Stage, state: &State, lot: LotId) {
+        if stage.keel.depth_of(self.graph.claim().txid()) == 0 {
             self.steps.iter().for_each(|step| _ = stage.keel.submit(step.clone()));
-        } else if depth >= state.params().take_blocks.into()
-            && stage.keel.chain().coin(&self.graph.gate().outpoint).is_some()
-            && let Some(signatures) = state.graphs.get(&lot).and_then(|it| it.claims.get(&id))
-            && let Ok(wallet) = stage.cast.context.wallet(id)
-            && let Ok(take) =
-                self.graph.take(signatures, wallet.script_pubkey(), stage.keel.fee_rate(1))
-            && let Some(take) = forged(stage, state, id, take)
-        {
-            // The prize is worth any bribe, so a Challenge that is still waiting now is too late.
-            stage.keel.bribe(&take, bitcoin::FeeRate::from_sat_per_vb_u32(1_000_000));
-            stage.keel.submit(take);
+        } else if self.is_mature(stage, state) {
+            take(stage, state, &self.graph, lot);
         }
     }
+
+    pub(super) fn is_mature(&self, stage: &Stage, state: &State) -> bool {
+        stage.keel.depth_of(self.graph.claim().txid()) >= state.params().take_blocks.into()
+            && stage.keel.chain().coin(&self.graph.gate().outpoint).is_some()
+    }
+
+    /// The gate's other leaf asks for no seal. Only its longer wait keeps it from going with the lot.
+    pub(super) fn take_by_the_stakes_path(
+        &self,
+        stage: &mut Stage,
+        state: &State,
+        lot: LotId,
+    ) -> Option<bool> {
+        let (id, row) = (self.graph.operator(), state.lots.get(&lot)?);
+        let covenant = state.covenant(&row.signers).ok()?;
+        let inputs = [covenant.lot().spend_to_any_outputs(row.output.coin()), self.graph.stake()];
+        let inputs = inputs.map(|input| input.after(state.params().take_blocks)).into();
+        let loot = stage.cast.context.wallet(id).ok()?.script_pubkey();
+        let take = Draft::emptying(inputs, loot, stage.keel.fee_rate(1)).ok()?;
+        let signature = state.graphs.get(&lot)?.claims.get(&id)?.take;
+        let take = signed(stage, id, take.attach(&covenant.key(), &[signature]).ok()?)?;
+        stage.coverage.reach("cheat: tries a Take by the stake's path");
+        Some(rush(stage, take))
+    }
+}
+
+/// Returns whether the mempool took the claim's Take.
+pub(super) fn take(stage: &mut Stage, state: &State, graph: &ClaimGraph, lot: LotId) -> bool {
+    let id = graph.operator();
+    if let Some(signatures) = state.graphs.get(&lot).and_then(|it| it.claims.get(&id))
+        && let Ok(wallet) = stage.cast.context.wallet(id)
+        && let Ok(take) = graph.take(signatures, wallet.script_pubkey(), stage.keel.fee_rate(1))
+        && let Some(take) = forged(stage, state, id, take)
+    {
+        return rush(stage, take);
+    }
+    false
+}
+
+/// The prize is worth any bribe, so a Challenge that is still waiting now is too late.
+fn rush(stage: &mut Stage, take: Transaction) -> bool {
+    stage.keel.bribe(&take, bitcoin::FeeRate::from_sat_per_vb_u32(1_000_000));
+    stage.keel.submit(take)
 }
 
 /// A Take with as much of a seal as the cheating sequencers can give, if it needs one.

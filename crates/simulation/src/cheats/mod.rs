@@ -1,15 +1,18 @@
 //! What dishonest members do. Each runs the honest code, and drops some of its duties or adds more.
 
+mod challenges;
 mod claims;
+mod floor;
+mod parking;
 mod payouts;
 mod receipts;
 mod sequencers;
 mod stocks;
 
-use bitcoin::Transaction;
-use graph::{Draft, OperatorId};
+use bitcoin::{Amount, Transaction, TxOut, opcodes::all::OP_RETURN};
+use graph::{Coin, Draft, OperatorId};
 use ledger::bridge::{Approval, BridgeAction, Member};
-use operator::Duty;
+use operator::{Duty, Spending};
 pub(crate) use sequencers::{falsify, fish_for_nonces, slander};
 
 use crate::{Cheat, requests::Requests, stage::Stage};
@@ -21,12 +24,14 @@ pub(crate) struct Schemer {
     claims: claims::Claims,
     receipts: receipts::Receipts,
     voids: stocks::HeldVoids,
+    parking: parking::Parking,
+    challenges: challenges::Challenges,
 }
 
 impl Schemer {
     pub(crate) fn new(id: OperatorId) -> Self {
-        let (payouts, claims, receipts, voids) = Default::default();
-        Self { id, payouts, claims, receipts, voids }
+        let (payouts, claims, receipts, voids, parking, challenges) = Default::default();
+        Self { id, payouts, claims, receipts, voids, parking, challenges }
     }
 
     pub(crate) fn step(
@@ -49,6 +54,9 @@ impl Schemer {
                 self.payouts.prepare(stage, (self.id, cheat), requests);
             }
         }
+        if stage.node(Member::Operator(self.id)).does(Cheat::ParkRelease) {
+            self.parking.intercept(stage, self.id, duties);
+        }
         if imagines_seeds {
             stocks::imagine_seeds(stage, self.id, requests);
         }
@@ -63,9 +71,16 @@ impl Schemer {
     pub(crate) fn before_block(&mut self, stage: &mut Stage) {
         self.payouts.strike(stage, self.id);
         self.claims.press(stage, self.id);
+        self.parking.before_block(stage, self.id);
+        self.challenges.before_block(stage, self.id);
         if stage.node(Member::Operator(self.id)).does(Cheat::DrainBatons) {
             self.voids.hold(stage);
         }
+    }
+
+    pub(crate) fn after_block(&mut self, stage: &mut Stage) {
+        self.parking.after_block(stage);
+        self.challenges.after_block(stage);
     }
 }
 
@@ -80,4 +95,24 @@ fn is_paying(duty: &Duty) -> bool {
 /// Adds an operator's signature, if that is all that the draft lacks.
 fn signed(stage: &Stage, id: OperatorId, draft: Draft) -> Option<Transaction> {
     draft.sign(&stage.keypair(Member::Operator(id))).and_then(Draft::finish).ok()
+}
+
+/// An operator's mined coins of `least` or more that nothing spends or has a pledge of, smallest first.
+fn idle_coins(stage: &Stage, id: OperatorId, least: Amount) -> Vec<Coin> {
+    let (state, wallet) = (stage.quay.state(), stage.cast.context.wallet(id));
+    let coins = wallet.iter().flat_map(|it| stage.keel.chain().coins_of(it.script_pubkey()));
+    let coins = coins.map(|(outpoint, output, _)| Coin { outpoint, value: output.value });
+    let mut coins = Vec::from_iter(coins.filter(|coin| {
+        coin.value >= least
+            && !state.pledges.contains(&(id, coin.outpoint))
+            && stage.keel.spending(&coin.outpoint) == Spending::Unspent
+    }));
+    coins.sort_by_key(|coin| (coin.value, coin.outpoint));
+    coins
+}
+
+/// Outputs that make a transaction so many bytes larger.
+fn padded(change: TxOut, bytes: usize) -> Vec<TxOut> {
+    let script = [vec![OP_RETURN.to_u8()], vec![0; bytes]].concat();
+    vec![TxOut { value: Amount::ZERO, script_pubkey: script.into() }, change]
 }

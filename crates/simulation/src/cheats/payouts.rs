@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bitcoin::{Amount, FeeRate, OutPoint, Transaction, TxOut, Txid, opcodes::all::OP_RETURN};
+use bitcoin::{Amount, FeeRate, OutPoint, Transaction, Txid};
 use graph::{Coin, Draft, OperatorId, Payment, output::KeyOutput};
 use ledger::{
     State,
@@ -11,7 +11,7 @@ use ledger::{
 use operator::{OpenBatch, Spending, open_batches};
 use params::{DUST_VALUE, Height};
 
-use super::signed;
+use super::{padded, signed};
 use crate::{Cheat, requests::Requests, stage::Stage};
 
 /// Above all that an honest operator ever bids. The cheat never lets this Payout be mined.
@@ -146,11 +146,9 @@ impl Held {
         let vout = self.payout.output.len() - 1;
         let outpoint = OutPoint::new(self.payout.compute_txid(), vout as u32);
         let change = Coin { outpoint, value: self.payout.output[vout].value };
-        let script = [&[OP_RETURN.to_u8()], &[0; PADDING_BYTES][..]].concat();
-        let padding = TxOut { value: Amount::ZERO, script_pubkey: script.into() };
         let rest =
             change.value.checked_sub(stage.keel.fee_rate(1).fee_vb(PADDING_BYTES as u64)?)?;
-        Draft::v3(vec![wallet.spend(change)], vec![padding, wallet.holding(rest)]).ok()
+        Draft::v3(vec![wallet.spend(change)], padded(wallet.holding(rest), PADDING_BYTES)).ok()
     }
 }
 

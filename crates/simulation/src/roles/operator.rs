@@ -86,6 +86,11 @@ impl OperatorRole {
         }
     }
 
+    /// What a cheat has arranged with the miner goes on while its node is down.
+    pub(crate) fn after_block(&mut self, stage: &mut Stage) {
+        self.schemer.iter_mut().for_each(|schemer| schemer.after_block(stage));
+    }
+
     pub(crate) fn veto_shares(&self) -> (OperatorId, Vec<VetoShare>) {
         let shares = if self.schemer.is_none() { self.operator.veto_shares() } else { Vec::new() };
         (self.operator.keys().id, shares)

@@ -29,6 +29,15 @@ pub enum Cheat {
     StockNoSeeds,
     /// Pays the miner to hold each Void back until it takes the most from its baton.
     DrainBatons,
+    /// Mines a Claim alone, parks its sealed Release in the Challenge's way, and spends a receipt just
+    /// ahead of the Take. This and the next three are drawn only at production's timing.
+    ParkRelease,
+    /// Claims falsely, and pays the miner against the Challenge, within an honest operator's ceiling.
+    OutbidChallenge,
+    /// The same, but it raises a hostile floor over the Challenge's rate.
+    RaiseFloor,
+    /// With the second lock on, pays more than the lot against the Challenge, and tries every Take.
+    CensorChallenge,
     /// Answers with shares and signatures that don't verify.
     BadShares,
     /// Answers heartbeats and gives nonces, but signs nothing.

@@ -5,7 +5,7 @@ use fastrand::Rng;
 use ledger::bridge::{Member, Settings};
 use params::Params;
 
-use super::{Disk, Fault, Scenario, Seat, TICK_MS, TICKS_PER_BLOCK, Trouble, dice::pick};
+use super::{Cheat, Disk, Fault, Scenario, Seat, TICK_MS, TICKS_PER_BLOCK, Trouble, dice::pick};
 
 const BLOCK_TICKS: u32 = (600_000 / TICK_MS) as u32;
 const TURN_MS: u64 = 30_000;
@@ -37,6 +37,7 @@ impl Scenario {
         if dice.u32(0..DESERTED_ONE_IN) == 0 {
             scenario.desert(dice);
         }
+        scenario.draw_thief(&mut Rng::with_seed(seed.rotate_left(48)));
         scenario.faults.sort_by_key(|(tick, _)| *tick);
         scenario
     }
@@ -76,6 +77,23 @@ impl Scenario {
         self.withdrawals.iter_mut().for_each(|it| move_on(&mut it.tick));
         self.shifts.iter_mut().for_each(|(tick, _)| move_on(tick));
         self.replacements.iter_mut().for_each(|(tick, _)| move_on(tick));
+    }
+
+    /// In half of the seeds that have a cheating operator, one gives up its other cheats for a theft.
+    fn draw_thief(&mut self, dice: &mut Rng) {
+        let operators = self.cheats.keys().filter(|it| matches!(it, Member::Operator(_)));
+        let thief = dice.choice(Vec::from_iter(operators.copied()));
+        let Some(thief) = thief.filter(|_| dice.bool()) else { return };
+        let params = &self.settings.params;
+        let cheat = match params.sealed_takes {
+            true => Cheat::CensorChallenge,
+            false => pick(dice, &[Cheat::ParkRelease, Cheat::OutbidChallenge, Cheat::RaiseFloor]),
+        };
+        if cheat == Cheat::ParkRelease {
+            // No run waits for a cheat's approved claim.
+            self.stormy_blocks += u32::from(params.take_blocks + params.release_blocks * 2);
+        }
+        self.cheats.insert(thief, [cheat].into());
     }
 
     fn desert(&mut self, dice: &mut Rng) {

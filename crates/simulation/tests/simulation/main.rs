@@ -2,6 +2,7 @@
 
 mod attacks;
 mod seeds;
+mod thefts;
 
 use rayon::prelude::*;
 use simulation::{Coverage, Scenario};
