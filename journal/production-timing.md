@@ -39,3 +39,18 @@ of production's timing as the harder test. It is only a different one, and both 
 
 **Seed 1299: a wrong check.** A user's payment waited 195 blocks under a full mempool. Meanwhile all four sequencers were replaced and two operators rotated, so nobody was left who could sweep its address. It was
 refunded, as promised. The check that a deposit is swept "with nothing amiss" now leaves out a payment that was still unmined when its address lost its seal.
+
+## Cheats that keep a Challenge out
+
+[An independent check](changed-tests.md#planted-bugs) planted the reviews' thefts, and these seeds missed them. The timing was right, but no cheat ever stood in a Challenge's way.
+So four cheats were added, drawn only here and from dice of their own. [Testing](../docs/testing.md#the-simulation) lists them.
+
+| choice | why |
+| --- | --- |
+| The parked Release's child pays the stake and 0.03 coin, and the miner is paid to pass over the pair in each block | The review's pin was cheap for each vbyte, and a squeeze kept it waiting. Here a squeeze's floor rises to the going rate, and an honest bump of 0.025 would replace so small a pin. This one is dearer for the thief, and needs no squeeze |
+| The floor is raised by a ballast too large for a block and a lever, whose fees are side payments that are then taken back | The review's flood needs 510 packages. The hostile floor then stays up by its own rule |
+| Only over a Challenge of about 3,000 units a vbyte or less | A higher floor would push honest chores over the books' 0.1 coin, and we didn't want to excuse those |
+| With the lock off, the cheat gives up once no rich honest operator has been up all along | The vault is promised no more than that |
+| The books let one more fee pass 0.1 coin: the child of a Challenge that a cheat paid against, up to the ceiling in `docs/operator.md` | Outbidding the cheat is the defence |
+
+The first staged test of parking parked nothing. Its lots were a quarter of the largest, and the honest code, which the thief runs to earn its credit, doesn't claim those. The tests demand that each attack was made.
