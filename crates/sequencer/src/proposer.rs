@@ -6,7 +6,7 @@ mod tests;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use consensus::{Ancestry, Application, Chain, Opening, Runtime, Seat, Stage};
+use consensus::{Ancestry, Application, Chain, Opening, Runtime, Stage};
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt};
 use ledger::{Blob, Body, Digest, MAX_BLOCK_BYTES, MAX_BODY_BYTES, State};
@@ -32,6 +32,9 @@ const BUSY_GAP: Duration = Duration::from_millis(300);
 /// Beside this many requests those costs are small, and a longer gap would only lower the capacity.
 const CROWDED_REQUESTS: usize = 1024;
 const CROWDED_GAP: Duration = Duration::from_millis(200);
+/// A leader that passes over a request for this much of its turn loses the rest of it. An honest one
+/// that was never sent the request loses no more, so cheats can shorten turns but not end them all.
+const PASSED_OVER_MAX: Duration = Duration::from_secs(5);
 /// A node with more confirmed blocks than this to execute leaves the work to the others.
 const LAG_BLOCKS_MAX: u64 = 16;
 /// On top of more bytes than this with no certificate, only an empty block gets a vote. They reach
@@ -74,9 +77,10 @@ impl<E: Runtime> Application for Proposer<E> {
         .boxed()
     }
 
-    fn verify(&self, Stage { leader, view, .. }: Stage, ancestry: Ancestry) -> BoxFuture<'_, bool> {
+    fn verify(&self, stage: Stage, ancestry: Ancestry) -> BoxFuture<'_, bool> {
+        let Stage { leader, view, .. } = stage;
         async move {
-            match self.judge(leader, ancestry).await {
+            match self.judge(stage, ancestry).await {
                 Some(Ok(())) => true,
                 Some(Err(reason)) => {
                     tracing::warn!(%leader, view, reason, "refused a block");
@@ -163,12 +167,12 @@ impl<E: Runtime> Proposer<E> {
     }
 
     /// `None` if this node is in no position to say.
-    async fn judge(&self, leader: Seat, mut ancestry: Ancestry) -> Option<Result<(), String>> {
+    async fn judge(&self, stage: Stage, mut ancestry: Ancestry) -> Option<Result<(), String>> {
         let encoded = ancestry.next().await?;
         let Ok(block) = offload(&self.context, move || blocks::try_decode(&encoded)).await else {
             return Some(Err("its body is malformed".to_owned()));
         };
-        if block.header.proposer != blocks::index(leader) {
+        if block.header.proposer != blocks::index(stage.leader) {
             return Some(Err("it names another proposer".to_owned()));
         }
         // Executing goes on after the view has ended, and its bytes alone could hold far more work.
@@ -193,7 +197,17 @@ impl<E: Runtime> Proposer<E> {
         }
         let (replica, intake) = (self.replica.clone(), self.intake.clone());
         let execute = move || replica.execute(&parent, block, |r| intake.pool().holds(r));
-        Some(offload(&self.context, execute).await.map(drop).map_err(|error| error.to_string()))
+        Some(match offload(&self.context, execute).await {
+            Ok(executed) if self.passes_over(stage, executed.state()) => {
+                Err("its leader has passed over a request for too long".to_owned())
+            }
+            executed => executed.map(drop).map_err(|error| error.to_string()),
+        })
+    }
+
+    fn passes_over(&self, stage: Stage, after: &State) -> bool {
+        stage.turn_age >= PASSED_OVER_MAX
+            && self.intake.pool().has_passed_over(after, self.context.current() - PASSED_OVER_MAX)
     }
 
     async fn agrees(&self, parent: &State, facts: &Blob) -> Option<bool> {

@@ -43,6 +43,8 @@ pub struct Stage {
     pub view: u64,
     /// Its parent's.
     pub parent_view: u64,
+    /// How long the turn has lasted, by this node's clock. It is zero for a turn's first block.
+    pub turn_age: Duration,
 }
 
 /// A leader's chance to make a block.
@@ -144,12 +146,13 @@ impl Turns {
         Self { application, committee, closing, guard, pace, clock: Arc::new(Mutex::new(clock)) }
     }
 
-    fn stage(&self, context: &Context<Digest, PublicKey>) -> Stage {
+    fn stage(&self, context: &Context<Digest, PublicKey>, now: SystemTime) -> Stage {
         Stage {
             leader: self.committee.seat(&context.leader).expect("leaders are in the committee"),
             epoch: self.committee.epoch(),
             view: context.round.view().get(),
             parent_view: context.parent.0.get(),
+            turn_age: self.clock.lock().age(context.round.view(), now).unwrap_or_default(),
         }
     }
 }
@@ -181,7 +184,7 @@ impl<E: Clock> commonware_consensus::Application<E> for Turns {
         runtime.sleep_until(next_slot).await;
         let block = self
             .application
-            .propose(self.stage(&context), erase([parent], ancestry), opening)
+            .propose(self.stage(&context, now), erase([parent], ancestry), opening)
             .await?;
         self.closing.note(&block.id, view);
         self.clock.lock().last_block = runtime.current();
@@ -206,7 +209,7 @@ impl<E: Clock> commonware_consensus::Application<E> for Turns {
             return false;
         }
         let (id, ancestry) = (block.inner().id, erase([block, parent], ancestry));
-        let is_valid = self.application.verify(self.stage(&context), ancestry).await;
+        let is_valid = self.application.verify(self.stage(&context, now), ancestry).await;
         if is_valid {
             self.closing.note(&id, view);
         }

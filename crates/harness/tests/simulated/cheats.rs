@@ -21,6 +21,8 @@ use crate::world::{Conduct, LONG_TURN_MS, SHORT_TURN_MS, World, honest, simulate
 pub const CHEATS: [Machine; 3] = [0, 1, 2];
 /// Who leads once a world with long turns has been launched.
 const FIRST_LONG_LEADER: Machine = 2;
+/// How much of a long turn a leader keeps if it passes a request over.
+const CENSORED_TURN_MS: u64 = 5_000;
 
 /// The machines that have the first three long turns. The lead goes round in the order of the keys.
 fn first_long_leaders(world: &World) -> [Machine; 3] {
@@ -120,7 +122,7 @@ fn a_censor_delays_a_transfer_no_longer_on_a_busy_quay() {
 
 /// The cheats sit side by side, so a transfer that misses the first has three turns to wait.
 #[test]
-fn three_censors_delay_a_transfer_by_their_three_long_turns_at_most() {
+fn three_censors_delay_a_transfer_by_a_sixth_of_their_three_long_turns() {
     simulate(12, LONG_TURN_MS, async |mut world| {
         let conduct: Conduct =
             Arc::new(|node, setup, _| Arc::new(Censor::new(honest(node), setup)));
@@ -130,11 +132,21 @@ fn three_censors_delay_a_transfer_by_their_three_long_turns_at_most() {
         world.launch().await;
         assert_eq!(world.leader(), FIRST_LONG_LEADER);
         world.traffic.lock().is_paused = true;
-        world.pass_ms(2 * LONG_TURN_MS).await;
+        world.pass_ms(2 * CENSORED_TURN_MS).await;
         assert!(!world.traffic.lock().waiting.is_empty(), "nothing was censored");
         world.settle(&[]).await;
         let waited = world.now().duration_since(since).unwrap();
-        assert!(waited < Duration::from_millis(3 * LONG_TURN_MS + 3_000), "waited {waited:?}");
+        assert!(waited < Duration::from_millis(3 * CENSORED_TURN_MS + 5_000), "waited {waited:?}");
+    });
+}
+
+#[test]
+fn honest_leaders_keep_their_whole_long_turns() {
+    simulate(12, LONG_TURN_MS, async |mut world| {
+        world.launch().await;
+        world.pass_ms(4 * CENSORED_TURN_MS).await;
+        assert_eq!(world.leader(), FIRST_LONG_LEADER);
+        world.settle(&[]).await;
     });
 }
 

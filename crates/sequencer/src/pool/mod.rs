@@ -263,6 +263,14 @@ impl Pool {
         selected
     }
 
+    /// Whether the blocks up to `state` have left a request at the front of a queue since `cutoff`.
+    /// A leader that works through a backlog takes those first.
+    pub fn has_passed_over(&self, state: &State, cutoff: SystemTime) -> bool {
+        let mut fronts =
+            self.queues.values().flat_map(|it| it.overdue(cutoff).take(FRONT_REQUESTS));
+        fronts.any(|(_, request)| state.admit(request).is_ok())
+    }
+
     /// Drops requests that have waited since `cutoff` and that `confirmed` no longer admits. It
     /// makes at most `checks` in each queue, and none behind its front.
     pub fn sweep(&mut self, confirmed: &State, cutoff: SystemTime, checks: usize) {
