@@ -44,6 +44,9 @@ With the announcement taken out (`pay-from-the-harbour-unannounced`), the ledger
 The search had left Escapes out of its forked games. Allowing them was not enough: 2,000 games missed the planted bug, in which 32 Escapes were mined. So now some games fork while a lot is escaping.
 Games 368 and 2,603 then catch it, and 3,000 games pass without it, with 218 Escapes.
 
+The simulation then found, in 2 seeds of 10,000, that a miner who is paid to hold back three announcements held the batch for good. Other Voids get seven tries, each dearer than the last, and we had given
+these only the harbour payout's three. They now get the seven (seeds 1626 and 9623).
+
 ## What is left
 
 Six can still escape a lot that the honest operator didn't sign. Its coins then lie under the seal alone, until they are swept back.

@@ -74,16 +74,17 @@ impl State {
         let rate = |doublings_max: usize| {
             scale(self.keelchain().fee_rate, FIRST_FEE_PERCENT << earlier.min(doublings_max))
         };
+        let least = self.outbidding_rate(id).filter(|_| earlier <= VOID_DOUBLINGS_MAX);
+        let void_rate = |doublings_max| rate(doublings_max).max(least.unwrap_or(FeeRate::ZERO));
         if earlier >= OWN_ATTEMPTS_MAX {
             None
         } else if batch.awaits_announcement() {
-            Some((id, Payer::Nobody(Void { baton, fee_rate: rate(HARBOUR_DOUBLINGS_MAX) })))
+            Some((id, Payer::Nobody(Void { baton, fee_rate: void_rate(HARBOUR_DOUBLINGS_MAX) })))
         } else if !batch.harbours.is_empty() && !self.has_rogue_seal() {
             Some((id, Payer::Harbour(baton, rate(HARBOUR_DOUBLINGS_MAX))))
         } else {
             // A later batch can be voided only after this one is settled.
-            let least = self.outbidding_rate(id).filter(|_| earlier <= VOID_DOUBLINGS_MAX);
-            let fee_rate = rate(VOID_DOUBLINGS_MAX).max(least.unwrap_or(FeeRate::ZERO));
+            let fee_rate = void_rate(VOID_DOUBLINGS_MAX);
             let is_due = |batch: &Batch| batch.is_reclaimed || batch.is_from_vault();
             let later = unmined.clone().count() as u64 - 1;
             let kept = self.settings().baton_value / FULL_PER_LATER_VOID * later;

@@ -117,6 +117,11 @@ fn seed_20041_a_void_does_not_strand_a_user_who_still_wants_to_be_paid() {
 }
 
 #[test]
+fn seed_9623_an_announcement_that_a_miner_holds_back_is_replaced() {
+    run_both_ways([1626, 9623].into_iter().map(Scenario::draw));
+}
+
+#[test]
 fn seed_23015_the_only_operator_with_seeds_is_not_kept_on_the_bench() {
     run_both_ways([23015].into_iter().map(Scenario::draw));
 }
