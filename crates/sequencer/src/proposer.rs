@@ -34,6 +34,7 @@ const CROWDED_REQUESTS: usize = 1024;
 const CROWDED_GAP: Duration = Duration::from_millis(200);
 /// A leader that passes over a request for this much of its turn loses the rest of it. An honest one
 /// that was never sent the request loses no more, so cheats can shorten turns but not end them all.
+/// It is doubled whenever the timeouts are.
 const PASSED_OVER_MAX: Duration = Duration::from_secs(5);
 /// A node with more confirmed blocks than this to execute leaves the work to the others.
 const LAG_BLOCKS_MAX: u64 = 16;
@@ -168,6 +169,8 @@ impl<E: Runtime> Proposer<E> {
 
     /// `None` if this node is in no position to say.
     async fn judge(&self, stage: Stage, mut ancestry: Ancestry) -> Option<Result<(), String>> {
+        let patience = PASSED_OVER_MAX * (1 << self.chain.status().borrow().backoff);
+        let cutoff = (stage.turn_age >= patience).then(|| self.context.current() - patience);
         let encoded = ancestry.next().await?;
         let Ok(block) = offload(&self.context, move || blocks::try_decode(&encoded)).await else {
             return Some(Err("its body is malformed".to_owned()));
@@ -197,17 +200,14 @@ impl<E: Runtime> Proposer<E> {
         }
         let (replica, intake) = (self.replica.clone(), self.intake.clone());
         let execute = move || replica.execute(&parent, block, |r| intake.pool().holds(r));
-        Some(match offload(&self.context, execute).await {
-            Ok(executed) if self.passes_over(stage, executed.state()) => {
-                Err("its leader has passed over a request for too long".to_owned())
-            }
-            executed => executed.map(drop).map_err(|error| error.to_string()),
-        })
-    }
-
-    fn passes_over(&self, stage: Stage, after: &State) -> bool {
-        stage.turn_age >= PASSED_OVER_MAX
-            && self.intake.pool().has_passed_over(after, self.context.current() - PASSED_OVER_MAX)
+        let executed = match offload(&self.context, execute).await {
+            Ok(executed) => executed,
+            Err(error) => return Some(Err(error.to_string())),
+        };
+        if cutoff.is_some_and(|it| self.intake.pool().has_passed_over(executed.state(), it)) {
+            return Some(Err("its leader has passed over a request for too long".to_owned()));
+        }
+        Some(Ok(()))
     }
 
     async fn agrees(&self, parent: &State, facts: &Blob) -> Option<bool> {

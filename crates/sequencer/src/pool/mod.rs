@@ -263,12 +263,11 @@ impl Pool {
         selected
     }
 
-    /// Whether the blocks up to `state` have left a request at the front of a queue since `cutoff`.
-    /// A leader that works through a backlog takes those first.
+    /// Whether the blocks up to `state` have left out the oldest request of a queue, which has waited
+    /// since `cutoff`. A leader that works through a backlog takes those first.
     pub fn has_passed_over(&self, state: &State, cutoff: SystemTime) -> bool {
-        let mut fronts =
-            self.queues.values().flat_map(|it| it.overdue(cutoff).take(FRONT_REQUESTS));
-        fronts.any(|(_, request)| state.admit(request).is_ok())
+        let mut oldest = self.queues.values().filter_map(|queue| queue.overdue(cutoff).next());
+        oldest.any(|(_, request)| state.admit(request).is_ok())
     }
 
     /// Drops requests that have waited since `cutoff` and that `confirmed` no longer admits. It
