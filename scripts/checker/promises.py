@@ -63,12 +63,23 @@ def endings(run, table, promise):
         run.expect(promise, stays, f"{table} {key} changed its ending")
 
 
+def unburied_sweeps(run):
+    """The transactions near Keelchain's last tip that make nothing but lots of Quay's plans.
+
+    A run doesn't wait for hostile deposits, so it may end before one's Sweep is buried. Quay's
+    closing state may be a block behind.
+    """
+    planned = {(it["output"]["outpoint"], it["output"]["value"]) for it in run.closing["lot"].values()
+               if variant(it["status"])[0] == "planned"}
+    return {it["txid"] for _, it in run.transactions(run.final[-run.params["burial_blocks"]:])
+            if all((f"{it['txid']}:{vout}", output["value"]) in planned
+                   for vout, output in enumerate(it["outputs"]))}
+
+
 def minted_once(run):
     """2: each mined deposit has the one ending that Keelchain gave it, and was credited once."""
     endings(run, "deposit", 2)
-    # A run doesn't wait for hostile deposits, so it may end before one's Sweep is buried.
-    buried = run.closing["keelchain"][None]["buried"]["height"]
-    unburied = {it["txid"] for _, it in run.transactions(run.final[buried + 1:])} - run.refunds
+    unburied = unburied_sweeps(run)
     for outpoint, deposit in run.deposits.items():
         mined, spender = run.mined.get(outpoint.split(":")[0]), run.spender.get(outpoint)
         versions = run.seen["deposit"].get(outpoint)
