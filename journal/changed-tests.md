@@ -50,3 +50,6 @@ than before: `mint-twice-after-a-handoff` by an invariant, and `attack-5-buried-
 It also failed for `open-a-branchs-anchor`, but as a gift of coins and not as a pin. It missed the other 37. Among them are `free-the-credit-of-a-spent-receipt`, `no-bump-over-a-floor`,
 `cheap-branches-for-quay` and `take-with-no-seal`, which 200 more seeds missed too, and `never-bump-a-challenge` and `anchor-a-sweep`. Its cheats park no Release and raise no floor, and its
 squeezes stop at ten times the normal rate, under any Challenge's. Those are found by [the search](search.md) and by the reviews' own tests.
+
+Since then it has [cheats for those](production-timing.md#cheats-that-keep-a-challenge-out), which this check didn't see. The slice now fails for `free-the-credit-of-a-spent-receipt` and `take-with-no-seal`.
+`never-bump-a-challenge` took 89 seeds, and 160 missed `no-bump-over-a-floor`. A staged test catches each of the four. No cheat was added for `cheap-branches-for-quay` or `anchor-a-sweep`, and the other misses were not run again.

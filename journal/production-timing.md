@@ -54,3 +54,18 @@ So four cheats were added, drawn only here and from dice of their own. [Testing]
 | The books let one more fee pass 0.1 coin: the child of a Challenge that a cheat paid against, up to the ceiling in `docs/operator.md` | Outbidding the cheat is the defence |
 
 The first staged test of parking parked nothing. Its lots were a quarter of the largest, and the honest code, which the thief runs to earn its credit, doesn't claim those. The tests demand that each attack was made.
+
+Each of the four has a staged test of three seeds in `thefts.rs`, which fails with its bug planted. Seeds 0 to 159, aimed at nothing, pass with no bug, and with one:
+
+| planted | seeds that fail | of CI's 48 |
+| --- | ---: | ---: |
+| `take-with-no-seal` | 31 | 8 |
+| `free-the-credit-of-a-spent-receipt` | 5 | 4 |
+| `never-bump-a-challenge` | 1 | 0 |
+| `no-bump-over-a-floor` | **0** | 0 |
+
+The floor is raised in about one seed of a hundred. In the one among these, the planted bug lost no lot, and we didn't find out why. So only the staged test is known to catch that bug.
+
+**Seed 1671 fails, and is still open.** It was the one failure in 1,360 seeds with these cheats. With the lock off and a thief that parks Releases, the going rate jumped from 105 to 44,411 units a vbyte in one block.
+An honest operator then paid 0.119 coin from its reserve for a Release, over the books' limit of 0.1. The run stops there, with no lot lost by then. The parked fees may have caused the jump; that is a guess.
+Either a Release believes a spike too soon, or the limit is wrong for a Release that guards a large stake. We changed neither.
