@@ -66,6 +66,6 @@ Each of the four has a staged test of three seeds in `thefts.rs`, which fails wi
 
 The floor is raised in about one seed of a hundred. In the one among these, the planted bug lost no lot, and we didn't find out why. So only the staged test is known to catch that bug.
 
-**Seed 1671 fails, and is still open.** It was the one failure in 1,460 seeds with these cheats. With the lock off and a thief that parks Releases, the going rate jumped from 105 to 44,411 units a vbyte after a reorg 4 deep.
-An honest operator then paid 0.119 coin from its reserve for a Release, over the books' limit of 0.1. The run stops there, with no lot lost by then. The parked fees may have caused the jump; that is a guess.
-Either a Release believes a spike too soon, or the limit is wrong for a Release that guards a large stake: [an operator](../docs/operator.md) may bid up to that stake once its Claim is mined alone. We changed neither.
+**Seed 1671: a Release paid its whole stake for a spike.** It was the one failure in 10,000 seeds with these cheats. A reorg left a Claim mined alone, and the going rate jumped from 105 to 44,411 units a vbyte.
+With 31 of its 36 blocks left, the honest operator paid 0.119 coin at once, over the books' limit of 0.1. We first blamed the limit, since [an operator](../docs/operator.md) may bid up to its stake. But it had no need to yet.
+For the first third of the window a Release now believes the going rate only as a Payout does, and the limit is unchanged.

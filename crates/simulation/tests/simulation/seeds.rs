@@ -117,6 +117,11 @@ fn seed_20041_a_void_does_not_strand_a_user_who_still_wants_to_be_paid() {
 }
 
 #[test]
+fn seed_1671_a_release_with_time_to_spare_waits_out_a_spike() {
+    run_both_ways([1671].into_iter().map(Scenario::draw_production));
+}
+
+#[test]
 fn seed_9623_an_announcement_that_a_miner_holds_back_is_replaced() {
     run_both_ways([1626, 9623].into_iter().map(Scenario::draw));
 }
