@@ -69,3 +69,12 @@ The floor is raised in about one seed of a hundred. In the one among these, the 
 **Seed 1671: a Release paid its whole stake for a spike.** It was the one failure in 10,000 seeds with these cheats. A reorg left a Claim mined alone, and the going rate jumped from 105 to 44,411 units a vbyte.
 With 31 of its 36 blocks left, the honest operator paid 0.119 coin at once, over the books' limit of 0.1. We first blamed the limit, since [an operator](../docs/operator.md) may bid up to its stake. But it had no need to yet.
 For the first third of the window a Release now believes the going rate only as a Payout does, and the limit is unchanged.
+
+## Two more, with the tests' timing
+
+**`--replacing` seed 8473: the simulation crashed where a node doesn't.** A sequencer was replaced while a plan that named it as a sealer was being signed. A real coordinator gets an error, and the plan lapses.
+The simulated one panicked. It now lets that plan lapse too, and only if the seat's key has changed since the plan's roster.
+
+**`--shifting` seed 3821 still fails.** Fifty blocks of lost messages earned six honest operators seven strikes each, and left four of them accused until block 512.
+Quay found no roll due for the three old lots that they had signed, so a leaver was still waiting for its bond when the run ended at block 261. No coin is at risk, and the wait should end with the bench (reasoned).
+But three days is too long for a fault that was nobody's: strikes that everyone earns at once should not count.

@@ -122,6 +122,11 @@ fn seed_1671_a_release_with_time_to_spare_waits_out_a_spike() {
 }
 
 #[test]
+fn seed_8473_a_plan_whose_sealer_is_replaced_lapses_and_is_made_again() {
+    run_both_ways([8473].into_iter().map(Scenario::draw_replacing));
+}
+
+#[test]
 fn seed_9623_an_announcement_that_a_miner_holds_back_is_replaced() {
     run_both_ways([1626, 9623].into_iter().map(Scenario::draw));
 }
