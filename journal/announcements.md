@@ -45,7 +45,7 @@ The search had left Escapes out of its forked games. Allowing them was not enoug
 Games 368 and 2,603 then catch it, and 3,000 games pass without it, with 218 Escapes.
 
 The simulation then found, in 2 seeds of 10,000, that a miner who is paid to hold back three announcements held the batch for good. Other Voids get seven tries, each dearer than the last, and we had given
-these only the harbour payout's three. They now get the seven (seeds 1626 and 9623).
+these only the harbour payout's three. They now get the seven (seeds 1626 and 9623), and none offers more than half of the baton.
 
 ## What is left
 

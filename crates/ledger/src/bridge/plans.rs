@@ -229,8 +229,10 @@ impl Step<'_> {
 
     fn lacks_signer(&self, plan: &Plan) -> bool {
         let of_old_lots = plan.roll.iter().flat_map(|roll| roll.signers.members());
+        let sealers = plan.sealings.iter().flat_map(|it| &it.sequencers);
         self.is_benched(Member::Sequencer(plan.coordinator))
-            || self.has_lost_a_stand_in(&plan.signers)
+            || self
+                .has_replaced_any(plan.signers.stand_ins.iter().chain(sealers), plan.signers.roster)
             || plan.roll.as_ref().is_some_and(|roll| self.has_lost_a_stand_in(&roll.signers))
             || plan
                 .depends_on()

@@ -79,7 +79,10 @@ impl State {
         if earlier >= OWN_ATTEMPTS_MAX {
             None
         } else if batch.awaits_announcement() {
-            Some((id, Payer::Nobody(Void { baton, fee_rate: void_rate(HARBOUR_DOUBLINGS_MAX) })))
+            // Half of the baton is kept for the harbour payout.
+            let most = self.rate_max(batch, baton, baton.value)?;
+            let fee_rate = void_rate(HARBOUR_DOUBLINGS_MAX).min(most);
+            Some((id, Payer::Nobody(Void { baton, fee_rate })))
         } else if !batch.harbours.is_empty() && !self.has_rogue_seal() {
             Some((id, Payer::Harbour(baton, rate(HARBOUR_DOUBLINGS_MAX))))
         } else {

@@ -106,9 +106,16 @@ impl State {
 
     /// Whether one of the sequencers among these signers has been replaced.
     pub fn has_lost_a_stand_in(&self, signers: &Signers) -> bool {
-        let mut stand_ins = signers.stand_ins.iter().copied().map(Member::Sequencer);
-        let then = self.sitting(signers.roster);
-        then.is_ok_and(|then| stand_ins.any(|it| then.key_of(it) != self.key_of(it)))
+        self.has_replaced_any(signers.stand_ins.iter(), signers.roster)
+    }
+
+    pub(super) fn has_replaced_any<'a>(
+        &self,
+        seats: impl Iterator<Item = &'a SequencerIndex>,
+        since: RosterId,
+    ) -> bool {
+        let mut seats = seats.copied().map(Member::Sequencer);
+        self.sitting(since).is_ok_and(|then| seats.any(|it| then.key_of(it) != self.key_of(it)))
     }
 
     /// The first roster of the sitting committee.

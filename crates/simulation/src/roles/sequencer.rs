@@ -71,7 +71,7 @@ impl SequencerRole {
     fn sign_plans(&mut self, stage: &mut Stage, state: &State) {
         let mut earlier = std::mem::take(&mut self.signing);
         for id in duties::plans_to_sign(state, self.index) {
-            if self.sweeps.contains_key(&id) || has_lost_a_sealer(state, id) {
+            if self.sweeps.contains_key(&id) {
                 continue;
             }
             let mut signing = earlier.remove(&id).unwrap_or_else(|| Signing::new(state, id));
@@ -203,13 +203,4 @@ impl SequencerRole {
             stage.send(me, Parcel::Each(finished.expect("Quay's own need nothing but the seal")));
         }
     }
-}
-
-/// Whether a sequencer that was to seal the plan's rescues has been replaced since it was ordered.
-/// A real coordinator then fails to begin, and the plan lapses.
-fn has_lost_a_sealer(state: &State, id: PlanId) -> bool {
-    let plan = state.plans.get(&id).expect("a plan to sign is in the state");
-    let then = state.sitting(plan.signers.roster).expect("the plan's roster exists");
-    let mut sealers = plan.sealings.iter().flat_map(|it| &it.sequencers);
-    sealers.any(|&it| then.key_of(Member::Sequencer(it)) != state.key_of(Member::Sequencer(it)))
 }

@@ -122,7 +122,7 @@ fn seed_1671_a_release_with_time_to_spare_waits_out_a_spike() {
 }
 
 #[test]
-fn seed_8473_a_plan_whose_sealer_is_replaced_lapses_and_is_made_again() {
+fn seed_8473_a_plan_whose_sealer_is_replaced_is_made_again() {
     run_both_ways([8473].into_iter().map(Scenario::draw_replacing));
 }
 
