@@ -53,3 +53,10 @@ squeezes stop at ten times the normal rate, under any Challenge's. Those are fou
 
 Since then it has [cheats for those](production-timing.md#cheats-that-keep-a-challenge-out), which this check didn't see. The slice now fails for `free-the-credit-of-a-spent-receipt` and `take-with-no-seal`.
 `never-bump-a-challenge` took 89 seeds, and 160 missed `no-bump-over-a-floor`. A staged test catches each of the four. No cheat was added for `cheap-branches-for-quay` or `anchor-a-sweep`, and the other misses were not run again.
+
+Later changes, each read by someone who didn't write it:
+
+- The test of three censors now allows 20 s and not 93, since [their turns are cut short](censors.md).
+- The search writes an escrow off only if the other side paid its very users, which is stricter.
+- The simulation lets a bump pass 0.1 coin only against a cheat that bid, and up to the documented ceiling. Only the new cheats bid, so old seeds are judged as before.
+- A change that skipped a plan whose sealer was replaced was judged looser, and [was undone](production-timing.md#two-more-with-the-tests-timing).

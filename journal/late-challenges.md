@@ -93,3 +93,7 @@ block, seed 77 of the simulation paid 0.24 coin when the going rate asked 0.0007
 - A Release is three to seven times a Challenge's size. So between their two rates, a floor lets in only the Challenge, and an honest stake is lost if its Claim was mined alone.
 - While Quay is silent, a Release's child is sent apart from it, which doesn't pass a floor.
 - Watchers have no coins, and an operator that is `only_guarding` doesn't bump.
+
+## Later runs
+
+At `f7d44c7`, each on its own machine of 8 cores, `long-squeeze` passed on seeds 1 to 3 with 106 or 107 blocks of slack. `claim-storm` passed with only 7, against its limit of 6; we didn't look into why that is less than before.
