@@ -1,11 +1,13 @@
 //! How each honest withdrawal ended, and how long it waited.
 
+use bitcoin::SignedAmount;
 use ledger::bridge::{WithdrawalId, WithdrawalStatus};
 
 use super::{Numbers, wait_blocks};
 use crate::books::{Books, Verdict};
 use crate::chain::Kind;
 use crate::checks::{Answers, Crossing};
+use crate::units::signed;
 
 /// How one part of a withdrawal ended, and at what Keelchain height.
 #[derive(Clone, Copy)]
@@ -38,6 +40,7 @@ impl Numbers {
     pub(super) fn add_withdrawals(&mut self, books: &Books, answers: &Answers) -> Vec<u32> {
         let chain = books.chain;
         let (mut paid, mut reclaimed, mut waits) = (Vec::new(), 0, Vec::new());
+        let mut fees = Vec::new();
         for &Crossing { due_ms, verdict } in &answers.withdrawals {
             let ids = match verdict {
                 Some(Verdict::Escrowed { first, parts }) => first.0..first.0 + u64::from(parts),
@@ -58,6 +61,8 @@ impl Numbers {
                 Some(all) => {
                     let last = all.into_iter().map(Ending::height).max();
                     paid.extend(last);
+                    let parts = ids.filter_map(|it| books.withdrawals.get(WithdrawalId(it)));
+                    fees.push(parts.map(|part| part.fee.to_sat() as f64).sum());
                     waits.push(wait_blocks(chain.height_at(due_ms), last));
                 }
                 None => {
@@ -76,7 +81,31 @@ impl Numbers {
         self.set_count("withdrawals_offered", answers.withdrawals.len());
         self.set_count("withdrawals_paid", paid.len());
         self.set_count("withdrawals_reclaimed", reclaimed);
-        self.set_waits("withdrawal_wait_blocks", waits, &[50, 99, 100]);
+        self.set_waits("withdrawal_fee_units", fees, &[50]);
+        self.add_withdrawal_waits(waits);
+        self.add_payout_income(books);
         paid
+    }
+
+    fn add_withdrawal_waits(&mut self, waits: Vec<f64>) {
+        let count = waits.len().max(1) as f64;
+        let prompt = waits.iter().filter(|wait| **wait <= 1.0).count();
+        self.set("withdrawal_wait_blocks_mean", waits.iter().fold(0.0, |sum, it| sum + it) / count);
+        self.set("withdrawal_next_block_share", prompt as f64 / count);
+        self.set_waits("withdrawal_wait_blocks", waits, &[50, 99, 100]);
+    }
+
+    /// A Payout's income is its credit, less all that it took from its operator's wallet.
+    fn add_payout_income(&mut self, books: &Books) {
+        let income = |(_, index)| {
+            let (amount, fees) = books.withdrawals.paid_by.get(&index)?;
+            let payout = &books.chain[index];
+            let Kind::Payout(operator) = payout.kind else { return None };
+            let own = payout.wallet_changes.iter().filter(|(id, _)| *id == operator);
+            Some(signed(*amount + *fees) + own.map(|(_, change)| *change).sum())
+        };
+        let incomes: Vec<SignedAmount> = books.chain.mined().filter_map(income).collect();
+        self.set_count("payouts_at_a_loss", incomes.iter().filter(|it| it.is_negative()).count());
+        self.set("payout_income_coins", incomes.into_iter().sum::<SignedAmount>().to_btc());
     }
 }
