@@ -47,6 +47,8 @@ enum Cli {
     Audit(audit::Arguments),
     #[command(hide = true)]
     Cheat(harness::cheats::Corruptible),
+    #[command(hide = true)]
+    Proxies(harness::cluster::ProxyProcess),
     QuayBench(harness::quay::bench::Bench),
 }
 
@@ -110,6 +112,7 @@ fn run(command: Cli) -> anyhow::Result<ExitCode> {
         Cli::Web(arguments) => arguments.main(),
         Cli::Host(host) => host.main(),
         Cli::Cheat(node) => node.main(),
+        Cli::Proxies(proxies) => proxies.main(),
         Cli::QuayBench(bench) => bench.main(),
     }?;
     Ok(ExitCode::SUCCESS)

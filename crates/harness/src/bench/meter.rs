@@ -7,7 +7,7 @@ use std::time::Duration;
 use keel_client::Tenure;
 
 use crate::bridge::{KEELCHAIN, OPERATOR, SEQUENCER, WATCHER};
-use crate::cluster::{Cluster, NodeId, Usage};
+use crate::cluster::{Cluster, Links, NodeId, Usage};
 
 /// The roles whose processes and time count as the bridge's.
 pub(super) const ROLES: [&str; 3] = [SEQUENCER, OPERATOR, WATCHER];
@@ -66,7 +66,8 @@ fn usage(cluster: &Cluster) -> BTreeMap<&'static str, Usage> {
     let of_role = |role| cluster.nodes_of(role).into_iter().map(|id| cluster.usage(id));
     let roles = ROLES.into_iter().chain([KEELCHAIN]);
     let nodes = roles.map(|role| (role, of_role(role).fold(Usage::default(), Usage::and)));
-    nodes.chain([(HARNESS, Usage::of_process(std::process::id()))]).collect()
+    let proxies = cluster.links().map(Links::usage).unwrap_or_default();
+    nodes.chain([(HARNESS, Usage::of_process(std::process::id()).and(proxies))]).collect()
 }
 
 /// The mean gap between the miner's blocks, from the start of `span_ms` to the first block at or

@@ -21,7 +21,7 @@ use anyhow::Context;
 pub use disk::Disk;
 use hosts::Depot;
 pub use hosts::{Host, HostList};
-pub use links::{LinkFault, Links};
+pub use links::{LinkFault, Links, ProxyProcess, ROUTES_PER_PROCESS};
 use member::Member;
 pub use member::{CONFIG_FILE, DATA_FOLDER, KEY_FILE, NodeId};
 use node::Secret;
@@ -72,7 +72,7 @@ impl Cluster {
 
     /// Puts a proxy on every [route](Self::route) made from now on, so that links can fail.
     pub fn with_links(mut self) -> anyhow::Result<Self> {
-        self.links = Some(Links::new()?);
+        self.links = Some(Links::new(self.program.clone())?);
         Ok(self)
     }
 

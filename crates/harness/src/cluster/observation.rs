@@ -19,6 +19,7 @@ impl Cluster {
 
     /// Fails if a node has ended without being killed, and shows the end of its log.
     pub fn check_none_crashed(&self) -> anyhow::Result<()> {
+        self.links.iter().try_for_each(super::Links::check)?;
         self.nodes().into_iter().try_for_each(|id| self.check_not_crashed(id))
     }
 
