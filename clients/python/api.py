@@ -54,7 +54,7 @@ def blob(data):
 def open_address(key, roster, refund_key):
     """The signed request that makes Quay look out for an address."""
     account, nonce = bytes(key.verify_key), time.time_ns() // 1000
-    action = b"\x01\x00" + varint(roster) + refund_key
+    action = b"\x01\x00" + varint(roster) + refund_key + b"\x00"  # No advances.
     fields = blob(account) + varint(nonce) + varint(0) + action
     request_id = hashlib.sha256(blob(b"quay/request") + fields).digest()
     message = blob(b"ferrybridge/quay/request") + bytes.fromhex(PUBLIC["network"]["id"]) + request_id

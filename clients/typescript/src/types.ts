@@ -122,7 +122,13 @@ export interface Deposit {
   /** Its Sweep or its Refund. */
   txid: Hex | null;
   confirmations: number;
+  /** It went to the lender if there was an advance. */
   minted: number | null;
+  /** Whether a lender may advance it. */
+  fast: boolean;
+  /** What a lender paid the account for it. That is final, whatever becomes of the deposit. */
+  advanced: number | null;
+  advanced_height: number | null;
 }
 
 /** Only `paid` and `reclaimed` are final. */

@@ -55,6 +55,7 @@ fn line(entry: Entry) -> Result<Value> {
         Entry::Refund { txid, .. } => json!(["refund", txid]),
         Entry::Fault(fault) => json!(["fault", fault]),
         Entry::Fork(text) => json!(["fork", text]),
+        Entry::Outcome(id, outcome) => json!(["outcome", {"id": id, "outcome": outcome}]),
         Entry::Submission(sent) => json!(["submission", {"id": sent.request.id(), "sent": sent}]),
         Entry::Read(read) => {
             let (proof, values) = read.answer.unzip();

@@ -43,6 +43,8 @@ pub struct Notes {
     pub ran_out_of_room: bool,
     /// The account and amount of each withdrawal whose row a client saw.
     pub withdrawers: BTreeMap<WithdrawalId, (AccountId, Amount)>,
+    /// Whether each advance in a block was accepted.
+    pub advances: HashMap<RequestId, bool>,
     /// Whether a client saw a fork. The record then follows one branch, and may end early.
     pub is_forked: bool,
     /// For each Quay height, the first moment at which any client knew it to be confirmed.
@@ -63,6 +65,8 @@ struct Draft {
     had_no_room: HashMap<RequestId, bool>,
     ran_out_of_room: bool,
     withdrawers: BTreeMap<WithdrawalId, (AccountId, Amount)>,
+    advances: HashMap<RequestId, bool>,
+    advances_landed: Vec<RequestId>,
     is_forked: bool,
     blocks: usize,
     seen_ms: BTreeMap<Height, u64>,
@@ -122,6 +126,7 @@ impl Draft {
                     self.note_row(Row::decode(&entry.key, Some(&entry.value))?);
                 }
             }
+            Entry::Outcome(id, outcome) => _ = self.advances.insert(id, outcome.is_accepted()),
             Entry::Fork(_) => self.is_forked = true,
             Entry::KeelchainBlock(_) | Entry::Snapshot(_) => {}
         }
@@ -132,10 +137,13 @@ impl Draft {
         self.blocks += 1;
         self.see(block.header.height, at_ms);
         for request in &block.body.requests {
-            if let Action::Bridge(BridgeAction::OpenAddress { roster, refund_key }) = request.action
-            {
-                let terms = DepositTerms { account: request.account.0, refund_key };
-                self.addresses.insert((roster, terms));
+            match request.action {
+                Action::Bridge(BridgeAction::OpenAddress { roster, refund_key, .. }) => {
+                    let terms = DepositTerms { account: request.account.0, refund_key };
+                    self.addresses.insert((roster, terms));
+                }
+                Action::Bridge(BridgeAction::Advance(_)) => self.advances_landed.push(request.id()),
+                _ => {}
             }
         }
     }
@@ -180,6 +188,9 @@ impl Draft {
     }
 
     fn finish(mut self, founding: &Founding) -> anyhow::Result<Notes> {
+        if let Some(id) = self.advances_landed.iter().find(|it| !self.advances.contains_key(it)) {
+            ensure!(self.is_forked, "the record lacks the outcome of advance {id}");
+        }
         // A block is confirmed no later than any that descends from it.
         let mut confirmed_ms = vec![u64::MAX; self.blocks + 1];
         for (height, at_ms) in self.seen_ms.range(..=Height(self.blocks as u64)) {
@@ -217,6 +228,7 @@ impl Draft {
             had_no_room: self.had_no_room,
             ran_out_of_room: self.ran_out_of_room,
             withdrawers: self.withdrawers,
+            advances: self.advances,
             is_forked: self.is_forked,
             confirmed_ms,
         })

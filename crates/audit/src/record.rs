@@ -11,7 +11,7 @@ use std::path::Path;
 use anyhow::{Context, ensure};
 use bitcoin::{OutPoint, ScriptBuf, Txid};
 use graph::{Coin, DepositTerms, RosterId};
-use ledger::{Blob, Digest, Height, Outcome, Rejection, Request, codec};
+use ledger::{Blob, Digest, Height, Outcome, Rejection, Request, RequestId, codec};
 use parking_lot::Mutex;
 use quay_proof::{CertifiedHeader, Run, SnapshotChunk};
 use serde::{Deserialize, Serialize};
@@ -54,6 +54,8 @@ pub enum Entry {
     SnapshotChunk(SnapshotChunk),
     /// A client was shown two certified blocks that exclude each other.
     Fork(String),
+    /// The proven outcome of an advance in one of `QuayBlocks`. Lenders write no record themselves.
+    Outcome(RequestId, Outcome),
 }
 
 /// The shape of a run.

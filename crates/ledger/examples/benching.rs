@@ -212,6 +212,7 @@ fn play(cast: &Cast, attack: Attack, block_ms: u64) -> Outcome<String> {
     let open = BridgeAction::OpenAddress {
         roster: RosterId(0),
         refund_key: cast.user.x_only_public_key().0,
+        fast: false,
     };
     run.execute(None, vec![(Member::Operator(OperatorId(0)), open)])?;
     for nth in 0..LOAD_BLOCKS + DRAIN_BLOCKS {

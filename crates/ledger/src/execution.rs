@@ -105,9 +105,9 @@ impl Execution {
             && let cost @ 1.. = self.state.action_cost(request.account, action, size_bytes)
         {
             let budget = match action {
-                BridgeAction::OpenAddress { .. } | BridgeAction::Withdraw { .. } => {
-                    &mut self.users_budget
-                }
+                BridgeAction::OpenAddress { .. }
+                | BridgeAction::Withdraw { .. }
+                | BridgeAction::Advance(_) => &mut self.users_budget,
                 _ => &mut self.duties_budget,
             };
             budget.allows(cost).then_some(()).ok_or(InvalidBody::OverBudget)?;

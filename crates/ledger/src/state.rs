@@ -144,6 +144,8 @@ tables! {
     39 unsweepable: (Height, OutPoint) => (); by 1,
     /// One row, while signing is slow: how many plans may be being signed at once.
     49 congestion: () => u32,
+    /// What lenders have advanced on each Keelchain block's deposits, and still wait for.
+    75 advanced: Height => Amount,
 
     /// Lots in the vault, and those of live plans.
     40 lots: LotId => Arc<Lot>,

@@ -44,8 +44,14 @@ pub(crate) enum Action {
 #[derive(ToSchema)]
 #[schema(rename_all = "snake_case")]
 pub(crate) enum BridgeAction {
-    /// Free: makes Quay look out for the signer's deposit address.
-    OpenAddress { roster: u32, refund_key: Hex32 },
+    /// Free: makes Quay look out for the signer's deposit address. `fast` lets lenders advance its
+    /// deposits. Changing that costs the usual fee, unless an account that has never paid one turns it on.
+    OpenAddress {
+        roster: u32,
+        refund_key: Hex32,
+        #[schema(required = false)]
+        fast: bool,
+    },
     /// Pays `amount` to `script` on Keelchain, for at most `fee_max` on top.
     Withdraw { script: Hex, amount: u64, fee_max: u64 },
     /// Free: takes the timeout path.

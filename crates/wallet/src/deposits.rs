@@ -39,7 +39,10 @@ impl DepositAddress {
     /// The free request that makes Quay look out for it. `signer` is its account.
     pub fn opening(&self, signer: &Signer) -> Request {
         let Self { roster, terms: DepositTerms { refund_key, .. }, .. } = *self;
-        signer.sign(Amount::ZERO, BridgeAction::OpenAddress { roster, refund_key }.into())
+        signer.sign(
+            Amount::ZERO,
+            BridgeAction::OpenAddress { roster, refund_key, fast: false }.into(),
+        )
     }
 
     /// Takes a deposit back. Keelchain accepts this once the deposit is `refund_blocks` deep.

@@ -8,7 +8,7 @@ import { blob, byte, digest, id32, join, raw32, varint } from "./codec.ts";
 
 export type Action =
   | { transfer: { to: Hex; amount: number } }
-  | { bridge: { open_address: { roster: number; refund_key: Hex } } }
+  | { bridge: { open_address: { roster: number; refund_key: Hex; fast?: boolean } } }
   | { bridge: { withdraw: { script: Hex; amount: number; fee_max: number } } }
   | { bridge: { reclaim: { withdrawal: number; form: ReclaimForm } } };
 
@@ -32,8 +32,8 @@ function encode(action: Action): Uint8Array {
     return join(byte(0), id32(action.transfer.to), varint(action.transfer.amount));
   }
   if ("open_address" in action.bridge) {
-    const { roster, refund_key } = action.bridge.open_address;
-    return join(byte(1), byte(0), varint(roster), raw32(refund_key));
+    const { roster, refund_key, fast } = action.bridge.open_address;
+    return join(byte(1), byte(0), varint(roster), raw32(refund_key), byte(fast ? 1 : 0));
   }
   if ("withdraw" in action.bridge) {
     const { script, amount, fee_max } = action.bridge.withdraw;

@@ -104,6 +104,8 @@ export const deposit = (id: string) =>
       () => ({ is: "minted", amount: from.number(), txid: from.txid(), at: from.number() }),
       () => ({ is: "refunded", amount: null, txid: from.txid(), at: from.number() }),
     ),
+    fast: from.byte() === 1,
+    advance: from.option(() => ({ lender: from.id32(), paid: from.number(), at: from.number() })),
   }));
 
 type WithdrawalStatus =

@@ -13,7 +13,8 @@ const CLOCK = { height: 100, burialBlocks: 6 };
 const COMMON = { account: "a", reason: "", updated_height: 99, txid: null, confirmations: 0 };
 const MINED = { outpoint: "p:0", value: 5, mined_height: 60, refund_height: 107 };
 const PAYMENT: Payment = { ...MINED, refundable: false, spender: null };
-const ROW: Deposit = { ...COMMON, ...MINED, state: "signing", minted: null };
+const SLOW = { fast: false, advanced: null, advanced_height: null };
+const ROW: Deposit = { ...COMMON, ...MINED, ...SLOW, state: "signing", minted: null };
 const WITHDRAWAL: Withdrawal = {
   ...COMMON,
   id: 7,

@@ -4,6 +4,7 @@
 //! transaction; *what* that was worth comes from the transaction itself.
 
 mod accounts;
+mod advances;
 mod committee;
 mod facts;
 mod requests;
@@ -16,9 +17,10 @@ use std::path::Path;
 
 use accounts::Accounts;
 pub use accounts::Holding;
+pub use advances::Advance;
 use anyhow::{Context as _, ensure};
 use bitcoin::{Amount, FeeRate, OutPoint, SignedAmount};
-use graph::OperatorId;
+use graph::{DepositTerms, OperatorId};
 use ledger::{AccountId, Block, Digest, Height, RequestId};
 use quay_proof::{Run, Succession};
 use rayon::prelude::*;
@@ -27,7 +29,7 @@ pub use seats::Seat;
 pub use withdrawals::{Part, Withdrawals};
 
 use self::committee::Committee;
-use crate::chain::{Chain, TransactionIndex};
+use crate::chain::{BlockIndex, Chain, TransactionIndex};
 use crate::findings::{Promise, Violations};
 use crate::record::{self, Entry};
 use crate::{founding::Founding, notes::Notes, units::signed};
@@ -71,6 +73,7 @@ pub struct Books<'a> {
     pub pages: Vec<Page>,
     pub accounts: Accounts,
     pub mints: HashMap<OutPoint, Mint>,
+    pub advances: HashMap<OutPoint, Advance>,
     pub withdrawals: Withdrawals,
     pub seats: BTreeMap<OperatorId, Seat>,
     pub slashings: BTreeMap<OperatorId, Slashing>,
@@ -85,6 +88,10 @@ pub struct Books<'a> {
     tip: ledger::bridge::BlockId,
     fee_reports: Vec<FeeRate>,
     reporters: HashMap<OperatorId, AccountId>,
+    /// The addresses whose owners have ever asked for advances.
+    fast: HashSet<DepositTerms>,
+    /// What was advanced on each Keelchain block's deposits.
+    advanced: HashMap<BlockIndex, Amount>,
     settled: HashSet<TransactionIndex>,
     nonces: HashSet<(accounts::AccountIndex, u64)>,
 }
@@ -114,6 +121,7 @@ impl<'a> Books<'a> {
             pages: vec![page],
             accounts,
             mints: HashMap::new(),
+            advances: HashMap::new(),
             withdrawals: Withdrawals::default(),
             seats: seats.collect(),
             slashings: BTreeMap::new(),
@@ -126,6 +134,8 @@ impl<'a> Books<'a> {
             tip: founding.keelchain.tip,
             fee_reports: founding.keelchain.fee_reports.clone(),
             reporters: HashMap::new(),
+            fast: HashSet::new(),
+            advanced: HashMap::new(),
             settled: HashSet::new(),
             nonces: HashSet::new(),
         }

@@ -1,6 +1,7 @@
 //! Entering the requests that move money, or that say how later ones will.
 
 use bitcoin::{Amount, FeeRate, Script, SignedAmount, TxOut};
+use graph::DepositTerms;
 use ledger::bridge::{BridgeAction, WithdrawalId};
 use ledger::{AccountId, Action, Height, Request, RequestId};
 
@@ -87,6 +88,9 @@ impl Books<'_> {
                     Verdict::Refused
                 }
             }
+            Action::Bridge(BridgeAction::Advance(offer)) => {
+                self.enter_advances((id, request.account), offer, found)
+            }
             Action::Bridge(BridgeAction::Seat(action)) => {
                 self.enter_seat_action((id, request.account), action);
                 Verdict::Unjudged
@@ -153,6 +157,9 @@ impl Books<'_> {
         let founding = self.founding;
         match *action {
             BridgeAction::Reclaim { withdrawal, .. } => self.ask_back(index, withdrawal),
+            BridgeAction::OpenAddress { refund_key, fast: true, .. } => {
+                self.fast.insert(DepositTerms { account: from.0, refund_key });
+            }
             BridgeAction::ReportClaim { operator } => _ = self.reporters.insert(operator, from),
             BridgeAction::Release { lot, .. } => {
                 if let Some(operator) = self.seat_of(from)

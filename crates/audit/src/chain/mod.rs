@@ -5,11 +5,11 @@ mod reading;
 use std::collections::HashMap;
 
 use bitcoin::{Amount, BlockHash, OutPoint, Script, ScriptBuf, SignedAmount, Txid};
-use graph::{ClaimTag, OperatorId};
+use graph::{ClaimTag, DepositTerms, OperatorId};
 use ledger::AccountId;
 
 /// A block's place in the order of mining.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub struct BlockIndex(pub usize);
 
 /// A transaction's place in [`Chain`]. It is the same on every branch.
@@ -104,6 +104,8 @@ pub struct Chain {
     transactions: Vec<Transaction>,
     by_txid: HashMap<Txid, TransactionIndex>,
     scripts: HashMap<ScriptBuf, ScriptIndex>,
+    /// The terms of each deposit address that was paid.
+    terms: HashMap<ScriptIndex, DepositTerms>,
     /// What spends each deposit, gate, lot, receipt and user's coin on the final chain.
     spenders: HashMap<OutPoint, TransactionIndex>,
 }
@@ -135,6 +137,12 @@ impl Chain {
 
     pub fn output(&self, outpoint: &OutPoint) -> Option<Output> {
         self[self.find(&outpoint.txid)?].outputs.get(outpoint.vout as usize).copied()
+    }
+
+    /// The terms and value of a deposit, on any branch.
+    pub fn deposit(&self, outpoint: &OutPoint) -> Option<(DepositTerms, Amount)> {
+        let output = self.output(outpoint)?;
+        Some((*self.terms.get(&output.script)?, output.value))
     }
 
     /// Nothing, if no transaction of the bridge pays it.

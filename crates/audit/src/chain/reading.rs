@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::{Context as _, ensure};
 use bitcoin::{OutPoint, Script, ScriptBuf, SignedAmount, TxIn, Txid, consensus};
-use graph::{ClaimTag, Claimant, DepositTerms, Payout};
+use graph::{ClaimTag, Claimant, Payout};
 use ledger::AccountId;
 
 use super::{
@@ -24,7 +24,6 @@ struct Reader<'a> {
     founding_txids: HashSet<Txid>,
     /// The coins that users pay deposits from.
     funding: HashSet<OutPoint>,
-    terms: HashMap<ScriptIndex, DepositTerms>,
 }
 
 /// An input, with the output that it spends.
@@ -67,7 +66,6 @@ impl<'a> Reader<'a> {
             founding_txids: founding_roles.keys().map(|outpoint| outpoint.txid).collect(),
             founding_roles,
             funding: notes.deposits.iter().map(|deposit| deposit.funding).collect(),
-            terms: HashMap::new(),
         })
     }
 
@@ -169,7 +167,7 @@ impl<'a> Reader<'a> {
         self.chain.script(script).unwrap_or_else(|| {
             let index = ScriptIndex(self.chain.scripts.len() as u32);
             self.chain.scripts.insert(script.into(), index);
-            self.terms.extend(self.notes.addresses.get(script).map(|terms| (index, *terms)));
+            self.chain.terms.extend(self.notes.addresses.get(script).map(|terms| (index, *terms)));
             index
         })
     }
@@ -212,7 +210,7 @@ impl<'a> Reader<'a> {
 
     /// Nothing, if the deposit is spent by the timelocked script that names its refund key.
     fn swept(&self, (input, output): &Spent) -> Option<Swept> {
-        let terms = self.terms.get(&output.script)?;
+        let terms = self.chain.terms.get(&output.script)?;
         let key = terms.refund_key.serialize();
         let leaf = input.witness.taproot_leaf_script().map(|leaf| leaf.script.as_bytes());
         let is_refund = input.sequence.is_relative_lock_time()

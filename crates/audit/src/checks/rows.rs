@@ -56,6 +56,10 @@ fn check_deposit(
     row: &Deposit,
 ) -> Result<(), &'static str> {
     let chain = books.chain;
+    let advance = books.advances.get(id).filter(|advance| advance.at <= at);
+    if row.advance.map(|it| (it.lender, it.paid)) != advance.map(|it| (it.lender, it.paid)) {
+        return Err("shows the wrong advance");
+    }
     match (row.status, books.mints.get(id).filter(|mint| mint.at <= at)) {
         (DepositStatus::Minted { amount, sweep, .. }, Some(mint)) => {
             let is_right = (amount, sweep) == (mint.amount, chain[mint.sweep].txid);

@@ -49,18 +49,23 @@ impl Numbers {
         let (chain, notes) = (books.chain, books.notes);
         let (mut minted, mut refunded) = (Vec::new(), 0);
         let (mut waits, mut refund_waits) = (Vec::new(), Vec::new());
+        let mut spendable_waits = Vec::new();
         for &(funding, mined) in payments {
             let Some((outpoint, height)) = mined else {
                 waits.push(f64::INFINITY);
+                spendable_waits.push(f64::INFINITY);
                 self.leave_unfinished(format!("the deposit from {funding} is not mined"));
                 continue;
             };
             let spend = chain.spend_of(&outpoint);
             let refund_due = notes.refunds_due_ms.get(&outpoint).map(|it| chain.height_at(*it));
+            let tip_at = |at| chain.height_at(notes.confirmed_ms(at));
+            let advanced = books.advances.get(&outpoint).map(|advance| tip_at(advance.at) + 1);
             if let Some(mint) = books.mints.get(&outpoint) {
-                let tip = chain.height_at(notes.confirmed_ms(mint.at));
+                let tip = tip_at(mint.at);
                 minted.push(tip);
                 waits.push(wait_blocks(height, Some(tip + 1)));
+                spendable_waits.push(wait_blocks(height, advanced.or(Some(tip + 1))));
             } else if let Some((_, spent)) =
                 spend.filter(|it| matches!(chain[it.0].kind, Kind::Refund))
             {
@@ -68,6 +73,7 @@ impl Numbers {
                 refund_waits.extend(refund_due.map(|due| wait_blocks(due, Some(spent))));
             } else {
                 waits.push(f64::INFINITY);
+                spendable_waits.push(wait_blocks(height, advanced));
                 refund_waits.extend(refund_due.map(|_| f64::INFINITY));
                 let state = if spend.is_some() { "swept and not minted" } else { "not swept" };
                 self.leave_unfinished(format!("deposit {outpoint}, in block {height}, is {state}"));
@@ -76,6 +82,10 @@ impl Numbers {
         self.set_count("deposits_minted", minted.len());
         self.set_count("deposits_refunded", refunded);
         self.set_waits("deposit_wait_blocks", waits, &[50, 99, 100]);
+        let mean = spendable_waits.iter().fold(0.0, |sum, it| sum + it)
+            / spendable_waits.len().max(1) as f64;
+        self.set("deposit_spendable_wait_blocks_mean", mean);
+        self.set_waits("deposit_spendable_wait_blocks", spendable_waits, &[50, 99]);
         self.set_waits("refund_wait_blocks", refund_waits, &[100]);
         minted
     }

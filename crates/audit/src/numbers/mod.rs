@@ -1,5 +1,6 @@
 //! The report's numbers that come from the record.
 
+mod advances;
 mod claims;
 mod crossings;
 mod deposits;
@@ -24,6 +25,7 @@ impl Numbers {
     pub fn measure(books: &Books, vault: &Vault, answers: Answers) -> Self {
         let mut numbers = Self::default();
         numbers.add_crossings(books, &answers);
+        numbers.add_advances(books);
         numbers.add_claims(books, vault, &answers.closing);
         numbers.set_count("unfinished", numbers.unfinished_count);
         numbers.set_count("honest_requests_refused", answers.refused);

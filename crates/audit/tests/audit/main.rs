@@ -2,6 +2,7 @@
 //! be. The audit must pass each honest story, and name the right promise for each doctored one.
 #![allow(clippy::unwrap_used, reason = "a test's helpers may panic too")]
 
+mod advances;
 mod doctored_answers;
 mod doctored_ledgers;
 mod doctored_waits;

@@ -5,7 +5,8 @@ use audit::record::{self, Answer, Entry, FaultKind, KeelchainBlock, Proof, Recor
 use audit::{Findings, Promise};
 use bitcoin::ScriptBuf;
 use graph::{Coin, DepositTerms, RosterId};
-use ledger::{Block, Digest, Genesis, Header, Height, Network, State, codec, keys};
+use ledger::bridge::BridgeAction;
+use ledger::{Action, Block, Digest, Genesis, Header, Height, Network, State, codec, keys};
 use quay_proof::{Certificate, CertifiedHeader, Hasher, Leaf, Run, SnapshotChunk};
 use rehearsal::world::{By, Played, World};
 
@@ -130,7 +131,11 @@ impl Story {
         let read =
             Entry::Read(record::Read { due_ms: Some(sent_ms), sent_ms, ended_ms, keys, answer });
         let own = sent.filter(|(request, _)| request.account == user);
-        own.map(submission).chain(self.has_reads.then_some(read)).collect()
+        let landed = played.body.requests.iter().zip(&played.outcomes);
+        let advances =
+            landed.filter(|(it, _)| matches!(it.action, Action::Bridge(BridgeAction::Advance(_))));
+        let outcomes = advances.map(|(it, outcome)| Entry::Outcome(it.id(), outcome.clone()));
+        own.map(submission).chain(outcomes).chain(self.has_reads.then_some(read)).collect()
     }
 
     pub fn write(&self, entries: &[Entry]) -> tempfile::TempDir {

@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use anyhow::Context;
 use audit::record::{Entry, KeelchainBlock, Recorder};
-use futures::TryFutureExt;
+use futures::{StreamExt, TryFutureExt, stream};
 use keel_client::{Pace, Tenure};
-use ledger::{Height, SequencerIndex};
+use ledger::bridge::BridgeAction;
+use ledger::{Action, Height, Request, RequestId, SequencerIndex};
 use quay_client::{Client, Error};
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
 use super::clock::now_ms;
@@ -19,6 +20,8 @@ use crate::cluster::Disk;
 
 /// For the last blocks to arrive, and for Keelchain to come back if a fault left it dead.
 const PATIENCE: Duration = Duration::from_secs(60);
+const LOOKUPS_AT_ONCE: usize = 16;
+const LOOKUP_PAUSE: Duration = Duration::from_millis(200);
 
 /// Follows Quay as its blocks are confirmed, since sequencers keep only recent ones. No fault is
 /// done to its links.
@@ -28,6 +31,7 @@ pub(super) struct Chronicle {
     /// Who made the newest block that is recorded.
     pub last_proposer: watch::Receiver<SequencerIndex>,
     task: JoinSet<()>,
+    outcomes: JoinSet<()>,
     interim: JoinSet<()>,
 }
 
@@ -40,6 +44,9 @@ impl Chronicle {
         let ((height, recorded), mut task) = (watch::channel(Height::GENESIS), JoinSet::new());
         let (proposer, last_proposer) = watch::channel(SequencerIndex(0));
         let pen = recorder.clone();
+        let (landed, advances) = mpsc::unbounded_channel();
+        let mut outcomes = JoinSet::new();
+        outcomes.spawn(record_outcomes(quay.clone(), advances, recorder.clone()));
         task.spawn(async move {
             loop {
                 let run = match blocks.next().await {
@@ -47,12 +54,16 @@ impl Chronicle {
                     Err(Error::Fork(fork)) => return pen.write(&Entry::Fork(fork.to_string())),
                     Err(error) => return eprintln!("can't follow Quay any further: {error}"),
                 };
+                let requests = run.value.blocks.iter().flat_map(|block| &block.body.requests);
+                let is_advance =
+                    |it: &&Request| matches!(it.action, Action::Bridge(BridgeAction::Advance(_)));
+                requests.filter(is_advance).for_each(|it| _ = landed.send(it.id()));
                 pen.write(&Entry::QuayBlocks { at_ms: now_ms(), run: run.value });
                 height.send_replace(run.evidence.height);
                 proposer.send_replace(run.evidence.head.header.proposer);
             }
         });
-        Ok(Self { recorder, recorded, last_proposer, task, interim: JoinSet::new() })
+        Ok(Self { recorder, recorded, last_proposer, task, outcomes, interim: JoinSet::new() })
     }
 
     /// Records Quay's state at `block`, for the audit to see work that is still under way. A fault
@@ -94,6 +105,7 @@ impl Chronicle {
             tokio::time::timeout(PATIENCE, self.recorded.wait_for(|height| *height >= seen)).await,
         );
         self.task.shutdown().await;
+        drop(tokio::time::timeout(PATIENCE, self.outcomes.join_all()).await);
 
         let history = controls.history().await.context("can't read Keelchain's history")?;
         for &Tenure { id, connected_ms, disconnected_ms, .. } in &history {
@@ -103,6 +115,26 @@ impl Chronicle {
         }
         Ok(history)
     }
+}
+
+/// Asks what came of each request until a node proves it.
+async fn record_outcomes(
+    quay: Client,
+    mut ids: mpsc::UnboundedReceiver<RequestId>,
+    recorder: Arc<Recorder>,
+) {
+    let (quay, recorder) = (&quay, &recorder);
+    let record = |id| async move {
+        loop {
+            if let Ok(Some(outcome)) = quay.outcome(id).await {
+                return recorder.write(&Entry::Outcome(id, outcome.value));
+            }
+            tokio::time::sleep(LOOKUP_PAUSE).await;
+        }
+    };
+    stream::poll_fn(|waker| ids.poll_recv(waker))
+        .for_each_concurrent(LOOKUPS_AT_ONCE, record)
+        .await;
 }
 
 /// Records a whole state from `seen` or later, and returns its height. A node may fail partway.

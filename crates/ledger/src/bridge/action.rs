@@ -7,7 +7,8 @@ use graph::{Cash, GraphSignatures, InputSeal, Merge, OperatorId, Release, Roster
 use serde::{Deserialize, Serialize};
 
 use super::{
-    BatchId, BridgeRefusal, LotId, Member, Offer, PlanId, ReclaimForm, SeatAction, WithdrawalId,
+    AdvanceOffer, BatchId, BridgeRefusal, LotId, Member, Offer, PlanId, ReclaimForm, SeatAction,
+    WithdrawalId,
 };
 use crate::{AccountId, State, codec};
 
@@ -23,7 +24,14 @@ const DUTY_BYTES_MAX: usize = 5 * 1024;
 #[allow(missing_docs, reason = "each variant's comment describes its fields")]
 pub enum BridgeAction {
     /// Anyone, free: watch the deposit address that these terms and the sender's account give.
-    OpenAddress { roster: RosterId, refund_key: XOnlyPublicKey },
+    /// `fast` lets lenders advance its later deposits. Changing that costs the usual fee, but an
+    /// account that has never spent a nonce may turn it on for nothing.
+    OpenAddress {
+        roster: RosterId,
+        refund_key: XOnlyPublicKey,
+        #[serde(default)]
+        fast: bool,
+    },
     /// Anyone: pay `amount` to `script` on Keelchain, for at most `fee_max` on top. The outcome's
     /// number is that of the first part; the others follow it.
     Withdraw { script: ScriptBuf, amount: Amount, fee_max: Amount },
@@ -66,6 +74,8 @@ pub enum BridgeAction {
     MakeSealKey(signing::frost::Contribution),
     /// A sequencer: keep the seal for a released lot's Take.
     StoreTakeSeal { lot: LotId, seal: InputSeal },
+    /// Anyone: pay these deposits' owners now, and get their mints later.
+    Advance(AdvanceOffer),
 }
 
 impl BridgeAction {
@@ -93,9 +103,11 @@ impl State {
             return Err(BridgeRefusal::TooLarge);
         }
         match action {
-            Withdraw { .. } => return Ok(self.rules().fee),
+            Withdraw { .. } | Advance(_) => return Ok(self.rules().fee),
             Seat(action) => return self.seat_fee(from, action),
-            OpenAddress { roster, refund_key } => self.may_open(*roster, from, *refund_key),
+            OpenAddress { roster, refund_key, fast } => {
+                return self.opening_fee(*roster, from, *refund_key, *fast);
+            }
             Reclaim { withdrawal, form } => self.may_reclaim(from, *withdrawal, *form),
             ReportClaim { operator } => self.may_report(*operator),
             Return => self.member(from).map(drop),

@@ -3,7 +3,7 @@
 //! Opening one is free, because a new user has nothing to pay with. The list is bounded instead,
 //! and being pushed off it loses nothing: opening again finds the payments that were missed.
 
-use bitcoin::{OutPoint, XOnlyPublicKey};
+use bitcoin::{Amount, OutPoint, XOnlyPublicKey};
 use graph::{DepositTerms, RosterId, output::DepositOutput};
 use serde::{Deserialize, Serialize};
 
@@ -41,6 +41,8 @@ pub struct Address {
     pub serial: u64,
     /// Its latest deposits, oldest first.
     pub deposits: Vec<OutPoint>,
+    /// Whether lenders may advance the deposits that arrive from now on.
+    pub fast: bool,
 }
 
 impl State {
@@ -49,20 +51,28 @@ impl State {
         self.unscanned.iter().map(|(key, _)| *key).take(SCANNED_MAX).collect()
     }
 
-    pub(super) fn may_open(
+    /// Anyone can replay a free request, so one that changes `fast` must spend a nonce. A new user
+    /// has no coins for that, and needs none: until it has spent a nonce it has never turned it off.
+    pub(super) fn opening_fee(
         &self,
         roster: RosterId,
         account: AccountId,
         refund_key: XOnlyPublicKey,
-    ) -> Result<(), BridgeRefusal> {
+        fast: bool,
+    ) -> Result<Amount, BridgeRefusal> {
         self.context(roster).map_err(|_| BridgeRefusal::Unknown)?;
         let id = AddressId::of(roster, &DepositTerms { account: account.0, refund_key });
         let opened = self.next_numbers().addresses;
         match self.addresses.get(&id) {
+            Some(address) if address.fast != fast => {
+                let is_new =
+                    self.accounts.get(&account).is_none_or(|it| it.nonces.highest().is_none());
+                Ok(if fast && is_new { Amount::ZERO } else { self.rules().fee })
+            }
             Some(address) if opened - address.serial <= self.settings().addresses_max / 2 => {
                 Err(BridgeRefusal::AlreadyDone)
             }
-            _ => Ok(()),
+            _ => Ok(Amount::ZERO),
         }
     }
 }
@@ -73,17 +83,19 @@ impl Step<'_> {
         roster: RosterId,
         account: AccountId,
         refund_key: XOnlyPublicKey,
+        fast: bool,
     ) -> Result<(), BridgeRefusal> {
         let terms = DepositTerms { account: account.0, refund_key };
         let id = AddressId::of(roster, &terms);
-        if self.addresses.contains(&id) {
+        if self.addresses.update(&id, |address| address.fast = fast).is_some() {
             self.renew_address(id, None);
             return Ok(());
         }
         let output = DepositOutput::new(self.context(roster)?, &terms);
         let key = OutputKey::of(output.script_pubkey()).ok_or(BridgeRefusal::Unbuildable)?;
         let serial = self.enlist(id);
-        self.addresses.insert(id, Address { roster, terms, key, serial, deposits: Vec::new() });
+        self.addresses
+            .insert(id, Address { roster, terms, key, serial, deposits: Vec::new(), fast });
         self.address_keys.insert(key, id);
         self.unscanned.insert(key, ());
         if self.addresses.len() as u64 > self.settings().addresses_max {

@@ -38,6 +38,10 @@ impl State {
                     plan.is_some_and(|it| !self.needs_an_honest_signer(it, it.signers.roster));
                 usize::from(is_verified) * self.graph_cost()
             }
+            Advance(offer) => {
+                let each = 3 * WRITE + READ * self.latest_sitting().seats();
+                each * offer.deposits.len()
+            }
             Accuse { members } => READ * members.len(),
             Seat(_) | AddSeeds(_) => DERIVE,
             MakeSealKey(_) | StoreTakeSeal { .. } => DERIVE * self.rules().sequencers.len(),

@@ -27,6 +27,7 @@ pub enum Row {
     Withdrawal(WithdrawalId),
     Lane(LaneId),
     Batch(BatchId),
+    Advanced(params::Height),
 }
 
 /// How a state breaks an invariant.

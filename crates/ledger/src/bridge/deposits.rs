@@ -8,7 +8,7 @@ use graph::{DepositTerms, RosterId};
 use params::Height;
 use serde::{Deserialize, Serialize};
 
-use super::{Arrival, BridgeEvent, Mined, PlanId, Record, Row, Step, Subject};
+use super::{Advance, Arrival, BridgeEvent, Mined, PlanId, Record, Row, Step, Subject};
 use crate::{AccountId, State};
 
 /// Dust costs next to nothing to send, and every watch is looked at for every Keelchain block.
@@ -29,6 +29,10 @@ pub struct Deposit {
     pub plans: Vec<PlanId>,
     /// How far it has come.
     pub status: DepositStatus,
+    /// Whether a lender may advance it.
+    pub fast: bool,
+    /// What a lender paid for it, if one has.
+    pub advance: Option<Advance>,
 }
 
 /// The state of a deposit.
@@ -40,7 +44,7 @@ pub enum DepositStatus {
     Waiting,
     /// It is too small or too large to sweep. Its depositor can take it back after the timeout.
     Unsweepable,
-    /// The account was credited `amount` when Quay reached Keelchain block `at`.
+    /// Its payee was credited `amount` when Quay reached Keelchain block `at`.
     Minted { amount: Amount, sweep: Txid, at: Height },
     /// Its depositor took it back, by a Refund that Keelchain block `at` buried.
     Refunded { refund: Txid, at: Height },
@@ -82,7 +86,7 @@ impl State {
 impl Step<'_> {
     pub(super) fn see_deposit(&mut self, arrival: &Arrival) {
         let Arrival { outpoint, value, key, height } = *arrival;
-        if self.deposits.update(&outpoint, |deposit| deposit.mined = Some(height)).is_none() {
+        if self.move_deposit(outpoint, Some(height)).is_none() {
             let Some(id) = self.address_keys.get(&key).copied() else { return };
             let Some(address) = self.addresses.get(&id) else { return self.miss(Row::Address(id)) };
             let sweepable = self.settings().deposit_min..=self.settings().deposit_max();
@@ -96,6 +100,8 @@ impl Step<'_> {
                     true => DepositStatus::Waiting,
                     false => DepositStatus::Unsweepable,
                 },
+                fast: address.fast,
+                advance: None,
             };
             let (account, status) = (deposit.account(), deposit.status);
             self.deposits.insert(outpoint, deposit);
@@ -125,7 +131,13 @@ impl Step<'_> {
 
     /// Its plans stay alive: the deposit, and then their Sweeps, may yet be mined again.
     pub(super) fn lose_deposit(&mut self, outpoint: OutPoint) {
-        self.deposits.update(&outpoint, |deposit| deposit.mined = None);
+        self.move_deposit(outpoint, None);
+    }
+
+    fn move_deposit(&mut self, outpoint: OutPoint, mined: Option<Height>) -> Option<()> {
+        self.change_deposit(outpoint, |state| {
+            state.deposits.update(&outpoint, |it| it.mined = mined)
+        })
     }
 
     pub(super) fn queue_deposit(&mut self, outpoint: OutPoint) {
@@ -162,9 +174,11 @@ impl Step<'_> {
 
     /// Records the ending, and discards the plans that can now never be mined.
     pub(super) fn end_deposit(&mut self, outpoint: OutPoint, status: DepositStatus) {
-        let plans = self.deposits.update(&outpoint, |deposit| {
-            deposit.status = status;
-            std::mem::take(&mut deposit.plans)
+        let plans = self.change_deposit(outpoint, |state| {
+            state.deposits.update(&outpoint, |deposit| {
+                deposit.status = status;
+                std::mem::take(&mut deposit.plans)
+            })
         });
         plans.into_iter().flatten().for_each(|plan| self.discard_plan(plan));
         self.watches.remove(&outpoint);

@@ -16,7 +16,8 @@ pub enum BridgeEvent {
     DepositSeen { deposit: OutPoint, account: AccountId, value: Amount },
     /// A Sweep is to be signed.
     Planned { plan: PlanId },
-    /// The deposit's Sweep is buried, and the account has the deposit less its share of the fee.
+    /// The deposit's Sweep is buried, and `account` has the deposit less its share of the fee.
+    /// That is its lender's account if it was advanced.
     Minted { deposit: OutPoint, account: AccountId, amount: Amount, sweep: Txid },
     /// The deposit's Refund is buried.
     Refunded { deposit: OutPoint, account: AccountId },
@@ -56,6 +57,8 @@ pub enum BridgeEvent {
     Rolled { lot: LotId, value: Amount, sweep: Txid },
     /// The operator spent a receipt in a way that Quay never approved. Its credit is owed to nobody.
     Forfeited { operator: OperatorId, receipt: OutPoint, amount: Amount },
+    /// `paid` went from `lender` to the deposit's account, and its mint will go to `lender`.
+    Advanced { deposit: OutPoint, account: AccountId, lender: AccountId, paid: Amount },
 }
 
 /// Proof that a trust assumption failed. Quay keeps each for good.

@@ -3,6 +3,8 @@
 //! These hold the rows against one another. `audit` and `simulation` hold them against Keelchain.
 //! A captured Quay can certify any rows, so nothing here may panic.
 
+use std::collections::BTreeMap;
+
 use bitcoin::{Amount, OutPoint};
 use graph::{Coin, OperatorId, Payout};
 
@@ -25,6 +27,7 @@ impl State {
         self.check_solvency()?;
         self.check_watches()?;
         self.check_deposits()?;
+        self.check_advances()?;
         self.lots.iter().try_for_each(|(id, lot)| self.check_lot(*id, lot))?;
         self.check_harbours()?;
         self.check_withdrawals()?;
@@ -169,6 +172,24 @@ impl State {
         self.open_plans
             .iter()
             .try_for_each(|(id, _)| present(self.plans.get(id), Row::Plan(*id)).map(drop))
+    }
+
+    /// Only a deposit whose owner asked is advanced, and lenders' limits are held against true totals.
+    fn check_advances(&self) -> Checked {
+        let mut totals = BTreeMap::new();
+        for (&outpoint, deposit) in self.deposits.iter() {
+            let is_sound =
+                deposit.advance.is_none_or(|it| deposit.fast && it.paid <= deposit.value);
+            agrees(is_sound, Row::Deposit(outpoint))?;
+            if let Some((block, paid)) = deposit.at_risk() {
+                let total = totals.entry(block).or_default();
+                *total = sum([*total, paid].into_iter());
+            }
+        }
+        let blocks = self.advanced.iter().map(|(block, _)| block).chain(totals.keys());
+        blocks
+            .into_iter()
+            .try_for_each(|it| agrees(self.advanced.get(it) == totals.get(it), Row::Advanced(*it)))
     }
 
     /// A lot in the vault has its graph. It is watched, and so is its approved claim, whose unspent

@@ -8,6 +8,7 @@
 //! | `action`, `step` | a block: what can be asked, and the order in which work is done. Start here |
 //! | `agenda`, `costs` | how much of that work one block does |
 //! | `addresses`, `deposits`, `sweeping`, `planning`, `plans` | a deposit, from its address to its mint |
+//! | `advances` | a deposit that a lender pays before its mint |
 //! | `congestion`, `slow_start` | how many plans are signed at once |
 //! | `backlog`, `withdrawals`, `lanes`, `payouts`, `pledges` | a withdrawal, from escrow to its payout |
 //! | `receipts`, `receipt_spends`, `lots`, `releases`, `takes`, `bonds` | an operator's credit, from its payout to its Take |
@@ -23,6 +24,7 @@
 
 mod action;
 mod addresses;
+mod advances;
 mod agenda;
 mod approvals;
 mod backlog;
@@ -76,6 +78,7 @@ mod withdrawals;
 
 pub use action::BridgeAction;
 pub use addresses::{Address, AddressId};
+pub use advances::{ADVANCES_MAX, Advance, AdvanceOffer, AdvanceQuote};
 pub use agenda::Task;
 pub use approvals::Approval;
 pub use backlog::{Backlog, Pace};

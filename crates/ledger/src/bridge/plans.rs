@@ -102,9 +102,13 @@ impl State {
     /// check the stored graphs first. An older address may be under keys that are all cheats' by
     /// now, and they could sign the Sweep by themselves.
     pub(super) fn needs_an_honest_signer(&self, plan: &Plan, roster: RosterId) -> bool {
-        let Ok(now) = self.sitting(roster).map(Sitting::roster) else { return false };
-        let earlier = plan.sweep.deposits.iter().filter_map(|it| self.sitting(it.roster).ok());
-        earlier.map(Sitting::roster).any(|then| {
+        plan.sweep.deposits.iter().any(|it| self.needs_every_member(it.roster, roster))
+    }
+
+    /// Whether an address under the roster `then` is guarded by all the members of `now`.
+    pub(super) fn needs_every_member(&self, then: RosterId, now: RosterId) -> bool {
+        let [then, now] = [then, now].map(|id| self.sitting(id).ok().map(Sitting::roster));
+        then.zip(now).is_some_and(|(then, now)| {
             then.sequencers == now.sequencers
                 && now.operators.keys().all(|id| then.operators.contains_key(id))
         })
@@ -283,7 +287,7 @@ impl Step<'_> {
         self.bury_rolled(&plan);
         let (sweep, at) = (plan.txid, self.tip());
         for deposit in &plan.sweep.deposits {
-            let account = crate::AccountId(deposit.terms.account);
+            let account = self.payee_of(deposit);
             let amount = self.less(Row::Plan(id), deposit.coin.value, plan.fee_each);
             let deposit = deposit.coin.outpoint;
             self.return_allotments(deposit, &plan.lots);

@@ -70,6 +70,14 @@ pub enum BridgeRefusal {
     RogueSeal,
     #[error("carries a seal that is not a quorum's, or is for another transaction")]
     BadSeal,
+    #[error("names a Keelchain block or a Sweep that Quay has moved on from")]
+    Outdated,
+    #[error(
+        "names a deposit that didn't ask for an advance, is too old for one, or has no Sweep ready"
+    )]
+    NotAdvanceable,
+    #[error("would take the advances on one Keelchain block past its own limit")]
+    OverLimit,
 }
 
 /// Outcomes are hashed, so they carry no library's wording. A sender that wants the reason can

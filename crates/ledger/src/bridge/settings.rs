@@ -56,6 +56,8 @@ pub struct Settings {
     /// Whether a lot's signers repay its claimant as soon as the Release is buried. With the veto on
     /// they never do.
     pub early_take: bool,
+    /// What an advance costs, in millionths of the deposit, for each block that it saves.
+    pub advance_millionths: u32,
 }
 
 impl Settings {
@@ -76,6 +78,7 @@ impl Settings {
             bond: Amount::from_int_btc(10),
             frost_rescue: true,
             early_take: true,
+            advance_millionths: 20,
             params,
         }
     }

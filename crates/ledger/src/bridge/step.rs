@@ -26,7 +26,10 @@ impl Step<'_> {
                 return Ok(Some(self.withdraw(from, script, *amount, *fee_max)?.0));
             }
             Seat(action) => return Ok(self.act_on_seat(from, action)?.map(|id| id.0.into())),
-            OpenAddress { roster, refund_key } => self.open_address(*roster, from, *refund_key),
+            Advance(offer) => return self.advance(from, offer).map(|()| None),
+            OpenAddress { roster, refund_key, fast } => {
+                self.open_address(*roster, from, *refund_key, *fast)
+            }
             Reclaim { withdrawal, form } => self.reclaim(*withdrawal, *form),
             ReportClaim { operator } => self.report_claim(*operator, from),
             Pay { batch, offer } => self.approve_payout(operator()?, *batch, offer),

@@ -123,7 +123,8 @@ fn a_flood_of_addresses_is_looked_up_a_few_at_a_time_and_only_once() {
     let [deposit] = world.deposit([coins(2)]);
     for nth in 0..5_000 {
         let refund_key = rehearsal::keypair(&nth.to_string()).x_only_public_key().0;
-        let open = BridgeAction::OpenAddress { roster: Default::default(), refund_key };
+        let open =
+            BridgeAction::OpenAddress { roster: Default::default(), refund_key, fast: false };
         world.ask(By::Stranger, open).unwrap();
     }
     world.learn();

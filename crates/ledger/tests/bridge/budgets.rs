@@ -138,7 +138,11 @@ fn one_sequencers_duties_keep_no_new_address_out() {
     assert_eq!(duties.iter().try_for_each(|it| block.apply(it)), Err(InvalidBody::OverBudget));
 
     let (roster, refund_key) = (world.state.roster_id(), world.terms().refund_key);
-    let open = many(&world, By::Stranger, 1, |_| BridgeAction::OpenAddress { roster, refund_key });
+    let open = many(&world, By::Stranger, 1, |_| BridgeAction::OpenAddress {
+        roster,
+        refund_key,
+        fast: false,
+    });
     assert_eq!(block.apply(&open[0]), Ok(()));
 }
 
@@ -147,7 +151,11 @@ fn one_sequencers_duties_keep_no_new_address_out() {
 fn a_block_opens_no_more_addresses_than_the_next_looks_up() {
     let mut world = World::new();
     let (roster, refund_key) = (world.state.roster_id(), world.terms().refund_key);
-    let open = many(&world, By::Stranger, 1, |_| BridgeAction::OpenAddress { roster, refund_key });
+    let open = many(&world, By::Stranger, 1, |_| BridgeAction::OpenAddress {
+        roster,
+        refund_key,
+        fast: false,
+    });
     let mut block = next_block(&world);
     for nth in 0..4_096u16 {
         let mut seed = [7; 32];

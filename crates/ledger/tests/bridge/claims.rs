@@ -138,7 +138,10 @@ fn a_buried_false_claim_costs_the_bond_and_pays_the_first_reporter() {
     // The old address still works, by rescue.
     let refund_key = world.terms().refund_key;
     world
-        .ask(By::User, BridgeAction::OpenAddress { roster: Default::default(), refund_key })
+        .ask(
+            By::User,
+            BridgeAction::OpenAddress { roster: Default::default(), refund_key, fast: false },
+        )
         .unwrap();
     let [deposit] = world.deposit([coins(1)]);
     world.sweep(deposit);

@@ -7,7 +7,7 @@ use ledger::{
 };
 use rehearsal::world::{By, OPENING_BALANCE, RATE, World, coins};
 
-fn minted(world: &World, deposit: Coin) -> Amount {
+pub fn minted(world: &World, deposit: Coin) -> Amount {
     let DepositStatus::Minted { amount, .. } = world.row(deposit).status else {
         panic!("not minted")
     };
@@ -21,7 +21,7 @@ fn opened() -> World {
     world
 }
 
-fn refund(world: &mut World, deposit: Coin) {
+pub fn refund(world: &mut World, deposit: Coin) {
     let refund =
         Refund { deposit, terms: world.terms(), destination: world.user_script(), fee_rate: RATE };
     let draft = refund.draft(&world.cast.context).unwrap();
@@ -63,7 +63,10 @@ fn strangers_opening_addresses_make_no_accounts_and_the_list_stays_bounded() {
     for nth in 0..10 {
         let refund_key = rehearsal::keypair(&nth.to_string()).x_only_public_key().0;
         world
-            .ask(By::Stranger, BridgeAction::OpenAddress { roster: Default::default(), refund_key })
+            .ask(
+                By::Stranger,
+                BridgeAction::OpenAddress { roster: Default::default(), refund_key, fast: false },
+            )
             .unwrap();
     }
     let state = &world.state;
@@ -158,7 +161,7 @@ fn a_crowded_blocks_last_pool_waits_one_quay_block_for_addresses_opened_beside_i
             Vec::from_iter(world.state.plans.iter().map(|(_, plan)| plan.sweep.deposits.len()))
         };
         let roster = world.state.roster_id();
-        world.mine_beside(By::User, BridgeAction::OpenAddress { roster, refund_key });
+        world.mine_beside(By::User, BridgeAction::OpenAddress { roster, refund_key, fast: false });
         let at_once = sizes(&world);
         world.pass();
         (at_once, sizes(&world))

@@ -24,7 +24,9 @@ impl Heist {
         let mut world = World::unsealed();
         change(&mut world);
         let refund_key = world.terms().refund_key;
-        world.ask(By::User, BridgeAction::OpenAddress { roster: FOUNDERS, refund_key }).unwrap();
+        world
+            .ask(By::User, BridgeAction::OpenAddress { roster: FOUNDERS, refund_key, fast: false })
+            .unwrap();
         let address = DepositOutput::new(world.state.founding_context(), &world.terms());
         let deposit = world.fund(address.script_pubkey().into(), coins(400));
         let plan = world.state.plans.get(&world.plan_of(deposit)).unwrap().clone();

@@ -61,7 +61,7 @@ fn fares(turn: &mut Turn) -> Vec<TxOut> {
     };
     let terms = DepositTerms { account: me.account.0, refund_key };
     if !state.addresses.contains(&AddressId::of(roster, &terms)) {
-        let opening = BridgeAction::OpenAddress { roster, refund_key };
+        let opening = BridgeAction::OpenAddress { roster, refund_key, fast: false };
         if !turn.sight.pending.contains(&opening) {
             turn.request(opening);
         }

@@ -56,9 +56,18 @@ pub struct DepositView {
     pub txid: Option<Txid>,
     /// How deep that is, counted until it is buried.
     pub confirmations: u32,
-    /// What the account got: the value, less its share of the Sweep's fee.
+    /// The value, less its share of the Sweep's fee. It went to the lender if there was an advance,
+    /// and otherwise to the account.
     #[schema(value_type = Option<u64>, required)]
     pub minted: Option<Amount>,
+    /// Whether a lender may advance it.
+    pub fast: bool,
+    /// What a lender paid the account for it. That is final, whatever becomes of the deposit.
+    #[schema(value_type = Option<u64>, required)]
+    pub advanced: Option<Amount>,
+    /// The newest block when it did.
+    #[schema(value_type = Option<u32>, required)]
+    pub advanced_height: Option<Height>,
 }
 
 impl DepositView {
@@ -87,6 +96,9 @@ impl DepositView {
             txid: spend.map(|(txid, _)| txid),
             confirmations: spend.map_or(0, |(_, depth)| depth),
             minted,
+            fast: deposit.fast,
+            advanced: deposit.advance.map(|it| it.paid),
+            advanced_height: deposit.advance.map(|it| it.at),
         })
     }
 
@@ -112,6 +124,9 @@ fn progress(
     };
     let tip = state.tip();
     match (deposit.status, state.spender(&outpoint), deposit.mined) {
+        (DepositStatus::Minted { at, .. }, ..) if deposit.advance.is_some() => {
+            (Minted, at, "the account had an advance, so the mint went to its lender")
+        }
         (DepositStatus::Minted { at, .. }, ..) => (Minted, at, "the coins are in the account"),
         (DepositStatus::Refunded { at, .. }, ..) => (Refunded, at, "its depositor took it back"),
         (_, Some(by), _) if is_sweep(by.txid) => {

@@ -12,12 +12,13 @@ use crate::served::Served;
 /// The proven answer at each step.
 pub async fn all() -> Vec<Value> {
     let mut shown = Vec::new();
-    for story in 0..4 {
+    for story in 0..5 {
         let mut teller = Teller { served: Served::new(), shown: Vec::new() };
         match story {
             0 => teller.minted_after_a_reorg().await,
             1 => teller.refunded().await,
             2 => teller.paid_after_a_reorg().await,
+            3 => teller.advanced().await,
             _ => teller.reclaimed().await,
         }
         shown.append(&mut teller.shown);
@@ -70,6 +71,20 @@ impl Teller {
         assert_eq!(minted["minted"], quote["minted"]);
         let blocks = self.served.world.state.tip().0 - self.served.world.row(coin).mined.unwrap().0;
         assert_eq!(quote["expected_blocks"], blocks + 1);
+    }
+
+    async fn advanced(&mut self) {
+        self.served.world.open_fast(coins(5));
+        let [coin] = self.served.world.deposit([coins(2)]);
+        self.served.world.sweep(coin);
+        let asked = self.deposit(coin, "signing", 0).await;
+        assert!(asked["fast"] == true && asked["advanced"].is_null());
+        self.served.world.advance(&[coin]).unwrap();
+        let advanced = self.deposit(coin, "signing", 0).await;
+        assert_eq!(advanced["advanced_height"], advanced["mined_height"]);
+        self.mine(6);
+        let minted = self.deposit(coin, "minted", 0).await["minted"].as_u64().unwrap();
+        assert_eq!(advanced["advanced"], minted - 24_000);
     }
 
     async fn refunded(&mut self) {

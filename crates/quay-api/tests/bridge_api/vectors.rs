@@ -56,7 +56,8 @@ fn requests(keys: &Keys, network: &Network) -> Vec<Value> {
         BridgeAction::Withdraw { script: keys.script(), amount, fee_max: coins(1) }.into(),
     ];
     let free = [
-        BridgeAction::OpenAddress { roster: RosterId(200), refund_key },
+        BridgeAction::OpenAddress { roster: RosterId(200), refund_key, fast: false },
+        BridgeAction::OpenAddress { roster: RosterId(200), refund_key, fast: true },
         BridgeAction::Reclaim { withdrawal, form: ReclaimForm::OnQuay },
         BridgeAction::Reclaim { withdrawal, form: ReclaimForm::FromVault },
     ];

@@ -8,6 +8,7 @@
 )]
 
 mod electing;
+mod lending;
 mod moves;
 mod seating;
 mod taking;
@@ -155,8 +156,9 @@ impl World {
 
     /// Makes a Quay block of one request. A rejection at the door reads like a refusal.
     pub fn ask(&mut self, by: By, action: BridgeAction) -> Result<Option<u64>, BridgeRefusal> {
-        let fee = if let BridgeAction::Withdraw { .. } | BridgeAction::Seat(SeatAction::Join(_)) =
-            action
+        let fee = if let BridgeAction::Withdraw { .. }
+        | BridgeAction::Advance(_)
+        | BridgeAction::Seat(SeatAction::Join(_)) = action
         {
             self.state.rules().fee
         } else {

@@ -30,7 +30,7 @@ impl World {
 
     pub fn open(&mut self) -> Result<Option<u64>, BridgeRefusal> {
         let (roster, refund_key) = (self.state.roster_id(), self.terms().refund_key);
-        self.ask(By::User, BridgeAction::OpenAddress { roster, refund_key })
+        self.ask(By::User, BridgeAction::OpenAddress { roster, refund_key, fast: false })
     }
 
     /// A confirmed coin.

@@ -116,8 +116,10 @@ impl World {
     /// Mines a fare of this operator's.
     pub fn fare(&mut self, operator: u16) -> Coin {
         let (roster, refund_key) = (self.state.roster_id(), self.key(operator));
-        let _open_already =
-            self.ask(By::Operator(operator), BridgeAction::OpenAddress { roster, refund_key });
+        let _open_already = self.ask(
+            By::Operator(operator),
+            BridgeAction::OpenAddress { roster, refund_key, fast: false },
+        );
         let terms = DepositTerms { account: By::Operator(operator).key().id().0, refund_key };
         let address = DepositOutput::new(self.state.latest_context(), &terms);
         self.fund(address.script_pubkey().into(), FARE)

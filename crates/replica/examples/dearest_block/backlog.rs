@@ -39,7 +39,7 @@ pub fn world(scale: usize) -> World {
     }
     for by in [By::Stranger, By::Operator(0)] {
         let (roster, refund_key) = (world.state.roster_id(), world.key(0));
-        world.ask(by, BridgeAction::OpenAddress { roster, refund_key }).unwrap();
+        world.ask(by, BridgeAction::OpenAddress { roster, refund_key, fast: false }).unwrap();
     }
     world.mine(18);
     land(&mut world, 2 << 32, ESCAPING * scale, |nth| BridgeAction::Reclaim {

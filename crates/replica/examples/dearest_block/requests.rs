@@ -70,7 +70,11 @@ impl Kind {
             }
             Self::Addresses => (
                 By::Stranger,
-                BridgeAction::OpenAddress { roster: state.roster_id(), refund_key: key },
+                BridgeAction::OpenAddress {
+                    roster: state.roster_id(),
+                    refund_key: key,
+                    fast: false,
+                },
             ),
             Self::SmallWithdrawals => (By::User, withdraw(coins(1))),
             Self::HugeWithdrawals => (By::User, withdraw(state.settings().batch_max * 64)),

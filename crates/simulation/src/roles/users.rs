@@ -105,7 +105,8 @@ impl Paid {
         if stage.tick >= self.plan.open_tick
             && !state.addresses.contains(&AddressId::of(roster, &terms))
         {
-            let action = BridgeAction::OpenAddress { roster, refund_key: terms.refund_key };
+            let action =
+                BridgeAction::OpenAddress { roster, refund_key: terms.refund_key, fast: false };
             stage.quay.post(stage.tick, AccountId(terms.account), action);
         }
         let chain = stage.keel.chain();
