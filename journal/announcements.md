@@ -32,7 +32,7 @@ A stamp's 56 bits are too few for a hash, so the Void has an `OP_RETURN`, of 43 
 
 - **One block, and not six.** A batch is cut when its Escape is mined, so that both are buried together. A reorg can put the announcement first. The batch then finds no coins, is voided, and is cut again.
   A batch that is cut for coins already in the harbour waits the whole six.
-- A Void's fee for each batch, from the harbour's baton, [which nothing refills](nothing-to-pin.md#what-is-left) while the operators are gone.
+- A Void's fee for each batch, from the harbour's baton, which [its users' fees refill](harbour-fees.md).
 - A user can no longer ask for the coins on Quay instead once the Escape is mined. Before, that ended when it was buried.
 
 No row changed its format, and neither did the books of the audit or the simulation: to them an announcement is a Void.

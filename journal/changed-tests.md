@@ -60,3 +60,9 @@ Later changes, each read by someone who didn't write it:
 - The search writes an escrow off only if the other side paid its very users, which is stricter.
 - The simulation lets a bump pass 0.1 coin only against a cheat that bid, and up to the documented ceiling. Only the new cheats bid, so old seeds are judged as before.
 - A change that skipped a plan whose sealer was replaced was judged looser, and [was undone](production-timing.md#two-more-with-the-tests-timing).
+
+When [a harbour payout began to keep its users' fees](harbour-fees.md):
+
+- `fees_never_come_out_of_the_harbour` became `no_fee_but_the_users_own_comes_out_of_the_harbour`. It, `with_no_operator_a_user_is_paid_out_of_the_vault_…` and the books of the audit, the simulation and the search expect the fee to leave the vault, to the unit. The second checker no longer allows a balance to be over by a fee.
+- In two of the `forks::` tests the thief claims lot 2 and not lot 1, since 100 coins and their fee now escape both lots 0 and 1. Their planted bugs are still caught.
+- The planted bug `keep-the-harbour-fee` is now the rule, and `give-back-the-harbour-fee` replaces it.

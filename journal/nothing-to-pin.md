@@ -80,8 +80,6 @@ The code before was not run beside them. The full peak was tried too, and collap
 ## What is left
 
 - Fixed fees still end somewhere. Above 40 times normal, Quay's branches and claims wait for someone to bump them, and no command does that.
-- Nothing refills the harbour lane's baton once the operators are gone. It pays for about 20 full harbour payouts at normal fees, and 2 at tenfold (derived). Later users must take their coins on Quay.
-  Their withdrawal fees would about cover it, but those are given back, and using them would be the first fee ever to leave the vault.
-  A stranger can use it up with the smallest withdrawals, for little more than Quay's fees. Keeping their withdrawal fees would not deter that, since all that there is to drain is 0.025 coin.
+- A stranger could drain the harbour lane's baton, which nothing refilled. [Its users now pay](harbour-fees.md).
 - A small deposit that can't pay its share drops out of a pool that is planned again. If most do, the rest may not outbid the old Sweep. For deposits of the least
   size that starts at about 50 times normal fees (derived), and sooner on the rescue path, whose inputs are larger. A Refund at a high enough rate still works.

@@ -185,7 +185,7 @@ The search's check of the vault excused this very loss, since `paid_by_the_other
 **Open, all low and reasoned.**
 - A side can count the last honest operator's departure and leave out an honest newcomer. Its new lots then have neither an honest signer nor stand-ins.
 - A side that has ejected every honest operator gives out addresses whose key path is the cheats' alone. Stand-ins guard lots, and not deposits.
-- A user can't leave a batch once it is cut for the harbour. If fees rise until the baton can't pay for the payout, the user waits for them to fall. An announcement at about 100 times the normal rate can also leave the baton too little for good.
+- A user can't leave a batch once it is cut for the harbour. If fees rise until the baton can't pay for the payout, the user waits for them to fall. (An announcement at about 100 times the normal rate could also leave the baton too little for good, which is [cured](harbour-fees.md).)
 - If a reorg puts a Veto in the place of a mined Escape, its batch's users aren't sent back to Quay. Quay claims another lot for them, unless they ask.
 
 **What held, by reading.** One Release for lots of two values (a gate commits to its lot). One id read as a Void, an announcement or a harbour payout. Harbours swept back into lots, and rolls that one side never hears of.

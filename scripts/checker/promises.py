@@ -101,7 +101,7 @@ def minted_once(run):
 
 def balances(run):
     """Each user's closing balance is its opening one plus exactly what it was told."""
-    change, doubt = Counter(), Counter()
+    change = Counter()
     for sent in run.confirmed.values():
         change[sent["request"]["account"]] -= sent["request"]["fee"]
     for sent, kind, fields in run.accepted():
@@ -113,8 +113,6 @@ def balances(run):
         for part in parts:
             if variant(part["status"])[0] != "reclaimed":
                 change[account] -= part["amount"] + part["fee"]
-                # No operator earns the fee of a payment out of the vault.
-                doubt[account] += part["fee"] if part["reclaim"] else 0
     for outpoint in run.deposits.keys() & run.seen["deposit"].keys():
         row = run.seen["deposit"][outpoint][-1][1]
         kind, mint = variant(row["status"])
@@ -131,7 +129,7 @@ def balances(run):
         before, after = (it.get(account, {"balance": 0})["balance"]
                          for it in (run.opening["account"], run.closing["account"]))
         extra = after - before - units
-        run.expect(2, 0 <= extra <= doubt[account], f"account {account} is off by {extra}")
+        run.expect(2, extra == 0, f"account {account} is off by {extra}")
 
 
 def wallets(run):

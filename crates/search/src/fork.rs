@@ -129,7 +129,7 @@ fn paid_by_the_other(state: &State, chain: &Chain) -> Amount {
         let users = batch.withdrawals.iter().filter_map(|id| state.withdrawals.get(id));
         let pays_its_users = paid.starts_with(&Vec::from_iter(users.map(|it| it.output())));
         let is_announced = batch.is_from_vault() && !batch.awaits_announcement();
-        (is_announced && pays_its_users).then_some(batch.amount)
+        (is_announced && pays_its_users).then_some(batch.escrow())
     });
     paid.sum()
 }

@@ -48,10 +48,11 @@ impl Withdrawals {
         self.parts.get(id.0 as usize)
     }
 
-    /// Whether any withdrawal ever asked for this output.
-    pub fn asks_for(&self, output: &Output) -> bool {
-        self.ended.contains_key(&(output.script, output.value))
-            || self.open_for(output).next().is_some()
+    /// The largest escrow of the withdrawals that are known to have asked for this output.
+    pub fn escrow_for(&self, output: &Output) -> Option<Amount> {
+        let ended = self.ended.get(&(output.script, output.value)).copied();
+        let parts = self.open_for(output).chain(ended).filter_map(|id| self.get(id));
+        parts.map(|part| part.amount + part.fee).max()
     }
 
     fn open_for(&self, output: &Output) -> impl Iterator<Item = WithdrawalId> {
@@ -126,7 +127,7 @@ impl Books<'_> {
         }
     }
 
-    /// Escrow becomes the operator's credit. Out of the harbour nobody earns the fee.
+    /// Escrow becomes the operator's credit. Out of the harbour all of it leaves the vault.
     pub(super) fn settle_payout(&mut self, payout: TransactionIndex, found: &mut Violations) {
         let operator = match self.chain[payout].kind {
             Kind::Payout(id) => self.creditor(id),
@@ -142,8 +143,7 @@ impl Books<'_> {
             if let Some(operator) = operator {
                 self.accounts.change(operator).due += amount + fee;
             } else {
-                self.accounts.change(part.account).balance += fee;
-                self.page.redeemed += amount;
+                self.page.redeemed += amount + fee;
             }
         }
     }

@@ -110,10 +110,11 @@ impl Standing {
             }
             Kind::HarbourPayout => {
                 // One that a reorg removed for good was never matched with its withdrawals.
-                let asked = transaction.outputs.iter().filter(|it| books.withdrawals.asks_for(it));
+                let outputs = transaction.outputs.iter();
+                let asked = outputs.filter_map(|it| books.withdrawals.escrow_for(it));
                 let is_orphan = paid.is_none() && books.chain.height_of(index).is_none();
-                let asked = asked.filter(|_| is_orphan).map(|output| output.value).sum();
-                (paid.map_or(asked, |(amount, _)| amount), String::new())
+                let asked = asked.filter(|_| is_orphan).sum();
+                (paid.map_or(asked, |(amount, fees)| amount + fees), String::new())
             }
             _ => (Amount::ZERO, String::new()),
         };

@@ -38,9 +38,11 @@ pub fn drafts() -> Target {
                 it.draft(context)
             }),
             2 => draft(tape, Payment { funding, outputs: users, fee_rate }, |it| it.draft(wallet)),
-            3 => draft(tape, HarbourPayout { baton, harbours: funding, users, fee_rate }, |it| {
-                it.draft(context)
-            }),
+            3 => {
+                let (harbours, user_fees) = (funding, SMALL);
+                let payout = HarbourPayout { baton, harbours, users, user_fees, fee_rate };
+                draft(tape, payout, |it| it.draft(context))
+            }
             4 => {
                 draft(tape, Release { receipts, funding, fee_rate }, |it| it.draft(context, claim))
             }

@@ -9,16 +9,18 @@ use crate::{
 
 /// Harbour payout: baton, harbour outputs → next baton, users, harbour change.
 ///
-/// It pays a batch out of escaped lots, with no operator. The baton pays the fee, and rounds up
-/// change that would be dust, so the vault loses no more than the users get.
+/// It pays a batch out of escaped lots, with no operator. The users' fees go to the baton, which pays the
+/// miner and rounds up change that would be dust. So the vault loses no more than the batch's escrow.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HarbourPayout {
     /// The lane's baton.
     pub baton: Coin,
-    /// Harbour outputs that hold at least what the users get.
+    /// Harbour outputs that hold at least what the users get, and their fees.
     pub harbours: Vec<Coin>,
     /// The batch.
     pub users: Vec<TxOut>,
+    /// What they paid on top, on Quay.
+    pub user_fees: Amount,
     /// The fee rate.
     pub fee_rate: FeeRate,
 }
@@ -45,7 +47,8 @@ impl HarbourPayout {
         }
         let (baton, harbour) = (new.baton(), new.harbour());
         let held = fee::sum(self.harbours.iter().map(|coin| coin.value))?;
-        let change = fee::less(held, fee::sum(self.users.iter().map(|user| user.value))?)?;
+        let escrow = fee::sum(self.users.iter().map(|user| user.value).chain([self.user_fees]))?;
+        let change = fee::less(held, escrow)?;
         let mut inputs = vec![old.baton().spend(self.baton)];
         for coin in &self.harbours {
             inputs.push(made_under(coin)?.harbour().spend(*coin));

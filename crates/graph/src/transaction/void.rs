@@ -23,16 +23,17 @@ impl Void {
         self.with_outputs(Vec::new(), old, new)
     }
 
-    /// The same, with a hash of the `users` that the harbour payout which spends its baton will pay.
-    /// Two sides of a fork then approve one transaction only if both owe those very outputs.
+    /// The same, with a hash of the `users` that the harbour payout which spends its baton will pay, and
+    /// of their fees. Two sides of a fork then approve one transaction only if both hold that very escrow.
     pub fn announcing(
         &self,
-        users: &[TxOut],
+        (users, user_fees): (&[TxOut], Amount),
         old: &Context,
         new: &Context,
     ) -> Result<Draft, Error> {
-        let users = Vec::from_iter(users.iter().flat_map(consensus::serialize));
-        let script_pubkey = ScriptBuf::new_op_return(labelled_hash("announcement", &users));
+        let mut escrow = consensus::serialize(&user_fees);
+        escrow.extend(users.iter().flat_map(consensus::serialize));
+        let script_pubkey = ScriptBuf::new_op_return(labelled_hash("announcement", &escrow));
         self.with_outputs(vec![TxOut { value: Amount::ZERO, script_pubkey }], old, new)
     }
 

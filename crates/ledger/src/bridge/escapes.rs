@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Alarm, Batch, BatchId, Lot, LotId, LotStatus, Mined, PlanId, ReclaimForm, Row, Step, Subject,
-    Task, WithdrawalId, WithdrawalStatus,
+    Task, Withdrawal, WithdrawalId, WithdrawalStatus,
     lanes::{HARBOUR_LANE, USER_BYTES_MAX},
 };
 use crate::State;
@@ -74,7 +74,7 @@ impl State {
         values.sort_unstable_by_key(|value| Reverse(*value));
         values.truncate(HARBOURS_MAX);
         let earlier = self.lanes.get(&HARBOUR_LANE).into_iter().flat_map(|lane| &lane.batches);
-        let promised = earlier.filter_map(|id| self.batches.get(id)).map(|it| it.amount).sum();
+        let promised = earlier.filter_map(|id| self.batches.get(id)).map(Batch::escrow).sum();
         let left = values.iter().copied().sum::<Amount>().checked_sub(promised);
         (left.unwrap_or_default(), values.len())
     }
@@ -90,7 +90,7 @@ impl State {
 
     /// Notes whether a withdrawal's owner wants it paid out of the vault.
     pub(super) fn set_escaping(&mut self, id: WithdrawalId, is_escaping: bool) {
-        let Some(amount) = self.withdrawals.get(&id).map(|it| it.amount) else {
+        let Some(amount) = self.withdrawals.get(&id).map(|it| it.amount + it.fee) else {
             return self.miss(Row::Withdrawal(id));
         };
         if is_escaping && self.escaping.insert(id, ()).is_none() {
@@ -100,14 +100,36 @@ impl State {
         }
     }
 
-    /// The oldest of them. Later ones come into reach as these are paid.
-    fn waiting_for_harbour(&self) -> impl Iterator<Item = WithdrawalId> {
+    /// The oldest of them, the highest fee first. Later ones come into reach as these are paid.
+    fn waiting_for_harbour(&self) -> Vec<(WithdrawalId, &Withdrawal)> {
         let mut budget = Budget::TASK;
-        let ids =
-            self.escaping.iter().map(|(id, _)| *id).take_while(move |_| budget.allows(2 * READ));
-        ids.filter(|id| {
-            self.withdrawals.get(id).is_some_and(|it| it.status == WithdrawalStatus::Escaping)
-        })
+        let ids = self.escaping.iter().take_while(move |_| budget.allows(2 * READ));
+        let rows = ids.filter_map(|(id, _)| Some((*id, self.withdrawals.get(id)?)));
+        let mut rows = Vec::from_iter(rows.filter(|it| it.1.status == WithdrawalStatus::Escaping));
+        rows.sort_by_key(|(_, it)| Reverse(it.fee));
+        rows
+    }
+
+    /// As many as fit in one harbour payout and can pay for it at the going rate.
+    fn next_harbour_batch(&self) -> Option<Vec<WithdrawalId>> {
+        let lane = self.lanes.get(&HARBOUR_LANE)?;
+        let (mut held, inputs) = self.harbour_to_come();
+        let can_pay = self.harbour_fee_test(lane, inputs)?;
+        let (mut batch, mut paying, mut fees, mut bytes) = (Vec::new(), 0, Amount::ZERO, 0);
+        for (id, withdrawal) in self.waiting_for_harbour() {
+            // Enough is on its way for everyone, so one that must wait for more need hold up no other.
+            let Some(left) = held.checked_sub(withdrawal.amount + withdrawal.fee) else { continue };
+            (held, fees, bytes) = (left, fees + withdrawal.fee, bytes + withdrawal.output().size());
+            if bytes + inputs * HARBOUR_INPUT_VBYTES > USER_BYTES_MAX {
+                break;
+            }
+            batch.push(id);
+            if can_pay(fees, bytes) {
+                paying = batch.len();
+            }
+        }
+        batch.truncate(paying);
+        (paying > 0).then_some(batch)
     }
 }
 
@@ -166,19 +188,10 @@ impl Step<'_> {
     }
 
     pub(super) fn cut_harbour_batch(&mut self) {
-        if self.escaping.is_empty()
-            || self.has_rogue_seal()
-            || !self.lanes.get(&HARBOUR_LANE).is_some_and(|it| self.is_free(it))
+        if !self.escaping.is_empty()
+            && !self.has_rogue_seal()
+            && let Some(withdrawals) = self.next_harbour_batch()
         {
-            return;
-        }
-        let (held, inputs) = self.harbour_to_come();
-        let room_bytes = USER_BYTES_MAX - inputs * HARBOUR_INPUT_VBYTES;
-        // Enough is on its way for everyone, so one that must wait for more need hold up no other.
-        let is_covered = |id: &_| self.withdrawals.get(id).is_some_and(|it| it.amount <= held);
-        let withdrawals =
-            self.fill(self.waiting_for_harbour().filter(is_covered), held, room_bytes);
-        if !withdrawals.is_empty() {
             self.make_batch(HARBOUR_LANE, withdrawals);
         }
     }
@@ -191,7 +204,7 @@ impl Step<'_> {
         let user_bytes: usize = rows.map(|it| it.output().size()).sum();
         let mut coins = self.largest_harbours(|it| it.batch.is_none() && it.plans.is_empty());
         coins.truncate(USER_BYTES_MAX.saturating_sub(user_bytes) / HARBOUR_INPUT_VBYTES);
-        if coins.iter().map(|coin| coin.value).sum::<Amount>() < batch.amount {
+        if coins.iter().map(|coin| coin.value).sum::<Amount>() < batch.escrow() {
             coins.clear();
         }
         for coin in &coins {
@@ -203,21 +216,14 @@ impl Step<'_> {
         });
     }
 
-    /// No operator earned the users' fees, so they get them back.
     pub(super) fn settle_harbour_batch(&mut self, batch: &Batch, txid: Txid) {
         batch.harbours.iter().for_each(|coin| self.remove_harbour(coin.outpoint));
         let held = batch.harbours.iter().map(|coin| coin.value).sum();
-        let change = self.less(Row::Lane(batch.lane), held, batch.amount);
+        let change = self.less(Row::Lane(batch.lane), held, batch.escrow());
         if change > Amount::ZERO {
             let vout = HarbourPayout::FIRST_USER_VOUT + batch.withdrawals.len() as u32;
             let outpoint = OutPoint::new(txid, vout);
             self.add_harbour(Coin { outpoint, value: change.max(DUST_VALUE) }, batch.roster);
-        }
-        for id in batch.withdrawals.iter() {
-            match self.withdrawals.get(id).map(|it| (it.account, it.fee)) {
-                Some((account, fee)) => self.credit(account, fee),
-                None => self.miss(Row::Withdrawal(*id)),
-            }
         }
     }
 

@@ -70,6 +70,11 @@ pub struct Batch {
 }
 
 impl Batch {
+    /// What its users gave up on Quay.
+    pub fn escrow(&self) -> Amount {
+        self.amount + self.fees
+    }
+
     /// Whether Quay cut it to be paid out of the vault, so that no operator may pay it.
     pub fn is_from_vault(&self) -> bool {
         self.lane == HARBOUR_LANE && !self.withdrawals.is_empty()
@@ -109,7 +114,7 @@ impl State {
     }
 
     /// The baton that a lane's batches leave, once they are all mined.
-    fn last_baton(&self, lane: &Lane) -> Option<Coin> {
+    pub(super) fn last_baton(&self, lane: &Lane) -> Option<Coin> {
         self.baton_after(lane, lane.batches.iter())
     }
 
@@ -191,10 +196,11 @@ impl Step<'_> {
     }
 
     /// Gives each lane whose baton is low an empty batch. Nobody waits in it, so it needs no Void.
+    /// The harbour's lane must not wait for an operator, and its users refill it.
     pub(super) fn order_refills(&mut self) {
         let is_low = |lane| self.last_baton(lane).is_some_and(|baton| self.is_low(baton));
-        let low = self.lanes.iter().filter(|(_, lane)| is_low(lane)).map(|(id, _)| *id);
-        for lane in low.collect::<Vec<_>>() {
+        let low = self.lanes.iter().filter(|(id, lane)| **id != HARBOUR_LANE && is_low(lane));
+        for lane in low.map(|(id, _)| *id).collect::<Vec<_>>() {
             self.make_batch(lane, Vec::new());
         }
     }

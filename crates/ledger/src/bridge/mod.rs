@@ -42,6 +42,7 @@ mod event;
 mod facts;
 mod founding;
 mod gathering;
+mod harbour_fees;
 mod history;
 mod invariants;
 mod lanes;

@@ -86,7 +86,7 @@ impl State {
         let users: Vec<_> = rows.map(|withdrawal| withdrawal.output()).collect();
         match payer.clone() {
             Payer::Nobody(void) if batch.awaits_announcement() => {
-                void.announcing(&users, old, context)
+                void.announcing((&users, batch.fees), old, context)
             }
             Payer::Nobody(void) => void.moving(old, context),
             Payer::Harbour(baton, fee_rate) => {
@@ -94,7 +94,8 @@ impl State {
                     let roster = self.harbours.get(&coin.outpoint).map(|harbour| harbour.roster);
                     self.context(roster.unwrap_or(batch.roster)).map(Arc::as_ref)
                 };
-                HarbourPayout { baton, harbours: batch.harbours.clone(), users, fee_rate }
+                let (harbours, user_fees) = (batch.harbours.clone(), batch.fees);
+                HarbourPayout { baton, harbours, users, user_fees, fee_rate }
                     .moving(old, harbour, context)
             }
             Payer::Operator(operator, Offer { baton, funding, receipt_value, fee_rate, .. }) => {

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Batch, BatchId, BridgeEvent, BridgeRefusal, Lane, Payer, Row, Step, WithdrawalId,
-    WithdrawalStatus,
+    WithdrawalStatus, lanes::HARBOUR_LANE,
 };
 use crate::{AccountId, State};
 
@@ -19,10 +19,12 @@ use crate::{AccountId, State};
 const VOID_DOUBLINGS_MAX: usize = 6;
 /// A Void leaves this share of a full baton for the Void of each later batch in its lane.
 const FULL_PER_LATER_VOID: u64 = 16;
+/// No user pays for a Void in the harbour's lane that announces nothing, so it may take only this share.
+const BATON_PER_HARBOUR_VOID: u64 = 8;
 /// Nothing can be parked in the way of a harbour payout or its announcement, so they only follow the market.
 const HARBOUR_DOUBLINGS_MAX: usize = 2;
 /// Quay's own attempts start a little above the going rate.
-const FIRST_FEE_PERCENT: u64 = 125;
+pub(super) const FIRST_FEE_PERCENT: u64 = 125;
 /// Bounds the attempts kept for a batch that stays unmined while the going rate moves.
 const OWN_ATTEMPTS_MAX: usize = 256;
 
@@ -76,32 +78,44 @@ impl State {
         };
         let least = self.outbidding_rate(id).filter(|_| earlier <= VOID_DOUBLINGS_MAX);
         let void_rate = |doublings_max| rate(doublings_max).max(least.unwrap_or(FeeRate::ZERO));
-        if earlier >= OWN_ATTEMPTS_MAX {
+        let void = |fee_rate| Payer::Nobody(Void { baton, fee_rate });
+        let payer = if earlier >= OWN_ATTEMPTS_MAX {
             None
         } else if batch.awaits_announcement() {
-            // Half of the baton is kept for the harbour payout.
-            let most = self.rate_max(batch, baton, baton.value)?;
-            let fee_rate = void_rate(HARBOUR_DOUBLINGS_MAX).min(most);
-            Some((id, Payer::Nobody(Void { baton, fee_rate })))
+            let fee_max = self.announcement_fee_max(baton.value, batch.fees);
+            self.capped(batch, void, void_rate(HARBOUR_DOUBLINGS_MAX), fee_max)
         } else if !batch.harbours.is_empty() && !self.has_rogue_seal() {
-            Some((id, Payer::Harbour(baton, rate(HARBOUR_DOUBLINGS_MAX))))
+            let fee_max = self.harbour_fee_max(baton.value, batch.fees);
+            self.capped(batch, |it| Payer::Harbour(baton, it), rate(HARBOUR_DOUBLINGS_MAX), fee_max)
         } else {
             // A later batch can be voided only after this one is settled.
-            let fee_rate = void_rate(VOID_DOUBLINGS_MAX);
-            let is_due = |batch: &Batch| batch.is_reclaimed || batch.is_from_vault();
-            let later = unmined.clone().count() as u64 - 1;
-            let kept = self.settings().baton_value / FULL_PER_LATER_VOID * later;
-            let void = Void { baton, fee_rate: fee_rate.min(self.rate_max(batch, baton, kept)?) };
-            unmined.any(|(_, batch)| is_due(batch)).then_some((id, Payer::Nobody(void)))
-        }
+            let fee_max = self.void_fee_max(batch, baton, unmined.clone().count() as u64 - 1)?;
+            unmined.find(|(_, batch)| batch.is_reclaimed || batch.is_from_vault())?;
+            self.capped(batch, void, void_rate(VOID_DOUBLINGS_MAX), fee_max)
+        };
+        Some((id, payer?))
     }
 
-    /// The rate of a Void that offers all of `baton` but `kept`, or but half if that is less.
-    fn rate_max(&self, batch: &Batch, baton: Coin, kept: Amount) -> Option<FeeRate> {
-        let free = Payer::Nobody(Void { baton, fee_rate: FeeRate::ZERO });
-        let vbytes = self.attempt_draft(batch, &free).ok()?.vbytes();
-        let fee = baton.value.checked_sub(kept.min(baton.value / 2).max(DUST_VALUE))?;
-        FeeRate::from_sat_per_vb(fee.to_sat() / vbytes)
+    /// All of `baton` but what the Voids of `later` batches need, or but half if that is less.
+    fn void_fee_max(&self, batch: &Batch, baton: Coin, later: u64) -> Option<Amount> {
+        if batch.lane == HARBOUR_LANE {
+            return Some(baton.value / BATON_PER_HARBOUR_VOID);
+        }
+        let kept = self.settings().baton_value / FULL_PER_LATER_VOID * later;
+        baton.value.checked_sub(kept.min(baton.value / 2).max(DUST_VALUE))
+    }
+
+    /// The attempt at `fee_rate`, or at the highest rate that costs no more than `fee_max`.
+    fn capped(
+        &self,
+        batch: &Batch,
+        attempt: impl Fn(FeeRate) -> Payer,
+        fee_rate: FeeRate,
+        fee_max: Amount,
+    ) -> Option<Payer> {
+        let vbytes = self.attempt_draft(batch, &attempt(FeeRate::ZERO)).ok()?.vbytes();
+        let most = FeeRate::from_sat_per_kwu(fee_max.to_sat().checked_mul(250)? / vbytes);
+        Some(attempt(fee_rate.min(most)))
     }
 
     /// A little above the batch's dearest Void. Only the dearest is sent, so when fees fall one that
@@ -140,7 +154,7 @@ impl Step<'_> {
     pub(super) fn approve_own_attempts(&mut self) {
         let due = self.lanes.iter().filter_map(|(_, lane)| self.own_attempt(lane));
         for (batch, payer) in due.collect::<Vec<_>>() {
-            // If the baton can't pay this much for a harbour payout, the attempts at lower fees still stand.
+            // If this one can't be built, the earlier attempts still stand.
             let _ = self.approve_attempt(batch, payer);
         }
     }

@@ -219,7 +219,10 @@ impl Step<'_> {
     /// Cheats can hold up any batch for some blocks, and two in a row would use up the 2 hours. So one
     /// lane stays open until another has moved.
     pub(super) fn move_batons(&mut self) {
-        let free = self.lanes.iter().filter(|(_, lane)| self.is_free(lane));
+        let free = self.lanes.iter().filter(|(id, lane)| match **id {
+            HARBOUR_LANE => self.last_baton(lane).is_some(),
+            _ => self.is_free(lane),
+        });
         let (moved, mut stale): (Vec<_>, Vec<_>) = free.partition(|(_, it)| self.has_moved(it));
         if moved.is_empty() {
             stale.pop_if(|(id, _)| **id != HARBOUR_LANE);

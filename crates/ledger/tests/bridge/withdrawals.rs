@@ -149,8 +149,10 @@ fn with_no_operator_a_user_is_paid_out_of_the_vault_and_the_change_returns_to_a_
     world.mine_with_sequencers(55);
     assert!(matches!(world.status(id), WithdrawalStatus::Paid(_)));
     assert_eq!(received(&world), coins(5));
-    assert_eq!(world.balance(By::User), OPENING_BALANCE - coins(5) - QUAY_FEE);
-    assert_eq!(world.state.harbours.iter().map(|(_, it)| it.value).sum::<Amount>(), coins(95));
+    let fee = world.state.withdrawals.get(&id).unwrap().fee;
+    assert_eq!(world.balance(By::User), OPENING_BALANCE - coins(5) - fee - QUAY_FEE);
+    let change: Amount = world.state.harbours.iter().map(|(_, it)| it.value).sum();
+    assert_eq!(change, coins(95) - fee);
 
     world.open().unwrap();
     let [deposit] = world.deposit([coins(1)]);

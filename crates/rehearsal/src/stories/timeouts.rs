@@ -21,6 +21,7 @@ pub(super) fn escaped(cast: &Cast, faucet: Faucet<'_>) -> Result<Vec<Step>, Erro
         baton: faucet(context.baton().holding(POCKET)),
         harbours: vec![part.harbour()],
         users: vec![props::user_wallet(cast).holding(Amount::ONE_BTC / 2)],
+        user_fees: Amount::from_sat(10_000),
         fee_rate: FEE_RATE,
     };
     let payout = cast.seal(payout.draft(context)?)?;

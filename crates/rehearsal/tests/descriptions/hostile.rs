@@ -102,9 +102,15 @@ fn no_description_makes_a_builder_panic() {
             Release { receipts: receipts.clone(), funding: funding.clone(), fee_rate }
                 .draft(context, &claim)
                 .is_ok(),
-            HarbourPayout { baton: coin, harbours: receipts, users: users.clone(), fee_rate }
-                .draft(context)
-                .is_ok(),
+            HarbourPayout {
+                baton: coin,
+                harbours: receipts,
+                users: users.clone(),
+                user_fees: receipt_value,
+                fee_rate,
+            }
+            .draft(context)
+            .is_ok(),
             Payment { funding: funding.clone(), outputs: users.clone(), fee_rate }
                 .draft(context.wallet(FIRST).unwrap())
                 .is_ok(),

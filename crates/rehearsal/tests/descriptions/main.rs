@@ -211,16 +211,19 @@ fn no_two_kinds_of_output_or_accounts_share_a_script() {
 }
 
 #[test]
-fn fees_never_come_out_of_the_harbour() {
+fn no_fee_but_the_users_own_comes_out_of_the_harbour() {
     let cast = cast();
     let (context, [baton, harbour, coin]) = (&cast.context, coins([50_000, 1_000_000, 5_000]));
-    let users = vec![context.wallet(FIRST).unwrap().holding(harbour.value - Amount::ONE_SAT)];
-    let payout = HarbourPayout { baton, harbours: vec![harbour], users, fee_rate: FEE_RATE };
+    let user_fees = Amount::from_sat(7_000);
+    let paid = harbour.value - user_fees - Amount::ONE_SAT;
+    let users = vec![context.wallet(FIRST).unwrap().holding(paid)];
+    let payout =
+        HarbourPayout { baton, harbours: vec![harbour], users, user_fees, fee_rate: FEE_RATE };
     let draft = payout.draft(context).unwrap();
     assert_eq!(draft.coin(2).unwrap().value, DUST_VALUE);
     assert_eq!(
         draft.coin(0).unwrap().value,
-        baton.value - draft.fee() - DUST_VALUE + Amount::ONE_SAT
+        baton.value + user_fees - draft.fee() - DUST_VALUE + Amount::ONE_SAT
     );
     survives_both_encodings(&payout);
 

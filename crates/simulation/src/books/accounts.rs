@@ -220,14 +220,12 @@ impl Accounts {
                 self.escrowed += amount + fee;
             }
             BridgeEvent::Paid { withdrawal, payout, .. } => {
-                let (nth, amount, fee) = self.end(withdrawal, End::Paid)?;
+                let (nth, amount, _) = self.end(withdrawal, End::Paid)?;
                 let mut payments = buried.payments.iter();
                 let found = payments
                     .find(|it| (it.txid, it.withdrawal, it.amount) == (payout, nth, amount));
                 let reason = "was written off with no buried payout";
-                if found.ok_or(Violation::Withdrawal { withdrawal, reason })?.operator.is_none() {
-                    self.give_back(nth, fee);
-                }
+                found.ok_or(Violation::Withdrawal { withdrawal, reason })?;
             }
             BridgeEvent::Reclaimed { withdrawal, .. } => {
                 let (nth, amount, fee) = self.end(withdrawal, End::Reclaimed)?;

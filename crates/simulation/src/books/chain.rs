@@ -31,7 +31,6 @@ pub(super) struct Reading {
     /// Every fare, with who paid it and how much.
     pub(super) fares: BTreeMap<OutPoint, (OperatorId, Amount)>,
     pub(super) payments: Vec<Payment>,
-    pub(super) paid_from_harbour: Amount,
     pub(super) taken: BTreeMap<OperatorId, Amount>,
     /// The unspent gates, each with its claim and that claim's block.
     pub(super) gates: BTreeMap<OutPoint, (ClaimTag, Height)>,
@@ -93,7 +92,6 @@ impl Reading {
             sweeps: BTreeMap::new(),
             fares: BTreeMap::new(),
             payments: Vec::new(),
-            paid_from_harbour: Amount::ZERO,
             taken: BTreeMap::new(),
             gates: BTreeMap::new(),
             vault,
@@ -196,7 +194,6 @@ impl Reading {
                     amount: output.value,
                     operator,
                 });
-                self.paid_from_harbour += operator.map_or(output.value, |_| Amount::ZERO);
             }
         }
         let starts_with = |script: &bitcoin::Script| *it.prevouts[0].script_pubkey == *script;

@@ -94,8 +94,9 @@ impl Books {
                 return Err(Violation::PaidTwice { withdrawal: *nth, asked: asked.amount(), got });
             }
         }
-        let owed =
-            accounts.owed().checked_sub(repaid + chain.paid_from_harbour).unwrap_or_default();
+        let from_harbour = chain.payments.iter().filter(|it| it.operator.is_none());
+        let escrow = from_harbour.map(|it| it.amount + accounts.fee_of(it.withdrawal, it.amount));
+        let owed = accounts.owed().checked_sub(repaid + escrow.sum()).unwrap_or_default();
         if owed > chain.backing {
             return Err(Violation::Insolvent { owed, vault: chain.backing });
         }

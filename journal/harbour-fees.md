@@ -1,0 +1,42 @@
+# Who pays for a harbour payout
+
+## The problem
+
+A harbour batch takes two transactions: its [announcement](announcements.md), of 397 vB, and its payout, of 740 vB or more. The harbour lane's baton paid for both, and users got their fees back.
+Only operators refilled that baton, and the harbour is used when they are gone. Three tests in `crates/ledger/tests/bridge/harbour.rs` failed:
+
+| attack | result |
+| --- | --- |
+| The smallest withdrawals, one to a batch | The baton falls under half, and the lane closes for good. That takes about 176 batches, and cost the stranger 1,760 units of Quay's fees (derived) |
+| The same, and then 300 withdrawals that were quoted at a low rate | An honest one behind them is never paid |
+| Fees rise a hundredfold as a batch is announced | The baton can't pay for the payout, so Quay approves none, and the user can't leave the batch |
+
+## Options
+
+| option | |
+| --- | --- |
+| Anyone can pay into the baton | The user needs Keelchain coins, and a stranger spends each gift again for free |
+| The miner's fee comes out of the users' amounts | It always works, but breaks the cap that a user sets on its fee |
+| Keep the users' fees, and nothing more | A lone withdrawal pays for 603 vB at the going rate, and costs 1,137 at a quarter more. So the drain only costs about as much as it destroys, 0.02 coin (derived) |
+| **Keep their fees, and let a batch spend only those and what the baton holds over half** | Chosen |
+
+## The rule
+
+The payout takes the batch's whole escrow out of the harbour, and the fees go into the next baton. The announcement commits to them, so both sides of a fork have set them aside.
+
+Say that the baton holds `s` over half of a full one, and the fees are `f`. The announcement may pay `(s + f) / 3`. The payout may pay what is then over half, and `2f / 3`. So a batch never takes the
+baton below half, nor lower than it was. Quay cuts the largest batch for which both limits cover the going rate, highest fees first. If the rate rises later, the attempts stop at the limits. They stay valid,
+and each user can bump the payout by CPFP from its own output.
+
+The lane no longer asks operators for a refill, which would have blocked it while they are gone. A Void that no user pays for, after a reorg or a sequencer's replacement, may take an eighth of the baton.
+
+## What it costs
+
+- Users no longer get their fee back. What the miners don't take stays in the baton, where it pays for later batches. If the whole vault left this way, that would be about 200 coins (derived), which nobody can withdraw.
+- Once the upper half is gone, a batch needs fees of about 15,400 units at normal rates. That is one withdrawal of about 1 coin, or three of any size, and more if the harbour has several outputs (derived).
+  A smaller one waits for company. Its user can take the coins on Quay and withdraw them again in parts, which also pays today's rate.
+
+## What is left
+
+- An announcement has no output to bump it from. If fees rise past its limit before it is mined, its users wait for them to fall.
+- Quay looks at the oldest 100,000 waiting withdrawals. That many whose fees were quoted at a tenth of today's rate would hide later ones until fees fall (reasoned).
