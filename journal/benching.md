@@ -14,7 +14,7 @@ It is in `ledger::bridge::bench`. How a coordinator decides to accuse is in [sig
 - An accusation benches a signer for the accuser's own plans only. A liar spoils nothing that it couldn't have spoiled by doing nothing.
 - With 4 accusers, one is honest, and the signer is out of all plans.
 - The signer comes back by asking, once it has caught up and served its stay. A dead one never asks, so it costs one failed plan, not one for each stay.
-- The first stay is 2 blocks and each is twice the last, up to 256. While its accusers could all be cheats, it stops at 16.
+- The first stay is 2 blocks and each is twice the last that was served in full, up to 256. While its accusers could all be cheats, it stops at 16.
   A stay is rounded up to a multiple of its length, so it can last almost twice that.
 - 36 blocks with no accusation wipe the record.
 - If the bench leaves no more sequencers able to run a plan than can cheat, every stay ends after one block, and the first
@@ -71,6 +71,9 @@ this; it turned up in writing the tactics above. The price of the repair is that
 **A stay should always be served.** On a starved machine coordinators accused honest operators 340 times, the stays doubled, and about 460 deposits
 then sat unswept for 15 blocks with the CPU free. The accusations were the real fault. But a bench that stops every
 plan protects nothing, so it now lets people go. The same goes for a veto of one, where a single absence stops deposits.
+
+**Every return should double the next stay.** A bench that stops every plan lasts one block, so on a lossy network everyone returned in every block, and had seven
+doublings within 50 blocks. The last few to be accused then sat out three days ([seed 3821](new-seeds.md#stays-that-were-never-served)). Only a stay that was served now counts.
 
 ## What is still open
 

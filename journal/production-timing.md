@@ -75,6 +75,4 @@ For the first third of the window a Release now believes the going rate only as 
 **`--replacing` seed 8473: a plan outlived one of its sealers.** A sequencer was replaced while a plan that named it was being signed, and the simulated coordinator panicked. We first blamed the simulation, and had it skip such plans.
 An independent review showed that a real coordinator would go on asking, and could accuse the honest sealers that refused. So the skip is gone, and Quay gives the plan up, as it does when a stand-in is replaced.
 
-**`--shifting` seed 3821 still fails.** Fifty blocks of lost messages earned six honest operators seven strikes each, and left four of them accused until block 512.
-Quay found no roll due for the three old lots that they had signed, so a leaver was still waiting for its bond when the run ended at block 261. No coin is at risk, and the wait should end with the bench (reasoned).
-But three days is too long for a fault that was nobody's: strikes that everyone earns at once should not count.
+**`--shifting` seed 3821** benched honest operators for three days. It is cured with [the failures of later seeds](new-seeds.md).

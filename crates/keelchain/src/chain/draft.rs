@@ -42,6 +42,11 @@ impl<'a> Draft<'a> {
         self.created.contains_key(txid)
     }
 
+    /// What the open block can still hold.
+    pub fn room(&self) -> Weight {
+        self.capacity.checked_sub(self.open_weight).unwrap_or(Weight::ZERO)
+    }
+
     /// Adds all of these transactions to the open block, or none.
     pub fn push(&mut self, package: &[Arc<Verified>]) -> Result<(), Rejection> {
         let before = self.open.len();

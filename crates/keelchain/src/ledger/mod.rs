@@ -15,7 +15,7 @@ pub use submit::{PackageOutcome, Submission};
 use crate::Rejection;
 use crate::chain::{Block, Chain, Change, Draft, Position};
 use crate::mempool::policy::RELAY_UNITS_PER_VBYTE;
-use crate::mempool::{Floor, Mempool};
+use crate::mempool::{Bid, Floor, Mempool};
 use bitcoin::hashes::Hash;
 use bitcoin::{Amount, BlockHash, SignedAmount, Txid, Weight};
 use std::sync::Arc;
@@ -127,10 +127,16 @@ impl Ledger {
     /// The first half of `mine`, for a caller that saves the block before it is seen.
     pub fn plan_block(&self, now_ms: u64) -> Change {
         let mut draft = self.draft(self.chain.tip(), now_ms);
+        let room_vbytes = draft.room().to_vbytes_floor();
         for package in self.mempool.ranking() {
-            if package.bid.fee_units >= package.bid.due_at(RELAY_UNITS_PER_VBYTE) {
-                // One that doesn't fit, or whose parent didn't, waits; a smaller one may still fit.
-                draft.push(&package.members).ok();
+            // Only blocks far smaller than Bitcoin's can be too small for a cluster.
+            let is_whole = package.bid.vbytes <= room_vbytes;
+            for part in package.members.chunks(if is_whole { usize::MAX } else { 1 }) {
+                let bid: Bid = part.iter().map(|it| self.mempool.bid(it)).sum();
+                if bid.fee_units >= bid.due_at(RELAY_UNITS_PER_VBYTE) {
+                    // One that doesn't fit, or whose parent didn't, waits; a smaller one may still fit.
+                    draft.push(part).ok();
+                }
             }
         }
         draft.close(self.miner.script());

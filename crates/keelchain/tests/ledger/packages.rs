@@ -2,7 +2,7 @@
 
 use crate::world::{Spend, World, spend};
 use bitcoin::SignedAmount;
-use keelchain::Rejection;
+use keelchain::{Rejection, Rules};
 
 fn free_parent(world: &mut World, anchor_units: u64) -> Spend {
     spend(&[&world.coin()], 0).v3().anchor(anchor_units)
@@ -23,6 +23,16 @@ fn a_free_parent_travels_with_its_child() {
         assert_eq!(world.send_package(&parent, &child), Ok(()));
         assert_eq!(world.mine(), [parent.txid(), child.txid()]);
     }
+}
+
+/// The cause of simulated seed 10646.
+#[test]
+fn a_package_that_no_block_can_hold_is_mined_in_parts() {
+    let mut world = World::with(Rules { block_vbytes: 10_000, ..Rules::default() });
+    let parent = spend(&[&world.coin()], 60_000).padded(6_000);
+    let child = spend(&[&parent.coin(0)], 120_000).padded(6_000);
+    let sent = [&parent, &child].map(|it| vec![world.accept(it)]);
+    assert_eq!([world.mine(), world.mine()], sent);
 }
 
 #[test]

@@ -14,7 +14,7 @@ use crate::{SequencerIndex, State};
 
 /// A first stay on the bench: longer than a restart, shorter than a deposit's wait.
 const FIRST_STAY_BLOCKS: u32 = 2;
-/// Each stay is twice the last, up to this many times.
+/// Each stay is twice the last that was served in full, up to this many times.
 const DOUBLINGS_MAX: u8 = 7;
 /// The same while its accusers might all be cheats. With none, signers that each spoil only a few
 /// coordinators' plans come back faster than they can be benched.
@@ -33,6 +33,12 @@ pub struct Absence {
     pub since: Height,
     /// When it may return.
     pub until: Height,
+}
+
+impl Absence {
+    fn stay_blocks(&self) -> u32 {
+        FIRST_STAY_BLOCKS << self.strikes
+    }
 }
 
 impl State {
@@ -146,7 +152,7 @@ impl Step<'_> {
                 if absence.accusers.is_empty() {
                     // Stays end on round heights, so that cheats who take turns come back together
                     // and spoil one plan instead of one each.
-                    let stay_blocks = FIRST_STAY_BLOCKS << absence.strikes;
+                    let stay_blocks = absence.stay_blocks();
                     absence.since = tip;
                     absence.until = Height((tip + stay_blocks).0.next_multiple_of(stay_blocks));
                 }
@@ -162,7 +168,10 @@ impl Step<'_> {
         let absence = absence.ok_or(BridgeRefusal::AlreadyDone)?;
         self.wait_for(self.end_of_stay(absence))?;
         let is_confirmed = absence.past_accusers.len() > self.cheats_max();
-        let strike = u8::from(is_confirmed || absence.strikes < UNCONFIRMED_DOUBLINGS_MAX);
+        // Stays that are cut short can come in every block, so they would soon double to days.
+        let is_served = self.tip() >= absence.since + absence.stay_blocks();
+        let may_double = is_confirmed || absence.strikes < UNCONFIRMED_DOUBLINGS_MAX;
+        let strike = u8::from(is_served && may_double);
         if self.bench_stops_plans() {
             self.end_every_stay();
             self.start_slowly();

@@ -11,6 +11,7 @@ use graph::Claimant;
 use params::Height;
 use serde::{Deserialize, Serialize};
 
+use super::Allotment;
 use crate::State;
 
 /// A root must be mined, perhaps again after the deepest reorg, and then buried.
@@ -97,14 +98,30 @@ impl State {
 
     /// How many seeds of each size the lots need, beyond those that rival plans can share with them.
     fn new_seeds_for(&self, first: OutPoint, lots: &[Amount]) -> BTreeMap<Amount, u64> {
+        let mut needs = self.seeds_for(lots);
+        for (size, count) in &mut needs {
+            *count = count.saturating_sub(self.shared_seeds(first, *size).count() as u64);
+        }
+        needs
+    }
+
+    /// How many seeds of each size the lots take from each claimant.
+    pub(super) fn seeds_for(&self, lots: &[Amount]) -> BTreeMap<Amount, u64> {
         let mut needs = BTreeMap::<_, u64>::new();
         for size in lots.iter().filter_map(|value| self.params().seed_size_for(*value)) {
             *needs.entry(size).or_default() += 1;
         }
-        for shared in self.allotments.get(&first).into_iter().flat_map(|all| all.iter()) {
-            needs.entry(shared.size).and_modify(|count| *count = count.saturating_sub(1));
-        }
         needs
+    }
+
+    /// The seeds of this size that earlier plans for `first` were given, in the order of their reuse.
+    pub(super) fn shared_seeds(
+        &self,
+        first: OutPoint,
+        size: Amount,
+    ) -> impl Iterator<Item = &Allotment> {
+        let all = self.allotments.get(&first).into_iter().flat_map(|all| all.iter());
+        all.filter(move |allotment| allotment.size == size)
     }
 
     fn may_give(&self, size: Amount, count: u64) -> bool {

@@ -90,8 +90,8 @@ impl Step<'_> {
             return None;
         }
         // A lot that nobody can claim is frozen.
-        if !signers.operators.iter().any(|id| self.has_seeds_for(*id, &sweep.lots)) {
-            self.recall_claimants(&sweep.lots);
+        if !self.claimants_for(first, &sweep.lots).any(|id| signers.operators.contains(&id)) {
+            self.recall_claimants(first, &sweep.lots);
             return None;
         }
         let sealings = self.sealings(&sweep.deposits, coordinator)?;
@@ -125,8 +125,8 @@ impl Step<'_> {
     }
 
     /// The bench must not keep out the only operators that have seeds for these lots.
-    fn recall_claimants(&mut self, lots: &[Amount]) {
-        let stocked = self.sitting_operators().filter(|id| self.has_seeds_for(*id, lots));
+    fn recall_claimants(&mut self, first: OutPoint, lots: &[Amount]) {
+        let stocked = self.claimants_for(first, lots);
         for id in stocked.collect::<Vec<_>>() {
             self.end_stay(Member::Operator(id));
         }
@@ -196,10 +196,17 @@ impl State {
         Some((sweep, fee_each))
     }
 
-    /// Whether an operator has seeds for all of the lots.
-    fn has_seeds_for(&self, id: OperatorId, lots: &[Amount]) -> bool {
-        let size = |value: &Amount| self.params().seed_size_for(*value);
-        let has = |size| self.has_seeds(Claimant::Operator(id), size, lots.len() as u64);
-        [lots.first(), lots.last()].iter().all(|end| end.and_then(size).is_some_and(has))
+    /// The operators that have seeds for all of the lots of a plan whose first deposit is `first`:
+    /// in stock, or allotted to its rivals.
+    fn claimants_for(&self, first: OutPoint, lots: &[Amount]) -> impl Iterator<Item = OperatorId> {
+        let needs = self.seeds_for(lots);
+        self.sitting_operators().filter(move |id| {
+            needs.iter().all(|(&size, &count)| {
+                let claimant = Claimant::Operator(*id);
+                let shared = self.shared_seeds(first, size).take(count as usize);
+                let held = shared.filter(|it| it.seeds.contains_key(&claimant)).count();
+                self.has_seeds(claimant, size, count - held as u64)
+            })
+        })
     }
 }

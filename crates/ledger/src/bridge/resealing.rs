@@ -217,14 +217,14 @@ impl Step<'_> {
     /// voids. That needs no operator, so the timeout path never waits behind one.
     ///
     /// Cheats can hold up any batch for some blocks, and two in a row would use up the 2 hours. So one
-    /// lane stays open until another has moved.
+    /// lane stays open until another has moved, and while users are queued, until one that can take them has.
     pub(super) fn move_batons(&mut self) {
         let free = self.lanes.iter().filter(|(id, lane)| match **id {
             HARBOUR_LANE => self.last_baton(lane).is_some(),
             _ => self.is_free(lane),
         });
         let (moved, mut stale): (Vec<_>, Vec<_>) = free.partition(|(_, it)| self.has_moved(it));
-        if moved.is_empty() {
+        if !moved.iter().any(|(id, _)| **id != HARBOUR_LANE || self.queued.is_empty()) {
             stale.pop_if(|(id, _)| **id != HARBOUR_LANE);
         }
         for lane in stale.into_iter().map(|(id, _)| *id).collect::<Vec<_>>() {

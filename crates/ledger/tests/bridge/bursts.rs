@@ -1,7 +1,7 @@
 //! Bursts of deposits, while one operator has imaginary seeds and others may have none.
 
 use graph::{Claimant, OperatorId, SeedTree, output::DepositOutput};
-use ledger::bridge::{BridgeAction, PlanId, Settings};
+use ledger::bridge::{BridgeAction, Member, PlanId, Settings};
 use rehearsal::world::{By, World, coins};
 
 const HONEST: Claimant = Claimant::Operator(OperatorId(0));
@@ -164,4 +164,21 @@ fn an_operator_that_does_not_heed_a_notice_is_left_out() {
     world.mine(NOTICE_BLOCKS);
     world.sweep(burst);
     assert_eq!(lots_closed_to_the_honest(&world,), 2);
+}
+
+/// The cause of simulated seed 15118. The spoiled plan takes most of the honest operator's stock.
+#[test]
+fn a_spoiled_plans_seeds_count_for_the_next_plan_of_its_deposit() {
+    let mut world = with_cheats();
+    let [burst] = world.deposit([coins(500 * (STOCK - 2))]);
+    let spoiled = world.plan_of(burst);
+    let members = Vec::from_iter((1..4).map(|id| Member::Operator(OperatorId(id))));
+    for sequencer in 0..2 {
+        let accusation = BridgeAction::Accuse { members: members.clone() };
+        world.ask(By::Sequencer(sequencer), accusation).unwrap();
+    }
+    world.mine(1);
+    assert!(world.row(burst).plans.iter().any(|plan| *plan != spoiled), "it has no new plan");
+    world.sweep(burst);
+    assert_eq!(lots_closed_to_the_honest(&world), 0);
 }

@@ -208,6 +208,24 @@ fn a_withdrawal_does_not_wait_for_voids_that_are_held_back() {
     world.earn(0, coins(5));
 }
 
+/// The cause of simulated seed 20892. The harbour's lane moves first, and takes no withdrawals.
+#[test]
+fn the_last_open_lane_is_not_voided_ahead_of_a_queued_withdrawal() {
+    let size = Size { lots: vec![coins(100)], lanes: 2, seeds: 16 };
+    let mut world = World::sized(Cast::new(4, 4, 0).unwrap(), |_| {}, &size);
+    world.replace(0).unwrap();
+    for accuser in 1..3 {
+        let members = vec![Member::Sequencer(SequencerIndex(3))];
+        world.ask(By::Sequencer(accuser), BridgeAction::Accuse { members }).unwrap();
+    }
+    let withdrawal = world.withdraw(coins(5));
+    world.mine_with_sequencers(1);
+    world.mine(3);
+    world.ask(By::Sequencer(3), BridgeAction::Return).unwrap();
+    world.mine(1);
+    assert!(matches!(world.status(withdrawal), WithdrawalStatus::Batched(_)));
+}
+
 #[test]
 fn a_withdrawal_stays_queued_while_the_old_seal_cant_move_a_baton() {
     let mut world = World::new();

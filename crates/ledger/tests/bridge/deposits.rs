@@ -253,6 +253,27 @@ fn an_accused_signer_is_left_out_only_by_its_accuser_until_enough_agree() {
     );
 }
 
+/// The cause of simulated seed 3821. A lossy network gets every operator accused in every block.
+#[test]
+fn stays_that_are_cut_short_do_not_lengthen_the_next() {
+    let mut world = opened();
+    let accuse = |world: &mut World, count| {
+        let members = Vec::from_iter((0..count).map(|id| Member::Operator(OperatorId(id))));
+        for sequencer in 0..2 {
+            let accusation = BridgeAction::Accuse { members: members.clone() };
+            world.ask(By::Sequencer(sequencer), accusation).unwrap();
+        }
+    };
+    for _ in 0..10 {
+        accuse(&mut world, 4);
+        world.mine(1);
+        (0..4).for_each(|id| _ = world.ask(By::Operator(id), BridgeAction::Return).unwrap());
+    }
+    accuse(&mut world, 1);
+    world.mine(3);
+    world.ask(By::Operator(0), BridgeAction::Return).unwrap();
+}
+
 #[test]
 fn a_sequencer_that_has_failed_stands_in_last_even_behind_those_that_it_slanders() {
     let mut world = opened();

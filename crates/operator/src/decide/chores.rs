@@ -1,7 +1,7 @@
 //! The wallet's payments to itself: splitting its float, gathering crumbs, making petty coins and
 //! the reserve, and funding seed trees.
 
-use bitcoin::{Amount, TxOut};
+use bitcoin::{Amount, FeeRate, TxOut};
 use graph::{Coin, Payment, Signpost};
 use ledger::bridge::BridgeAction;
 use params::Height;
@@ -33,8 +33,8 @@ const FORGOTTEN_BLOCKS: u32 = 2;
 /// Payments that are not buried yet. Their coins are kept out of Payouts until they are.
 #[derive(Debug, Default)]
 pub(super) struct Chores {
-    /// Each with the first and the last block at which it was seen unmined.
-    under_way: Vec<(Payment, [Height; 2])>,
+    /// Each with the last block at which it was seen unmined.
+    under_way: Vec<(Payment, Height)>,
     /// Since when a payment of an earlier run's has been in the mempool.
     forgotten_since: Option<Height>,
     /// The signposts that Keelchain lacks.
@@ -65,16 +65,16 @@ impl Chores {
         let payment = payment.or_else(|| free_forgotten(turn)).filter(|it| it.draft(own).is_ok());
         if let Some(payment) = payment {
             turn.funds.take(&payment.funding);
-            self.under_way.push((payment, [tip; 2]));
+            self.under_way.push((payment, tip));
         }
-        for (payment, [since, unmined_at]) in &mut self.under_way {
+        for (payment, unmined_at) in &mut self.under_way {
             if turn.wallet.has(&payment.funding) {
                 *unmined_at = tip;
-                keep_up(turn, payment, tip.since(*since))?;
+                keep_up(turn, payment)?;
                 send(turn, payment)?;
             }
         }
-        self.under_way.retain(|(_, [_, at])| tip.since(*at) <= state.params().burial_blocks.into());
+        self.under_way.retain(|(_, at)| tip.since(*at) <= state.params().burial_blocks.into());
         Ok(())
     }
 
@@ -92,16 +92,25 @@ impl Chores {
     }
 }
 
-/// Raises a payment's fee to the going rate, if its coins can pay that. It has no deadline, so it
-/// waits out a rate that would cost more than a full stake.
-fn keep_up(turn: &Turn, payment: &mut Payment, waited_blocks: u32) -> Outcome {
-    let going = turn.patient_rate(waited_blocks);
-    if payment.fee_rate < going {
-        let fee_rate = LEISURELY.bid(going, 0).max(replacing(payment.fee_rate));
-        let raised = Payment { fee_rate, ..payment.clone() };
-        let (params, draft) =
-            (turn.context().params(), raised.draft(turn.context().wallet(turn.keys.id)?));
-        if draft.is_ok_and(|it| it.fee() <= params.stake(params.lot_max).max(petty_value(params))) {
+/// Raises a payment's fee to the going rate, if its coins can pay that. It waits out a rate that
+/// would cost more than a full stake.
+///
+/// A reorg can leave it in the mempool with children, such as Payouts, whose fees it must replace too.
+fn keep_up(turn: &Turn, payment: &mut Payment) -> Outcome {
+    let (going, own) = (turn.leisurely_rate(), turn.context().wallet(turn.keys.id)?);
+    let draft = payment.draft(own)?;
+    let spending = payment.funding.first().and_then(|it| turn.mempool.spendings.get(&it.outpoint));
+    let entry_rate = match spending {
+        Some(Spending::Waiting(earlier)) if earlier.mining_rate() < going => {
+            earlier.replaced_at(draft.vbytes())
+        }
+        _ => FeeRate::ZERO,
+    };
+    if payment.fee_rate < going.max(entry_rate) {
+        let fee_rate = LEISURELY.bid(going, 0).max(replacing(payment.fee_rate)).max(entry_rate);
+        let (params, raised) = (turn.context().params(), Payment { fee_rate, ..payment.clone() });
+        let most = params.stake(params.lot_max).max(petty_value(params));
+        if raised.draft(own).is_ok_and(|it| it.fee() <= most) {
             *payment = raised;
         }
     }

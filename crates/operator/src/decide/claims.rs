@@ -58,7 +58,7 @@ impl Claims {
 
 fn claim(turn: &mut Turn, (lot, held): (&Lot, &Reservation), waiting: &mut Waiting) -> Outcome {
     let waited_blocks = turn.sight.tip().since(waiting.since);
-    let (state, going) = (turn.sight.state, turn.patient_rate(waited_blocks));
+    let (state, going) = (turn.sight.state, turn.leisurely_rate());
     let graph = state.claim_graph(lot, held.operator)?;
     let seed = state.seed_of(lot, Claimant::Operator(held.operator))?;
     let claim = match turn.wallet.seed_status(turn.context(), seed)? {

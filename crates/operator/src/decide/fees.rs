@@ -1,7 +1,9 @@
 //! Fee rates that rise with delay.
 
+use std::collections::VecDeque;
+
 use bitcoin::{Amount, FeeRate};
-use params::{Market, scale};
+use params::{Height, Market, scale};
 
 /// A bid is this far above what is needed, so that a small drift doesn't force another.
 const MARGIN_PERCENT: u64 = 110;
@@ -16,6 +18,10 @@ const BELIEVED_STEP: u64 = 4;
 /// A floor doesn't pass with the next block, so it is believed at once: up to this multiple of the
 /// normal rate, at which a petty coin still pays for a Merge.
 const BELIEVED_FLOOR_TIMES: u64 = 200;
+
+/// What has no deadline believes a higher rate once it has lasted this long. A reorg of five blocks
+/// refills the mempool for fewer, and seeds that wait so long are still buried within their notice.
+const LASTING_BLOCKS: usize = 6;
 
 /// How the rate that a transaction needs grows with each block that it waits.
 #[derive(Debug, Clone, Copy)]
@@ -50,6 +56,23 @@ pub(super) fn believed(Market { normal, floor, going }: Market, waited_blocks: u
     let times = BELIEVED_TIMES.saturating_mul(BELIEVED_STEP.saturating_pow(waited_blocks));
     let floor = floor.min(scale(normal, BELIEVED_FLOOR_TIMES * 100));
     going.min(scale(normal, times.saturating_mul(100)).max(floor))
+}
+
+/// The lowest going rate that was seen at each of the last few tips, oldest first.
+#[derive(Debug, Default)]
+pub(super) struct Lows(VecDeque<(Height, FeeRate)>);
+
+impl Lows {
+    /// Notes the going rate, and returns the rate that it has stayed at or over for [`LASTING_BLOCKS`].
+    pub(super) fn note(&mut self, tip: Height, going: FeeRate) -> FeeRate {
+        match self.0.back_mut() {
+            Some((seen, low)) if *seen == tip => *low = going.min(*low),
+            _ => self.0.push_back((tip, going)),
+        }
+        self.0.drain(..self.0.len().saturating_sub(LASTING_BLOCKS));
+        let lowest = self.0.iter().map(|(_, low)| *low).min();
+        lowest.filter(|_| self.0.len() == LASTING_BLOCKS).unwrap_or(FeeRate::ZERO)
+    }
 }
 
 /// The least rate that replaces a transaction of the same size.

@@ -172,7 +172,7 @@ impl Race {
 impl Rival {
     /// The rate at which a miner would take it, alone or with its child. But a reorg can give it
     /// ancestors, and if those outweigh its family, that family's rate says nothing.
-    fn mining_rate(&self) -> FeeRate {
+    pub(super) fn mining_rate(&self) -> FeeRate {
         let (rate, family) =
             (rate_of(self.fee, self.vbytes), rate_of(self.family_fee, self.family_vbytes));
         if self.vbytes > self.family_vbytes { rate } else { rate.max(family) }
@@ -180,7 +180,7 @@ impl Rival {
 
     /// The rate at which a transaction of at least `vbytes` replaces it: one that pays for all
     /// that it removes, and would be mined sooner.
-    fn replaced_at(&self, vbytes: u64) -> FeeRate {
+    pub(super) fn replaced_at(&self, vbytes: u64) -> FeeRate {
         replacing(rate_of(self.family_fee, vbytes).max(self.mining_rate()))
     }
 }

@@ -95,7 +95,7 @@ impl Means {
     }
 
     fn leisurely_rate(&self, turn: &Turn, waited_blocks: u32) -> FeeRate {
-        let bid = LEISURELY.bid(turn.patient_rate(waited_blocks), waited_blocks);
+        let bid = LEISURELY.bid(turn.leisurely_rate(), waited_blocks);
         bid.min(rate_of(self.ceiling, self.vbytes))
     }
 

@@ -10,10 +10,14 @@ use ledger::bridge::{Lot, LotStatus, Reservation};
 use params::Height;
 
 use super::{
-    fees::LEISURELY,
+    fees::{LEISURELY, rate_of},
+    funds::petty_fee_max,
     turn::{Outcome, Turn, report},
     wallet::first_input,
 };
+
+/// No less than it takes to spend a gate alone.
+const RECOVERY_VBYTES: u64 = 200;
 
 /// The operator's own claims, by their gates. A restart forgets those whose lots are gone.
 #[derive(Debug, Default)]
@@ -78,6 +82,7 @@ impl Stakes {
 
 fn send(turn: &mut Turn, stake: &Stake, waited_blocks: u32) -> Outcome {
     let wallet = turn.context().wallet(turn.sight.state.heir_of(turn.keys.id))?.script_pubkey();
-    let rate = LEISURELY.bid(turn.patient_rate(waited_blocks), waited_blocks);
+    let most = rate_of(petty_fee_max(turn.context().params()), RECOVERY_VBYTES);
+    let rate = LEISURELY.bid(turn.leisurely_rate(), waited_blocks).min(most);
     turn.send(Draft::emptying(vec![stake.input.clone()], wallet, rate)?)
 }

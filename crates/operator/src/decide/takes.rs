@@ -63,7 +63,7 @@ fn take(turn: &mut Turn, Takes(unsealed): &mut Takes, lot: &Lot, gate: OutPoint)
     let signatures = state.graphs.get(&id).and_then(|it| it.claims.get(&me));
     let wallet = turn.context().wallet(state.heir_of(me))?.script_pubkey();
     let ceiling = (lot.output.value / LOT_PER_FEE).max(petty_fee_max(state.params()));
-    let bid = LEISURELY.bid(turn.patient_rate(waited_blocks), waited_blocks);
+    let bid = LEISURELY.bid(turn.leisurely_rate(), waited_blocks);
     let rate = bid.min(rate_of(ceiling, TAKE_VBYTES));
     let draft = graph.take(signatures.ok_or(graph::Error::OtherGraph)?, wallet, rate)?;
     match lot.take_seal() {

@@ -25,6 +25,8 @@ pub(super) struct Turn<'a> {
     pub(super) sight: &'a Sight<'a>,
     pub(super) wallet: &'a Wallet,
     pub(super) mempool: &'a Mempool,
+    /// The going rate has been this or more for some blocks.
+    pub(super) lasting_rate: FeeRate,
     pub(super) funds: Funds<'a>,
     pub(super) duties: Vec<Duty>,
 }
@@ -37,7 +39,8 @@ impl<'a> Turn<'a> {
         (wallet, mempool): (&'a Wallet, &'a Mempool),
     ) -> Self {
         let funds = Funds::new(keys.id, sight, (wallet, mempool));
-        Self { keys, policy, sight, wallet, mempool, funds, duties: Vec::new() }
+        let lasting_rate = FeeRate::ZERO;
+        Self { keys, policy, sight, wallet, mempool, lasting_rate, funds, duties: Vec::new() }
     }
 
     pub(super) fn context(&self) -> &'a Context {
@@ -55,6 +58,12 @@ impl<'a> Turn<'a> {
     /// The going rate for what could wait out a spike, and has waited this long.
     pub(super) fn patient_rate(&self, waited_blocks: u32) -> FeeRate {
         believed(self.market(), waited_blocks)
+    }
+
+    /// The going rate for what has no deadline. Its own age is no reason to meet a spike: only the
+    /// spike's is.
+    pub(super) fn leisurely_rate(&self) -> FeeRate {
+        self.patient_rate(0).max(self.lasting_rate)
     }
 
     /// The prices for what has a deadline, and so can't wait out a spike.

@@ -10,8 +10,8 @@ use ledger::{
 };
 
 use super::{
-    Breach, Duty, Keys, Mempool, OpenBatch, Sight, Spending, Wallet, chores, claims, credit, late,
-    merges, offers, open_batches, payouts, stakes, takes,
+    Breach, Duty, Keys, Mempool, OpenBatch, Sight, Spending, Wallet, chores, claims, credit, fees,
+    late, merges, offers, open_batches, payouts, stakes, takes,
     turn::{Turn, report},
     vetoes,
 };
@@ -46,6 +46,7 @@ pub struct Operator {
     keys: Keys,
     policy: Policy,
     wallet: Wallet,
+    lows: fees::Lows,
     races: payouts::Races,
     claims: claims::Claims,
     takes: takes::Takes,
@@ -69,6 +70,7 @@ impl Operator {
             wallet: Wallet::new(state.latest_context(), keys.id)?,
             keys,
             policy,
+            lows: Default::default(),
             races: Default::default(),
             claims: Default::default(),
             takes: Default::default(),
@@ -187,6 +189,7 @@ impl Operator {
     fn spend(&mut self, sight: &Sight, mempool: &Mempool) -> Vec<Duty> {
         let (is_fronting, is_round_due) = (self.is_fronting(sight), self.is_round_due(sight));
         let turn = &mut Turn::new(&self.keys, &self.policy, sight, (&self.wallet, mempool));
+        turn.lasting_rate = self.lows.note(sight.tip(), mempool.fee_rate);
         if is_round_due {
             self.late.run(turn, self.vetoes.objections.values());
         }

@@ -1,0 +1,62 @@
+# What new seeds found
+
+Seeds 0 to 9,999 passed because we had fixed their failures. The next 10,000 failed about 3 times in 10,000 runs. Each cause below has a test that needs no luck, and that
+fails with its cure taken out (measured). Seeds are as drawn at `cd22839`: any later change to the nodes shifts them.
+
+## A chore that met a spike
+
+**Seed 19241, and `--production` 14163, 14414 and 17004.** An operator paid 0.24 to 0.49 coin to split its wallet.
+
+We suspected a hostile floor, and there was none. A reorg put a storm of Claims back in the mempool, and the going rate was 45,000 to 79,000 units a vbyte for one block. An operator believed four
+times more for each block that a transaction had waited, and the reorg had made the split old. So every operator bid 14,080 at once. Their splits then *were* the going rate.
+
+The mistake was to measure patience by the transaction's age. That suits a Payout, whose age uses up its deadline. For anything else it means that whatever is old meets the next spike in full. A Take had the same flaw, and taking back a stake had no ceiling at all.
+
+| option | why not, or why |
+| --- | --- |
+| A ceiling of 0.05 coin for chores | Chores buy seeds, and go one at a time. A floor of 1,600 units a vbyte would keep a large one out, and the operator out of new lots (derived). |
+| A higher ceiling only for those that buy seeds | Seed 19241's split bought seeds. |
+| **Believe a high rate once it has lasted 6 blocks** | It is the spike's age that says whether waiting helps. One rule serves chores, Claims, Takes and stakes. |
+
+It costs 2 or 3 more blocks under a floor that does last. Seeds that wait 6 blocks are still buried within their notice of 18, though not after the deepest reorg as well (derived).
+
+## Seeds that a spoiled plan had taken
+
+**`--production` 15118.** A deposit of 20 lots was planned again in every block, and never swept.
+
+Plans for one deposit share their seeds, so that spoiling plans can't use up an honest operator's. But the check that some signer can claim the new lots counted only seeds in stock. The first plan
+moved the honest operator's out of stock, so it seemed to have too few. Quay recalled the one operator that seemed to have enough, a cheat with imaginary seeds, which spoiled the next plan. The check now counts the shared seeds too.
+
+## A split under its own Payouts
+
+**Seed 10646.** A withdrawal was late. We blamed the cheat that pins and cycles, and it had no part in it.
+
+A reorg returned two operators' splits to the mempool, with the Payouts that they had funded. Then two things went wrong.
+
+- **The operator couldn't raise its split's fee.** It bid a tenth over the going rate, but a replacement must also pay for the children that it evicts. All of its float was in that split, so it could pay nobody.
+  This needs no small blocks. With ten withdrawals, full blocks and fees at 1.4 times normal, they were still unpaid after 12 blocks (measured). A chore now pays for its children, as a Payout does for a pin.
+- **Keelchain mined empty blocks.** The four made one package of 5,222 vbytes, and the simulation's blocks hold 5,000. Bitcoin's hold ten of the largest cluster. Such a package is now mined in parts.
+
+## Stays that were never served
+
+**`--shifting` 3821.** Fifty blocks of lost messages left honest operators benched until block 512, and a leaver's bond waited for them.
+
+When [the bench](benching.md) stops every plan, each stay is cut to one block. But each return still doubled the next stay, so seven doublings could take seven blocks instead of 254.
+
+| option | why not, or why |
+| --- | --- |
+| Don't count accusations that name many at once | 39 cheats that are silent together would never earn a longer stay. |
+| Let a member back when it proves that it is live | Cheats are live. They answer heartbeats, and spoil plans. |
+| **Only a stay that was served in full doubles the next** | A stay is then never much longer than the trouble that earned it: four times at most, with rounding (derived). |
+
+## The last open lane
+
+**`--replacing` 20892.** A withdrawal waited behind two Voids that a cheat held back.
+
+When a sequencer is replaced, Voids move the batons to the new seal, and one lane stays open until another has moved. The harbour's lane counted as that other, though it takes no
+withdrawals. It no longer counts while any are queued.
+
+## A run that seemed to hang
+
+`--production` seeds 12000 to 12499 once didn't finish. **Seed 12427 is slow, and passes**: it took 293 s, and the next slowest 32 s (measured, one seed to a core).
+With the veto on, its cheats can stop every plan, so they are let off the bench in each block. They spoil about six plans a block, of 17 lots each, until the deposit times out. The simulation signs each in one thread.
