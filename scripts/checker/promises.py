@@ -97,6 +97,7 @@ def minted_once(run):
             holds = holds and 0 < fields["amount"] <= deposit["coin"]["value"]
             run.expect(2, holds, f"{outpoint} was swept, and is {kind}")
     balances(run)
+    advances(run)
 
 
 def balances(run):
@@ -116,7 +117,8 @@ def balances(run):
     for outpoint in run.deposits.keys() & run.seen["deposit"].keys():
         row = run.seen["deposit"][outpoint][-1][1]
         kind, mint = variant(row["status"])
-        change[bytes(row["terms"]["account"]).hex()] += mint["amount"] if kind == "minted" else 0
+        minted = mint["amount"] if kind == "minted" else 0
+        change[bytes(row["terms"]["account"]).hex()] += row["advance"]["paid"] if row["advance"] else minted
 
     for entry in run.lines["submission"]:
         if entry["id"] in run.landed and entry["id"] not in run.confirmed:
@@ -130,6 +132,25 @@ def balances(run):
                          for it in (run.opening["account"], run.closing["account"]))
         extra = after - before - units
         run.expect(2, extra == 0, f"account {account} is off by {extra}")
+
+
+def advances(run):
+    """An advance is asked for and final, and its lender gains the mint less what it paid."""
+    gains = Counter()
+    for outpoint, versions in run.seen["deposit"].items():
+        shown, row = [it["advance"] for _, it in versions], versions[-1][1]
+        if advance := next(filter(None, shown), None):
+            stays = all(it == advance for it in shown[shown.index(advance):])
+            holds = stays and row["fast"] and advance["paid"] < row["value"]
+            run.expect(2, holds, f"{outpoint} has an advance that changed, or wasn't asked for")
+            kind, mint = variant(row["status"])
+            gains[advance["lender"]] += (mint["amount"] if kind == "minted" else 0) - advance["paid"]
+    # The record doesn't say whose each refused offer was.
+    fees = len(run.lines["outcome"]) * run.founding["least_fee"]
+    for lender, gain in gains.items():
+        before, after = (it[lender]["balance"] for it in (run.opening["account"], run.closing["account"]))
+        spent = before + gain - after
+        run.expect(2, 0 < spent <= fees, f"lender {lender} is off by {spent}")
 
 
 def wallets(run):

@@ -73,5 +73,6 @@ fn show(secret: &Secret, network: &NetworkOptions) -> anyhow::Result<()> {
     println!("Operator's Quay account   {}", account(operator::account_key(secret)));
     println!("Sequencer's Quay account  {}", account(sequencer::account_key(secret)));
     println!("Watcher's Quay account    {}", account(watcher));
+    println!("Lender's Quay account     {}", account(lender::account_key(secret)));
     Ok(())
 }

@@ -26,6 +26,8 @@ enum Cli {
     Operator(Operator),
     /// Challenge false claims. It needs no coins and no key.
     Watcher(watcher::Arguments),
+    /// Pay depositors before their mint, out of your own Quay coins, for a fee.
+    Lender(Lender),
     /// Deposit, send and withdraw coins.
     Wallet(wallet::cli::Arguments),
     /// Show the whole bridge at a glance. Exits 1 if anything needs attention.
@@ -79,6 +81,16 @@ struct Operator {
     command: Option<operator::cli::Command>,
 }
 
+/// With no command, it runs the lender's node.
+#[derive(Args)]
+struct Lender {
+    /// The lender's TOML file. `config/lender.toml` is a commented example.
+    #[arg(long, value_name = "FILE", global = true, default_value = "lender.toml")]
+    config: PathBuf,
+    #[command(subcommand)]
+    command: Option<lender::cli::Command>,
+}
+
 fn main() -> ExitCode {
     allocator::share_pages_between_threads();
     run(Cli::parse()).unwrap_or_else(|error| {
@@ -103,6 +115,10 @@ fn run(command: Cli) -> anyhow::Result<ExitCode> {
         Cli::Operator(Operator { config, command }) => match command {
             None => operator::main(&config),
             Some(command) => block_on(operator::cli::run(&config, command)),
+        },
+        Cli::Lender(Lender { config, command }) => match command {
+            None => lender::main(&config),
+            Some(command) => block_on(lender::cli::run(&config, command)),
         },
         Cli::Relay(Relay { config }) => relay::main(&config),
         Cli::Watcher(arguments) => watcher::main(arguments),

@@ -57,6 +57,11 @@ fn the_promises_hold_through_every_fault() {
 }
 
 #[test]
+fn reorgs_that_double_spend_advanced_deposits_cost_lenders_no_more_than_their_limits() {
+    assert_passes("tests/advance-reorgs.toml");
+}
+
+#[test]
 fn operators_get_outbid_challenges_mined_by_cpfp() {
     assert_passes("../operator/scenarios/outbid-challenges.toml");
 }

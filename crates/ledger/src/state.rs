@@ -146,6 +146,8 @@ tables! {
     49 congestion: () => u32,
     /// What lenders have advanced on each Keelchain block's deposits, and still wait for.
     75 advanced: Height => Amount,
+    /// When each lender made the latest of its advances that were written off.
+    76 lender_losses: AccountId => Height,
 
     /// Lots in the vault, and those of live plans.
     40 lots: LotId => Arc<Lot>,

@@ -6,6 +6,8 @@ use strum::{IntoStaticStr, VariantArray};
 #[derive(Debug, Clone, Copy, PartialEq, Eq, IntoStaticStr, VariantArray)]
 #[strum(serialize_all = "snake_case")]
 pub enum Alarm {
+    /// A lender has lost an advance, and makes no more.
+    AdvanceLost,
     /// A claim's Challenge could have been mined two blocks ago, and wasn't.
     ClaimUnchallenged,
     /// A sequencer's wall clock is at odds with Quay's time.

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use keel_client::Tenure;
 
-use crate::bridge::{KEELCHAIN, OPERATOR, SEQUENCER, WATCHER};
+use crate::bridge::{KEELCHAIN, LENDER, OPERATOR, SEQUENCER, WATCHER};
 use crate::cluster::{Cluster, Links, NodeId, Usage};
 
-/// The roles whose processes and time count as the bridge's.
+/// The roles whose time counts as the bridge's.
 pub(super) const ROLES: [&str; 3] = [SEQUENCER, OPERATOR, WATCHER];
 /// Stands for this process, which is the users, the proxies and the recorder.
 pub(super) const HARNESS: &str = "harness";
@@ -45,7 +45,7 @@ impl Meter {
         let alive = cluster
             .nodes()
             .into_iter()
-            .filter(|id| ROLES.contains(&id.role) && cluster.is_running(*id));
+            .filter(|id| id.role != KEELCHAIN && cluster.is_running(*id));
         self.processes = self.processes.max(alive.count());
     }
 
@@ -64,7 +64,7 @@ impl Meter {
 
 fn usage(cluster: &Cluster) -> BTreeMap<&'static str, Usage> {
     let of_role = |role| cluster.nodes_of(role).into_iter().map(|id| cluster.usage(id));
-    let roles = ROLES.into_iter().chain([KEELCHAIN]);
+    let roles = ROLES.into_iter().chain([LENDER, KEELCHAIN]);
     let nodes = roles.map(|role| (role, of_role(role).fold(Usage::default(), Usage::and)));
     let proxies = cluster.links().map(Links::usage).unwrap_or_default();
     nodes.chain([(HARNESS, Usage::of_process(std::process::id()).and(proxies))]).collect()

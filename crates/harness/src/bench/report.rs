@@ -10,7 +10,7 @@ use serde_json::Value;
 use strum::VariantArray;
 
 use super::meter::{HARNESS, ROLES, Reading};
-use crate::bridge::{Blueprint, KEELCHAIN, OPERATOR, SEQUENCER, WATCHER};
+use crate::bridge::{Blueprint, KEELCHAIN, LENDER, OPERATOR, SEQUENCER, WATCHER};
 use crate::scenario::{Effect, Fault, How, Scenario};
 
 /// The report, in a run's folder.
@@ -77,8 +77,13 @@ impl Report {
         {
             failures.push(format!("{injected} of {planned} faults were injected"));
         }
-        let must_be_zero =
-            ["violations", "unfinished", "false_claims_reimbursed", "honest_operator_loss_coins"];
+        let must_be_zero = [
+            "violations",
+            "unfinished",
+            "false_claims_reimbursed",
+            "honest_operator_loss_coins",
+            "lender_loss_over_limits_coins",
+        ];
         let bribes = |it: &Fault| matches!(&it.effect, Effect::Cheat(it) if it.how.contains(&How::BribeMiners));
         let unless_bribed = (!scenario.faults.iter().any(bribes)).then_some("false_claims_matured");
         let must_be_zero = must_be_zero.into_iter().chain(unless_bribed);
@@ -158,12 +163,13 @@ fn own_numbers(
         ("drain_blocks_used", measured.drained_blocks.into()),
         ("load", scenario.load),
     ];
-    let by_role = [SEQUENCER, OPERATOR, WATCHER, KEELCHAIN, HARNESS].into_iter().flat_map(|role| {
-        [
-            (format!("rss_mib_max_{role}"), usage(role).peak_rss_bytes as f64 / MIB),
-            (format!("cpu_seconds_{role}"), cpu_ms(role) / 1e3),
-        ]
-    });
+    let by_role =
+        [SEQUENCER, OPERATOR, WATCHER, LENDER, KEELCHAIN, HARNESS].into_iter().flat_map(|role| {
+            [
+                (format!("rss_mib_max_{role}"), usage(role).peak_rss_bytes as f64 / MIB),
+                (format!("cpu_seconds_{role}"), cpu_ms(role) / 1e3),
+            ]
+        });
     let attempts = How::VARIANTS.iter().map(|how| {
         (format!("attempts_{how}"), measured.attempts.get(how).copied().unwrap_or(0) as f64)
     });

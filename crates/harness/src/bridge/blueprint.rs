@@ -18,6 +18,10 @@ pub struct Blueprint {
     pub operators: usize,
     /// How many watchers there are besides the operators.
     pub watchers: usize,
+    /// How many lenders advance deposits, with their default limits.
+    pub lenders: usize,
+    /// Each one's opening balance, which is locked on top of `locked`.
+    pub lender_coins: Amount,
     /// How long one sequencer leads.
     pub turn_ms: u64,
     /// The simulated chain. Its addresses and folder are ignored.
@@ -49,6 +53,8 @@ impl Blueprint {
             sequencers,
             operators,
             watchers,
+            lenders: 0,
+            lender_coins: Amount::from_int_btc(2_500),
             turn_ms: (block_ms / TURNS_A_BLOCK).max(1),
             keelchain: keelchain::Config {
                 block_ms,

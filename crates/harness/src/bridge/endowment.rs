@@ -33,7 +33,9 @@ impl Endowment {
         blueprint: &Blueprint,
         context: &Context,
     ) -> anyhow::Result<Self> {
-        let vault = blueprint.locked + blueprint.bond * blueprint.operators as u64;
+        let vault = blueprint.locked
+            + blueprint.bond * blueprint.operators as u64
+            + blueprint.lender_coins * blueprint.lenders as u64;
         let lot_count = vault.to_sat().div_ceil(context.params().lot_max.to_sat());
         let lots = shares(context.covenant().lot().script_pubkey(), vault, lot_count);
         let baton = context.baton().holding(blueprint.settings.baton_value);

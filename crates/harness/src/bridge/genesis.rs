@@ -56,6 +56,9 @@ impl Makings<'_> {
         for (id, signatures) in graphs? {
             state.graphs.insert(id, Arc::new(signatures));
         }
+        for secret in &members.lenders {
+            state.credit(lender::account_key(secret).id(), blueprint.lender_coins);
+        }
         let rules = members.committee.rules(blueprint.turn_ms, blueprint.quay_fee);
         Ok((Genesis::new(rules, &state), wallets))
     }

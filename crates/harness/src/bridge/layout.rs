@@ -9,7 +9,9 @@ use node::Secret;
 use node::logs::LogConfig;
 
 use super::members::Members;
-use super::{Blueprint, GENESIS_FILE, KEELCHAIN_NODE, OPERATOR, PUBLIC_FILE, SEQUENCER, WATCHER};
+use super::{
+    Blueprint, GENESIS_FILE, KEELCHAIN_NODE, LENDER, OPERATOR, PUBLIC_FILE, SEQUENCER, WATCHER,
+};
 use crate::cluster::{Cluster, DATA_FOLDER, KEY_FILE, NodeId};
 
 const VETO_KEY_FILE: &str = "veto-key";
@@ -55,7 +57,7 @@ pub(super) fn add_keelchain(
 }
 
 impl<'a> Layout<'a> {
-    /// Adds every sequencer, operator and watcher to the cluster.
+    /// Adds every sequencer, operator, lender and watcher to the cluster.
     pub fn add_nodes(
         cluster: &'a Cluster,
         blueprint: &Blueprint,
@@ -73,6 +75,9 @@ impl<'a> Layout<'a> {
         let needs_peers = blueprint.settings.params.veto_operators > 1;
         for (id, secret) in layout.operators.iter().zip(&members.operators) {
             layout.add_operator(*id, secret, members.veto.as_ref(), needs_peers)?;
+        }
+        for (id, secret) in ids(LENDER, blueprint.lenders).into_iter().zip(&members.lenders) {
+            layout.add_lender(id, secret)?;
         }
         let watchers = ids(WATCHER, blueprint.watchers);
         watchers.into_iter().try_for_each(|id| layout.add_watcher(id, blueprint.mirror_one_in()))
@@ -132,6 +137,21 @@ impl<'a> Layout<'a> {
         self.cluster.add(id, self.api[&id], secret, &config)?;
         let veto_key_file = self.cluster.folder_of(id).join(VETO_KEY_FILE);
         Ok(veto.map_or(Ok(()), |veto| veto.save_as_test_key(&veto_key_file))?)
+    }
+
+    fn add_lender(&self, id: NodeId, secret: &Secret) -> anyhow::Result<()> {
+        let config = lender::Config {
+            key_file: KEY_FILE.into(),
+            genesis_file: shared(GENESIS_FILE),
+            data_dir: DATA_FOLDER.into(),
+            listen: self.cluster.new_address_of(id)?,
+            keelchain_url: self.keelchain_url(id)?,
+            quay_urls: self.urls(id, &self.sequencers)?,
+            policy: lender::Policy::default(),
+            replica: replica::Options { flush: replica::Flush::Rarely, ..Default::default() },
+            log: LogConfig::default(),
+        };
+        self.cluster.add(id, config.listen, secret, &config)
     }
 
     fn add_watcher(&self, id: NodeId, mirror_one_in: NonZeroU32) -> anyhow::Result<()> {

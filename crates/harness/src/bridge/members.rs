@@ -13,6 +13,7 @@ use crate::quay::Committee;
 pub(super) struct Members {
     pub committee: Committee,
     pub operators: Vec<Secret>,
+    pub lenders: Vec<Secret>,
     /// Shared by all operators, where any one of them may veto.
     pub veto: Option<Secret>,
     /// Made ahead, so that the first roster has it. A lone sequencer can't have one.
@@ -28,6 +29,7 @@ impl Members {
             committee,
             seal_group: blueprint.settings.frost_rescue.then(make).flatten().map(Arc::new),
             operators: (0..blueprint.operators).map(|_| Secret::generate()).collect(),
+            lenders: (0..blueprint.lenders).map(|_| Secret::generate()).collect(),
             veto: (blueprint.settings.params.veto_operators == 1).then(Secret::generate),
         }
     }

@@ -35,6 +35,8 @@ pub use crate::quay::{GENESIS_FILE, SEQUENCER};
 pub const OPERATOR: &str = "operator";
 /// The role of a watcher.
 pub const WATCHER: &str = "watcher";
+/// The role of a lender.
+pub const LENDER: &str = "lender";
 /// The role of the base ledger.
 pub const KEELCHAIN: &str = "keelchain";
 /// Its one node.
@@ -112,10 +114,11 @@ impl Bridge {
         Ok((Self { cluster, blueprint, public, wallets, founded_on, keelchain, controls }, gifts))
     }
 
-    /// Starts the sequencers, operators and watchers, and waits until all are ready. Keelchain
+    /// Starts every node but Keelchain, and waits until all are ready. Keelchain
     /// stands still until [`Bridge::start_mining`].
     pub async fn start_nodes(&self) -> anyhow::Result<()> {
-        for nodes in [servers(&self.cluster), self.cluster.nodes_of(WATCHER)] {
+        let followers = [WATCHER, LENDER].map(|role| self.cluster.nodes_of(role)).concat();
+        for nodes in [servers(&self.cluster), followers] {
             self.cluster.start(&nodes, Disk::Kept)?;
             self.cluster.wait_ready(&nodes, START_TIMEOUT).await?;
         }

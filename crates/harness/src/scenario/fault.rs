@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use strum::VariantArray;
 
-use crate::bridge::{KEELCHAIN, OPERATOR, SEQUENCER, WATCHER};
+use crate::bridge::{KEELCHAIN, LENDER, OPERATOR, SEQUENCER, WATCHER};
 use crate::cluster::{Disk, NodeId};
 
 /// Something that goes wrong, once or again and again.
@@ -85,6 +85,7 @@ pub enum Role {
     Sequencer,
     Operator,
     Watcher,
+    Lender,
     Keelchain,
 }
 
@@ -118,6 +119,7 @@ impl Role {
             Self::Sequencer => SEQUENCER,
             Self::Operator => OPERATOR,
             Self::Watcher => WATCHER,
+            Self::Lender => LENDER,
             Self::Keelchain => KEELCHAIN,
         };
         NodeId { role, index }

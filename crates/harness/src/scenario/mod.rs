@@ -114,6 +114,10 @@ pub struct Nodes {
     pub operators: usize,
     /// How many watchers run besides them.
     pub watchers: usize,
+    /// How many lenders run.
+    pub lenders: usize,
+    /// Each one's opening balance on Quay.
+    pub lender_coins: f64,
     /// How many operators together can kill any claim; 0 turns the veto off.
     pub veto_operators: u16,
     /// Whether a Take needs Quay's seal.
@@ -178,6 +182,8 @@ impl Default for Nodes {
             sequencers: 12,
             operators: 40,
             watchers: 12,
+            lenders: 0,
+            lender_coins: 2_500.0,
             veto_operators: 0,
             sealed_takes: true,
             turn_ms: None,
@@ -227,6 +233,7 @@ impl Scenario {
             Role::Sequencer => self.cluster.sequencers,
             Role::Operator => self.cluster.operators,
             Role::Watcher => self.cluster.watchers,
+            Role::Lender => self.cluster.lenders,
             Role::Keelchain => 1,
         };
         (0..count).map(|index| role.node(index)).collect()
@@ -248,6 +255,8 @@ impl Scenario {
         let mut blueprint = Blueprint::new(sequencers, operators, watchers, keelchain.block_ms);
         blueprint.turn_ms = cluster.turn_ms.unwrap_or(blueprint.turn_ms);
         blueprint.operator_coins = coins(cluster.operator_coins);
+        (blueprint.lenders, blueprint.lender_coins) =
+            (cluster.lenders, coins(cluster.lender_coins));
         (blueprint.wallets, blueprint.locked) = (ledger.wallets, coins(ledger.locked_coins));
         blueprint.keelchain = keelchain::Config {
             spacing: match keelchain.spacing {
@@ -297,7 +306,11 @@ impl Scenario {
         within("turn_ms", cluster.turn_ms.unwrap_or(1), 1, 86_400_000)?;
         within("wallets", ledger.wallets, 1, 100_000_000)?;
         within("locked_coins", ledger.locked_coins, 0.0, FAUCET_COINS)?;
-        let left = (FAUCET_COINS - ledger.locked_coins) / cluster.operators as f64;
+        within("lenders", cluster.lenders, 0, 100)?;
+        let left = FAUCET_COINS - ledger.locked_coins;
+        within("lender_coins", cluster.lender_coins, 0.0, FAUCET_COINS)?;
+        let left =
+            (left - cluster.lender_coins * cluster.lenders as f64) / cluster.operators as f64;
         within("operator_coins", cluster.operator_coins, 0.0, left)?;
         for (phase, number) in self.traffic.iter().zip(1..) {
             phase.check().with_context(|| format!("in [[traffic]] number {number}"))?;

@@ -15,6 +15,7 @@ pub(super) enum Role {
     Operator,
     Relay,
     Watcher,
+    Lender,
 }
 
 impl Role {
@@ -24,10 +25,11 @@ impl Role {
             Self::Operator => "operator",
             Self::Relay => "relay",
             Self::Watcher => "watcher",
+            Self::Lender => "lender",
         }
     }
 
-    /// Each role's file has one key that it needs and no other role has.
+    /// Each role's file has one key that it needs and no later role in this list has.
     fn of(file: &Path) -> anyhow::Result<Self> {
         let read = || anyhow::Ok(toml::from_str::<toml::Table>(&std::fs::read_to_string(file)?)?);
         let table = read().with_context(|| format!("can't read {}", file.display()))?;
@@ -36,10 +38,14 @@ impl Role {
             ("sequencers", Self::Operator),
             ("upstream", Self::Relay),
             ("network_file", Self::Watcher),
+            ("quay_urls", Self::Lender),
         ];
         match marks.into_iter().find(|(key, _)| table.contains_key(*key)) {
             Some((_, role)) => Ok(role),
-            None => bail!("{} is no sequencer's, operator's, relay's or watcher's", file.display()),
+            None => bail!(
+                "{} is no sequencer's, operator's, relay's, watcher's or lender's",
+                file.display()
+            ),
         }
     }
 }
@@ -73,6 +79,15 @@ impl Subject {
                     ..Self::replica(role, &it.genesis_file, it.data_dir, it.api_listen)?
                 })
             }
+            role @ Role::Lender => {
+                let it = lender::Config::load(&file)?;
+                Ok(Self {
+                    key_file: Some(it.key_file),
+                    quay_urls: it.quay_urls,
+                    keelchain_url: Some(it.keelchain_url),
+                    ..Self::replica(role, &it.genesis_file, it.data_dir, it.listen)?
+                })
+            }
             role @ Role::Relay => {
                 let it = relay::Config::load(&file)?;
                 Ok(Self {
@@ -90,7 +105,7 @@ impl Subject {
         match self.role {
             Role::Sequencer => glimpse.with_present_operators(&by_seat),
             Role::Operator => by_seat,
-            Role::Relay | Role::Watcher => self.quay_urls.clone(),
+            Role::Relay | Role::Watcher | Role::Lender => self.quay_urls.clone(),
         }
     }
 

@@ -134,6 +134,15 @@ impl State {
         offer.deposits.iter().map(price).collect()
     }
 
+    /// Keeps a record of an advance that will never be repaid, since the deposit's row is forgotten.
+    pub(super) fn write_off_advance(&mut self, outpoint: &OutPoint) {
+        if let Some(Advance { lender, at, .. }) =
+            self.deposits.get(outpoint).and_then(|it| it.advance)
+        {
+            self.lender_losses.upsert(lender, |latest| *latest = at.max(*latest));
+        }
+    }
+
     /// Changes a deposit's row, or removes it, and keeps the table `advanced` in step.
     pub(super) fn change_deposit<T>(
         &mut self,

@@ -168,6 +168,7 @@ impl Step<'_> {
             return self.bury_sweep(*plan);
         }
         let account = deposit.account();
+        self.write_off_advance(&outpoint);
         self.end_deposit(outpoint, DepositStatus::Refunded { refund: by.txid, at: self.tip() });
         self.emit(BridgeEvent::Refunded { deposit: outpoint, account });
     }

@@ -55,6 +55,7 @@ impl Step<'_> {
             deposit.status == DepositStatus::Waiting && deposit.plans.is_empty()
         });
         if abandoned {
+            self.write_off_advance(&outpoint);
             self.change_deposit(outpoint, |state| state.deposits.remove(&outpoint));
             self.watches.remove(&outpoint);
             self.return_allotments(outpoint, &[]);

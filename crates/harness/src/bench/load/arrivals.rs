@@ -34,6 +34,11 @@ impl Arrival {
     pub fn amount_random(&self) -> Random {
         Random::seed_from_u64(self.random.clone().random())
     }
+
+    /// Whether it is among this share of arrivals. That changes none of its other draws.
+    pub fn is_among(&self, share: f64) -> bool {
+        Random::seed_from_u64(!self.random.clone().random::<u64>()).random_bool(share)
+    }
 }
 
 /// One phase's requests of one kind, as a Poisson process. A clone yields the same ones.

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use audit::record::{self, Entry};
 use bitcoin::{Amount, FeeRate, OutPoint, Transaction, TxOut, Txid};
 use graph::{Coin, Context, DepositTerms, RosterId};
-use ledger::bridge::{DepositStatus, Sitting};
-use ledger::keys;
+use ledger::bridge::{BridgeAction, DepositStatus, Sitting};
+use ledger::{Action, keys};
 use params::Height;
 use wallet::DepositAddress;
 
@@ -30,12 +30,22 @@ pub(super) struct Book {
     open: HashMap<OutPoint, Open>,
     made: u64,
     /// What `made` was when each wallet last paid its address under a roster.
-    last_uses: HashMap<(RosterId, usize), u64>,
+    last_uses: HashMap<(RosterId, usize, bool), u64>,
+}
+
+/// What a deposit pays, and from which coin.
+#[derive(Clone, Copy)]
+pub(super) struct Payment {
+    pub funding: Coin,
+    pub amount: Amount,
+    /// Whether its owner asks for an advance.
+    pub fast: bool,
 }
 
 struct Open {
     intent: Intent,
     rank: usize,
+    fast: bool,
     funding: Coin,
     amount: Amount,
     address: DepositAddress,
@@ -62,13 +72,25 @@ struct Refunds {
 #[derive(Default)]
 struct Chores {
     send: Vec<Transaction>,
-    open: Vec<(Intent, usize, DepositAddress)>,
+    open: Vec<(Intent, usize, Action)>,
     swept: Vec<(OutPoint, usize)>,
 }
 
 /// The rate for a Refund that has been due this long. A Sweep that is stuck may be in its way.
 fn outbidding(going: FeeRate, late_blocks: u32) -> FeeRate {
     going.checked_mul(2_u64.saturating_pow(late_blocks / STUCK_BLOCKS)).unwrap_or(going)
+}
+
+/// A wallet has a second address for the deposits that it is in a hurry for.
+fn refund_key(rank: usize, fast: bool) -> signing::Keypair {
+    Wallets::refund_key(if fast { !rank } else { rank })
+}
+
+impl Open {
+    fn opening(&self) -> Action {
+        let DepositAddress { roster, terms, .. } = self.address;
+        BridgeAction::OpenAddress { roster, refund_key: terms.refund_key, fast: self.fast }.into()
+    }
 }
 
 impl Book {
@@ -83,7 +105,7 @@ impl Users {
         &self,
         intent: Intent,
         rank: usize,
-        (funding, amount): (Coin, Amount),
+        Payment { funding, amount, fast }: Payment,
         open_at_depth: Option<u32>,
     ) {
         let ((roster, sitting), sent) = {
@@ -91,15 +113,16 @@ impl Users {
             (sight.roster.clone(), (sight.tip(), sight.fee_rate))
         };
 
-        let refund_key = Wallets::refund_key(rank).x_only_public_key().0;
+        let refund_key = refund_key(rank, fast).x_only_public_key().0;
         let terms = DepositTerms { account: self.account(rank).0, refund_key };
         let address = DepositAddress::new(roster, context(&sitting), terms);
         let mut open = Open {
             intent,
             rank,
+            fast,
             funding,
             amount,
-            address: address.clone(),
+            address,
             sitting,
             open_at_depth,
             payments: Vec::new(),
@@ -110,10 +133,11 @@ impl Users {
         };
         self.sign_payment(&mut open, sent);
         let payment = open.spend.clone();
+        let opening = open.opening();
         let is_open = self.book_deposit(open);
         let opening = async {
             if !is_open && open_at_depth.is_none() {
-                self.submit(intent, address.opening(&self.signer(rank))).await;
+                self.submit(intent, self.signer(rank).sign(Amount::ZERO, opening)).await;
             }
         };
         tokio::join!(self.send(Vec::from_iter(payment)), opening);
@@ -121,7 +145,7 @@ impl Users {
 
     /// Says whether Quay is sure to know its address: it forgets one that many others were used after.
     fn book_deposit(&self, open: Open) -> bool {
-        let address = (open.address.roster, open.rank);
+        let address = (open.address.roster, open.rank, open.fast);
         let mut book = self.deposits.lock();
         book.open.insert(open.funding.outpoint, open);
         book.made += 1;
@@ -156,8 +180,9 @@ impl Users {
                 let (sight, mut book) = (self.sight.read(), self.deposits.lock());
                 book.open.retain(|_, open| self.review(open, &sight, &mut chores));
             }
-            for (intent, rank, address) in chores.open {
-                let (users, request) = (self.clone(), address.opening(&self.signer(rank)));
+            for (intent, rank, opening) in chores.open {
+                let (users, request) =
+                    (self.clone(), self.signer(rank).sign(Amount::ZERO, opening));
                 self.errands.spawn(async move { users.submit(intent, request).await });
             }
             self.errands.spawn(self.clone().await_mints(chores.swept));
@@ -194,7 +219,7 @@ impl Users {
         open.is_timed = open.is_timed && !self.lateness.minting.note(least_wait.into());
         if open.open_at_depth.take_if(|least| *least <= depth).is_some() {
             let intent = Intent { due_ms: now_ms(), ..open.intent };
-            chores.open.push((intent, open.rank, open.address.clone()));
+            chores.open.push((intent, open.rank, open.opening()));
         }
         if let Some(late_blocks) = depth.checked_sub(self.settings().params.refund_blocks.into()) {
             chores.send.extend(self.refund(
@@ -244,7 +269,7 @@ impl Users {
         let rate = going.to_sat_per_vb_ceil().min(affordable);
         if refunds.newest.as_ref().is_none_or(|(_, paid)| paid.to_sat_per_vb_ceil() < rate) {
             let (coin, key) =
-                (Coin { outpoint: deposit, value: open.amount }, Wallets::refund_key(open.rank));
+                (Coin { outpoint: deposit, value: open.amount }, refund_key(open.rank, open.fast));
             let mut versions = (rate..).map_while(|rate| {
                 let (rate, owner) = (FeeRate::from_sat_per_vb(rate)?, (&key, self.script()));
                 Some((open.address.refund(context(&open.sitting), coin, owner, rate).ok()?, rate))
@@ -266,12 +291,14 @@ impl Users {
             tokio::time::sleep(self.clock.block / MINT_CHECKS_A_BLOCK).await;
             let keys: Vec<_> = swept.iter().map(|(outpoint, _)| keys::deposits(outpoint)).collect();
             let mut rows = self.read_rows(&keys).await.into_iter();
-            swept.retain(|(_, rank)| match rows.next().flatten().map(|row| row.status) {
-                Some(DepositStatus::Minted { amount, .. }) => {
-                    self.balances.give(*rank, amount);
-                    false
+            swept.retain(|(_, rank)| {
+                match rows.next().flatten().map(|row| (row.status, row.advance)) {
+                    Some((DepositStatus::Minted { amount, .. }, advance)) => {
+                        self.balances.give(*rank, advance.map_or(amount, |advance| advance.paid));
+                        false
+                    }
+                    _ => true,
                 }
-                _ => true,
             });
         }
     }

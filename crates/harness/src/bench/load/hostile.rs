@@ -1,7 +1,6 @@
 //! Users who mean harm. None of this should move a coin that it mustn't, or slow anyone else.
 
 use bitcoin::Amount;
-use graph::Coin;
 use ledger::{Action, Nonce, Request, codec};
 use quay_client::wire::{Call, Follow, Lookup, Read, Submit};
 use rand::RngExt;
@@ -9,6 +8,7 @@ use rand::seq::IndexedRandom;
 use strum::VariantArray;
 
 use super::arrivals::Random;
+use super::deposits::Payment;
 use super::withdrawals::Order;
 use super::{Intent, Users};
 use crate::bridge::Wallets;
@@ -54,7 +54,7 @@ impl Users {
         &self,
         intent: Intent,
         zipf: f64,
-        payment: Option<(Coin, Amount)>,
+        payment: Option<Payment>,
         random: &mut Random,
     ) {
         let (trick, rank) = (Trick::draw(random), self.draw_wallet(zipf, random));
@@ -68,7 +68,7 @@ impl Users {
             (Trick::ReplacedDeposit, Some(payment)) => {
                 self.deposit(intent, rank, payment, None).await;
                 tokio::time::sleep(self.clock.block.mul_f64(random.random_range(0.0..0.5))).await;
-                self.send(Vec::from_iter(self.double_spend(payment.0.outpoint))).await;
+                self.send(Vec::from_iter(self.double_spend(payment.funding.outpoint))).await;
             }
             (_, Some(payment)) => self.deposit(intent, rank, payment, None).await,
             (Trick::DoubleSpend, _) => self.spend_twice(intent, zipf, random).await,

@@ -21,6 +21,7 @@ use audit::record::Recorder;
 use balances::Balances;
 use bitcoin::{Amount, ScriptBuf};
 pub(super) use demand::Demand;
+use deposits::Payment;
 use graph::Coin;
 use keelchain::Purse;
 use ledger::bridge::Settings;
@@ -164,18 +165,15 @@ impl Users {
                 tokio::time::sleep(CROWDED_PAUSE).await;
             }
             let amount = stream.deposit_amount(&arrival, self.settings());
-            let payment = amount.and_then(|amount| Some((coins.next()?, amount)));
+            let fast = || arrival.is_among(stream.phase.fast);
+            let payment = amount
+                .and_then(|amount| Some(Payment { funding: coins.next()?, amount, fast: fast() }));
             self.errands.spawn(self.clone().act(stream.clone(), arrival, payment));
             tokio::task::consume_budget().await;
         }
     }
 
-    async fn act(
-        self: Arc<Self>,
-        stream: Arc<Stream>,
-        arrival: Arrival,
-        payment: Option<(Coin, Amount)>,
-    ) {
+    async fn act(self: Arc<Self>, stream: Arc<Stream>, arrival: Arrival, payment: Option<Payment>) {
         let (phase, hostile) = (&stream.phase, stream.kind == Kind::Hostile);
         let intent = Intent { due_ms: self.clock.ms_at(arrival.block), hostile };
         let random = &mut arrival.random.clone();

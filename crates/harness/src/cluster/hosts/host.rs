@@ -13,7 +13,7 @@ use crate::cluster::{Cluster, Disk, NodeId};
 pub(super) const TIDINGS_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY: Duration = Duration::from_millis(250);
 /// The only programs that a host runs.
-const ROLES: [&str; 3] = ["sequencer", "operator", "watcher"];
+const ROLES: [&str; 4] = ["sequencer", "operator", "watcher", "lender"];
 
 /// Run this machine's nodes of a `ferry bench --hosts` run, until that run ends.
 ///

@@ -29,6 +29,8 @@ pub(super) struct Entry {
     operators: usize,
     #[serde(default)]
     watchers: usize,
+    #[serde(default)]
+    lenders: usize,
 }
 
 impl HostList {
@@ -52,6 +54,7 @@ impl HostList {
                 "sequencer" => host.sequencers,
                 "operator" => host.operators,
                 "watcher" => host.watchers,
+                "lender" => host.lenders,
                 _ => 0,
             };
             id.index < placed

@@ -1,0 +1,17 @@
+//! The lender: it pays a depositor out of its own Quay coins after one confirmation, and gets the
+//! mint later. Nothing in the bridge depends on it, and only it can lose.
+//!
+//! [`Lender`] decides, with no I/O and no memory but Quay's state. [`run`] shows it a replica of Quay
+//! and its own Keelchain node, and sends its offers.
+
+pub mod cli;
+mod config;
+mod decide;
+mod gauges;
+mod position;
+mod process;
+
+pub use config::{Config, KEY_PURPOSE, account_key};
+pub use decide::{Lender, Policy};
+pub use position::Position;
+pub use process::{main, run};
