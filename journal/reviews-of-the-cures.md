@@ -190,3 +190,32 @@ The search's check of the vault excused this very loss, since `paid_by_the_other
 
 **What held, by reading.** One Release for lots of two values (a gate commits to its lot). One id read as a Void, an announcement or a harbour payout. Harbours swept back into lots, and rolls that one side never hears of.
 A fork between an announcement and its payout. Batons, harbours and the FROST key across a replacement of sequencers. An attempt that a side approves after the other has mined it. Every reorg of an Escape, its announcement and an earlier batch.
+
+## Rolls, seeds and bonds
+
+The aim was to steal or freeze lots, credit or a bond while members change, as 39 operators and 3 sequencers. Nothing was stolen. The tests are in `crates/operator/tests/audit/turnover.rs`, and run with the second lock on and off.
+
+**A roll took lots from an operator that had just rotated (high, fixed).** An heir can have no seeds for about 8 blocks, and a roll waited only for its own signers' seeds. So one sequencer accused the heir and led a roll, which the old key would sign.
+One fare left 3,500 coins in lots that only cheats could claim, and a notice of 48 lots allows 24,000 (derived). Now a roll needs the seeds of every operator that no honest sequencer has found silent, and always those of its old signers' heirs:
+`a_roll_takes_no_lot_from_an_honest_operator_that_has_just_rotated`. It also checked seeds before it knew its fee, which can change their size. That lost a lot of 89 coins: `nor_does_one_whose_fee_changes_the_size_of_its_seeds`.
+
+**One fare kept the honest operator from claiming for two days (high, fixed).** Operators passed over a withheld roll's lots until its fare was swept or had timed out, but the lots can be in another roll after 24 blocks. A fare to an address
+from before the honest operator joined is never swept. Its credit bought nothing for 289 blocks, and further fares would have kept that up. A stake is now recovered from under a roll, so it passes over such lots for 18 blocks only:
+`a_withheld_roll_leaves_time_to_claim_its_lots_however_late_its_fare_is_swept`.
+
+**The same fare tied up seeds for good (high, fixed).** Its plan never ends, so 0.0016 coin held up to 4 coins of every operator's seeds, and operators buy more until they can front nothing (derived).
+Now only a fare whose address has every sitting member carries a roll: `a_fare_that_only_cheats_can_sweep_ties_up_no_large_seeds`.
+
+**A claim that was never finished held every leaver's bond for good (high, fixed).** A cheat pays for a lot of 0.001 coin and sends no Claim, or no Take. Nobody else can then roll or claim it. A week after a seat is given up, such a lot
+no longer counts: `a_claim_that_is_never_finished_holds_a_leavers_bond_for_a_week_at_most`. The price is that a false Claim on it then costs the leaver only a stake, and that the lot has one claimant fewer if the cheat gives it up.
+So a key whose heir still sits goes on waiting.
+
+**Open.**
+- Medium, proven: that claim also keeps its seal in use, so no fourth sequencer of that committee can be replaced (`such_a_claim_still_keeps_its_lots_seal_in_use`). Quay can't write the lot off, since the claimant may give it up and be owed its value.
+  A cure would repay nothing for a lot whose seal has gone (reasoned).
+- Medium, reasoned: a reorg that takes a roll's fare still ties up its seeds for good, up to 64 coins of each operator's for 16 rolls. Rolling only on buried fares would end that, for 5 blocks a roll.
+- Medium, reasoned: deposits in an heir's first 8 blocks make lots that it can't claim, as in a newcomer's.
+- Low, reasoned: while a rotated key waits for an unfinished claim, `drain` leaves its seeds where they are. Cheats that keep rolls failing can leave only 6 blocks in 24 for claims.
+
+**What held.** `a_claim_is_repaid_though_every_kind_of_change_comes_while_it_waits`, and `a_leaver_that_has_its_bond_back_cant_take_the_lot_that_an_accomplice_sits_on`.
+By reading: no change of roster alters a graph's ids, gives one seed to two lots that can both be mined, or makes an honest Claim count as false. No false graph is minted for in a roll.

@@ -3,7 +3,10 @@
 use graph::{Claimant, OperatorId, RosterId};
 use serde::Serialize;
 
-use super::{BridgeEvent, Hold, Member, ReceiptSpend, Row, Signers, Step, Task, Tenure};
+use super::{
+    BridgeEvent, Hold, Lot, LotStatus, Member, ReceiptSpend, Reservation, Row, Signers, Step, Task,
+    Tenure, stragglers::ROLLING_BLOCKS,
+};
 use crate::State;
 use crate::budget::READ;
 
@@ -11,7 +14,7 @@ use crate::budget::READ;
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize)]
 pub struct Ties {
     /// Lots that it could claim, or that can't be rolled without it. Planned ones count until their
-    /// deposits have timed out.
+    /// deposits have timed out, and those that another key claims until a week after its seat was given up.
     pub lots: usize,
     /// Its approved Payouts that could still be mined.
     pub payouts: usize,
@@ -29,9 +32,17 @@ pub struct Ties {
 impl State {
     /// What still depends on an operator.
     pub fn ties_of(&self, id: OperatorId) -> Ties {
+        // Nobody can make a claimant finish. While an heir sits, this key holds no bond and goes on waiting.
+        let vacated_at = self.operators.get(&self.heir_of(id)).and_then(|it| it.left_at);
+        let is_overdue = vacated_at.is_some_and(|at| self.tip().since(at) > ROLLING_BLOCKS);
+        let is_anothers = |lot: &Lot| {
+            matches!(lot.status, LotStatus::Reserved(Reservation { operator, .. })
+                | LotStatus::Released { operator, .. } if operator != id)
+        };
         let lots = self.lots.iter().filter(|(_, lot)| {
             (lot.seeds.contains_key(&Claimant::Operator(id)) || lot.signers.operators.contains(&id))
                 && !lot.plan().is_some_and(|plan| self.is_forlorn(plan))
+                && !(is_overdue && is_anothers(lot))
         });
         let attempts = self.attempts.iter().map(|(_, attempt)| &attempt.payer);
         let payouts = attempts.filter(|it| it.offer_by(id).is_some());

@@ -110,7 +110,7 @@ pub use receipts::{Hold, Receipt};
 pub use reclaims::ReclaimForm;
 pub use refusal::BridgeRefusal;
 pub use releases::Reservation;
-pub use rolls::Roll;
+pub use rolls::{FARE_BLOCKS, Roll};
 pub use rosters::{Signers, Sitting};
 pub use seal_keys::Sealing;
 pub use seeds::{Allotment, LOT_PER_LARGE, QUAY_SEEDS_RESERVED, Seed, Stock};

@@ -89,8 +89,12 @@ impl Step<'_> {
             held.for_each(|deposit| self.hold_deposit(deposit.coin.outpoint));
             return None;
         }
+        let claimants: BTreeSet<_> = self.claimants_for(first, &sweep.lots).collect();
+        // A roll was chosen before its fee, and so the size of its seeds, was known.
+        let mut kept = roll.iter().flat_map(|roll| self.claimants_after_roll(&roll.signers));
+        kept.all(|id| claimants.contains(&id)).then_some(())?;
         // A lot that nobody can claim is frozen.
-        if !self.claimants_for(first, &sweep.lots).any(|id| signers.operators.contains(&id)) {
+        if !signers.operators.iter().any(|id| claimants.contains(id)) {
             self.recall_claimants(first, &sweep.lots);
             return None;
         }

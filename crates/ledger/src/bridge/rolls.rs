@@ -5,10 +5,14 @@
 //! signed and withheld, so it lives until a conflict is buried. Its lots don't wait for that: once
 //! Quay stops counting on it they can be claimed again, and whichever spend is buried stands.
 
-use std::{cmp::Reverse, collections::HashMap, sync::Arc};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeSet, HashMap},
+    sync::Arc,
+};
 
 use bitcoin::{Amount, OutPoint};
-use graph::{Claimant, RolledLots};
+use graph::{Claimant, OperatorId, RolledLots};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -29,7 +33,7 @@ const GATHERED_MIN: usize = 16;
 /// A roll takes at most this share of a claimant's seeds, and leaves the rest for deposits.
 const STOCK_PER_ROLL: u64 = 2;
 /// A fare that no roll has used by then is swept like any deposit.
-const FARE_BLOCKS: u32 = 12;
+pub const FARE_BLOCKS: u32 = 12;
 /// The lots of a failed roll are left alone this long, or rolls that kept failing would keep them
 /// from ever being claimed. It outlasts the failed roll's fare, and the burial of that fare's Sweep.
 const REST_BLOCKS: u32 = 2 * FARE_BLOCKS;
@@ -69,7 +73,7 @@ impl State {
             able.min_by_key(|(index, signers)| (Reverse(signers.operators.len()), grudges(*index)));
         let Some((coordinator, signers)) = best else { return 0 };
         let due = self.lots_due(coordinator, &signers, gathering);
-        let Some((roll, _)) = self.next_roll(&due, &signers, Amount::ONE_SAT) else { return 0 };
+        let Some((roll, _)) = self.next_roll(&due, Amount::ONE_SAT) else { return 0 };
         let wanted = due.iter().map(Vec::len).sum::<usize>().div_ceil(roll.lots.len());
         wanted.min(OPEN_ROLLS_MAX.saturating_sub(self.open_rolls()))
     }
@@ -147,17 +151,13 @@ impl State {
     }
 
     /// The most lots of one group that there are seeds for.
-    fn next_roll(
-        &self,
-        due: &[Vec<Arc<Lot>>],
-        signers: &Signers,
-        fare: Amount,
-    ) -> Option<(Roll, RolledLots)> {
+    fn next_roll(&self, due: &[Vec<Arc<Lot>>], fare: Amount) -> Option<(Roll, RolledLots)> {
         let value_max = self.params().lot_max * FULL_LOTS_MAX;
         let lots = due.iter().find_map(|lots| {
+            let claimants = self.claimants_after_roll(&lots[0].signers);
             (1..=lots.len().min(ROLLED_MAX)).rev().map(|count| &lots[..count]).find(|lots| {
                 let value = lots.iter().map(|lot| lot.output.value).sum::<Amount>();
-                value <= value_max && self.seeds_suffice(lots, signers, value + fare)
+                value <= value_max && self.seeds_suffice(lots, &claimants, value + fare)
             })
         })?;
         let signers = lots[0].signers.clone();
@@ -168,14 +168,24 @@ impl State {
         Some((Roll { signers, lots }, rolled))
     }
 
-    /// A roll must leave out no signer, and must not cost its coins their Escape.
-    fn seeds_suffice(&self, old: &[Arc<Lot>], signers: &Signers, value: Amount) -> bool {
+    /// The operators that must have a seed in each lot that a roll makes of these signers' lots.
+    ///
+    /// Nobody waits for a roll, so it leaves out only those that an honest sequencer found silent, and
+    /// never an old signer's heir. That has no seeds at first, and may be the only honest claimant.
+    pub(super) fn claimants_after_roll(&self, old: &Signers) -> Vec<OperatorId> {
+        let heirs: BTreeSet<_> = old.operators.iter().map(|id| self.heir_of(*id)).collect();
+        let is_needed = |id: &_| heirs.contains(id) || !self.is_benched(Member::Operator(*id));
+        self.sitting_operators().filter(is_needed).collect()
+    }
+
+    /// A roll must leave out none of `claimants`, and must not cost its coins their Escape.
+    fn seeds_suffice(&self, old: &[Arc<Lot>], claimants: &[OperatorId], value: Amount) -> bool {
         let params = self.params();
         let new: Vec<_> = split(value, params.lot_max).collect();
         let Some(size) = new.first().and_then(|value| params.seed_size_for(*value)) else {
             return false;
         };
-        let mut operators = signers.operators.iter().copied().map(Claimant::Operator);
+        let mut operators = claimants.iter().copied().map(Claimant::Operator);
         let had_escape = old.iter().any(|lot| lot.seeds.contains_key(&Claimant::Quay));
         let wanted = STOCK_PER_ROLL * new.len() as u64;
         operators.all(|claimant| self.has_seeds(claimant, size, wanted))
@@ -190,12 +200,15 @@ impl Step<'_> {
         let mut search = RollSearch::default();
         let visit = |step: &mut Self, fare| {
             let deposit = step.deposits.get(&fare).filter(|it| step.needs_plan(&fare, it));
-            match deposit.and_then(|deposit| deposit.mined) {
-                None => {}
-                Some(mined) if step.tip() >= mined + FARE_BLOCKS => {
-                    step.unplanned.insert((mined, fare), None);
+            if let Some((mined, roster)) = deposit.and_then(|it| Some((it.mined?, it.roster))) {
+                // A withheld roll keeps its seeds until its fare is spent, and cheats may be the
+                // only ones who can sweep an old address.
+                if step.tip() < mined + FARE_BLOCKS
+                    && step.needs_every_member(roster, step.roster_id())
+                {
+                    return Some(step.order_roll(&mut search, fare));
                 }
-                Some(_) => return Some(step.order_roll(&mut search, fare)),
+                step.unplanned.insert((mined, fare), None);
             }
             step.fares.remove(&fare);
             Some(2 * WRITE)
@@ -222,7 +235,7 @@ impl Step<'_> {
             cost += 4 * READ * self.lots.len();
             self.lots_due(coordinator, signers, true)
         });
-        let Some(roll) = self.next_roll(due, signers, swept.coin.value) else {
+        let Some(roll) = self.next_roll(due, swept.coin.value) else {
             search.is_over = true;
             return cost;
         };

@@ -7,7 +7,7 @@ use super::{Lot, Member};
 use crate::State;
 
 /// A week of ten-minute blocks. Rolling the largest vault takes four days if nobody hinders it.
-const ROLLING_BLOCKS: u32 = 1_008;
+pub(super) const ROLLING_BLOCKS: u32 = 1_008;
 
 /// Tells those lots from the rest. It is made once for a pass over the vault.
 pub struct Stragglers<'a> {

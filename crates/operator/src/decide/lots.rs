@@ -7,7 +7,7 @@ use cosigner::early::Willing;
 use graph::{Claimant, OperatorId};
 use ledger::{
     State,
-    bridge::{Lot, LotId, Member, Receipt, ReceiptSpend, Stragglers},
+    bridge::{FARE_BLOCKS, Lot, LotId, Member, Receipt, ReceiptSpend, Stragglers},
 };
 use params::fee_at;
 
@@ -185,13 +185,14 @@ fn rank(turn: &Turn, equals: &mut [Choice]) {
     });
 }
 
-/// A withheld roll would leave a Claim's stake in its gate. Sweeping the roll's fare ends that risk,
-/// so the lot is passed over for as long as Quay may do so, and no longer.
+/// A withheld roll would leave a Claim's stake in its gate for a day. Sweeping the roll's fare ends
+/// that risk, so the lot is passed over for as long as that should take. Cheats can make it take
+/// longer, and would have the lot in another roll by then.
 fn may_be_rolled_away(state: &State, lot: &Lot) -> bool {
     let plans = lot.rolls.iter().filter_map(|id| state.plans.get(id));
     let fares = plans.flat_map(|plan| &plan.sweep.deposits);
     let mut mined = fares.filter_map(|fare| state.deposits.get(&fare.coin.outpoint)?.mined);
-    mined.any(|mined| state.tip() < mined + state.params().refund_blocks)
+    mined.any(|mined| state.tip() < mined + FARE_BLOCKS + state.params().burial_blocks)
 }
 
 /// An operator that was benched never checked the lot's graph. Only a key's own node knows its seeds.

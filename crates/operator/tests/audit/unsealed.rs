@@ -16,5 +16,6 @@ mod stage;
 mod stakes;
 mod stranger;
 mod theft;
+mod turnover;
 
 const SEALED_TAKES: bool = false;

@@ -34,7 +34,7 @@ fn a_roll_that_beats_an_honest_claim_costs_it_neither_credit_nor_stake() {
         let mut crew = Crew::with_veto(veto_operators, 1);
         crew.world.join();
         let (_, roll) = crew.world.signed_roll(3);
-        // Its lots are passed over until its fare has timed out. No other roll is signed.
+        // Its lots are passed over until its fare should have been swept. No other roll is signed.
         crew.world.time_ms += 60_000;
         crew.world.mine(48);
         crew.world.earn(0, coins(110));
