@@ -45,6 +45,22 @@ link of the 1,000-process scenario would be over 11,000 listeners, each with two
 Only the leader can't be known. If a file strikes it, every sequencer is prepared, and a drawn victim that the leader's fault has
 hit is replaced.
 
+## Proxies for a thousand nodes
+
+Drawing ahead is no help when most nodes are victims at some time. `scenarios/thousand-cut-and-slow.toml` cuts and slows 800 of its 948 watchers at a time, and the bench ran out of its 20,000 open files before 600 had started.
+
+With 240 watchers the bench held 15,300: about 4,000 listeners, and two sockets for each of 5,600 connections (measured). So we had guessed wrong that listeners were the problem.
+
+| option | why, or why not |
+| --- | --- |
+| One listener for each callee | It saves a quarter of the files. The connections alone are over the limit (derived). |
+| Watchers that know fewer nodes | It changes the bridge to suit its test. |
+| Packet filters | They need root, and a delay needs a kernel module too. |
+| **A process for each 2,000 routes** | Chosen. The limit is on each process. The first 2,000 stay in the bench, so small clusters run as before. |
+
+Run alternately on a 32-core AMD EPYC, in the release profile and with `ulimit -n 20000`, `cd22839` broke down three times of three and `2f9d512` passed three of three. No process of the bench's held more than 14,240 files when sampled.
+The slowest 1% of deposits waited 9 blocks and of withdrawals 3, and the narrowest Challenge had 23 blocks to spare.
+
 The first version asked the sequencers who leads, and gave up if none could say. A file that kills all four sequencers and then
 pauses the leader and orders a reorg at a handoff had 1 of its 3 faults injected. Waiting for an answer would have moved the fault,
 perhaps past its own end. Now the leader is then whoever made the newest block, and an undoing never overtakes its start.
