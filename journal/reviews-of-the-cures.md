@@ -219,3 +219,37 @@ So a key whose heir still sits goes on waiting.
 
 **What held.** `a_claim_is_repaid_though_every_kind_of_change_comes_while_it_waits`, and `a_leaver_that_has_its_bond_back_cant_take_the_lot_that_an_accomplice_sits_on`.
 By reading: no change of roster alters a graph's ids, gives one seed to two lots that can both be mined, or makes an honest Claim count as false. No false graph is minted for in a roll.
+
+## Signing and sealing rounds
+
+The aim was to stop honest nodes from signing and sealing, as 3 sequencers, 39 operators or a stranger, with 30 s turns. The tests are in `crates/cosigner/tests/cosigner`, but for the second, which is in `crates/ledger/tests/bridge/coordinators.rs`.
+
+**Names that never resolve stopped every seal (high, fixed).** An operator announces its own address, and sequencers looked such names up on the 16 threads that also sign, check shares and read blocks. A lookup can't be cancelled, and the name's owner
+decides how long it takes. With 39 hanging, no Payout was sealed. A few operators could keep that up unbenched, by announcing a good address for every other heartbeat (reasoned). Now each member has its own client and one lookup at a time,
+on a thread of its own: `names_that_never_resolve_hold_up_no_seal`. Operators read each other's shares of Vetoes in the same way.
+
+**Three sequencers could hand a deposit round until its Refund (high, fixed).** A coordinator was passed over only if its plan lapsed, and the proposer gets the next plan. So a cheat sat through three honest turns, 90 s of its 120,
+and ended the plan by accusing a signer while a fellow cheat led. The test plays one such step; that they can repeat it for days, on a quarter of all blocks' deposits, is reasoned. Now a plan that was held for over a turn costs its coordinator the rest of
+that Keelchain block: `a_coordinator_cant_keep_a_deposit_by_giving_up_its_plan_whenever_a_cheat_leads`. And when all are being passed over, the one that failed longest ago goes first, not the proposer: `nor_once_every_honest_coordinator_has_been_made_to_fail`.
+
+- The rest is short because cheating leaders can delay an honest coordinator's accusation, and so earn it one.
+- The first version measured the hold against a quarter of `signing_ms`, which a generous deadline would have undone.
+- The new order led simulated seed 4942 into a flaw that was already known: lost messages doubled honest operators' stays on the bench to 256 blocks. That was cured separately.
+
+**A coordinator could keep a signer from every later plan (medium, fixed).** The oldest plan's calls go first, and each repeat of a rescue of 500 deposits was signed anew, in 9.5 ms. A coordinator has room for 512 calls, and a second's delay has the signer
+accused by honest coordinators and left out of their lots (reasoned). Now a plan's signatures, its check against the chain and its graphs' notes on disk are each made once, and a repeat takes under a microsecond: `a_coordinator_cant_have_a_rescue_signed_again_and_again`.
+
+**Abandoned calls stayed in a signer's queue (medium, fixed).** A member that reset a call got its place back, while the job kept up to 512 KiB that nobody counted until a thread came to it. Now it leaves with its caller:
+`a_job_whose_caller_has_left_holds_no_memory_while_the_threads_are_busy`.
+
+**Each address that an operator announced kept a connection open (medium, fixed).** With a new one for each heartbeat, 39 operators would hold 3,500 to 7,000 of a sequencer's 8,192 open files (derived): `an_operator_that_keeps_moving_is_left_no_more_than_one_connection`.
+
+**Open, all reasoned.**
+
+- Medium: a round with no answer blames nobody. So if all of an old roster's operators cheat, they can refuse to sign for its deposits and make honest coordinators' plans lapse. Each cheating coordinator can then hold new deposits for two blocks in 14, by saying that it sent their Sweep.
+- Medium: a caller reads up to 512 KiB of any answer, for up to 10 s. 39 operators that answer heartbeats or a plan of 8 lots with that much can grow a sequencer by 150 to 400 MiB (derived).
+- Medium: a round's time grows with its first answer, and a cheat can send junk at once. An honest signer then has one second however heavy the work is, unless the coordinator is short of CPU too.
+- Low: `ferry status` and `ferry doctor` still look up announced names on shared threads.
+
+**What held.** A sequencer and two operators that filled all of their places with calls for a seal kept no other from getting it: `members_that_ask_for_a_seal_without_end_keep_no_other_from_getting_it`. By reading: nonces that cancel, or are off the curve.
+Shares that are short, swapped or for other nonces. One sequencer using up another's session for an early Take. Calls replayed or passed on. Three sequencers that refuse a seal, forge it or stay silent.

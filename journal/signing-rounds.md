@@ -87,4 +87,4 @@ was accused. Its 42 plans took 468 ms at the median and 673 at most, from the co
 ## What is still open
 
 - A coordinator that answers heartbeats and sits on its plans costs their deposits 12 s or more, and is then passed over for 12 blocks.
-- A cheating coordinator can repeat costly calls for its own plan while it is the oldest, and so make one signer late for others' plans. That benches the signer and risks no coins.
+- A [review of these rounds](reviews-of-the-cures.md#signing-and-sealing-rounds) found and fixed five flaws, and lists what is left.

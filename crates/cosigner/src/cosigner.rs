@@ -91,14 +91,18 @@ impl Cosigner {
             Call::Rescue { plan } => {
                 let work = self.work_as_signer(state, caller, *plan)?;
                 self.check_sweep(state, feed, &work)?;
-                let messages = work.sweep.messages(&self.me.keypair.x_only_public_key().0);
-                Ok(Answer::Rescue(signing::sign(&self.me.keypair, &messages)?))
+                let sign = || {
+                    let messages = work.sweep.messages(&self.me.keypair.x_only_public_key().0);
+                    Ok(Answer::Rescue(signing::sign(&self.me.keypair, &messages)?))
+                };
+                work.rescue.get_or_init(sign).clone()
             }
             Call::Seal(_) if matches!(self.me.member, Member::Operator(_)) => Err(Refusal::NotMine),
             Call::Seal(Approval::Sweep { plan }) => {
                 let work = self.work(state, caller, *plan)?;
                 self.check_sweep(state, feed, &work)?;
-                self.seal(state, std::slice::from_ref(&work.sweep))
+                let seal = || self.seal(state, std::slice::from_ref(&work.sweep));
+                work.seal.get_or_init(seal).clone()
             }
             Call::Seal(approval) => {
                 self.seal(state, &state.approved(*approval).map_err(|_| Refusal::NotApproved)?)
@@ -115,14 +119,17 @@ impl Cosigner {
         id: LotId,
     ) -> Result<(), Refusal> {
         let unmined_at = checks::sweep_is_unmined(&feed.view(), &work.plan, &work.sweep)?;
-        let Some(keeper) = &self.keeper else { return Ok(()) };
+        let noted = &work.progress(Part::Graph(id))?.noted;
+        let (Some(keeper), None) = (&self.keeper, noted.get()) else { return Ok(()) };
         let place = (0..).zip(&work.plan.lots).find(|(_, lot)| **lot == id);
         match (
             place.and_then(|(vout, _)| work.sweep.coin(vout)),
             work.task(state, Part::Graph(id))?,
         ) {
             (Some(lot), Task::Covenant(graph)) => {
-                keeper.keep_to_one_graph(lot.outpoint, graph.id(), unmined_at)
+                keeper.keep_to_one_graph(lot.outpoint, graph.id(), unmined_at)?;
+                noted.get_or_init(|| ());
+                Ok(())
             }
             _ => Err(Refusal::WrongLots),
         }

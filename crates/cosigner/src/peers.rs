@@ -7,7 +7,7 @@ use parking_lot::RwLock;
 use reqwest::{RequestBuilder, StatusCode, Url};
 
 use crate::{
-    Answer, Call, Identity, Refusal,
+    Answer, Call, Identity, Refusal, Resolver,
     call::{BODY_BYTES_MAX, PATH},
     workers::joined,
 };
@@ -34,22 +34,21 @@ pub enum CallError {
 #[derive(Clone)]
 pub struct Peers {
     me: Identity,
-    http: reqwest::Client,
-    urls: Arc<RwLock<BTreeMap<Member, Url>>>,
+    links: Arc<RwLock<BTreeMap<Member, Link>>>,
 }
 
-impl Peers {
-    /// `urls` are the members' API addresses. Connects on first use.
-    pub fn new(
-        me: Identity,
-        urls: impl IntoIterator<Item = (Member, impl AsRef<str>)>,
-    ) -> io::Result<Self> {
-        let parse = |member, url: &str| match Url::parse(url).and_then(|url| url.join(PATH)) {
-            Ok(parsed) if parsed.scheme() == "http" => Ok((member, parsed)),
-            _ => Err(io::Error::other(format!("`{url}`, for {member}, is not an http:// address"))),
-        };
-        let urls = urls.into_iter().map(|(member, url)| parse(member, url.as_ref()));
+/// The way to one member, which chooses its own address and so shares nothing with the others.
+#[derive(Clone)]
+struct Link {
+    url: Url,
+    http: reqwest::Client,
+    resolver: Resolver,
+}
+
+impl Link {
+    fn new(url: Url, resolver: Resolver) -> io::Result<Self> {
         let http = reqwest::Client::builder()
+            .dns_resolver(Arc::new(resolver.clone()))
             .http2_prior_knowledge()
             .http2_keep_alive_interval(PING_INTERVAL)
             .http2_keep_alive_timeout(PING_INTERVAL)
@@ -59,33 +58,62 @@ impl Peers {
             .no_proxy()
             .build()
             .map_err(io::Error::other)?;
-        Ok(Self { me, http, urls: Arc::new(RwLock::new(urls.collect::<io::Result<_>>()?)) })
+        Ok(Self { url, http, resolver })
+    }
+}
+
+fn route_at(url: &str) -> Option<Url> {
+    Url::parse(url).and_then(|url| url.join(PATH)).ok().filter(|url| url.scheme() == "http")
+}
+
+impl Peers {
+    /// `urls` are the members' API addresses. Connects on first use.
+    pub fn new(
+        me: Identity,
+        urls: impl IntoIterator<Item = (Member, impl AsRef<str>)>,
+    ) -> io::Result<Self> {
+        let link = |member, url: &str| match route_at(url) {
+            Some(url) => Ok((member, Link::new(url, Resolver::default())?)),
+            None => {
+                Err(io::Error::other(format!("`{url}`, for {member}, is not an http:// address")))
+            }
+        };
+        let links = urls.into_iter().map(|(member, url)| link(member, url.as_ref()));
+        Ok(Self { me, links: Arc::new(RwLock::new(links.collect::<io::Result<_>>()?)) })
     }
 
     /// Takes the addresses that members have given Quay, in place of any configured ones.
     pub fn learn(&self, state: &State) {
         self.learn_successors(state);
         for (id, operator) in state.operators.iter() {
-            let url = operator.url.as_deref().and_then(|url| Url::parse(url).ok()?.join(PATH).ok());
-            if let Some(url) = url {
-                self.urls.write().insert(Member::Operator(*id), url);
-            }
+            operator.url.iter().for_each(|url| self.redirect(Member::Operator(*id), url));
         }
     }
 
     pub(crate) fn learn_successors(&self, state: &State) {
         for (seat, successor) in state.successors.iter() {
-            if let Ok(url) = Url::parse(&successor.url).and_then(|url| url.join(PATH)) {
-                self.urls.write().insert(Member::Sequencer(*seat), url);
-            }
+            self.redirect(Member::Sequencer(*seat), &successor.url);
+        }
+    }
+
+    /// The connection to the old address closes once its calls have ended.
+    fn redirect(&self, member: Member, url: &str) {
+        let Some(url) = route_at(url) else { return };
+        let mut links = self.links.write();
+        let old = links.get(&member);
+        if old.is_none_or(|old| old.url != url)
+            && let Ok(link) =
+                Link::new(url, old.map(|old| old.resolver.clone()).unwrap_or_default())
+        {
+            links.insert(member, link);
         }
     }
 
     /// Makes one call, for an answer as of `height` on Quay or later.
     pub async fn call(&self, to: Member, height: Height, call: Call) -> Result<Answer, CallError> {
         let unlisted = || CallError::Unreachable("no address is configured".to_owned());
-        let url = self.urls.read().get(&to).cloned().ok_or_else(unlisted)?;
-        let request = self.http.post(url).body(codec::encode(&self.me.address(to, height, call)));
+        let Link { url, http, .. } = self.links.read().get(&to).cloned().ok_or_else(unlisted)?;
+        let request = http.post(url).body(codec::encode(&self.me.address(to, height, call)));
         // Dropping a call resets its stream, and a server takes many resets for an attack and
         // hangs up on all the other calls. So a call runs to its end even if nobody waits.
         joined(tokio::spawn(exchange(request))).await

@@ -6,15 +6,19 @@ use std::{
 };
 
 use graph::Draft;
-use ledger::{State, bridge::Plan};
+use ledger::{
+    State,
+    bridge::{BlockId, Plan},
+};
 use parking_lot::Mutex;
 
-use crate::{Feed, Part, Refusal, Task, checks, session::Session};
+use crate::{Answer, Feed, Part, Refusal, Task, checks, session::Session};
 
 /// Worked out by the first call that needs it.
 pub(crate) type Derived<T> = OnceLock<Result<T, Refusal>>;
 
-/// What this signer has derived of one plan.
+/// What this signer has derived of one plan. Nothing costly is done twice: the oldest plan's calls
+/// go first, so its coordinator could otherwise keep the signer from every later plan.
 pub(crate) struct Work {
     pub(crate) plan: Arc<Plan>,
     pub(crate) sweep: Draft,
@@ -22,11 +26,17 @@ pub(crate) struct Work {
     /// Stored graphs never change, so one verdict on them serves every call.
     graphs_valid: Derived<()>,
     pub(crate) graphs_kept: Derived<()>,
+    /// Whether the plan fitted the chain, at the last tip that it was held against.
+    fit: Mutex<Option<(BlockId, Result<(), Refusal>)>>,
+    pub(crate) rescue: Derived<Answer>,
+    pub(crate) seal: Derived<Answer>,
 }
 
 #[derive(Default)]
 pub(crate) struct Progress {
     task: Derived<Task>,
+    /// Set once the signer's keeper has noted this graph on its disk.
+    pub(crate) noted: OnceLock<()>,
     pub(crate) session: Mutex<Session>,
 }
 
@@ -37,8 +47,8 @@ impl Work {
         checks::lots_match(state, plan, &sweep)?;
         let parts = plan.lots.iter().copied().map(Part::Graph).chain(Part::of_sweep(state, plan));
         let parts = parts.map(|part| (part, Progress::default())).collect();
-        let (graphs_valid, graphs_kept) = Default::default();
-        Ok(Self { plan: plan.clone(), sweep, parts, graphs_valid, graphs_kept })
+        let (graphs_valid, graphs_kept, fit, rescue, seal) = Default::default();
+        Ok(Self { plan: plan.clone(), sweep, parts, graphs_valid, graphs_kept, fit, rescue, seal })
     }
 
     pub(crate) fn progress(&self, part: Part) -> Result<&Progress, Refusal> {
@@ -62,6 +72,11 @@ impl Work {
             Task::Seal(_) => Err(Refusal::GraphInvalid(*lot)),
         };
         self.graphs_valid.get_or_init(|| lots.iter().try_for_each(check)).clone()?;
-        checks::plan_fits_chain(state, &feed.view(), &self.plan, &self.sweep)
+        let (mut fit, view) = (self.fit.lock(), feed.view());
+        checks::view_is_current(state, &view)?;
+        let tip = view.tip().ok_or(Refusal::Behind)?;
+        fit.take_if(|(at, _)| *at != tip);
+        let check = || (tip, checks::plan_fits_chain(state, &view, &self.plan, &self.sweep));
+        fit.get_or_insert_with(check).1.clone()
     }
 }

@@ -18,11 +18,22 @@ pub struct Workers(Arc<Mutex<Queue>>);
 
 type Job = Box<dyn FnOnce() + Send>;
 
+type Place = (Option<PlanId>, u64);
+
+/// Takes a job out of the queue when its caller leaves.
+struct Waiting<'a>(&'a Workers, Place);
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        let _dropped_after_the_lock = self.0.0.lock().jobs.remove(&self.1);
+    }
+}
+
 #[derive(Default)]
 struct Queue {
     idle_threads: usize,
     arrivals: u64,
-    jobs: BTreeMap<(Option<PlanId>, u64), Job>,
+    jobs: BTreeMap<Place, Job>,
     was_for_plan: bool,
 }
 
@@ -42,16 +53,14 @@ impl Workers {
         job: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         let (sender, result) = oneshot::channel();
-        self.push(plan, move || {
-            if !sender.is_closed() {
-                let _caller_left = sender.send(catch_unwind(AssertUnwindSafe(job)));
-            }
+        let _waiting = self.push(plan, move || {
+            let _caller_left = sender.send(catch_unwind(AssertUnwindSafe(job)));
         });
         let result = result.await.expect("a job stays queued until it runs, and then it answers");
         result.unwrap_or_else(|panic| resume_unwind(panic))
     }
 
-    fn push(&self, plan: Option<PlanId>, job: impl FnOnce() + Send + 'static) {
+    fn push(&self, plan: Option<PlanId>, job: impl FnOnce() + Send + 'static) -> Waiting<'_> {
         let mut queue = self.0.lock();
         queue.arrivals += 1;
         let place = (plan, queue.arrivals);
@@ -63,6 +72,7 @@ impl Workers {
                 std::iter::from_fn(|| workers.next_or_idle()).for_each(|job| job());
             });
         }
+        Waiting(self, place)
     }
 
     fn next_or_idle(&self) -> Option<Job> {

@@ -109,7 +109,7 @@ tables! {
     /// Signers that have been accused of silence.
     23 absences: Member => Absence,
     /// Until when each coordinator that let a plan lapse is passed over.
-    24 rests: SequencerIndex => Height,
+    24 rests: SequencerIndex => Rest,
     /// Every registered seed tree.
     25 seed_trees: TreeId => SeedTree,
     /// Each claimant's unused seeds, by size.

@@ -2,8 +2,10 @@
 //! sequencers. Each refusal is shown beside the same call succeeding.
 #![allow(clippy::unwrap_used, reason = "a test's helpers may panic too")]
 
+mod addresses;
 mod carriage;
 mod early;
+mod floods;
 mod frost;
 mod over_http;
 mod refusals;

@@ -20,6 +20,8 @@ use replica::{Options, Replica};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
+    sync::Semaphore,
+    task::JoinSet,
 };
 
 use crate::table::{feed_of, identities, operator, sequencer};
@@ -36,19 +38,19 @@ impl Respond for Forger {
 }
 
 /// Sequencer 0 forges. Operator 0 has an approved Payout, whose funding is only in the mempool.
-struct Network {
+pub struct Network {
     world: World,
-    replica: Replica,
+    pub replica: Replica,
     monitor: Monitor,
     identities: BTreeMap<Member, Identity>,
-    urls: Vec<(Member, String)>,
-    payout: Approval,
-    controls: Controls,
+    pub urls: Vec<(Member, String)>,
+    pub payout: Approval,
+    pub controls: Controls,
     _held: (keelchain::Node, tempfile::TempDir),
 }
 
 impl Network {
-    async fn start() -> Self {
+    pub async fn start() -> Self {
         let (mut world, keelchain) =
             (World::new(), keelchain::Node::start(keelchain::Config::for_tests()).unwrap());
         let (controls, value) = (Controls::new(keelchain.control_url()), coins(5));
@@ -88,7 +90,7 @@ impl Network {
         Self { world, replica, monitor, identities, urls, payout, controls, _held }
     }
 
-    fn operator(&self) -> Identity {
+    pub fn operator(&self) -> Identity {
         self.identities[&operator(0)].clone()
     }
 
@@ -168,4 +170,26 @@ async fn strangers_that_never_finish_their_calls_are_dropped_and_keep_no_member_
     let dropped = tokio::time::timeout(Duration::from_secs(30), strangers[0].read_u8()).await;
     assert!(dropped.is_ok(), "the node holds 100 MiB for strangers");
     assert_eq!(network.call(network.operator(), 0, Call::Heartbeat).await, Ok(Answer::Heartbeat));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn members_that_ask_for_a_seal_without_end_keep_no_other_from_getting_it() {
+    let network = Network::start().await;
+    network.controls.mine(1).await.unwrap();
+    let (mut flood, answered) = (JoinSet::new(), Arc::new(Semaphore::new(0)));
+    for (cheat, calls) in [(operator(1), 80), (operator(2), 80), (sequencer(0), 600)] {
+        let peers = Peers::new(network.identities[&cheat].clone(), network.urls.clone()).unwrap();
+        for _ in 0..calls {
+            let (peers, answered, payout) = (peers.clone(), answered.clone(), network.payout);
+            flood.spawn(async move {
+                loop {
+                    let answer = peers.call(sequencer(1), Height(0), Call::Seal(payout)).await;
+                    answered.add_permits(answer.is_ok().into());
+                }
+            });
+        }
+    }
+    let _under_way = answered.acquire_many(1_000).await.unwrap();
+    let peers = Peers::new(network.operator(), network.urls.clone()).unwrap();
+    peers.seal(&network.replica.head(), network.payout).await.unwrap();
 }

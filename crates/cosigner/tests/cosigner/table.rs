@@ -38,7 +38,7 @@ pub struct Table {
     pub deposit: Coin,
     pub id: PlanId,
     pub lot: LotId,
-    coordinator: Member,
+    pub coordinator: Member,
     signers: BTreeMap<Member, Cosigner>,
 }
 
@@ -78,7 +78,17 @@ impl Table {
     }
 
     pub fn ask_as(&self, caller: Member, member: Member, call: &Call) -> Result<Answer, Refusal> {
-        self.signers[&member].answer(&self.world.state, &feed_of(&self.world), caller, call)
+        self.ask_with(&feed_of(&self.world), caller, member, call)
+    }
+
+    pub fn ask_with(
+        &self,
+        feed: &Feed,
+        caller: Member,
+        member: Member,
+        call: &Call,
+    ) -> Result<Answer, Refusal> {
+        self.signers[&member].answer(&self.world.state, feed, caller, call)
     }
 
     pub fn first_round(&self, part: Part) -> (Collector, AggregatedNonces) {

@@ -103,7 +103,7 @@ pub use membership::{Newcomer, SeatAction, Tenure};
 pub use notices::Notices;
 pub use numbers::{BatchId, Counters, LaneId, LotId, PlanId, TreeId, WithdrawalId};
 pub use payouts::{Attempt, FUNDING_COINS_MAX, Offer, Payer};
-pub use plans::{Plan, Stage};
+pub use plans::{Plan, Rest, Stage};
 pub use pledges::Pledge;
 pub use receipt_spends::{APPROVALS_MAX, ReceiptSpend};
 pub use receipts::{Hold, Receipt};

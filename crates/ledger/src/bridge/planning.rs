@@ -60,16 +60,18 @@ impl Step<'_> {
         }
     }
 
-    /// Sequencers that can run a plan, from the proposer on: it alone is known to be up.
+    /// Sequencers that can run a plan, from the proposer on: it alone is known to be up. If all
+    /// are resting, the one that failed longest ago is first.
     pub(super) fn coordinators(&self) -> Vec<(SequencerIndex, Signers)> {
         let from_proposer = self.sequencers().cycle().skip(self.slot.proposer.0.into());
-        let able: Vec<_> = from_proposer
+        let mut able: Vec<_> = from_proposer
             .take(self.rules().sequencers.len())
             .filter(|index| !self.is_benched(Member::Sequencer(*index)))
             .filter_map(|index| Some((index, self.signers_for(index)?)))
             .collect();
-        let is_fresh = |index| self.rests.get(index).is_none_or(|until| *until <= self.tip());
+        let is_fresh = |index| self.rests.get(index).is_none_or(|rest| rest.until <= self.tip());
         let fresh: Vec<_> = able.iter().filter(|(index, _)| is_fresh(index)).cloned().collect();
+        able.sort_by_key(|(index, _)| self.rests.get(index).map(|rest| rest.since_ms));
         if fresh.is_empty() { able } else { fresh }
     }
 
@@ -122,6 +124,7 @@ impl Step<'_> {
             roll,
             sealings,
             ordered,
+            ordered_ms: self.slot.time_ms,
             leavers,
         };
         self.open_plan(id, plan);

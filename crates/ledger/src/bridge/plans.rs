@@ -24,6 +24,11 @@ pub(super) const LOTS_MAX: u64 = 1_024;
 const MINING_BLOCKS: u32 = 2;
 /// How long a coordinator that let a plan lapse is given no other, while any other can be.
 const REST_BLOCKS: u32 = 12;
+/// The same for one that held a plan for over a turn before an accusation ended it.
+/// Otherwise cheats could hand a deposit round, each ending its plan while another of them leads.
+const SHORT_REST_BLOCKS: u32 = 1;
+/// However short a turn is, an honest coordinator may need this long to find who spoils its plan.
+const BLAMING_MS: u64 = 12_000;
 
 /// A Sweep and its lots, as Quay ordered them.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,6 +53,8 @@ pub struct Plan {
     pub sealings: Vec<Sealing>,
     /// The Keelchain height at which Quay ordered it.
     pub ordered: Height,
+    /// And Quay's time then.
+    pub ordered_ms: u64,
     /// Leaving operators without which some of its deposits can't be swept.
     pub leavers: BTreeSet<OperatorId>,
 }
@@ -74,6 +81,15 @@ pub enum Stage {
     Signing { until_ms: u64 },
     /// Its Sweep is sent, or mined but not buried.
     Sent { until: Height },
+}
+
+/// The time for which a coordinator is passed over.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rest {
+    /// When it last failed a plan.
+    pub since_ms: u64,
+    /// The Keelchain height at which the rest ends.
+    pub until: Height,
 }
 
 impl State {
@@ -167,8 +183,7 @@ impl Step<'_> {
             self.graphs.insert(lot, signatures.clone());
         } else {
             // Refusing would let its coordinator have every node check one false graph after another.
-            let until = self.tip() + REST_BLOCKS;
-            self.rests.insert(by, until);
+            self.rest(by, REST_BLOCKS);
             self.discard_plan(id);
         }
         Ok(())
@@ -218,17 +233,27 @@ impl Step<'_> {
             if let Stage::Signing { until_ms } = stage {
                 self.resize_signing_window(until_ms);
             }
-            self.rests.insert(plan.coordinator, tip + REST_BLOCKS);
+            self.rest(plan.coordinator, REST_BLOCKS);
             self.abandon_plan(id, &plan);
         } else if matches!(stage, Stage::Signing { .. })
             && (self.lacks_signer(&plan) || (new_tip && self.lacks_deposit(&plan)))
         {
+            let held_ms = self.slot.time_ms.saturating_sub(plan.ordered_ms);
+            if held_ms > self.rules().turn_ms.max(BLAMING_MS) {
+                self.rest(plan.coordinator, SHORT_REST_BLOCKS);
+            }
             self.abandon_plan(id, &plan);
         }
         Some(match self.open_plans.contains(&id) {
             true => 2 * READ * plan.sweep.deposits.len(),
             false => self.plan_cost(&plan),
         })
+    }
+
+    fn rest(&mut self, coordinator: SequencerIndex, blocks: u32) {
+        let earlier = self.rests.get(&coordinator).map(|rest| rest.until).unwrap_or_default();
+        let (since_ms, until) = (self.slot.time_ms, earlier.max(self.tip() + blocks));
+        self.rests.insert(coordinator, Rest { since_ms, until });
     }
 
     fn lacks_signer(&self, plan: &Plan) -> bool {

@@ -8,6 +8,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use anyhow::Context;
 use axum::{Router, body::Bytes, routing::get};
+use cosigner::Resolver;
 use graph::OperatorId;
 use ledger::codec;
 use parking_lot::Mutex;
@@ -28,6 +29,8 @@ pub(super) struct Exchange {
     published: Arc<Mutex<Bytes>>,
     is_wanting: watch::Sender<bool>,
     heard: Arc<Mutex<BTreeMap<OperatorId, Vec<VetoShare>>>>,
+    /// They outlast the readers, as a lookup that hangs does.
+    resolvers: Arc<Mutex<BTreeMap<OperatorId, Arc<Resolver>>>>,
 }
 
 impl Exchange {
@@ -51,12 +54,13 @@ impl Exchange {
         &self,
         peers: impl Iterator<Item = (OperatorId, &'a String)>,
     ) -> anyhow::Result<JoinSet<()>> {
-        let http = reqwest::Client::builder().timeout(CALL_TIMEOUT).no_proxy().build()?;
         let mut readers = JoinSet::new();
         for (peer, url) in peers {
             let url = address(url)?;
-            let (http, heard, mut is_wanting) =
-                (http.clone(), self.heard.clone(), self.is_wanting.subscribe());
+            let resolver = self.resolvers.lock().entry(peer).or_default().clone();
+            let http = reqwest::Client::builder().dns_resolver(resolver);
+            let http = http.timeout(CALL_TIMEOUT).no_proxy().build()?;
+            let (heard, mut is_wanting) = (self.heard.clone(), self.is_wanting.subscribe());
             readers.spawn(async move {
                 while is_wanting.wait_for(|is_wanting| *is_wanting).await.is_ok() {
                     match fetch(http.get(url.clone())).await {
