@@ -33,6 +33,10 @@ pub(crate) fn user_account(user: usize) -> AccountId {
     AccountId(Digest::of("simulation/user", &user).0)
 }
 
+pub(crate) fn lender_account(lender: usize) -> AccountId {
+    AccountId(Digest::of("simulation/lender", &lender).0)
+}
+
 /// All that exists before the first tick.
 pub(crate) struct Founded {
     pub(crate) cast: Cast,
@@ -76,9 +80,11 @@ pub(crate) fn found(scenario: &Scenario) -> anyhow::Result<Founded> {
     let bond = settings.bond;
     let mut state = State::default();
     let free = scenario.lots.iter().copied().sum::<Amount>()
+        - scenario.lenders.iter().copied().sum()
         - bond * scenario.operators.into()
         - (bond + FEE) * newcomers.len() as u64;
     newcomers.keys().for_each(|id| state.credit(account(Member::Operator(*id).into()), bond + FEE));
+    (0..).zip(&scenario.lenders).for_each(|(nth, it)| state.credit(lender_account(nth), *it));
     (0..USERS).for_each(|user| state.credit(user_account(user), free / USERS as u64));
     let operators = ids().map(|id| (id, (account(Member::Operator(id).into()), bond))).collect();
     let endowment = Endowment { settings, operators, lots, batons, seed_trees };

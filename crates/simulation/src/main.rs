@@ -28,10 +28,14 @@ struct Arguments {
     /// to a Keelchain block, 30-second turns and, in half of them, a full mempool.
     #[arg(long, conflicts_with_all = ["shifting", "replacing"])]
     production: bool,
+    /// Adds two lenders, and has every depositor ask for an advance.
+    #[arg(long)]
+    lending: bool,
 }
 
 fn main() -> anyhow::Result<ExitCode> {
-    let Arguments { seeds, threads, trace, shifting, replacing, production } = Arguments::parse();
+    let Arguments { seeds, threads, trace, shifting, replacing, production, lending } =
+        Arguments::parse();
     rayon::ThreadPoolBuilder::new().num_threads(threads).build_global()?;
     if trace {
         tracing_subscriber::fmt().without_time().with_target(false).with_ansi(false).init();
@@ -44,6 +48,7 @@ fn main() -> anyhow::Result<ExitCode> {
             (_, true) => Scenario::draw_replacing(seed),
             _ => Scenario::draw(seed),
         };
+        let scenario = if lending { scenario.with_lenders() } else { scenario };
         tracing::info!("{scenario:#?}");
         let verdict = scenario.run().inspect_err(|violation| println!("seed {seed}: {violation}"));
         verdict.ok().map(|report| report.coverage)

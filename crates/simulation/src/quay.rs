@@ -64,7 +64,11 @@ impl Quay {
         let action = action.into();
         let pays = matches!(
             action,
-            Action::Bridge(BridgeAction::Withdraw { .. } | BridgeAction::Seat(SeatAction::Join(_)))
+            Action::Bridge(
+                BridgeAction::Withdraw { .. }
+                    | BridgeAction::Advance(_)
+                    | BridgeAction::Seat(SeatAction::Join(_))
+            )
         );
         let fee = if pays { self.state().rules().fee } else { Amount::ZERO };
         let nonce = self.nonces.entry(account).or_default();

@@ -10,7 +10,7 @@ use crate::{
     keel::Keel,
     ordering::Ordering,
     quay::Quay,
-    roles::{Handovers, OperatorRole, SequencerRole, Shifts, Users, Watch},
+    roles::{Handovers, Lenders, OperatorRole, SequencerRole, Shifts, Users, Watch},
     stage::Stage,
 };
 
@@ -26,6 +26,7 @@ pub(crate) struct World<'a> {
     operators: Vec<OperatorRole>,
     watcher: Watch,
     users: Users,
+    lenders: Lenders,
     shifts: Shifts,
     handovers: Handovers,
     books: Books,
@@ -45,6 +46,7 @@ impl<'a> World<'a> {
             ordering: Ordering::default(),
             watcher: Watch::new(&stage, Seat::Watcher),
             users: Users::new(scenario, purses),
+            lenders: Lenders::new(scenario),
             shifts: Shifts::new(scenario),
             handovers: Handovers::new(scenario),
             books: Books::new(scenario, &stage),
@@ -122,6 +124,7 @@ impl<'a> World<'a> {
         let shares: Vec<_> = self.operators.iter().map(OperatorRole::veto_shares).collect();
         self.operators.iter_mut().for_each(|operator| operator.hear(stage, &shares));
         self.watcher.step(stage);
+        self.lenders.step(stage);
         stage.keel.deliver(tick);
 
         stage.tick += 1;

@@ -5,6 +5,7 @@
 
 mod changes;
 mod doctor;
+mod lending;
 mod monitoring;
 mod site;
 mod status;

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use harness::bridge::{Blueprint, OPERATOR, SEQUENCER, WATCHER};
+use harness::bridge::{Blueprint, LENDER, OPERATOR, SEQUENCER, WATCHER};
 use harness::cluster::KEY_FILE;
 use harness::quay::RELAY;
 use tokio::process::Command;
@@ -20,7 +20,7 @@ fn unit(role: &str) -> String {
 #[tokio::test]
 async fn systemd_finds_each_unit_valid_and_well_confined() {
     let folder = tempfile::tempdir().unwrap();
-    for role in [SEQUENCER, OPERATOR, RELAY, WATCHER] {
+    for role in [SEQUENCER, OPERATOR, RELAY, WATCHER, LENDER] {
         let file = folder.path().join(format!("ferry-{role}.service"));
         std::fs::write(&file, unit(role).replace("/usr/local/bin/ferry", FERRY)).unwrap();
         let analyze = async |arguments: &[&str]| {

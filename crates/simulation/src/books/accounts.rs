@@ -33,6 +33,8 @@ pub(super) struct Accounts {
     escrowed: Amount,
     /// The confirmed withdrawals, numbered as in the scenario.
     pub(super) withdrawals: BTreeMap<usize, Asked>,
+    /// Who has bought each deposit's mint.
+    lenders: BTreeMap<OutPoint, AccountId>,
     /// The Sweep of each minted deposit, and what it was minted.
     pub(super) minted: BTreeMap<OutPoint, (Txid, Amount)>,
 }
@@ -48,6 +50,7 @@ impl Accounts {
             cashed: BTreeMap::new(),
             escrowed: Amount::ZERO,
             withdrawals: BTreeMap::new(),
+            lenders: BTreeMap::new(),
             minted: BTreeMap::new(),
         }
     }
@@ -95,6 +98,9 @@ impl Accounts {
             let Event::Bridge(event) = event else { continue };
             if let BridgeEvent::Escrowed { account, amount, fee, .. } = *event {
                 debits.push((account, amount + fee));
+            }
+            if let BridgeEvent::Advanced { lender, paid, .. } = *event {
+                debits.push((lender, paid));
             }
             if let BridgeEvent::Joined { account, .. } = *event {
                 debits.push((account, block.state.settings().bond));
@@ -179,10 +185,12 @@ impl Accounts {
         match *event {
             BridgeEvent::Minted { deposit, amount, sweep, .. } => {
                 let owner = self.mint(stage, (buried, users), deposit, (sweep, amount));
-                self.credit(
-                    owner.map_err(|reason| Violation::Deposit { deposit, reason })?,
-                    amount,
-                );
+                let owner = owner.map_err(|reason| Violation::Deposit { deposit, reason })?;
+                self.credit(self.lenders.get(&deposit).copied().unwrap_or(owner), amount);
+            }
+            BridgeEvent::Advanced { deposit, lender, paid, .. } => {
+                let owner = self.advance(users, deposit, (lender, paid));
+                self.credit(owner.map_err(|reason| Violation::Deposit { deposit, reason })?, paid);
             }
             BridgeEvent::Refunded { deposit, .. } => check_refund(stage, buried, deposit)?,
             BridgeEvent::CashedIn { operator, amount } => {
@@ -238,6 +246,22 @@ impl Accounts {
             _ => {}
         }
         Ok(())
+    }
+
+    /// Returns the account that gets the advance.
+    fn advance(
+        &mut self,
+        users: &Users,
+        deposit: OutPoint,
+        (lender, paid): (AccountId, Amount),
+    ) -> Result<AccountId, &'static str> {
+        let made = users.deposits.iter().find(|it| it.coin.outpoint == deposit);
+        let made =
+            made.filter(|it| paid < it.coin.value).ok_or("was advanced more than was paid")?;
+        if self.minted.contains_key(&deposit) || self.lenders.insert(deposit, lender).is_some() {
+            return Err("was advanced after it had been credited");
+        }
+        Ok(user_account(made.plan.user))
     }
 
     /// Returns the account that the deposit was paid for.

@@ -86,6 +86,10 @@ fn of_event(parent: &State, state: &State, event: &BridgeEvent) -> Option<&'stat
                 "quay: mints"
             })
         }
+        BridgeEvent::Advanced { .. } => Some("quay: a deposit is advanced"),
+        BridgeEvent::Refunded { deposit, .. } => {
+            state.deposits.get(deposit)?.advance.map(|_| "quay: an advanced deposit is refunded")
+        }
         BridgeEvent::Joined { .. } => Some("quay: seats a newcomer"),
         BridgeEvent::Rotated { .. } => Some("quay: rotates a key"),
         BridgeEvent::Retired { .. } => Some("quay: lets an operator go"),

@@ -3,6 +3,7 @@
 
 mod early;
 mod handovers;
+mod lenders;
 mod operator;
 mod sequencer;
 mod shifts;
@@ -12,6 +13,7 @@ mod watch;
 
 pub(crate) use self::{
     handovers::Handovers,
+    lenders::Lenders,
     operator::OperatorRole,
     sequencer::SequencerRole,
     shifts::Shifts,

@@ -19,6 +19,8 @@ pub(crate) struct Users {
     /// The deposits still to be made, each with the coin that will pay it.
     planned: Vec<(Deposit, Coin)>,
     pub(crate) deposits: Vec<Paid>,
+    /// Whether they ask for advances.
+    fast: bool,
 }
 
 /// A deposit whose payment is signed.
@@ -39,7 +41,12 @@ pub(crate) fn payee(withdrawal: usize) -> ScriptBuf {
 impl Users {
     pub(crate) fn new(scenario: &Scenario, purses: Vec<Coin>) -> Self {
         let planned = scenario.deposits.iter().copied().zip(purses).collect();
-        Self { withdrawals: scenario.withdrawals.clone(), planned, deposits: Vec::new() }
+        Self {
+            withdrawals: scenario.withdrawals.clone(),
+            planned,
+            deposits: Vec::new(),
+            fast: !scenario.lenders.is_empty(),
+        }
     }
 
     pub(crate) fn step(&mut self, stage: &mut Stage) {
@@ -53,7 +60,7 @@ impl Users {
             stage.quay.post(tick, user_account(plan.user), action);
         }
         if tick % TICKS_PER_BLOCK == 1 {
-            self.deposits.iter().for_each(|deposit| deposit.tend(stage, &state));
+            self.deposits.iter().for_each(|deposit| deposit.tend(stage, &state, self.fast));
             self.reclaim(stage, &state);
         }
     }
@@ -100,13 +107,12 @@ impl Paid {
         Self { plan, coin, purse, roster, terms, payment }
     }
 
-    fn tend(&self, stage: &mut Stage, state: &State) {
+    fn tend(&self, stage: &mut Stage, state: &State, fast: bool) {
         let Self { roster, terms, .. } = *self;
         if stage.tick >= self.plan.open_tick
             && !state.addresses.contains(&AddressId::of(roster, &terms))
         {
-            let action =
-                BridgeAction::OpenAddress { roster, refund_key: terms.refund_key, fast: false };
+            let action = BridgeAction::OpenAddress { roster, refund_key: terms.refund_key, fast };
             stage.quay.post(stage.tick, AccountId(terms.account), action);
         }
         let chain = stage.keel.chain();

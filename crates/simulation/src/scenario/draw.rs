@@ -82,6 +82,15 @@ impl Scenario {
         scenario
     }
 
+    /// The same scenario with two lenders, each backed by a founding lot of its own.
+    #[must_use]
+    pub fn with_lenders(mut self) -> Self {
+        let lot_max = self.settings.params.lot_max;
+        self.lenders = vec![lot_max / 10, lot_max];
+        self.lots.extend(&self.lenders);
+        self
+    }
+
     fn calm(seed: u64, dice: &mut Rng) -> Self {
         let settings = draw_settings(seed, dice);
         let lot_max = settings.params.lot_max;
@@ -106,6 +115,7 @@ impl Scenario {
             cheats: BTreeMap::new(),
             faults: Vec::new(),
             shifts: Vec::new(),
+            lenders: Vec::new(),
             replacements: Vec::new(),
             ticks_per_block: TICKS_PER_BLOCK,
             seed,

@@ -66,6 +66,8 @@ pub struct Scenario {
     pub faults: Vec<(u32, Fault)>,
     /// What users pay in.
     pub deposits: Vec<Deposit>,
+    /// What each lender starts with. If there are any, every depositor asks for an advance.
+    pub lenders: Vec<Amount>,
     /// What users ask to be paid.
     pub withdrawals: Vec<Withdrawal>,
     /// Changes of the roster, each with the tick before which it doesn't begin.

@@ -58,6 +58,12 @@ fn a_slice_of_seeds_keeps_every_promise_while_sequencers_are_replaced() {
 }
 
 #[test]
+fn a_slice_of_seeds_keeps_every_promise_while_lenders_advance_deposits() {
+    let coverage = run_all((0..100).map(|seed| Scenario::draw(seed).with_lenders()));
+    assert_reached(&[coverage], &["quay: a deposit is advanced", "lender: stops"]);
+}
+
+#[test]
 fn a_slice_of_seeds_keeps_every_promise_at_productions_timing() {
     let coverage = run_all((0..48).map(Scenario::draw_production));
     let squeeze = "keelchain: block under a floor above the normal rate";
