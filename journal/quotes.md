@@ -17,6 +17,23 @@ and takes 80 minutes to show. So the quote also gives Quay's height, which a wal
 **Let the facts say how far Keelchain has got.** A leader that is ahead of Quay names its own height less one, and a voter accepts any height that it has seen. The other way was for leaders to hold withdrawals back while
 catching up, which leaves requests unanswered. A cheating leader can leave the height out, but can't lower one that an honest leader has given.
 
+## While nobody sees Keelchain
+
+The [independent check](../docs/independent-check.md) cut every sequencer off from Keelchain for 8 blocks. No leader could name a newer height, so 41 timeouts started up to 9 blocks early (measured).
+
+| option | why not (reasoned) |
+| --- | --- |
+| Start at the first tip that Quay learns after the request | A view catches up a few blocks at a time, so that tip is stale too. |
+| The same, with leaders naming their Keelchain node's height | A cheat leaves it out, and a node that is syncing doesn't know it. |
+| Voters refuse facts that name too low a height | Four sequencers that are ahead of the other eight would halt Quay. |
+| Don't count blocks that Quay learns in a burst | Blocks that were mined after the request would not count either. |
+
+**Chosen: go by the blocks' timestamps.** The facts carry the tip's, and voters check it like the rest, so neither a leader nor the speed of a view has a say. A withdrawal stays in `undated` until Quay sees a block
+that is no older than its request, and until then its height follows Quay's tip. Usually that is the very next block, and nothing moves. It costs one small row for each withdrawal, for one block.
+
+A miner that backdates its block puts timeouts off by that block. If Quay's clock is ahead of Keelchain's they are put off by the difference, and never by more than 1,008 blocks, so that no clock can shut the timeout path.
+A miner that dates a block ahead during an outage can start a timeout early by as much, which Bitcoin limits to 2 hours. An early timeout costs a Void's fee, and no user's coins.
+
 ## Limits
 
 The first user of an idle, dead bridge gets no warning, and the first after the operators' return gets a false one. One cheat that pays a batch every third block hides the first flag, until the pace shows it.

@@ -165,6 +165,7 @@ impl Run {
             gifts: Vec::new(),
             is_partial: false,
             reached: None,
+            time_s: u32::MAX,
         };
         self.execute(Some(facts), Vec::new())?;
         let returning = self.state.members().filter(|member| self.state.may_return(*member));

@@ -78,6 +78,10 @@ tables! {
     6 burned: () => Amount,
     /// One row: how long crossings have been standing still. Only quotes read it.
     7 delays: () => Delays,
+    /// One row: the timestamp of the newest Keelchain block that Quay has seen.
+    8 tip_time_s: () => u32,
+    /// Withdrawals that are newer than every Keelchain block that Quay has seen.
+    9 undated: WithdrawalId => Asked; by 128,
 
     /// One row, fixed at genesis: the bridge's constants.
     10 settings: () => Settings,

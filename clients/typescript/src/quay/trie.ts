@@ -17,6 +17,7 @@ export interface Proof {
  * the client reads only one: a request's id is placed by the same rule, whatever its first byte.
  */
 const NEIGHBOURS: Record<number, bigint> = {
+  9: 128n,
   14: 1n,
   32: 128n,
   33: 2n ** 64n - 1n,

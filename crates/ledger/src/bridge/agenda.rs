@@ -18,6 +18,7 @@ use crate::{Holder, State, Table, codec};
 #[allow(missing_docs, reason = "each is named for the function that does it")]
 pub enum Task {
     LearnSpends,
+    DateWithdrawals,
     ForgetHistory,
     GiveUpEscaping,
     StartEscapes,

@@ -125,6 +125,8 @@ pub struct Facts {
     pub is_partial: bool,
     /// If Quay is catching up, a later height that Keelchain has reached. Any will do that is true.
     pub reached: Option<Height>,
+    /// The timestamp in `tip`'s header.
+    pub time_s: u32,
 }
 
 impl State {
@@ -138,8 +140,7 @@ impl State {
         self.keelchain().tip.height
     }
 
-    /// The greatest height that Keelchain is known to have reached. A timeout starts from here, or
-    /// it could run out in seconds while Quay catches up.
+    /// The greatest height that Keelchain is known to have reached.
     pub fn keelchain_height(&self) -> Height {
         self.keelchain_reached.get(&()).copied().unwrap_or_default().max(self.tip())
     }
@@ -201,6 +202,9 @@ impl Step<'_> {
         let new_tip = facts.tip != self.keelchain().tip;
         let is_higher = facts.tip.height > self.tip();
         self.keelchain.update(&(), |it| (it.tip, it.buried) = (facts.tip, facts.buried));
+        if new_tip {
+            self.tip_time_s.insert((), facts.time_s);
+        }
         if is_higher {
             self.give_notice();
         }

@@ -105,6 +105,7 @@ impl View {
             gifts: if buried == known.buried { Vec::new() } else { survey.gifts() },
             is_partial: false,
             reached: None,
+            time_s: self.block(tip.height).ok_or(Unknown::Behind)?.time_s,
         };
         if tip != known.tip || state.agenda.contains(&Task::LearnSpends) {
             survey.add_spends(&mut facts);

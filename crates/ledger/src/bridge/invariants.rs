@@ -240,6 +240,9 @@ impl State {
             };
             agrees(is_on_its_way, Row::Withdrawal(*id))?;
         }
+        for (id, _) in self.undated.iter() {
+            present(self.withdrawals.get(id), Row::Withdrawal(*id))?;
+        }
         self.queued.iter().try_for_each(|(id, _)| {
             let row = present(self.withdrawals.get(id), Row::Withdrawal(*id))?;
             agrees(row.status == WithdrawalStatus::Queued, Row::Withdrawal(*id))

@@ -118,4 +118,4 @@ pub use settings::Settings;
 pub(crate) use step::Step;
 pub use stragglers::Stragglers;
 pub use view::View;
-pub use withdrawals::{Withdrawal, WithdrawalStatus};
+pub use withdrawals::{Asked, Withdrawal, WithdrawalStatus};

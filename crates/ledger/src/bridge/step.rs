@@ -59,8 +59,10 @@ impl Step<'_> {
             [ForgetHistory, StartEscapes, ReviewPlans, RetireLeavers, OrderResweeps, PlanRolls]
                 .into_iter()
                 .for_each(|task| self.schedule(task));
+            self.schedule(DateWithdrawals);
             self.order_refills();
         }
+        self.date_withdrawals();
         self.forget_history();
         self.give_up_escaping();
         self.start_escapes();

@@ -29,6 +29,7 @@ pub(super) struct Output {
 #[derive(Debug, Clone)]
 pub(super) struct Summary {
     pub(super) hash: BlockHash,
+    pub(super) time_s: u32,
     txids: Vec<Txid>,
     spent: Vec<OutPoint>,
     /// Sorted by key.
@@ -109,6 +110,7 @@ impl View {
         let height = self.first + self.blocks.len() as u32;
         let mut summary = Summary {
             hash: block.block_hash(),
+            time_s: block.header.time,
             txids: block.txdata.iter().map(|transaction| transaction.compute_txid()).collect(),
             spent: Vec::new(),
             outputs: Vec::new(),

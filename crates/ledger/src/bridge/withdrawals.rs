@@ -5,9 +5,13 @@ use params::Height;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    BatchId, BridgeEvent, BridgeRefusal, Mined, ReclaimForm, Record, Row, Step, WithdrawalId,
+    BatchId, BridgeEvent, BridgeRefusal, Mined, ReclaimForm, Record, Row, Step, Task, WithdrawalId,
 };
+use crate::budget::WRITE;
 use crate::{AccountId, Refusal, State};
+
+/// The most that timestamps can put a timeout off, so that no wrong clock shuts the timeout path.
+const REDATED_BLOCKS_MAX: u32 = 1_008;
 
 /// A withdrawal, or one part of a large one.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,7 +24,8 @@ pub struct Withdrawal {
     pub amount: Amount,
     /// What its operator gets on top. Escrow holds both.
     pub fee: Amount,
-    /// Keelchain's height, as Quay knew it, when it was asked for.
+    /// Keelchain's height when it was asked for, from which its timeout counts. It rises if Quay
+    /// then learns of blocks whose timestamps are older than the request.
     pub requested: Height,
     /// How many parts of the same request follow it, under the next numbers.
     pub parts_after: u32,
@@ -32,6 +37,15 @@ pub struct Withdrawal {
     pub reclaim: Option<ReclaimForm>,
     /// How far it has come.
     pub status: WithdrawalStatus,
+}
+
+/// When a withdrawal was asked for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Asked {
+    /// The time of its Quay block.
+    time_s: u64,
+    /// Keelchain's height as Quay knew it then, which may have been stale.
+    height: Height,
 }
 
 /// The state of a withdrawal.
@@ -84,6 +98,7 @@ impl Step<'_> {
         self.debit(account, escrow)?;
         self.add_to_backlog(script, amount);
         let first = WithdrawalId(self.next_numbers().withdrawals);
+        let asked = Asked { time_s: self.slot.time_ms / 1000, height: self.keelchain_height() };
         for (parts_after, (amount, fee)) in (0..parts.len() as u32).rev().zip(parts) {
             let id = WithdrawalId(self.next_number(|counters| &mut counters.withdrawals));
             let earlier = self.newest_withdrawals.insert(account, id);
@@ -93,7 +108,7 @@ impl Step<'_> {
                 script: script.into(),
                 amount,
                 fee,
-                requested: self.keelchain_height(),
+                requested: asked.height,
                 parts_after,
                 earlier,
                 later: None,
@@ -102,10 +117,30 @@ impl Step<'_> {
             };
             self.withdrawals.insert(id, withdrawal);
             self.queued.insert(id, ());
+            self.undated.insert(id, asked);
             let script = script.into();
             self.emit(BridgeEvent::Escrowed { withdrawal: id, account, script, amount, fee });
         }
         Ok(first)
+    }
+
+    /// Starts each new withdrawal's timeout just before the first Keelchain block that was made after
+    /// it was asked for. Until that block comes, Quay can't tell a slow Keelchain from one that it doesn't see.
+    pub(super) fn date_withdrawals(&mut self) {
+        let (tip, tip_time_s) = (self.tip(), self.tip_time_s.get(&()).copied().unwrap_or_default());
+        let before = Height(tip.0.saturating_sub(1));
+        let date = |step: &mut Self, id| {
+            let asked = *step.undated.get(&id)?;
+            if step.withdrawals.get(&id).is_some_and(|it| it.requested < before) {
+                step.withdrawals.update(&id, |it| it.requested = before);
+            }
+            let is_later = tip > asked.height && u64::from(tip_time_s) >= asked.time_s;
+            if is_later || before.since(asked.height) >= REDATED_BLOCKS_MAX {
+                step.undated.remove(&id);
+            }
+            Some(WRITE)
+        };
+        self.walk(Task::DateWithdrawals, |state| &state.undated, date);
     }
 
     pub(super) fn forget_withdrawal(&mut self, id: WithdrawalId) {
@@ -131,6 +166,7 @@ impl Step<'_> {
             }
             WithdrawalStatus::Paid(_) | WithdrawalStatus::Reclaimed(_) => {
                 self.queued.remove(&id);
+                self.undated.remove(&id);
                 self.set_escaping(id, false);
                 self.keep_for_a_while(Record::Withdrawal(id));
             }

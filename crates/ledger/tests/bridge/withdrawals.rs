@@ -2,8 +2,9 @@ use bitcoin::{Amount, ScriptBuf};
 use graph::{Claimant, OperatorId, Payment};
 use keelchain::Reorg;
 use ledger::bridge::{
-    BridgeAction, BridgeRefusal, LotId, ReclaimForm, WithdrawalId, WithdrawalStatus,
+    BridgeAction, BridgeRefusal, Facts, LotId, ReclaimForm, WithdrawalId, WithdrawalStatus,
 };
+use ledger::{Body, codec};
 use rehearsal::world::{By, OPENING_BALANCE, RATE, World, coins};
 
 const QUAY_FEE: Amount = Amount::from_sat(10);
@@ -233,4 +234,54 @@ fn a_withdrawal_made_while_quay_catches_up_gets_its_whole_timeout() {
     let mut facts = world.view.news(&world.state).unwrap().unwrap();
     facts.reached = Some(facts.tip.height + 1u32);
     assert!(world.view.agrees(&world.state, &facts).is_err());
+}
+
+/// A leader whose own view is still catching up, or a cheat, names no height that Keelchain has reached.
+fn learn_a_block_at_a_time(world: &mut World) {
+    world.follow();
+    while let Some(facts) = world.view.news(&world.state).unwrap() {
+        let facts = Facts { reached: None, ..facts };
+        assert_eq!(world.view.agrees(&world.state, &facts), Ok(true));
+        world.execute(Body { facts: Some(codec::encode(&facts).into()), requests: Vec::new() });
+    }
+}
+
+fn mine_unseen(world: &mut World, blocks: u32) {
+    for _ in 0..blocks {
+        world.keelchain.mine(world.time_ms);
+        world.time_ms += 600_000;
+    }
+}
+
+#[test]
+fn a_withdrawal_made_while_no_sequencer_sees_keelchain_gets_its_whole_timeout_and_no_more() {
+    let mut world = World::new();
+    let height = world.state.tip() + 40u32;
+    mine_unseen(&mut world, 40);
+    let withdrawal = world.withdraw(coins(1));
+    mine_unseen(&mut world, 5);
+    learn_a_block_at_a_time(&mut world);
+
+    let until = height + world.state.params().reclaim_blocks;
+    let reclaim = || BridgeAction::Reclaim { withdrawal, form: ReclaimForm::OnQuay };
+    assert_eq!(world.ask(By::User, reclaim()), Err(BridgeRefusal::TooEarly { until }));
+    world.mine(until.since(world.state.tip()) as u16);
+    assert!(world.ask(By::User, reclaim()).is_ok());
+    assert!(world.state.undated.is_empty());
+}
+
+#[test]
+fn a_clock_that_is_years_ahead_of_keelchains_puts_a_timeout_off_by_a_week_at_most() {
+    let mut world = World::new();
+    let (true_ms, height) = (world.time_ms, world.state.tip());
+    world.time_ms *= 2;
+    let withdrawal = world.withdraw(coins(1));
+    for _ in 0..1_008 + world.state.params().reclaim_blocks {
+        world.keelchain.mine(true_ms);
+        world.follow();
+        world.learn();
+    }
+    assert_eq!(world.state.withdrawals.get(&withdrawal).unwrap().requested, height + 1_008u32);
+    let reclaim = BridgeAction::Reclaim { withdrawal, form: ReclaimForm::OnQuay };
+    assert!(world.ask(By::User, reclaim).is_ok());
 }

@@ -287,7 +287,8 @@ impl World {
         vault.checked_sub(state.total_balance() + state.total_burned() + owed.sum())
     }
 
-    fn execute(&mut self, body: Body) -> Effects {
+    /// Makes a Quay block of `body`.
+    pub fn execute(&mut self, body: Body) -> Effects {
         self.blocks += 1;
         let slot = Slot {
             height: ledger::Height(self.blocks),

@@ -24,6 +24,7 @@ pub fn false_mint(state: &State, news: Option<Facts>) -> Facts {
         gifts: Vec::new(),
         is_partial: false,
         reached: None,
+        time_s: u32::MAX,
     });
     let height = facts.buried.height;
     let open = state.address_keys.iter().next().map(|(key, _)| *key);
