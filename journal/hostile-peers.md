@@ -91,10 +91,30 @@ The first is unchanged. The second carries the same rate with longer waits. One 
 
 The whole bridge at half the peak for 20 blocks, one run of each on that machine, took 16.4 ms of CPU a crossing before and 15.7 after.
 
+## Full blocks, and the links
+
+A [later review](reviews-of-the-cures.md#bytes-from-peers-and-strangers) left four ways to pass the bound, all reasoned. The dearest requests turned out not to matter: a block's budget admits only 1,560 of them (derived).
+Plain transfers were enough, since the limits counted runs and calls, and not bytes. Figures are measured, by `relay`'s `growth::` tests, with glibc's allocator.
+
+| one party | before, MiB | now, MiB |
+| --- | ---: | ---: |
+| A leader makes 24 full blocks. Its follower and their server, in one process | 370 | 164 |
+| A stranger asks for a full block 300 times, and reads nothing | 290 | 153 or less |
+| The same in JSON | over 256 | 153 or less |
+
+A follower read 17 full blocks ahead, and now stops at 2 MiB. A server decoded each block, cloned it and encoded it again, and now sends the stored bytes. I expected that to be enough, and it took 351 MiB:
+blocks were still read first and refused afterwards, by the hundred. So the limiter is now paid before the read, from sizes that the replica has in memory.
+
+**The links have a thread of their own.** commonware spawns its tasks on one runtime, so the wrapper that already gave it our clock now also moves the links' tasks. A second worker on the same runtime would have been one line,
+but two cheats could take both. With one peer sending 4 MiB messages as fast as it could for 20 s, the victim's other threads used 7.8 s of CPU before and 0.3 s now (measured, `questions::a_peers_flood_…`).
+
+That took away the brake of a shared thread, so a channel's one queue, of up to 1,536 messages of 4 MiB, could have filled. The links' thread now empties it into a short queue for each peer, and peers are read in turn.
+That also keeps cheats' forwarded requests from crowding out an honest peer's, and replaces the snapshots' own queues. The flood grew a node by 42 MiB before and 40 now, so for one peer that queue was no danger to memory.
+
+A peer that read slowly could have 160 MiB waiting for it (derived). An answer now holds part of 17 MiB until the link has encrypted it. Only a unit test holds that: no test keeps a link half open.
+
 ## What is left
 
-- The links decrypt on the thread that votes, before a peer's bytes are counted. Only their rate of messages bounds that.
-- A peer can ask for full blocks and read them slowly. The queue for it was 256 messages and is now 32, and 8 more are being sent: 160 MiB for each such peer (derived; no test holds a link half open).
-- A follower that is behind holds up to 33 runs. A leader that fills its blocks with the dearest requests could take that past 256 MiB (derived).
+- One peer's flood can still take the links' thread, and so slow other peers' votes.
 - Strangers behind a member's own proxy can keep out its first call, before it has proved itself.
 - A snapshot can still be dragged out to a second for each MiB of the state, by each cheat in turn.

@@ -93,7 +93,8 @@ where
     let repairing = repairing(me, links.peers.clone(), links.blocker.clone());
     let pace = Pace::new(context.current());
     let paced = Paced::new(context.child("repair"), pace.clone());
-    let ends = answers::charged(&context, links.take(&context, Channel::BlockRepair));
+    let ends = links.take(&context, Channel::BlockRepair);
+    let ends = answers::charged(&context, ends, answers::REPAIRED_BYTES_MAX);
     let repairer = repair::init(paced, repairing, ends);
     let genesis = config.genesis.clone();
     let (store, marshal) =
@@ -107,7 +108,9 @@ where
     ];
 
     let requests = by_seat(&epochs, links.take(&context, Channel::Requests));
-    let snapshots = by_seat(&epochs, links.take(&context, Channel::Snapshots));
+    // A lost question would end a download, so only what a peer leaves unread counts here.
+    let ends = answers::charged(&context, links.take(&context, Channel::Snapshots), usize::MAX);
+    let snapshots = by_seat(&epochs, ends);
     let engine = Engine { context, pace, config, stores, marshal, status, switchboard, links };
     let run = Box::new(|application| {
         async move {

@@ -20,6 +20,7 @@ mod meter;
 mod monotonic;
 mod observer;
 mod pace;
+mod queues;
 pub mod rejoin;
 mod retimed;
 mod runtime;

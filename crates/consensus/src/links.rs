@@ -72,6 +72,16 @@ impl Channel {
         Quota::per_second(a_second).allow_burst(burst)
     }
 
+    /// The messages, and their bytes, that may wait from one peer. One always may.
+    pub(crate) fn waiting_max(self) -> (usize, usize) {
+        match self {
+            Self::Blocks | Self::BlockRepair => (512, 17 << 20),
+            Self::Requests => (32, 4 << 20),
+            Self::Snapshots => (8, 8 << 20),
+            _ => (1024, 1 << 20),
+        }
+    }
+
     /// The bytes that one peer may send in a second: well above an honest one's most, and little
     /// work for the thread that votes, which has to hash every block.
     pub(crate) fn bytes_a_second(self) -> usize {

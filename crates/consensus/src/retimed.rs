@@ -1,4 +1,4 @@
-//! A runtime that differs from the one inside it only in its clock.
+//! A runtime that differs from the one inside it only in its clock, and in where its tasks run.
 
 use std::fmt::Display;
 use std::net::{IpAddr, SocketAddr};
@@ -11,7 +11,11 @@ use commonware_runtime::{
     BlobVersion, Clock, Error, Handle, Metrics, Name, Network, Resolver, SinkOf, Spawner, Storage,
     StreamOf, Supervisor,
 };
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use rand_core::{TryCryptoRng, TryRng};
+use tokio::runtime;
+use tokio_util::task::AbortOnDropHandle;
 
 /// The clock of a [`Retimed`] runtime.
 pub trait Timekeeper: Send + Sync + 'static {
@@ -29,11 +33,27 @@ pub trait Timekeeper: Send + Sync + 'static {
 pub struct Retimed<E, T> {
     inner: E,
     time: T,
+    /// Where its tasks and theirs run, if not where `inner` would have them.
+    threads: Option<runtime::Handle>,
 }
 
 impl<E, T> Retimed<E, T> {
     pub(crate) fn on(inner: E, time: T) -> Self {
-        Self { inner, time }
+        Self { inner, time, threads: None }
+    }
+
+    /// Runs its tasks, and all that they spawn, on `threads`. They are supervised as before.
+    pub(crate) fn moved_to(self, threads: runtime::Handle) -> Self {
+        Self { threads: Some(threads), ..self }
+    }
+}
+
+/// Ends or panics as `work` does, and stops it if dropped.
+async fn run_on<R: Send + 'static>(threads: runtime::Handle, work: BoxFuture<'static, R>) -> R {
+    match AbortOnDropHandle::new(threads.spawn(work)).await.map_err(|it| it.try_into_panic()) {
+        Ok(output) => output,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        Err(Err(_shutting_down)) => std::future::pending().await,
     }
 }
 
@@ -70,7 +90,8 @@ impl<E: Supervisor, T: Timekeeper> Supervisor for Retimed<E, T> {
     }
 
     fn child(&self, label: &'static str) -> Self {
-        Self { inner: self.inner.child(label), time: self.time.for_task(label) }
+        let (time, threads) = (self.time.for_task(label), self.threads.clone());
+        Self { inner: self.inner.child(label), time, threads }
     }
 
     fn with_attribute(self, key: &'static str, value: impl Display) -> Self {
@@ -93,8 +114,14 @@ impl<E: Spawner, T: Timekeeper> Spawner for Retimed<E, T> {
         Fut: Future<Output = R> + Send + 'static,
         R: Send + 'static,
     {
-        let Self { inner, time } = self;
-        inner.spawn(move |inner| task(Self { inner, time }))
+        let Self { inner, time, threads } = self;
+        inner.spawn(move |inner| {
+            let work = task(Self { inner, time, threads: threads.clone() });
+            match threads {
+                None => work.left_future(),
+                Some(threads) => run_on(threads, work.boxed()).right_future(),
+            }
+        })
     }
 
     async fn stop(self, value: i32, timeout: Option<Duration>) -> Result<(), Error> {

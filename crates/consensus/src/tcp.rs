@@ -20,6 +20,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, select};
 
 use crate::monotonic::Monotonic;
+use crate::queues::InTurn;
 use crate::retimed::Retimed;
 use crate::{Block, Committee, Config, Links, Member, Scheme, Seat, StartError, Started};
 
@@ -50,6 +51,24 @@ pub struct Addresses {
     pub listen: SocketAddr,
     /// Where it dials the founders. Those who came later have announced their addresses.
     pub peers: BTreeMap<Seat, SocketAddr>,
+}
+
+/// Where the links shake hands, encrypt and decrypt: work that a peer or a stranger can ask for at will.
+struct LinksThread(Option<::tokio::runtime::Runtime>);
+
+impl LinksThread {
+    fn start(context: Context) -> std::io::Result<(Self, Context)> {
+        let mut builder = ::tokio::runtime::Builder::new_multi_thread();
+        let runtime = builder.worker_threads(1).thread_name("links").enable_all().build()?;
+        let context = context.moved_to(runtime.handle().clone());
+        Ok((Self(Some(runtime)), context))
+    }
+}
+
+impl Drop for LinksThread {
+    fn drop(&mut self) {
+        self.0.take().into_iter().for_each(|runtime| runtime.shutdown_background());
+    }
 }
 
 /// Runs `root` on a runtime with one worker, whose stores are in `folder`. commonware panics when
@@ -103,7 +122,9 @@ pub fn start(
                 QUEUED_FOR_A_PEER,
             )
         };
-        let (mut network, peers) = Network::new(context.child("links"), links);
+        let (thread, aside) = LinksThread::start(context.child("links"))?;
+        let queues = aside.child("queues");
+        let (mut network, peers) = Network::new(aside, links);
         let (mut tracker, me) = (peers.clone(), config.member.seat);
         let admit = move |committee: &Committee| {
             let listed = committee.seats().filter_map(|seat| {
@@ -115,10 +136,12 @@ pub fn start(
             tracker.track(committee.epoch(), Map::from_iter_dedup(listed));
         };
         let links = Links::open(peers.clone(), peers, admit, |channel| {
-            std::future::ready(network.register(channel as u64, channel.quota()))
+            let (sender, receiver) = network.register(channel as u64, channel.quota());
+            let sorting = queues.child("channel").with_attribute("channel", channel as u8);
+            std::future::ready((sender, InTurn::start(sorting, receiver, channel)))
         })
         .await;
-        let linking = network.start().map(|_| Ok(())).boxed();
+        let linking = network.start().map(|_| drop((queues, thread))).map(Ok).boxed();
         let mut started = crate::start(context, config, links).await?;
         let run = started.run;
         started.run = Box::new(|application| {

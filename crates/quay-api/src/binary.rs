@@ -17,7 +17,7 @@ use quay_proof::{CertifiedHeader, ProvenOutcomes, ProvenRead};
 
 use crate::TurnedAway;
 use crate::error::ApiError;
-use crate::service::{Service, end_of};
+use crate::service::{Service, charge};
 use crate::submission::Submission;
 
 /// A download holds a chunk for minutes on end, and starts again if it is hung up on. So it stays
@@ -36,7 +36,7 @@ pub(crate) fn routes() -> Router<Arc<Service>> {
     route(submit)
         .merge(route_once(read))
         .merge(route_once(lookup))
-        .merge(route(follow))
+        .route(Follow::PATH, post(follow))
         .merge(route(snapshot))
         .merge(route_once(handovers))
 }
@@ -48,12 +48,7 @@ where
     S: Frames<C>,
 {
     let handler = move |State(service), caller: Option<Extension<Caller>>, body: Bytes| async move {
-        let _decoded = match caller {
-            Some(it) => {
-                Some(it.charge(C::EXTRA_BYTES_A_BYTE * body.len()).await.ok_or(TurnedAway::Busy)?)
-            }
-            None => None,
-        };
+        let _decoded = charge(caller.as_deref(), C::EXTRA_BYTES_A_BYTE * body.len()).await?;
         let call = wire::decode_call(&body).map_err(ApiError)?;
         drop(body);
         let frames = answer(service, call).await?.map_ok(|frames| wire::frames(&frames));
@@ -117,24 +112,27 @@ async fn handovers(
 }
 
 async fn follow(
-    service: Arc<Service>,
-    Follow { mut after }: Follow,
-) -> Result<impl Frames<Follow>, ApiError> {
+    State(service): State<Arc<Service>>,
+    caller: Option<Extension<Caller>>,
+    body: Bytes,
+) -> Result<Body, ApiError> {
+    let Follow { after } = wire::decode_call(&body).map_err(ApiError)?;
     // A call costs its sender nothing, so a party's calls take turns. Later portions are paid for
     // by taking the one before.
-    let place = node::worker_place().await;
-    let mut runs = service.runs(after, place).await?;
+    let turn = (caller.as_deref(), node::worker_place().await);
+    let (mut frames, mut reached) = service.runs(after, turn, wire::frames_of_encoded).await?;
     let mut head = service.replica.watch();
-    Ok(try_stream! {
+    let portions = try_stream! {
         loop {
-            after = end_of(&runs).unwrap_or(after);
-            yield runs;
-            if head.wait_for(|head| head.height() > after).await.is_err() {
+            yield frames;
+            if head.wait_for(|head| head.height() > reached).await.is_err() {
                 break;
             }
-            runs = service.runs(after, None).await?;
+            let turn = (caller.as_deref(), None);
+            (frames, reached) = service.runs(reached, turn, wire::frames_of_encoded).await?;
         }
-    })
+    };
+    Ok(Body::from_stream(TryStreamExt::map_err::<_, fn(ApiError) -> _>(portions, |error| error.0)))
 }
 
 async fn snapshot(

@@ -4,15 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledger::{Blob, Height, RequestId};
-use node::{Counter, Metrics};
+use node::{Caller, Counter, Metrics, Share};
 use quay_client::wire::{Code, MAX_READ_BYTES};
-use quay_proof::{ProvenOutcomes, ProvenRead, Run};
+use quay_proof::{ProvenOutcomes, ProvenRead};
 use replica::{Head, Replica};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::Sink;
 use crate::bridge::Desk;
 use crate::error::ApiError;
+use crate::{Sink, TurnedAway};
 
 /// A healthy node is a block or two behind the fastest. One that needs longer says so.
 const CATCH_UP_WAIT: Duration = Duration::from_secs(1);
@@ -22,6 +22,8 @@ const MAX_SLOW_JOBS: usize = 4;
 const MAX_QUICK_KEYS: usize = 16;
 /// Blocks are read and sent in portions of about this size.
 const PORTION_BYTES: usize = 256 << 10;
+/// While they are read there is the disk's page, the row, and the answer.
+const READING_BYTES_A_BYTE: usize = 3;
 
 /// From [`node::worker_place`].
 type Place = Option<OwnedSemaphorePermit>;
@@ -111,10 +113,21 @@ impl Service {
         self.outcomes(vec![id]).await?.pop().ok_or_else(unknown)
     }
 
-    /// The next portion of blocks above `after`: none, if there are none yet.
-    pub(crate) async fn runs(&self, after: Height, place: Place) -> Result<Vec<Run>, ApiError> {
-        let read = move |replica: &Replica| replica.runs_after(after, PORTION_BYTES);
-        Ok(self.in_turn(&self.block_jobs, place, read).await??)
+    /// The next portion of blocks above `after` as `shape` leaves it, and the height that it reaches.
+    /// There are no runs in it if there are none yet. Nothing is read for a caller that has no room.
+    pub(crate) async fn runs<T: Send + 'static>(
+        &self,
+        after: Height,
+        (caller, place): (Option<&Caller>, Place),
+        shape: fn(Vec<Vec<u8>>) -> T,
+    ) -> Result<(T, Height), ApiError> {
+        let size_bytes = self.replica.bytes_after(after, PORTION_BYTES);
+        let share = charge(caller, READING_BYTES_A_BYTE * size_bytes).await?;
+        let read = move |replica: &Replica| {
+            let portion = replica.encoded_runs_after(after, PORTION_BYTES);
+            (portion.map(|(runs, reached)| (shape(runs), reached)), share)
+        };
+        Ok(self.in_turn(&self.block_jobs, place, read).await?.0?)
     }
 
     pub(crate) async fn slowly<T: Send + 'static>(
@@ -133,16 +146,21 @@ impl Service {
         let place = places.clone().acquire_owned().await.expect("it is never closed");
         let replica = self.replica.clone();
         let done = tokio::task::spawn_blocking(move || {
-            let _places = (place, callers_place);
-            job(&replica)
+            let _place = place;
+            // Nothing pays for the result until its call runs again, so it keeps the caller's place.
+            (job(&replica), callers_place)
         });
-        done.await.map_err(|error| ApiError::new(Code::Internal, error))
+        Ok(done.await.map_err(|error| ApiError::new(Code::Internal, error))?.0)
     }
 }
 
-/// The height of the last block in `runs`.
-pub(crate) fn end_of(runs: &[Run]) -> Option<Height> {
-    Some(runs.last()?.blocks.last()?.header.height)
+/// Takes room from the limiter, if the call came through it.
+pub(crate) async fn charge(
+    caller: Option<&Caller>,
+    size_bytes: usize,
+) -> Result<Option<Share>, ApiError> {
+    let Some(caller) = caller else { return Ok(None) };
+    Ok(Some(caller.charge(size_bytes).await.ok_or(TurnedAway::Busy)?))
 }
 
 fn check_size(head: &Head, keys: &[Blob]) -> Result<(), ApiError> {

@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use ledger::Height;
 use quay_proof::{CertifiedHeader, Run};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 
@@ -23,11 +23,13 @@ const FRESH: Duration = Duration::from_millis(300);
 /// Clocks can be wrong, so fresh blocks put a check off only so many times.
 const POSTPONEMENTS_MAX: usize = 6;
 const RUNS_AHEAD: usize = 16;
+/// No more is read while runs of this size wait. They take several times as much once decoded.
+const BYTES_AHEAD: usize = 2 << 20;
 
 /// A stream of confirmed blocks with no gaps and no repeats.
 pub struct Blocks {
-    runs: mpsc::Receiver<Result<Proven<Run>, Error>>,
-    _tasks: JoinSet<()>,
+    runs: mpsc::Receiver<(Result<Proven<Run>, Error>, OwnedSemaphorePermit)>,
+    _tasks: JoinSet<Option<()>>,
 }
 
 struct Reader {
@@ -65,7 +67,16 @@ impl Client {
         });
         let mut reader = Reader { client: self.clone(), after, last: None, source: None, newest };
         let (sender, runs) = mpsc::channel(RUNS_AHEAD);
-        tasks.spawn(async move { while sender.send(reader.next().await).await.is_ok() {} });
+        tasks.spawn(async move {
+            let room = Arc::new(Semaphore::new(BYTES_AHEAD));
+            loop {
+                drop(room.acquire().await.ok()?);
+                let run = reader.next().await;
+                let size_bytes = reader.source.as_ref().map_or(0, |it| it.frames.last_bytes);
+                let taken = size_bytes.min(room.available_permits()) as u32;
+                sender.send((run, room.clone().try_acquire_many_owned(taken).ok()?)).await.ok()?;
+            }
+        });
         Blocks { runs, _tasks: tasks }
     }
 }
@@ -83,12 +94,12 @@ impl Blocks {
     /// [`Error::Fork`], or [`Error::Refused`] with [`Code::Pruned`](crate::wire::Code::Pruned) if
     /// the nodes no longer keep them.
     pub async fn next(&mut self) -> Result<Proven<Run>, Error> {
-        self.runs.recv().await.unwrap_or_else(|| Err(Error::stopped()))
+        self.runs.recv().await.ok_or_else(Error::stopped)?.0
     }
 
     /// The next blocks if they have arrived already, so that a slow caller can take many at once.
     pub fn next_ready(&mut self) -> Option<Result<Proven<Run>, Error>> {
-        self.runs.try_recv().ok()
+        Some(self.runs.try_recv().ok()?.0)
     }
 }
 

@@ -69,7 +69,7 @@ impl Transport {
         let http = if is_for_a_request { &self.for_requests } else { &self.for_the_rest };
         let mut response = http.post(url).body(codec::encode(call)).send().await?;
         if response.status().is_success() {
-            return Ok(Frames { response, buffer: BytesMut::new(), decoding: None });
+            return Ok(Frames { response, buffer: BytesMut::new(), decoding: None, last_bytes: 0 });
         }
         let mut body = Vec::new();
         while body.len() < MAX_PROBLEM_BYTES
@@ -102,6 +102,8 @@ pub(crate) struct Frames<C: Call> {
     buffer: BytesMut,
     /// A large frame that is being decoded on another thread.
     decoding: Option<JoinHandle<Result<C::Frame, DecodeError>>>,
+    /// The length of the last frame.
+    pub(crate) last_bytes: usize,
 }
 
 impl<C: Call> Frames<C> {
@@ -122,6 +124,7 @@ impl<C: Call> Frames<C> {
                 if self.buffer.len() >= LENGTH_BYTES + length {
                     self.buffer.advance(LENGTH_BYTES);
                     let frame = self.buffer.split_to(length);
+                    self.last_bytes = length;
                     if length <= DECODED_IN_PLACE_BYTES {
                         return codec::decode(&frame).map(Some).map_err(Failure::lied);
                     }

@@ -156,8 +156,13 @@ pub fn decode_call<C: Call>(body: &[u8]) -> Result<C, Problem> {
 
 /// Encodes some frames of an answer.
 pub fn frames(values: &[impl Serialize]) -> Bytes {
+    frames_of_encoded(values.iter().map(codec::encode))
+}
+
+/// The same, of values that are encoded already.
+pub fn frames_of_encoded(values: impl IntoIterator<Item = Vec<u8>>) -> Bytes {
     let mut framed = Vec::new();
-    for encoded in values.iter().map(codec::encode) {
+    for encoded in values {
         framed.extend(u32::try_from(encoded.len()).unwrap_or(u32::MAX).to_be_bytes());
         framed.extend(encoded);
     }

@@ -60,6 +60,19 @@ impl History {
         Some(self.summaries.get(position)?.digest)
     }
 
+    /// The size of the blocks above `height`, as far as the one that passes `max_bytes`.
+    pub(crate) fn bytes_after(&self, height: Height, max_bytes: u64) -> u64 {
+        let skipped = height.0.saturating_add(1).saturating_sub(self.oldest.0) as usize;
+        let mut total = 0;
+        for summary in self.summaries.iter().skip(skipped) {
+            total += summary.size_bytes;
+            if total >= max_bytes {
+                break;
+            }
+        }
+        total
+    }
+
     /// The block that almost certainly holds the request, if any does.
     pub(crate) fn height_of(&self, id: &RequestId) -> Option<Height> {
         self.heights.get(&self.hasher.hash_one(id)).copied()

@@ -21,6 +21,9 @@ pub(crate) struct Record {
     pub(crate) certificate: Option<Certificate>,
 }
 
+/// The encoding of a block, and its certificate if it has one.
+pub(crate) type Encoded = (Vec<u8>, Option<Certificate>);
+
 impl Record {
     pub(crate) fn header(&self) -> &Header {
         &self.applied.block.header
@@ -32,11 +35,12 @@ impl Record {
 
     fn stored(&self) -> impl Serialize {
         let outcomes: Vec<_> = self.applied.outcomes.iter().map(|(_, outcome)| outcome).collect();
-        (&self.applied.block, outcomes, &self.certificate)
+        // The block is last, so that it can be served without being decoded.
+        (&self.certificate, outcomes, &self.applied.block)
     }
 
     fn decode(bytes: &[u8]) -> Result<Self, StoreError> {
-        let (block, outcomes, certificate): (Block, Vec<Outcome>, _) = codec::decode(bytes)?;
+        let (certificate, outcomes, block): (_, Vec<Outcome>, Block) = codec::decode(bytes)?;
         Ok(Self { applied: Arc::new(Applied::from_log(block, outcomes)), certificate })
     }
 }
@@ -86,6 +90,14 @@ impl Log {
 
     pub(crate) fn get(&self, height: Height) -> Result<Option<Record>, StoreError> {
         self.0.get(BLOCKS, &height.0.to_be_bytes())?.map(|bytes| Record::decode(&bytes)).transpose()
+    }
+
+    /// A block's encoding, and its certificate.
+    pub(crate) fn get_encoded(&self, height: Height) -> Result<Option<Encoded>, StoreError> {
+        let Some(mut bytes) = self.0.get(BLOCKS, &height.0.to_be_bytes())? else { return Ok(None) };
+        let ((certificate, _), block) = codec::decode_prefix::<(_, Vec<Outcome>)>(&bytes)?;
+        bytes.drain(..bytes.len() - block.len());
+        Ok(Some((bytes, certificate)))
     }
 
     /// Visits every record, oldest first.

@@ -9,7 +9,10 @@ use quay_proof::{
 };
 
 use crate::{
-    Head, HistoryError, Replica, SnapshotError, log::Record, snapshot::next_chunk, tree::Tree,
+    Head, HistoryError, Replica, SnapshotError, StoreError,
+    log::{Encoded, Record},
+    snapshot::next_chunk,
+    tree::Tree,
 };
 
 impl Head {
@@ -72,38 +75,69 @@ impl Replica {
     /// The confirmed blocks above `height`, in whole runs: as many as it takes to pass `max_bytes`,
     /// and none if the head isn't above it.
     pub fn runs_after(&self, height: Height, max_bytes: usize) -> Result<Vec<Run>, HistoryError> {
-        let (mut runs, mut blocks, mut size_bytes) = (Vec::new(), Vec::new(), 0);
-        let mut run_bytes = 0;
-        for below in height.0..self.head().height().0 {
-            let record = self.record(Height(below).next())?;
-            size_bytes += record.size_bytes();
-            run_bytes += codec::encoded_bytes(&(&record.applied.block, &record.certificate));
-            if run_bytes > MAX_RUN_BYTES {
-                let first = Height(below + 1 - blocks.len() as u64);
-                return if runs.is_empty() { Err(HistoryError::LongRun(first)) } else { Ok(runs) };
+        let (runs, _) = self.encoded_runs_after(height, max_bytes)?;
+        Ok(runs.iter().map(|run| Ok(codec::decode(run)?)).collect::<Result<_, StoreError>>()?)
+    }
+
+    /// About the size of [`Replica::runs_after`], from memory alone. Its last run may be longer.
+    pub fn bytes_after(&self, height: Height, max_bytes: usize) -> usize {
+        self.0.history.lock().bytes_after(height, max_bytes as u64) as usize
+    }
+
+    /// The encoding of each of [`Replica::runs_after`], and the height that they reach. It decodes no
+    /// block, since that takes several times the room.
+    pub fn encoded_runs_after(
+        &self,
+        height: Height,
+        max_bytes: usize,
+    ) -> Result<(Vec<Vec<u8>>, Height), HistoryError> {
+        let (mut runs, mut reached, mut size_bytes) = (Vec::new(), height, 0);
+        let (mut blocks, mut run_bytes) = (Vec::new(), 0);
+        for at in (height.0..self.head().height().0).map(|below| Height(below).next()) {
+            let (block, certificate) = self.encoded(at)?;
+            run_bytes += block.len() + codec::encoded_bytes(&certificate);
+            if run_bytes > MAX_RUN_BYTES && runs.is_empty() {
+                return Err(HistoryError::LongRun(reached.next()));
+            } else if run_bytes > MAX_RUN_BYTES {
+                break;
             }
-            blocks.push(record.applied.block.clone());
-            if let Some(certificate) = record.certificate {
-                runs.push(Run { blocks: std::mem::take(&mut blocks), certificate });
-                run_bytes = 0;
-                if size_bytes >= max_bytes as u64 {
-                    break;
-                }
+            blocks.push(block);
+            let Some(certificate) = certificate else { continue };
+            blocks.insert(0, codec::encode(&blocks.len()));
+            blocks.push(codec::encode(&certificate));
+            runs.push(std::mem::take(&mut blocks).concat());
+            (reached, size_bytes) = (at, size_bytes + std::mem::take(&mut run_bytes));
+            if size_bytes >= max_bytes {
+                break;
             }
         }
-        Ok(runs)
+        Ok((runs, reached))
+    }
+
+    fn encoded(&self, height: Height) -> Result<Encoded, HistoryError> {
+        let encode = |it: Record| (codec::encode(&it.applied.block), it.certificate);
+        self.kept(height, encode, || self.0.log.get_encoded(height))
     }
 
     fn record(&self, height: Height) -> Result<Record, HistoryError> {
+        self.kept(height, |record| record, || self.0.log.get(height))
+    }
+
+    fn kept<T>(
+        &self,
+        height: Height,
+        from_memory: impl FnOnce(Record) -> T,
+        from_log: impl FnOnce() -> Result<Option<T>, StoreError>,
+    ) -> Result<T, HistoryError> {
         let history = self.0.history.lock();
         let (oldest, recent) = (history.oldest(), history.recent(height));
         drop(history);
-        let record = match recent {
+        let found = match recent {
             _ if height < oldest => None,
-            Some(record) => Some(record),
-            None => self.0.log.get(height)?,
+            Some(record) => Some(from_memory(record)),
+            None => from_log()?,
         };
-        record.ok_or_else(|| HistoryError::Pruned { oldest: self.oldest() })
+        found.ok_or_else(|| HistoryError::Pruned { oldest: self.oldest() })
     }
 
     /// Holds a state at or just below the head for a peer to download, and names it.

@@ -7,7 +7,6 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use consensus::{Chain, Inbox, Member, Outbox, Runtime, Seat};
 use futures::StreamExt;
-use futures::channel::mpsc;
 use ledger::{Height, codec};
 use node::Counter;
 use parking_lot::Mutex;
@@ -26,8 +25,6 @@ const OFFER_TIMEOUT: Duration = Duration::from_secs(1);
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(5);
 /// Links drop what exceeds their rate limit, and one lost chunk would end the attempt.
 const QUESTION_GAP: Duration = Duration::from_millis(10);
-/// A peer has one question or answer under way, and now and then an epoch or a handover to tell.
-const QUEUED_FROM_A_PEER: usize = 3;
 
 /// The one question that this node has open, if any. No other answer is kept.
 pub(crate) type Asked = Arc<Mutex<Option<OpenQuestion>>>;
@@ -39,25 +36,11 @@ pub(crate) struct OpenQuestion {
 }
 
 /// Answers peers' questions, one at a time, and passes on the answer that [`CatchUp`] waits for.
-///
-/// Peers take turns. The links have one queue for them all, which cheats could keep full.
 pub(crate) async fn serve(context: impl Runtime, herald: Herald, mut inbox: Inbox, asked: Asked) {
-    let seats = herald.chain.epochs().sitting().seats();
-    let (mut queues, turns): (Vec<_>, Vec<_>) =
-        seats.map(|_| mpsc::channel(QUEUED_FROM_A_PEER)).unzip();
-    let sorting = async move {
-        while let Some((peer, message)) = inbox.next().await {
-            let _dropped_if_full = queues[usize::from(peer.0)].try_send((peer, message));
-        }
-    };
-    let answering = async move {
-        let mut turns = futures::stream::select_all(turns);
-        while let Some((peer, message)) = turns.next().await {
-            let (herald, asked) = (herald.clone(), asked.clone());
-            offload(&context, move || hear(&herald, &asked, peer, &message)).await;
-        }
-    };
-    futures::future::join(sorting, answering).await;
+    while let Some((peer, message)) = inbox.next().await {
+        let (herald, asked) = (herald.clone(), asked.clone());
+        offload(&context, move || hear(&herald, &asked, peer, &message)).await;
+    }
 }
 
 fn hear(herald: &Herald, asked: &Asked, peer: Seat, message: &[u8]) {

@@ -1,5 +1,6 @@
 //! Sequencers that ask, as fast as the links allow, for what is dear to answer.
 
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -77,4 +78,39 @@ async fn questions_about_snapshots_dont_keep_a_sequencer_with_no_disk_from_getti
     let back = quay.restart(&[lost], Disk::Empty).await;
     println!("{back:?} after {:?}", began.elapsed());
     back.unwrap();
+}
+
+/// The processor time of each thread of the process that runs in `folder`, by the thread's name.
+fn ticks_by_thread(folder: &Path) -> Vec<(String, u64)> {
+    let read = |path: PathBuf| std::fs::read_to_string(path).unwrap_or_default();
+    let mut processes = std::fs::read_dir("/proc").unwrap().flatten().map(|it| it.path());
+    let named = format!("{}/", folder.display());
+    let process = processes.find(|it| read(it.join("cmdline")).contains(&named)).unwrap();
+    let ticks = |thread: PathBuf| {
+        let stat = read(thread.join("stat"));
+        let times = stat.rsplit(')').next().unwrap().split_whitespace().skip(11).take(2);
+        (read(thread.join("comm")), times.map(|it| it.parse::<u64>().unwrap()).sum())
+    };
+    std::fs::read_dir(process.join("task")).unwrap().flatten().map(|it| ticks(it.path())).collect()
+}
+
+/// Nothing reads these messages, so all their cost is the links'.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_peers_flood_is_decrypted_away_from_the_thread_that_votes_and_grows_a_node_little() {
+    let quay = Quay::start(production(4)).await;
+    let (taps, victim) = (take_over(&quay, quay.all()[0]).await, quay.all()[1]);
+    let before = quay.cluster.usage(victim).peak_rss_bytes;
+    let junk = Bytes::from(vec![0; MAX_BLOCK_BYTES]);
+    let mut floods = JoinSet::new();
+    for channel in [Channel::Requests, Channel::Votes] {
+        floods.spawn(repeat(taps.clone(), channel, Seat(1), junk.clone()));
+    }
+    let gained = blocks_gained(&quay, quay.all()[3], 2).await;
+    let grown = quay.cluster.usage(victim).peak_rss_bytes - before;
+    let threads = ticks_by_thread(&quay.cluster.folder_of(victim));
+    let (links, others): (Vec<_>, Vec<_>) = threads.iter().partition(|it| it.0.trim() == "links");
+    let [links, others] = [links, others].map(|it| it.iter().map(|it| it.1).sum::<u64>());
+    println!("links: {links} ticks; all else: {others}; it grew by {} MiB", grown >> 20);
+    assert!(gained.iter().all(|blocks| *blocks > 0) && grown < 256 << 20);
+    assert!(others < links / 2);
 }

@@ -1,15 +1,23 @@
 //! Confirmed blocks, by page and as they come.
 
-use axum::Json;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
 use axum::response::sse::{self, KeepAlive, Sse};
+use axum::{Extension, Json};
 use futures::{Stream, stream};
-use ledger::{Digest, Event, Height, Outcome, RequestId};
+use ledger::{Digest, Event, Height, Outcome, RequestId, codec};
+use node::Caller;
+use quay_client::wire::Code;
 use quay_proof::{CertifiedHeader, Run};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::{Answer, Floor, Problem, Query, Shared};
-use crate::service::end_of;
+use crate::error::ApiError;
+use crate::service::charge;
+
+/// What blocks take while they are decoded and written out, in a buffer that doubles.
+const JSON_BYTES_A_BYTE: usize = 10;
 
 /// The newest confirmed header.
 #[utoipa::path(
@@ -87,10 +95,20 @@ pub(super) struct Page {
 )]
 pub(super) async fn blocks(
     service: Shared,
+    caller: Option<Extension<Caller>>,
     Query(Cursor { after }): Query<Cursor>,
-) -> Answer<Page> {
-    let runs = service.runs(after, node::worker_place().await).await?;
-    Ok(Json(Page { next_after: end_of(&runs).unwrap_or(after), runs }))
+) -> Result<impl IntoResponse, ApiError> {
+    let turn = (caller.as_deref(), node::worker_place().await);
+    let (runs, next_after) = service.runs(after, turn, |runs| runs).await?;
+    let work_bytes = JSON_BYTES_A_BYTE * runs.iter().map(Vec::len).sum::<usize>();
+    let share = charge(caller.as_deref(), work_bytes).await?;
+    let write = move |_: &_| {
+        let runs = runs.into_iter().map(|run| codec::decode(&run).ok()).collect::<Option<_>>()?;
+        Some((serde_json::to_vec(&Page { runs, next_after }).ok()?, share))
+    };
+    let unwritten = || ApiError::new(Code::Internal, "the blocks can't be written as JSON");
+    let (page, _share) = service.slowly(write).await?.ok_or_else(unwritten)?;
+    Ok(([(CONTENT_TYPE, "application/json")], page))
 }
 
 #[derive(Serialize, ToSchema)]

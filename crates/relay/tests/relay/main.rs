@@ -6,6 +6,7 @@ mod chain;
 mod client;
 mod crowds;
 mod following;
+mod growth;
 mod handovers;
 mod json;
 mod rejections;
