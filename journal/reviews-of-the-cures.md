@@ -94,8 +94,17 @@ Test: `with_a_damaged_logbook_it_signs_no_graph_until_its_owner_accepts_the_loss
 
 **Rows written to a deleted file counted as saved (low, fixed).** Now the store checks that its file is still at its path, and writes it again. Test: `a_file_that_is_deleted_under_an_open_store_does_not_count_as_saved_and_is_written_again`.
 
-**Open, all low and reasoned.** A read that hangs raises no alarm. A graph that damage takes, and that Quay won't give again, is missed in silence. A flip of the bit in redb's header that picks the commit still undoes one.
-A logbook that is deleted while the node is down reads as new. A disk that fails every read for a while costs all of a file's rows, though the file is kept as `.damaged`.
+**Nor did a read that hung (low, fixed).** The check each second now waits for the reads that began before it, and holds up no later one. The watcher also read its mirror on the thread that raises the alarm, and no longer does.
+Test: the store's `and_for_a_read_that_hangs_while_other_reads_go_on`.
+
+**A graph that damage took, and that Quay wouldn't give again, was missed in silence (low, fixed).** Nothing said which rows had been there. Each lot is now also listed in a table on other pages, at about 50 bytes beside its graph's 8 kB,
+and a listed lot with no graph raises `graph_lost`. An alarm for any damage would have been simpler, and would have woken someone for what an honest Quay mends in seconds. Test: `a_graph_that_damage_takes_raises_an_alarm_until_quay_gives_it_again`.
+
+**A logbook that was deleted while the node was down read as new (low, fixed).** The mirror now notes that the logbook has entries, and an empty one then counts as damaged. A wholly empty disk still reads as new, since a key
+and a configuration file must be enough to come back. Test: `nor_with_a_logbook_that_was_deleted_while_it_was_down`.
+
+**Open, all low and reasoned.** Damage that takes both a graph and its listing goes unnoticed. A flip of the bit in redb's header that picks the commit still undoes one.
+A disk that fails every read for a while costs all of a file's rows, though the file is kept as `.damaged`.
 A crash while only one of the replica's two files is in memory, just after a snapshot or a handover, can still make the node refuse to start. It names the remedy.
 
 **What held, by reading.** A kill at any point of a salvage or of saving back leaves the old file or the new, with its mark of loss. Nothing is signed on rows that are only in memory, and the engine prunes no block that isn't on the disk.

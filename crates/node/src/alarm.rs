@@ -20,6 +20,8 @@ pub enum Alarm {
     Equivocation,
     /// The proof of that can't be written.
     EvidenceNotSaved,
+    /// Damage took the graph of a lot that is in the vault, and Quay hasn't given it again.
+    GraphLost,
     /// The sequencers are at the genesis, though Quay has made blocks.
     HistoryLost,
     /// Quay's state breaks one of the ledger's invariants.

@@ -8,6 +8,7 @@
 
 mod file;
 mod memory;
+mod reads;
 mod rows;
 mod store;
 

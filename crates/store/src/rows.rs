@@ -76,6 +76,11 @@ impl Batch<'_> {
         Ok(self.get(LOSS, &[])?.is_none())
     }
 
+    /// Says that rows are missing, though the file shows no damage.
+    pub fn mark_lost(&mut self) -> Result<(), Fault> {
+        self.insert(LOSS, &[], &[])
+    }
+
     /// Says that whatever damage took has been made up for.
     pub fn mark_whole(&mut self) -> Result<(), Fault> {
         self.remove(LOSS, &[])
@@ -155,6 +160,6 @@ pub(crate) fn salvage(damaged: Option<&Database>, new: &Database) -> Result<(), 
                 Ok(())
             });
         }
-        batch.insert(LOSS, &[], &[])
+        batch.mark_lost()
     })
 }

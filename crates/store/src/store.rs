@@ -8,6 +8,7 @@ use redb::backends::FileBackend;
 use redb::{Builder, Database, StorageBackend};
 
 use crate::memory::Memory;
+use crate::reads::Reads;
 use crate::rows::{self, LOSS};
 use crate::{Batch, Error, Fault, Row, Table, contain, file};
 
@@ -19,6 +20,7 @@ pub struct Store {
     path: PathBuf,
     open: RwLock<Open>,
     is_irreplaceable: bool,
+    reads: Reads,
 }
 
 struct Open {
@@ -68,7 +70,12 @@ impl Store {
     /// Opens the file, or starts one. A disk that is full or failing is no error here.
     pub fn open(path: &Path) -> Result<Self, Error> {
         let open = Open::at(path).map_err(|fault| error(path, fault))?;
-        Ok(Self { path: path.to_owned(), open: RwLock::new(open), is_irreplaceable: false })
+        Ok(Self {
+            path: path.to_owned(),
+            open: RwLock::new(open),
+            is_irreplaceable: false,
+            reads: Reads::default(),
+        })
     }
 
     /// For rows that can't be fetched again, at the price of a second sync in each commit. Without
@@ -82,12 +89,12 @@ impl Store {
         let path = PathBuf::from("a backend");
         let database = Some(open_on(backend, true).map_err(|fault| error(&path, fault))?);
         let open = RwLock::new(Open { database, place: Place::Given, moves: 0 });
-        Ok(Self { path, open, is_irreplaceable: false })
+        Ok(Self { path, open, is_irreplaceable: false, reads: Reads::default() })
     }
 
     /// A row's value.
     pub fn get(&self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, Error> {
-        self.attempt(|database| rows::get(database, table, key))
+        self.reads.run(|| self.attempt(|database| rows::get(database, table, key)))
     }
 
     /// A table's rows in the order of their keys, from `first` on. They are read a few at a time.
@@ -99,7 +106,7 @@ impl Store {
         let (mut first, mut page) = (first.to_vec(), Vec::new().into_iter());
         std::iter::from_fn(move || {
             if page.len() == 0 {
-                match self.attempt(|database| rows::page(database, table, &first)) {
+                match self.reads.run(|| self.attempt(|it| rows::page(it, table, &first))) {
                     Ok(rows) => page = rows.into_iter(),
                     Err(error) => return Some(Err(error)),
                 }
@@ -132,8 +139,9 @@ impl Store {
     }
 
     /// Returns the rows to the disk, if they aren't there. Call it now and then. It waits for any
-    /// write that is under way, so it hangs if the disk does.
+    /// read or write that is under way, so it hangs if the disk does.
     pub fn save_back(&self) -> Result<(), Error> {
+        self.reads.wait();
         self.write(|_| Ok(()))?;
         if self.check_saved().is_ok() {
             return Ok(());

@@ -4,10 +4,12 @@
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::Arc;
 use std::sync::Barrier;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
+use redb::{BackendError, StorageBackend, backends::InMemoryBackend};
 use store::{Store, Table};
 
 const TABLE: Table = Table(1);
@@ -162,5 +164,58 @@ fn saving_back_waits_for_a_write_that_hangs() {
         has_begun.wait();
         store.save_back().unwrap();
         assert!(has_ended.load(SeqCst));
+    });
+}
+
+/// A disk whose next read, once `is_armed`, meets the test twice before it ends.
+#[derive(Debug)]
+struct Hanging {
+    disk: InMemoryBackend,
+    is_armed: Arc<AtomicBool>,
+    test: Arc<Barrier>,
+}
+
+impl StorageBackend for Hanging {
+    fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
+        if self.is_armed.swap(false, SeqCst) {
+            (0..2).for_each(|_| _ = self.test.wait());
+        }
+        self.disk.read(offset, out)
+    }
+
+    fn len(&self) -> Result<u64, BackendError> {
+        self.disk.len()
+    }
+
+    fn set_len(&self, len: u64) -> Result<(), BackendError> {
+        self.disk.set_len(len)
+    }
+
+    fn sync_data(&self) -> Result<(), BackendError> {
+        self.disk.sync_data()
+    }
+
+    fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
+        self.disk.write(offset, data)
+    }
+}
+
+#[test]
+fn and_for_a_read_that_hangs_while_other_reads_go_on() {
+    let (is_armed, test) = (Arc::new(AtomicBool::new(false)), Arc::new(Barrier::new(2)));
+    let disk =
+        Hanging { disk: InMemoryBackend::new(), is_armed: is_armed.clone(), test: test.clone() };
+    let (store, table) = (Store::on(disk).unwrap(), store::Table(1));
+    // More than the cache holds.
+    (0..64).for_each(|key| store.write(|it| it.insert(table, &[key], &[0; 100_000])).unwrap());
+    is_armed.store(true, SeqCst);
+    std::thread::scope(|scope| {
+        scope.spawn(|| store.rows(table, &[]).count());
+        test.wait();
+        let saving = scope.spawn(|| store.save_back().unwrap());
+        std::thread::sleep(Duration::from_millis(200));
+        let (is_read, has_waited) = (store.get(table, &[63]).is_ok(), !saving.is_finished());
+        test.wait();
+        assert!(is_read && has_waited);
     });
 }

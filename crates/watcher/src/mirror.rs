@@ -1,6 +1,6 @@
 //! Copies of the rows of Quay that a challenge needs. An honest Quay can give them all again.
 
-use std::{num::NonZeroU32, path::Path, sync::Arc};
+use std::{collections::BTreeMap, num::NonZeroU32, path::Path, sync::Arc};
 
 use anyhow::Context;
 use bitcoin::OutPoint;
@@ -10,7 +10,7 @@ use ledger::{
     bridge::{Lot, LotId, Plan, TreeId},
     codec, keys,
 };
-use parking_lot::RwLock;
+use parking_lot::{RwLock, RwLockUpgradableReadGuard};
 use serde::de::DeserializeOwned;
 use store::{Batch, Fault, Store, Table};
 
@@ -23,9 +23,19 @@ const LOTS: Table = Table(2);
 const SIGNED: Table = Table(3);
 /// Every lot below this has been looked at.
 const COPIED: Table = Table(4);
+/// The outpoint of each lot whose graph was copied. It is on other pages than the graph, so that
+/// damage to that leaves a trace.
+const LISTED: Table = Table(5);
+/// The listed lots whose graphs damage has taken.
+const LOST: Table = Table(6);
+/// One row, while its owner's logbook should have entries.
+const LOGBOOK: Table = Table(7);
 
 /// A lot's row and its signatures.
 pub(crate) type Graph = (Arc<Lot>, Arc<GraphSignatures>);
+
+/// A lot, and where it is on Keelchain.
+pub(crate) type Listed = (LotId, OutPoint);
 
 /// The graphs on this node's disk, or in its memory while that fails. Clones share them.
 #[derive(Clone)]
@@ -77,16 +87,16 @@ impl Mirror {
             let is_same =
                 own.lot_graph(graph.0)?.messages() == state.lot_graph(graph.0)?.messages();
             anyhow::ensure!(is_same, "Quay has changed rows that lot {id} depends on");
-            rows.push((*id, codec::encode(&graph)));
+            rows.push((*id, graph.0.output.outpoint, codec::encode(&graph)));
         }
         let reused = self.store.write(|batch| {
-            for (id, row) in &rows {
+            for (id, _, row) in &rows {
                 if batch.get(LOTS, &key(*id))?.is_some_and(|held| held != *row) {
                     return Ok(Some(*id));
                 }
             }
-            for (id, row) in &rows {
-                batch.insert(LOTS, &key(*id), row)?;
+            for (id, outpoint, row) in &rows {
+                hold(batch, *id, *outpoint, row)?;
                 batch.insert(SIGNED, &key(*id), &codec::encode(&deposit))?;
             }
             Ok(None)
@@ -95,6 +105,20 @@ impl Mirror {
             anyhow::bail!("Quay has given the number {id} to a second lot");
         }
         Ok(self.store.check_saved()?)
+    }
+
+    /// Whether its owner's logbook should have entries. A logbook that is gone can't say so itself.
+    pub fn expects_logbook(&self) -> Result<bool, store::Error> {
+        Ok(self.store.get(LOGBOOK, &[])?.is_some())
+    }
+
+    /// Sets [`Mirror::expects_logbook`].
+    pub fn expect_logbook(&self, is_expected: bool) -> Result<(), store::Error> {
+        match (self.expects_logbook()?, is_expected) {
+            (false, true) => self.store.write(|batch| batch.insert(LOGBOOK, &[], &[])),
+            (true, false) => self.store.write(|batch| batch.remove(LOGBOOK, &[])),
+            _ => Ok(()),
+        }
     }
 
     /// The deposit that must be spent before this one's graph is dropped, if there is one.
@@ -128,8 +152,21 @@ impl Mirror {
         if self.store.is_whole()? {
             return Ok(false);
         }
-        let state = self.state.read();
+        let mut held = BTreeMap::new();
+        for row in self.store.rows(LOTS, &[]) {
+            let lot = codec::decode::<Graph>(&row?.1)?.0.output;
+            held.insert(LotId(lot.number), lot.outpoint);
+        }
+        let (state, listed) = (self.state(), self.lots_from(LotId(0), usize::MAX)?);
         self.store.write(|batch| {
+            for (id, outpoint) in &listed {
+                if batch.get(LOTS, &key(*id))?.is_none() {
+                    batch.insert(LOST, &key(*id), &codec::encode(&(id, outpoint)))?;
+                }
+            }
+            for (id, outpoint) in &held {
+                batch.insert(LISTED, &key(*id), &codec::encode(&(id, outpoint)))?;
+            }
             add_entries(batch, &Vec::from_iter(state.entries()))?;
             batch.clear(COPIED)?;
             batch.mark_whole()
@@ -137,21 +174,27 @@ impl Mirror {
         Ok(true)
     }
 
-    /// Up to `most` of the lots held, from `first` on.
-    pub(crate) fn lots_from(&self, first: LotId, most: usize) -> anyhow::Result<Vec<Arc<Lot>>> {
-        let rows = self.store.rows(LOTS, &key(first)).take(most);
-        rows.map(|row| Ok(codec::decode::<Graph>(&row?.1)?.0)).collect()
+    /// Up to `most` of the lots that it has copied, from `first` on.
+    pub(crate) fn lots_from(&self, first: LotId, most: usize) -> anyhow::Result<Vec<Listed>> {
+        let rows = self.store.rows(LISTED, &key(first)).take(most);
+        rows.map(|row| Ok(codec::decode(&row?.1)?)).collect()
+    }
+
+    /// Those whose graphs damage has taken, and that it hasn't copied again.
+    pub(crate) fn lost(&self) -> anyhow::Result<Vec<Listed>> {
+        self.store.rows(LOST, &[]).map(|row| Ok(codec::decode(&row?.1)?)).collect()
     }
 
     /// A row that it has already stays as it is.
     pub(crate) fn add_rows(&self, rows: &[Entry]) -> anyhow::Result<()> {
-        let mut shared = self.state.write();
+        // Challenges read the state, and must not wait for the disk.
+        let shared = self.state.upgradable_read();
         let new =
             Vec::from_iter(rows.iter().filter(|row| shared.read(&row.key).is_none()).cloned());
         let mut state = shared.clone();
         new.iter().try_for_each(|row| state.restore_entry(&row.key, &row.value))?;
         self.store.write(|batch| add_entries(batch, &new))?;
-        *shared = state;
+        *RwLockUpgradableReadGuard::upgrade(shared) = state;
         Ok(())
     }
 
@@ -163,14 +206,16 @@ impl Mirror {
     ) -> anyhow::Result<()> {
         Ok(self.store.write(|batch| {
             for graph in new {
-                let lot = key(LotId(graph.0.output.number));
+                let id = LotId(graph.0.output.number);
+                let lot = key(id);
                 if batch.get(SIGNED, &lot)?.is_none() || batch.get(LOTS, &lot)?.is_none() {
-                    batch.insert(LOTS, &lot, &codec::encode(graph))?;
+                    hold(batch, id, graph.0.output.outpoint, &codec::encode(graph))?;
                 }
             }
             for id in gone {
-                batch.remove(SIGNED, &key(*id))?;
-                batch.remove(LOTS, &key(*id))?;
+                for table in [SIGNED, LOTS, LISTED, LOST] {
+                    batch.remove(table, &key(*id))?;
+                }
             }
             batch.insert(COPIED, &[], &codec::encode(&copied))
         })?)
@@ -183,6 +228,12 @@ impl Mirror {
 
 fn key(id: LotId) -> [u8; 8] {
     id.0.to_be_bytes()
+}
+
+fn hold(batch: &mut Batch, id: LotId, outpoint: OutPoint, graph: &[u8]) -> Result<(), Fault> {
+    batch.insert(LOTS, &key(id), graph)?;
+    batch.insert(LISTED, &key(id), &codec::encode(&(id, outpoint)))?;
+    batch.remove(LOST, &key(id))
 }
 
 fn add_entries(batch: &mut Batch, rows: &[Entry]) -> Result<(), Fault> {

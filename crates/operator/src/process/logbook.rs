@@ -39,6 +39,9 @@ impl Logbook {
     /// Opens the logbook in `folder`, or starts one.
     pub fn open(folder: &Path, mirror: Mirror) -> anyhow::Result<Self> {
         let store = Arc::new(Store::open(&folder.join("logbook.redb"))?.irreplaceable());
+        if mirror.expects_logbook()? && store.rows(GRAPHS, &[]).next().is_none() {
+            store.write(|batch| batch.mark_lost())?;
+        }
         let consent = folder.join("accept-logbook-loss");
         Ok(Self { store, consent, mirror, began_at: Arc::default() })
     }
@@ -54,8 +57,9 @@ impl Logbook {
         if !self.store.is_whole()? {
             std::fs::remove_file(&self.consent).with_context(|| {
                 let consent = self.consent.display();
-                format!("the logbook was damaged: if Quay is honest, create the file {consent}")
+                format!("the logbook was damaged or deleted: if Quay is honest, create the file {consent}")
             })?;
+            self.mirror.expect_logbook(false)?;
             self.store.write(|batch| batch.mark_whole())?;
         }
         Ok(())
@@ -86,6 +90,7 @@ impl Logbook {
             None => batch.insert(GRAPHS, &lot, &graph).map(|()| true),
         })?;
         self.store.check_saved()?;
+        self.mirror.expect_logbook(true)?;
         Ok(is_first)
     }
 }

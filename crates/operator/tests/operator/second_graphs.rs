@@ -1,5 +1,6 @@
 //! A captured Quay shows a restarted operator a history in which a lot has another graph.
 
+use std::time::Duration;
 use std::{num::NonZero, sync::Arc};
 
 use cosigner::{Answer, Call, Collector, Cosigner, Feed, Identity, Part, Refusal};
@@ -8,10 +9,11 @@ use ledger::{
     NetworkId, State,
     bridge::{LotId, Member, PlanId, View},
 };
+use node::{Alarm, Monitor};
 use operator::Logbook;
 use rehearsal::world::{World, coins};
 use tempfile::{TempDir, tempdir};
-use watcher::Mirror;
+use watcher::{Mirror, Source, Watcher};
 
 struct Captured {
     world: World,
@@ -173,6 +175,60 @@ fn with_a_damaged_logbook_it_signs_no_graph_until_its_owner_accepts_the_loss() {
     std::fs::write(&consent, "").unwrap();
     assert_eq!(it.ask(&disk, honest, view), Ok(()));
     assert!(!consent.exists(), "the next loss needs a consent of its own");
+}
+
+#[test]
+fn nor_with_a_logbook_that_was_deleted_while_it_was_down() {
+    let (it, disk) = (Captured::new(), tempdir().unwrap());
+    let (honest, view) = (&it.world.state, &it.world.view);
+    assert_eq!(it.ask(&disk, honest, view), Ok(()));
+    std::fs::remove_file(disk.path().join("logbook.redb")).unwrap();
+    for _restart in 0..2 {
+        assert!(matches!(it.ask(&disk, &it.forged, view), Err(Refusal::Unkept(_))));
+    }
+    std::fs::write(disk.path().join("accept-logbook-loss"), "").unwrap();
+    for _restart in 0..2 {
+        assert_eq!(it.ask(&disk, honest, view), Ok(()));
+    }
+}
+
+/// Runs a watcher on `disk` until it has all the graphs that `state` gives. Says whether it misses one.
+async fn misses_a_graph(disk: &TempDir, state: &State) -> bool {
+    const NOBODY: &str = "http://127.0.0.1:1";
+    let (monitor, state) = (Monitor::new("watcher"), Arc::new(state.clone()));
+    let rules = state.rules().clone();
+    let network = ledger::Genesis::funded(rules, []).network();
+    let watcher = Watcher {
+        keelchain: keel_client::Client::new(NOBODY),
+        source: Source::Own(Arc::new(move || state.clone())),
+        mirror: Mirror::open(disk.path(), NonZero::<u32>::MIN).unwrap(),
+        quay: quay_client::Client::new(network, [NOBODY]).unwrap(),
+        reporter: None,
+    };
+    let _it_runs_for_ever =
+        tokio::time::timeout(Duration::from_secs(2), watcher.start(&monitor).0).await;
+    monitor.is_raised(Alarm::GraphLost)
+}
+
+#[tokio::test]
+async fn a_graph_that_damage_takes_raises_an_alarm_until_quay_gives_it_again() {
+    let (mut it, disk) = (Captured::new(), tempdir().unwrap());
+    it.world.sign_plan(it.plan);
+    let (honest, mut withholding) = (&it.world.state, it.world.state.clone());
+    assert!(!misses_a_graph(&disk, honest).await);
+
+    let signature = withholding.graphs.remove(&it.lot()).unwrap().in_order()[0].serialize();
+    withholding.lots.remove(&it.lot());
+    let path = disk.path().join("mirror.redb");
+    let mut bytes = std::fs::read(&path).unwrap();
+    while let Some(at) = bytes.windows(signature.len()).position(|it| it == signature) {
+        bytes[at] ^= 1;
+    }
+    std::fs::write(&path, bytes).unwrap();
+    for _restart in 0..2 {
+        assert!(misses_a_graph(&disk, &withholding).await);
+    }
+    assert!(!misses_a_graph(&disk, honest).await);
 }
 
 /// What is left: nothing but its disk knew of the first graph.

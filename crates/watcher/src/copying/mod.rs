@@ -10,7 +10,10 @@ use graph::RosterId;
 use ledger::{Blob, Entry, Key, State, bridge::LotId, codec, keys};
 use serde::de::DeserializeOwned;
 
-use crate::{Mirror, mirror::Graph};
+use crate::{
+    Mirror,
+    mirror::{Graph, Listed},
+};
 
 /// Graphs of 160 operators with vetoes still fit in one read.
 const LOTS_PER_READ: usize = 32;
@@ -80,19 +83,24 @@ pub(crate) struct Copier {
 }
 
 impl Copier {
-    pub(crate) fn new(source: Source, mirror: Mirror) -> anyhow::Result<Self> {
-        Ok(Self {
-            next: mirror.copied()?,
-            source,
-            mirror,
-            unsigned: BTreeSet::new(),
-            pruned: LotId(0),
-        })
+    pub(crate) async fn new(source: Source, mirror: Mirror) -> anyhow::Result<Self> {
+        let (next, pruned) = (LotId(0), LotId(0));
+        let copier = Self { source, mirror, next, unsigned: BTreeSet::new(), pruned };
+        Ok(Self { next: copier.on_disk(Mirror::copied).await?, ..copier })
+    }
+
+    /// A disk can hang, and the thread that challenges and raises alarms must not hang with it.
+    async fn on_disk<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Mirror) -> anyhow::Result<T> + Send + 'static,
+    ) -> anyhow::Result<T> {
+        let mirror = self.mirror.clone();
+        tokio::task::spawn_blocking(move || work(&mirror)).await?
     }
 
     /// Copies the claimed lots and a few more. Returns whether the mirror is now complete.
     pub(crate) async fn step(&mut self, claimed: &[LotId]) -> anyhow::Result<bool> {
-        if self.mirror.take_loss()? {
+        if self.on_disk(Mirror::take_loss).await? {
             self.next = LotId(0);
         }
         let lots = self.copy_rows().await?;
@@ -103,6 +111,9 @@ impl Copier {
         };
         let is_complete = next >= lots;
         let mut wanted: Vec<_> = claimed.iter().filter(|id| **id < lots).copied().collect();
+        if is_complete {
+            wanted.extend(self.on_disk(Mirror::lost).await?.into_iter().map(|(id, _)| id));
+        }
         wanted.extend(self.unsigned.iter().chain(&fresh));
         let mut graphs = Vec::new();
         for ids in wanted.chunks(LOTS_PER_READ) {
@@ -120,13 +131,38 @@ impl Copier {
 
     /// Drops lots that both ledgers are done with. Quay's word alone is not enough.
     pub(crate) async fn prune(&mut self, keelchain: &keel_client::Client) -> anyhow::Result<()> {
-        let held = self.mirror.lots_from(self.pruned, LOTS_PER_PRUNING)?;
+        let first = self.pruned;
+        let held = self.on_disk(move |mirror| mirror.lots_from(first, LOTS_PER_PRUNING)).await?;
         let last = held.last().filter(|_| held.len() == LOTS_PER_PRUNING);
-        self.pruned = LotId(last.map_or(0, |lot| lot.output.number + 1));
-        let outpoints: Vec<_> = held.iter().map(|lot| lot.output.outpoint).collect();
+        self.pruned = LotId(last.map_or(0, |(id, _)| id.0 + 1));
+        self.drop_ended(keelchain, &held).await
+    }
+
+    /// The lots that may still be claimed, and whose graphs damage has taken for good. Call it when
+    /// the mirror is complete, so that Quay has been asked for each.
+    pub(crate) async fn lost(
+        &mut self,
+        keelchain: &keel_client::Client,
+    ) -> anyhow::Result<Vec<LotId>> {
+        let mut lost = self.on_disk(Mirror::lost).await?;
+        if !lost.is_empty() {
+            for lots in lost.chunks(LOTS_PER_PRUNING) {
+                let _lost_until_known_to_be_spent = self.drop_ended(keelchain, lots).await;
+            }
+            lost = self.on_disk(Mirror::lost).await?;
+        }
+        Ok(lost.into_iter().map(|(id, _)| id).collect())
+    }
+
+    async fn drop_ended(
+        &mut self,
+        keelchain: &keel_client::Client,
+        lots: &[Listed],
+    ) -> anyhow::Result<()> {
+        let outpoints: Vec<_> = lots.iter().map(|(_, outpoint)| *outpoint).collect();
         let coins = keelchain.coins(&outpoints, false).await?;
-        let spent = held.iter().zip(coins).filter(|(_, coin)| coin.is_none());
-        let spent: Vec<_> = spent.map(|(lot, _)| LotId(lot.output.number)).collect();
+        let spent = lots.iter().zip(coins).filter(|(_, coin)| coin.is_none());
+        let spent: Vec<_> = spent.map(|((id, _), _)| *id).collect();
         let rows = self.source.read(&spent.iter().map(keys::lots).collect::<Vec<_>>()).await?;
         let mut gone = Vec::new();
         for (id, row) in spent.into_iter().zip(rows) {
@@ -143,7 +179,8 @@ impl Copier {
         keelchain: &keel_client::Client,
         id: LotId,
     ) -> anyhow::Result<bool> {
-        let Some(deposit) = self.mirror.swept_from(id)? else { return Ok(false) };
+        let deposit = self.on_disk(move |mirror| mirror.swept_from(id)).await?;
+        let Some(deposit) = deposit else { return Ok(false) };
         let Some(spender) = keelchain.spenders(&[deposit]).await?.pop().flatten() else {
             return Ok(true);
         };
@@ -167,7 +204,8 @@ impl Copier {
                 Some(Entry { key: key.clone(), value: value? })
             };
             let entries: Option<Vec<_>> = keys.iter().zip(values).map(entry).collect();
-            self.mirror.add_rows(&entries.context("Quay lacks a row that it has counted")?)?;
+            let entries = entries.context("Quay lacks a row that it has counted")?;
+            self.on_disk(move |mirror| mirror.add_rows(&entries)).await?;
         }
         Ok(LotId(counters.lots))
     }
@@ -189,7 +227,6 @@ impl Copier {
     async fn store(&mut self, new: Vec<Graph>, gone: Vec<LotId>) -> anyhow::Result<()> {
         new.iter().for_each(|(lot, _)| _ = self.unsigned.remove(&LotId(lot.output.number)));
         let copied = self.unsigned.first().map_or(self.next, |first| self.next.min(*first));
-        let mirror = self.mirror.clone();
-        tokio::task::spawn_blocking(move || mirror.update(&new, &gone, copied)).await?
+        self.on_disk(move |mirror| mirror.update(&new, &gone, copied)).await
     }
 }

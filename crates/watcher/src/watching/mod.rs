@@ -91,7 +91,7 @@ impl Watcher {
         mut findings: watch::Receiver<Findings>,
         monitor: &Monitor,
     ) -> anyhow::Result<()> {
-        let mut copier = Copier::new(self.source.clone(), self.mirror.clone())?;
+        let mut copier = Copier::new(self.source.clone(), self.mirror.clone()).await?;
         let mut pruned_at = Height::default();
         let complete =
             monitor.metrics().gauge("mirror_complete", "1 while it has all of its graphs");
@@ -117,6 +117,14 @@ impl Watcher {
             if !is_complete {
                 tokio::task::yield_now().await;
                 continue;
+            }
+            match copier.lost(&self.keelchain).await.as_deref() {
+                Ok([]) => monitor.clear(Alarm::GraphLost),
+                Ok(lost @ [first, ..]) => {
+                    let reason = format!("{} in all, from lot {first} on", lost.len());
+                    monitor.raise(Alarm::GraphLost, reason);
+                }
+                Err(error) => monitor.raise(Alarm::GraphLost, format!("{error:#}")),
             }
             if tip.since(pruned_at) >= PRUNE_EVERY_BLOCKS
                 && copier.prune(&self.keelchain).await.is_ok()
