@@ -66,3 +66,7 @@ When [a harbour payout began to keep its users' fees](harbour-fees.md):
 - `fees_never_come_out_of_the_harbour` became `no_fee_but_the_users_own_comes_out_of_the_harbour`. It, `with_no_operator_a_user_is_paid_out_of_the_vault_…` and the books of the audit, the simulation and the search expect the fee to leave the vault, to the unit. The second checker no longer allows a balance to be over by a fee.
 - In two of the `forks::` tests the thief claims lot 2 and not lot 1, since 100 coins and their fee now escape both lots 0 and 1. Their planted bugs are still caught.
 - The planted bug `keep-the-harbour-fee` is now the rule, and `give-back-the-harbour-fee` replaces it.
+
+When the TypeScript client stopped forgetting [a rejected request that landed](reviews-of-the-cures.md#wallets-and-clients):
+
+- `a node that passes a payment on and denies it can't get it made twice` let the third try pay. It now expects that to fail too, and pays only after `dismiss()`.

@@ -34,7 +34,7 @@ The wallet already saved a request before sending it. The flaw was what came nex
 
 A payment stays in the wallet's file from before it is sent until its result has been *printed*. A command that finds its own payment there follows
 that one and says so (`"resumed": true` in JSON). One rule then serves deposits, payments and withdrawals, and needs no flag. The price: someone who
-interrupts a command and really wants a second equal payment must run it twice more, and is told so.
+interrupts a command and really wants a second equal payment must add `--again`, and is told so.
 
 ## Whose "no" counts
 

@@ -62,12 +62,21 @@ The wallet now keeps the rejected requests, and takes the one that landed as thi
 
 **One sequencer could freeze a page (low, reasoned, fixed).** Reads stay with a node while its proofs hold, and the web app never asked the others how far Quay had come. It now does so every minute.
 
+**A rerun paid again once the first request's block was pruned (low, fixed).** The wallet said "landed after all" once and forgot it. No node can say whether that request was accepted or refused, so neither paying nor claiming success is right.
+The payment now stays in the file, and its command fails until it is given `--again`: `a_payment_that_may_have_landed_long_ago_is_made_again_only_when_asked`. In TypeScript the error stays until it is dismissed.
+
+**The record of an interrupted command never expired (low, fixed).** The same command weeks later paid nothing and exited with 0. Dropping old records would pay twice for a late rerun, so after a day that too needs `--again`:
+`a_command_that_was_interrupted_weeks_ago_does_not_pass_for_a_new_one`.
+
+**A deposit that Keelchain dropped was waited for without end (low, fixed).** It is now sent again from the same coins, at the going fee if that is higher, so only one version can be mined. Running the command again does the same for one that is stuck:
+`a_deposit_that_keelchain_drops_is_sent_again_at_the_going_fee_and_minted_once`.
+
+**The TypeScript client didn't follow a seat to its successor (low, fixed).** It had no verdict on a rejected request once 9 founders were gone: `it calls a replaced sequencer's successor, and still does after a restart`.
+
 **Open, all low and reasoned.**
-- The record of an interrupted command never expires. The same command weeks later pays nothing, says why, and exits with 0. So does one that is run while the first still waits.
-- If a request with no answer has landed and its block has been pruned, the rerun fails once, and the next pays again. In TypeScript a rejected request that lands does the same.
+- A deposit that was made with `--no-wait`, or from the web app, is not sent again. Its coins stay in the wallet.
 - A client whose honest nodes are all slower than that wait keeps a false handover until its file or storage is made anew.
-- The TypeScript client doesn't follow a seat to its successor, so it has no verdict on a rejected request once 9 founders are gone.
-- A deposit that is evicted from the mempool is waited for without end, and can't be bumped.
+- A page may call only its own server, and one with no copy of Quay passes calls to the URLs in its network file, not to successors.
 
 **What held, by reading.** A kill at each step of `send`, `withdraw` and `deposit`. The count of refusals, with 3 sequencers and 39 operators lying. The floor across handovers, and reading one's own writes.
 The list of withdrawals when one in its middle is forgotten. Every spelling of an account. The CSV payer's journal.
@@ -130,8 +139,7 @@ Now a peer is sent at most 16 MiB of answers a second, and it grew by 88: `quest
 **Open, all reasoned.**
 
 - Medium: cheats that fill a node's room only for instants, while a large run is leaving, build up no history and can have its follower hung up on. Some hundreds of addresses that sit can still keep large runs in, and some thousands a member's first call.
-- Medium: blocks of the dearest requests can take a lagging follower past 256 MiB, and a node that reads four such runs for strangers. So can two sequencers that read their blocks slowly.
-- Medium: cheats' forwarded requests can fill that channel's queue as the snapshots' was, so that a request waits for the turn of the sequencer that took it.
+- Low: the bounds are for each party, so several sequencers together can pass 256 MiB, and a lying node's longest run still takes 177 MiB to decode. [One leader's full blocks, slow readers and the links' queue](hostile-peers.md#full-blocks-and-the-links) are closed.
 - Low: two networks of strangers can take all 1,024 places for handshakes on a peer address that has no firewall. Whoever overhears a signed call can pose as that member to that node's limiter.
 
 **What held.** `growth::` passed 12 times in 12 on 8 cores, at 182 MiB at most. Its one failure was on code from before a head was charged as it is parsed, when headers took up to 314 MiB.

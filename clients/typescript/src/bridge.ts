@@ -13,6 +13,8 @@ import type * as api from "./types.ts";
 import { Wallet } from "./wallet.ts";
 
 export interface Options {
+  /** Whether to call a replaced sequencer's successor at the URL that it announced. By default it does. */
+  followsSeats?: boolean;
   /** Keeps the floor, the rosters and unanswered requests across runs. Memory, unless given. */
   storage?: Storage;
   /** How long a call goes on trying. 30 seconds, unless given. */
@@ -39,8 +41,12 @@ export class Bridge {
     readonly published: api.Public,
     options: Options = {},
   ) {
-    const { storage = memoryStorage(), timeoutMs = 30_000 } = options;
-    this.quay = new Quay(published.network, published.quay_urls, { storage, timeoutMs });
+    const { storage = memoryStorage(), timeoutMs = 30_000, followsSeats = true } = options;
+    this.quay = new Quay(published.network, published.quay_urls, {
+      storage,
+      timeoutMs,
+      followsSeats,
+    });
     this.keelchain = new Keelchain(published.keelchain_url, timeoutMs);
     this.rosters = new Rosters(published, storage);
     this.board = new Board(this.keelchain, published);

@@ -19,6 +19,22 @@ export class RejectedError extends FerryError {
   override name = "RejectedError";
 }
 
+/**
+ * Nothing was signed, because an earlier request that nodes turned down has had its nonce spent.
+ * Every payment to that payee fails like this until `dismiss` is called.
+ */
+export class MayHaveLandedError extends FerryError {
+  override name = "MayHaveLandedError";
+
+  /** Call `dismiss` once a person has been told, or the balance has been checked. */
+  constructor(readonly dismiss: () => void) {
+    super(
+      "an earlier request that a node turned down may have landed after all, so nothing was " +
+        "signed. Check your balance before you try again",
+    );
+  }
+}
+
 /** A block holds the request, and it changed nothing but for its fee. This is proven and final. */
 export class RefusedError extends FerryError {
   override name = "RefusedError";

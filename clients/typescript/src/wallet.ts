@@ -1,7 +1,14 @@
 import { accountOf, keyOf } from "./accounts.ts";
 import { checkUnits } from "./amounts.ts";
 import type { Bridge, Paging } from "./bridge.ts";
-import { demand, FerryError, RefusedError, RejectedError, UnreachableError } from "./errors.ts";
+import {
+  demand,
+  type FerryError,
+  MayHaveLandedError,
+  RefusedError,
+  RejectedError,
+  UnreachableError,
+} from "./errors.ts";
 import { Deposits, type Payment, type Refund } from "./keelchain/refunds.ts";
 import {
   type DepositOutput,
@@ -193,11 +200,8 @@ export class Wallet {
       // Another call may have taken it meanwhile.
       if (nonce !== this.#rejections.nonceFor(action)) return this.#spend(action);
       if (isSpent) {
-        this.#rejections.forget(nonce);
-        throw new FerryError(
-          "an earlier request that a node turned down may have landed after all, so nothing was " +
-            "signed. Check your balance before you try again",
-        );
+        this.#rejections.markSpent(nonce);
+        throw new MayHaveLandedError(() => this.#rejections.forget(nonce));
       }
     }
     return this.submit(this.sign(action, nonce));

@@ -33,8 +33,10 @@ export async function loadSite(): Promise<Site> {
   const parameters = { ...served, quay_urls, keelchain_url };
   const isDevnet = parameters.network.devnet;
   const devnet = isDevnet ? await ask<Devnet>("devnet") : null;
+  // The page may call no other origin than its own.
+  const options = { storage: localStorage, timeoutMs: PATIENCE_MS, followsSeats: false };
   return {
-    bridge: new Bridge(parameters, { storage: localStorage, timeoutMs: PATIENCE_MS }),
+    bridge: new Bridge(parameters, options),
     parameters,
     hasControls: devnet !== null,
     blockMs: isDevnet ? (devnet?.block_ms ?? null) : REAL_BLOCK_MS,

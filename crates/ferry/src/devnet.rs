@@ -203,6 +203,14 @@ impl Devnet {
     async fn as_alice(&self, command: Command) -> anyhow::Result<()> {
         let wallet = self.alice_file.clone();
         let network = NetworkOptions { network: self.network_file.clone(), keelchain: None };
-        cli::run(cli::Arguments { wallet, network, json: false, no_wait: false, command }).await
+        cli::run(cli::Arguments {
+            wallet,
+            network,
+            json: false,
+            no_wait: false,
+            again: false,
+            command,
+        })
+        .await
     }
 }

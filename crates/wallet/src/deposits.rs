@@ -64,6 +64,7 @@ impl DepositAddress {
 #[allow(missing_docs, reason = "its `Display` describes each variant and its fields")]
 pub enum DepositProgress {
     Unconfirmed,
+    Dropped,
     Signing { refund_height: Height },
     Unswept { refund_height: Height },
     Swept { depth: u32, burial_blocks: u16 },
@@ -79,6 +80,7 @@ impl fmt::Display for DepositProgress {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Unconfirmed => write!(out, "waiting for a Keelchain block"),
+            Self::Dropped => write!(out, "Keelchain has dropped or replaced its payment"),
             Self::Signing { refund_height } => {
                 write!(
                     out,

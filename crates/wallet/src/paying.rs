@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use bitcoin::{FeeRate, Transaction, TxOut};
+use bitcoin::{Amount, FeeRate, Transaction, TxOut};
 use graph::{Coin, Payment};
 use keel_client::Client;
 
@@ -43,4 +43,24 @@ pub async fn payment(
     }
     let held = coins.iter().map(|coin| coin.value).sum();
     Err(Error::TooFewCoins { held, needed: outputs.iter().map(|output| output.value).sum() })
+}
+
+/// A deposit's payment from the same coins at the going fee rate, if that is higher and its change
+/// covers it. Only one of the two can be mined.
+pub(crate) async fn dearer(
+    keelchain: &Client,
+    keys: &Keys,
+    old: &Transaction,
+) -> Result<Option<Transaction>, Error> {
+    let outpoints = Vec::from_iter(old.input.iter().map(|input| input.previous_output));
+    let found = outpoints.iter().zip(keelchain.coins(&outpoints, false).await?);
+    let funding = found.map(|(&outpoint, it)| Some(Coin { outpoint, value: it?.output.value }));
+    let Some(funding) = funding.collect() else { return Ok(None) };
+    let (outputs, fee_rate) = (old.output[..1].to_vec(), fee_rate(keelchain).await?);
+    let new = match (Payment { funding, outputs, fee_rate }).draft(&keys.output()) {
+        Err(graph::Error::InsufficientFunds { .. }) => return Ok(None),
+        draft => draft?.sign(&keys.keelchain)?.finish()?,
+    };
+    let paid = |it: &Transaction| it.output.iter().map(|output| output.value).sum::<Amount>();
+    Ok((paid(&new) < paid(old)).then_some(new))
 }

@@ -40,15 +40,21 @@ export class Quay {
   readonly #floor: Kept<number>;
   readonly #digests = new Map<number, Hex>();
   readonly #surveys = new Map<number, Promise<CertifiedHeader[][]>>();
+  readonly #followsSeats: boolean;
   #fork?: ForkError;
 
-  constructor(network: Network, urls: string[], options: { storage: Storage; timeoutMs: number }) {
+  constructor(
+    network: Network,
+    urls: string[],
+    options: { storage: Storage; timeoutMs: number; followsSeats?: boolean },
+  ) {
     const seats = network.sequencers.length;
     this.nodes = new Nodes(urls, seats - quorum(seats) + 1, options.timeoutMs, seats);
     this.#floor = new Kept(options.storage, `${network.id}/floor`, 0);
     this.#handovers = new Kept(options.storage, `${network.id}/handovers`, []);
     this.#committees = new Committees(network);
-    this.#handovers.get().forEach((handover) => this.#committees.extend(handover));
+    this.#followsSeats = (options.followsSeats ?? true) && this.nodes.urls.length >= seats;
+    this.#extend(this.#handovers.get());
   }
 
   /** The highest block that this client has checked. It takes no read from below it. */
@@ -176,8 +182,16 @@ export class Quay {
     return this.#surveys.get(from)!;
   }
 
-  #takeHandovers(handovers: CertifiedHeader[]): void {
+  #extend(handovers: CertifiedHeader[]): void {
+    const known = this.#committees.handovers.length;
     handovers.forEach((handover) => this.#committees.extend(handover));
+    for (const { header } of this.#followsSeats ? this.#committees.handovers.slice(known) : []) {
+      this.nodes.reseat(header.successor!.seat, header.successor!.url);
+    }
+  }
+
+  #takeHandovers(handovers: CertifiedHeader[]): void {
+    this.#extend(handovers);
     const known = this.#committees.handovers;
     const last = known.at(-1)?.header.height ?? 0;
     // Whatever was certified past the end of an epoch, by that epoch's keys, is false.

@@ -64,6 +64,16 @@ export class Nodes {
     );
   }
 
+  /** Asks `url` in place of whoever had this seat, and counts its "no" as that seat's. */
+  reseat(seat: number, url: string): void {
+    const old = this.#sequencers[seat];
+    if (old === undefined) return;
+    this.#sequencers[seat] = url = url.replace(/\/+$/, "");
+    const kept = this.#sequencers.includes(old) ? this.#urls : this.#without(old);
+    this.#urls = [...new Set([...kept, url])];
+    this.#demote(url);
+  }
+
   /** All of them, starting with the one that last answered well, unless it has failed since. */
   get urls(): string[] {
     return [...this.#urls];
@@ -96,7 +106,7 @@ export class Nodes {
             liars.add(url);
           }
         }
-        if (deniers.size >= Math.min(this.believable, this.#sequencers.length)) {
+        if (deniers.size >= Math.min(this.believable, new Set(this.#sequencers).size)) {
           throw new RejectedError(denial);
         }
       }

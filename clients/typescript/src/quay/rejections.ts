@@ -9,7 +9,7 @@ import { type Action, payeeOf, type SignedRequest } from "./requests.ts";
 const KEPT_MAX = 1_024;
 
 export class Rejections {
-  readonly #kept: Kept<{ nonce: number; payee: Hex }[]>;
+  readonly #kept: Kept<{ nonce: number; payee: Hex; isSpent?: true }[]>;
 
   constructor(storage: Storage, key: string) {
     this.#kept = new Kept(storage, key, []);
@@ -25,10 +25,18 @@ export class Rejections {
     this.#kept.set(this.#without(nonce));
   }
 
-  /** That of a request to the same payee, or else the oldest. */
+  /** From now on it stands in the way of payments to its own payee, and of no others. */
+  markSpent(nonce: number): void {
+    this.#kept.set(
+      this.#kept.get().map((it) => (it.nonce === nonce ? { ...it, isSpent: true } : it)),
+    );
+  }
+
+  /** That of a request to the same payee, or else the oldest that may be unspent. */
   nonceFor(action: Action): number | undefined {
     const kept = this.#kept.get();
-    return (kept.find(({ payee }) => payee === payeeOf(action)) ?? kept[0])?.nonce;
+    const same = kept.filter(({ payee }) => payee === payeeOf(action));
+    return (same.find((it) => it.isSpent) ?? same[0] ?? kept.find((it) => !it.isSpent))?.nonce;
   }
 
   #without(nonce: number) {

@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import {
   Bridge,
+  type MayHaveLandedError,
   parseCoins,
   ProofError,
   RejectedError,
@@ -113,6 +114,9 @@ test("a node that passes a payment on and denies it can't get it made twice", as
   assert.equal(await bridge.balance(shop), 7);
 
   isLying = false;
+  await bridge.wallet(victim.keys).send(strangersAccount(), 1);
+  await assert.rejects(pay(), /may have landed/, "a loop that tries until it succeeds");
+  await pay().catch((error: MayHaveLandedError) => error.dismiss());
   await pay();
   assert.equal(await bridge.balance(shop), 14, "a user who has been told can pay again");
 });

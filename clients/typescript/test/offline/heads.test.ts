@@ -87,3 +87,24 @@ test("a node can't fill the storage by padding a true handover", async (context)
   const kept = storage.getItem(`ferrybridge/${vectors.parameters.network.id}/handovers`)!;
   assert.ok(kept.length < pad.length, `it keeps ${kept.length} characters`);
 });
+
+test("it calls a replaced sequencer's successor, and still does after a restart", async (context) => {
+  const founder = () =>
+    serve(context, async ({ url }) => {
+      const page = heads.handovers.slice(Number(url.searchParams.get("from")));
+      const read = { head: heads.late, values: [] };
+      return { status: 200, json: url.pathname === "/v1/handovers" ? page : read };
+    });
+  const quay_urls = await Promise.all(vectors.parameters.network.sequencers.map(founder));
+  const published = { ...vectors.parameters, quay_urls, keelchain_url: "" };
+  const { quay, storage } = new Bridge(published);
+  await quay.head();
+  const successors = heads.handovers.map(({ header }: any) => header.successor);
+  for (const { nodes } of [quay, new Bridge(published, { storage }).quay]) {
+    for (const { seat, url } of successors) {
+      assert.ok(nodes.urls.includes(url) && !nodes.urls.includes(quay_urls[seat]));
+    }
+  }
+  const fixed = new Bridge(published, { storage, followsSeats: false }).quay.nodes.urls;
+  assert.deepEqual(fixed.toSorted(), quay_urls.toSorted());
+});

@@ -2,6 +2,7 @@
 
 import {
   ForkError,
+  MayHaveLandedError,
   ProofError,
   RefusedError,
   RejectedError,
@@ -17,6 +18,12 @@ export function isLie(error: unknown): boolean {
 /** Whether a request that ended like this may yet be carried out. */
 export function isUnanswered(error: unknown): boolean {
   return error instanceof UnreachableError || error instanceof ProofError;
+}
+
+/** For a payment that a person asked for. They are about to be told, so their next try is meant. */
+export function toBeShown(error: unknown): never {
+  if (error instanceof MayHaveLandedError) error.dismiss();
+  throw error;
 }
 
 export function explain(error: unknown): string {

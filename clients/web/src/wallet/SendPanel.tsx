@@ -1,4 +1,5 @@
 import { accountOf, keyOf } from "@ferrybridge/client";
+import { toBeShown } from "../model/errors.ts";
 import { coins, shorten } from "../model/format.ts";
 import { useSite } from "../site.ts";
 import { Field, useInput } from "../ui/Form.tsx";
@@ -21,7 +22,7 @@ export function SendPanel({ account }: { account: Account }) {
     checkQuayIsUp(account);
     checkAffordable(units + fee, account.quay.value?.balance, "Quay");
     const carryOut = async () => {
-      await account.wallet.send(to, units);
+      await account.wallet.send(to, units).catch(toBeShown);
       return `Sent ${coins(units)} to ${shorten(to)}. The sequencers' certificate was checked.`;
     };
     const rows: Proposal["rows"] = [

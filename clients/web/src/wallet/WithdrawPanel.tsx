@@ -1,4 +1,5 @@
 import { scriptOf } from "@ferrybridge/client";
+import { toBeShown } from "../model/errors.ts";
 import { coins, wait } from "../model/format.ts";
 import { useSite } from "../site.ts";
 import { Field, useInput } from "../ui/Form.tsx";
@@ -25,7 +26,7 @@ export function WithdrawPanel({ account }: { account: Account }) {
     // The same room for a rise in fees as the command line leaves.
     const feeMax = quote.fee + Math.floor(quote.fee / 4);
     const carryOut = async () => {
-      await account.wallet.withdraw({ address, amount: units, feeMax });
+      await account.wallet.withdraw({ address, amount: units, feeMax }).catch(toBeShown);
       return `Quay has confirmed your withdrawal of ${coins(units)}.`;
     };
     const rows: Proposal["rows"] = [

@@ -5,7 +5,7 @@ use tokio::process::Command;
 
 use crate::{
     states, units,
-    user::{FERRY, Town},
+    user::{FERRY, PATIENCE, Town},
 };
 
 #[tokio::test(flavor = "multi_thread")]
@@ -74,6 +74,74 @@ async fn a_command_that_is_tried_until_it_succeeds_pays_once() {
     assert_eq!(units(&bob.run("balance").await["quay"]), 10_000_000);
     alice.run(&send).await;
     assert_eq!(units(&bob.run("balance").await["quay"]), 20_000_000, "this one was meant");
+}
+
+/// A nonce that is spent by a request whose outcome no node shows, as when its block is pruned.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_payment_that_may_have_landed_long_ago_is_made_again_only_when_asked() {
+    let town = Town::start().await;
+    let (alice, bob) = (town.funded_user("alice").await, town.user("bob").await);
+    alice.run("deposit 2").await;
+    let quay = wallet::Bridge::new(town.bridge.public.clone()).unwrap().quay;
+    let (network, amount) = (quay.network(), bitcoin::Amount::from_sat(10_000_000));
+    let action = ledger::Action::Transfer { to: bob.key().id(), amount };
+    let sign = |fee| alice.key().sign(network.id, ledger::Nonce(7), fee, action.clone());
+    assert!(quay.submit(sign(network.fee * 2)).await.unwrap().value.is_accepted());
+    alice.edit_memory(|memory| memory["pending"] = serde_json::json!(sign(network.fee)));
+
+    let send = format!("send 0.1 {}", bob.account());
+    for _ in 0..3 {
+        assert!(alice.fail(&send).await.contains("nothing was sent"));
+        alice.attempt(&format!("send 0.01 {}", alice.account()), "").await.unwrap();
+    }
+    assert_eq!(units(&bob.run("balance").await["quay"]), 10_000_000);
+    alice.run(&format!("{send} --again")).await;
+    alice.run(&send).await;
+    assert_eq!(units(&bob.run("balance").await["quay"]), 30_000_000, "these two were meant");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_command_that_was_interrupted_weeks_ago_does_not_pass_for_a_new_one() {
+    let town = Town::with_no_blocks().await;
+    let alice = town.funded_user("alice").await;
+    alice.interrupt("deposit 2", "unreported").await;
+    alice.edit_memory(|memory| memory["unreported"][0]["began_ms"] = 1.into());
+    for _ in 0..2 {
+        assert!(alice.fail("deposit 2 --no-wait").await.contains("over a day ago"));
+    }
+    town.bridge.controls.mine(1).await.unwrap();
+    assert!(alice.run("deposit 2 --no-wait --again").await["resumed"].is_null());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deposit_that_keelchain_drops_is_sent_again_at_the_going_fee_and_minted_once() {
+    let town = Town::with_no_blocks().await;
+    let (alice, controls) = (town.funded_user("alice").await, &town.bridge.controls);
+    let keelchain = wallet::Bridge::new(town.bridge.public.clone()).unwrap().keelchain;
+    let mut waiting = alice.start_until("deposit 2", "unreported").await;
+    let coin = keelchain.scan(&[alice.script()]).await.unwrap().unspents[0].outpoint;
+    let first = loop {
+        if let Some(spender) = keelchain.spenders(&[coin]).await.unwrap()[0].as_ref() {
+            break spender.txid;
+        }
+    };
+    controls.mine(1).await.unwrap();
+    controls.set_strangers(2.0, 5.0).await.unwrap();
+    let began = std::time::Instant::now();
+    let reorg = keel_client::Reorg { depth: 1, drop: vec![first], ..Default::default() };
+    controls.reorg(&reorg).await.unwrap();
+    while keelchain.spenders(&[coin]).await.unwrap()[0].is_none() {
+        assert!(waiting.try_wait().unwrap().is_none() && began.elapsed() < PATIENCE);
+    }
+    controls.set_strangers(0.0, 1.0).await.unwrap();
+
+    town.bridge.start_mining().await.unwrap();
+    assert!(tokio::time::timeout(PATIENCE, waiting.wait()).await.unwrap().unwrap().success());
+    assert_eq!(
+        states(&alice.run("status").await["deposits"]).iter().filter(|it| **it == "minted").count(),
+        1
+    );
+    assert!(units(&alice.run("balance").await["keelchain"]) > 799_000_000);
 }
 
 #[tokio::test(flavor = "multi_thread")]

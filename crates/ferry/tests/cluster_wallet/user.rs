@@ -138,6 +138,14 @@ impl User {
         child
     }
 
+    /// Changes what the wallet remembers of the network.
+    pub fn edit_memory(&self, edit: impl FnOnce(&mut Value)) {
+        let mut file: Value =
+            serde_json::from_slice(&std::fs::read(&self.wallet).unwrap()).unwrap();
+        edit(file["networks"].as_object_mut().unwrap().values_mut().next().unwrap());
+        std::fs::write(&self.wallet, file.to_string()).unwrap();
+    }
+
     fn memory(&self) -> Value {
         let file: Value = serde_json::from_slice(&std::fs::read(&self.wallet).unwrap()).unwrap();
         file["networks"].as_object().unwrap().values().next().cloned().unwrap_or_default()

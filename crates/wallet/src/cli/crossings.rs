@@ -33,21 +33,35 @@ impl Session {
         ensure!(value >= least, "the smallest deposit is {}", coins(least));
         self.ask_to_go_on()?;
         let output = TxOut { value, script_pubkey: address.script };
-        let outpoint = OutPoint::new(self.pay_on_keelchain(output).await?.compute_txid(), 0);
+        let (mut versions, mut txid) = self.pay_on_keelchain(output).await?;
         eprintln!("Paid {} to the deposit address {shown}", coins(value));
         self.say_how_to_leave();
-        let look = async |bridge: &Bridge| bridge.deposit_progress(outpoint).await;
-        let is_done = |progress: &_| {
-            use DepositProgress::*;
-            !matches!(progress, Unconfirmed | Signing { .. } | Swept { .. })
+        loop {
+            let outpoint = OutPoint::new(txid, 0);
+            match self.follow_deposit(outpoint).await? {
+                DepositProgress::Dropped => txid = self.send_again(&mut versions).await?,
+                progress => return Ok(deposit_line(outpoint, progress)),
+            }
+        }
+    }
+
+    async fn follow_deposit(&mut self, outpoint: OutPoint) -> anyhow::Result<DepositProgress> {
+        use DepositProgress::*;
+        let look = async |bridge: &Bridge| match bridge.deposit_progress(outpoint).await? {
+            Unconfirmed if bridge.keelchain.transaction(outpoint.txid).await?.is_none() => {
+                Ok(Dropped)
+            }
+            progress => Ok(progress),
         };
-        Ok(deposit_line(outpoint, self.follow("deposit", look, is_done).await?))
+        let is_done =
+            |progress: &_| !matches!(progress, Unconfirmed | Signing { .. } | Swept { .. });
+        self.follow("deposit", look, is_done).await
     }
 
     pub(super) async fn withdraw(&mut self, asked: Withdraw) -> anyhow::Result<Report> {
         let to = asked.to.clone().unwrap_or(self.keys.address());
         let payment = Payment::Withdrawal { script: to.script_pubkey(), amount: asked.amount };
-        let first = match (!asked.quote).then(|| self.resume(payment)).flatten() {
+        let first = match (!asked.quote).then(|| self.resume(payment)).transpose()?.flatten() {
             Some(Made::OnQuay(_, number)) => number,
             _ => {
                 let (script, amount) = (to.script_pubkey(), asked.amount);

@@ -9,7 +9,7 @@ use quay_proof::CertifiedHeader;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
-use super::payments::{Made, Payment};
+use super::payments::Record;
 use crate::Keys;
 
 /// The file's contents. Only its owner can read it.
@@ -27,12 +27,15 @@ pub(super) struct Memory {
     pub(super) floor: Height,
     /// A request that was sent with no answer yet. It is sent again, never signed again.
     pub(super) pending: Option<Request>,
+    /// When the latest request was first sent.
+    #[serde(default)]
+    pub(super) sent_ms: u64,
     /// The latest payments, if nodes said no to them. They share a nonce, which the next takes over.
     #[serde(default)]
     pub(super) rejections: Vec<Request>,
-    /// Payments that were made by commands which didn't live to say so.
+    /// Payments that were made, or may have been, by commands which didn't live to say so.
     #[serde(default)]
-    pub(super) unreported: Vec<(Payment, Made)>,
+    pub(super) unreported: Vec<Record>,
     /// The changes of sequencers, so that retired keys can't pass for the committee.
     #[serde(default)]
     pub(super) handovers: Vec<CertifiedHeader>,

@@ -1,6 +1,7 @@
 //! `ferry wallet`: one command for each thing that a user does.
 
 mod crossings;
+mod depositing;
 mod file;
 mod network;
 mod overview;
@@ -39,6 +40,9 @@ pub struct Arguments {
     /// Return once the request is made; `status` shows the rest.
     #[arg(long, global = true)]
     pub no_wait: bool,
+    /// Pay even if an earlier run of this command has made the same payment, or may have.
+    #[arg(long, global = true)]
+    pub again: bool,
     /// What to do.
     #[command(subcommand)]
     pub command: Command,
@@ -136,7 +140,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
 }
 
 async fn perform(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { wallet, network, json, no_wait, command } = arguments;
+    let Arguments { wallet, network, json, no_wait, again, command } = arguments;
     if let Command::New | Command::Restore = command {
         let is_new = matches!(command, Command::New);
         let mnemonic = if is_new { Keys::new_mnemonic() } else { read_words()? };
@@ -146,6 +150,7 @@ async fn perform(arguments: Arguments) -> anyhow::Result<()> {
         return Ok(());
     }
     let mut session = Session::open(&wallet, network.load()?, !no_wait)?;
+    session.pays_again = again;
     let mut report = match command {
         Command::New | Command::Restore => unreachable!("they need no session"),
         Command::Balance => session.balance().await,

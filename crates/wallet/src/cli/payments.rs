@@ -1,22 +1,45 @@
 //! Making a payment once, however often its command is interrupted and run again.
 //!
 //! A payment stays in the wallet's file from before it is sent until its result has been printed.
-//! A command that finds its own payment there finishes that one, and makes no other.
+//! A command that finds its own payment there finishes that one, and makes no other. If it can't tell
+//! that finishing it is what the user means, it fails until it is given `--again`.
 
-use anyhow::{Context, bail, ensure};
-use bitcoin::{Amount, ScriptBuf, Transaction, TxOut};
-use keel_client::Refusal;
+use std::time::SystemTime;
+
+use anyhow::{Context, ensure};
+use bitcoin::{Amount, ScriptBuf, Transaction};
 use ledger::{AccountAddress, AccountId, Action, Request, RequestId, bridge::BridgeAction};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::{Report, Session, coins};
-use crate::{Error, paying};
+use crate::Error;
 
 const RESUMED: &str = "An earlier run of this command made this payment and was interrupted, so no \
-                       other is made. To pay a second time, run it again once it has finished.";
+                       other is made. To pay a second time, add --again.";
 const LANDED: &str = "An earlier run of this command was told that this payment was rejected. It has \
                       landed after all, so no other is made.";
+
+const IN_DOUBT: &str = "nothing was sent, because an earlier request for this payment may have landed \
+                        after all; look at `ferry wallet balance` and `status`, and add --again to pay";
+const LONG_AGO: &str = "nothing was sent, because a run of this command made the same payment over a \
+                        day ago and was interrupted; `ferry wallet status` and `balance` show what \
+                        came of it, and --again makes another";
+/// After this long, an equal command is as likely to mean a new payment as the old one.
+const RESUMED_WITHIN_MS: u64 = 24 * 60 * 60 * 1000;
+
+/// A payment whose result nobody has been told.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Record {
+    pub(super) payment: Payment,
+    /// Missing if its nonce is spent, and no node shows by what.
+    pub(super) made: Option<Made>,
+    pub(super) began_ms: u64,
+}
+
+pub(super) fn now_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |it| it.as_millis() as u64)
+}
 
 /// What a command pays. Fees are left out, as they may differ from one run to the next.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,8 +56,9 @@ pub(super) enum Payment {
 pub(super) enum Made {
     /// Quay accepted this request, and gave this number to what it made.
     OnQuay(RequestId, Option<u64>),
-    /// This transaction is signed, and may have been sent.
-    OnKeelchain(Transaction),
+    /// These transactions are signed, and may have been sent. They spend the same coins, and each
+    /// pays a higher fee than the one before.
+    OnKeelchain(Vec<Transaction>),
 }
 
 impl Payment {
@@ -58,7 +82,7 @@ impl Session {
         let network = self.bridge.quay.network();
         let (key, fee) = (to.on(network)?, network.fee);
         ensure!(amount > Amount::ZERO, "the amount must be more than nothing");
-        let id = match self.resume(Payment::Send { to: key, amount }) {
+        let id = match self.resume(Payment::Send { to: key, amount })? {
             Some(Made::OnQuay(id, _)) => id,
             _ => {
                 self.pay_on_quay(self.signer.sign(fee, Action::Transfer { to: key, amount }))
@@ -73,46 +97,25 @@ impl Session {
     }
 
     /// Notes that this command is for `payment`, and returns how an earlier run made it, if one did.
-    pub(super) fn resume(&mut self, payment: Payment) -> Option<Made> {
-        let mut unreported = self.memory().unreported.iter();
-        let made = unreported.find(|(it, _)| *it == payment).map(|(_, made)| made.clone());
-        self.payment = Some(payment);
-        self.is_resumed = made.is_some();
-        made.inspect(|_| eprintln!("{RESUMED}"))
+    pub(super) fn resume(&mut self, payment: Payment) -> anyhow::Result<Option<Made>> {
+        self.payment = Some(payment.clone());
+        if self.pays_again {
+            self.memory().unreported.retain(|it| it.payment != payment);
+        }
+        let record = self.memory().unreported.iter().find(|it| it.payment == payment).cloned();
+        let Some(Record { made, began_ms, .. }) = record else { return Ok(None) };
+        ensure!(made.is_some(), IN_DOUBT);
+        ensure!(now_ms().saturating_sub(began_ms) < RESUMED_WITHIN_MS, LONG_AGO);
+        eprintln!("{RESUMED}");
+        (self.began_ms, self.is_resumed) = (Some(began_ms), true);
+        Ok(made)
     }
 
     /// Forgets this command's payment. Call it once the user has been told the result.
     pub(super) fn finish(&mut self) -> anyhow::Result<()> {
-        let Some(payment) = self.payment.take() else { return Ok(()) };
-        self.memory().unreported.retain(|(it, _)| *it != payment);
+        let Some(began_ms) = self.began_ms.take() else { return Ok(()) };
+        self.memory().unreported.retain(|it| it.began_ms != began_ms);
         self.save()
-    }
-
-    /// Pays `output` from the wallet's Keelchain coins, unless an earlier run did.
-    pub(super) async fn pay_on_keelchain(&mut self, output: TxOut) -> anyhow::Result<Transaction> {
-        let payment = Payment::Deposit { amount: output.value };
-        let keelchain = self.bridge.keelchain.clone();
-        let transaction = match self.resume(payment.clone()) {
-            Some(Made::OnKeelchain(transaction)) => transaction,
-            _ => {
-                let transaction = paying::payment(&keelchain, &self.keys, vec![output]).await?;
-                self.memory().unreported.push((payment, Made::OnKeelchain(transaction.clone())));
-                self.save()?;
-                transaction
-            }
-        };
-        match keelchain.send(&transaction).await {
-            Ok(_) | Err(keel_client::Error::Refused(Refusal::AlreadyMined, _)) => Ok(transaction),
-            Err(error @ keel_client::Error::Refused(..)) => {
-                // A node says the same of a mined transaction whose outputs are all spent.
-                if keelchain.transaction(transaction.compute_txid()).await?.is_some() {
-                    return Ok(transaction);
-                }
-                self.finish()?;
-                Err(error.into())
-            }
-            Err(error) => Err(error).context("it may have been sent; run the same command again"),
-        }
     }
 
     /// Returns the id of the request that landed, and the number of what it made.
@@ -121,12 +124,17 @@ impl Session {
         request: Request,
     ) -> anyhow::Result<(RequestId, Option<u64>)> {
         let request = self.in_place_of_rejected(request).await?;
-        Ok((request.id(), self.carry_out(request).await?))
+        let made = (request.id(), self.carry_out(request).await?);
+        self.began_ms = Some(self.memory().sent_ms);
+        Ok(made)
     }
 
     /// Saves the request before sending it, so that a later run sends the same one again.
     pub(super) async fn carry_out(&mut self, request: Request) -> anyhow::Result<Option<u64>> {
-        self.memory().pending = Some(request.clone());
+        let memory = self.memory();
+        if memory.pending.replace(request.clone()).as_ref() != Some(&request) {
+            memory.sent_ms = now_ms();
+        }
         self.save()?;
         let outcome = self.bridge.carry_out(request.clone()).await;
         if let Err(Error::Quay(error @ quay_client::Error::Unavailable(_))) = outcome {
@@ -141,7 +149,8 @@ impl Session {
             memory.rejections.retain(|it| !is_proven && *it != request);
             memory.rejections.extend((!is_proven).then(|| request.clone()));
             let made = outcome.as_ref().map(|number| Made::OnQuay(request.id(), *number));
-            memory.unreported.extend(made.ok().map(|made| (payment, made)));
+            let record = |made| Record { payment, made: Some(made), began_ms: memory.sent_ms };
+            memory.unreported.extend(made.ok().map(record));
         }
         self.save()?;
         Ok(outcome?)
@@ -153,24 +162,36 @@ impl Session {
     async fn in_place_of_rejected(&mut self, request: Request) -> anyhow::Result<Request> {
         let rejections = self.memory().rejections.clone();
         let Some(nonce) = rejections.last().map(|it| it.nonce) else { return Ok(request) };
-        if self.bridge.quay.account(&self.signer.id()).await?.value.nonces.is_spent(nonce) {
-            for earlier in rejections {
-                if Payment::of(&earlier.action) == self.payment
-                    && self.bridge.quay.outcome(earlier.id()).await?.is_some()
-                {
-                    eprintln!("{LANDED}");
-                    self.is_resumed = true;
-                    return Ok(earlier);
-                }
-            }
-            self.memory().rejections.clear();
-            self.save()?;
-            bail!(
-                "nothing was sent, because the request that was last reported as rejected has landed \
-                 after all; look at `ferry wallet balance` and `status` before you try again"
-            );
+        if !self.bridge.quay.account(&self.signer.id()).await?.value.nonces.is_spent(nonce) {
+            let network = self.bridge.quay.network().id;
+            return Ok(self.keys.account.sign(network, nonce, request.fee, request.action));
         }
-        let network = self.bridge.quay.network().id;
-        Ok(self.keys.account.sign(network, nonce, request.fee, request.action))
+        let began_ms = self.memory().sent_ms;
+        let may_resume = !self.pays_again && now_ms().saturating_sub(began_ms) < RESUMED_WITHIN_MS;
+        for earlier in rejections.iter().filter(|_| may_resume) {
+            if Payment::of(&earlier.action) == self.payment
+                && self.bridge.quay.outcome(earlier.id()).await?.is_some()
+            {
+                eprintln!("{LANDED}");
+                self.is_resumed = true;
+                return Ok(earlier.clone());
+            }
+        }
+        let asked_for = self.payment.clone().filter(|_| self.pays_again);
+        let payments = rejections.iter().filter_map(|it| Payment::of(&it.action));
+        let in_doubt = payments.filter(|it| Some(it) != asked_for.as_ref());
+        self.memory().unreported.extend(in_doubt.map(|payment| Record {
+            payment,
+            made: None,
+            began_ms,
+        }));
+        self.memory().rejections.clear();
+        self.save()?;
+        ensure!(
+            self.pays_again,
+            "nothing was sent, because the request that was last reported as rejected has landed \
+             after all; look at `ferry wallet balance` and `status` before you try again"
+        );
+        Ok(request)
     }
 }

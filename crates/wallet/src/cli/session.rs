@@ -22,6 +22,10 @@ pub(super) struct Session {
     pub(super) signer: Signer,
     /// The payment that this command is for.
     pub(super) payment: Option<Payment>,
+    /// When it was begun, which tells its record from that of an equal one in another terminal.
+    pub(super) began_ms: Option<u64>,
+    /// Whether the user has asked for it even if it was made before.
+    pub(super) pays_again: bool,
     /// Whether an earlier run had made it.
     pub(super) is_resumed: bool,
     /// What the user has been warned of.
@@ -43,6 +47,8 @@ impl Session {
             keys,
             signer,
             payment: None,
+            began_ms: None,
+            pays_again: false,
             is_resumed: false,
             warnings: Vec::new(),
             waits,
