@@ -37,7 +37,13 @@ export interface Roster {
 /** The network file: what identifies a bridge, and where to reach it. */
 export interface Public {
   network: Network;
-  settings: { params: Params; deposit_min: number; withdrawal_min: number };
+  settings: {
+    params: Params;
+    deposit_min: number;
+    withdrawal_min: number;
+    /** A lender's fee for each block that it saves a depositor. */
+    advance_millionths: number;
+  };
   /** The founders. */
   roster: Roster;
   /** Sequencers, operators or relays. None of them is trusted. */
@@ -67,6 +73,8 @@ export interface DepositQuote {
   amount: number;
   fee: number;
   minted: number;
+  /** The most that a lender would take of that, if the address is fast. */
+  advance_fee: number;
   fee_rate: number;
   expected_blocks: number;
   refund_blocks: number;

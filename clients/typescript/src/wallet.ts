@@ -72,18 +72,34 @@ export class Wallet {
     return (await this.#coins()).reduce((sum, coin) => sum + coin.value, 0);
   }
 
-  /** An address that any wallet can pay, any number of times. Quay is looking out for it. */
-  async depositAddress(): Promise<string> {
-    const [{ board, quay, rosters }, { accountKey, refundKey }] = [this.bridge, this.keys];
+  /**
+   * An address that any wallet can pay, any number of times. Quay is looking out for it.
+   *
+   * With `fast`, lenders may advance the deposits that reach it from now on. Left out, that stays as
+   * it is. A change costs Quay's fee, except that a new account turns it on for nothing.
+   */
+  async depositAddress(choice: { fast?: boolean } = {}): Promise<string> {
+    const [{ board, quay, rosters, network }, { refundKey }] = [this.bridge, this.keys];
     const { roster, signpost } = await rosters.toPay(quay, board);
-    const opening = { bridge: { open_address: { roster, refund_key: refundKey } } };
+    const fast = choice.fast ?? (await this.#opened(roster))?.fast ?? false;
+    const action = { bridge: { open_address: { roster, refund_key: refundKey, fast } } };
     try {
-      await quay.submit(this.sign(opening));
+      await quay.submit(this.sign(action));
     } catch (error) {
-      const isOpen = () => quay.get(rows.openAddress(roster, accountKey, refundKey));
-      if (!(error instanceof RejectedError && (await isOpen()))) throw error;
+      const opened = error instanceof RejectedError ? await this.#opened(roster) : null;
+      if (!opened) throw error;
+      if (choice.fast !== undefined && opened.fast !== fast) {
+        const paid = { nonce: this.#nextNonce++, fee: network.fee, action };
+        await quay.submit(signRequest(this.keys, network.id, paid));
+      }
     }
     return depositOutput(signpost, this.bridge.params, this.keys).address;
+  }
+
+  /** Whether lenders may advance deposits to {@link depositAddress}. */
+  async isFast(): Promise<boolean> {
+    const { roster } = await this.bridge.rosters.toPay(this.bridge.quay, this.bridge.board);
+    return (await this.#opened(roster))?.fast ?? false;
   }
 
   /** Pays an address from the user's Keelchain coins, and returns the payment's outpoint. */
@@ -99,9 +115,9 @@ export class Wallet {
   }
 
   /** Pays the deposit address, unless the amount is one that would not be minted. */
-  async deposit(amount: number): Promise<string> {
+  async deposit(amount: number, choice: { fast?: boolean } = {}): Promise<string> {
     await this.bridge.quoteDeposit(amount);
-    return this.pay(await this.depositAddress(), amount);
+    return this.pay(await this.depositAddress(choice), amount);
   }
 
   async send(account: string, amount: number): Promise<Confirmed> {
@@ -205,6 +221,11 @@ export class Wallet {
       }
     }
     return this.submit(this.sign(action, nonce));
+  }
+
+  #opened(roster: number) {
+    const { accountKey, refundKey } = this.keys;
+    return this.bridge.quay.get(rows.openAddress(roster, accountKey, refundKey));
   }
 
   async #payment(address: string, amount: number, coins: Coin[]) {

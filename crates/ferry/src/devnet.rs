@@ -21,7 +21,7 @@ use ledger::AccountAddress;
 use node::Shutdown;
 use wallet::{
     Keys,
-    cli::{self, Command, NetworkOptions, WalletFile, Withdraw},
+    cli::{self, Command, Deposit, NetworkOptions, WalletFile, Withdraw},
 };
 
 /// Marks a folder as a devnet's, so that no other is ever emptied. A running devnet locks it.
@@ -41,6 +41,9 @@ pub struct Arguments {
     /// How many watchers there are besides the operators.
     #[arg(long, default_value_t = 1)]
     watchers: usize,
+    /// How many lenders advance fast deposits.
+    #[arg(long, default_value_t = 1)]
+    lenders: usize,
     /// Milliseconds between Keelchain blocks.
     #[arg(long, default_value_t = 2_000)]
     block_ms: u64,
@@ -133,6 +136,7 @@ impl Devnet {
     ) -> anyhow::Result<Self> {
         let Arguments { sequencers, operators, watchers, block_ms, .. } = *arguments;
         let mut blueprint = Blueprint::new(sequencers, operators, watchers, block_ms);
+        blueprint.lenders = arguments.lenders;
         blueprint.set(&arguments.set)?;
         eprintln!(
             "Starting Keelchain, {sequencers} sequencers, {operators} operators and {watchers} more watching..."
@@ -179,7 +183,10 @@ impl Devnet {
         println!("\nWeb app    {web_url}\nQuay       {relay_url}");
         println!("Keelchain  {}", public.keelchain_url);
         println!("\nAlice has 100 coins on Keelchain. She deposits 2:\n\n$ ferry wallet deposit 2");
-        self.as_alice(Command::Deposit { amount: Some(Amount::from_int_btc(2)) }).await?;
+        let two = || Deposit { amount: Some(Amount::from_int_btc(2)), ..Deposit::default() };
+        self.as_alice(Command::Deposit(two())).await?;
+        println!("\nThen 2 more, in a hurry:\n\n$ ferry wallet deposit 2 --fast");
+        self.as_alice(Command::Deposit(Deposit { fast: true, ..two() })).await?;
         println!("\nAnd takes 1 out again:\n\n$ ferry wallet withdraw 1");
         let withdraw = Withdraw { amount: Amount::ONE_BTC, to: None, max_fee: None, quote: false };
         self.as_alice(Command::Withdraw(withdraw)).await?;

@@ -5,8 +5,8 @@ use std::{cmp::Reverse, collections::BTreeSet, fmt};
 use bitcoin::{Address, Amount, FeeRate, OutPoint, ScriptBuf, Transaction, Txid, key::Keypair};
 use graph::{Coin, Context, DepositTerms, Refund, RosterId, output::DepositOutput};
 use ledger::{
-    Refusal, Rejection, Request, Signer,
-    bridge::{AddressId, BridgeAction, BridgeRefusal, DepositStatus},
+    Action, Key, Refusal, Rejection, Request, Signer,
+    bridge::{self, AddressId, BridgeAction, BridgeRefusal, DepositStatus},
     keys,
 };
 use params::Height;
@@ -36,13 +36,14 @@ impl DepositAddress {
         Address::from_script(&self.script, keel_client::NETWORK).expect("it is a taproot script")
     }
 
-    /// The free request that makes Quay look out for it. `signer` is its account.
-    pub fn opening(&self, signer: &Signer) -> Request {
+    /// What makes Quay look out for it, and says whether lenders may advance its deposits.
+    pub fn opening(&self, fast: bool) -> Action {
         let Self { roster, terms: DepositTerms { refund_key, .. }, .. } = *self;
-        signer.sign(
-            Amount::ZERO,
-            BridgeAction::OpenAddress { roster, refund_key, fast: false }.into(),
-        )
+        BridgeAction::OpenAddress { roster, refund_key, fast }.into()
+    }
+
+    fn row(&self) -> Key<bridge::Address> {
+        keys::addresses(&AddressId::of(self.roster, &self.terms))
     }
 
     /// Takes a deposit back. Keelchain accepts this once the deposit is `refund_blocks` deep.
@@ -68,6 +69,7 @@ pub enum DepositProgress {
     Signing { refund_height: Height },
     Unswept { refund_height: Height },
     Swept { depth: u32, burial_blocks: u16 },
+    Advanced { amount: Amount },
     Minted { amount: Amount, sweep: Txid },
     Settled { sweep: Txid },
     Unsweepable { refund_height: Height },
@@ -92,6 +94,9 @@ impl fmt::Display for DepositProgress {
             }
             Self::Swept { depth, burial_blocks } => {
                 write!(out, "swept into the vault, {depth} of {burial_blocks} blocks deep")
+            }
+            Self::Advanced { amount } => {
+                write!(out, "a lender advanced {} on Quay, for good", crate::coins(*amount))
             }
             Self::Minted { amount, .. } => {
                 write!(out, "minted {} on Quay", crate::coins(*amount))
@@ -131,9 +136,35 @@ impl Bridge {
 
     /// Makes sure that Quay looks out for an address. It then finds earlier payments too.
     pub async fn open(&self, signer: &Signer, address: &DepositAddress) -> Result<(), Error> {
+        let opening = address.opening(self.is_fast(address).await?);
+        self.send_opening(signer.sign(Amount::ZERO, opening)).await
+    }
+
+    /// Whether lenders may advance the deposits that reach an address from now on.
+    pub async fn is_fast(&self, address: &DepositAddress) -> Result<bool, Error> {
+        Ok(self.quay.read(&address.row()).await?.value.is_some_and(|row| row.fast))
+    }
+
+    /// Changes that. It costs Quay's fee, except that a new account turns it on for nothing.
+    pub async fn set_fast(
+        &self,
+        signer: &Signer,
+        address: &DepositAddress,
+        fast: bool,
+    ) -> Result<(), Error> {
+        let paying = |fee| self.send_opening(signer.sign(fee, address.opening(fast)));
+        match paying(Amount::ZERO).await {
+            Err(Error::Quay(quay_client::Error::Rejected(Rejection::FeeTooLow { .. }))) => {
+                paying(self.quay.network().fee).await
+            }
+            answer => answer,
+        }
+    }
+
+    async fn send_opening(&self, request: Request) -> Result<(), Error> {
         const ALREADY_OPEN: Rejection =
             Rejection::WouldBeRefused(Refusal::Bridge(BridgeRefusal::AlreadyDone));
-        match self.carry_out(address.opening(signer)).await {
+        match self.carry_out(request).await {
             Ok(_) => Ok(()),
             Err(Error::Quay(quay_client::Error::Rejected(reason))) if reason == ALREADY_OPEN => {
                 Ok(())
@@ -145,8 +176,8 @@ impl Bridge {
     /// An address's latest deposits on Quay's word, and all its unspent ones on Keelchain's. They
     /// are roughly newest first: those that Quay doesn't list come before those that it does.
     pub async fn deposits_to(&self, address: &DepositAddress) -> Result<Vec<OutPoint>, Error> {
-        let key = keys::addresses(&AddressId::of(address.roster, &address.terms));
-        let listed = self.quay.read(&key).await?.value.map(|row| row.deposits).unwrap_or_default();
+        let row = self.quay.read(&address.row()).await?.value;
+        let listed = row.map(|row| row.deposits).unwrap_or_default();
         let mut all = self.unspent_deposits(address).await?;
         all.retain(|outpoint| !listed.contains(outpoint));
         all.extend(listed.into_iter().rev());
@@ -166,8 +197,23 @@ impl Bridge {
 
     /// How far a deposit has come.
     pub async fn deposit_progress(&self, outpoint: OutPoint) -> Result<DepositProgress, Error> {
+        use DepositProgress::*;
         let row = self.quay.read(&keys::deposits(&outpoint)).await?.value;
-        let status = match row.map(|deposit| deposit.status) {
+        let advance = row.as_ref().and_then(|deposit| deposit.advance);
+        Ok(match (self.progress_of_mint(outpoint, row.map(|it| it.status)).await?, advance) {
+            // One that has timed out is still its owner's to take back.
+            (progress @ (Refundable | Refunding { .. } | Refunded { .. }), _)
+            | (progress, None) => progress,
+            (_, Some(advance)) => Advanced { amount: advance.paid },
+        })
+    }
+
+    async fn progress_of_mint(
+        &self,
+        outpoint: OutPoint,
+        status: Option<DepositStatus>,
+    ) -> Result<DepositProgress, Error> {
+        let status = match status {
             Some(DepositStatus::Minted { amount, sweep, .. }) => {
                 return Ok(DepositProgress::Minted { amount, sweep });
             }

@@ -83,7 +83,15 @@ export const rosterId = row(20, [], (from) => from.number());
 /** Present while Quay looks out for the address. */
 export const openAddress = (roster: number, account: Hex, refundKey: Hex) => {
   const id = digest("bridge/address", varint(roster), raw32(account), raw32(refundKey));
-  return row(30, [id32(hex.encode(id))], () => true);
+  return row(30, [id32(hex.encode(id))], (from) => ({
+    roster: from.number(),
+    account: from.raw32(),
+    refundKey: from.raw32(),
+    outputKey: from.id32(),
+    serial: from.number(),
+    deposits: from.list(() => `${from.txid()}:${from.number()}`),
+    fast: from.byte() === 1,
+  }));
 };
 
 type DepositStatus =

@@ -15,7 +15,8 @@ export function depositCrossings(rows: Deposit[], payments: Payment[], clock: Cl
   const paid = new Map(payments.map((payment) => [payment.outpoint, payment]));
   const known = new Set(rows.map((row) => row.outpoint));
   // One that a reorg took and the mempool doesn't hold was replaced, and its successor is listed.
-  const live = rows.filter((row) => row.state !== "reorged" || paid.has(row.outpoint));
+  const isReplaced = (row: Deposit) => row.state === "reorged" && !paid.has(row.outpoint);
+  const live = rows.filter((row) => row.advanced !== null || !isReplaced(row));
   return [
     ...live.map((row) => crossing(paid.get(row.outpoint) ?? paymentOf(row), row, clock)),
     ...payments.filter((it) => !known.has(it.outpoint)).map((it) => crossing(it, null, clock)),
@@ -45,6 +46,14 @@ function crossing(payment: Payment, row: Deposit | null, clock: Clock): Crossing
     : { name: "Payment", txid: outpoint, isMined: mined_height !== null };
   const common = { ...base, carrier };
 
+  if (row && row.advanced !== null) {
+    facts.push(["Advanced", coins(row.advanced)], ["Fee", coins(value - row.advanced)]);
+    // One that has timed out is still its owner's to take back.
+    if (!payment.refundable && !spender?.is_refund) {
+      const steps = [PAID, { title: "Advanced on Quay by a lender" }];
+      return { ...base, carrier: null, status: "Advanced", tone: "good", steps, done: 2 };
+    }
+  }
   if (row?.state === "minted") {
     facts.push(["Minted", coins(row.minted ?? 0)], ["Fee", coins(value - (row.minted ?? 0))]);
     return { ...common, status: "Minted", tone: "good", steps: minting(null, clock), done: 4 };

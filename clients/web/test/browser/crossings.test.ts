@@ -102,3 +102,27 @@ async function scanQrCode(page: Page): Promise<string | undefined> {
   );
   return jsQR(pixels, QR_PIXELS, QR_PIXELS)?.data;
 }
+
+test("a fast deposit shows its fee first, and is advanced by a lender", (t) =>
+  inWorld(t, async ({ devnet, arrive }) => {
+    const alice = await arrive(devnet.webUrl);
+    await alice.createWallet();
+    await alice.getTestCoins();
+    const fast = (checked: boolean) => alice.page.getByRole("checkbox", { name: "Fast", checked });
+    await alice.sees(/^For at most 0\.012%/);
+    await alice.press(fast(false));
+    await fast(true).waitFor();
+
+    await alice.type("Or deposit from this wallet", "2");
+    await alice.press("Review deposit");
+    await alice.sees("at most 0.00024 coins");
+    await checkAccessible(alice.page);
+    await alice.press("Confirm deposit");
+    await alice.sees("Advanced", alice.crossing("Deposit of 2 coins").locator("summary"));
+    const advanced = await alice.balance("Quay", (units) => units > parseCoins("1.9996"));
+
+    // Turning it off costs Quay's fee.
+    await alice.press(fast(true));
+    await fast(false).waitFor();
+    await alice.balance("Quay", (units) => units < advanced);
+  }));

@@ -31,7 +31,8 @@ async fn the_tour_crosses_both_ways_and_ctrl_c_stops_every_node() {
         tour += &tokio::time::timeout(PATIENCE, lines.next_line()).await.unwrap().unwrap().unwrap();
     }
     assert!(tour.contains("minted 1.9999") && tour.contains("of 1 coin: paid by"), "{tour}");
-    assert_eq!(nodes_in(folder.path()), 1 + 4 + 4 + 1 + 1);
+    assert!(tour.contains("a lender advanced 1.999"), "{tour}");
+    assert_eq!(nodes_in(folder.path()), 1 + 4 + 4 + 1 + 1 + 1);
     assert!(!devnet(folder.path()).status().await.unwrap().success(), "the folder is in use");
 
     Command::new("sh")

@@ -1,6 +1,7 @@
 //! `ferry wallet` and `ferry devnet`, run as a user would, against real processes.
 #![allow(clippy::unwrap_used, reason = "a test's helpers may panic too")]
 
+mod advances;
 mod devnet;
 mod mistakes;
 mod signposts;

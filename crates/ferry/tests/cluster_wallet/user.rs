@@ -38,9 +38,15 @@ impl Town {
 
     /// Keelchain mines only on demand.
     pub async fn with_no_blocks() -> Self {
+        Self::with_lenders(0).await
+    }
+
+    /// Keelchain mines only on demand.
+    pub async fn with_lenders(lenders: usize) -> Self {
+        let blueprint = Blueprint { lenders, ..Blueprint::new(4, 4, 1, 500) };
         let folder = tempfile::tempdir().unwrap();
         let cluster = Cluster::new(FERRY, folder.path()).unwrap();
-        let (bridge, _) = Bridge::found(cluster, Blueprint::new(4, 4, 1, 500), &[]).await.unwrap();
+        let (bridge, _) = Bridge::found(cluster, blueprint, &[]).await.unwrap();
         bridge.start_nodes().await.unwrap();
         Self { bridge, folder }
     }

@@ -8,29 +8,34 @@ use ledger::bridge::{Withdrawal, WithdrawalId};
 use serde_json::json;
 
 use super::{
-    Report, Session, Withdraw, coins,
+    Deposit, Report, Session, Withdraw, coins,
     payments::{Made, Payment},
 };
-use crate::{Bridge, DepositProgress, Error, Warning, WithdrawalProgress};
+use crate::{Bridge, DepositAddress, DepositProgress, Error, Warning, WithdrawalProgress};
 
 impl Session {
-    pub(super) async fn deposit(&mut self, amount: Option<Amount>) -> anyhow::Result<Report> {
+    pub(super) async fn deposit(&mut self, asked: Deposit) -> anyhow::Result<Report> {
+        let least = self.bridge.settings().deposit_min;
+        ensure!(
+            asked.amount.is_none_or(|it| it >= least),
+            "the smallest deposit is {}",
+            coins(least)
+        );
         let address = self.open_address().await?;
         // The address may be under a roster newer than the last save.
         self.learn_rosters().await?;
-        let (shown, least) = (address.address(), self.bridge.settings().deposit_min);
+        let (shown, fast) = (address.address(), self.choose_speed(&address, &asked).await?);
         self.warn(self.bridge.deposit_warnings().await?);
-        let Some(value) = amount else {
+        let Some(value) = asked.amount else {
             return Ok(Report {
                 text: format!(
                     "Pay {} or more, from any Keelchain wallet, as often as you like, to\n\n  {shown}\n\n\
                      Then follow it with `ferry wallet status`.",
                     coins(least)
                 ),
-                json: json!({ "address": shown, "minimum": least }),
+                json: json!({ "address": shown, "minimum": least, "fast": fast }),
             });
         };
-        ensure!(value >= least, "the smallest deposit is {}", coins(least));
         self.ask_to_go_on()?;
         let output = TxOut { value, script_pubkey: address.script };
         let (mut versions, mut txid) = self.pay_on_keelchain(output).await?;
@@ -43,6 +48,37 @@ impl Session {
                 progress => return Ok(deposit_line(outpoint, progress)),
             }
         }
+    }
+
+    pub(super) fn quote_advance(&self, amount: Amount) -> Report {
+        let settings = self.bridge.settings();
+        let (fee, blocks) = (settings.advance_fee(amount, 1), settings.params.burial_blocks + 1);
+        let text = format!(
+            "A fast deposit of {} costs up to {} more. A lender then pays you after 1 confirmation \
+             instead of {blocks}, or later and for less if it is large. If none does, it costs nothing more.",
+            coins(amount),
+            coins(fee),
+        );
+        Report { text, json: json!({ "amount": amount, "advance_fee": fee }) }
+    }
+
+    /// Returns whether the address is now fast. If so, the fee is shown before anything is paid.
+    async fn choose_speed(
+        &self,
+        address: &DepositAddress,
+        asked: &Deposit,
+    ) -> anyhow::Result<bool> {
+        let was_fast = self.bridge.is_fast(address).await?;
+        let fast = asked.fast || was_fast && !asked.slow;
+        if fast {
+            eprintln!("{}", self.quote_advance(asked.amount.unwrap_or(Amount::ONE_BTC)).text);
+            eprintln!("Deposits to this address stay fast until you add --slow.");
+        }
+        if fast != was_fast {
+            let changed = self.bridge.set_fast(&self.signer, address, fast).await;
+            changed.context("can't change between fast and slow, which costs Quay's fee")?;
+        }
+        Ok(fast)
     }
 
     async fn follow_deposit(&mut self, outpoint: OutPoint) -> anyhow::Result<DepositProgress> {

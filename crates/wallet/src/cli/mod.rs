@@ -58,11 +58,7 @@ pub enum Command {
     /// Show the coins on both ledgers.
     Balance,
     /// Move coins to Quay. With no amount, show the address for another wallet to pay.
-    Deposit {
-        /// Coins to pay from this wallet's Keelchain balance.
-        #[arg(value_parser = parse_coins)]
-        amount: Option<Amount>,
-    },
+    Deposit(Deposit),
     /// Pay another account on Quay.
     Send {
         /// Coins to pay.
@@ -92,6 +88,24 @@ pub enum Command {
         #[arg(long)]
         from_vault: bool,
     },
+}
+
+/// The arguments of `ferry wallet deposit`.
+#[derive(Debug, Default, Args)]
+pub struct Deposit {
+    /// Coins to pay from this wallet's Keelchain balance.
+    #[arg(value_parser = parse_coins)]
+    pub amount: Option<Amount>,
+    /// Let a lender pay you from the first confirmation on, for a fee. It holds for later deposits
+    /// to the same address too.
+    #[arg(long, conflicts_with = "slow")]
+    pub fast: bool,
+    /// Undo --fast: wait for the mint, and pay no lender.
+    #[arg(long)]
+    pub slow: bool,
+    /// Only show what a lender would charge.
+    #[arg(long, requires = "amount")]
+    pub quote: bool,
 }
 
 /// The arguments of `ferry wallet withdraw`.
@@ -154,7 +168,10 @@ async fn perform(arguments: Arguments) -> anyhow::Result<()> {
     let mut report = match command {
         Command::New | Command::Restore => unreachable!("they need no session"),
         Command::Balance => session.balance().await,
-        Command::Deposit { amount } => session.online().await?.deposit(amount).await,
+        Command::Deposit(Deposit { amount: Some(amount), quote: true, .. }) => {
+            Ok(session.quote_advance(amount))
+        }
+        Command::Deposit(deposit) => session.online().await?.deposit(deposit).await,
         Command::Send { amount, to } => session.online().await?.send(to, amount).await,
         Command::Withdraw(withdraw) => session.online().await?.withdraw(withdraw).await,
         Command::Status { all } => session.status(all).await,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use audit::record::{self, Entry};
 use bitcoin::{Amount, FeeRate, OutPoint, Transaction, TxOut, Txid};
 use graph::{Coin, Context, DepositTerms, RosterId};
-use ledger::bridge::{BridgeAction, DepositStatus, Sitting};
+use ledger::bridge::{DepositStatus, Sitting};
 use ledger::{Action, keys};
 use params::Height;
 use wallet::DepositAddress;
@@ -88,8 +88,7 @@ fn refund_key(rank: usize, fast: bool) -> signing::Keypair {
 
 impl Open {
     fn opening(&self) -> Action {
-        let DepositAddress { roster, terms, .. } = self.address;
-        BridgeAction::OpenAddress { roster, refund_key: terms.refund_key, fast: self.fast }.into()
+        self.address.opening(self.fast)
     }
 }
 

@@ -36,6 +36,9 @@ pub(super) struct DepositQuote {
     fee: u64,
     /// What the account would get.
     minted: u64,
+    /// What a lender would take of that, if the address is `fast` and it advances the deposit at its
+    /// first confirmation. A large deposit may wait for more, and pays less. No lender has to lend.
+    advance_fee: u64,
     /// The going rate, in units for 1,000 vbytes.
     fee_rate: u64,
     /// Keelchain blocks from sending the payment to the mint. It grows while deposits are held up.
@@ -74,6 +77,7 @@ pub(super) async fn deposit_quote(
         amount,
         fee,
         minted: amount - fee,
+        advance_fee: state.settings().advance_fee(Amount::from_sat(amount), 1).to_sat(),
         fee_rate: per_kilo_vbyte(state.keelchain().fee_rate),
         expected_blocks: until_buried(params, until_mined(state, state.delays().unswept_blocks, 0)),
         refund_blocks: params.refund_blocks,
