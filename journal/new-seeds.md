@@ -56,6 +56,11 @@ When [the bench](benching.md) stops every plan, each stay is cut to one block. B
 When a sequencer is replaced, Voids move the batons to the new seal, and one lane stays open until another has moved. The harbour's lane counted as that other, though it takes no
 withdrawals. It no longer counts while any are queued.
 
+## Challenges that bid against each other
+
+**Seed 29278.** A reorg put 22 Challenges back in the mempool, where they were the going rate: 359,713 units a vbyte. They counted as late, so the operator paid 0.65 coin each to lift three of them a tenth over the others.
+All 22 fitted in the next block. A Challenge now waits out a spike for the first third of its window, by the rule that a Release has. A floor is still met at once.
+
 ## A run that seemed to hang
 
 `--production` seeds 12000 to 12499 once didn't finish. **Seed 12427 is slow, and passes**: it took 293 s, and the next slowest 32 s (measured, one seed to a core).

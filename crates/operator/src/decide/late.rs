@@ -89,7 +89,8 @@ impl Late {
             let held = earlier.get(&kill.claim).map_or(&[][..], Vec::as_slice);
             let is_allowed = |coin: &Coin| is_pressing || !is_float(turn.context().params(), coin);
             let coins = turn.funds.for_fees(held).filter(is_allowed).collect();
-            if let Some((funding, fee)) = fund(bidding, turn.market(), coins, held) {
+            let market = turn.market_within(kill.deadline.since(kill.due), &bidding);
+            if let Some((funding, fee)) = fund(bidding, market, coins, held) {
                 report("bump", self.send(turn, kill, funding, fee));
             }
         }

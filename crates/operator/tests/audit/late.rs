@@ -2,6 +2,7 @@
 
 use bitcoin::{Amount, OutPoint, SignedAmount, transaction::Version};
 use graph::{ClaimGraph, OperatorId};
+use keelchain::Strangers;
 use ledger::bridge::{LotId, LotStatus, WithdrawalStatus};
 use rehearsal::world::coins;
 
@@ -102,6 +103,22 @@ fn a_bribe_is_outbid_by_no_more_than_twice_and_only_up_to_a_tenth_of_the_lot() {
         assert_eq!(slack >= 30, is_beaten);
         assert!(spent <= coins(2 * offered));
     }
+}
+
+/// The cause of simulated seed 29278. Most of the window is left when the spike ends.
+#[test]
+fn a_challenge_with_time_to_spare_waits_out_a_spike() {
+    let mut stage = alone_with(vec![coins(89); 2]);
+    let claims = stage.claim_falsely(&[LOT]);
+    stage.run(RELEASE_BLOCKS - 2);
+    let before = stage.crew.balance(0);
+    stage.world().keelchain.set_strangers(Strangers::new(1.2, 7_500.0).unwrap());
+    stage.run(4);
+    assert!(!is_challenged(&stage, &claims[0].1));
+    stage.world().keelchain.set_strangers(Strangers::NONE);
+    assert!(slack(&mut stage, &claims) >= 100);
+    let spent = before - stage.crew.balance(0);
+    assert!(spent < coins(1) / 100, "it spent {spent}");
 }
 
 /// Just before each block, the cheat replaces the child and then takes its own away again. It
