@@ -64,11 +64,23 @@ Each of the four has a staged test of three seeds in `thefts.rs`, which fails wi
 | `never-bump-a-challenge` | 1 | 0 |
 | `no-bump-over-a-floor` | **0** | 0 |
 
-The floor is raised in about one seed of a hundred. In the one among these, the planted bug lost no lot, and we didn't find out why. So only the staged test is known to catch that bug.
+The floor is raised in about one seed of a hundred. In the one among these, the planted bug lost no lot, and we didn't find out why.
 
 **Seed 1671: a Release paid its whole stake for a spike.** It was the one failure in 10,000 seeds with these cheats. A reorg left a Claim mined alone, and the going rate jumped from 105 to 44,411 units a vbyte.
 With 31 of its 36 blocks left, the honest operator paid 0.119 coin at once, over the books' limit of 0.1. We first blamed the limit, since [an operator](../docs/operator.md) may bid up to its stake. But it had no need to yet.
 For the first third of the window a Release now believes the going rate only as a Payout does, and the limit is unchanged.
+
+## The three that seeds still missed
+
+Each lacked something else, and only one lacked a cheat.
+
+| planted | what was missing | now fail, with no aim (measured) |
+| --- | --- | --- |
+| `cheap-branches-for-quay` | **A deadline.** Seeds already had Escapes under a squeeze. The Claim waited until the squeeze ended, and the books let it. It now has 12 blocks | 14 of seeds 0 to 159 |
+| `anchor-a-sweep` | **A cheat**, which pays the miner against a deposit's first Sweep and hangs a child on any anchor. And a deadline for the Refund: without one, a pinned deposit passed, once the pin expired 2,016 blocks later | at least 46 of seeds 0 to 159 |
+| `no-bump-over-a-floor` | **Odds.** Only a lot of 4 coins or less can be flooded, and the thief chose its theft without looking. With such lots it now raises the floor two times in three, up from one | 2 of seeds 0 to 499 |
+
+The pin's child is larger than the simulation's blocks, so it is never mined. That stands for 100,000 vbytes just under the going rate, and is cheaper for the cheat than life.
 
 ## Two more, with the tests' timing
 

@@ -4,7 +4,7 @@ use bitcoin::{Amount, OutPoint, Txid};
 use graph::OperatorId;
 use ledger::{
     AccountId,
-    bridge::{Defect, Member, WithdrawalId},
+    bridge::{Defect, LotId, Member, WithdrawalId},
 };
 use params::Height;
 
@@ -34,6 +34,8 @@ pub enum Violation {
     Unguarded(OutPoint),
     #[error("Escape {0} took a lot while an honest operator was live")]
     Unopposed(Txid),
+    #[error("promise 3: Quay could claim lot {lot} from block {since}, and its Claim isn't mined")]
+    Unclaimed { lot: LotId, since: Height },
     #[error("honest operator {operator} {reason}")]
     Wronged { operator: OperatorId, reason: &'static str },
     #[error("{0} used a nonce twice")]

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{Amount, OutPoint};
 use graph::{Claimant, OperatorId};
-use ledger::bridge::{LotId, Member, ReclaimForm, WithdrawalId};
-use params::{Height, Params};
+use ledger::bridge::{LotId, LotStatus, Member, ReclaimForm, WithdrawalId};
+use params::{Height, Params, scale};
 
 use super::{
     accounts::Accounts,
@@ -22,8 +22,14 @@ const VETO_BLOCKS: u32 = 6;
 const VOID_BLOCKS: u32 = Params::PAYOUT_BLOCKS as u32 + BURIED_DEPTH;
 /// By this depth Quay has stopped planning a deposit, and its last Sweep has had time to be mined.
 const JAMMED_BLOCKS: u32 = 42;
+/// A Refund has as long as a Payout to be mined.
+const REFUND_BLOCKS: u32 = Params::PAYOUT_BLOCKS as u32;
 /// A notice of 18 blocks, and time to have heard it.
 const SEED_BLOCKS: u32 = 20;
+/// Quay's branches and its Claim take a block each, once an honest sequencer has sent them.
+const CLAIM_BLOCKS: u32 = 12;
+/// They have fixed fees, which are promised to be enough up to this share of the normal rate.
+const CLAIM_RATE_PERCENT: u64 = 3_000;
 
 pub(super) struct Deadlines {
     /// What the lanes can pay in a third of the 2 hours.
@@ -39,6 +45,8 @@ pub(super) struct Deadlines {
     abandoned: BTreeSet<usize>,
     /// When each user was first seen to want its coins back on Quay.
     reclaims: BTreeMap<WithdrawalId, Height>,
+    /// Since when each of Quay's claims has been due and unmined, with fees that it can pay.
+    escapes: BTreeMap<LotId, Height>,
     /// Deposits that waited in the mempool until too few of their addresses' sequencers were left.
     outlived_keys: BTreeSet<OutPoint>,
     /// Only a squeeze keeps a deposit waiting for so long.
@@ -59,6 +67,7 @@ impl Deadlines {
             guarded,
             abandoned,
             reclaims,
+            escapes: BTreeMap::new(),
             outlived_keys,
             is_squeezed: scenario.is_squeezed(),
             is_liquid: scenario.is_liquid(),
@@ -83,6 +92,7 @@ impl Deadlines {
             self.guarded = tip;
         }
         self.check_reclaims(stage, books.0, quay.max(keelchain))?;
+        self.check_escapes(stage, quay.max(keelchain))?;
         self.check_payouts(stage, books, operator.max(quay))
     }
 
@@ -109,6 +119,19 @@ impl Deadlines {
             }),
             None => Ok(()),
         }
+    }
+
+    /// Nothing stands in the way of a Refund that pays the going rate.
+    pub(super) fn check_refunds(stage: &Stage, users: &Users) -> Result<(), Violation> {
+        let (state, keel) = (stage.quay.state(), &stage.keel);
+        let overdue = users.deposits.iter().find(|it| {
+            let Some((_, mined)) = keel.chain().coin(&it.coin.outpoint) else { return false };
+            let due = Height(mined.height) + state.params().refund_blocks;
+            keel.tip().since(due.max(keel.calm_since)) > REFUND_BLOCKS
+                && it.coin.value >= state.settings().deposit_min * 10
+        });
+        let reason = "is not refunded, though its time is up";
+        overdue.map_or(Ok(()), |it| Err(Violation::Deposit { deposit: it.coin.outpoint, reason }))
     }
 
     /// An honest operator with the coins, and time to have bought seeds, is in every new lot.
@@ -175,6 +198,23 @@ impl Deadlines {
             }
         }
         Ok(())
+    }
+
+    /// The way out of the vault opens in time, though nobody has coins to bump it.
+    fn check_escapes(&mut self, stage: &Stage, calm: Height) -> Result<(), Violation> {
+        let (keel, state) = (&stage.keel, stage.quay.state());
+        let is_affordable =
+            keel.fee_rate(1) <= scale(state.params().normal_fee_rate, CLAIM_RATE_PERCENT);
+        let due = state.lots.iter().filter(|(_, lot)| {
+            matches!(lot.status, LotStatus::Escaping { gate, .. } if keel.depth_of(gate.txid) == 0)
+                && is_affordable
+        });
+        let since = |lot| self.escapes.get(&lot).map_or(keel.tip(), |since| calm.max(*since));
+        self.escapes = due.map(|(&lot, _)| (lot, since(lot))).collect();
+        match self.escapes.iter().find(|(_, since)| keel.tip().since(**since) > CLAIM_BLOCKS) {
+            Some((&lot, &since)) => Err(Violation::Unclaimed { lot, since }),
+            None => Ok(()),
+        }
     }
 
     fn check_payouts(

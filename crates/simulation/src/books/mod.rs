@@ -63,6 +63,7 @@ impl Books {
             }
             custody::check_spending(stage, &self.newest)?;
             self.deadlines.check_deposits(stage, users)?;
+            Deadlines::check_refunds(stage, users)?;
             self.deadlines.check(stage, (&self.accounts, &self.newest), &shallow)?;
             self.check_sums()?;
         }

@@ -8,6 +8,7 @@ mod payouts;
 mod receipts;
 mod sequencers;
 mod stocks;
+mod sweeps;
 
 use bitcoin::{Amount, Transaction, TxOut, opcodes::all::OP_RETURN};
 use graph::{Coin, Draft, OperatorId};
@@ -26,12 +27,13 @@ pub(crate) struct Schemer {
     voids: stocks::HeldVoids,
     parking: parking::Parking,
     challenges: challenges::Challenges,
+    sweeps: sweeps::PinnedSweeps,
 }
 
 impl Schemer {
     pub(crate) fn new(id: OperatorId) -> Self {
-        let (payouts, claims, receipts, voids, parking, challenges) = Default::default();
-        Self { id, payouts, claims, receipts, voids, parking, challenges }
+        let (payouts, claims, receipts, voids, parking, challenges, sweeps) = Default::default();
+        Self { id, payouts, claims, receipts, voids, parking, challenges, sweeps }
     }
 
     pub(crate) fn step(
@@ -75,6 +77,9 @@ impl Schemer {
         self.challenges.before_block(stage, self.id);
         if stage.node(Member::Operator(self.id)).does(Cheat::DrainBatons) {
             self.voids.hold(stage);
+        }
+        if stage.node(Member::Operator(self.id)).does(Cheat::PinSweeps) {
+            self.sweeps.pin(stage, self.id);
         }
     }
 

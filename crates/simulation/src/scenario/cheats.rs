@@ -30,7 +30,7 @@ pub enum Cheat {
     /// Pays the miner to hold each Void back until it takes the most from its baton.
     DrainBatons,
     /// Mines a Claim alone, parks its sealed Release in the Challenge's way, and spends a receipt just
-    /// ahead of the Take. This and the next three are drawn only at production's timing.
+    /// ahead of the Take. This and the next four are drawn only at production's timing.
     ParkRelease,
     /// Claims falsely, and pays the miner against the Challenge, within an honest operator's ceiling.
     OutbidChallenge,
@@ -38,6 +38,8 @@ pub enum Cheat {
     RaiseFloor,
     /// With the second lock on, pays more than the lot against the Challenge, and tries every Take.
     CensorChallenge,
+    /// Pays the miner to leave a deposit's first Sweep out, and hangs a large child on it if it can.
+    PinSweeps,
     /// Answers with shares and signatures that don't verify.
     BadShares,
     /// Answers heartbeats and gives nonces, but signs nothing.

@@ -1,6 +1,7 @@
 //! A seed's scenario at production's timing: its timeouts, blocks of ten minutes, turns of thirty
 //! seconds, and strangers who never give up.
 
+use bitcoin::Amount;
 use fastrand::Rng;
 use ledger::bridge::{Member, Settings};
 use params::Params;
@@ -15,6 +16,7 @@ const STRETCHES: [u32; 3] = [1, 1, 4];
 const SQUEEZE_BLOCKS: std::ops::RangeInclusive<u32> = 20..=320;
 /// In one seed of this many, the operators stay away for longer than an Escape takes.
 const DESERTED_ONE_IN: u32 = 40;
+const FLOODED_LOT_MAX: Amount = Amount::from_int_btc(4);
 
 impl Scenario {
     /// The scenario that a seed stands for at production's timing. In one of eight operators come
@@ -38,6 +40,7 @@ impl Scenario {
             scenario.desert(dice);
         }
         scenario.draw_thief(&mut Rng::with_seed(seed.rotate_left(48)));
+        scenario.draw_pinner(&mut Rng::with_seed(seed.rotate_left(40)));
         scenario.faults.sort_by_key(|(tick, _)| *tick);
         scenario
     }
@@ -81,12 +84,12 @@ impl Scenario {
 
     /// In half of the seeds that have a cheating operator, one gives up its other cheats for a theft.
     fn draw_thief(&mut self, dice: &mut Rng) {
-        let operators = self.cheats.keys().filter(|it| matches!(it, Member::Operator(_)));
-        let thief = dice.choice(Vec::from_iter(operators.copied()));
-        let Some(thief) = thief.filter(|_| dice.bool()) else { return };
+        let Some(thief) = self.draw_cheating_operator(dice) else { return };
         let params = &self.settings.params;
         let cheat = match params.sealed_takes {
             true => Cheat::CensorChallenge,
+            // Only a small lot's Challenge can be put under a floor.
+            false if params.lot_max <= FLOODED_LOT_MAX && dice.bool() => Cheat::RaiseFloor,
             false => pick(dice, &[Cheat::ParkRelease, Cheat::OutbidChallenge, Cheat::RaiseFloor]),
         };
         if cheat == Cheat::ParkRelease {
@@ -94,6 +97,18 @@ impl Scenario {
             self.stormy_blocks += u32::from(params.take_blocks + params.release_blocks * 2);
         }
         self.cheats.insert(thief, [cheat].into());
+    }
+
+    /// In as many, one also pins Sweeps.
+    fn draw_pinner(&mut self, dice: &mut Rng) {
+        if let Some(pinner) = self.draw_cheating_operator(dice) {
+            self.cheats.entry(pinner).or_default().insert(Cheat::PinSweeps);
+        }
+    }
+
+    fn draw_cheating_operator(&self, dice: &mut Rng) -> Option<Member> {
+        let operators = self.cheats.keys().filter(|it| matches!(it, Member::Operator(_)));
+        dice.choice(Vec::from_iter(operators.copied())).filter(|_| dice.bool())
     }
 
     fn desert(&mut self, dice: &mut Rng) {

@@ -70,7 +70,16 @@ fn a_slice_of_seeds_keeps_every_promise_at_productions_timing() {
     assert!(
         coverage.times("quay: block, empty or not") > 2_000 * coverage.times("keelchain: block")
     );
-    assert_reached(&[coverage], &[squeeze, "buried: Challenge", "buried: Take", "buried: Refund"]);
+    assert_reached(
+        &[coverage],
+        &[
+            squeeze,
+            "buried: Challenge",
+            "buried: Take",
+            "buried: Refund",
+            "cheat: holds a Sweep back",
+        ],
+    );
 }
 
 /// Each hash map is keyed afresh, so its order differs between the two runs.

@@ -1,10 +1,10 @@
-//! Thefts that keep a Challenge out, at production's timing. Each checks that its attack was really
-//! made, and `scripts/plant-bugs` shows that each succeeds once its defence is taken out.
+//! Thefts and freezes that keep a transaction out, at production's timing. Each checks that its attack
+//! was really made, and `scripts/plant-bugs` shows that each succeeds without its defence.
 
 use bitcoin::Amount;
 use graph::OperatorId;
-use ledger::bridge::Member;
-use simulation::{Cheat, Fault, Scenario, Withdrawal};
+use ledger::bridge::{Member, ReclaimForm};
+use simulation::{Cheat, Deposit, Disk, Fault, Scenario, Seat, Trouble, Withdrawal};
 
 use crate::{assert_reached, run_all};
 
@@ -74,4 +74,30 @@ fn a_false_claim_that_matures_takes_nothing_without_a_seal() {
             "cheat: tries a Take by the stake's path",
         ],
     );
+}
+
+#[test]
+fn a_sweep_that_is_held_back_is_replaced() {
+    let pinned = |seed| {
+        let scenario = staged(seed, Cheat::PinSweeps);
+        let tick = 4 * scenario.ticks_per_block;
+        let deposits = vec![Deposit { user: 0, value: LOT, pay_tick: tick, open_tick: tick }];
+        Scenario { deposits, ..scenario }
+    };
+    assert_reached(&[run_all(SEEDS.map(pinned))], &["cheat: holds a Sweep back", "quay: mints"]);
+}
+
+#[test]
+fn an_escape_begins_under_a_full_mempool_with_no_operator() {
+    let deserted = |seed| {
+        let scenario = staged(seed, Cheat::NeverPay);
+        let (ticks, trouble) = (60 * scenario.ticks_per_block, Trouble::Crashed(Disk::Kept));
+        let operators = (0..3).map(|id| Seat::Member(Member::Operator(OperatorId(id))));
+        let crashes = operators.map(|seat| Fault::Node { seat, trouble, ticks });
+        let faults = crashes.chain([Fault::Squeeze { times: 10, ticks }]).map(|it| (1, it));
+        let reclaim = Some(ReclaimForm::FromVault);
+        let withdrawals = vec![Withdrawal { user: 0, amount: LOT, tick: 1, reclaim }];
+        Scenario { faults: faults.collect(), withdrawals, ..scenario }
+    };
+    assert_reached(&[run_all(SEEDS.map(deserted))], &["buried: Veto of an Escape"]);
 }
