@@ -16,5 +16,6 @@ any node can check them. They hold through a theft or a fork too, by counting wh
 
 **When nodes check.** We meant to use the checkpoint's thread. But checkpoints follow the bytes logged, so a quiet Quay saves none for days, and a recorded defect would wait as long.
 Each node checks its head as it starts and every 30 seconds, on a thread of its own. Cloning a state is free, so nothing waits for it.
+That alone could miss a state that is saved and then mends, so the checkpoint's thread checks each state too, before it writes it. A broken one is saved all the same.
 
 **What the alarm doesn't do.** It stops nothing. If it stopped operators, any bug that a stranger could reach would be a way to [stop them all](what-stops-an-operator.md).

@@ -31,6 +31,21 @@ That has a price. Under such a floor, each false claim on a tiny lot costs the c
 
 With the second lock, or when Quay approved the claim, no lot is at risk, and the ceiling is 0.025. Otherwise bribed miners could milk operators for Challenges that guard nothing.
 
+## Small lots
+
+That price had no bound. A cheat could claim lots of 0.01 coin until the operator's wallet was empty, and then claim the large ones. In `claims_on_tiny_lots_leave_an_operator_enough_for_the_large_ones`,
+60 such claims took 37 of an operator's 40 coins, and it then failed to save three lots of 500.
+
+| option | why not, or why |
+| --- | --- |
+| Never pay more than the lot is worth | Lots of one coin drain it as fast, and the smallest are lost to the first such floor |
+| A limit for each cheat | There can be 39 of them |
+| A limit for each day | An ejected cheat can go on claiming, so the wallet lasts some days more |
+| **One limit on all that is paid beyond lots' tenths** | Chosen: `bump_extra_max_units`, 100 coins. A restart renews it, so its owner decides |
+
+An operator now loses at most that and a tenth of what it saves, or 0.025 coin a claim. With the limit scaled to 10 coins, that test costs it 11.3, and the large lots are saved. An offer counts from when it is signed,
+and is given back if another operator's child is buried instead, so one claim uses up one operator's limit. Past the limit, a lot whose tenth doesn't pass the floor can be stolen: under about 10 coins at this floor.
+
 ## Which coins
 
 | option | why not, or why |
@@ -89,7 +104,7 @@ block, seed 77 of the simulation paid 0.24 coin when the going rate asked 0.0007
 ## What is left
 
 - A floor or a bribe above the ceiling wins, and so do more claims than the operators have coins for. [The prices](../docs/graph.md#settings) are finite, and the lowest is far below the vault.
-- Under such a floor a gang can empty an operator's wallet with claims on small lots, and only then claim the large ones.
+- Claims on lots worth ten times an operator's wallet can still empty it. Their stakes are about a hundredth of that wallet or more (derived).
 - A Release is three to seven times a Challenge's size. So between their two rates, a floor lets in only the Challenge, and an honest stake is lost if its Claim was mined alone.
 - While Quay is silent, a Release's child is sent apart from it, which doesn't pass a floor.
 - Watchers have no coins, and an operator that is `only_guarding` doesn't bump.

@@ -186,7 +186,7 @@ and a chore whose coin is pledged is dropped: `an_operator_that_restarts_with_cr
 
 **Dust could stop all chores until a restart (medium, fixed).** Under a floor of 300 times normal, a payment that couldn't pay for the dust that it gathered was kept for ever, so no petty coins or seeds were made: `a_gift_of_dust_stops_no_chore`.
 
-**Open, and reasoned.** [The drain under a hostile floor](late-challenges.md#what-is-left) stands. Under that floor a Take pays up to a hundredth of its lot, and a recovered stake has no ceiling but itself (both low).
+**Open, and reasoned.** The drain under a hostile floor has since been [bounded](late-challenges.md#small-lots). Under that floor a Take pays up to a hundredth of its lot, and a recovered stake has no ceiling but itself (both low).
 
 **What held, by reading.** The watcher's spent gates across reorgs. Cycling several children with one fee. Getting the operator barred through a bump or a Release. Stopping it with a false fact or a seal, as one cheat.
 

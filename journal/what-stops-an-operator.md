@@ -40,3 +40,18 @@ into a halt for every user. The cost: if the vault is emptied, the operators tha
 
 We had written that a restart clears the alarm. For a seal it doesn't, since the operator finds the transaction again. A flag that ignored all rogue seals would
 leave it blind to the next, so `resume_after` lists transactions by id. It changes nothing about Vetoes.
+
+We then went through every alarm that stops an operator. The runbook had told owners to move all of `data_dir` aside, which loses the graphs that they veto with. Only two files need go.
+
+| alarm | the way on | test |
+| --- | --- | --- |
+| `quay_forked`, `quay_untrusted` for a false fact, `only_guarding` | Sync Quay again, and keep the mirror and the logbook | `cluster_trust`: `going_on::` |
+| `quay_invalid_block` | The same | None of its own |
+| `quay_untrusted` for blocks that it missed | Restart | `cluster_trust`: `going_on::after_blocks_that_it_missed_a_restart_is_enough` |
+| `quay_untrusted` for a Release's seal | `resume_after` | operator: `an_operator_goes_on_after_the_seals_that_its_owner_lists_and_no_others` |
+| `quay_untrusted` for a baton's | Move to the side that approved it, or else wind down | operator: `going_on::after_a_rogue_seal_` |
+| `deep_reorg` | None but the old branch, or a node that has it | operator: `going_on::operators_front_again_` |
+| `disk_failed` for a logbook | Its owner accepts the loss | operator: `with_a_damaged_logbook_it_signs_no_graph_until_its_owner_accepts_the_loss` |
+
+We looked for a command that resumes Quay after a rogue seal, and found none that is safe. If the sitting operators vote, a side that has ejected the honest ones resumes too, and both pay. If every seat must, one cheat blocks it.
+But the side whose seal was mined first has seen no rogue seal, and needs no command. The test of that swaps states in one process; no real sequencer has been moved from one side to the other.

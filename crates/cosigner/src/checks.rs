@@ -22,14 +22,15 @@ pub fn view_is_current(state: &State, view: &View) -> Result<(), Refusal> {
 }
 
 /// Either every seat's operator signs, or a quorum of sequencers stands in for those left out, by the
-/// bench or by ejection. With the veto on, those are also too few to veto.
+/// bench or by ejection. With the veto on, those are also too few to veto, not counting
+/// the ejections that Quay takes as proven. The caller checks those: see [`crate::Ejections`].
 pub fn signers_suffice(state: &State, signers: &Signers) -> Result<(), Refusal> {
     let sitting = state.sitting(signers.roster)?;
     let is_whole = signers.operators.iter().eq(sitting.roster().operators.keys())
         && signers.operators.len() == sitting.seats();
     let suffice = signers.operators.is_sorted_by(|one, next| one < next)
         && signers.stand_ins.is_sorted_by(|one, next| one < next)
-        && signers.operators.len() >= sitting.params().assisting_operators(sitting.seats())
+        && signers.operators.len() >= state.signers_needed(signers.roster)?
         && (is_whole || signers.stand_ins.len() >= state.quorum());
     suffice.then_some(()).ok_or(Refusal::WrongSigners)
 }

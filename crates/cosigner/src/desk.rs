@@ -7,7 +7,7 @@ use ledger::{Height, State, bridge::Approval};
 use node::Monitor;
 use replica::{Head, Replica};
 
-use crate::{Answer, Call, Cosigner, Envelope, Feed, Funding, Refusal, Workers, checks};
+use crate::{Answer, Call, Cosigner, Ejections, Envelope, Feed, Funding, Refusal, Workers, checks};
 
 /// A caller is often a block ahead. Holding its call for that is quicker than having it ask again.
 const CATCH_UP_MAX: Duration = Duration::from_secs(1);
@@ -30,6 +30,8 @@ pub struct Desk {
     pub keelchain: keel_client::Client,
     /// What that node has said of Payouts' funding.
     pub funding: Funding,
+    /// What it has said of ejections.
+    pub ejections: Ejections,
     /// Nothing is signed unless this is ready.
     pub monitor: Monitor,
     /// Where the arithmetic runs.
@@ -68,6 +70,9 @@ impl Desk {
         let head = caught_up.unwrap_or(Err(Refusal::Behind))?;
         if let Call::Seal(approval) = call {
             self.check_funding(head.state(), approval).await?;
+        }
+        if let Some(plan) = call.plan().and_then(|id| head.state().plans.get(&id)) {
+            self.ejections.check(&self.keelchain, head.state(), plan.signers.roster).await?;
         }
         let (cosigner, feed) = (self.cosigner.clone(), self.feed.clone());
         // A heartbeat must not queue behind graphs, or a busy signer would pass for a dead one.

@@ -50,6 +50,10 @@ pub enum Refusal {
     Unkept(String),
     #[error("this node has signed another graph for the lot at {0}")]
     SecondGraph(OutPoint),
+    #[error(
+        "Keelchain shows no unreleased claim by operator {0}, whose ejection Quay takes as proven"
+    )]
+    UnprovenEjection(graph::OperatorId),
 }
 
 impl From<Unknown> for Refusal {

@@ -165,6 +165,10 @@ tables! {
     44 harbours: OutPoint => Harbour,
     /// Every approved spend of receipts that could still be mined.
     45 receipt_spends: (OperatorId, Txid) => ReceiptSpend,
+    /// Lots that went another way while an operator was claiming them, by that claim's gate.
+    46 stakes: (OperatorId, OutPoint) => Arc<Lot>,
+    /// With the veto on, the ejections that Keelchain bears out, or may yet.
+    47 ejections: OperatorId => Ejection,
 
     /// Withdrawals under way, and recent ones.
     50 withdrawals: WithdrawalId => Withdrawal as Arc<Withdrawal>; by 128,

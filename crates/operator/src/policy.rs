@@ -26,6 +26,10 @@ pub struct Policy {
     /// and its theft would leave Quay's coins unbacked all the same.
     #[serde(rename = "bump_max_units")]
     pub bump_max: Amount,
+    /// The most that all bumps together pay beyond their lots' shares, until the next restart. Claims
+    /// on small lots cost a cheat next to nothing, and must not leave the large ones undefended.
+    #[serde(rename = "bump_extra_max_units")]
+    pub bump_extra_max: Amount,
     /// How many coins are kept out of Payouts for such bumps, and for dear Releases.
     pub reserve_coins: u64,
     /// With the veto on, how long a claim may be overdue for Quay's approval before it is vetoed
@@ -51,6 +55,7 @@ impl Default for Policy {
             payout_fee_max: Amount::ONE_BTC,
             bump_max_percent: 10,
             bump_max: Amount::from_int_btc(2),
+            bump_extra_max: Amount::from_int_btc(100),
             reserve_coins: 16,
             doubt_ms: 8_000,
             unsealed_blocks: 2_016,

@@ -24,6 +24,8 @@ pub(crate) struct Checkpoints {
     pub(crate) logged_bytes: u64,
     /// Stretches this replica's interval, so that sequencers don't all load their disks at once.
     stagger_percent: u64,
+    /// Is shown each state before it is saved.
+    pub(crate) inspect: Arc<dyn Fn(&State) + Send + Sync>,
 }
 
 impl Checkpoints {
@@ -41,6 +43,7 @@ impl Checkpoints {
             saving: None,
             logged_bytes: 0,
             stagger_percent: 100 + random.unwrap_or(0) % 50,
+            inspect: Arc::new(|_| {}),
         };
         Ok((checkpoints, head))
     }
@@ -64,7 +67,11 @@ impl Checkpoints {
         self.logged_bytes = 0;
         let certified = head.certified().expect("every head after the genesis has a certificate");
         let (store, state) = (self.store.clone(), head.state().clone());
-        let task = move || write(&store, &certified, &state);
+        let inspect = self.inspect.clone();
+        let task = move || {
+            inspect(&state);
+            write(&store, &certified, &state)
+        };
         if in_background {
             let thread = thread::Builder::new().name("checkpoint".into()).spawn(task);
             self.saving = Some(thread.map_err(|error| StoreError::Checkpoint(error.to_string()))?);

@@ -118,6 +118,11 @@ impl Replica {
         })
     }
 
+    /// Has `inspect` see the state of each later checkpoint, on the thread that then saves it.
+    pub fn inspect_checkpoints(&self, inspect: impl Fn(&ledger::State) + Send + Sync + 'static) {
+        self.0.writer.lock().checkpoints.inspect = Arc::new(inspect);
+    }
+
     /// Writes again from memory whatever the disk has refused or damaged. Call it now and then.
     pub fn mend(&self) -> Result<(), StoreError> {
         let Shared { log, checkpoint, .. } = &*self.0;

@@ -5,6 +5,7 @@
 mod addresses;
 mod carriage;
 mod early;
+mod ejections;
 mod floods;
 mod frost;
 mod over_http;

@@ -77,6 +77,7 @@ impl Network {
                 keelchain: keel_client::Client::new(keelchain.rpc_url()),
                 monitor: monitor.clone(),
                 funding: Default::default(),
+                ejections: Default::default(),
                 workers: Workers::new(NonZeroUsize::MIN),
             };
             let responder: Arc<dyn Respond> =

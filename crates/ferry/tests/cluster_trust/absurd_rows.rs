@@ -64,7 +64,7 @@ fn overflow_its_credit(state: &mut State) {
     }
 }
 
-async fn crashed(veto_operators: u16) -> Captors {
+pub async fn crashed(veto_operators: u16) -> Captors {
     let mut captors = guarded(veto_operators).await;
     push_forged(&mut captors, overflow_its_credit);
     captors.until_alarm("only_guarding", "crashed").await;

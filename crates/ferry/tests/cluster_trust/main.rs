@@ -4,6 +4,7 @@
 mod absurd_rows;
 mod captors;
 mod deep_reorg;
+mod going_on;
 
 use bitcoin::{BlockHash, hashes::Hash};
 use captors::{Captors, GUARD, LOT, open_replica};

@@ -83,7 +83,7 @@ impl State {
 
     /// Who would sign a plan of `coordinator`'s, if it is safe to make one.
     ///
-    /// An ejected operator counts as absent. One side of a fork can eject the honest operators for
+    /// An ejected operator needs stand-ins for good. One side of a fork can eject the honest operators for
     /// claims that only the other side approved, and must not then make lots that cheats alone guard.
     pub(super) fn signers_for(&self, coordinator: SequencerIndex) -> Option<Signers> {
         let present = |member| !self.is_benched_by(member, coordinator);
@@ -92,7 +92,7 @@ impl State {
             self.sitting_operators().filter(|id| present(Member::Operator(*id))).collect();
         let wanted = if operators.len() == seats { 0 } else { self.quorum() };
         let stand_ins = self.least_accused(self.sequencers(), wanted, coordinator)?;
-        let needed = self.params().assisting_operators(seats);
+        let needed = self.signers_needed(self.roster_id()).ok()?;
         (operators.len() >= needed && !self.has_rogue_seal()).then(|| Signers {
             roster: self.roster_id(),
             operators,

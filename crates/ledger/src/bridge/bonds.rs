@@ -123,8 +123,9 @@ impl Step<'_> {
             let old = self.operators.get(&id).and_then(|operator| operator.suspicion.clone());
             let reporter = old.as_ref().and_then(|suspicion| suspicion.reporter);
             let new = claim.map(|claim| Suspicion { lot: claim.lot, reporter });
-            if claim.is_some_and(|claim| self.is_buried(claim.height)) {
+            if let Some(claim) = claim.filter(|claim| self.is_buried(claim.height)) {
                 self.slash(id, reporter);
+                self.note_ejection(claim);
             } else if new != old {
                 self.operators.update(&id, |operator| operator.suspicion = new);
             }

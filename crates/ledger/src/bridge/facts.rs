@@ -69,6 +69,7 @@ pub enum Subject {
     Baton(LaneId),
     Receipt(OperatorId),
     Harbour,
+    FalseTicket(OperatorId),
 }
 
 /// A payment to an open address, which is new or has moved to another block.
@@ -96,6 +97,7 @@ pub struct Spend {
 pub struct FalseClaim {
     pub operator: OperatorId,
     pub lot: LotId,
+    pub txid: Txid,
     pub height: Height,
 }
 
@@ -230,6 +232,9 @@ impl Step<'_> {
                 outpoints.iter().for_each(|outpoint| self.bury_spend(*outpoint, *by, outpoints));
             }
         }
+        if !facts.is_partial {
+            self.prove_ejections();
+        }
         if new_tip {
             self.judge(&facts.false_claims);
             facts.double_spenders.iter().for_each(|operator| self.bar(*operator));
@@ -265,6 +270,7 @@ impl Step<'_> {
             Subject::Baton(lane) => self.bury_baton_spend(lane, outpoint, by),
             Subject::Receipt(operator) => self.bury_receipt_spend(operator, outpoint, by),
             Subject::Harbour => self.bury_harbour_spend(outpoint, by),
+            Subject::FalseTicket(operator) => self.bury_false_ticket_spend(operator, by),
         }
     }
 

@@ -247,7 +247,7 @@ impl Survey<'_> {
                     && self.is_claim(lot, operator, *txid)
                 {
                     unaccused.remove(&operator);
-                    claims.push(FalseClaim { operator, lot: LotId(tag.lot), height });
+                    claims.push(FalseClaim { operator, lot: LotId(tag.lot), txid: *txid, height });
                 }
             }
         }

@@ -1,6 +1,7 @@
 //! Forgetting finished crossings, so that the state doesn't grow with time.
 
 use bitcoin::OutPoint;
+use graph::OperatorId;
 use params::Height;
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +21,8 @@ pub enum Record {
     Unfinished(OutPoint),
     /// A withdrawal that ended.
     Withdrawal(WithdrawalId),
+    /// The gate of a claim whose lot went another way.
+    Stake(OperatorId, OutPoint),
 }
 
 impl Step<'_> {
@@ -44,6 +47,7 @@ impl Step<'_> {
             match *record {
                 Record::Deposit(outpoint) => drop(self.deposits.remove(&outpoint)),
                 Record::Withdrawal(id) => self.forget_withdrawal(id),
+                Record::Stake(operator, gate) => drop(self.stakes.remove(&(operator, gate))),
                 Record::Unfinished(outpoint) => self.forget_if_abandoned(outpoint),
             }
         }

@@ -134,6 +134,7 @@ impl State {
                 Subject::Baton(id) => self.lanes.contains(&id),
                 Subject::Receipt(operator) => self.receipts.contains(&(operator, outpoint)),
                 Subject::Harbour => self.harbours.contains(&outpoint),
+                Subject::FalseTicket(operator) => self.ejections.contains(&operator),
             };
             agrees(is_its_own, Row::Watch(outpoint))?;
         }

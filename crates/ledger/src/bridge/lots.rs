@@ -11,8 +11,8 @@ use params::Height;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Alarm, Allotment, BridgeEvent, LotId, Mined, PlanId, Reservation, Row, Seed, Signers, Step,
-    Subject, Task,
+    Alarm, Allotment, BridgeEvent, LotId, Mined, PlanId, Record, Reservation, Row, Seed, Signers,
+    Step, Subject, Task,
 };
 use crate::State;
 
@@ -221,7 +221,7 @@ impl Step<'_> {
                 self.emit(BridgeEvent::Taken { operator: held.operator, lot: id, value });
             }
             _ => {
-                self.cancel_claim(id);
+                self.strand_claim(id);
                 self.raise(lot.output.outpoint, Alarm::LotStolen { lot: id, value, by: by.txid });
             }
         }
@@ -263,9 +263,23 @@ impl Step<'_> {
         lot
     }
 
+    /// Cancels the claim on a lot that has gone another way. Its operator can take back its stake, so
+    /// the row that its gate is derived from is kept, for long enough that the Claim may be mined late.
+    pub(super) fn strand_claim(&mut self, id: LotId) {
+        if let Some(lot) = self.lots.get(&id).cloned()
+            && let LotStatus::Reserved(Reservation { operator, gate, .. })
+            | LotStatus::Released { operator, gate, .. } = lot.status
+        {
+            self.stakes.insert((operator, gate), lot);
+            let until = self.tip() + 2 * u32::from(self.params().refund_blocks);
+            self.review_at(until, Record::Stake(operator, gate));
+        }
+        self.cancel_claim(id);
+    }
+
     /// Frees a lot whose approved claim can never take it. The claimant keeps its credit: in its
     /// receipts, or as a balance if a Release has spent those.
-    pub(super) fn cancel_claim(&mut self, id: LotId) {
+    fn cancel_claim(&mut self, id: LotId) {
         let Some(lot) = self.needed_lot(id) else { return };
         match &lot.status {
             LotStatus::Planned(_) | LotStatus::Free | LotStatus::Rolling(_) => return,

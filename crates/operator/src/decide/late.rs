@@ -17,6 +17,7 @@ use watcher::OpenClaim;
 
 use super::{
     Duty,
+    extra::Extra,
     fees::rate_of,
     funds::{COIN_VBYTES, is_float, petty_fee_max},
     objection::Objection,
@@ -49,6 +50,7 @@ pub(super) struct Late {
     /// Float that is signed into a child, until Quay has noted that it must fund no Payout. The
     /// child doesn't wait for that: Quay may be halted or captured.
     unnoted: Vec<Coin>,
+    extra: Extra,
 }
 
 /// A Challenge or a Veto.
@@ -80,8 +82,9 @@ impl Late {
         let since = |kill: &Kill| (kill.claim, *self.since.get(&kill.claim).unwrap_or(&tip));
         self.since = late.iter().map(since).collect();
         let earlier = std::mem::take(&mut self.funding);
+        self.extra.settle(turn.sight);
         for kill in &late {
-            let bidding = kill.bidding(turn, tip.since(self.since[&kill.claim]));
+            let bidding = kill.bidding(turn, &self.extra, tip.since(self.since[&kill.claim]));
             let is_pressing = kill.at_risk.is_some() && bidding.is_pressing();
             if self.funding.len() >= if is_pressing { BUMPS_MAX } else { CALM_BUMPS_MAX } {
                 continue;
@@ -105,7 +108,11 @@ impl Late {
         let fee_rate = rate_of(fee, parent.vsize() as u64 + child_vbytes(funding.len()));
         let bump = Bump { parent, parent_fee: Amount::ZERO, funding, fee_rate };
         let child = turn.sign(bump.draft(turn.context().wallet(turn.keys.id)?)?)?;
-        turn.duties.push(Duty::SendPackage(Box::new([parent.clone(), child])));
+        let package = [parent.clone(), child];
+        if fee > kill.share(turn) {
+            self.extra.offer(kill.claim, &package, fee - kill.share(turn));
+        }
+        turn.duties.push(Duty::SendPackage(Box::new(package)));
         Ok(())
     }
 
@@ -122,14 +129,20 @@ impl Late {
 }
 
 impl Kill<'_> {
+    /// What it is worth paying for, however many others there are.
+    fn share(&self, turn: &Turn) -> Amount {
+        let share = self.at_risk.unwrap_or_default() / 100 * turn.policy.bump_max_percent.into();
+        share.max(petty_fee_max(turn.context().params()))
+    }
+
     /// Its bid, with a child that has no coin yet.
-    fn bidding(&self, turn: &Turn, waited_blocks: u32) -> Bidding {
-        let Policy { bump_max_percent, bump_max, .. } = *turn.policy;
-        let worth = |lot: Amount| (lot / 100 * bump_max_percent.into()).max(bump_max);
+    fn bidding(&self, turn: &Turn, extra: &Extra, waited_blocks: u32) -> Bidding {
+        let (Policy { bump_max, bump_extra_max, .. }, share) = (turn.policy, self.share(turn));
+        let raised = (share + extra.left_for(self.claim, *bump_extra_max)).min(*bump_max);
         Bidding {
             vbytes: self.transaction.vsize() as u64,
             paid: self.fee,
-            ceiling: self.at_risk.map_or(petty_fee_max(turn.context().params()), worth),
+            ceiling: self.at_risk.map_or(share, |_| share.max(raised)),
             waited_blocks,
             left_blocks: self.deadline.since(turn.sight.tip() + 1u32),
         }

@@ -13,6 +13,7 @@ mod branches;
 mod chores;
 mod claims;
 mod credit;
+mod extra;
 mod fees;
 mod funds;
 mod lanes;

@@ -126,6 +126,7 @@ impl Node {
             keelchain: self.keelchain.clone(),
             monitor: self.monitor.clone(),
             funding: Default::default(),
+            ejections: Default::default(),
             workers: Workers::new(
                 NonZero::new(self.config.threads).unwrap_or(NonZero::<usize>::MIN),
             ),

@@ -62,6 +62,36 @@ fn one_operator_gets_sixty_challenges_of_every_size_over_a_hostile_floor() {
     stage.crew.assert_in_good_standing();
 }
 
+/// Each costs the cheat a stake of 0.0014 coin, and would cost the operator a coin. Only the operator's
+/// coins are scaled down, with its limit.
+#[test]
+fn claims_on_tiny_lots_leave_an_operator_enough_for_the_large_ones() {
+    let mut stage = alone_with([vec![coins(500); 3], vec![coins(1) / 100; 60]].concat());
+    let flood = Flood::new(stage.world(), 235);
+    stage.crew.policy.bump_extra_max = coins(10);
+    stage.crew.policy.lot_per_fee = u64::MAX;
+    stage.crew.restart(0);
+    for _ in 0..8 {
+        stage.world().withdraw(coins(120));
+        stage.run(3);
+    }
+    let before = stage.crew.balance(0);
+    stage.claim_falsely(&Vec::from_iter((3..63).map(LotId)));
+    let late = Vec::from_iter((0..3).map(|lot| stage.world().claim(CHEAT, LotId(lot))));
+    flood.raise_floor(stage.world());
+    stage.run(RELEASE_BLOCKS + 60);
+    for (_, claim) in &late {
+        let fee = coins(1).to_signed().unwrap();
+        stage.world().keelchain.prioritise(claim.compute_txid(), fee).unwrap();
+        stage.world().send(claim);
+    }
+    stage.run(TAKE_BLOCKS - 24);
+    let spent = before - stage.crew.balance(0);
+    println!("it paid {spent} of its {before}");
+    assert!(late.iter().all(|(claim, _)| is_challenged(&stage, claim)));
+    assert!(spent < coins(16), "it paid {spent}");
+}
+
 #[test]
 fn of_claims_with_one_deadline_the_largest_are_saved_first() {
     let mut stage = alone_with([vec![coins(500); 2], vec![coins(1); 30]].concat());

@@ -5,6 +5,7 @@ mod backlog;
 mod chores;
 mod claims;
 mod credit;
+mod going_on;
 mod guarding;
 mod heirs;
 mod payouts;

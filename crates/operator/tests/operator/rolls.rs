@@ -30,7 +30,7 @@ fn the_graphs_of_a_signed_roll_are_kept_and_quay_cant_replace_them() {
 
 #[test]
 fn a_roll_that_beats_an_honest_claim_costs_it_neither_credit_nor_stake() {
-    for veto_operators in [0, 1] {
+    for (veto_operators, restarts) in [(0, false), (1, false), (0, true), (1, true)] {
         let mut crew = Crew::with_veto(veto_operators, 1);
         crew.world.join();
         let (_, roll) = crew.world.signed_roll(3);
@@ -51,11 +51,18 @@ fn a_roll_that_beats_an_honest_claim_costs_it_neither_credit_nor_stake() {
         });
         let gate = gates.next().unwrap();
         crew.world.send(&roll);
-        crew.run(40);
+        crew.run(10);
+        assert_eq!(released(&crew), None);
+        if restarts {
+            crew.restart(0);
+        }
+        crew.run(30);
 
         assert!(crew.world.balance(By::Operator(0)) >= coins(100));
         let recovery = crew.world.keelchain.chain().spender(&gate).unwrap();
         let wallet = crew.world.cast.context.wallet(OperatorId(0)).unwrap().script_pubkey();
         assert_eq!(&recovery.transaction.body.output[0].script_pubkey, wallet);
+        crew.world.mine(96);
+        assert!(crew.world.state.stakes.is_empty());
     }
 }

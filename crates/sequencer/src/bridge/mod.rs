@@ -123,6 +123,7 @@ impl Bridge {
                 .with_timeout(KEELCHAIN_TIMEOUT),
             monitor: node.setup.monitor.clone(),
             funding: Default::default(),
+            ejections: Default::default(),
             workers: Workers::new(config.tuning.threads),
         };
         let now_micros = SystemTime::UNIX_EPOCH.elapsed()?.as_micros().try_into()?;

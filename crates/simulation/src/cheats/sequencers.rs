@@ -27,10 +27,9 @@ pub(crate) fn falsify(stage: &mut Stage, state: &State, true_facts: Facts) -> Fa
         3 => facts.spends.iter_mut().for_each(|spend| spend.by.txid = Txid::all_zeros()),
         4 => facts.arrivals.iter_mut().for_each(|arrival| arrival.value *= 2),
         5 => facts.double_spenders.extend(state.sitting_operators()),
-        _ => facts.false_claims.extend(
-            (state.sitting_operators().zip(state.lots.iter()))
-                .map(|(operator, (&lot, _))| FalseClaim { operator, lot, height }),
-        ),
+        _ => facts.false_claims.extend((state.sitting_operators().zip(state.lots.iter())).map(
+            |(operator, (&lot, _))| FalseClaim { operator, lot, txid: Txid::all_zeros(), height },
+        )),
     }
     if facts != true_facts {
         stage.coverage.reach("cheat: proposes false facts");

@@ -50,7 +50,6 @@ pub struct Operator {
     races: payouts::Races,
     claims: claims::Claims,
     takes: takes::Takes,
-    stakes: stakes::Stakes,
     late: late::Late,
     chores: chores::Chores,
     vetoes: vetoes::Vetoes,
@@ -74,7 +73,6 @@ impl Operator {
             races: Default::default(),
             claims: Default::default(),
             takes: Default::default(),
-            stakes: Default::default(),
             late: Default::default(),
             chores: Default::default(),
             vetoes: Default::default(),
@@ -206,7 +204,7 @@ impl Operator {
             self.claims.run(turn);
         }
         self.takes.run(turn);
-        self.stakes.run(turn);
+        stakes::recover(turn);
         // One that has stopped fronting still wants back what it fronted before.
         if sight.is_current() && !sight.is_betrayed {
             merges::run(turn);

@@ -1,0 +1,76 @@
+//! The runbook's ways to bring back an operator that an alarm about Quay has stopped.
+
+use harness::cluster::DATA_FOLDER;
+
+use crate::{
+    absurd_rows::crashed,
+    captors::{Captors, GUARD, PATIENCE, open_replica},
+    guarded,
+};
+
+/// Restarts it without these files. It must then follow Quay with no alarm.
+async fn restart(captors: &mut Captors, without: &[&str]) {
+    let cluster = &captors.bridge.cluster;
+    cluster.kill(&[GUARD]);
+    let folder = cluster.folder_of(GUARD).join(DATA_FOLDER);
+    without.iter().for_each(|file| std::fs::remove_file(folder.join(file)).unwrap());
+    while let Some(facts) = captors.news() {
+        captors.certify(Some(&facts), 0);
+    }
+    captors.start_guard().await;
+    captors.bridge.cluster.wait_ready(&[GUARD], PATIENCE).await.unwrap();
+    let alarms = captors.bridge.cluster.health(GUARD).await.unwrap().alarms;
+    assert!(alarms.is_empty(), "{alarms:?}");
+}
+
+/// It keeps its mirror and its logbook, so it still guards its lots.
+async fn sync_again(captors: &mut Captors) {
+    restart(captors, &["blocks.redb", "checkpoint.redb"]).await;
+    captors.assert_claim_is_vetoed().await;
+}
+
+/// The sequencers serve a branch that shares only the genesis with what the operator has.
+fn serve_another_branch(captors: &mut Captors) {
+    let height = captors.replica.head().height();
+    captors.replica = open_replica(&captors.bridge, "another", &Default::default());
+    (0..=height.0).for_each(|_| captors.certify(None, 1));
+    captors.serve();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn after_a_fork_it_joins_the_branch_that_stands() {
+    let mut captors = guarded(0).await;
+    serve_another_branch(&mut captors);
+    captors.until_alarm("quay_forked", "").await;
+    sync_again(&mut captors).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn and_after_a_false_fact() {
+    let mut captors = guarded(0).await;
+    let lie = captors.lie_about_the_lot().await;
+    captors.tell(&lie).await;
+    captors.until_alarm("quay_untrusted", "which Keelchain doesn't show").await;
+    serve_another_branch(&mut captors);
+    sync_again(&mut captors).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn and_after_rows_that_crashed_it() {
+    let mut captors = crashed(0).await;
+    serve_another_branch(&mut captors);
+    sync_again(&mut captors).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn after_blocks_that_it_missed_a_restart_is_enough() {
+    let mut captors = guarded(1).await;
+    captors.go_silent();
+    (0..100).for_each(|_| captors.certify(None, 0));
+    captors.serve();
+    captors.until_heard().await;
+    let facts = captors.mine_and_look().await;
+    captors.tell(&facts).await;
+    captors.until_alarm("quay_untrusted", "skipped blocks").await;
+    restart(&mut captors, &[]).await;
+}
