@@ -144,7 +144,11 @@ impl Run {
             let outpoints: Vec<_> = plan.sweep.deposits.iter().map(|it| it.coin.outpoint).collect();
             let mined = outpoints.iter().filter_map(|it| self.state.deposits.get(it)?.mined);
             self.waits_blocks.extend(mined.map(|mined| height.since(mined)));
-            spends.push(Spend { by: Mined { txid: plan.txid, height }, outpoints });
+            spends.push(Spend {
+                by: Mined { txid: plan.txid, height },
+                outpoints,
+                by_script: true,
+            });
         }
         let key = *self.state.address_keys.iter().next().ok_or("no address is open")?.0;
         let arrival = |nth| Arrival {

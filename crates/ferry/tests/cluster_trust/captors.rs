@@ -202,7 +202,11 @@ impl Captors {
     pub async fn lie_about_the_lot(&mut self) -> Facts {
         let mut facts = self.mine_and_look().await;
         let by = Mined { txid: Txid::all_zeros(), height: Default::default() };
-        facts.spends.push(Spend { by, outpoints: vec![self.lot().output.outpoint] });
+        facts.spends.push(Spend {
+            by,
+            outpoints: vec![self.lot().output.outpoint],
+            by_script: true,
+        });
         facts
     }
 

@@ -8,7 +8,7 @@ use graph::{DepositTerms, RosterId};
 use params::Height;
 use serde::{Deserialize, Serialize};
 
-use super::{Advance, Arrival, BridgeEvent, Mined, PlanId, Record, Row, Step, Subject};
+use super::{Advance, Arrival, BridgeEvent, PlanId, Record, Row, Spend, Step, Subject};
 use crate::{AccountId, State};
 
 /// Dust costs next to nothing to send, and every watch is looked at for every Keelchain block.
@@ -155,14 +155,17 @@ impl Step<'_> {
         self.unplanned.update(&(mined.unwrap_or_default(), outpoint), |held| *held = Some(tip));
     }
 
-    pub(super) fn bury_deposit_spend(&mut self, outpoint: OutPoint, by: Mined) {
+    pub(super) fn bury_deposit_spend(&mut self, outpoint: OutPoint, spend: &Spend) {
+        let Spend { by, by_script, .. } = *spend;
         let Some(deposit) = self.deposits.get(&outpoint) else {
             return self.miss(Row::Deposit(outpoint));
         };
         // Whoever could sign a Sweep with no true graphs stored may take its lots unchallenged.
         let is_sweep = |id: &&PlanId| {
             let plan = self.plans.get(id).filter(|plan| plan.txid == by.txid);
-            plan.is_some_and(|plan| self.has_sound_graphs(**id, plan))
+            plan.is_some_and(|plan| {
+                (by_script || !self.must_be_sealed(plan)) && self.has_sound_graphs(**id, plan)
+            })
         };
         if let Some(plan) = deposit.plans.iter().find(is_sweep) {
             return self.bury_sweep(*plan);

@@ -89,6 +89,8 @@ pub struct Spend {
     pub by: Mined,
     /// The watched outputs, in the order of its inputs.
     pub outpoints: Vec<OutPoint>,
+    /// Whether any of its inputs takes a script path, which its id doesn't show.
+    pub by_script: bool,
 }
 
 /// A mined Claim for which Quay approved no Release.
@@ -226,10 +228,10 @@ impl Step<'_> {
         facts.vanished.iter().for_each(|outpoint| self.lose_deposit(*outpoint));
         facts.arrivals.iter().for_each(|arrival| self.see_deposit(arrival));
         facts.unspent.iter().for_each(|outpoint| self.see_spend(*outpoint, None));
-        for Spend { by, outpoints } in &facts.spends {
+        for spend @ Spend { by, outpoints, .. } in &facts.spends {
             outpoints.iter().for_each(|outpoint| self.see_spend(*outpoint, Some(*by)));
             if self.is_buried(by.height) {
-                outpoints.iter().for_each(|outpoint| self.bury_spend(*outpoint, *by, outpoints));
+                outpoints.iter().for_each(|outpoint| self.bury_spend(*outpoint, spend));
             }
         }
         if !facts.is_partial {
@@ -259,10 +261,11 @@ impl Step<'_> {
     }
 
     /// Whatever settles a transaction stops watching its other inputs, so each is settled once.
-    fn bury_spend(&mut self, outpoint: OutPoint, by: Mined, spent: &[OutPoint]) {
+    fn bury_spend(&mut self, outpoint: OutPoint, spend: &Spend) {
+        let (by, spent) = (spend.by, &spend.outpoints);
         let Some(watch) = self.watches.remove(&outpoint) else { return };
         match watch.subject {
-            Subject::Deposit => self.bury_deposit_spend(outpoint, by),
+            Subject::Deposit => self.bury_deposit_spend(outpoint, spend),
             Subject::Lot(lot) => self.bury_lot_spend(lot, by, spent),
             Subject::Gate(lot) => self.bury_gate_spend(lot, by, spent),
             // A Release is settled by its receipts, and a Challenge by its gate.

@@ -214,11 +214,12 @@ impl Survey<'_> {
         budget.charge(2 * WRITE * facts.vanished.len());
         unspent.retain(|_| budget.allows(2 * WRITE));
         facts.is_partial = unspent.len() < count;
-        for (by, outpoint, subject) in found.into_values() {
+        for (place, (by, outpoint, subject)) in found {
             if let Some(last) = spends.last_mut().filter(|last| last.by == by) {
                 last.outpoints.push(outpoint);
             } else if budget.allows(4 * WRITE) {
-                spends.push(Spend { by, outpoints: vec![outpoint] });
+                let by_script = self.view.is_by_script(place);
+                spends.push(Spend { by, outpoints: vec![outpoint], by_script });
             } else {
                 facts.is_partial = true;
                 break;

@@ -130,6 +130,21 @@ impl State {
         })
     }
 
+    /// Whether a deposit under the roster `then` is swept into lots of `now`'s only by its rescue.
+    ///
+    /// With the second lock off, a true graph is not enough: a Claim can mature while a stalled Quay
+    /// has yet to publish it. Only a signer of the Sweep knows that it came in time, so where the key
+    /// path may have no honest one, the sequencers sign.
+    pub(super) fn needs_the_seal(&self, then: RosterId, now: RosterId) -> bool {
+        !self.params().sealed_takes && !self.needs_every_member(then, now)
+    }
+
+    /// Whether a plan is minted for only if its Sweep takes a script path. Each that a Sweep can take
+    /// needs the seal.
+    pub(super) fn must_be_sealed(&self, plan: &Plan) -> bool {
+        plan.sweep.deposits.iter().all(|it| self.needs_the_seal(it.roster, plan.signers.roster))
+    }
+
     /// Whether a plan's Sweep may be minted for. Graphs that went in on trust are verified after all
     /// if the Sweep was held back until the members who vouched for them had changed.
     pub(super) fn has_sound_graphs(&self, id: PlanId, plan: &Plan) -> bool {

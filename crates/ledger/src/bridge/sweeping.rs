@@ -30,7 +30,9 @@ impl State {
         let leavers = self.leavers_needed(deposit.roster, signers);
         let sitting = signers.operators.iter().filter(|id| owners.contains_key(id));
         let present: Vec<_> = sitting.chain(&leavers).collect();
-        let path = if present.len() == owners.len() {
+        let path = if present.len() == owners.len()
+            && !self.needs_the_seal(deposit.roster, signers.roster)
+        {
             SweepPath::Covenant
         } else if present.len() >= self.params().assisting_operators(owners.len())
             && self.can_seal(deposit.roster)

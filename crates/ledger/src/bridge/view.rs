@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, VecDeque};
 
-use bitcoin::{Amount, Block, BlockHash, OutPoint, Txid};
+use bitcoin::{Amount, Block, BlockHash, OutPoint, Transaction, Txid};
 use graph::{ClaimTag, Coin};
 use params::Height;
 
@@ -31,6 +31,8 @@ pub(super) struct Summary {
     pub(super) hash: BlockHash,
     pub(super) time_s: u32,
     txids: Vec<Txid>,
+    /// For each transaction, whether an input takes a script path.
+    by_script: Vec<bool>,
     spent: Vec<OutPoint>,
     /// Sorted by key.
     pub(super) outputs: Vec<Output>,
@@ -112,6 +114,7 @@ impl View {
             hash: block.block_hash(),
             time_s: block.header.time,
             txids: block.txdata.iter().map(|transaction| transaction.compute_txid()).collect(),
+            by_script: block.txdata.iter().map(takes_a_script_path).collect(),
             spent: Vec::new(),
             outputs: Vec::new(),
             claims: Vec::new(),
@@ -164,9 +167,17 @@ impl View {
         Mined { txid: block.txid(place.transaction), height: place.height }
     }
 
+    pub(super) fn is_by_script(&self, place: Place) -> bool {
+        self.block(place.height).is_some_and(|block| block.by_script[place.transaction as usize])
+    }
+
     fn unindex(&mut self, summary: &Summary) {
         summary.spent.iter().for_each(|outpoint| _ = self.spends.remove(outpoint));
     }
+}
+
+fn takes_a_script_path(transaction: &Transaction) -> bool {
+    transaction.input.iter().any(|input| input.witness.taproot_leaf_script().is_some())
 }
 
 impl Summary {

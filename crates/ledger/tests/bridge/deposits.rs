@@ -186,6 +186,53 @@ fn a_sweep_that_a_reorg_moves_is_counted_from_its_new_block() {
 }
 
 #[test]
+fn a_refund_and_a_sweep_that_replace_each_other_before_a_long_stall_have_one_ending() {
+    for sweep_wins in [true, false] {
+        let mut world = opened();
+        let [deposit] = world.deposit([coins(2)]);
+        let sweep = world.sign_plan(world.plan_of(deposit));
+        world.mine(47);
+        let mut rival = world.clone();
+        refund(&mut rival, deposit);
+        world.send(&sweep);
+        if sweep_wins {
+            std::mem::swap(&mut world, &mut rival);
+        }
+        // Quay follows the loser until it is five deep, and then stalls for longer than a view reaches.
+        world.mine(5);
+        (0..60).for_each(|_| _ = rival.keelchain.mine(rival.time_ms));
+        world.keelchain = rival.keelchain;
+        world.follow();
+        world.learn();
+        let gain = if sweep_wins { minted(&world, deposit) } else { Amount::ZERO };
+        assert_ne!(world.row(deposit).status, DepositStatus::Waiting);
+        assert_eq!(world.balance(By::User), OPENING_BALANCE + gain);
+    }
+}
+
+#[test]
+fn an_address_that_is_closed_and_opened_again_in_every_block_mints_its_deposit_once() {
+    let mut world = World::with(|settings| {
+        (settings.addresses_max, settings.history_blocks) = (1, 49);
+    });
+    world.open().unwrap();
+    let [deposit] = world.deposit([coins(2)]);
+    world.sweep(deposit);
+    world.mine(6);
+    let balance = OPENING_BALANCE + minted(&world, deposit);
+    let (roster, refund_key) = (world.state.roster_id(), world.terms().refund_key);
+    for _ in 0..60 {
+        let opening = BridgeAction::OpenAddress { roster, refund_key, fast: false };
+        world.ask(By::Stranger, opening).unwrap();
+        world.open().unwrap();
+        world.mine(1);
+        assert!(world.state.plans.is_empty());
+    }
+    assert!(world.state.deposits.is_empty());
+    assert_eq!(world.balance(By::User), balance);
+}
+
+#[test]
 fn a_view_that_has_yet_to_unwind_a_reorg_of_five_is_only_behind() {
     let mut world = World::new();
     world.mine(10);

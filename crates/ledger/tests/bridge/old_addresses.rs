@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use bitcoin::Transaction;
+use bitcoin::{SignedAmount, Transaction};
 use graph::{Coin, GraphSignatures, OperatorId, RosterId, SweepPath, output::DepositOutput};
 use ledger::bridge::{BridgeAction, DepositStatus, Plan, PlanId};
 use rehearsal::world::{By, OPENING_BALANCE, RATE, World, coins};
@@ -128,4 +128,48 @@ fn a_true_sweep_that_was_withheld_until_then_is_still_minted() {
     heist.world.send(&sweep);
     heist.world.mine(6);
     assert!(matches!(heist.world.row(heist.deposit).status, DepositStatus::Minted { .. }));
+}
+
+/// Only the newcomer is honest. It signs a true graph, which the coordinator keeps to itself while Quay
+/// stalls, so nobody can challenge. It is stored in the first block after that, with its parent's time.
+#[test]
+fn nothing_is_minted_for_a_lot_that_was_taken_while_quay_stalled_without_its_graph() {
+    let mut heist = Heist::after(|world| _ = world.join());
+    let (sweep, lot) = (heist.own_sweep(), heist.plan.lots[0]);
+    let world = &mut heist.world;
+    let (graph, claim) = world.claim(THIEF.0, lot);
+    world.keelchain.prioritise(claim.compute_txid(), SignedAmount::from_sat(5_000)).unwrap();
+    world.send(&claim);
+    world.send(&sweep);
+    (0..36).for_each(|_| _ = world.keelchain.mine(world.time_ms));
+    let take = graph.take(&heist.graph.claims[&THIEF], &world.user_script(), RATE).unwrap();
+    world.send(&world.signed(take, THIEF.0).finish().unwrap());
+
+    let store = BridgeAction::StoreGraph { lot, signatures: heist.graph.into() };
+    let before = world.balance(By::User);
+    world.ask(world.holder(heist.plan.coordinator), store).unwrap();
+    world.mine(7);
+    assert_eq!(world.balance(By::User), before);
+    assert!(world.state.alarms.is_empty());
+}
+
+#[test]
+fn an_older_address_is_minted_for_once_the_sequencers_have_sealed_its_sweep() {
+    let Heist { mut world, deposit, .. } = Heist::after(|world| _ = world.join());
+    world.sweep(deposit);
+    world.mine(6);
+    assert!(matches!(world.row(deposit).status, DepositStatus::Minted { .. }));
+}
+
+#[test]
+fn a_true_sweep_is_minted_though_it_was_withheld_past_its_history_and_two_changes_of_roster() {
+    let mut heist = Heist::after(|_| {});
+    let sweep = heist.world.sign_plan(PlanId(heist.plan.sweep.plan));
+    heist.lapse_and_rotate();
+    let world = &mut heist.world;
+    world.leave(1).unwrap();
+    world.mine(320);
+    world.send(&sweep);
+    world.mine(6);
+    assert!(matches!(world.row(heist.deposit).status, DepositStatus::Minted { .. }));
 }

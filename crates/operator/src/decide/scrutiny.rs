@@ -87,7 +87,7 @@ impl Scrutiny {
             && let Some((buried, spends)) = self.unchecked.front()
             && self.is_buried(view, *buried)
         {
-            for Spend { by, outpoints } in spends {
+            for Spend { by, outpoints, .. } in spends {
                 for &outpoint in outpoints {
                     let Some(is_true) = self.is_spent_by(view, outpoint, *by) else { return };
                     if !is_true {

@@ -251,6 +251,7 @@ fn true_facts_move_the_checked_state_on_and_a_false_one_freezes_it() {
             facts.spends.push(Spend {
                 by: Mined { txid: by, height: facts.buried.height },
                 outpoints: vec![lot],
+                by_script: true,
             });
         }
         assert!(facts.spends.iter().any(|spend| spend.by.height == facts.buried.height));

@@ -18,10 +18,12 @@ pub(crate) fn falsify(stage: &mut Stage, state: &State, true_facts: Facts) -> Fa
         0 => facts.spends.extend(state.plans.iter().map(|(_, plan)| Spend {
             by: Mined { txid: plan.txid, height },
             outpoints: plan.sweep.deposits.iter().map(|it| it.coin.outpoint).collect(),
+            by_script: true,
         })),
         1 => facts.spends.extend(state.attempts.iter().map(|((_, txid), attempt)| Spend {
             by: Mined { txid: *txid, height },
             outpoints: vec![attempt.payer.baton().outpoint],
+            by_script: true,
         })),
         2 => facts.buried = facts.tip,
         3 => facts.spends.iter_mut().for_each(|spend| spend.by.txid = Txid::all_zeros()),

@@ -37,7 +37,11 @@ pub fn false_mint(state: &State, news: Option<Facts>) -> Facts {
     let newest = state.plans.iter().last().map(|(_, plan)| state.sweep_draft(plan));
     if let Some(Ok(sweep)) = newest {
         let outpoints = sweep.unsigned().input.iter().map(|it| it.previous_output).collect();
-        facts.spends.push(Spend { by: Mined { txid: sweep.txid(), height }, outpoints });
+        facts.spends.push(Spend {
+            by: Mined { txid: sweep.txid(), height },
+            outpoints,
+            by_script: true,
+        });
     }
     facts
 }
