@@ -270,3 +270,27 @@ accused by honest coordinators and left out of their lots (reasoned). Now a plan
 
 **What held.** A sequencer and two operators that filled all of their places with calls for a seal kept no other from getting it: `members_that_ask_for_a_seal_without_end_keep_no_other_from_getting_it`. By reading: nonces that cancel, or are off the curve.
 Shares that are short, swapped or for other nonces. One sequencer using up another's session for an early Take. Calls replayed or passed on. Three sequencers that refuse a seal, forge it or stay silent.
+
+## Facts and mints
+
+The aim was to get a deposit minted twice, falsely or never: as a depositor, a miner, 39 operators and 3 sequencers, with Quay stalled for any time. The tests are in `crates/ledger/tests/bridge/old_addresses.rs`.
+
+**With the second lock off, a stall let cheats mint for a lot that they had taken (high, fixed).** If the honest operator joined later, cheats can sign an older address's Sweep alone. Quay then checked that the graph was stored and true,
+but only signers check that it is young. So a cheating coordinator kept a signed graph to itself while Quay stalled for `take_blocks`, a day, and its Sweep, Claim and Take were mined with no Challenge to be had. It stored the graph afterwards,
+and Quay minted 400 coins for nothing: `nothing_is_minted_for_a_lot_that_was_taken_while_quay_stalled_without_its_graph`. Three sequencers can stall Quay whenever a fourth is down.
+Now, with that lock off, such a deposit goes by its rescue, and the facts say whether a spend took a script path. A Sweep with no other deposit is minted for only if it did, which takes the seal. That costs 58 vbytes a deposit,
+and an address that 4 of its sequencers have left can only be refunded.
+
+- A deadline on storing would not do: a block may keep its parent's time, or get its last votes after the stall (reasoned).
+- Nor would signing only young graphs. That stops only the variant in which cheats foresee the plan, and mine its Claim before Quay orders it (reasoned).
+
+**An address could stay open and unwatched (medium, fixed).** A roster whose newcomer has left again gives the same scripts as the one before. When a flood of addresses closed the older twin, Quay stopped looking for the key, and opening the newer
+again changed nothing. Deposits to it waited for their Refund. Now the key belongs to the twin that was used last: `an_address_is_still_watched_once_its_twin_under_an_earlier_roster_has_been_closed`.
+
+**Open, both reasoned, and only with the second lock off.**
+- Medium: a signer takes a plan's age from its own view, which only has to reach Quay's tip. If 6 honest sequencers' views all trail Keelchain by a day, as while they refill after an outage, they would seal a Sweep whose Claim has matured.
+- Low: a view runs at most 256 blocks ahead of Quay, so no plan looks old if `take_blocks` is set about 300 or higher. Production's is 144.
+
+**What held.** `a_refund_and_a_sweep_that_replace_each_other_before_a_long_stall_have_one_ending`, `an_address_that_is_closed_and_opened_again_in_every_block_mints_its_deposit_once` (both in `deposits.rs`),
+and `a_true_sweep_is_minted_though_it_was_withheld_past_its_history_and_two_changes_of_roster`. By reading: no stored plan is dropped before a conflict is buried, no other watch can replace a deposit's,
+signers and Quay accept the same graphs, and a Sweep's lots gain exactly what is minted.

@@ -104,15 +104,19 @@ impl Step<'_> {
         Ok(())
     }
 
-    /// Moves an address to the back of the line for closing.
+    /// Moves an address to the back of the line for closing. Two rosters with the same members give the
+    /// same script, so its key belongs to the one that will be closed last.
     pub(super) fn renew_address(&mut self, id: AddressId, deposit: Option<OutPoint>) {
         let serial = self.enlist(id);
         let old = self.addresses.update(&id, |address| {
             address.deposits.extend(deposit);
             address.deposits.drain(..address.deposits.len().saturating_sub(DEPOSITS_LISTED));
-            std::mem::replace(&mut address.serial, serial)
+            (std::mem::replace(&mut address.serial, serial), address.key)
         });
-        self.address_order.remove(&old.unwrap_or(serial));
+        self.address_order.remove(&old.map_or(serial, |(old, _)| old));
+        if let Some((_, key)) = old.filter(|(_, key)| self.address_keys.get(key) != Some(&id)) {
+            self.address_keys.insert(key, id);
+        }
     }
 
     fn enlist(&mut self, id: AddressId) -> u64 {
@@ -125,8 +129,10 @@ impl Step<'_> {
         let oldest = self.address_order.iter().next().map(|(_, id)| *id);
         if let Some(address) = oldest.and_then(|id| self.addresses.remove(&id)) {
             self.address_order.remove(&address.serial);
-            self.address_keys.remove(&address.key);
-            self.unscanned.remove(&address.key);
+            if self.address_keys.get(&address.key) == oldest.as_ref() {
+                self.address_keys.remove(&address.key);
+                self.unscanned.remove(&address.key);
+            }
         }
     }
 }

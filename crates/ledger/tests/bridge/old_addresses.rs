@@ -173,3 +173,20 @@ fn a_true_sweep_is_minted_though_it_was_withheld_past_its_history_and_two_change
     world.mine(6);
     assert!(matches!(world.row(heist.deposit).status, DepositStatus::Minted { .. }));
 }
+
+/// A newcomer that leaves again brings back the founders' keys, and with them their addresses.
+#[test]
+fn an_address_is_still_watched_once_its_twin_under_an_earlier_roster_has_been_closed() {
+    let mut world = World::with(|settings| settings.addresses_max = 2);
+    world.open().unwrap();
+    let newcomer = world.join();
+    world.leave(newcomer).unwrap();
+    world.open().unwrap();
+    let (roster, refund_key) = (world.state.roster_id(), world.terms().refund_key);
+    world.ask(By::Stranger, BridgeAction::OpenAddress { roster, refund_key, fast: false }).unwrap();
+    let _open_already = world.open();
+
+    let address = DepositOutput::new(world.state.latest_context(), &world.terms());
+    let deposit = world.fund(address.script_pubkey().into(), coins(2));
+    assert!(world.state.deposits.contains(&deposit.outpoint));
+}
