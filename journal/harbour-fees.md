@@ -28,6 +28,8 @@ Say that the baton holds `s` over half of a full one, and the fees are `f`. The 
 baton below half, nor lower than it was. Quay cuts the largest batch for which both limits cover the going rate, highest fees first. If the rate rises later, the attempts stop at the limits. They stay valid,
 and each user can bump the payout by CPFP from its own output.
 
+Our first version sorted only the oldest 100,000, which is all that a block may read. That many with low fees, for about 11 coins that the stranger gets back, hid all later ones. The queue is now kept in order of fee.
+
 The lane no longer asks operators for a refill, which would have blocked it while they are gone. A Void that no user pays for, after a reorg or a sequencer's replacement, may take an eighth of the baton.
 
 ## What it costs
@@ -39,4 +41,3 @@ The lane no longer asks operators for a refill, which would have blocked it whil
 ## What is left
 
 - An announcement has no output to bump it from. If fees rise past its limit before it is mined, its users wait for them to fall.
-- Quay looks at the oldest 100,000 waiting withdrawals. That many whose fees were quoted at a tenth of today's rate would hide later ones until fees fall (reasoned).

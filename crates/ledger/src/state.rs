@@ -169,6 +169,8 @@ tables! {
     46 stakes: (OperatorId, OutPoint) => Arc<Lot>,
     /// With the veto on, the ejections that Keelchain bears out, or may yet.
     47 ejections: OperatorId => Ejection,
+    /// The withdrawals that wait for a harbour batch, by [`Withdrawal::harbour_rank`].
+    48 harbour_queue: (Amount, WithdrawalId) => (),
 
     /// Withdrawals under way, and recent ones.
     50 withdrawals: WithdrawalId => Withdrawal as Arc<Withdrawal>; by 128,

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Alarm, Batch, BatchId, Lot, LotId, LotStatus, Mined, PlanId, ReclaimForm, Row, Step, Subject,
-    Task, Withdrawal, WithdrawalId, WithdrawalStatus,
+    Task, Withdrawal, WithdrawalId,
     lanes::{HARBOUR_LANE, USER_BYTES_MAX},
 };
 use crate::State;
@@ -100,14 +100,11 @@ impl State {
         }
     }
 
-    /// The oldest of them, the highest fee first. Later ones come into reach as these are paid.
-    fn waiting_for_harbour(&self) -> Vec<(WithdrawalId, &Withdrawal)> {
+    /// The first of those that are in no batch. Later ones come into reach as these are paid.
+    fn waiting_for_harbour(&self) -> impl Iterator<Item = (WithdrawalId, &Withdrawal)> {
         let mut budget = Budget::TASK;
-        let ids = self.escaping.iter().take_while(move |_| budget.allows(2 * READ));
-        let rows = ids.filter_map(|(id, _)| Some((*id, self.withdrawals.get(id)?)));
-        let mut rows = Vec::from_iter(rows.filter(|it| it.1.status == WithdrawalStatus::Escaping));
-        rows.sort_by_key(|(_, it)| Reverse(it.fee));
-        rows
+        let ids = self.harbour_queue.iter().take_while(move |_| budget.allows(2 * READ));
+        ids.filter_map(|((_, id), _)| Some((*id, self.withdrawals.get(id)?)))
     }
 
     /// As many as fit in one harbour payout and can pay for it at the going rate.

@@ -236,7 +236,10 @@ impl State {
                 WithdrawalStatus::Batched(batch) => {
                     present(self.batches.get(&batch), Row::Batch(batch))?.withdrawals.contains(id)
                 }
-                WithdrawalStatus::Escaping => self.escaping.contains(id),
+                WithdrawalStatus::Escaping => {
+                    self.escaping.contains(id)
+                        && self.harbour_queue.contains(&(withdrawal.harbour_rank(), *id))
+                }
                 WithdrawalStatus::Paid(_) | WithdrawalStatus::Reclaimed(_) => true,
             };
             agrees(is_on_its_way, Row::Withdrawal(*id))?;
@@ -244,9 +247,12 @@ impl State {
         for (id, _) in self.undated.iter() {
             present(self.withdrawals.get(id), Row::Withdrawal(*id))?;
         }
-        self.queued.iter().try_for_each(|(id, _)| {
+        let queued = self.queued.iter().map(|(id, _)| (id, WithdrawalStatus::Queued));
+        let escaping =
+            self.harbour_queue.iter().map(|((_, id), _)| (id, WithdrawalStatus::Escaping));
+        queued.chain(escaping).try_for_each(|(id, status)| {
             let row = present(self.withdrawals.get(id), Row::Withdrawal(*id))?;
-            agrees(row.status == WithdrawalStatus::Queued, Row::Withdrawal(*id))
+            agrees(row.status == status, Row::Withdrawal(*id))
         })
     }
 

@@ -65,6 +65,11 @@ pub enum WithdrawalStatus {
 }
 
 impl Withdrawal {
+    /// The highest fee sorts first, so that those which can't pay for a harbour batch hide none that can.
+    pub fn harbour_rank(&self) -> Amount {
+        Amount::MAX - self.fee
+    }
+
     /// Its output in a payout.
     pub fn output(&self) -> TxOut {
         TxOut { value: self.amount, script_pubkey: self.script.clone() }
@@ -156,8 +161,15 @@ impl Step<'_> {
     }
 
     pub(super) fn set_withdrawal_status(&mut self, id: WithdrawalId, status: WithdrawalStatus) {
-        if self.withdrawals.update(&id, |withdrawal| withdrawal.status = status).is_none() {
+        let set =
+            |it: &mut Withdrawal| (std::mem::replace(&mut it.status, status), it.harbour_rank());
+        let Some((old, rank)) = self.withdrawals.update(&id, set) else {
             return self.miss(Row::Withdrawal(id));
+        };
+        if status == WithdrawalStatus::Escaping {
+            self.harbour_queue.insert((rank, id), ());
+        } else if old == WithdrawalStatus::Escaping {
+            self.harbour_queue.remove(&(rank, id));
         }
         match status {
             WithdrawalStatus::Queued => _ = self.queued.insert(id, ()),

@@ -1,7 +1,10 @@
 //! Closing the way out of the vault by emptying the harbour's baton, once every operator is gone.
 
 use bitcoin::{Amount, FeeRate};
-use ledger::bridge::{BridgeAction, LaneId, ReclaimForm, WithdrawalId, WithdrawalStatus};
+use ledger::{
+    NetworkId, Nonce, Request,
+    bridge::{BridgeAction, LaneId, ReclaimForm, WithdrawalId, WithdrawalStatus},
+};
 use rehearsal::world::{By, World, coins};
 
 const BATON: Amount = Amount::from_sat(200_000);
@@ -81,6 +84,45 @@ fn withdrawals_whose_fees_are_too_low_hold_up_no_other() {
     cheap.into_iter().chain([honest]).for_each(|id| ask_for_the_vault(&mut world, id));
     world.mine_with_sequencers(30);
     assert!(is_paid(&world, honest) && baton(&world) >= BATON / 2);
+}
+
+/// More than one block may look at.
+#[test]
+fn nor_do_a_hundred_thousand_of_them() {
+    const FLOOD: u64 = 101_000;
+    let mut world = deserted();
+    drain(&mut world);
+    (world.must_be_solvent, world.checks_invariants) = (false, false);
+    world.withdraw(LEAST);
+    world.mine(8);
+    set_fee_rate(&mut world, 1);
+    let (script, first) = (world.user_script(), world.state.next_numbers().withdrawals);
+    let withdraw = BridgeAction::Withdraw { script, amount: LEAST, fee_max: LEAST };
+    flood(&mut world, 1, (0..FLOOD).map(|_| withdraw.clone()));
+    set_fee_rate(&mut world, 50);
+    let honest = world.withdraw(coins(5));
+    world.mine_with_sequencers(18);
+    let form = ReclaimForm::FromVault;
+    let reclaim = |nth| BridgeAction::Reclaim { withdrawal: WithdrawalId(first + nth), form };
+    flood(&mut world, 2, (0..=FLOOD).map(reclaim));
+    assert_eq!(world.state.escaping.len() as u64, FLOOD + 1);
+    world.mine_with_sequencers(30);
+    assert!(is_paid(&world, honest));
+    world.state.check_invariants().unwrap();
+}
+
+/// The ledger checks no signatures.
+fn flood(world: &mut World, round: u64, actions: impl Iterator<Item = BridgeAction>) {
+    let fee = world.state.rules().fee;
+    let model = By::User.key().sign(NetworkId([0; 32]), Nonce(0), fee, BridgeAction::Return.into());
+    let request = |(nth, action): (u64, BridgeAction)| Request {
+        nonce: Nonce(round << 32 | nth),
+        action: action.into(),
+        ..model.clone()
+    };
+    for requests in Vec::from_iter((0..).zip(actions).map(request)).chunks(2_000) {
+        world.land(requests.to_vec());
+    }
 }
 
 #[test]
