@@ -58,8 +58,16 @@ withdrawals. It no longer counts while any are queued.
 
 ## Challenges that bid against each other
 
-**Seed 29278.** A reorg put 22 Challenges back in the mempool, where they were the going rate: 359,713 units a vbyte. They counted as late, so the operator paid 0.65 coin each to lift three of them a tenth over the others.
-All 22 fitted in the next block. A Challenge now waits out a spike for the first third of its window, by the rule that a Release has. A floor is still met at once.
+**Seed 29278.** A reorg put some 20 Challenges back in the mempool, where they were the going rate: 359,713 units a vbyte. They counted as late, so the operator paid 0.65 coin each to lift three of them a tenth over the others.
+All fitted in the next block. For the first third of its window, a Challenge whose stake pays the going rate now waits for its turn.
+
+Our first cure had it wait out any spike, as a Release does. Two tests require that an outbid Challenge or Veto is lifted in the next block, and they are right: a lot may depend on it.
+
+## Two that still fail
+
+**Seeds 24270 and 32993** break the books' limit of 0.1 coin on a fee. In both, Keelchain lost its mempool before each of four or five blocks, just as a deadline ran out. So a Release paid 0.19 coin to save
+a stake of 0.5, and a Veto's child paid 0.25 to stop an Escape. [That is the rule](late-challenges.md#what-to-bid): an operator can't tell a lost mempool from a bribe, and both fees were under their ceilings.
+We think that the check is wrong here and the operator right. But a check that let them pass would be looser, so it is unchanged.
 
 ## A run that seemed to hang
 

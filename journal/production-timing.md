@@ -78,7 +78,7 @@ Each lacked something else, and only one lacked a cheat.
 | --- | --- | --- |
 | `cheap-branches-for-quay` | **A deadline.** Seeds already had Escapes under a squeeze. The Claim waited until the squeeze ended, and the books let it. It now has 12 blocks | 14 of seeds 0 to 159 |
 | `anchor-a-sweep` | **A cheat**, which pays the miner against a deposit's first Sweep and hangs a child on any anchor. And a deadline for the Refund: without one, a pinned deposit passed, once the pin expired 2,016 blocks later | at least 46 of seeds 0 to 159 |
-| `no-bump-over-a-floor` | **Odds.** Only a lot of 4 coins or less can be flooded, and the thief chose its theft without looking. With such lots it now raises the floor two times in three, up from one | 2 of seeds 0 to 499 |
+| `no-bump-over-a-floor` | **Odds.** Only a lot of 4 coins or less can be flooded, and the thief chose its theft without looking. With such lots it now raises the floor two times in three, up from one | 8 of seeds 0 to 999 |
 
 The pin's child is larger than the simulation's blocks, so it is never mined. That stands for 100,000 vbytes just under the going rate, and is cheaper for the cheat than life.
 

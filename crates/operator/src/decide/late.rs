@@ -12,7 +12,7 @@ use std::{
 use bitcoin::{Amount, Transaction, Txid, hashes::Hash};
 use graph::{Bump, ClaimTag, Coin};
 use ledger::bridge::{BridgeAction, LotStatus};
-use params::{ANCHOR_VALUE, Bidding, DUST_VALUE, Height, Market, fee_at};
+use params::{ANCHOR_VALUE, Bidding, DUST_VALUE, Height, Market, fee_at, scale};
 use watcher::OpenClaim;
 
 use super::{
@@ -33,6 +33,8 @@ const CALM_BUMPS_MAX: usize = 4;
 const BUMPS_MAX: usize = 128;
 /// Deadlines this close count as one, so that operators spread out over the claims.
 const SAME_DEADLINE_BLOCKS: u32 = 4;
+/// A going rate up to this share of its own counts as the same.
+const LEVEL_PERCENT: u64 = 101;
 /// A child with no coin yet: its anchor and its change.
 const CHILD_VBYTES: u64 = 95;
 /// As many as fit in a v3 child.
@@ -92,8 +94,7 @@ impl Late {
             let held = earlier.get(&kill.claim).map_or(&[][..], Vec::as_slice);
             let is_allowed = |coin: &Coin| is_pressing || !is_float(turn.context().params(), coin);
             let coins = turn.funds.for_fees(held).filter(is_allowed).collect();
-            let market = turn.market_within(kill.deadline.since(kill.due), &bidding);
-            if let Some((funding, fee)) = fund(bidding, market, coins, held) {
+            if let Some((funding, fee)) = fund(bidding, kill.market(turn, &bidding), coins, held) {
                 report("bump", self.send(turn, kill, funding, fee));
             }
         }
@@ -133,6 +134,15 @@ impl Kill<'_> {
     fn share(&self, turn: &Turn) -> Amount {
         let share = self.at_risk.unwrap_or_default() / 100 * turn.policy.bump_max_percent.into();
         share.max(petty_fee_max(turn.context().params()))
+    }
+
+    /// In a storm the going rate is that of other stakes like its own. Paying to overtake them gains
+    /// little, so for the first third of its window it waits for its turn.
+    fn market(&self, turn: &Turn, bidding: &Bidding) -> Market {
+        let (market, own) = (turn.market(), rate_of(self.fee, bidding.vbytes));
+        let is_early = bidding.left_blocks > self.deadline.since(self.due) * 2 / 3;
+        let is_level = market.going <= scale(own, LEVEL_PERCENT);
+        if is_early && is_level { Market { going: market.normal, ..market } } else { market }
     }
 
     /// Its bid, with a child that has no coin yet.

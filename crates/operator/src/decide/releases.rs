@@ -107,8 +107,12 @@ impl Means {
             waited_blocks,
             left_blocks,
         };
-        let window_blocks = turn.sight.state.params().release_blocks.into();
-        let fee = bidding.fee(turn.market_within(window_blocks, &bidding))?;
+        let mut market = turn.market();
+        // A spike may be over in a block, and meeting it could cost the whole stake.
+        if left_blocks > u32::from(turn.sight.state.params().release_blocks) * 2 / 3 {
+            market.going = turn.patient_rate(waited_blocks);
+        }
+        let fee = bidding.fee(market)?;
         Some(rate_of(fee, self.vbytes))
     }
 

@@ -3,7 +3,7 @@
 use bitcoin::{Amount, FeeRate, Transaction, absolute::LockTime};
 use graph::{Bump, Coin, Context, Draft};
 use ledger::bridge::{Approval, BridgeAction};
-use params::{Bidding, DUST_VALUE, Market, fee_at};
+use params::{DUST_VALUE, Market, fee_at};
 
 use super::{
     Duty, Keys, Mempool, Sight, Wallet,
@@ -66,15 +66,7 @@ impl<'a> Turn<'a> {
         self.patient_rate(0).max(self.lasting_rate)
     }
 
-    /// The prices for what must be mined within a window. A spike may be over in a block, so for the
-    /// first third of that it is believed only by steps.
-    pub(super) fn market_within(&self, window_blocks: u32, bidding: &Bidding) -> Market {
-        let is_early = bidding.left_blocks > window_blocks * 2 / 3;
-        let going = self.patient_rate(if is_early { bidding.waited_blocks } else { u32::MAX });
-        Market { going, ..self.market() }
-    }
-
-    /// The prices as they are now.
+    /// The prices for what has a deadline, and so can't wait out a spike.
     pub(super) fn market(&self) -> Market {
         let normal = self.sight.state.params().normal_fee_rate;
         Market { normal, floor: self.mempool.floor, going: self.going_rate() }

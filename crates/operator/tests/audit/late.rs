@@ -135,20 +135,21 @@ fn a_bribe_is_outbid_by_no_more_than_twice_and_only_up_to_a_tenth_of_the_lot() {
     }
 }
 
-/// The cause of simulated seed 29278. Most of the window is left when the spike ends.
+/// The cause of simulated seed 29278. A lost mempool makes it late, while others pay nearly its rate.
 #[test]
-fn a_challenge_with_time_to_spare_waits_out_a_spike() {
+fn a_late_challenge_that_pays_the_going_rate_gets_no_dear_child_at_first() {
     let mut stage = alone_with(vec![coins(89); 2]);
     let claims = stage.claim_falsely(&[LOT]);
     stage.run(RELEASE_BLOCKS - 2);
     let before = stage.crew.balance(0);
-    stage.world().keelchain.set_strangers(Strangers::new(1.2, 7_500.0).unwrap());
-    stage.run(4);
-    assert!(!is_challenged(&stage, &claims[0].1));
-    stage.world().keelchain.set_strangers(Strangers::NONE);
-    assert!(slack(&mut stage, &claims) >= 100);
+    stage.world().keelchain.set_strangers(Strangers::new(1.2, 5_500.0).unwrap());
+    for _ in 0..4 {
+        stage.world().keelchain.clear_mempool();
+        stage.world().mine(1);
+    }
+    stage.run(1);
     let spent = before - stage.crew.balance(0);
-    assert!(spent < coins(1) / 100, "it spent {spent}");
+    assert!(is_challenged(&stage, &claims[0].1) && spent < coins(1) / 100, "it spent {spent}");
 }
 
 /// Just before each block, the cheat replaces the child and then takes its own away again. It
