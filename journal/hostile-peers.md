@@ -99,8 +99,8 @@ Plain transfers were enough, since the limits counted runs and calls, and not by
 | one party | before, MiB | now, MiB |
 | --- | ---: | ---: |
 | A leader makes 24 full blocks. Its follower and their server, in one process | 370 | 164 |
-| A stranger asks for a full block 300 times, and reads nothing | 290 | 153 or less |
-| The same in JSON | over 256 | 153 or less |
+| A stranger asks for a full block 300 times, and reads nothing | 290 | 145 |
+| The same in JSON | over 256 | 113 |
 
 A follower read 17 full blocks ahead, and now stops at 2 MiB. A server decoded each block, cloned it and encoded it again, and now sends the stored bytes. I expected that to be enough, and it took 351 MiB:
 blocks were still read first and refused afterwards, by the hundred. So the limiter is now paid before the read, from sizes that the replica has in memory.
@@ -108,7 +108,14 @@ blocks were still read first and refused afterwards, by the hundred. So the limi
 **The links have a thread of their own.** commonware spawns its tasks on one runtime, so the wrapper that already gave it our clock now also moves the links' tasks. A second worker on the same runtime would have been one line,
 but two cheats could take both. With one peer sending 4 MiB messages as fast as it could for 20 s, the victim's other threads used 7.8 s of CPU before and 0.3 s now (measured, `questions::a_peers_flood_…`).
 
-That took away the brake of a shared thread, so a channel's one queue, of up to 1,536 messages of 4 MiB, could have filled. The links' thread now empties it into a short queue for each peer, and peers are read in turn.
+The second thread costs about a tenth more CPU: 14% in two runs with 400,000 wallets, and less in those below. `ferry quay-bench --seconds 12 --wallets 20000 --rate N`, three runs of each build on 8 cores (measured):
+
+| transfers a second | 12 sequencers' cores, before | now | p99 in ms, before | now |
+| ---: | --- | --- | --- | --- |
+| 500 | 1.92 to 2.60 | 2.13 to 2.17 | 142 to 164 | 137 to 146 |
+| 5,000 | 1.28 to 1.47 | 1.39 to 1.54 | 411 to 415 | 411 to 416 |
+
+It also took away the brake of a shared thread, so a channel's one queue, of up to 1,536 messages of 4 MiB, could have filled. The links' thread now empties it into a short queue for each peer, and peers are read in turn.
 That also keeps cheats' forwarded requests from crowding out an honest peer's, and replaces the snapshots' own queues. The flood grew a node by 42 MiB before and 40 now, so for one peer that queue was no danger to memory.
 
 A peer that read slowly could have 160 MiB waiting for it (derived). An answer now holds part of 17 MiB until the link has encrypted it. Only a unit test holds that: no test keeps a link half open.
