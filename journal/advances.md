@@ -33,6 +33,8 @@ All of these are reasoned, and each has a test.
   So Quay keeps a total for each Keelchain block, and refuses an offer that would take it past the limit that the offer states. A counter that orders all offers would need no totals, but allows one offer a round trip.
 - **An offer names its Sweep and that Sweep's fee.** The lender then pays only on the Sweep that its own node has seen. And the audit, which has no plans, can check the depositor's share to the unit once that Sweep is buried.
 - **The deposit's own address must need today's keys.** The design asked that of its plan. But one new address in a pool satisfies that, while cheats can still spend the old one beside it.
+- **A deposit counts as at most one block deeper than its Sweep.** Our first lender went by the deposit's depth alone, and had no limit at 6, since no reorg can take the deposit then. But a Refund
+  can, if its Sweep is never mined, and with the veto on one operator can refuse to sign another. A Sweep that is stuck now risks only the first limit.
 - **A loss is kept in Quay's state**, in one row for each lender. A deposit's row is forgotten after two days, and a lender on an empty disk would then have started again by itself.
 - **A new account can turn `fast` on for nothing.** Changing it was to cost a nonce, and so a fee, but a first depositor has no coins. A replay can undo nothing until the account has paid to turn it off.
 - **A deposit keeps its place while its Sweep is being signed.** A block has several Sweeps, and the first to be ready would otherwise spend the limit on larger deposits.

@@ -52,7 +52,7 @@ impl Lender {
                     tip: state.keelchain().tip.hash,
                     sweep: quote.plan.txid,
                     sweep_fee_each: quote.plan.fee_each,
-                    limit: self.limit(state, quote.mined),
+                    limit: self.limit(state, &outpoint, quote.mined),
                     deposits: vec![outpoint],
                 }),
             }
@@ -64,17 +64,20 @@ impl Lender {
     /// signed keeps its place, or the first Sweep to be ready would use up its block's limit.
     fn within_limits(&self, state: &State) -> Vec<OutPoint> {
         let mut totals = BTreeMap::new();
-        let fits = |&(value, _, block): &(Amount, OutPoint, Height)| {
+        let fits = |&(value, outpoint, block): &(Amount, OutPoint, Height)| {
             let total = totals.entry(block).or_insert_with(|| state.advanced_on(block));
-            *total = total.checked_add(value).unwrap_or(Amount::MAX);
-            *total <= self.limit(state, block)
+            let more =
+                total.checked_add(value).filter(|it| *it <= self.limit(state, &outpoint, block));
+            more.inspect(|more| *total = *more).is_some()
         };
         wanting(state).into_iter().filter(fits).map(|(_, outpoint, _)| outpoint).collect()
     }
 
-    /// No reorg that the bridge is built for can take a buried block.
-    fn limit(&self, state: &State, block: Height) -> Amount {
-        let confirmations = block.depth_at(state.tip());
+    /// Until its Sweep is mined a deposit could still be refunded, however deep it is. So it counts
+    /// as at most one block deeper than its Sweep, which is all that it is unless the Sweep was late.
+    fn limit(&self, state: &State, deposit: &OutPoint, block: Height) -> Amount {
+        let swept = state.spender(deposit).map_or(0, |by| by.height.depth_at(state.tip()));
+        let confirmations = block.depth_at(state.tip()).min(swept + 1);
         if confirmations >= state.params().burial_blocks.into() {
             return Amount::MAX_MONEY;
         }

@@ -62,6 +62,18 @@ fn it_advances_the_smallest_first_as_each_confirmation_raises_the_limit() {
 }
 
 #[test]
+fn a_deposit_whose_sweep_stays_unmined_gets_no_more_than_the_first_limit() {
+    let mut world = with_float(100);
+    let deposits = world.deposit([2, 5, 50].map(coins));
+    let _kept_out_of_blocks = world.sign_plan(world.plan_of(deposits[0]));
+    for _ in 0..6 {
+        lend(&mut world, OWN);
+        assert_eq!(advanced(&world, deposits), [true, false, false]);
+        world.mine(1);
+    }
+}
+
+#[test]
 fn a_rivals_advances_count_against_its_limits_even_if_they_land_after_it_has_decided() {
     let mut world = with_float(100);
     let [rivals, other] = swept(&mut world, [3, 2]);
