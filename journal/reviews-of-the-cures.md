@@ -294,3 +294,25 @@ again changed nothing. Deposits to it waited for their Refund. Now the key belon
 **What held.** `a_refund_and_a_sweep_that_replace_each_other_before_a_long_stall_have_one_ending`, `an_address_that_is_closed_and_opened_again_in_every_block_mints_its_deposit_once` (both in `deposits.rs`),
 and `a_true_sweep_is_minted_though_it_was_withheld_past_its_history_and_two_changes_of_roster`. By reading: no stored plan is dropped before a conflict is buried, no other watch can replace a deposit's,
 signers and Quay accept the same graphs, and a Sweep's lots gain exactly what is minted.
+
+## Advances
+
+The aim was to rob a depositor, the vault or a lender, or to stop a lender cheaply: as a depositor, a rival lender, a miner, 39 operators and 3 sequencers. Nothing high was found. The tests are in `crates/lender/tests/lender.rs`, but for the second.
+
+**Reorgs could pile up a lender's risk without bound (medium, fixed).** A reorg that mines advanced deposits again in the newest block loses nothing, so the lender went on, and each such reorg added to what one block held.
+A last reorg of 1 block then took 32 coins from a lender whose limit for that was 3, and 21 for 3 blocks: `reorgs_that_keep_its_deposits_shallow_cannot_pile_up_more_than_all_its_limits`. The miner had to win every one of those races, but the lender never got to stop at a first loss.
+Now it waits while its own advances on any block are over that block's limit. Counting its rivals' too would let any of them stop it for nothing.
+
+**A deposit that was mined again late was forgotten early (medium, fixed).** Its row was reviewed two days after its first block, and dropped if it had no plan just then. It was then never swept, and had to be refunded:
+`a_deposit_that_is_mined_again_late_is_not_forgotten_by_the_date_of_its_first_block`, in `crates/ledger/tests/bridge/advances.rs`. An advance on it would have been lost, if a neighbour had voided its Sweep
+and no new plan could be made just then (reasoned). The review now follows the deposit to its new block.
+
+**Open, all reasoned.**
+- Low: a lender doesn't compare Quay's tip with its own node's. After a stall of two days it would advance a deposit whose Refund can already replace its Sweep, within the first limit.
+- Medium: with the veto on at k, k operators can void a Sweep through a neighbour, refuse to sign another and refund an advanced deposit. A lender doesn't stop before the first Refund, so that is its first limit for each block of two days, 2,880 coins.
+- Low: once a flood has closed an address, anyone can replay its first opening and so turn `fast` back on, or off. That costs its owner at most 0.012%.
+- Low: a lender that is also a coordinator can price an advance by a dearer Sweep and have the cheaper one mined. It keeps the difference in one deposit's share of the fee.
+- Low: after a rogue seal Quay refuses every offer, but a lender goes on sending them, at Quay's fee each, while any deposit is under 7 blocks deep.
+
+**What held.** `a_deposit_that_a_reorg_moves_to_a_newer_block_waits_for_that_blocks_confirmations` and `a_rival_that_lends_past_its_limits_on_one_block_does_not_stop_it_on_the_next`.
+By reading: an advance only moves existing coins, a mint has one payee, and neighbours that time out one after another can't keep a deposit from being swept.

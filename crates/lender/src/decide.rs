@@ -77,7 +77,11 @@ impl Lender {
     /// as at most one block deeper than its Sweep, which is all that it is unless the Sweep was late.
     fn limit(&self, state: &State, deposit: &OutPoint, block: Height) -> Amount {
         let swept = state.spender(deposit).map_or(0, |by| by.height.depth_at(state.tip()));
-        let confirmations = block.depth_at(state.tip()).min(swept + 1);
+        self.limit_at(state, block.depth_at(state.tip()).min(swept + 1))
+    }
+
+    /// No reorg that the bridge is built for can take a buried block.
+    pub(crate) fn limit_at(&self, state: &State, confirmations: u32) -> Amount {
         if confirmations >= state.params().burial_blocks.into() {
             return Amount::MAX_MONEY;
         }

@@ -1,6 +1,8 @@
 //! What a lender is owed, and whether it has lost any of that. It is all read from Quay's state, so a
 //! lender that has stopped stays stopped when it restarts on an empty disk.
 
+use std::collections::BTreeMap;
+
 use bitcoin::Amount;
 use ledger::State;
 use ledger::bridge::DepositStatus;
@@ -17,12 +19,15 @@ pub struct Position {
     pub missing: Amount,
     /// The Keelchain block at which it made the latest advance that it takes as lost.
     pub lost_at: Option<Height>,
+    /// Whether a reorg has moved more of its advances into one block than that block's limit. Lending
+    /// on would let each such reorg add to what a shallow one can take.
+    pub is_over_limit: bool,
 }
 
 impl Position {
     /// Whether it may lend. A missing deposit stops it at once: it may be the first of an attack.
     pub fn is_sound(&self) -> bool {
-        self.missing == Amount::ZERO && self.lost_at.is_none()
+        self.missing == Amount::ZERO && self.lost_at.is_none() && !self.is_over_limit
     }
 }
 
@@ -34,19 +39,23 @@ impl Lender {
         let mut position = Position { lost_at: written_off, ..Position::default() };
         // Enough for the deepest reorg to come, and for as many blocks again to leave the deposit out.
         let patience_blocks = 2 * u32::from(state.params().burial_blocks);
+        let mut by_block = BTreeMap::<Height, Amount>::new();
         for (_, deposit) in state.deposits.iter().filter(|it| it.1.status == DepositStatus::Waiting)
         {
             let Some(advance) = deposit.advance.filter(|it| it.lender == self.account) else {
                 continue;
             };
-            if deposit.mined.is_some() {
+            if let Some(block) = deposit.mined {
                 position.lent += advance.paid;
+                *by_block.entry(block).or_default() += advance.paid;
             } else if is_news(&advance.at) {
                 position.missing += advance.paid;
                 let is_lost = state.tip().since(advance.at) >= patience_blocks;
                 position.lost_at = position.lost_at.max(is_lost.then_some(advance.at));
             }
         }
+        let limit = |block: Height| self.limit_at(state, block.depth_at(state.tip()));
+        position.is_over_limit = by_block.into_iter().any(|(block, own)| own > limit(block));
         position
     }
 }

@@ -180,3 +180,44 @@ fn the_example_configuration_loads() {
     let file = concat!(env!("CARGO_MANIFEST_DIR"), "/../../config/lender.toml");
     assert_eq!(Config::load(file.as_ref()).unwrap().policy.limits_coins, [10, 30, 90, 270, 810]);
 }
+
+#[test]
+fn reorgs_that_keep_its_deposits_shallow_cannot_pile_up_more_than_all_its_limits() {
+    let mut world = with_float(100);
+    let mut deposits = Vec::from(swept(&mut world, [8]));
+    for _ in 0..8 {
+        deposits.extend(swept(&mut world, [3]));
+        if lender(OWN).position(&world.state).is_sound() {
+            lend(&mut world, OWN);
+        }
+        world.reorg(Reorg { depth: 3, ..Reorg::default() });
+        world.mine(1);
+    }
+    let drop = deposits.iter().map(|it| it.outpoint.txid).collect();
+    world.reorg(Reorg { depth: 1, drop, ..Reorg::default() });
+    let lost = lender(OWN).position(&world.state).missing;
+    assert!((coins(9)..coins(3 + 9 + 9)).contains(&lost), "{lost}");
+}
+
+#[test]
+fn a_rival_that_lends_past_its_limits_on_one_block_does_not_stop_it_on_the_next() {
+    let mut world = with_float(100);
+    let [rivals] = swept(&mut world, [20]);
+    world.ask(By::User, BridgeAction::Advance(world.advance_offer(&[rivals]))).unwrap();
+    let next = swept(&mut world, [2]);
+    lend(&mut world, OWN);
+    assert_eq!(advanced(&world, next), [true]);
+}
+
+#[test]
+fn a_deposit_that_a_reorg_moves_to_a_newer_block_waits_for_that_blocks_confirmations() {
+    let mut world = with_float(100);
+    let [deposit] = swept(&mut world, [50]);
+    world.mine(4);
+    world.reorg(Reorg { depth: 5, ..Reorg::default() });
+    for _ in 1..6 {
+        world.mine(1);
+        assert!(world.state.advance_quote(&deposit.outpoint).is_ok());
+        assert_eq!(lender(OWN).offers(&world.state), []);
+    }
+}

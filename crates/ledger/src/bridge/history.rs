@@ -55,10 +55,13 @@ impl Step<'_> {
     }
 
     fn forget_if_abandoned(&mut self, outpoint: OutPoint) {
-        let abandoned = self.deposits.get(&outpoint).is_some_and(|deposit| {
-            deposit.status == DepositStatus::Waiting && deposit.plans.is_empty()
-        });
-        if abandoned {
+        let deposit = self.deposits.get(&outpoint).filter(|it| it.status == DepositStatus::Waiting);
+        let Some(deposit) = deposit else { return };
+        // A reorg may have moved it to a later block, and its timeout with it.
+        let due = deposit.mined.map(|mined| mined + self.settings().history_blocks);
+        if let Some(due) = due.filter(|due| *due > self.tip()) {
+            self.review_at(due, Record::Unfinished(outpoint));
+        } else if deposit.plans.is_empty() {
             self.write_off_advance(&outpoint);
             self.change_deposit(outpoint, |state| state.deposits.remove(&outpoint));
             self.watches.remove(&outpoint);

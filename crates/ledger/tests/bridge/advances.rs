@@ -1,6 +1,6 @@
 //! Advances, and the attacks on them. The stranger is the lender.
 
-use bitcoin::Amount;
+use bitcoin::{Amount, FeeRate};
 use graph::{Coin, RosterId, output::DepositOutput};
 use keelchain::Reorg;
 use ledger::bridge::BridgeRefusal::{
@@ -10,7 +10,7 @@ use ledger::bridge::{
     ADVANCES_MAX, AddressId, AdvanceOffer, BridgeAction, BridgeRefusal, DepositStatus,
 };
 use ledger::{Action, NetworkId, Nonce, Outcome, Refusal, Rejection, Request};
-use rehearsal::world::{By, World, coins};
+use rehearsal::world::{By, RATE, World, coins};
 
 use crate::deposits::{minted, refund};
 
@@ -278,4 +278,26 @@ fn offers_are_charged_to_the_blocks_budget_even_if_they_are_refused() {
     };
     let error = (1_000..1_100).find_map(|nonce| block.apply(&sign(nonce)).err());
     assert_eq!(error, Some(ledger::InvalidBody::OverBudget));
+}
+
+/// Its lender counts on the time that a Refund must wait, and that starts again with its new block.
+#[test]
+fn a_deposit_that_is_mined_again_late_is_not_forgotten_by_the_date_of_its_first_block() {
+    let mut world = World::with(|settings| settings.history_blocks = 49);
+    let report = |world: &mut World, rate| {
+        for seat in world.state.sequencers().collect::<Vec<_>>() {
+            world.ask(world.holder(seat), BridgeAction::ReportFeeRate(rate)).unwrap();
+        }
+    };
+    world.open_fast(FLOAT);
+    report(&mut world, FeeRate::from_sat_per_vb_u32(1_000));
+    let [deposit] = world.deposit([Amount::from_sat(100_000)]);
+    (0..44).for_each(|_| world.reorg(Reorg { depth: 1, ..Reorg::default() }));
+    world.mine(7);
+    assert!(world.row(deposit).plans.is_empty(), "fees are too high for it");
+    report(&mut world, RATE);
+    world.mine(1);
+    world.sweep(deposit);
+    world.mine(6);
+    assert!(minted(&world, deposit) > Amount::ZERO);
 }
