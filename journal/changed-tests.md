@@ -70,3 +70,8 @@ When [a harbour payout began to keep its users' fees](harbour-fees.md):
 When the TypeScript client stopped forgetting [a rejected request that landed](reviews-of-the-cures.md#wallets-and-clients):
 
 - `a node that passes a payment on and denies it can't get it made twice` let the third try pay. It now expects that to fail too, and pays only after `dismiss()`.
+
+When a leaver began to wait [a week at most](reviews-of-the-cures.md#rolls-seeds-and-bonds) for another's claim:
+
+- The simulation failed any run in which an operator was let go while a lot had its seed. Two `--production` seeds of 4,000, in which every operator is away for two weeks, then failed. It now leaves out a lot
+  that another key is claiming, once the seat has been empty for 1,008 blocks. Any other lot, or an earlier block, still fails the run.

@@ -63,10 +63,11 @@ All fitted in the next block. For the first third of its window, a Challenge who
 
 Our first cure had it wait out any spike, as a Release does. Two tests require that an outbid Challenge or Veto is lifted in the next block, and they are right: a lot may depend on it.
 
-## Two that still fail
+## Some that still fail
 
 **Seeds 24270 and 32993** break the books' limit of 0.1 coin on a fee. In both, Keelchain lost its mempool before each of four or five blocks, just as a deadline ran out. So a Release paid 0.19 coin to save
 a stake of 0.5, and a Veto's child paid 0.25 to stop an Escape. [That is the rule](late-challenges.md#what-to-bid): an operator can't tell a lost mempool from a bribe, and both fees were under their ceilings.
+In `--replacing` 41973, at `e088b93`, a reorg parted a Claim from its Release in a storm of Challenges, and the Release paid 0.22 to get past them.
 We think that the check is wrong here and the operator right. But a check that let them pass would be looser, so it is unchanged.
 
 ## A run that seemed to hang

@@ -6,7 +6,7 @@ use bitcoin::{Amount, OutPoint, Txid};
 use graph::{Claimant, OperatorId};
 use ledger::{
     AccountId, Event, State,
-    bridge::{BridgeEvent, Lot, Member, PlanId, WithdrawalId},
+    bridge::{BridgeEvent, Lot, LotStatus, Member, PlanId, Reservation, WithdrawalId},
 };
 use params::Height;
 
@@ -21,6 +21,9 @@ use crate::{
     roles::{Users, payee},
     stage::Stage,
 };
+
+/// The week for which `docs/membership.md` has a leaver wait for another's claim to end.
+const LEAVER_PATIENCE_BLOCKS: u32 = 1_008;
 
 pub(super) struct Accounts {
     plans: Vec<crate::Withdrawal>,
@@ -140,7 +143,10 @@ impl Accounts {
             }
             BridgeEvent::Retired { operator, .. } => {
                 let claimant = Claimant::Operator(operator);
-                let is_awaited = |lot: &Lot| lot.plan().is_none_or(|id| may_be_swept(state, id));
+                let is_awaited = |lot: &Lot| {
+                    lot.plan().is_none_or(|id| may_be_swept(state, id))
+                        && !is_left_to_another(state, lot, operator)
+                };
                 if state
                     .lots
                     .iter()
@@ -337,4 +343,12 @@ fn may_be_swept(state: &State, id: PlanId) -> bool {
             state.tip() <= plan.ordered + state.params().refund_blocks
                 || spenders.any(|by| by.is_some_and(|by| by.txid == plan.txid))
         })
+}
+
+/// Whether another key is claiming the lot, and the leaver has waited as long as it must.
+fn is_left_to_another(state: &State, lot: &Lot, leaver: OperatorId) -> bool {
+    let left_at = state.operators.get(&state.heir_of(leaver)).and_then(|it| it.left_at);
+    left_at.is_some_and(|at| state.tip().since(at) > LEAVER_PATIENCE_BLOCKS)
+        && matches!(lot.status, LotStatus::Reserved(Reservation { operator, .. })
+            | LotStatus::Released { operator, .. } if operator != leaver)
 }
