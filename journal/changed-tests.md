@@ -75,3 +75,11 @@ When a leaver began to wait [a week at most](reviews-of-the-cures.md#rolls-seeds
 
 - The simulation failed any run in which an operator was let go while a lot had its seed. Two `--production` seeds of 4,000, in which every operator is away for two weeks, then failed. It now leaves out a lot
   that another key is claiming, once the seat has been empty for 1,008 blocks. Any other lot, or an earlier block, still fails the run.
+
+When [finished crossings began to leave the state](archive.md) after 12 blocks:
+
+- `an_address_that_is_closed_and_opened_again_in_every_block_mints_its_deposit_once` has the row go after 12 blocks and not 49. That is stricter: the deposit is then still within the scan.
+- The lender's `a_loss_stops_it_even_after_quay_has_forgotten_the_deposit` likewise.
+- Tests played by hand, and the clients' tests against a devnet, set `finished_blocks` high, so they read rows for as long as before. The simulation, the scenarios and the wallet's and browser's tests use 12.
+- `lies.test.ts` names no indexer, which would otherwise answer in the liar's place.
+- The benchmark's users take a row that is proven gone as ended. They then do without its coins, and used to wait for ever.

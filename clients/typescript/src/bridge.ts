@@ -5,7 +5,7 @@ import { Board } from "./keelchain/board.ts";
 import { Keelchain } from "./keelchain/client.ts";
 import type { Keys } from "./keys.ts";
 import { Quay } from "./quay/client.ts";
-import { NoAnswer, type Node } from "./quay/nodes.ts";
+import { Indexers, NoAnswer, type Node } from "./quay/nodes.ts";
 import * as rows from "./quay/rows.ts";
 import { Rosters } from "./rosters.ts";
 import { memoryStorage, type Storage } from "./storage.ts";
@@ -35,6 +35,7 @@ export class Bridge {
   readonly storage: Storage;
   readonly network: api.Network;
   readonly params: api.Params;
+  readonly #indexers: Indexers;
 
   /** Connects on first use. `published` is the network file, and the root of all trust. */
   constructor(
@@ -47,6 +48,7 @@ export class Bridge {
       timeoutMs,
       followsSeats,
     });
+    this.#indexers = new Indexers(published.index_urls ?? []);
     this.keelchain = new Keelchain(published.keelchain_url, timeoutMs);
     this.rosters = new Rosters(published, storage);
     this.board = new Board(this.keelchain, published);
@@ -78,14 +80,14 @@ export class Bridge {
     return (await this.quay.get(rows.account(keyOf(account, this.network))))?.balance ?? 0;
   }
 
-  /** Null if Quay has not seen it mined, or has forgotten it. */
+  /** Null if Quay has not seen it mined, or if it has left the state and no indexer proves it. */
   async deposit(outpoint: string): Promise<api.Deposit | null> {
     const check = (told: api.Deposit, proven: rows.Rows) =>
       checkDeposit({ ...told, outpoint: outpoint.toLowerCase() }, proven, this.published);
     return this.#find(`deposits/${outpoint}`, rows.deposit(outpoint), check);
   }
 
-  /** Null if there is none yet, or Quay has forgotten it. */
+  /** Null if there is none yet, or if it has left the state and no indexer proves it. */
   async withdrawal(id: number): Promise<api.Withdrawal | null> {
     const check = (told: api.Withdrawal, proven: rows.Rows) =>
       checkWithdrawal({ ...told, id }, proven, this.published);
@@ -101,7 +103,7 @@ export class Bridge {
     });
   }
 
-  /** Each is proven, and so is that none is left out. */
+  /** Each is proven, and so is that none is left out but those that have left the state. */
   withdrawals(account: string, paging: Paging = {}): Promise<api.Page<api.Withdrawal>> {
     return this.#list(account, "withdrawals", paging, (page: api.Page<api.Withdrawal>, proven) => {
       checkNoneLeftOut(page, proven, { key: keyOf(account, this.network), cursor: paging.cursor });
@@ -125,16 +127,23 @@ export class Bridge {
       proof: true,
     });
     if (answer === null) return null;
-    return { answer, proven: await this.quay.check(node, floor, answer.proof.keys, answer.proof) };
+    const proven = await this.quay.check(node, floor, answer.proof.keys, answer.proof);
+    proven.addArchived(answer.proof.archived);
+    return { answer, proven };
   }
 
-  #find<T>(path: string, row: rows.Row<unknown>, check: (told: T, proven: rows.Rows) => T) {
-    return this.quay.nodes.ask("read", async (node) => {
+  async #find<T>(path: string, row: rows.Row<unknown>, check: (told: T, proven: rows.Rows) => T) {
+    const lookUp = async (node: Node) => {
       const found = await this.#proven(node, path);
-      if (found) return check(found.answer.item, found.proven);
+      return found && check(found.answer.item, found.proven);
+    };
+    const current = await this.quay.nodes.ask("read", async (node) => {
+      const found = await lookUp(node);
+      if (found) return found;
       if ((await this.quay.readFrom(node, [row])).get(row) === null) return null;
       throw new NoAnswer("it denies a row that it can prove");
     });
+    return current ?? this.#indexers.ask(lookUp);
   }
 
   async #list<T extends { account: string }>(
@@ -144,7 +153,7 @@ export class Bridge {
     check: (page: api.Page<T>, proven: rows.Rows) => T[],
   ): Promise<api.Page<T>> {
     const owner = accountOf(keyOf(account, this.network), this.network);
-    return this.quay.nodes.ask("read", async (node) => {
+    const read = async (node: Node) => {
       const found = await this.#proven(node, `accounts/${owner}/${kind}`, { cursor, limit });
       if (!found) throw new NoAnswer("it serves no bridge");
       const { answer, proven } = found;
@@ -152,7 +161,9 @@ export class Bridge {
       const areOwn = items.every((item) => item.account === owner);
       demand(areOwn, "the page lists another account's crossing");
       const [height, keelchain_height] = [proven.header.height, tipOf(proven)];
-      return { items, next_cursor: answer.next_cursor, height, keelchain_height };
-    });
+      const has_archive = answer.has_archive === true;
+      return { items, next_cursor: answer.next_cursor, has_archive, height, keelchain_height };
+    };
+    return (await this.#indexers.ask(read)) ?? this.quay.nodes.ask("read", read);
   }
 }

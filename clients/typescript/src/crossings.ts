@@ -102,21 +102,28 @@ export function checkWithdrawal(
   });
 }
 
-/** Each withdrawal names the one before it, so a page that leaves one out shows it. */
+/**
+ * Each withdrawal in the state names the one before it there, so a page that leaves one out shows it.
+ * Those from the archive come in between.
+ */
 export function checkNoneLeftOut(
   page: { items: Withdrawal[]; next_cursor: string | null },
   proven: rows.Rows,
   asked: { key: Hex; cursor?: string | null },
 ): void {
-  let next = asked.cursor ? Number(asked.cursor) : proven.get(rows.newestWithdrawal(asked.key));
-  // If Quay has forgotten the cursor's row since, the page starts at some older one.
-  if (asked.cursor && proven.get(rows.withdrawal(Number(asked.cursor))) === null) {
-    next = page.items.find((item) => item.id < Number(asked.cursor))?.id ?? null;
+  const earlier = (id: number) => proven.get(rows.withdrawal(id))!.earlier;
+  const isOwn = (id: number) => proven.get(rows.withdrawal(id))!.account === asked.key;
+  let most = asked.cursor ? Number(asked.cursor) : Number.MAX_SAFE_INTEGER;
+  const above = proven.withdrawalsInState().filter((id) => id >= most && isOwn(id));
+  let next = above.length > 0 ? Math.min(...above) : proven.get(rows.newestWithdrawal(asked.key));
+  if (above.length > 0 && next! > most) next = earlier(next!);
+  for (const { id } of page.items) {
+    demand(id <= most, "the page is out of order");
+    demand(id >= (next ?? 0), `the page skips withdrawal ${next}`);
+    [most, next] = [id - 1, id === next ? earlier(id) : next];
   }
-  for (const item of page.items) {
-    demand(item.id === next, `the page skips withdrawal ${next}`);
-    next = proven.get(rows.withdrawal(item.id))?.earlier ?? null;
-  }
-  demand(String(page.next_cursor) === String(next), `the page skips withdrawal ${next}`);
-  demand(page.items.length > 0 || next === null, "the page is empty before the end");
+  const rest = page.next_cursor === null ? -1 : Number(page.next_cursor);
+  demand(rest >= (next ?? -1), `the page skips withdrawal ${next}`);
+  demand(rest <= most, "the next page would repeat this one");
+  demand(page.items.length > 0 || page.next_cursor === null, "the page is empty before the end");
 }

@@ -48,7 +48,9 @@ export interface Public {
   roster: Roster;
   /** Sequencers, operators or relays. None of them is trusted. */
   quay_urls: string[];
-  /** A Keelchain node, which is. */
+  /** Relays that keep finished crossings. They are not trusted either, and none is needed. */
+  index_urls?: string[];
+  /** A Keelchain node, which is trusted. */
   keelchain_url: string;
 }
 
@@ -64,7 +66,8 @@ export interface Limits {
   burial_blocks: number;
   refund_blocks: number;
   reclaim_blocks: number;
-  history_blocks: number;
+  /** How long every node has a finished crossing. After that only indexers do. */
+  finished_blocks: number;
   page_max: number;
   streams_max: number;
 }
@@ -168,6 +171,8 @@ export interface Page<T> {
   /** Newest first. */
   items: T[];
   next_cursor: string | null;
+  /** On the node's word. If false, crossings that ended over `finished_blocks` ago may be missing. */
+  has_archive: boolean;
   height: number;
   keelchain_height: number;
 }

@@ -128,12 +128,17 @@ export class Wallet {
   async withdraw(withdrawing: Withdrawing): Promise<number[]> {
     const { number: first } = await this.#spend(withdrawalAction(withdrawing));
     demand(first !== null, "an accepted withdrawal has no number");
-    const row = await this.bridge.quay.get(rows.withdrawal(first)).catch((error) => {
+    const partsAfter = async () =>
+      (await this.bridge.quay.get(rows.withdrawal(first)))?.partsAfter ??
+      (await this.bridge.withdrawal(first))?.parts_after;
+    const more = await partsAfter().catch((error) => {
       // A caller would take a rejection to mean that nothing was withdrawn.
       if (!(error instanceof RejectedError)) throw error;
-      throw new UnreachableError(`withdrawal ${first} is confirmed, but no node shows its parts`);
     });
-    return Array.from({ length: (row?.partsAfter ?? 0) + 1 }, (_, part) => first + part);
+    if (more === undefined) {
+      throw new UnreachableError(`withdrawal ${first} is confirmed, but no node shows its parts`);
+    }
+    return Array.from({ length: more + 1 }, (_, part) => first + part);
   }
 
   /** Takes the timeout path for a withdrawal that is `reclaimable`. */

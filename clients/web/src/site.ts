@@ -30,7 +30,8 @@ export async function loadSite(): Promise<Site> {
   // A server that has no copy of Quay lists a path to each node.
   const paths = served.quay_urls.length > 0 ? served.quay_urls : [""];
   const quay_urls = paths.map((path) => location.origin + path);
-  const parameters = { ...served, quay_urls, keelchain_url };
+  const index_urls = served.index_urls?.map((path) => location.origin + path) ?? [];
+  const parameters = { ...served, quay_urls, index_urls, keelchain_url };
   const isDevnet = parameters.network.devnet;
   const devnet = isDevnet ? await ask<Devnet>("devnet") : null;
   // The page may call no other origin than its own.

@@ -69,6 +69,9 @@ struct Relay {
     /// The relay's TOML file. `config/relay.toml` is a commented example.
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
+    /// Keep every finished crossing on disk, and serve it with a proof.
+    #[arg(long)]
+    index: bool,
 }
 
 /// With no command, it runs the operator's node.
@@ -120,7 +123,7 @@ fn run(command: Cli) -> anyhow::Result<ExitCode> {
             None => lender::main(&config),
             Some(command) => block_on(lender::cli::run(&config, command)),
         },
-        Cli::Relay(Relay { config }) => relay::main(&config),
+        Cli::Relay(Relay { config, index }) => relay::main(&config, index),
         Cli::Watcher(arguments) => watcher::main(arguments),
         Cli::Wallet(arguments) => block_on(wallet::cli::run(arguments)),
         Cli::Keys(command) => keys::run(command),

@@ -7,6 +7,8 @@
 pub(crate) const READ: usize = 1;
 /// Changing a row, and hashing it into the trie.
 pub(crate) const WRITE: usize = 16;
+/// Hashing a finished crossing into the archive.
+pub(crate) const ARCHIVE: usize = 8;
 /// Deriving a transaction or an address, or verifying a signature.
 pub(crate) const DERIVE: usize = 256;
 

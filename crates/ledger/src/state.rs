@@ -208,6 +208,11 @@ tables! {
     /// Every FROST key so far, with what its holders need to recover their shares.
     66 seal_groups: bitcoin::XOnlyPublicKey => Arc<signing::frost::Group>,
 
+    /// One row, once a crossing has ended: the peaks of the archive.
+    80 archive: () => Archive,
+    /// The archive's newest leaves, by the number of each page's first.
+    81 finished: u64 => FinishedPage as Arc<FinishedPage>; by u64::MAX,
+
     /// One row, if a block ever met a state that no block should lead to: the first such.
     90 defect: () => Defect,
 }

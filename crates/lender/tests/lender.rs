@@ -152,7 +152,7 @@ fn a_double_spend_costs_it_no_more_than_its_limit_and_stops_it_until_its_owner_a
 #[test]
 fn a_loss_stops_it_even_after_quay_has_forgotten_the_deposit() {
     for is_refunded in [false, true] {
-        let mut world = World::with(|settings| settings.history_blocks = 49);
+        let mut world = World::with(|it| (it.history_blocks, it.finished_blocks) = (49, 12));
         world.open_fast(coins(100));
         let [deposit, neighbour] = world.deposit([coins(2), coins(20)]);
         let _withheld = world.sign_plan(world.plan_of(deposit));

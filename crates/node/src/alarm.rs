@@ -24,6 +24,8 @@ pub enum Alarm {
     GraphLost,
     /// The sequencers are at the genesis, though Quay has made blocks.
     HistoryLost,
+    /// An indexer lacks some finished crossings, or can't write its index.
+    IndexIncomplete,
     /// Quay's state breaks one of the ledger's invariants.
     InvariantBroken,
     /// The Keelchain node doesn't answer, or lacks blocks that Quay has buried.

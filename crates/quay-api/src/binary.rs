@@ -39,6 +39,8 @@ pub(crate) fn routes() -> Router<Arc<Service>> {
         .route(Follow::PATH, post(follow))
         .merge(route(snapshot))
         .merge(route_once(handovers))
+        .merge(route_once(Service::search))
+        .merge(route_once(Service::fill_gap))
 }
 
 fn route<C, F, S>(answer: fn(Arc<Service>, C) -> F) -> Router<Arc<Service>>

@@ -48,6 +48,12 @@ impl From<HistoryError> for ApiError {
     }
 }
 
+impl From<indexer::Error> for ApiError {
+    fn from(error: indexer::Error) -> Self {
+        Self::new(Code::Internal, error)
+    }
+}
+
 impl From<TurnedAway> for ApiError {
     fn from(reason: TurnedAway) -> Self {
         match reason {

@@ -40,21 +40,22 @@ const PREFLIGHT_AGE: Duration = Duration::from_secs(3_600);
 
 /// All routes, `/health` and `/metrics` included. The others answer 503 until `monitor` is ready.
 pub fn router(replica: Replica, sink: Arc<dyn Sink>, monitor: &Monitor) -> Router {
-    router_with(replica, sink, monitor, OpenApiRouter::new())
+    router_with(replica, sink, monitor, None, OpenApiRouter::new())
 }
 
-/// As [`router`], with `more` routes that only this kind of node has. They are in its OpenAPI
-/// document, and they answer whether or not it is ready.
+/// As [`router`], with an index of the archive, and `more` routes that only this kind of node has.
+/// Those are in its OpenAPI document, and they answer whether or not it is ready.
 pub fn router_with(
     replica: Replica,
     sink: Arc<dyn Sink>,
     monitor: &Monitor,
+    index: Option<indexer::Index>,
     more: OpenApiRouter,
 ) -> Router {
     let json = json::routes(replica.head().state().has_bridge());
     gauges::register(&replica, monitor.metrics());
     invariants::keep_checking(&replica, monitor);
-    let service = Arc::new(Service::new(replica, sink, monitor.metrics()));
+    let service = Arc::new(Service::new(replica, sink, index, monitor.metrics()));
     let ready = middleware::from_fn_with_state(Readiness::new(monitor), readiness::check);
     let binary = binary::routes().with_state(service.clone()).layer(ready.clone());
     let (json, document) = json.with_state(service).layer(ready).merge(more).split_for_parts();

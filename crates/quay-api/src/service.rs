@@ -34,6 +34,7 @@ pub(crate) struct Service {
     pub(crate) submitted: Counter,
     pub(crate) rejected: Counter,
     pub(crate) desk: Desk,
+    pub(crate) index: Option<indexer::Index>,
     rows_read: Counter,
     slow_jobs: Arc<Semaphore>,
     /// Blocks have their own queue: a signer that got them after users' proofs would be benched.
@@ -41,13 +42,19 @@ pub(crate) struct Service {
 }
 
 impl Service {
-    pub(crate) fn new(replica: Replica, sink: Arc<dyn Sink>, metrics: &Metrics) -> Self {
+    pub(crate) fn new(
+        replica: Replica,
+        sink: Arc<dyn Sink>,
+        index: Option<indexer::Index>,
+        metrics: &Metrics,
+    ) -> Self {
         Self {
             replica,
             sink,
             submitted: metrics.counter("api_requests", "Signed requests sent to this node"),
             rejected: metrics.counter("api_requests_rejected", "Signed requests that it rejected"),
             desk: Desk::new(),
+            index,
             rows_read: metrics.counter("api_rows_read", "Rows read with a proof"),
             slow_jobs: Arc::new(Semaphore::new(MAX_SLOW_JOBS)),
             block_jobs: Arc::new(Semaphore::new(MAX_SLOW_JOBS)),

@@ -15,6 +15,7 @@
 //! # Ok(()) }
 //! ```
 
+mod archive;
 mod blocks;
 mod client;
 mod courier;

@@ -6,7 +6,8 @@
 use std::fmt::Display;
 
 use bytes::Bytes;
-use ledger::{Blob, Height, Rejection, Request, RequestId, codec};
+use ledger::bridge::{Archived, CrossingId, Cursor, Finished, Stretch};
+use ledger::{AccountId, Blob, Height, Rejection, Request, RequestId, codec};
 use quay_proof::{CertifiedHeader, ProvenOutcomes, ProvenRead, Run, SnapshotChunk};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -135,6 +136,67 @@ pub struct Handovers {
 impl Call for Handovers {
     const PATH: &'static str = "/v1/binary/handovers";
     type Frame = Vec<CertifiedHeader>;
+}
+
+/// Asks an indexer for finished crossings.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Search {
+    /// This one.
+    One(CrossingId),
+    /// An account's, of one kind, newest first.
+    OfAccount {
+        /// Whose they are.
+        account: AccountId,
+        /// The first that may be listed.
+        from: Cursor,
+    },
+}
+
+impl Search {
+    /// The most crossings in one answer.
+    pub const FOUND_MAX: usize = 100;
+
+    /// Whether `found` is one that it asks for.
+    pub fn admits(&self, found: &Finished) -> bool {
+        let cursor = found.cursor();
+        match *self {
+            Self::One(id) => cursor.id() == id,
+            Self::OfAccount { account, from } => {
+                found.account() == account
+                    && cursor <= from
+                    && std::mem::discriminant(&cursor) == std::mem::discriminant(&from)
+            }
+        }
+    }
+}
+
+/// The answer to a [`Search`].
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ProvenFinished {
+    /// The row that holds the archive's peaks.
+    pub peaks: ProvenRead,
+    /// Each with its path to one of them.
+    #[serde(deserialize_with = "codec::at_most::<{ Search::FOUND_MAX }, _, _>")]
+    pub leaves: Vec<Archived>,
+}
+
+impl Call for Search {
+    const PATH: &'static str = "/v1/binary/search";
+    type Frame = ProvenFinished;
+}
+
+/// Asks an indexer for the first of the leaves that another lacks.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct FillGap {
+    /// The first leaf that the caller lacks.
+    pub first: u64,
+    /// The size of the range whose peaks the answer must lead to.
+    pub end: u64,
+}
+
+impl Call for FillGap {
+    const PATH: &'static str = "/v1/binary/fill-gap";
+    type Frame = Stretch;
 }
 
 /// The keys of a read, as JSON has them.

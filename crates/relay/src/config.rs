@@ -21,6 +21,12 @@ pub struct Config {
     pub upstream: Vec<String>,
     /// A Keelchain node. With one, the relay also serves the web app.
     pub keelchain_url: Option<String>,
+    /// Whether it keeps every finished crossing, and serves them with proofs.
+    #[serde(default)]
+    pub index: bool,
+    /// Other indexers, for the crossings that this one missed. None of them is trusted.
+    #[serde(default)]
+    pub other_indexers: Vec<String>,
     /// Threads that serve calls.
     #[serde(default = "Config::default_threads")]
     pub threads: usize,

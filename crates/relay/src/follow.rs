@@ -2,12 +2,14 @@
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
-use ledger::Height;
+use indexer::Index;
+use ledger::{Height, State};
 use node::{Alarm, Condition, Gauge, Monitor};
 use quay_client::wire::Code;
 use quay_client::{Blocks, Client, Error, Fork, SnapshotDownload};
 use quay_proof::Succession;
 use replica::{ConfirmError, Replica, Restore, Snapshot, SnapshotError};
+use tokio::runtime::Handle;
 
 /// The most runs that are confirmed with one write to the disk.
 const MAX_RUNS_AT_ONCE: usize = 64;
@@ -79,6 +81,16 @@ pub fn follow(
     client: Client,
     monitor: &Monitor,
 ) -> impl Future<Output = Stopped> + Send + use<> {
+    follow_into(replica, None, client, monitor)
+}
+
+/// As [`follow`], and gives `index` each block's finished crossings before the replica has the block.
+pub fn follow_into(
+    replica: Replica,
+    index: Option<Index>,
+    client: Client,
+    monitor: &Monitor,
+) -> impl Future<Output = Stopped> + Send + use<> {
     client
         .resume(replica.succession().since(0), Height::GENESIS)
         .expect("a replica checks its handovers against the same network");
@@ -89,6 +101,7 @@ pub fn follow(
         lag: metrics.gauge("quay_lag_blocks", "Blocks known to be confirmed, but not yet executed"),
         monitor: monitor.clone(),
         replica,
+        index,
         client,
     };
     let expecting = crate::expect_blocks(follower.replica.clone(), monitor.clone());
@@ -102,6 +115,7 @@ pub fn follow(
 
 struct Follower {
     replica: Replica,
+    index: Option<Index>,
     client: Client,
     monitor: Monitor,
     caught_up: Condition,
@@ -160,8 +174,20 @@ impl Follower {
         let arrived = std::iter::once(first).chain(std::iter::from_fn(|| blocks.next_ready()));
         let runs = arrived.take(MAX_RUNS_AT_ONCE).map(|run| Ok(run?.value));
         let runs = runs.collect::<Result<_, Error>>()?;
-        let replica = self.replica.clone();
-        Ok(blocking(move || replica.confirm(runs)).await??)
+        let (replica, feed) = (self.replica.clone(), self.feeder());
+        Ok(blocking(move || replica.confirm_showing(runs, feed)).await??)
+    }
+
+    /// A write that fails is tried again by [`crate::keep_whole`], which also raises the alarm.
+    fn feeder(&self) -> impl FnMut(&State) + Send + use<> {
+        let (index, runtime) = (self.index.clone(), Handle::current());
+        let mut leaves = self.replica.head().state().archive().leaves;
+        move |state| {
+            if let Some(index) = index.as_ref().filter(|_| leaves != state.archive().leaves) {
+                leaves = state.archive().leaves;
+                _ = runtime.block_on(index.absorb(state));
+            }
+        }
     }
 
     /// Replaces the replica's state with a newer one from a single node.

@@ -6,6 +6,7 @@
 mod config;
 mod follow;
 mod forward;
+mod indexing;
 mod upkeep;
 
 use std::path::Path;
@@ -13,8 +14,10 @@ use std::sync::Arc;
 
 use anyhow::Context;
 pub use config::Config;
-pub use follow::{Stopped, download, follow};
+pub use follow::{Stopped, download, follow, follow_into};
 pub use forward::Forwarder;
+use indexer::Index;
+pub use indexing::keep_whole;
 use ledger::{Genesis, codec};
 use node::{Monitor, Shutdown};
 use quay_client::Client;
@@ -22,9 +25,12 @@ use replica::Replica;
 pub use upkeep::expect_blocks;
 use wallet::Public;
 
-/// The relay as a process, until SIGINT or SIGTERM.
-pub fn main(config_file: &Path) -> anyhow::Result<()> {
-    let config = Config::load(config_file)?;
+const INDEX_FILE: &str = "index.sqlite";
+
+/// The relay as a process, until SIGINT or SIGTERM. `index` overrides a file that doesn't ask for one.
+pub fn main(config_file: &Path, index: bool) -> anyhow::Result<()> {
+    let mut config = Config::load(config_file)?;
+    config.index |= index;
     node::logs::init(&config.log)?;
     let (data_dir, threads) = (config.data_dir.clone(), config.threads);
     node::noting_failure(&data_dir, || node::run(threads, async |stop| run(config, stop).await))
@@ -35,7 +41,11 @@ pub async fn run(config: Config, shutdown: Shutdown) -> anyhow::Result<()> {
     let replica = open_replica(&config.genesis_file, &config.data_dir, &config.replica)?;
     let upstream = Client::new(replica.network().clone(), &config.upstream)?;
     let monitor = Monitor::new("relay");
-    let following = follow(replica.clone(), upstream.clone(), &monitor);
+    let index = match config.index {
+        true => Some(start_index(&config, &replica, &monitor, &shutdown).await?),
+        false => None,
+    };
+    let following = follow_into(replica.clone(), index.clone(), upstream.clone(), &monitor);
     monitor.spawn("following Quay", shutdown.clone().run_until_cancelled_owned(following));
     let mended = replica.clone();
     tokio::spawn(node::keep_mending(&monitor, move || Ok(mended.mend()?)));
@@ -51,9 +61,25 @@ pub async fn run(config: Config, shutdown: Shutdown) -> anyhow::Result<()> {
         let public = Public::new(network, head.state(), Vec::new(), url);
         (documented, site) = (overview, web::site(public));
     }
-    let routes = quay_api::router_with(replica, sink, &monitor, documented).merge(site);
+    let routes = quay_api::router_with(replica, sink, &monitor, index, documented).merge(site);
     node::serve(listener, routes, shutdown).await;
     Ok(())
+}
+
+async fn start_index(
+    config: &Config,
+    replica: &Replica,
+    monitor: &Monitor,
+    shutdown: &Shutdown,
+) -> anyhow::Result<Index> {
+    let (file, network) = (config.data_dir.join(INDEX_FILE), replica.network());
+    let index = Index::open(&file, network.id).await;
+    let index = index.with_context(|| format!("can't open {}", file.display()))?;
+    let others = Some(&config.other_indexers).filter(|urls| !urls.is_empty());
+    let others = others.map(|urls| Client::new(network.clone(), urls)).transpose()?;
+    let mending = keep_whole(index.clone(), replica.clone(), others, monitor.clone());
+    monitor.spawn("mending the index", shutdown.clone().run_until_cancelled_owned(mending));
+    Ok(index)
 }
 
 /// Opens the replica in `data_dir`, or starts one there from the genesis.

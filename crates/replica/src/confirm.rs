@@ -5,7 +5,7 @@
 
 use std::sync::{Arc, atomic::Ordering};
 
-use ledger::{Block, Digest, Header, Height};
+use ledger::{Block, Digest, Header, Height, State};
 use quay_proof::{CertifiedHeader, Run, Succession};
 
 use crate::{
@@ -67,9 +67,20 @@ impl Replica {
     /// Takes consecutive runs of certified blocks, from anyone. Blocks that it already has are
     /// compared and skipped. On an error, the runs before the bad one still count.
     pub fn confirm(&self, runs: Vec<Run>) -> Result<(), ConfirmError> {
+        self.confirm_showing(runs, |_| {})
+    }
+
+    /// As [`Replica::confirm`], and shows the state after each block before that block is written. So
+    /// what `show` saves is never behind the replica, even after a crash.
+    pub fn confirm_showing(
+        &self,
+        runs: Vec<Run>,
+        mut show: impl FnMut(&State),
+    ) -> Result<(), ConfirmError> {
         self.write(|writer| {
             let mut advance = Advance::from(self);
-            let checked = runs.into_iter().try_for_each(|run| self.extend(&mut advance, run));
+            let checked =
+                runs.into_iter().try_for_each(|run| self.extend(&mut advance, run, &mut show));
             self.0.adopt(&advance.succession)?;
             if !advance.records.is_empty() {
                 self.0.commit(writer, advance)?;
@@ -153,7 +164,12 @@ impl Replica {
     }
 
     /// Adds a whole run to `advance`, or none of it.
-    fn extend(&self, advance: &mut Advance, run: Run) -> Result<(), ConfirmError> {
+    fn extend(
+        &self,
+        advance: &mut Advance,
+        run: Run,
+        show: &mut impl FnMut(&State),
+    ) -> Result<(), ConfirmError> {
         let certified = run.verify_links()?;
         certified.verify(&*advance.succession)?;
         run.blocks.iter().try_for_each(|block| self.check_agrees(advance, &block.header))?;
@@ -162,6 +178,7 @@ impl Replica {
         let mut records = Vec::new();
         for block in run.blocks.into_iter().filter(|block| block.header.height > head) {
             executed = self.certified_child(&executed, block)?;
+            show(executed.state());
             let applied = executed.applied.clone().expect("a child comes of executing its block");
             records.push(Record { applied, certificate: None });
         }

@@ -41,7 +41,13 @@ impl Node<'_> {
     pub fn routes(&self) -> Router {
         let Setup { replica, monitor, .. } = self.setup.clone();
         let sink = Arc::new(self.sequencer.intake.clone());
-        quay_api::router_with(replica, sink, &monitor, reporting::router(&self.sequencer.chain))
+        quay_api::router_with(
+            replica,
+            sink,
+            &monitor,
+            None,
+            reporting::router(&self.sequencer.chain),
+        )
     }
 
     /// Quay alone, with no bridge.

@@ -12,7 +12,7 @@ use ledger::{
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
-use crate::{Error, Keys, Public, paying};
+use crate::{Error, Keys, Public, archive::Indexers, paying};
 
 /// Clones share their connections and what they have learned.
 #[derive(Clone)]
@@ -21,6 +21,7 @@ pub struct Bridge {
     pub quay: quay_client::Client,
     /// Keelchain.
     pub keelchain: keel_client::Client,
+    pub(crate) indexers: Arc<Indexers>,
     public: Arc<Public>,
     lineage: Arc<Mutex<Lineage>>,
 }
@@ -39,6 +40,7 @@ impl Bridge {
         Self {
             quay,
             keelchain: keel_client::Client::new(&public.keelchain_url),
+            indexers: Arc::new(Indexers::of(&public)),
             lineage: Arc::new(Mutex::new(Lineage::new(Arc::new(founders)))),
             public: Arc::new(public),
         }

@@ -6,7 +6,7 @@ use bitcoin::{Address, Amount, FeeRate, OutPoint, ScriptBuf, Transaction, Txid, 
 use graph::{Coin, Context, DepositTerms, Refund, RosterId, output::DepositOutput};
 use ledger::{
     Action, Key, Refusal, Rejection, Request, Signer,
-    bridge::{self, AddressId, BridgeAction, BridgeRefusal, DepositStatus},
+    bridge::{self, AddressId, BridgeAction, BridgeRefusal, CrossingId, DepositStatus, Finished},
     keys,
 };
 use params::Height;
@@ -197,8 +197,23 @@ impl Bridge {
 
     /// How far a deposit has come.
     pub async fn deposit_progress(&self, outpoint: OutPoint) -> Result<DepositProgress, Error> {
-        use DepositProgress::*;
         let row = self.quay.read(&keys::deposits(&outpoint)).await?.value;
+        let progress = self.progress_by_row(outpoint, row).await?;
+        if let DepositProgress::Settled { .. } = progress
+            && let Some(Finished::Deposit(_, row)) =
+                self.finished(CrossingId::Deposit(outpoint)).await
+        {
+            return self.progress_by_row(outpoint, Some(row)).await;
+        }
+        Ok(progress)
+    }
+
+    pub(crate) async fn progress_by_row(
+        &self,
+        outpoint: OutPoint,
+        row: Option<bridge::Deposit>,
+    ) -> Result<DepositProgress, Error> {
+        use DepositProgress::*;
         let advance = row.as_ref().and_then(|deposit| deposit.advance);
         Ok(match (self.progress_of_mint(outpoint, row.map(|it| it.status)).await?, advance) {
             // One that has timed out is still its owner's to take back.

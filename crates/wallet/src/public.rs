@@ -21,7 +21,10 @@ pub struct Public {
     /// Sequencers, operators or relays, none of them trusted. As many as there are sequencers, from
     /// the first, are asked before the rest.
     pub quay_urls: Vec<String>,
-    /// A Keelchain node, which is.
+    /// Relays that keep finished crossings. They are not trusted either, and none is needed.
+    #[serde(default)]
+    pub index_urls: Vec<String>,
+    /// A Keelchain node, which is trusted.
     pub keelchain_url: String,
 }
 
@@ -35,7 +38,7 @@ impl Public {
     ) -> Self {
         let (settings, roster) =
             (genesis.settings().clone(), genesis.founding_context().roster().clone());
-        Self { network, settings, roster, quay_urls, keelchain_url }
+        Self { network, settings, roster, quay_urls, index_urls: Vec::new(), keelchain_url }
     }
 
     /// Reads the JSON file.

@@ -5,7 +5,9 @@ use std::fmt;
 use bitcoin::{Amount, Script, ScriptBuf, Txid};
 use ledger::{
     AccountId, Request, Signer,
-    bridge::{BridgeAction, ReclaimForm, Withdrawal, WithdrawalId, WithdrawalStatus},
+    bridge::{
+        BridgeAction, CrossingId, Finished, ReclaimForm, Withdrawal, WithdrawalId, WithdrawalStatus,
+    },
     keys,
 };
 use params::Height;
@@ -25,6 +27,7 @@ pub enum WithdrawalProgress {
     Mined { payout: Txid, depth: u32 },
     Paid { payout: Txid },
     Reclaimed,
+    Ended,
 }
 
 impl fmt::Display for WithdrawalProgress {
@@ -46,6 +49,7 @@ impl fmt::Display for WithdrawalProgress {
             Self::Mined { payout, depth } => write!(out, "paid by {payout}, {depth} deep"),
             Self::Paid { payout } => write!(out, "paid by {payout}, for good"),
             Self::Reclaimed => write!(out, "back on Quay, with its fee"),
+            Self::Ended => write!(out, "paid or reclaimed some time ago; no indexer says which"),
         }
     }
 }
@@ -81,26 +85,36 @@ impl Bridge {
         signer.sign(Amount::ZERO, BridgeAction::Reclaim { withdrawal, form }.into())
     }
 
-    /// The account's newest withdrawals that Quay still has, newest first.
+    /// The account's newest withdrawals in Quay's state, newest first. All that are open are there.
     pub async fn withdrawals_of(
         &self,
         account: &AccountId,
         most: usize,
     ) -> Result<Vec<(WithdrawalId, Withdrawal)>, Error> {
-        let mut next = self.quay.read(&keys::newest_withdrawals(account)).await?.value;
-        let mut found = Vec::new();
-        while let Some(id) = next.filter(|_| found.len() < most)
-            && let Some(withdrawal) = self.quay.read(&keys::withdrawals(&id)).await?.value
-        {
-            next = withdrawal.earlier;
-            found.push((id, withdrawal));
+        let (mut found, newest) = (Vec::new(), keys::newest_withdrawals(account));
+        let mut next = self.quay.read(&newest).await?.value;
+        while let Some(id) = next.filter(|_| found.len() < most) {
+            match self.quay.read(&keys::withdrawals(&id)).await?.value {
+                Some(withdrawal) => {
+                    next = withdrawal.earlier;
+                    found.push((id, withdrawal));
+                }
+                // It has left the state since the link to it was read, and older ones may be open.
+                None => (next, found) = (self.quay.read(&newest).await?.value, Vec::new()),
+            }
         }
         Ok(found)
     }
 
-    /// A withdrawal's row.
-    pub async fn read_withdrawal(&self, id: WithdrawalId) -> Result<Withdrawal, Error> {
-        self.row(&keys::withdrawals(&id), "such withdrawal").await
+    /// A confirmed withdrawal's row. There is none if it has ended and no indexer proves how.
+    pub async fn read_withdrawal(&self, id: WithdrawalId) -> Result<Option<Withdrawal>, Error> {
+        if let Some(row) = self.quay.read(&keys::withdrawals(&id)).await?.value {
+            return Ok(Some(row));
+        }
+        Ok(match self.finished(CrossingId::Withdrawal(id)).await {
+            Some(Finished::Withdrawal(_, row)) => Some(row),
+            _ => None,
+        })
     }
 
     /// How far a withdrawal has come. It goes by the batch, so it survives fee bumps and rivals.

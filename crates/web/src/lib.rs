@@ -25,18 +25,20 @@ use wallet::Public;
 /// The app's files, `/network.json` and `/keelchain`. None of them waits for Quay, since a refund
 /// must work without it.
 pub fn site(public: Public) -> Router {
-    site_with(public, Vec::new())
+    site_with(public, Vec::new(), Vec::new())
 }
 
 /// The whole app, for a server that has no copy of Quay.
 pub fn standalone(public: Public) -> Router {
-    let (nodes, paths) = gateway::to_each(&public.quay_urls);
-    gateway(public.quay_urls.clone()).merge(nodes).merge(site_with(public, paths))
+    let (nodes, mut paths) =
+        gateway::to_each(&[&public.quay_urls[..], &public.index_urls].concat());
+    let indexers = paths.split_off(public.quay_urls.len());
+    gateway(public.quay_urls.clone()).merge(nodes).merge(site_with(public, paths, indexers))
 }
 
 /// The page is told only paths: the addresses of this node's own sources are nobody else's business.
-fn site_with(public: Public, quay_urls: Vec<String>) -> Router {
+fn site_with(public: Public, quay_urls: Vec<String>, index_urls: Vec<String>) -> Router {
     let keelchain = keelchain(&public.keelchain_url);
-    let public = Public { quay_urls, keelchain_url: keelchain::PATH.into(), ..public };
+    let public = Public { quay_urls, index_urls, keelchain_url: keelchain::PATH.into(), ..public };
     files().merge(keelchain).route("/network.json", get(async move || Json(public)))
 }

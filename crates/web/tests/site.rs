@@ -113,6 +113,7 @@ async fn a_page_can_choose_among_the_nodes_behind_ferry_web() {
         settings: ledger::bridge::Settings::new(cast.context.params().clone()),
         roster: cast.context.roster().clone(),
         quay_urls,
+        index_urls: Vec::new(),
         keelchain_url: String::new(),
     }))
     .await;

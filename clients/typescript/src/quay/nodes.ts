@@ -6,6 +6,9 @@ import { ForkError, messageOf, ProofError, RejectedError, UnreachableError } fro
 const PATIENCE_MS = { read: 5_000, request: 12_000 };
 const RETRY_MS = 250;
 
+/** How long an indexer that failed is left alone, so that it doesn't slow every read. */
+const REST_MS = 10_000;
+
 /** The node is down, busy or behind. It may do better soon. */
 export class NoAnswer extends Error {}
 
@@ -36,6 +39,30 @@ export class Node {
     if (status === 404) return null;
     if ([400, 413, 422].includes(status)) throw new RejectedError(String(answer?.message));
     throw new NoAnswer(status === 202 ? "the request has not landed yet" : answer?.message);
+  }
+}
+
+/** Nodes that keep the archive. A client does without them, so each is asked once. */
+export class Indexers {
+  readonly #restsUntil: Map<string, number>;
+
+  constructor(urls: string[]) {
+    this.#restsUntil = new Map(urls.map((url) => [url.replace(/\/+$/, ""), 0]));
+  }
+
+  /** The first answer that passes its checks and isn't null. */
+  async ask<T>(question: (node: Node) => Promise<T | null>): Promise<T | null> {
+    for (const [url, until] of this.#restsUntil) {
+      if (Date.now() < until) continue;
+      try {
+        const answer = await question(new Node(url, AbortSignal.timeout(PATIENCE_MS.read)));
+        if (answer !== null) return answer;
+      } catch (error) {
+        if (error instanceof ForkError) throw error;
+        if (!(error instanceof RejectedError)) this.#restsUntil.set(url, Date.now() + REST_MS);
+      }
+    }
+    return null;
   }
 }
 

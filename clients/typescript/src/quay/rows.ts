@@ -3,8 +3,11 @@
 import { hex } from "@scure/base";
 import { demand } from "../errors.ts";
 import type { Header, Hex, ReclaimForm } from "../types.ts";
+import { type Archived, holds } from "./archive.ts";
 import { byte, digest, id32, join, outpoint, raw32, Reader, txid, varint } from "./codec.ts";
 import { type Proof, shows } from "./trie.ts";
+
+const WITHDRAWALS = 50;
 
 /** Where a row is, and how to read it. */
 export interface Row<T> {
@@ -21,9 +24,10 @@ export interface ProvenValue {
   proof: Proof;
 }
 
-/** Rows that are all under one header's state root. */
+/** Rows that are all under one header's state root, in the state itself or in its archive. */
 export class Rows {
   readonly #values = new Map<Hex, Uint8Array | null>();
+  readonly #archived = new Map<Hex, Uint8Array>();
 
   constructor(
     readonly header: Header,
@@ -40,11 +44,32 @@ export class Rows {
     });
   }
 
+  /** Adds the final rows of crossings that have left the state. */
+  addArchived(leaves: Archived[]): void {
+    for (const leaf of leaves) {
+      const range = this.get(archive);
+      demand(
+        range && holds(range, leaf),
+        `the row for key ${leaf.entry.key} is not in the archive`,
+      );
+      this.#archived.set(leaf.entry.key, hex.decode(leaf.entry.value));
+    }
+  }
+
+  /** The ids of the withdrawals here that are in the state itself. */
+  withdrawalsInState(): number[] {
+    const keys = [...this.#values].filter(([, value]) => value).map(([key]) => hex.decode(key));
+    return keys
+      .filter((key) => key[0] === WITHDRAWALS)
+      .map((key) => new Reader(key.slice(1)).number());
+  }
+
   /** Null if the row is proven absent. Leaving it out of the proof is a lie. */
   get<T>({ key, decode }: Row<T>): T | null {
     const bytes = this.#values.get(key);
     demand(bytes !== undefined, `the proof leaves out key ${key}`);
-    return bytes && decode(new Reader(bytes));
+    const found = bytes ?? this.#archived.get(key);
+    return found ? decode(new Reader(found)) : null;
   }
 }
 
@@ -123,7 +148,7 @@ type WithdrawalStatus =
   | { is: "reclaimed"; at: number };
 
 export const withdrawal = (id: number) =>
-  row(50, [varint(id)], (from) => ({
+  row(WITHDRAWALS, [varint(id)], (from) => ({
     account: from.id32(),
     script: from.blob(),
     amount: from.number(),
@@ -161,5 +186,10 @@ export const batch = (id: number) =>
 /** Whether an attempt at a batch pays its users. The third kind, a Void, pays nobody. */
 export const attemptPays = (batch: number, id: Hex) =>
   row(55, [varint(batch), txid(id)], (from) => from.number() !== 2);
+
+const archive = row(80, [], (from) => ({
+  leaves: from.number(),
+  peaks: from.list(() => from.id32()),
+}));
 
 export const newestWithdrawal = (account: Hex) => row(58, [id32(account)], (from) => from.number());

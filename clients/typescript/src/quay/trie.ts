@@ -25,6 +25,7 @@ const NEIGHBOURS: Record<number, bigint> = {
   39: 1n,
   50: 128n,
   51: 128n,
+  81: 2n ** 64n - 1n,
 };
 
 function neighbourhood(key: Uint8Array): Uint8Array | undefined {

@@ -18,7 +18,7 @@ const withdrawing = { address: victim.keys.address, amount: 50_000, feeMax: 100_
 for (let count = 0; count < 3; count++) await victim.withdraw(withdrawing);
 
 const through = (urls: string[], timeoutMs = 60_000) =>
-  new Bridge({ ...published, quay_urls: urls }, { timeoutMs });
+  new Bridge({ ...published, quay_urls: urls, index_urls: [] }, { timeoutMs });
 const balance = (wallet: Wallet) => wallet.balance();
 const deposits = (wallet: Wallet) => wallet.deposits();
 const withdrawals = (wallet: Wallet) => wallet.withdrawals();

@@ -23,6 +23,13 @@ export function depositCrossings(rows: Deposit[], payments: Payment[], clock: Cl
   ];
 }
 
+/** Whether Quay is past the block that buried its Sweep. It may have no row for it any more. */
+export function isMinted({ spender }: Payment, quayLagBlocks: number, burialBlocks: number) {
+  return (
+    spender !== null && !spender.is_refund && spender.confirmations - quayLagBlocks > burialBlocks
+  );
+}
+
 function paymentOf(row: Deposit): Payment {
   const { outpoint, value, mined_height, refund_height, txid, state } = row;
   const is_refund = state === "refunding" || state === "refunded";

@@ -1,5 +1,5 @@
 import { type Crossing, isFinished } from "../model/crossing.ts";
-import { depositCrossings } from "../model/deposit.ts";
+import { depositCrossings, isMinted } from "../model/deposit.ts";
 import { coins } from "../model/format.ts";
 import { withdrawalCrossing } from "../model/withdrawal.ts";
 import { useSite } from "../site.ts";
@@ -46,6 +46,9 @@ export function Crossings({ account }: { account: Account }) {
         <Loading>Looking for your crossings…</Loading>
       )}
       {quay?.hasOlder && <Button onClick={account.showOlder}>Show older</Button>}
+      {quay && !quay.hasArchive && (
+        <p class="hint">No indexer answers, so crossings that ended a while ago may be missing.</p>
+      )}
     </Card>
   );
 }
@@ -58,7 +61,10 @@ function useCrossings(account: Account) {
     burialBlocks,
   };
   const isQuayFresher = account.keelchain.error !== undefined && !account.isQuayDown;
-  const payments = isQuayFresher ? [] : (keelchain?.payments ?? []);
+  const lagBlocks = clock.height - (quay?.keelchainHeight ?? -Infinity);
+  const payments = (isQuayFresher ? [] : (keelchain?.payments ?? [])).filter(
+    (payment) => !isMinted(payment, lagBlocks, burialBlocks),
+  );
   const crossings = [
     ...(quay?.withdrawals ?? []).map((row) =>
       withdrawalCrossing(row, clock, keelchain?.payouts.get(row.id)),

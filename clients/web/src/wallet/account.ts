@@ -39,6 +39,8 @@ interface OnQuay {
   deposits: Deposit[];
   withdrawals: Withdrawal[];
   hasOlder: boolean;
+  /** Whether crossings that have left Quay's state are listed too. */
+  hasArchive: boolean;
   keelchainHeight: number;
 }
 
@@ -136,6 +138,7 @@ async function readQuay(wallet: Wallet, pages: number): Promise<OnQuay> {
     deposits: deposits.items,
     withdrawals: withdrawals.items,
     hasOlder: deposits.next_cursor !== null || withdrawals.next_cursor !== null,
+    hasArchive: deposits.has_archive && withdrawals.has_archive,
     keelchainHeight: deposits.keelchain_height,
   };
 }

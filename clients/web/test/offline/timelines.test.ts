@@ -5,7 +5,7 @@ import { test } from "node:test";
 import type { Deposit, Payment, Withdrawal } from "@ferrybridge/client";
 import { ticks } from "../../src/model/chart.ts";
 import { setback } from "../../src/model/crossing.ts";
-import { depositCrossings } from "../../src/model/deposit.ts";
+import { depositCrossings, isMinted } from "../../src/model/deposit.ts";
 import { amount, wait } from "../../src/model/format.ts";
 import { withdrawalCrossing } from "../../src/model/withdrawal.ts";
 
@@ -94,4 +94,12 @@ test("the chart's scale holds its values, even if they never change", () => {
     assert(levels.length >= 2 && levels.length <= 7, `${levels}`);
     assert(Math.min(...levels) <= least && Math.max(...levels) > most, `${levels}`);
   }
+});
+
+test("a payment stops waiting for its mint once Quay is past it, even with no row", () => {
+  const spender = { txid: "s", is_refund: false, confirmations: 30 };
+  assert.ok(isMinted({ ...PAYMENT, spender }, 0, 6));
+  assert.ok(!isMinted({ ...PAYMENT, spender }, 25, 6), "Quay is behind");
+  assert.ok(!isMinted({ ...PAYMENT, spender: { ...spender, is_refund: true } }, 0, 6));
+  assert.ok(!isMinted(PAYMENT, 0, 6));
 });

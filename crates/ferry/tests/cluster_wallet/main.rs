@@ -7,8 +7,12 @@ mod mistakes;
 mod signposts;
 mod user;
 
+use std::time::Duration;
+
 use bitcoin::{Address, Amount, TxOut, address::NetworkUnchecked};
 use harness::bridge::{OPERATOR, SEQUENCER};
+use harness::cluster::Disk;
+use harness::playground::{self, RELAY_NODE};
 use serde_json::Value;
 use user::Town;
 
@@ -51,6 +55,34 @@ async fn coins_go_in_move_and_come_out_and_a_restored_wallet_sees_it_all() {
     // Long after Quay has forgotten both crossings, the deposit still doesn't look unfinished.
     town.bridge.controls.mine(town.bridge.public.settings.history_blocks + 1).await.unwrap();
     alice.until("status", |status| states(&status["deposits"]) == ["settled"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn old_crossings_come_from_an_indexer_that_was_killed_and_nothing_false_is_said_without_it() {
+    let town = Town::start().await;
+    let (cluster, alice) = (&town.bridge.cluster, town.funded_user("alice").await);
+    playground::start_relay(&town.bridge).await.unwrap();
+    let minted = alice.run("deposit 2").await;
+    for _ in 0..3 {
+        cluster.kill(&[RELAY_NODE]);
+        alice.run("withdraw 0.25").await;
+        cluster.start(&[RELAY_NODE], Disk::Kept).unwrap();
+        cluster.wait_ready(&[RELAY_NODE], Duration::from_secs(60)).await.unwrap();
+    }
+
+    // The last ones end and leave the state while it is down.
+    cluster.kill(&[RELAY_NODE]);
+    alice.until("status", |status| states(&status["withdrawals"]).is_empty()).await;
+    let status = alice.run("status").await;
+    assert_eq!(
+        (states(&status["deposits"]), &status["has_archive"]),
+        (vec!["settled"], &false.into())
+    );
+
+    cluster.start(&[RELAY_NODE], Disk::Kept).unwrap();
+    let restored = town.restore("alice again", &alice).await;
+    restored.until("status", |it| states(&it["withdrawals"]) == ["paid"; 3]).await;
+    assert_eq!(restored.run("status").await["deposits"], serde_json::json!([minted]));
 }
 
 #[tokio::test(flavor = "multi_thread")]

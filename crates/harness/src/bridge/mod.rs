@@ -106,6 +106,7 @@ impl Bridge {
             settings: blueprint.settings.clone(),
             roster: context.roster().clone(),
             quay_urls: servers(&cluster).into_iter().map(url).collect::<Result<_, _>>()?,
+            index_urls: Vec::new(),
             keelchain_url: url(KEELCHAIN_NODE)?,
         };
         std::fs::write(cluster.folder().join(GENESIS_FILE), codec::encode(&genesis))?;

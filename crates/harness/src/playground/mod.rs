@@ -11,12 +11,14 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use node::Shutdown;
+use wallet::Public;
 
-use crate::bridge::{Bridge, SEQUENCER};
+use crate::bridge::{Bridge, PUBLIC_FILE, SEQUENCER};
 use crate::cluster::{Disk, NodeId};
 use crate::quay::{RELAY, add_relay};
 
-const RELAY_NODE: NodeId = NodeId { role: RELAY, index: 0 };
+/// The relay.
+pub const RELAY_NODE: NodeId = NodeId { role: RELAY, index: 0 };
 const START_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// A running relay, and the app's server.
@@ -46,11 +48,17 @@ impl Playground {
     }
 }
 
-async fn start_relay(bridge: &Bridge) -> anyhow::Result<String> {
+/// Starts a relay that serves the app and keeps an index, and names it in the network file.
+pub async fn start_relay(bridge: &Bridge) -> anyhow::Result<String> {
     let cluster = &bridge.cluster;
     let upstream = cluster.nodes_of(SEQUENCER).into_iter().map(|id| cluster.url(id)).collect();
     add_relay(cluster, RELAY_NODE, upstream, Some(bridge.public.keelchain_url.clone()))?;
     cluster.start(&[RELAY_NODE], Disk::Kept)?;
     cluster.wait_ready(&[RELAY_NODE], START_TIMEOUT).await?;
+    let public = Public { index_urls: vec![cluster.url(RELAY_NODE)], ..bridge.public.clone() };
+    // Watchers may be reading the file.
+    let draft = cluster.folder().join(PUBLIC_FILE).with_extension("new");
+    std::fs::write(&draft, serde_json::to_vec_pretty(&public)?)?;
+    std::fs::rename(draft, cluster.folder().join(PUBLIC_FILE))?;
     Ok(cluster.url(RELAY_NODE))
 }

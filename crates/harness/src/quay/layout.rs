@@ -123,7 +123,8 @@ impl Quay {
     }
 }
 
-/// Adds a relay that follows the nodes at `upstream`. With a Keelchain node it serves the web app.
+/// Adds a relay that follows the nodes at `upstream`. With a Keelchain node it serves the web app, and
+/// keeps an index for it.
 pub fn add_relay(
     cluster: &Cluster,
     id: NodeId,
@@ -135,6 +136,8 @@ pub fn add_relay(
         data_dir: DATA_FOLDER.into(),
         api_listen: cluster.new_address()?,
         upstream,
+        index: keelchain_url.is_some(),
+        other_indexers: Vec::new(),
         keelchain_url,
         threads: relay::Config::default_threads(),
         replica: replica::Options { flush: Flush::Lazily, ..replica::Options::default() },

@@ -27,6 +27,7 @@ pub enum Task {
     OrderResweeps,
     PlanRolls,
     PlanSweeps,
+    ForgetFinished,
 }
 
 impl State {

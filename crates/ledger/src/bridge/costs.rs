@@ -6,7 +6,7 @@ use bitcoin::{Amount, OutPoint};
 
 use super::settings::PARTS_MAX;
 use super::{BridgeAction, LotId, Mined, Plan, PlanId, Subject};
-use crate::budget::{DERIVE, READ, WRITE};
+use crate::budget::{ARCHIVE, DERIVE, READ, WRITE};
 use crate::{AccountId, State};
 
 /// Parts of a withdrawal that can be priced in the time of one [`READ`].
@@ -53,7 +53,7 @@ impl State {
     /// What it costs to make a plan, to give it up or to settle it.
     pub(super) fn plan_cost(&self, plan: &Plan) -> usize {
         let lots = plan.lots.len() + plan.roll.as_ref().map_or(0, |roll| roll.lots.len());
-        DERIVE + 4 * WRITE * plan.sweep.deposits.len() + lots * self.lot_cost()
+        DERIVE + (4 * WRITE + ARCHIVE) * plan.sweep.deposits.len() + lots * self.lot_cost()
     }
 
     /// A lot has a few rows, and a seed of each operator's.
@@ -86,11 +86,11 @@ impl State {
             Subject::Baton(lane) => {
                 let batches = self.lanes.get(&lane).into_iter().flat_map(|lane| &lane.batches);
                 let settled = batches.filter(|id| self.attempts.contains(&(**id, by.txid)));
-                let rows = settled.map(|id| {
+                let costs = settled.map(|id| {
                     let withdrawals = self.batches.get(id).map_or(0, |it| it.withdrawals.len());
-                    2 * withdrawals + 4 * self.attempts_at(*id).count()
+                    (2 * WRITE + ARCHIVE) * withdrawals + 4 * WRITE * self.attempts_at(*id).count()
                 });
-                WRITE * rows.sum::<usize>()
+                costs.sum()
             }
             _ => 4 * WRITE,
         }

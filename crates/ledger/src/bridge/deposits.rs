@@ -8,7 +8,7 @@ use graph::{DepositTerms, RosterId};
 use params::Height;
 use serde::{Deserialize, Serialize};
 
-use super::{Advance, Arrival, BridgeEvent, PlanId, Record, Row, Spend, Step, Subject};
+use super::{Advance, Arrival, BridgeEvent, CrossingId, PlanId, Record, Row, Spend, Step, Subject};
 use crate::{AccountId, State};
 
 /// Dust costs next to nothing to send, and every watch is looked at for every Keelchain block.
@@ -124,8 +124,10 @@ impl Step<'_> {
         let oldest = self.unsweepable.iter().next().map(|(key, _)| *key);
         if let Some(key) = oldest.filter(|_| self.unsweepable.len() > UNSWEEPABLE_MAX) {
             self.unsweepable.remove(&key);
-            self.deposits.remove(&key.1);
-            self.watches.remove(&key.1);
+            // One that was refunded has no watch, and its row leaves as a finished one.
+            if self.watches.remove(&key.1).is_some() {
+                self.deposits.remove(&key.1);
+            }
         }
     }
 
@@ -187,6 +189,6 @@ impl Step<'_> {
         plans.into_iter().flatten().for_each(|plan| self.discard_plan(plan));
         self.watches.remove(&outpoint);
         self.return_allotments(outpoint, &[]);
-        self.keep_for_a_while(Record::Deposit(outpoint));
+        self.add_to_archive(CrossingId::Deposit(outpoint));
     }
 }

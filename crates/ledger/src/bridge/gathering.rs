@@ -166,7 +166,9 @@ impl Survey<'_> {
                 earlier.truncate(ARRIVALS_MAX);
             }
         }
-        found.extend(earlier.into_iter().map(arrival));
+        // A deposit whose spend is buried has ended, and its row may have left for the archive.
+        let has_ended = |it| self.spend_of(&it).is_some_and(|(_, by)| by.height <= self.buried);
+        found.extend(earlier.into_iter().map(arrival).filter(|(it, _)| !has_ended(*it)));
         found
     }
 

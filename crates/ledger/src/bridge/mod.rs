@@ -20,13 +20,15 @@
 //! | `resealing`, `rolls`, `stragglers` | the coins that must follow a change of keys |
 //! | `approvals`, `seal_keys` | what a sequencer may seal, and the FROST key for rescues |
 //! | `invariants`, `defect` | what every state must satisfy, and the record of one that didn't |
-//! | `founding`, `settings`, `history`, `descent` | the first state, what is forgotten, and what a snapshot may not change |
+//! | `history`, `archive` | a finished crossing, as it leaves the state |
+//! | `founding`, `settings`, `descent` | the first state, and what a snapshot may not change |
 
 mod action;
 mod addresses;
 mod advances;
 mod agenda;
 mod approvals;
+mod archive;
 mod backlog;
 mod bench;
 mod bonds;
@@ -83,6 +85,7 @@ pub use addresses::{Address, AddressId};
 pub use advances::{ADVANCES_MAX, Advance, AdvanceOffer, AdvanceQuote};
 pub use agenda::Task;
 pub use approvals::Approval;
+pub use archive::{Archive, ArchiveNode, Archived, Stretch};
 pub use backlog::{Backlog, Pace};
 pub use bench::Absence;
 pub use bonds::{Operator, Suspicion};
@@ -96,7 +99,7 @@ pub use event::{Alarm, BridgeEvent};
 pub use facts::{Arrival, BlockId, Facts, FalseClaim, Keelchain, Mined, Spend, Subject, Watch};
 pub use founding::Founding;
 pub use gathering::Unknown;
-pub use history::Record;
+pub use history::{CrossingId, Cursor, Finished, FinishedPage, Record};
 pub use lanes::{Batch, Lane, Turn};
 pub use leavers::Ties;
 pub use lots::{Lot, LotStatus};

@@ -13,8 +13,10 @@ const PAYOUT_OVERHEAD_VBYTES: u64 = 560;
 /// Keeps what one request adds to a block's work small.
 pub(super) const PARTS_MAX: u64 = 4_096;
 
-/// Two days. Finished crossings are in every node's memory, at about a MiB for each block of the peak.
+/// Two days.
 const HISTORY_BLOCKS: u32 = 288;
+/// Two hours. Finished crossings are in every node's memory, at about a MiB for each block of the peak.
+const FINISHED_BLOCKS: u32 = 12;
 /// Twenty years, and far from overflowing a height.
 const HISTORY_BLOCKS_MAX: u32 = 1 << 20;
 
@@ -41,8 +43,10 @@ pub struct Settings {
     pub fee_millionths: u32,
     /// What a baton should hold: the fees of the timeout paths come out of it.
     pub baton_value: Amount,
-    /// How long the record of a finished crossing can still be read.
+    /// How long Quay remembers a deposit that nobody swept or refunded, and a burst's need for seeds.
     pub history_blocks: u32,
+    /// How long a finished crossing's row stays in the state. After that only indexers have it.
+    pub finished_blocks: u32,
     /// How many deposit addresses Quay watches. The one unused for longest makes room.
     pub addresses_max: u64,
     /// The fewest seeds of each size that operators are asked to hold. Traffic that makes no more
@@ -73,6 +77,7 @@ impl Settings {
             fee_millionths: 100,
             baton_value: Amount::from_sat(5_000_000),
             history_blocks: HISTORY_BLOCKS.max(u32::from(params.refund_blocks) + 1),
+            finished_blocks: FINISHED_BLOCKS,
             addresses_max: 500_000,
             seed_stock_min: 48,
             bond: Amount::from_int_btc(10),
@@ -99,6 +104,7 @@ impl Settings {
             && self.deposits_per_sweep > 0
             && self.history_blocks > self.params.refund_blocks.into()
             && self.history_blocks <= HISTORY_BLOCKS_MAX
+            && (1..=HISTORY_BLOCKS_MAX).contains(&self.finished_blocks)
     }
 
     /// A larger deposit is never swept, and stays refundable.

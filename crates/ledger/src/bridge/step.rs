@@ -60,6 +60,7 @@ impl Step<'_> {
                 .into_iter()
                 .for_each(|task| self.schedule(task));
             self.schedule(DateWithdrawals);
+            self.schedule(ForgetFinished);
             self.order_refills();
         }
         self.date_withdrawals();

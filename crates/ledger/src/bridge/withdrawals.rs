@@ -5,7 +5,8 @@ use params::Height;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    BatchId, BridgeEvent, BridgeRefusal, Mined, ReclaimForm, Record, Row, Step, Task, WithdrawalId,
+    BatchId, BridgeEvent, BridgeRefusal, CrossingId, Mined, ReclaimForm, Row, Step, Task,
+    WithdrawalId,
 };
 use crate::budget::WRITE;
 use crate::{AccountId, Refusal, State};
@@ -180,7 +181,8 @@ impl Step<'_> {
                 self.queued.remove(&id);
                 self.undated.remove(&id);
                 self.set_escaping(id, false);
-                self.keep_for_a_while(Record::Withdrawal(id));
+                self.undated.remove(&id);
+                self.add_to_archive(CrossingId::Withdrawal(id));
             }
         }
     }

@@ -213,7 +213,7 @@ fn a_refund_and_a_sweep_that_replace_each_other_before_a_long_stall_have_one_end
 #[test]
 fn an_address_that_is_closed_and_opened_again_in_every_block_mints_its_deposit_once() {
     let mut world = World::with(|settings| {
-        (settings.addresses_max, settings.history_blocks) = (1, 49);
+        (settings.addresses_max, settings.finished_blocks) = (1, 12);
     });
     world.open().unwrap();
     let [deposit] = world.deposit([coins(2)]);

@@ -71,9 +71,13 @@ pub struct DepositView {
 }
 
 impl DepositView {
-    /// The deposit at `outpoint`, if Quay has seen it and not yet forgotten it.
+    /// The deposit at `outpoint`, if it is in the state.
     pub fn of(state: &State, outpoint: OutPoint) -> Option<Self> {
-        let (deposit, params) = (state.deposits.get(&outpoint)?, state.params());
+        Some(Self::of_row(state, outpoint, state.deposits.get(&outpoint)?))
+    }
+
+    pub(crate) fn of_row(state: &State, outpoint: OutPoint, deposit: &Deposit) -> Self {
+        let params = state.params();
         let buried = |txid| Some((txid, params.burial_blocks.into()));
         let (spend, minted) = match deposit.status {
             DepositStatus::Minted { amount, sweep, .. } => (buried(sweep), Some(amount)),
@@ -84,7 +88,7 @@ impl DepositView {
             ),
         };
         let (named, updated_height, reason) = progress(state, outpoint, deposit);
-        Some(Self {
+        Self {
             outpoint,
             account: state.address_of(deposit.account()),
             value: deposit.value,
@@ -99,7 +103,7 @@ impl DepositView {
             fast: deposit.fast,
             advanced: deposit.advance.map(|it| it.paid),
             advanced_height: deposit.advance.map(|it| it.at),
-        })
+        }
     }
 
     /// The rows from which a client checks it.

@@ -1,18 +1,20 @@
 //! The bridge's rows, put in a user's terms. Nothing here runs unless somebody asks, so a node
 //! that nobody asks pays nothing for it.
 
+mod archive;
 mod deposits;
 mod index;
+mod listing;
 mod withdrawals;
 
 use std::sync::Arc;
 
 pub use deposits::{DepositState, DepositView};
 pub(crate) use index::DepositIndex;
+pub(crate) use listing::{Crossing, Page, text_of};
 use quay_client::wire::Code;
 use replica::{Head, Replica};
-use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
-pub(crate) use withdrawals::withdrawals_of;
+use tokio::sync::{Mutex, OwnedMutexGuard, OwnedSemaphorePermit, Semaphore};
 pub use withdrawals::{WithdrawalState, WithdrawalView};
 
 use crate::error::ApiError;
@@ -34,20 +36,31 @@ impl Desk {
         Self { index: Arc::default(), streams: Arc::new(Semaphore::new(STREAMS_MAX)) }
     }
 
-    /// Runs `job` on the newest block.
-    pub(crate) async fn work<T: Send + 'static>(
-        &self,
-        replica: &Replica,
-        job: impl FnOnce(&Head, &mut DepositIndex) -> T + Send + 'static,
-    ) -> Result<T, ApiError> {
-        let mut index = self.index.clone().lock_owned().await;
-        let head = replica.head();
-        let done = tokio::task::spawn_blocking(move || job(&head, &mut index));
-        done.await.map_err(|error| ApiError::new(Code::Internal, error))
+    /// Waits for its turn, which is on the newest block.
+    pub(crate) async fn sit(&self, replica: &Replica) -> Seat {
+        let index = self.index.clone().lock_owned().await;
+        Seat { head: replica.head(), index }
     }
 
     pub(crate) fn open_stream(&self) -> Result<OwnedSemaphorePermit, ApiError> {
         let place = self.streams.clone().try_acquire_owned();
         place.map_err(|_| ApiError::new(Code::Busy, "the node has too many streams open"))
+    }
+}
+
+/// One reader's turn at the desk.
+pub(crate) struct Seat {
+    pub(crate) head: Head,
+    index: OwnedMutexGuard<DepositIndex>,
+}
+
+impl Seat {
+    /// Runs `job` beside the runtime, and ends the turn.
+    pub(crate) async fn work<T: Send + 'static>(
+        mut self,
+        job: impl FnOnce(&Head, &mut DepositIndex) -> T + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let done = tokio::task::spawn_blocking(move || job(&self.head, &mut self.index));
+        done.await.map_err(|error| ApiError::new(Code::Internal, error))
     }
 }

@@ -2,7 +2,7 @@
 
 use bitcoin::{Address, Txid};
 use ledger::bridge::{BatchId, ReclaimForm, Withdrawal, WithdrawalId, WithdrawalStatus};
-use ledger::{AccountAddress, AccountId, Amount, Blob, State, keys};
+use ledger::{AccountAddress, Amount, Blob, State, keys};
 use params::Height;
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -70,9 +70,13 @@ pub struct WithdrawalView {
 }
 
 impl WithdrawalView {
-    /// The withdrawal with this number, unless Quay has forgotten it.
+    /// The withdrawal with this number, if it is in the state.
     pub fn of(state: &State, id: WithdrawalId) -> Option<Self> {
-        let (row, params) = (state.withdrawals.get(&id)?, state.params());
+        Self::of_row(state, id, state.withdrawals.get(&id)?)
+    }
+
+    pub(crate) fn of_row(state: &State, id: WithdrawalId, row: &Withdrawal) -> Option<Self> {
+        let params = state.params();
         let batch = if let WithdrawalStatus::Batched(id) = row.status { Some(id) } else { None };
         let payout = match row.status {
             WithdrawalStatus::Paid(by) => Some(by),
@@ -137,16 +141,4 @@ fn progress(
             None => (Queued, row.requested, "it waits for the next batch"),
         },
     }
-}
-
-/// An account's withdrawals, newest first, starting at `from` or the next older one.
-pub(crate) fn withdrawals_of(
-    state: &State,
-    account: AccountId,
-    from: Option<WithdrawalId>,
-) -> impl Iterator<Item = WithdrawalId> {
-    let is_own = |id: &_| state.withdrawals.get(id).is_some_and(|row| row.account == account);
-    let first = from.filter(is_own).or_else(|| state.newest_withdrawals.get(&account).copied());
-    let earlier = |id: &WithdrawalId| state.withdrawals.get(id)?.earlier;
-    std::iter::successors(first, earlier).skip_while(move |id| from.is_some_and(|from| *id > from))
 }

@@ -25,7 +25,7 @@ impl Sink for Holder {
 #[tokio::test]
 async fn its_sender_is_told_why() {
     let mut served = Served::new();
-    served.catch_up();
+    served.catch_up().await;
     let network = served.replica.network().clone();
     let [held, rival] = [1, 2].map(|units| {
         let action =
@@ -39,7 +39,7 @@ async fn its_sender_is_told_why() {
     let land_the_rival = async {
         tokio::time::sleep(Duration::from_millis(1_500)).await;
         served.world.land(vec![rival]);
-        served.catch_up();
+        served.catch_up().await;
     };
 
     let (parts, body) = tokio::join!(call, land_the_rival).0.unwrap().into_parts();

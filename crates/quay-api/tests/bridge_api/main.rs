@@ -1,6 +1,7 @@
 //! The bridge's routes, over a Quay that is played by hand against a Keelchain in memory.
 #![allow(clippy::unwrap_used, reason = "a test's helpers may panic too")]
 
+mod archive;
 mod dropped;
 mod heads;
 mod invariants;

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use crate::served::Served;
 
 /// One field of every item, read in pages of two.
-async fn list(served: &mut Served, by: By, kind: &str, field: &str) -> Value {
+pub async fn list(served: &mut Served, by: By, kind: &str, field: &str) -> Value {
     let path = format!("accounts/{}/{kind}?limit=2", address(by));
     let (mut found, mut page) = (Vec::new(), served.get(&path).await);
     loop {
@@ -74,7 +74,7 @@ async fn a_stream_gives_each_crossing_and_then_only_changes_and_streams_are_boun
     assert!(next_event(&mut stream).await.contains("event: deposit"));
     served.world.withdraw(coins(1));
     for state in ["queued", "batched"] {
-        served.catch_up();
+        served.catch_up().await;
         let event = next_event(&mut stream).await;
         assert!(event.contains("event: withdrawal") && event.contains(state), "{event}");
         served.world.mine(1);
@@ -90,6 +90,6 @@ async fn a_stream_gives_each_crossing_and_then_only_changes_and_streams_are_boun
     assert_eq!(served.call(&path).await.status(), 200);
 }
 
-fn address(by: By) -> ledger::AccountAddress {
+pub fn address(by: By) -> ledger::AccountAddress {
     ledger::AccountAddress::new(by.key().id(), true)
 }

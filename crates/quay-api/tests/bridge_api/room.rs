@@ -76,7 +76,7 @@ async fn quotes_say_when_quay_has_stopped_following_keelchain() {
         for blocks_ago in (blocks_missed..blocks_missed + 4).rev() {
             served.world.time_ms = now_ms - blocks_ago * BLOCK_MS;
             served.world.mine(1);
-            served.catch_up();
+            served.catch_up().await;
         }
         assert_eq!(served.get(QUOTE).await["following_keelchain"], is_following);
         assert_eq!(served.get(DEPOSIT_QUOTE).await["following_keelchain"], is_following);

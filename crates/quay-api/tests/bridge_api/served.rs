@@ -5,6 +5,7 @@ use std::sync::Arc;
 use axum::body::{Body, to_bytes};
 use axum::response::Response;
 use futures::future::BoxFuture;
+use indexer::Index;
 use ledger::Request;
 use quay_api::{Sink, TurnedAway};
 use quay_proof::{Certificate, Run};
@@ -27,8 +28,9 @@ impl Sink for Closed {
 pub struct Served {
     pub world: World,
     pub replica: Replica,
-    router: axum::Router,
-    _folder: tempfile::TempDir,
+    pub index: Option<Index>,
+    pub router: axum::Router,
+    folder: tempfile::TempDir,
 }
 
 impl Served {
@@ -45,11 +47,21 @@ impl Served {
         let replica = Replica::open(folder.path(), &world.genesis, options).unwrap();
         let router =
             quay_api::router(replica.clone(), Arc::new(Closed), &node::Monitor::new("test"));
-        Self { world, replica, router, _folder: folder }
+        Self { world, replica, index: None, router, folder }
+    }
+
+    /// Makes it an indexer.
+    pub async fn indexed(self) -> Self {
+        let file = self.folder.path().join("index");
+        let index = Index::open(&file, self.replica.network().id);
+        let (index, replica) = (Some(index.await.unwrap()), self.replica.clone());
+        let (sink, monitor) = (Arc::new(Closed), node::Monitor::new("test"));
+        let router = quay_api::router_with(replica, sink, &monitor, index.clone(), <_>::default());
+        Self { index, router, ..self }
     }
 
     /// Confirms what has been played since the last call.
-    pub fn catch_up(&mut self) {
+    pub async fn catch_up(&mut self) {
         for played in self.world.played.replace(Vec::new()).unwrap() {
             let (parent, body) = (self.replica.head().executed, played.body);
             let time_ms = self.world.time_ms;
@@ -58,11 +70,14 @@ impl Served {
             let block = built.unwrap().block;
             let certificate = Certificate::sign(self.replica.network(), &block.digest(), 1, &SEEDS);
             self.replica.confirm(vec![Run { blocks: vec![block], certificate }]).unwrap();
+            if let Some(index) = &self.index {
+                index.absorb(self.replica.head().state()).await.unwrap();
+            }
         }
     }
 
     pub async fn call(&mut self, path: &str) -> Response {
-        self.catch_up();
+        self.catch_up().await;
         let request = axum::http::Request::get(format!("/v1/bridge/{path}")).body(Body::empty());
         self.router.clone().oneshot(request.unwrap()).await.unwrap()
     }

@@ -43,6 +43,7 @@ async fn every_state_is_reached_and_the_vectors_are_written() {
         "lineages": ([0, 1].map(lineage)),
         "states": reached,
         "crossings": crossings,
+        "archive": crate::archive::vectors().await,
     });
     let path = concat!(env!("CARGO_TARGET_TMPDIR"), "/client-vectors.json");
     std::fs::write(path, vectors.to_string()).unwrap();

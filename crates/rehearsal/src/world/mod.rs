@@ -130,6 +130,8 @@ impl World {
         let cast = cast.without_sessions();
         let mut settings = Settings::new(cast.context.params().clone());
         settings.seed_stock_min = 8;
+        // Tests read rows long after they ended.
+        settings.finished_blocks = settings.history_blocks;
         adjust(&mut settings);
         let mut keelchain = Ledger::new(keelchain::Rules::default());
         let genesis = found(&cast, settings, size, &mut keelchain);

@@ -11,7 +11,7 @@ use super::{
     Deposit, Report, Session, Withdraw, coins,
     payments::{Made, Payment},
 };
-use crate::{Bridge, DepositAddress, DepositProgress, Error, Warning, WithdrawalProgress};
+use crate::{Bridge, DepositAddress, DepositProgress, Warning, WithdrawalProgress};
 
 impl Session {
     pub(super) async fn deposit(&mut self, asked: Deposit) -> anyhow::Result<Report> {
@@ -123,10 +123,7 @@ impl Session {
         let confirmed =
             || format!("withdrawal {first} is confirmed; `ferry wallet status` follows it");
         let row = self.bridge.read_withdrawal(WithdrawalId(first)).await;
-        if let Err(Error::Missing(_)) = row {
-            return Ok(Report::list("withdrawals", Vec::new(), "It ended long ago."));
-        }
-        let more = row.with_context(confirmed)?.parts_after;
+        let more = row.with_context(confirmed)?.map_or(0, |row| row.parts_after);
         let is_done = |progress: &_| {
             !matches!(
                 progress,
@@ -164,11 +161,16 @@ impl Session {
     ) -> anyhow::Result<Report> {
         let mut lines = Vec::new();
         for id in ids {
-            let look = async |bridge: &Bridge| {
-                bridge.withdrawal_progress(&bridge.read_withdrawal(id).await?).await
+            let look = async |bridge: &Bridge| match bridge.read_withdrawal(id).await? {
+                Some(row) => bridge.withdrawal_progress(&row).await,
+                None => Ok(WithdrawalProgress::Ended),
             };
             let progress = self.follow(&format!("withdrawal {id}"), look, &is_done).await?;
-            lines.push(withdrawal_line(id, &self.bridge.read_withdrawal(id).await?, progress));
+            lines.push(withdrawal_line(
+                id,
+                self.bridge.read_withdrawal(id).await?.as_ref(),
+                progress,
+            ));
         }
         Ok(Report::list("withdrawals", lines, "No withdrawal has timed out."))
     }
@@ -182,11 +184,12 @@ pub(super) fn deposit_line(outpoint: OutPoint, progress: DepositProgress) -> Rep
 
 pub(super) fn withdrawal_line(
     id: WithdrawalId,
-    row: &Withdrawal,
+    row: Option<&Withdrawal>,
     progress: WithdrawalProgress,
 ) -> Report {
     let mut json = json!(progress);
     (json["withdrawal"], json["amount"], json["fee"]) =
-        (json!(id), json!(row.amount), json!(row.fee));
-    Report { text: format!("Withdrawal {id}, of {}: {progress}", coins(row.amount)), json }
+        (json!(id), json!(row.map(|it| it.amount)), json!(row.map(|it| it.fee)));
+    let size = row.map_or_else(String::new, |it| format!(", of {}", coins(it.amount)));
+    Report { text: format!("Withdrawal {id}{size}: {progress}"), json }
 }

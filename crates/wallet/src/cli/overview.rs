@@ -1,8 +1,10 @@
 //! `balance` and `status`. Each shows what it can while a ledger is down, and says what it can't.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use bitcoin::Amount;
+use bitcoin::{Amount, OutPoint};
+use ledger::bridge::{Cursor, Finished};
 use serde_json::json;
 
 use super::{
@@ -13,8 +15,8 @@ use crate::DepositProgress;
 
 /// How long Quay's nodes may all stay silent before the wallet does without them.
 const QUAY_PATIENCE: Duration = Duration::from_secs(10);
-/// How many withdrawals `status` lists, unless it is asked for all.
-const WITHDRAWALS_SHOWN: usize = 20;
+/// How many withdrawals and old deposits `status` lists, unless it is asked for all.
+const CROSSINGS_SHOWN: usize = 20;
 
 impl Session {
     pub(super) async fn balance(&mut self) -> anyhow::Result<Report> {
@@ -55,34 +57,69 @@ impl Session {
         if let Err(error) = self.connect_promptly().await {
             return self.status_without_quay(error).await;
         }
-        let (mut deposits, mut withdrawals) = (Vec::new(), Vec::new());
+        let most = if shows_all { usize::MAX } else { CROSSINGS_SHOWN };
+        // The state is read first, so that a crossing which leaves it meanwhile is in the archive.
+        let (mut deposits, listed) = self.deposit_lines().await?;
+        let (account, asked) = (self.signer.id(), most.saturating_add(1));
+        let mut rows = BTreeMap::from_iter(self.bridge.withdrawals_of(&account, asked).await?);
+        let (has_archive, mut finished) = match tokio::join!(
+            self.bridge.finished_of(account, Cursor::deposits(), asked),
+            self.bridge.finished_of(account, Cursor::WITHDRAWALS, asked),
+        ) {
+            (Some(deposits), Some(withdrawals)) => (true, [deposits, withdrawals]),
+            _ => Default::default(),
+        };
+        let more_deposits = finished[0].len() > most;
+        finished[0].truncate(most);
+        for crossing in finished.into_iter().flatten() {
+            match crossing {
+                Finished::Withdrawal(id, row) => _ = rows.insert(id, row),
+                Finished::Deposit(outpoint, _) if listed.contains(&outpoint) => {}
+                Finished::Deposit(outpoint, row) => {
+                    let progress = self.bridge.progress_by_row(outpoint, Some(row)).await?;
+                    deposits.push(deposit_line(outpoint, progress));
+                }
+            }
+        }
+        let mut withdrawals = Vec::new();
+        for (id, row) in rows.iter().rev().take(most) {
+            let progress = self.bridge.withdrawal_progress(row).await?;
+            withdrawals.push(withdrawal_line(*id, Some(row), progress));
+        }
+        let mut report = Report::list("deposits", deposits, "No recent deposits.");
+        let mut rest = Report::list("withdrawals", withdrawals, "No recent withdrawals.");
+        report.text += &format!("\n{}", rest.text);
+        if more_deposits || rows.len() > most {
+            report.text += "\nThere are older crossings; `status --all` lists them.";
+        }
+        if !has_archive {
+            let blocks = self.bridge.settings().finished_blocks;
+            report.text += &format!(
+                "\nNo indexer answers, so crossings that ended over {blocks} blocks ago may be left out."
+            );
+        }
+        report.json["withdrawals"] = rest.json["withdrawals"].take();
+        report.json["more_withdrawals"] = json!(rows.len() > most);
+        report.json["has_archive"] = json!(has_archive);
+        Ok(report)
+    }
+
+    /// The deposits that Keelchain or the wallet's addresses on Quay name.
+    async fn deposit_lines(&self) -> anyhow::Result<(Vec<Report>, BTreeSet<OutPoint>)> {
+        let (mut lines, mut listed) = (Vec::new(), BTreeSet::new());
         for address in self.addresses().await?.into_iter().rev() {
             let outpoints = self.bridge.deposits_to(&address).await?;
             for &outpoint in &outpoints {
-                let progress = self.bridge.deposit_progress(outpoint).await?;
-                deposits.push(deposit_line(outpoint, progress));
+                lines.push(deposit_line(outpoint, self.bridge.deposit_progress(outpoint).await?));
             }
             if !outpoints.is_empty() {
                 // Quay may have stopped looking out for the address; this finds what it missed.
                 let opening = self.bridge.open(&self.signer, &address);
                 let _is_tried_again = tokio::time::timeout(QUAY_PATIENCE, opening).await;
             }
+            listed.extend(outpoints);
         }
-        let most = if shows_all { usize::MAX } else { WITHDRAWALS_SHOWN };
-        let found = self.bridge.withdrawals_of(&self.signer.id(), most.saturating_add(1)).await?;
-        for (id, row) in found.iter().take(most) {
-            let progress = self.bridge.withdrawal_progress(row).await?;
-            withdrawals.push(withdrawal_line(*id, row, progress));
-        }
-        let mut report = Report::list("deposits", deposits, "No recent deposits.");
-        let mut rest = Report::list("withdrawals", withdrawals, "No recent withdrawals.");
-        report.text += &format!("\n{}", rest.text);
-        if found.len() > most {
-            report.text += "\nThere are older withdrawals; `status --all` lists them.";
-        }
-        report.json["withdrawals"] = rest.json["withdrawals"].take();
-        report.json["more_withdrawals"] = json!(found.len() > most);
-        Ok(report)
+        Ok((lines, listed))
     }
 
     /// The deposits that are not swept, which are the ones that may need a refund.

@@ -105,7 +105,9 @@ impl Session {
             }
             ids.push(id);
         }
-        self.follow_withdrawals(ids, |it| matches!(it, Mined { .. } | Paid { .. } | Reclaimed))
-            .await
+        self.follow_withdrawals(ids, |it| {
+            matches!(it, Mined { .. } | Paid { .. } | Reclaimed | Ended)
+        })
+        .await
     }
 }

@@ -58,15 +58,19 @@ impl Users {
         rows
     }
 
-    /// Any number of rows of one table. Those that are absent or can't be read are `None`.
-    pub(super) async fn read_rows<V: DeserializeOwned>(&self, keys: &[Key<V>]) -> Vec<Option<V>> {
+    /// Any number of rows of one table. It fails unless all can be read, so `None` is proof of absence.
+    pub(super) async fn read_rows<V: DeserializeOwned>(
+        &self,
+        keys: &[Key<V>],
+    ) -> Option<Vec<Option<V>>> {
         let read_some = async |keys: &[Key<V>]| {
-            let rows = self.read(None, keys.iter().map(|key| key.bytes().clone()).collect()).await;
-            rows.unwrap_or_else(|| vec![None; keys.len()])
+            self.read(None, keys.iter().map(|key| key.bytes().clone()).collect()).await
         };
         let rows =
             futures::future::join_all(Vec::from_iter(keys.chunks(ROWS_A_READ).map(read_some)));
-        rows.await.into_iter().flatten().map(|row| codec::decode(&row?).ok()).collect()
+        let rows: Vec<_> = rows.await.into_iter().collect::<Option<_>>()?;
+        let decode = |row: Option<Blob>| row.as_deref().map(codec::decode).transpose().ok();
+        rows.into_iter().flatten().map(decode).collect()
     }
 
     async fn insist<T, F>(&self, call: impl Fn() -> F) -> Result<T, Error>

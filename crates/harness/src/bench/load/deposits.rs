@@ -73,7 +73,7 @@ struct Refunds {
 struct Chores {
     send: Vec<Transaction>,
     open: Vec<(Intent, usize, Action)>,
-    swept: Vec<(OutPoint, usize)>,
+    swept: Vec<(OutPoint, usize, Height)>,
 }
 
 /// The rate for a Refund that has been due this long. A Sweep that is stuck may be in its way.
@@ -210,7 +210,7 @@ impl Users {
         if let Some(spend) = sight.view.spender(&outpoint) {
             let is_refund = open.refund.as_ref().is_some_and(|it| it.txids.contains(&spend.txid));
             if sight.is_buried(spend.height) && !is_refund {
-                chores.swept.push((outpoint, open.rank));
+                chores.swept.push((outpoint, open.rank, spend.height));
             }
             return !sight.is_buried(spend.height);
         }
@@ -285,18 +285,22 @@ impl Users {
     }
 
     /// Waits for Quay to credit deposits whose Sweeps are buried.
-    async fn await_mints(self: Arc<Self>, mut swept: Vec<(OutPoint, usize)>) {
+    async fn await_mints(self: Arc<Self>, mut swept: Vec<(OutPoint, usize, Height)>) {
         while !swept.is_empty() && !self.stop.is_cancelled() {
             tokio::time::sleep(self.clock.block / MINT_CHECKS_A_BLOCK).await;
-            let keys: Vec<_> = swept.iter().map(|(outpoint, _)| keys::deposits(outpoint)).collect();
-            let mut rows = self.read_rows(&keys).await.into_iter();
-            swept.retain(|(_, rank)| {
+            let keys: Vec<_> =
+                swept.iter().map(|(outpoint, ..)| keys::deposits(outpoint)).collect();
+            let Ok(seen) = self.client.seen_by_quay().await else { continue };
+            let Some(mut rows) = self.read_rows(&keys).await.map(Vec::into_iter) else { continue };
+            swept.retain(|(_, rank, swept_at)| {
                 match rows.next().flatten().map(|row| (row.status, row.advance)) {
                     Some((DepositStatus::Minted { amount, .. }, advance)) => {
                         self.balances.give(*rank, advance.map_or(amount, |advance| advance.paid));
                         false
                     }
-                    _ => true,
+                    Some(_) => true,
+                    // Its row has come and gone. Its owner does without the coins.
+                    None => seen.buried.height < *swept_at,
                 }
             });
         }

@@ -91,9 +91,14 @@ impl Users {
             let due = self.due_for_a_look();
             let Ok(seen) = self.client.seen_by_quay().await else { continue };
             let keys: Vec<_> = due.iter().map(|open| keys::withdrawals(&open.id)).collect();
-            let rows = due.iter().zip(self.read_rows(&keys).await);
+            let Some(rows) = self.read_rows(&keys).await else { continue };
             let (mut ended, mut reclaims) = (HashSet::new(), Vec::new());
-            for (open, row) in rows.filter_map(|(open, row)| Some((open, row?))) {
+            for (open, row) in due.iter().zip(rows) {
+                // Only a finished withdrawal leaves the state. Its owner does without what came back.
+                let Some(row) = row else {
+                    ended.insert(open.id);
+                    continue;
+                };
                 let timeout = row.requested + self.settings().params.reclaim_blocks;
                 let returned = match row.status {
                     WithdrawalStatus::Paid(_) => open.fee_max.checked_sub(row.fee),

@@ -2,19 +2,20 @@
 
 use axum::Json;
 use bitcoin::OutPoint;
-use ledger::bridge::WithdrawalId;
+use ledger::bridge::{Archived, CrossingId, Finished, WithdrawalId};
 use ledger::{AccountAddress, Blob, Height, keys};
-use quay_client::wire::{Code, Problem};
+use quay_client::wire::{Code, Problem, Search};
 use quay_proof::ProvenRead;
 use replica::Head;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::head_from;
-use crate::bridge::{DepositView, WithdrawalView, withdrawals_of};
+use crate::bridge::{Crossing, DepositView, Page, WithdrawalView, text_of};
 use crate::error::ApiError;
 use crate::json::{Answer, Path, Query, Shared};
 use crate::schema::{Hex, OutPointText};
+use crate::service::Service;
 
 pub(super) const PAGE_MAX: usize = 100;
 const PAGE_DEFAULT: usize = 25;
@@ -50,13 +51,6 @@ pub(super) struct Paging {
     proof: bool,
 }
 
-impl Paging {
-    fn cursor<T: std::str::FromStr>(&self) -> Result<Option<T>, ApiError> {
-        let cursor = self.cursor.as_deref().map(str::parse).transpose();
-        cursor.map_err(|_| ApiError::new(Code::Rejected, "no page of this list gave that cursor"))
-    }
-}
-
 pub(super) fn page_size(limit: Option<usize>) -> Result<usize, ApiError> {
     let size = Some(limit.unwrap_or(PAGE_DEFAULT)).filter(|size| (1..=PAGE_MAX).contains(size));
     size.ok_or_else(|| ApiError::new(Code::Malformed, format!("limit must be 1 to {PAGE_MAX}")))
@@ -81,19 +75,29 @@ struct AsOf {
 struct ProvenRows {
     #[schema(value_type = Vec<Hex>)]
     keys: Vec<Blob>,
+    /// The final row of each crossing that has left the state: its `index`, its `entry`, and a `path`
+    /// to one of the archive's peaks. The peaks are one of the rows.
+    #[schema(value_type = Vec<Object>)]
+    archived: Vec<Archived>,
     #[serde(flatten)]
     #[schema(value_type = Object)]
     read: Option<ProvenRead>,
 }
 
 impl AsOf {
-    fn new(head: &Head, proof: bool, keys: impl IntoIterator<Item = Blob>) -> Self {
+    fn new(
+        head: &Head,
+        proof: bool,
+        keys: impl IntoIterator<Item = Blob>,
+        archived: Vec<Archived>,
+    ) -> Self {
         let proof = proof.then(|| {
             let mut keys: Vec<_> = keys.into_iter().collect();
             keys.push(keys::keelchain(&()).bytes().clone());
+            keys.extend(archived.first().map(|_| keys::archive(&()).bytes().clone()));
             keys.sort_unstable();
             keys.dedup();
-            ProvenRows { read: head.read(&keys), keys }
+            ProvenRows { read: head.read(&keys), keys, archived }
         });
         Self { height: head.height(), keelchain_height: head.state().tip(), proof }
     }
@@ -113,6 +117,9 @@ pub(super) struct Listed<T> {
     /// The `cursor` for the next page, if there is one.
     #[schema(required)]
     next_cursor: Option<String>,
+    /// Whether this node says that it has the whole archive. If not, the list may lack crossings that
+    /// ended over `finished_blocks` ago.
+    has_archive: bool,
     #[serde(flatten)]
     as_of: AsOf,
 }
@@ -124,7 +131,7 @@ pub(super) struct Listed<T> {
     params(("outpoint" = OutPointText, Path), Lookup),
     responses(
         (status = 200, body = Found<DepositView>),
-        (status = 404, body = Problem, description = "It is not mined, its address is not open, or it ended long ago"),
+        (status = 404, body = Problem, description = "It is not mined, its address is not open, or only an indexer has it now"),
         (status = "default", body = Problem),
     ),
 )]
@@ -133,12 +140,8 @@ pub(super) async fn deposit(
     Path(outpoint): Path<OutPoint>,
     Query(lookup): Query<Lookup>,
 ) -> Answer<Found<DepositView>> {
-    let head = head_from(&service, lookup.min_height).await?;
-    let item = DepositView::of(head.state(), outpoint).ok_or_else(|| {
-        let why = "it is not mined, its address is not open, or it ended long ago";
-        ApiError::new(Code::NotFound, format!("Quay has no deposit {outpoint}: {why}"))
-    })?;
-    Ok(Json(Found { as_of: AsOf::new(&head, lookup.proof, item.keys()), item }))
+    let unknown = || format!("deposit {outpoint}: it is not mined, its address is not open,");
+    find(&service, CrossingId::Deposit(outpoint), lookup, unknown).await
 }
 
 /// A withdrawal.
@@ -148,7 +151,7 @@ pub(super) async fn deposit(
     params(("id" = u64, Path, description = "The `number` in its request's outcome"), Lookup),
     responses(
         (status = 200, body = Found<WithdrawalView>),
-        (status = 404, body = Problem, description = "There is none yet, or it ended long ago"),
+        (status = 404, body = Problem, description = "There is none yet, or only an indexer has it now"),
         (status = "default", body = Problem),
     ),
 )]
@@ -157,12 +160,8 @@ pub(super) async fn withdrawal(
     Path(id): Path<WithdrawalId>,
     Query(lookup): Query<Lookup>,
 ) -> Answer<Found<WithdrawalView>> {
-    let head = head_from(&service, lookup.min_height).await?;
-    let item = WithdrawalView::of(head.state(), id).ok_or_else(|| {
-        let why = "there is none yet, or it ended long ago";
-        ApiError::new(Code::NotFound, format!("Quay has no withdrawal {id}: {why}"))
-    })?;
-    Ok(Json(Found { as_of: AsOf::new(&head, lookup.proof, item.keys(head.state())), item }))
+    let unknown = || format!("withdrawal {id}: there is none yet,");
+    find(&service, CrossingId::Withdrawal(id), lookup, unknown).await
 }
 
 /// An account's deposits, by the blocks that hold them.
@@ -180,23 +179,13 @@ pub(super) async fn deposits(
     Path(address): Path<AccountAddress>,
     Query(paging): Query<Paging>,
 ) -> Answer<Listed<DepositView>> {
-    let account = address.on(service.replica.network())?;
-    let (from, size) = (paging.cursor()?, page_size(paging.limit)?);
-    head_from(&service, paging.min_height).await?;
-    let page = service.desk.work(&service.replica, move |head, index| {
-        let mut places = index.deposits_of(head.state(), account, from);
-        let listed = places.by_ref().take(size);
-        let items: Vec<_> =
-            listed.filter_map(|place| DepositView::of(head.state(), place.outpoint)).collect();
-        let as_of = AsOf::new(head, paging.proof, items.iter().flat_map(DepositView::keys));
-        Listed { next_cursor: places.next().map(|place| place.to_string()), items, as_of }
-    });
-    page.await.map(Json)
+    list(&service, address, paging).await
 }
 
 /// An account's withdrawals.
 ///
-/// Each row names the one before it, so a proof also shows that none was left out.
+/// Each row names the one before it, so a proof also shows that none in the state was left out. An
+/// indexer could leave out one that has ended.
 #[utoipa::path(
     get,
     path = "/v1/bridge/accounts/{id}/withdrawals",
@@ -208,21 +197,50 @@ pub(super) async fn withdrawals(
     Path(address): Path<AccountAddress>,
     Query(paging): Query<Paging>,
 ) -> Answer<Listed<WithdrawalView>> {
-    let account = address.on(service.replica.network())?;
-    let (from, size) = (paging.cursor()?.map(WithdrawalId), page_size(paging.limit)?);
-    head_from(&service, paging.min_height).await?;
-    let page = service.desk.work(&service.replica, move |head, _| {
+    list(&service, address, paging).await
+}
+
+async fn find<T: Crossing>(
+    service: &Service,
+    id: CrossingId,
+    lookup: Lookup,
+    unknown: impl Fn() -> String,
+) -> Answer<Found<T>> {
+    let head = head_from(service, lookup.min_height).await?;
+    let (state, mut archived) = (head.state(), Vec::new());
+    let mut item = T::current(state, id);
+    if item.is_none() {
+        archived = service.archived(&head, &Search::One(id), 1).await?;
+        item = archived.first().and_then(|leaf| T::finished(state, &Finished::of(&leaf.entry)?));
+    }
+    let item = item.ok_or_else(|| {
+        let why = format!("this node has no {} or only an indexer has it now", unknown());
+        ApiError::new(Code::NotFound, why)
+    })?;
+    Ok(Json(Found { as_of: AsOf::new(&head, lookup.proof, item.rows(state), archived), item }))
+}
+
+async fn list<T: Crossing>(
+    service: &Service,
+    address: AccountAddress,
+    paging: Paging,
+) -> Answer<Listed<T>> {
+    let (account, size) = (address.on(service.replica.network())?, page_size(paging.limit)?);
+    let from = T::start(paging.cursor.as_deref())
+        .ok_or_else(|| ApiError::new(Code::Rejected, "no page of this list gave that cursor"))?;
+    head_from(service, paging.min_height).await?;
+    let seat = service.desk.sit(&service.replica).await;
+    let has_archive = service.has_archive(&seat.head).await?;
+    let search = Search::OfAccount { account, from };
+    let archived = service.archived(&seat.head, &search, size + 1).await?;
+    let page = seat.work(move |head, index| {
         let state = head.state();
-        let mut ids = withdrawals_of(state, account, from);
-        let items: Vec<_> =
-            ids.by_ref().take(size).filter_map(|id| WithdrawalView::of(state, id)).collect();
-        let start = match from {
-            Some(id) => keys::withdrawals(&id).bytes().clone(),
-            None => keys::newest_withdrawals(&account).bytes().clone(),
-        };
-        let keys = items.iter().flat_map(|item| item.keys(state)).chain([start]);
-        let as_of = AsOf::new(head, paging.proof, keys);
-        Listed { next_cursor: ids.next().map(|id| id.to_string()), items, as_of }
+        let Page { items, archived, next } =
+            Page::<T>::merge(state, T::in_state(state, index, account, from), archived, size);
+        let keys =
+            items.iter().flat_map(|it| it.rows(state)).chain(T::anchor(state, account, from));
+        let as_of = AsOf::new(head, paging.proof, keys, archived);
+        Listed { next_cursor: next.map(text_of), has_archive, items, as_of }
     });
     page.await.map(Json)
 }

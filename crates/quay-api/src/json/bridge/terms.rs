@@ -68,8 +68,8 @@ pub(super) struct Limits {
     refund_blocks: u16,
     /// How long a withdrawal waits before it can be reclaimed.
     reclaim_blocks: u16,
-    /// How long a finished crossing can still be looked up.
-    history_blocks: u32,
+    /// How long every node has a finished crossing. After that only indexers do.
+    finished_blocks: u32,
     /// The most crossings in one page.
     page_max: usize,
     /// How many streams of crossings this node serves at once.
@@ -96,7 +96,7 @@ pub(super) async fn limits(service: Shared) -> Answer<Limits> {
         burial_blocks: params.burial_blocks,
         refund_blocks: params.refund_blocks,
         reclaim_blocks: params.reclaim_blocks,
-        history_blocks: settings.history_blocks,
+        finished_blocks: settings.finished_blocks,
         page_max: PAGE_MAX,
         streams_max: STREAMS_MAX,
     }))

@@ -5,6 +5,7 @@ use std::time::Duration;
 use async_stream::try_stream;
 use axum::response::sse::{Event, KeepAlive, Sse};
 use futures::Stream;
+use ledger::bridge::Cursor;
 use ledger::{AccountAddress, AccountId, Height, State};
 use quay_client::wire::Problem;
 use serde::{Deserialize, Serialize};
@@ -12,7 +13,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::crossings::page_size;
 use super::head_from;
-use crate::bridge::{DepositIndex, DepositView, WithdrawalView, withdrawals_of};
+use crate::bridge::{Crossing as _, DepositIndex, DepositView, WithdrawalView};
 use crate::error::ApiError;
 use crate::json::{Path, Query, Shared};
 
@@ -49,7 +50,7 @@ impl Crossing {
 ///
 /// These are server-sent events named `deposit` and `withdrawal`, with no proofs. An event's id is
 /// Quay's height. Each holds the whole crossing, so a reader that is slow or reconnects may skip a
-/// state, but always reaches the newest.
+/// state, but always reaches the newest. Crossings that have left the state are not sent.
 #[utoipa::path(
     get,
     path = "/v1/bridge/accounts/{id}/updates",
@@ -74,7 +75,7 @@ pub(super) async fn updates(
         let (_place, mut shown) = (place, Vec::new());
         yield Event::default().comment("open");
         loop {
-            let look = service.desk.work(&service.replica, move |head, index| {
+            let look = service.desk.sit(&service.replica).await.work(move |head, index| {
                 (head.height(), newest(head.state(), index, account, size))
             });
             let (height, now) = look.await.map_err(|error| axum::Error::new(error.0))?;
@@ -91,9 +92,12 @@ pub(super) async fn updates(
 }
 
 fn newest(state: &State, index: &mut DepositIndex, of: AccountId, size: usize) -> Vec<Crossing> {
-    let deposits = index.deposits_of(state, of, None).take(size);
-    let deposits = deposits.filter_map(|place| DepositView::of(state, place.outpoint));
-    let withdrawals = withdrawals_of(state, of, None).take(size);
-    let withdrawals = withdrawals.filter_map(|id| WithdrawalView::of(state, id));
-    withdrawals.map(Crossing::Withdrawal).chain(deposits.map(Crossing::Deposit)).collect()
+    let withdrawals = WithdrawalView::in_state(state, index, of, Cursor::WITHDRAWALS).take(size);
+    let withdrawals = withdrawals.filter_map(|it| WithdrawalView::current(state, it.id()));
+    let mut all: Vec<_> = withdrawals.map(Crossing::Withdrawal).collect();
+    let deposits = index.deposits_of(state, of, Cursor::deposits()).take(size);
+    all.extend(
+        deposits.filter_map(|it| DepositView::current(state, it.id())).map(Crossing::Deposit),
+    );
+    all
 }

@@ -1,0 +1,65 @@
+// An indexer's answers, as the Rust API gave them. Withdrawals 5 and 2 are in the state, and 2 is open.
+
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import { Bridge, ProofError } from "../../src/index.ts";
+import { serve } from "../liar.ts";
+import { vectors } from "../vectors.ts";
+
+const { parameters, deposits, withdrawals, oldest } = vectors.archive;
+const { account } = oldest.item;
+const saying = (context: TestContext, json: unknown) =>
+  serve(context, async () => ({ status: 200, json }));
+const through = (url: string, index_urls: string[] = []) =>
+  new Bridge({ ...parameters, quay_urls: [url], index_urls, keelchain_url: "" });
+
+test("pages that mix the state and the archive are proven", async (context) => {
+  for (const [kind, pages] of [
+    ["deposits", deposits],
+    ["withdrawals", withdrawals],
+  ] as const) {
+    let cursor: string | null = null;
+    for (const page of pages) {
+      const bridge = through(await saying(context, page));
+      assert.deepEqual((await bridge[kind](account, { cursor })).items, page.items);
+      cursor = page.next_cursor;
+    }
+    assert.ok(pages.length === 3 && pages.every((it: any) => it.proof.archived.length > 0));
+  }
+});
+
+const leaf = (json: any) => json.proof.archived[0];
+const lies: [string, (json: any) => unknown][] = [
+  ["another row", (json) => (leaf(json).entry.value += "00")],
+  ["another place", (json) => (leaf(json).index ^= 1)],
+  ["another path", (json) => leaf(json).path.reverse()],
+  ["a shorter path", (json) => leaf(json).path.pop()],
+  ["no leaf", (json) => json.proof.archived.pop()],
+  ["another ending", (json) => (json.items[0].state = "reclaimed")],
+  ["an open withdrawal left out", (json) => json.items.pop()],
+  ["an open withdrawal cut off", (json) => (json.items.pop(), (json.next_cursor = null))],
+  ["one withdrawal twice", (json) => json.items.unshift(json.items[0])],
+];
+
+for (const [lie, tell] of lies) {
+  test(`an indexer that gives ${lie} is caught, and another node is asked`, async (context) => {
+    const [page, paging] = [structuredClone(withdrawals[1]), { cursor: "3" }];
+    tell(page);
+    const [liar, honest] = [await saying(context, page), await saying(context, withdrawals[1])];
+    await assert.rejects(through(liar).withdrawals(account, paging), ProofError);
+    const { items } = await through(honest, [liar]).withdrawals(account, paging);
+    assert.deepEqual(items, withdrawals[1].items);
+  });
+}
+
+test("a crossing that Quay has forgotten comes from an indexer, or is null", async (context) => {
+  const forgetful = await serve(context, async ({ url, body }) => {
+    if (url.pathname !== "/v1/rows") return { status: 404, json: {} };
+    const { head, keys, values } = oldest.proof;
+    const asked = JSON.parse(body).map((key: string) => values[keys.indexOf(key)]);
+    return { status: 200, json: { head, values: asked } };
+  });
+  const [indexer, down] = [await saying(context, oldest), await serve(context, async () => null)];
+  assert.deepEqual(await through(forgetful, [down, indexer]).withdrawal(0), oldest.item);
+  assert.equal(await through(forgetful, [down]).withdrawal(0), null);
+});

@@ -1,0 +1,57 @@
+//! Crossings that have left the state, from the node's index if it has one.
+
+use std::sync::Arc;
+
+use indexer::Index;
+use ledger::bridge::{Archived, Stretch};
+use ledger::{Height, keys};
+use quay_client::wire::{Code, FillGap, ProvenFinished, Search};
+use replica::Head;
+
+use crate::error::ApiError;
+use crate::service::Service;
+
+impl Service {
+    /// Up to `most` of the leaves that `search` asks for, with their paths to `head`'s peaks.
+    pub(crate) async fn archived(
+        &self,
+        head: &Head,
+        search: &Search,
+        most: usize,
+    ) -> Result<Vec<Archived>, ApiError> {
+        let Some(index) = &self.index else { return Ok(Vec::new()) };
+        let range = head.state().archive();
+        Ok(match *search {
+            Search::One(id) => Vec::from_iter(index.find(range, id).await?),
+            Search::OfAccount { account, from } => index.list(range, account, from, most).await?,
+        })
+    }
+
+    /// Whether it has every crossing that had ended by `head`.
+    pub(crate) async fn has_archive(&self, head: &Head) -> Result<bool, ApiError> {
+        let Some(index) = &self.index else { return Ok(false) };
+        Ok(index.covers(head.state().archive()).await?)
+    }
+
+    pub(crate) async fn search(
+        self: Arc<Self>,
+        search: Search,
+    ) -> Result<ProvenFinished, ApiError> {
+        self.index()?;
+        self.reach(Height::GENESIS).await?;
+        let seat = self.desk.sit(&self.replica).await;
+        let leaves = self.archived(&seat.head, &search, Search::FOUND_MAX).await?;
+        let peaks = seat.work(|head, _| head.read(&[keys::archive(&()).bytes().clone()])).await?;
+        Ok(ProvenFinished { peaks: peaks.ok_or_else(|| self.behind(Height::GENESIS))?, leaves })
+    }
+
+    pub(crate) async fn fill_gap(self: Arc<Self>, gap: FillGap) -> Result<Stretch, ApiError> {
+        let (index, _seat) = (self.index()?, self.desk.sit(&self.replica).await);
+        let stretch = index.stretch(gap.first..gap.end, Stretch::LEAVES_MAX).await?;
+        stretch.ok_or_else(|| ApiError::new(Code::NotFound, "this indexer lacks those leaves too"))
+    }
+
+    fn index(&self) -> Result<&Index, ApiError> {
+        self.index.as_ref().ok_or_else(|| ApiError::new(Code::NotFound, "this node is no indexer"))
+    }
+}

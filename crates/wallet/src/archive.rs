@@ -1,0 +1,63 @@
+//! Crossings that have left Quay's state. The wallet does without them when no indexer answers.
+
+use std::time::Duration;
+
+use ledger::AccountId;
+use ledger::bridge::{CrossingId, Cursor, Finished};
+use parking_lot::Mutex;
+use quay_client::wire::Search;
+use quay_client::{Client, Options};
+use tokio::time::Instant;
+
+use crate::{Bridge, Public};
+
+const PATIENCE: Duration = Duration::from_secs(5);
+/// How long silent indexers are left alone, so that one command waits for them only once.
+const REST: Duration = Duration::from_secs(60);
+
+pub(crate) struct Indexers {
+    client: Option<Client>,
+    failed_at: Mutex<Option<Instant>>,
+}
+
+impl Indexers {
+    pub(crate) fn of(public: &Public) -> Self {
+        let options = Options { timeout: PATIENCE, ..Options::default() };
+        let client = Client::with_options(public.network.clone(), &public.index_urls, options).ok();
+        Self { client, failed_at: Mutex::default() }
+    }
+
+    async fn search(&self, search: Search) -> Option<Vec<Finished>> {
+        let is_resting = self.failed_at.lock().is_some_and(|at| at.elapsed() < REST);
+        let found = self.client.as_ref().filter(|_| !is_resting)?.finished(&search).await.ok();
+        *self.failed_at.lock() = found.is_none().then(Instant::now);
+        found
+    }
+}
+
+impl Bridge {
+    /// A finished crossing, if an indexer proves it.
+    pub async fn finished(&self, id: CrossingId) -> Option<Finished> {
+        self.indexers.search(Search::One(id)).await?.pop()
+    }
+
+    /// Up to `most` of an account's finished crossings of one kind, newest first, starting at `from`.
+    /// `None` if no indexer answers.
+    pub async fn finished_of(
+        &self,
+        account: AccountId,
+        mut from: Cursor,
+        most: usize,
+    ) -> Option<Vec<Finished>> {
+        let mut found = Vec::new();
+        while found.len() < most {
+            let mut page = self.indexers.search(Search::OfAccount { account, from }).await?;
+            let next = (page.len() == Search::FOUND_MAX).then(|| page.pop()).flatten();
+            found.extend(page);
+            let Some(next) = next else { break };
+            from = next.cursor();
+        }
+        found.truncate(most);
+        Some(found)
+    }
+}

@@ -1,0 +1,33 @@
+# The archive of finished crossings
+
+**The problem.** Every node kept every finished crossing in memory for 288 blocks, at about a MiB for each block of the peak, and then nobody had it.
+Sequencers held 0.9 GiB after [1,000 blocks](../docs/hosts.md#a-thousand-blocks-at-the-peak) (measured), and a user's history ended after two days.
+
+**The decision.** A finished crossing is appended to a Merkle mountain range, whose peaks are one row, and its own row goes 12 blocks later. An optional indexer keeps the rest.
+[The protocol](../docs/protocol.md#the-archive) has the rules and the attacks.
+
+## Options
+
+All reasoned.
+
+| choice | options | why |
+| --- | --- | --- |
+| How an old crossing is proved | Under the header of its day; in a trie on every node's disk; **in a mountain range** | An old header needs an old committee, whose keys may have leaked. A trie proves absence too, but puts I/O under the ledger, and every node pays for all of history. |
+| The range's code | Our own; commonware's; **`ckb-merkle-mountain-range`** | It is small and synchronous, and takes any hash and store, so the peaks alone can be its store. We give it one mountain at a time. A proof is then a plain Merkle path, which the TypeScript client checks in 10 lines. |
+| The database | redb; rusqlite; Diesel; **sqlx** | An explorer will want SQLite and PostgreSQL through one library, with migrations, under an async server. Only SQLite is wired up. The schema's two `INTEGER PRIMARY KEY`s would be `BIGINT` there. |
+| How an indexer learns of leaves | Events; polling the newest state; **each block's state, before the replica writes that block** | Events are lost in a crash. A follower that catches up takes 64 blocks at once, so rows come and go between two polls. Written ahead, the index is never behind its replica, and a kill needs no repair. |
+| When a leaf is appended | When its row leaves; **when it ends** | An indexer whose disk fails has 12 blocks in which the state can still give it the leaves, in order. |
+| Filling a gap | Download it all and compare the peaks; a proof for each leaf; **one path for 1,024 leaves** | The left siblings on a leaf's path are the peaks of all that came before it. So a liar is caught after 200 KB, and nothing unchecked is stored. |
+
+## What we found on the way
+
+- **A row must not change once it is a leaf**, and three things could change one. A withdrawal's links move as its neighbours leave, so leaves have none. Its timeout could be moved after it had ended. And the cap on dust deposits could remove a refunded one early.
+- **Twelve blocks can pass in a moment** while Quay catches up. So the stay is counted from Keelchain's real height, as timeouts are.
+- **The wallet's walk down an account's withdrawals stopped at a row that had just gone**, which would have hidden older open ones from `reclaim`. It now starts again.
+- **The web app showed a deposit as waiting for its mint** if it had no row and its Sweep was buried.
+
+## What is left
+
+- The API still has an index in memory of the state's deposits by account. It now holds about 19 blocks' worth. Without it, a node that is no indexer could list no deposits.
+- Nothing proves that an indexer's list is whole. A count in each account's row would, for one more write a crossing.
+- The audit checks a finished row when a user reads it, which the benchmark's users do for each crossing. It doesn't check the peaks.
