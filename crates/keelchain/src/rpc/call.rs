@@ -60,7 +60,7 @@ pub(super) fn answer(result: impl Serialize) -> Answer {
     encoded.map(Arc::from).map_err(|error| Code::Miscellaneous.because(error))
 }
 
-#[derive(Debug, Default, Deserialize)]
+#[derive(Clone, Debug, Default, Deserialize)]
 pub(super) struct Call {
     #[serde(default)]
     pub id: Value,

@@ -107,7 +107,8 @@ impl Job {
         }
     }
 
-    fn write(&mut self, answers: Vec<Answer>) {
+    /// Answers the next calls.
+    pub fn write(&mut self, answers: Vec<Answer>) {
         let unread = Call::default();
         for answer in answers {
             if self.answered > 0 {

@@ -9,6 +9,7 @@ mod line;
 mod mempool;
 mod render;
 mod scripts;
+mod small_sends;
 mod submit;
 mod turns;
 
@@ -25,6 +26,7 @@ use bytes::Bytes;
 use call::{Answer, Call, Code, Fault};
 use job::Job;
 use serde_json::value::RawValue;
+use small_sends::{SMALL_TURNS, SmallSends};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use tokio::task::JoinError;
@@ -36,7 +38,7 @@ const MAX_BATCH_CALLS: usize = 20_000;
 /// More would only queue at the ledger's lock, which knows nothing of fairness.
 const HEAVY_TURNS: usize = 8;
 /// On a starved machine a slight turn is spent waiting for threads to be scheduled, so it takes
-/// many at once to keep up with users who send one transaction each.
+/// many at once.
 const SLIGHT_TURNS: usize = 64;
 
 /// Which calls a port serves.
@@ -55,6 +57,8 @@ struct Server {
     reads: Turns,
     lone_writes: Turns,
     batched_writes: Turns,
+    small_writes: Turns,
+    small_sends: SmallSends,
 }
 
 /// A request's calls. One that can't be read keeps its place, to be answered with the reason.
@@ -65,10 +69,18 @@ struct Request {
 
 pub(crate) fn router(service: Arc<Service>, port: Port, config: &Config) -> Router {
     let Config { has_controls, favours_payers, .. } = *config;
-    let [reads, lone_writes, batched_writes] =
-        [SLIGHT_TURNS, SLIGHT_TURNS, HEAVY_TURNS].map(Turns::new);
-    let server =
-        Server { service, port, has_controls, favours_payers, reads, lone_writes, batched_writes };
+    let ledger = service.clone();
+    let server = Server {
+        service,
+        port,
+        has_controls,
+        favours_payers,
+        reads: Turns::new(SLIGHT_TURNS),
+        lone_writes: Turns::new(SLIGHT_TURNS),
+        batched_writes: Turns::new(HEAVY_TURNS),
+        small_writes: Turns::new(SMALL_TURNS),
+        small_sends: SmallSends::start(move |calls| submit::send_all(&ledger, calls).0),
+    };
     let calls = match port {
         Port::Core => post(handle).options(async || ()).layer(map_response(open_to_pages)),
         Port::Controls => post(handle),
@@ -96,7 +108,10 @@ async fn handle(
 ) -> Response {
     let request = Request::parse(&body);
     let writes = request.as_ref().is_ok_and(Request::writes);
+    let is_small_send =
+        server.port == Port::Core && request.as_ref().is_ok_and(Request::is_small_send);
     let turns = match &request {
+        _ if is_small_send => &server.small_writes,
         Ok(request) if writes && request.calls.len() == 1 => &server.lone_writes,
         _ if writes => &server.batched_writes,
         _ => &server.reads,
@@ -111,6 +126,10 @@ async fn handle(
                 && (!server.has_controls || headers.contains_key(header::ORIGIN)) =>
         {
             return (StatusCode::FORBIDDEN, "That call is a test control").into_response();
+        }
+        Ok(request) if is_small_send => {
+            let reply = tokio::spawn(send_small(server, request, place)).await;
+            reply.map_err(|it| Code::Miscellaneous.because(it))
         }
         Ok(request) => {
             for call in request.calls.iter().flatten() {
@@ -147,7 +166,19 @@ async fn work(mut job: Job, place: Place, favours_payers: bool) -> Result<String
     Ok(job.into_reply())
 }
 
+async fn send_small(server: Arc<Server>, request: Request, place: Place) -> String {
+    let call = request.calls.iter().flatten().next().expect("a small send has one call").clone();
+    let answer = server.small_sends.send(call, place).await;
+    let mut job = Job::new(server.service.clone(), server.port, request);
+    job.write(vec![answer]);
+    job.into_reply()
+}
+
 impl Request {
+    fn is_small_send(&self) -> bool {
+        matches!(&self.calls[..], [Ok(call)] if SmallSends::takes(call))
+    }
+
     fn writes(&self) -> bool {
         const WRITERS: [&str; 3] = ["sendrawtransaction", "submitpackage", "prioritisetransaction"];
         self.calls.iter().flatten().any(|call| WRITERS.contains(&call.method.as_str()))
