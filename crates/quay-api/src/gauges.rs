@@ -7,12 +7,14 @@ use replica::Replica;
 type Reading = fn(&State) -> u64;
 
 /// Anyone can ask for these, so none may walk a table that grows with the number of users.
-const OF_THE_BRIDGE: [(&str, &str, Reading); 8] = [
+const OF_THE_BRIDGE: [(&str, &str, Reading); 10] = [
     ("quay_keelchain_height", "Keelchain's height, as Quay knows it", |it| it.tip().0.into()),
     ("members_benched", "Operators and sequencers left out of new plans", benched),
     ("operators_sitting", "Operators with a seat", |it| it.sitting_operators().count() as u64),
     ("breaches_recorded", "Stolen lots and rogue seals", |it| it.alarms.len() as u64),
     ("deposits_unplanned", "Deposits with no plan yet", |it| it.unplanned.len() as u64),
+    ("plans_signing", "Plans that are being signed", |it| it.signing_plans().count() as u64),
+    ("plans_ordered", "Plans ordered since the genesis", |it| it.next_numbers().plans),
     ("withdrawals_queued", "Withdrawals with no batch yet", |it| it.queued.len() as u64),
     ("batch_wait_blocks", "How long the oldest batch has had no Payout mined", batch_wait_blocks),
     ("fee_rate_units_per_vbyte", "Keelchain's going rate, as Quay knows it", fee_rate),

@@ -62,7 +62,7 @@ impl Meter {
     }
 }
 
-fn usage(cluster: &Cluster) -> BTreeMap<&'static str, Usage> {
+pub(super) fn usage(cluster: &Cluster) -> BTreeMap<&'static str, Usage> {
     let of_role = |role| cluster.nodes_of(role).into_iter().map(|id| cluster.usage(id));
     let roles = ROLES.into_iter().chain([LENDER, KEELCHAIN]);
     let nodes = roles.map(|role| (role, of_role(role).fold(Usage::default(), Usage::and)));

@@ -10,6 +10,7 @@ mod progress;
 mod report;
 mod run;
 mod stage;
+mod timeline;
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -53,6 +54,13 @@ pub struct Bench {
     /// Leave the nodes' data folders in place, as well as their logs
     #[arg(long)]
     keep_disks: bool,
+    /// Write timeline.csv: each stage's queue and each role's CPU, once a block
+    #[arg(long)]
+    timeline: bool,
+    /// Give the users and Keelchain the processor before the bridge's nodes, so that an overload
+    /// is offered on time. Anything else that runs on the machine gets it first too
+    #[arg(long)]
+    users_first: bool,
     /// Run the nodes on the machines that this file lists; see config/hosts.toml
     #[arg(long, value_name = "FILE")]
     hosts: Option<PathBuf>,
@@ -89,6 +97,7 @@ impl Bench {
         let name = self.scenario.file_stem().unwrap_or_default();
         let folder = self.out.clone().unwrap_or_else(|| Path::new(".ferry/bench").join(name));
         let run = Run::new(scenario, &self.set)?.keeping_disks(self.keep_disks);
+        let run = run.keeping_timeline(self.timeline).putting_users_first(self.users_first);
         match &self.hosts {
             Some(file) => Ok((run.on_hosts(HostList::load(file)?)?, folder)),
             None => Ok((run, folder)),

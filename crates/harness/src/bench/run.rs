@@ -8,7 +8,7 @@ use std::time::Instant;
 use anyhow::{Context, ensure};
 use audit::record::{Entry, Recorder, Start};
 
-use futures::FutureExt;
+use futures::{FutureExt, TryFutureExt};
 use graph::Coin;
 use tokio::task::JoinSet;
 
@@ -20,6 +20,7 @@ use super::meter::{self, Meter};
 use super::progress::Progress;
 use super::report::{self, Measured, Report};
 use super::stage::Stage;
+use super::timeline;
 use crate::bridge::{Blueprint, Bridge, Override};
 use crate::cheats::{self, Corruptible};
 use crate::cluster::{Cluster, HostList};
@@ -35,6 +36,8 @@ pub struct Run {
     plan: Plan,
     may_give_up: bool,
     keeps_disks: bool,
+    keeps_timeline: bool,
+    are_users_first: bool,
     hosts: Option<HostList>,
 }
 
@@ -43,7 +46,17 @@ impl Run {
     pub fn new(scenario: Scenario, overrides: &[Override]) -> anyhow::Result<Self> {
         let (blueprint, plan) = (scenario.blueprint(overrides)?, Plan::draw(&scenario)?);
         report::check_limits(&scenario, &blueprint)?;
-        Ok(Self { scenario, blueprint, plan, may_give_up: false, keeps_disks: false, hosts: None })
+        let (may_give_up, keeps_disks, keeps_timeline, are_users_first, hosts) = Default::default();
+        Ok(Self {
+            scenario,
+            blueprint,
+            plan,
+            may_give_up,
+            keeps_disks,
+            keeps_timeline,
+            are_users_first,
+            hosts,
+        })
     }
 
     /// The same run with every rate multiplied by `load`.
@@ -62,6 +75,18 @@ impl Run {
     #[must_use]
     pub fn keeping_disks(self, keeps_disks: bool) -> Self {
         Self { keeps_disks, ..self }
+    }
+
+    /// The same run, which writes `timeline.csv` or doesn't.
+    #[must_use]
+    pub fn keeping_timeline(self, keeps_timeline: bool) -> Self {
+        Self { keeps_timeline, ..self }
+    }
+
+    /// The same run, in which the users and Keelchain have priority over the nodes, or don't.
+    #[must_use]
+    pub fn putting_users_first(self, are_users_first: bool) -> Self {
+        Self { are_users_first, ..self }
     }
 
     /// The same run, with its nodes on other machines. Faults fall on those that stay on this one.
@@ -115,6 +140,11 @@ impl Run {
             Faults::new(stage.clone(), users.clone(), self.plan, chronicle.last_proposer.clone());
         let (load, mut mischief) = (users.start(demand, coins), JoinSet::new());
         mischief.spawn(faults.clone().run());
+        if self.keeps_timeline {
+            let file = std::fs::File::create(folder.join(timeline::TIMELINE_FILE))?;
+            let keeping = timeline::keep(stage.clone(), users.clone(), file);
+            mischief.spawn(keeping.unwrap_or_else(|error| eprintln!("no timeline: {error}")));
+        }
 
         let has_errand = &AtomicBool::new(true);
         let errand =
@@ -164,6 +194,9 @@ impl Run {
         }
         let _none_yet = std::fs::remove_file(folder.join(report::REPORT_FILE));
         let mut cluster = Cluster::new(program, &nodes)?.keeping_disks(self.keeps_disks);
+        if self.are_users_first {
+            cluster = cluster.with_nice(&meter::ROLES);
+        }
         let proxied = self.plan.nodes_with_link_faults();
         if !proxied.is_empty() {
             cluster = cluster.with_links_of(proxied)?;

@@ -40,6 +40,8 @@ pub(super) struct Member {
     pub(super) http: SocketAddr,
     /// What comes between the program and `--config`.
     pub(super) command: Vec<String>,
+    /// Whether it runs at a lower priority than this process.
+    pub(super) is_nice: bool,
     folder: PathBuf,
     process: Option<Process>,
     paused: bool,
@@ -53,6 +55,7 @@ impl Member {
         Self {
             http,
             command,
+            is_nice: false,
             folder,
             process: None,
             paused: false,
@@ -73,7 +76,8 @@ impl Member {
         let mut arguments: Vec<OsString> = self.command.iter().map(Into::into).collect();
         arguments.extend(["--config".into(), self.folder.join(CONFIG_FILE).into()]);
         let log = self.folder.join(LOG_FILE);
-        self.process = Some(Process::start(program, &arguments, &log, self.is_writable)?);
+        self.process =
+            Some(Process::start(program, &arguments, &log, (self.is_writable, self.is_nice))?);
         Ok(())
     }
 

@@ -44,6 +44,7 @@ pub struct Cluster {
     /// Serves the nodes that run on other machines.
     depot: Option<Depot>,
     keeps_disks: bool,
+    nice_roles: &'static [&'static str],
     addresses: Addresses,
     http: reqwest::Client,
 }
@@ -61,6 +62,7 @@ impl Cluster {
             proxied: None,
             depot: None,
             keeps_disks: true,
+            nice_roles: &[],
             addresses: Addresses::claim()?,
             http: reqwest::Client::builder()
                 .no_proxy()
@@ -101,6 +103,13 @@ impl Cluster {
         if let Some(depot) = &self.depot {
             depot.close().await;
         }
+    }
+
+    /// Runs the nodes of these roles at a lower priority than the rest, and than this process.
+    #[must_use]
+    pub fn with_nice(mut self, roles: &'static [&'static str]) -> Self {
+        self.nice_roles = roles;
+        self
     }
 
     /// Whether the nodes' disks, which can take gigabytes, outlast the cluster. Logs always do.
@@ -250,7 +259,8 @@ impl Cluster {
 
     /// Takes on a node whose files are in place.
     fn adopt(&self, id: NodeId, http: SocketAddr) {
-        let member = Member::new(id, self.folder_of(id), http);
+        let mut member = Member::new(id, self.folder_of(id), http);
+        member.is_nice = self.nice_roles.contains(&id.role);
         self.members.write().insert(id, Arc::new(Mutex::new(member)));
     }
 

@@ -61,6 +61,11 @@ impl Cluster {
         Ok(self.http.get(self.url(id) + path).send().await?.json().await?)
     }
 
+    /// As [`Cluster::get_json`], for a page of text.
+    pub async fn get_text(&self, id: NodeId, path: &str) -> anyhow::Result<String> {
+        Ok(self.http.get(self.url(id) + path).send().await?.text().await?)
+    }
+
     /// Waits until each of the nodes has been ready. Fails at once if one of them crashes.
     pub async fn wait_ready(&self, ids: &[NodeId], within: Duration) -> anyhow::Result<()> {
         let deadline = Instant::now() + within;

@@ -68,13 +68,16 @@ impl Process {
         program: &Path,
         arguments: &[OsString],
         log: &Path,
-        is_writable: bool,
+        (is_writable, is_nice): (bool, bool),
     ) -> anyhow::Result<Self> {
         let log = File::options().create(true).append(true).open(log)?;
         let mut command = Command::new("setpriv");
         command.args(["--pdeathsig", "KILL", "--"]);
         if !is_writable {
             command.args(["prlimit", "--fsize=0:", "--"]);
+        }
+        if is_nice {
+            command.args(["nice", "-n", "10"]);
         }
         command.arg(program).args(arguments);
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
