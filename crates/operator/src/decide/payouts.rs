@@ -17,7 +17,7 @@ use super::{
     fees::{Ladder, rate_of, replacing},
     offers::{best_offer, least_vbytes, make_offer, pass, rate_max},
     order::in_order_for,
-    stagger::delay_ms,
+    stagger::{QuayPace, delay_ms},
     turn::{Outcome, Turn, report},
 };
 
@@ -47,6 +47,7 @@ struct Race {
 pub(super) struct Races {
     races: BTreeMap<OutPoint, Race>,
     handicap: Handicap,
+    pub(super) quay_pace: QuayPace,
 }
 
 /// How much less than their fees the miner counts this operator's Payouts for, because someone pays
@@ -101,14 +102,20 @@ impl Races {
             let race = self.races.entry(open.baton.outpoint).or_insert(fresh);
             if turn.sight.may_pay(turn.keys.id, open.batch) {
                 self.handicap.measure(turn, open);
-                report("payout", race.run(turn, open, self.handicap));
+                report("payout", race.run(turn, open, self.handicap, self.quay_pace.lag_ms()));
             }
         }
     }
 }
 
 impl Race {
-    fn run(&mut self, turn: &mut Turn, open: OpenBatch, handicap: Handicap) -> Outcome {
+    fn run(
+        &mut self,
+        turn: &mut Turn,
+        open: OpenBatch,
+        handicap: Handicap,
+        lag_ms: u64,
+    ) -> Outcome {
         let (tip, now_ms) = (turn.sight.tip(), turn.sight.now_ms);
         let waited_blocks =
             tip.since(self.opened).max(tip.since(open.batch.made).saturating_sub(LATE_BLOCKS));
@@ -135,7 +142,7 @@ impl Race {
             }
         };
         let since_ms = *self.unattended_since_ms.get_or_insert(now_ms);
-        if now_ms - since_ms < delay_ms(turn, open, waited_blocks) {
+        if now_ms - since_ms < delay_ms(turn, open, waited_blocks, lag_ms) {
             return Ok(());
         }
         let vbytes = least_vbytes(turn, open)?;

@@ -287,6 +287,7 @@ impl<'a, C: Conduct> Driver<'a, C> {
     fn hear(&mut self, block: &Block) {
         if self.is_caught_up && block.header.height == self.heard.next() {
             self.heard = block.header.height;
+            self.operator.hear_quay_block(block.header.time_ms);
             if let Some(Ok(facts)) = block.body.facts.as_deref().map(codec::decode::<Facts>) {
                 self.scrutiny.hear(facts);
             }

@@ -441,3 +441,35 @@ fn dust_in_an_operators_wallet_adds_little_to_what_it_asks_of_keelchain() {
     let coins = Vec::from_iter(crew.operators[&0].wallet().coins());
     assert!(coins.len() <= 1_024 && coins.iter().all(|coin| coin.value > DUST_VALUE));
 }
+
+/// Tells every operator that Quay's last blocks were a Keelchain block apart.
+fn slow_quay(crew: &mut Crew) {
+    for operator in crew.operators.values_mut() {
+        (0..8).for_each(|block| operator.hear_quay_block(block * 2_000));
+    }
+}
+
+/// Checking an offer costs every node a Payout's hashes, so forty for each batch keep Quay slow.
+#[test]
+fn while_quay_is_slow_to_show_offers_few_operators_make_one() {
+    let bidders = |prepare: fn(&mut Crew)| {
+        let mut crew = forty();
+        prepare(&mut crew);
+        crew.batch(coins(1));
+        crew.is_sealing = false;
+        crew.run(3);
+        let offers = crew.requests.iter().filter(|it| matches!(it.1, BridgeAction::Pay { .. }));
+        std::collections::BTreeSet::from_iter(offers.map(|(id, ..)| *id)).len()
+    };
+    assert_eq!(bidders(|_| {}), 40);
+    assert!((1..=10).contains(&bidders(slow_quay)));
+}
+
+#[test]
+fn a_slow_quay_holds_a_lone_operator_up_once_and_for_under_half_of_the_two_hours() {
+    let mut crew = forty();
+    crew.keep_only(|id| id == 7);
+    slow_quay(&mut crew);
+    let waits = stream(&mut crew, 20, |_| {});
+    assert!(longest(&waits) <= 6 && longest(&waits[10..]) <= 3);
+}

@@ -109,6 +109,11 @@ impl Operator {
         self.chores.unposted = signposts.to_vec();
     }
 
+    /// Takes the time of each of Quay's blocks, to leave others longer to pay while it is slow.
+    pub fn hear_quay_block(&mut self, time_ms: u64) {
+        self.races.quay_pace.note(time_ms);
+    }
+
     /// The outputs whose spenders it needs to know now, if it needs the mempool at all.
     pub fn questions(&self, sight: &Sight) -> Option<Vec<OutPoint>> {
         if !self.wallet.is_level_with(sight.view) {

@@ -1,0 +1,76 @@
+# Why more load gave less work
+
+## The problem
+
+Offered twice what it could carry, one 8-core machine finished 540 crossings a block where it could do about 1,800, and broke promise 3 53,121 times. At three times it ran out of memory.
+[Two](short-of-cpu.md) [earlier](load-shedding.md) attempts had each cured something else.
+
+All figures are measured, in single runs on seed 1, on virtual machines with 8 cores of an AMD EPYC with AVX-512 and 32 GiB. **The same run can differ by a third**, between machines and between minutes.
+
+```sh
+cargo run --release -- bench scenarios/overload/steady.toml --load 3 --users-first --timeline --out out/steady
+```
+
+## What the timeline showed
+
+`--timeline` writes each stage's queue once a block. Four things stood out, and **two of them weren't the bridge**.
+
+| seen | cause | cure |
+| --- | --- | --- |
+| Every node's Keelchain height stood still for up to 10 blocks, and then jumped. | Keelchain's node took its lock twice for each depositor. With 150 threads waiting for 8 cores each change of hands waits for the scheduler (reasoned), and those sends held all the threads that followers needed. | Small sends that wait together share one taking of the lock. The stalls went. |
+| The users ran up to 4 s late, with 50,000 to 190,000 calls open and only 5,000 in the pools. | The load generator is one process among 66, and got 0.6 of the 1.2 cores that it needed. Its own backlog then took the machine's last memory. | `--users-first` runs the nodes under `nice`. That is harder on them: they get less CPU, and all of the load on time. |
+| Operators sent **320 duties a block, against 17** at the peak. | See below. | The line of operators moves at Quay's pace. About 50 a block are left. |
+| Pools of 30,000 to 65,000 requests, with Quay making one block for each of Keelchain's. | The door waited for five blocks that left a queue behind. A starved Quay makes a block in 2 s, and puts all that it can in it. | A new rule for the door. |
+
+### Forty offers for each batch
+
+An operator that sees a batch unpaid waits 200 ms for each operator ahead of it, and then offers to pay. When Quay takes 4 s to show an offer, all have made theirs before they see anyone's. Each winner then counts as
+having stood in, and no longer waits at all. Every node builds and hashes each offered Payout, and the sequencers seal several. So Quay got slower, and more batches were late.
+
+| option | why, or why not |
+| --- | --- |
+| Quay refuses offers past a number | Cheats would fill the places. |
+| A longer wait for all | It would slow every failover, and no fixed number fits every overload. |
+| **Add to each place in the line the time that an offer now takes beyond the usual** | Chosen. It is zero while Quay's blocks are under 350 ms apart, and the median of five gaps ignores a stall. Those who stood in have a line of their own, so a lone honest operator doesn't wait. After 4 blocks nobody waits, as before. |
+
+### The door
+
+A sequencer lets as many paying requests wait as its last 8 blocks would take in a fixed time: 1 s for a transfer, and 2 for a withdrawal. While requests take longer than that the bound shrinks, so it finds the pace by itself,
+and transfers are gone before a withdrawal is refused. [docs/sequencer.md](../docs/sequencer.md#requests) has the rule. The hard part was when to apply it, since a stall must refuse nobody.
+
+| sign of overload | why it is there |
+| --- | --- |
+| Two blocks in a row whose requests had waited over 1 s, the second no less than the first | After a stall the waits fall. With four blocks, the slowest 1% at load 3 took 19.6 s; with two and tighter bounds, 8.2. |
+| The timeouts are stretched | At load 3.75 a flood let one block be confirmed in 16 s, and 109,000 requests were pooled before the first sign could show. |
+| 4,096 requests wait at this door | A restarted sequencer had seen neither sign, and took some 20,000 that the others had refused. |
+
+- **A leader fills its block for 100 ms however long the timeouts are.** Facts and duties go first in a block, so short blocks are what gives payouts and signing their priority. At load 2 with faults, one pair of runs gave 2,103 crossings a block
+  with this and 1,502 without. At 50 ms it was 977, and requests waited over 30 s.
+- **A long queue gives up to 6 requests at a turn.** Blocks drew evenly from the sequencers' queues, so the one that a burst had fallen on kept its requests for 15 to 30 s while the median was 3 (the cause is reasoned).
+- **A request that a silent node may hold gets in more easily elsewhere.** A censor or a crashed node could still land it, so the client can't call it refused, and would have asked until its timeout.
+- **A client that has met an overload sends each kind apart, 128 at a time**, so that a node takes a batch whole or not at all.
+
+### What deposits displace
+
+A deposit can't be refused, and costs every node some work from the block that it is mined in. So it displaces transfers first, and then withdrawals. Signing keeps its [window](short-of-cpu.md#four-loops) of at least five plans, and other deposits wait their turn.
+One that waits past its timeout is refunded, which is 48 blocks in these runs and 288 in production.
+
+### Reads are not shed
+
+Answering a read is one call. Refusing it is four, since one node's "no" can't be believed, and the call is most of the cost (reasoned from the profiles). A client that remembered a refusal would save calls, but only because the benchmark's
+users share one client, and real ones don't. Members' calls already have their own share of a node's time.
+
+## Results
+
+They are in [docs/performance.md](../docs/performance.md#load).
+
+## What failed
+
+- **Giving sequencers priority over operators.** Operators fell behind and were benched, up to 33 of them, and most deposits were refunded.
+- **Having a restarted sequencer take its peers' timeouts.** We guessed that its short ones were what lost views. Three runs at load 3 with faults gave 484 to 1,555 crossings a block, which was no better, so it was taken out.
+- **Letting withdrawals wait 3 s, and 96 at a door however slow Quay is.** With faults, load 1.25 then gave 1,803 crossings a block in place of 1,392. But four of seven runs at loads of 2 and more broke promise 3, one of them with no faults.
+
+## Wrong guesses
+
+- **That scans of the open deposits were the cause.** With 30,000 open, working out the facts was 3% of a sequencer.
+- **That the run at load 10 failed for a reason of its own.** On ten other machines the old build broke no promise at that load. They were up to 85% busy, so slower ones would have met the same loops (reasoned).
