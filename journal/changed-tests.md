@@ -83,3 +83,9 @@ When [finished crossings began to leave the state](archive.md) after 12 blocks:
 - Tests played by hand, and the clients' tests against a devnet, set `finished_blocks` high, so they read rows for as long as before. The simulation, the scenarios and the wallet's and browser's tests use 12.
 - `lies.test.ts` names no indexer, which would otherwise answer in the liar's place.
 - The benchmark's users take a row that is proven gone as ended. They then do without its coins, and used to wait for ever.
+
+When [the door's rule for overload changed](no-cliff.md#the-door):
+
+- `under_a_lasting_overload_the_wait_is_bounded_and_every_block_is_full` keeps its loads and its 5 s, for the most urgent kind of request. It now also holds transfers to 2 s once 30 blocks have passed.
+- `neither_a_stall_nor_a_burst_after_a_quiet_spell_turns_anybody_away` keeps its steps and its assertion, and offers transfers, which are shed first.
+- `overloaded_nodes_give_a_verdict_and_are_asked_once_each_at_most` also checks the time to try again.

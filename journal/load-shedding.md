@@ -1,5 +1,7 @@
 # Load shedding
 
+[A later rule](no-cliff.md) has replaced the one for when to say no.
+
 ## The problem
 
 After a day's work on bounds, checksums and invariants, `peak` collapsed on one 8-core machine, and at `--load 10` it left 224,404 requests unanswered for over 30 s. We took that for a regression. **It wasn't one.**

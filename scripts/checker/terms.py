@@ -9,7 +9,6 @@ from .record import variant
 NO_ROOM = {"Rejected": {"would_be_refused": {"bridge": "no_room"}}}
 NO_ROOM_IN_BLOCK = {"refused": {"bridge": "no_room"}}
 FORGED = {"Rejected": "bad_signature"}
-SHED = {"Rejected": "overloaded"}
 BLOCK_REQUESTS_MAX = 4_096
 BATCH_WITHDRAWALS = 209
 DEPOSIT_MIN = 100_000
@@ -84,7 +83,8 @@ def all_answered(run):
     calls = [(it["sent"]["due_ms"], it["sent"]["ended_ms"], "Failed" not in it["sent"]["answer"])
              for it in run.lines["submission"]]
     calls += [(it["sent_ms"], it["ended_ms"], it["proof"]) for it in run.lines["read"]]
-    run.counts["shed"] = sum(1 for _ in answered(run, SHED))
+    run.counts["shed"] = sum("overloaded" in it["sent"]["answer"].get("Rejected", ())
+                             for it in run.lines["submission"])
     for from_ms, until_ms, is_answered in calls:
         span_ms = min(until_ms - from_ms - 1, WAIT_MS_MAX)
         holds = is_answered or not has_quorum_for(run, from_ms, until_ms, span_ms)

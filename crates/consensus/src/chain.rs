@@ -33,6 +33,8 @@ pub struct Status {
     pub tip_round: (u64, u64),
     /// How many times its timeouts have been doubled, and not yet halved again.
     pub backoff: u32,
+    /// How long an echo from the nearest quorum took, as of this view.
+    pub round_trip: std::time::Duration,
     /// Equivocation that it has seen.
     pub evidence: Arc<Vec<Evidence>>,
 }

@@ -123,6 +123,7 @@ impl<R: Clock + CryptoRng> Observer<R> {
             (status.view, status.leader) = (view.get(), Some(leader));
             status.next_leader = Some(self.leader_of(view.next_term_start(self.views_a_turn)));
             status.backoff = self.pacer.stretch().ilog2();
+            status.round_trip = self.pacer.round_trip();
         });
     }
 

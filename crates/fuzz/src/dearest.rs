@@ -284,7 +284,7 @@ fn doors() -> Vec<Door> {
         codec::decode_prefix::<ledger::Header>(bytes).is_ok()
     };
     vec![
-        route(batches().map(|requests| Submit { min_height, requests })),
+        route(batches().map(|requests| Submit::new(min_height, requests))),
         route([Read { min_height, keys: keys.clone() }]),
         route([Lookup { min_height, id }]),
         route([Follow { after: min_height }]),

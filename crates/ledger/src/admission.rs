@@ -27,8 +27,8 @@ pub enum Rejection {
     #[error("the action would be refused: it {0}")]
     WouldBeRefused(Refusal),
     /// A node's own verdict, which the ledger never gives.
-    #[error("Quay is being sent more than it can carry: try again in a moment")]
-    Overloaded,
+    #[error("Quay is being sent more than it can carry: try again in {retry_seconds} s")]
+    Overloaded { retry_seconds: u8 },
 }
 
 impl Rejection {

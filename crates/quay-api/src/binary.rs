@@ -75,7 +75,7 @@ where
 
 async fn submit(service: Arc<Service>, call: Submit) -> Result<impl Frames<Submit>, ApiError> {
     let count = call.requests.len();
-    let mut submission = Submission::start(service, call.min_height, call.requests).await?;
+    let mut submission = Submission::start(service, call).await?;
     let busy = submission.turned_away.iter().filter(|(_, reason)| *reason == TurnedAway::Busy);
     if busy.count() == count.max(1) {
         return Err(TurnedAway::Busy.into());

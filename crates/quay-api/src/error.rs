@@ -4,7 +4,7 @@ use std::fmt::Display;
 
 use axum::Json;
 use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
-use axum::http::StatusCode;
+use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use ledger::Rejection;
 use ledger::codec::DecodeError;
@@ -57,10 +57,22 @@ impl From<indexer::Error> for ApiError {
 impl From<TurnedAway> for ApiError {
     fn from(reason: TurnedAway) -> Self {
         match reason {
-            TurnedAway::Rejected(why @ Rejection::Overloaded) => Self::new(Code::Busy, why),
+            TurnedAway::Rejected(why @ Rejection::Overloaded { .. }) => Self::new(Code::Busy, why),
             TurnedAway::Rejected(rejection) => Self::new(Code::Rejected, rejection),
             TurnedAway::Busy => Self::new(Code::Busy, "the node has no room for more requests"),
         }
+    }
+}
+
+impl IntoResponse for TurnedAway {
+    fn into_response(self) -> Response {
+        let retry = match self {
+            Self::Rejected(Rejection::Overloaded { retry_seconds }) => {
+                Some([(header::RETRY_AFTER, retry_seconds.to_string())])
+            }
+            _ => None,
+        };
+        (retry, ApiError::from(self)).into_response()
     }
 }
 

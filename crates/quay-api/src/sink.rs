@@ -17,4 +17,10 @@ pub trait Sink: Send + Sync {
     /// Checks each request, its signature included, and sees that it reaches a leader. Taking a
     /// request that is already waiting succeeds. There is one verdict for each, in order.
     fn submit(&self, requests: Vec<Request>) -> BoxFuture<'_, Vec<Result<(), TurnedAway>>>;
+
+    /// The same for requests that another node may have taken: see
+    /// [`Urgency::Repeat`](quay_client::wire::Urgency::Repeat).
+    fn submit_again(&self, requests: Vec<Request>) -> BoxFuture<'_, Vec<Result<(), TurnedAway>>> {
+        self.submit(requests)
+    }
 }

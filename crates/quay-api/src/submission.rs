@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledger::{Height, Rejection, Request, RequestId};
+use ledger::{Rejection, Request, RequestId};
+use quay_client::wire::Submit;
 use quay_proof::ProvenOutcomes;
 use replica::Head;
 use tokio::time::{Instant, timeout_at};
@@ -36,8 +37,7 @@ impl Submission {
     /// Passes on the requests that are new. One that has landed needs only its first outcome.
     pub(crate) async fn start(
         service: Arc<Service>,
-        min_height: Height,
-        requests: Vec<Request>,
+        Submit { min_height, requests, is_repeat }: Submit,
     ) -> Result<Self, ApiError> {
         service.reach(min_height).await?;
         service.submitted.inc_by(requests.len() as u64);
@@ -58,7 +58,9 @@ impl Submission {
             .map(|(position, request)| ((position, request.id()), request));
         let (old, new): (Vec<_>, Vec<_>) = requests.partition(|((_, id), _)| has_landed(id));
         let (places, new): (Vec<_>, Vec<_>) = new.into_iter().unzip();
-        for (place, verdict) in places.into_iter().zip(service.sink.submit(new).await) {
+        let verdicts =
+            if is_repeat { service.sink.submit_again(new) } else { service.sink.submit(new) };
+        for (place, verdict) in places.into_iter().zip(verdicts.await) {
             // It may have landed since the look above.
             let spent = matches!(verdict, Err(TurnedAway::Rejected(Rejection::NonceSpent { .. })));
             submission.note(place, if spent && has_landed(&place.1) { Ok(()) } else { verdict });

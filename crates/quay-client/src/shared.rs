@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use ledger::{Height, Network, Outcome, RequestId};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use quay_proof::{CertifiedHeader, MAX_HANDOVERS, ProvenOutcomes, Succession};
+use tokio::time::Instant;
 
 use crate::error::Failure;
 use crate::heads::Heads;
@@ -25,6 +26,8 @@ pub(crate) struct Core {
     pub(crate) heads: Heads,
     pub(crate) reads: Patience,
     pub(crate) submissions: Patience,
+    /// When a node last said that it is overloaded.
+    pub(crate) overloaded_at: Mutex<Option<Instant>>,
 }
 
 impl Core {
@@ -37,6 +40,7 @@ impl Core {
             heads: Heads::default(),
             reads: Patience::new(options.timeout),
             submissions: Patience::new(options.timeout),
+            overloaded_at: Mutex::default(),
             succession: RwLock::new(Arc::new(Succession::new(network.clone()))),
             network,
             options,

@@ -7,7 +7,7 @@ use std::fmt::Display;
 
 use bytes::Bytes;
 use ledger::bridge::{Archived, CrossingId, Cursor, Finished, Stretch};
-use ledger::{AccountId, Blob, Height, Rejection, Request, RequestId, codec};
+use ledger::{AccountId, Action, Blob, Height, Rejection, Request, RequestId, codec};
 use quay_proof::{CertifiedHeader, ProvenOutcomes, ProvenRead, Run, SnapshotChunk};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -19,6 +19,8 @@ pub const MAX_CALL_BYTES: usize = 1 << 20;
 pub const MAX_BATCH: usize = quay_proof::MAX_KEYS;
 /// The most that the values of one [`Read`] take together.
 pub const MAX_READ_BYTES: usize = 2 << 20;
+/// The longest that an overloaded node asks a caller to stay away.
+pub const RETRY_SECONDS_MAX: u8 = 10;
 
 /// A binary call.
 pub trait Call: Serialize + DeserializeOwned + Send + 'static {
@@ -41,6 +43,34 @@ pub struct Submit {
     pub min_height: Height,
     /// Any of them may have been sent before.
     pub requests: Vec<Request>,
+    /// Whether another node may have taken them: see [`Urgency::Repeat`].
+    pub is_repeat: bool,
+}
+
+impl Submit {
+    /// Requests that no other node has.
+    pub fn new(min_height: Height, requests: Vec<Request>) -> Self {
+        Self { min_height, requests, is_repeat: false }
+    }
+}
+
+/// The order in which an overloaded sequencer turns paying requests away.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Urgency {
+    /// A payment inside Quay.
+    Transfer,
+    /// A withdrawal, or anything else to do with Keelchain.
+    Crossing,
+    /// One that its sender has handed to a node that is now silent. That node could still land it,
+    /// so "no" would be no answer. Anyone can claim this, and so it is bounded too.
+    Repeat,
+}
+
+impl Urgency {
+    /// That of a request which is sent for the first time.
+    pub fn of(request: &Request) -> Self {
+        if let Action::Transfer { .. } = request.action { Self::Transfer } else { Self::Crossing }
+    }
 }
 
 /// What a node has to say about a [`Submit`].

@@ -14,6 +14,7 @@ use quay_api::{Sink, TurnedAway};
 use quay_client::{Client, Error};
 use replica::Replica;
 use tokio::sync::Semaphore;
+use tokio::time::Instant;
 
 /// The memory that requests on their way upstream may take.
 const BUDGET_BYTES: usize = 16 << 20;
@@ -21,10 +22,9 @@ const BUDGET_BYTES: usize = 16 << 20;
 const OVERHEAD_BYTES: usize = 1024;
 const MAX_SIGNATURE_JOBS: usize = 2;
 const SCREEN_EVERY: Duration = Duration::from_millis(500);
-/// A request that overloaded sequencers turn away is offered so often, and so far apart. That lasts
-/// as long as its caller waits here, having been told that it was taken.
-const OFFERS_MAX: u32 = 5;
-const OFFER_EVERY: Duration = Duration::from_secs(2);
+/// A request that overloaded sequencers turn away is offered again for as long as its caller waits
+/// here, having been told that it was taken.
+const OFFERED_FOR: Duration = Duration::from_secs(10);
 
 /// Takes the requests that are sent to a node with no vote.
 pub struct Forwarder {
@@ -75,13 +75,17 @@ impl Forwarder {
 }
 
 async fn pass_on(upstream: &Client, request: &Request) -> Result<(), Error> {
-    for _ in 0..OFFERS_MAX {
+    let until = Instant::now() + OFFERED_FOR;
+    loop {
         match upstream.submit(request.clone()).await {
-            Err(Error::Rejected(Rejection::Overloaded)) => tokio::time::sleep(OFFER_EVERY).await,
+            Err(Error::Rejected(Rejection::Overloaded { retry_seconds }))
+                if Instant::now() < until =>
+            {
+                tokio::time::sleep(Duration::from_secs(retry_seconds.into())).await;
+            }
             answer => return answer.map(drop),
         }
     }
-    Err(Error::Rejected(Rejection::Overloaded))
 }
 
 /// Like a sequencer's pool, a relay gives up a request that others would by now be rejecting.

@@ -92,7 +92,7 @@ impl<E: Runtime> Sequencer<E> {
         let member = setup.member()?;
         let clock = context.child("clock");
         let intake = Intake::new(
-            (member.seat, replica.clone()),
+            (member.seat, replica.clone(), chain.status()),
             Pool::new(member.seat, tuning.pool_bytes_a_sequencer),
             move || clock.current(),
             monitor.metrics(),

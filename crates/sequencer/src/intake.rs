@@ -1,20 +1,22 @@
 //! The door to a sequencer's pool, for clients' requests and for those that peers forward.
 
-use std::collections::BTreeSet;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
-use consensus::Seat;
+use consensus::{Seat, Status};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use ledger::{Rejection, Request, State};
 use node::{Gauge, Metrics};
 use parking_lot::{Mutex, MutexGuard};
 use quay_api::{Sink, TurnedAway};
+use quay_client::wire::{RETRY_SECONDS_MAX, Urgency};
 use replica::Replica;
 use tokio::sync::{Notify, watch};
 
-use crate::pool::{Pool, Unpooled};
+use crate::pool::{Ask, Pool, Unpooled};
 use crate::proposer::BUSY_REQUESTS;
 
 /// Checking this few signatures is quicker than moving to another thread.
@@ -27,6 +29,7 @@ pub struct Intake(Arc<Shared>);
 struct Shared {
     seat: Seat,
     replica: Replica,
+    status: watch::Receiver<Status>,
     clock: Box<dyn Fn() -> SystemTime + Send + Sync>,
     pool: Mutex<Pool>,
     arrivals: watch::Sender<()>,
@@ -36,7 +39,7 @@ struct Shared {
 
 impl Intake {
     pub(crate) fn new(
-        (seat, replica): (Seat, Replica),
+        (seat, replica, status): (Seat, Replica, watch::Receiver<Status>),
         pool: Pool,
         clock: impl Fn() -> SystemTime + Send + Sync + 'static,
         metrics: &Metrics,
@@ -44,6 +47,7 @@ impl Intake {
         Self(Arc::new(Shared {
             seat,
             replica,
+            status,
             clock: Box::new(clock),
             pool: Mutex::new(pool),
             arrivals: watch::Sender::default(),
@@ -55,13 +59,31 @@ impl Intake {
     /// Checks `requests` on the calling thread, and takes those that pass. One that is already
     /// waiting passes again. Being taken is no promise: only a confirmed block is.
     pub fn take(&self, requests: Vec<Request>) -> Vec<Result<(), TurnedAway>> {
+        self.take_as(requests, Urgency::of)
+    }
+
+    fn take_as(
+        &self,
+        requests: Vec<Request>,
+        urgency_of: fn(&Request) -> Urgency,
+    ) -> Vec<Result<(), TurnedAway>> {
         let requests = requests.into_iter().map(|request| (self.seat(), request)).collect();
-        // Decided once, so that a caller has no part of its batch to take elsewhere.
-        let is_overloaded = self.pool().is_overloaded();
+        let (now, are_timeouts_stretched) = ((self.0.clock)(), self.0.status.borrow().backoff > 0);
+        // Decided once, so that a caller has no part of a batch of one kind to take elsewhere.
+        let verdicts = RefCell::new(BTreeMap::new());
         let results = self.check_and_pool(requests, |state, request| {
             state.screen(request)?;
-            let is_shed = is_overloaded && self.pool().is_sheddable(request, state);
-            if is_shed { Err(Rejection::Overloaded) } else { Ok(()) }
+            if !self.pool().is_sheddable(request, state) {
+                return Ok(());
+            }
+            let admit = |&urgency: &_| {
+                self.pool().admit_paying(Ask { urgency, now, are_timeouts_stretched })
+            };
+            verdicts
+                .borrow_mut()
+                .entry(urgency_of(request))
+                .or_insert_with_key(admit)
+                .map_err(overloaded)
         });
         self.0.submitted.notify_one();
         results
@@ -121,8 +143,8 @@ impl Intake {
 
     /// Forgets requests that a confirmed block has used up.
     pub(crate) fn retire<'a>(&self, confirmed: impl Iterator<Item = &'a Request>) {
-        let now = (self.0.clock)();
-        self.change(|pool| pool.retire_block(now, confirmed));
+        let (now, round_trip) = ((self.0.clock)(), self.0.status.borrow().round_trip);
+        self.change(|pool| pool.retire_block((now, round_trip), confirmed));
     }
 
     /// See [`Pool::sweep`].
@@ -159,25 +181,40 @@ impl Intake {
         change(&mut pool);
         self.0.pooled.set(pool.len().try_into().unwrap_or(i64::MAX));
     }
+
+    async fn take_aside(
+        &self,
+        requests: Vec<Request>,
+        urgency_of: fn(&Request) -> Urgency,
+    ) -> Vec<Result<(), TurnedAway>> {
+        if requests.len() <= CHECKED_IN_PLACE_MAX {
+            return self.take_as(requests, urgency_of);
+        }
+        let (intake, count) = (self.clone(), requests.len());
+        let place = node::worker_place().await;
+        let take = move || {
+            let _place = place;
+            intake.take_as(requests, urgency_of)
+        };
+        let taken = tokio::task::spawn_blocking(take).await;
+        taken.unwrap_or_else(|_| vec![Err(TurnedAway::Busy); count])
+    }
 }
 
 impl Sink for Intake {
     fn submit(&self, requests: Vec<Request>) -> BoxFuture<'_, Vec<Result<(), TurnedAway>>> {
-        async move {
-            if requests.len() <= CHECKED_IN_PLACE_MAX {
-                return self.take(requests);
-            }
-            let (intake, count) = (self.clone(), requests.len());
-            let place = node::worker_place().await;
-            let take = move || {
-                let _place = place;
-                intake.take(requests)
-            };
-            let taken = tokio::task::spawn_blocking(take).await;
-            taken.unwrap_or_else(|_| vec![Err(TurnedAway::Busy); count])
-        }
-        .boxed()
+        self.take_aside(requests, Urgency::of).boxed()
     }
+
+    fn submit_again(&self, requests: Vec<Request>) -> BoxFuture<'_, Vec<Result<(), TurnedAway>>> {
+        self.take_aside(requests, |_| Urgency::Repeat).boxed()
+    }
+}
+
+/// The time to try again is when the queue that is in the way will have gone.
+fn overloaded(wait: Duration) -> Rejection {
+    let retry_seconds = wait.as_secs_f64().ceil().min(RETRY_SECONDS_MAX.into()) as u8;
+    Rejection::Overloaded { retry_seconds }
 }
 
 /// Each reason passes with the next blocks, after which the ledger has the last word.

@@ -21,7 +21,7 @@ use crate::{Intake, Witness, blocks, offload};
 const BLOCK: Budget = Budget { requests: 4096, bytes: MAX_BODY_BYTES / 2 };
 /// A block takes requests for only this long, which leaves most of the shortest leader's timeout for
 /// its facts and for hashing and sending it. Otherwise a backlog would make every leader's block
-/// late, and never shrink. It is doubled whenever the timeouts are.
+/// late, and never shrink. On a starved machine it keeps facts and duties from waiting behind long blocks.
 const FILLING_TIME: Duration = Duration::from_millis(100);
 /// But it takes this many, however slow the machine.
 const REQUESTS_MIN: usize = 256;
@@ -128,9 +128,8 @@ impl<E: Runtime> Proposer<E> {
         let clock = self.context.child("filling");
         let (time_ms, unsent) = (self.block_time.now_ms(), self.unsent.clone());
         let (replica, me) = (self.replica.clone(), blocks::index(self.intake.seat()));
-        let filling_time = FILLING_TIME * (1 << self.chain.status().borrow().backoff);
         let build = move || {
-            let timely = || timely(&requests, filling_time, || clock.current());
+            let timely = || timely(&requests, FILLING_TIME, || clock.current());
             let with = |facts| replica.build(&parent, time_ms, me, facts, timely());
             // Every honest leader would be given the same facts, so failing here would halt Quay.
             let built = with(facts).or_else(|error| {

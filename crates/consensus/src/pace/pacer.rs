@@ -43,8 +43,8 @@ pub(crate) struct Pacer {
     skips: BTreeMap<Seat, View>,
     /// The stretch that failed turns have led to.
     stretch: u32,
-    /// The stretch that the round trip to a quorum calls for.
-    stretch_for_distance: u32,
+    /// To the nearest quorum.
+    round_trip: Duration,
     /// Turns that outlasted the leader's timeout since a block was last confirmed.
     failed_turns: usize,
     quick_views: u32,
@@ -65,7 +65,7 @@ impl Pacer {
             strikes: vec![0; sequencers],
             skips: BTreeMap::new(),
             stretch: 1,
-            stretch_for_distance: 1,
+            round_trip: Duration::ZERO,
             failed_turns: 0,
             quick_views: 0,
             slow_leaders: BTreeSet::new(),
@@ -74,14 +74,18 @@ impl Pacer {
 
     /// How many times longer than configured the timeouts should be.
     pub fn stretch(&self) -> u32 {
-        self.stretch.max(self.stretch_for_distance)
+        let needed =
+            (self.round_trip.saturating_mul(3) / 2).div_duration_f64(self.timing.leader_timeout);
+        self.stretch.max((needed.ceil() as u32).min(STRETCH_MAX))
     }
 
     /// A quorum is `round_trip` away. The farthest voter waits that long for each proposal.
     pub fn measured(&mut self, round_trip: Duration) {
-        let needed =
-            (round_trip.saturating_mul(3) / 2).div_duration_f64(self.timing.leader_timeout);
-        self.stretch_for_distance = (needed.ceil() as u32).clamp(1, STRETCH_MAX);
+        self.round_trip = round_trip;
+    }
+
+    pub fn round_trip(&self) -> Duration {
+        self.round_trip
     }
 
     /// A block was confirmed.

@@ -61,7 +61,7 @@ fn call(tape: &mut Tape, chain: &Chain) -> (String, Vec<u8>) {
     let path = match tape.below(26) {
         0 => return rows,
         1 => return submission,
-        2 => return binary(tape, &Submit { min_height, requests: chain.requests.clone() }),
+        2 => return binary(tape, &Submit::new(min_height, chain.requests.clone())),
         3 => return binary(tape, &Read { min_height, keys: chain.keys.clone() }),
         4 => return binary(tape, &Lookup { min_height, id }),
         5 => return binary(tape, &Follow { after: min_height }),

@@ -2,9 +2,11 @@
 
 use axum::Json;
 use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
 use ledger::{
     AccountId, Action, Amount, Blob, Height, Nonce, Outcome, Request, RequestId, Signature, codec,
 };
+use quay_client::wire::Submit;
 use quay_proof::ProvenOutcomes;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -99,21 +101,22 @@ pub(super) async fn submit(
     service: Shared,
     Query(floor): Query<Floor>,
     Body(signed): Body<SignedRequest>,
-) -> Result<(StatusCode, Json<Status>), ApiError> {
+) -> Result<Response, ApiError> {
     let SignedRequest { account, nonce, fee, action, signature } = signed;
     let request = Request { account, nonce, fee, action, signature };
     let id = request.id();
-    let mut submission = Submission::start(service.0, floor.min_height, vec![request]).await?;
+    let call = Submit::new(floor.min_height, vec![request]);
+    let mut submission = Submission::start(service.0, call).await?;
     let proofs = submission.next().await?;
     if let Some((_, reason)) = submission.turned_away.pop() {
-        return Err(reason.into());
+        return Ok(reason.into_response());
     }
     let status = Status::new(id, proofs.and_then(|mut proofs| proofs.pop()));
     let code = match status {
         Status::Pending { .. } => StatusCode::ACCEPTED,
         Status::Confirmed { .. } => StatusCode::OK,
     };
-    Ok((code, Json(status)))
+    Ok((code, Json(status)).into_response())
 }
 
 /// The outcome of an earlier request.

@@ -4,12 +4,12 @@
 #[cfg(test)]
 mod tests;
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use ledger::{MAX_REQUEST_BYTES, Outcome, Rejection, Request, RequestId};
+use ledger::{Amount, MAX_REQUEST_BYTES, Outcome, Rejection, Request, RequestId};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout_at};
@@ -17,7 +17,9 @@ use tokio::time::{Instant, sleep, timeout_at};
 use crate::error::Failure;
 use crate::shared::Core;
 use crate::tally::{Jury, Tally};
-use crate::wire::{Code, MAX_BATCH, MAX_CALL_BYTES, Submit, SubmitNews};
+use crate::wire::{
+    Code, MAX_BATCH, MAX_CALL_BYTES, RETRY_SECONDS_MAX, Submit, SubmitNews, Urgency,
+};
 use crate::{Error, Proven};
 
 /// The pause after a batch leaves, in which the next one gathers. A lone request never waits.
@@ -32,6 +34,10 @@ const FULL_BATCH_BYTES: usize = MAX_CALL_BYTES - 2 * MAX_REQUEST_BYTES;
 /// Nodes drop what they no longer admit in under a second, once it is at the front of its queue.
 const COPIES_LAST: Duration = Duration::from_secs(3);
 const LOOKUPS_AT_ONCE: usize = 64;
+/// For so long after a node said that it is overloaded, a batch holds one kind of request.
+const SORTED_FOR: Duration = Duration::from_secs(10);
+/// And only so many, since a node that has any room takes them all.
+const SORTED_BATCH_MAX: usize = 128;
 
 pub(crate) type Answer = Result<Proven<Outcome>, Error>;
 
@@ -72,10 +78,14 @@ impl Hearing {
     /// Counts a rejection, and returns the verdict if the caller can now rely on one.
     fn rejected(&mut self, jury: Jury, node: usize, rejection: Rejection) -> Option<Rejection> {
         self.not_taken_by(node);
-        let verdict = self.rejections.add(jury, node, rejection)?;
-        // Other nodes' queues are no reason for a holder to drop its copy.
-        if verdict == Rejection::Overloaded && !self.holders.is_empty() {
-            return None;
+        let mut verdict = self.rejections.add(jury, node, rejection)?;
+        if let Rejection::Overloaded { retry_seconds } = &mut verdict {
+            // The figure may be a cheat's.
+            *retry_seconds = (*retry_seconds).clamp(1, RETRY_SECONDS_MAX);
+            // Other nodes' queues are no reason for a holder to drop its copy.
+            if !self.holders.is_empty() {
+                return None;
+            }
         }
         if verdict.can_pass() && (self.doubted.is_some() || !self.holders.is_empty()) {
             self.doubted = Some(verdict);
@@ -89,10 +99,31 @@ impl Hearing {
 pub(crate) fn spawn(core: Arc<Core>) -> mpsc::Sender<Pending> {
     let (outbox, queue) = mpsc::channel(MAX_BATCH);
     tokio::spawn(async move {
-        let deliver = |batch| drop(tokio::spawn(Delivery::new(core.clone(), batch).run()));
+        let deliver = |batch| {
+            let met_overload =
+                core.overloaded_at.lock().is_some_and(|at| at.elapsed() < SORTED_FOR);
+            for batch in if met_overload { by_kind(batch) } else { vec![batch] } {
+                tokio::spawn(Delivery::new(core.clone(), batch).run());
+            }
+        };
         gather(queue, || core.submissions.usual(), deliver).await
     });
     outbox
+}
+
+/// Parts that an overloaded node takes or turns away whole. What it turns away can then go to the
+/// next node at once, and not when the rest is confirmed.
+fn by_kind(batch: Vec<Pending>) -> Vec<Vec<Pending>> {
+    let mut parts = BTreeMap::<_, Vec<Vec<_>>>::new();
+    for pending in batch {
+        let is_paying = pending.request.fee > Amount::ZERO;
+        let parts = parts.entry(is_paying.then(|| Urgency::of(&pending.request))).or_default();
+        match parts.last_mut().filter(|part| part.len() < SORTED_BATCH_MAX) {
+            Some(part) => part.push(pending),
+            None => parts.push(vec![pending]),
+        }
+    }
+    parts.into_values().flatten().collect()
 }
 
 /// Cuts `queue` into batches, given how long one usually takes. A full batch leaves at once, or the
@@ -185,12 +216,17 @@ impl Delivery {
         self.waiting.lock().iter().flatten().all(|pending| pending.hearing.doubted.is_some())
     }
 
+    fn may_be_held(&self) -> bool {
+        self.waiting.lock().iter().flatten().any(|pending| !pending.hearing.holders.is_empty())
+    }
+
     async fn attempt(&self, node: usize) -> Result<(), Failure> {
+        let is_repeat = self.may_be_held();
         let (sent, requests) = self.hand_to(node);
         if requests.is_empty() {
             return Ok(());
         }
-        let call = Submit { min_height: self.core.heads.floor(), requests };
+        let call = Submit { min_height: self.core.heads.floor(), requests, is_repeat };
         let news = self.core.transport.call(node, &call).await;
         let mut news = news.inspect_err(|failure| self.take_back(node, &sent, failure))?;
         let mut is_overloaded = false;
@@ -198,7 +234,10 @@ impl Delivery {
         for _ in 0..=sent.len() + 1 {
             match news.next().await? {
                 Some(SubmitNews::Rejected(rejected)) => {
-                    is_overloaded |= rejected.iter().any(|(_, why)| *why == Rejection::Overloaded);
+                    if rejected.iter().any(|(_, why)| matches!(why, Rejection::Overloaded { .. })) {
+                        is_overloaded = true;
+                        *self.core.overloaded_at.lock() = Some(Instant::now());
+                    }
                     self.count_rejections(node, &sent, rejected)?
                 }
                 Some(SubmitNews::Confirmed(proof)) => {

@@ -104,20 +104,22 @@ struct Overloaded(AtomicUsize);
 impl Sink for Overloaded {
     fn submit(&self, requests: Vec<Request>) -> BoxFuture<'_, Vec<Result<(), TurnedAway>>> {
         self.0.fetch_add(requests.len(), Ordering::Relaxed);
-        Box::pin(
-            async move { vec![Err(TurnedAway::Rejected(Rejection::Overloaded)); requests.len()] },
-        )
+        let why = Rejection::Overloaded { retry_seconds: u8::MAX };
+        Box::pin(async move { vec![Err(TurnedAway::Rejected(why)); requests.len()] })
     }
 }
 
 /// A client that asks `first` and then three overloaded nodes, and the sink that those share.
 fn among_the_overloaded(chain: &Chain, first: Arc<dyn Sink>) -> (Client, Arc<Overloaded>) {
     let rest = Arc::new(Overloaded::default());
-    let sinks = [first, rest.clone(), rest.clone(), rest.clone()];
-    let urls = sinks
+    (client_of(chain, first, rest.clone()), rest)
+}
+
+fn client_of(chain: &Chain, first: Arc<dyn Sink>, rest: Arc<dyn Sink>) -> Client {
+    let urls = [first, rest.clone(), rest.clone(), rest]
         .map(|sink| serve(quay_api::router(chain.replica.clone(), sink, &Monitor::new("test"))));
     let options = Options { first_choices: 1, ..Options::default() };
-    (Client::with_options(chain.replica.network().clone(), urls, options).unwrap(), rest)
+    Client::with_options(chain.replica.network().clone(), urls, options).unwrap()
 }
 
 #[tokio::test]
@@ -125,7 +127,8 @@ async fn overloaded_nodes_give_a_verdict_and_are_asked_once_each_at_most() {
     let chain = Chain::started();
     let (client, rest) = among_the_overloaded(&chain, Arc::new(Overloaded::default()));
     let answer = client.submit(gift(&chain)).await;
-    assert!(matches!(answer, Err(Error::Rejected(Rejection::Overloaded))), "{answer:?}");
+    let capped = Rejection::Overloaded { retry_seconds: quay_client::wire::RETRY_SECONDS_MAX };
+    assert!(matches!(&answer, Err(Error::Rejected(why)) if *why == capped), "{answer:?}");
     assert!(rest.0.load(Ordering::Relaxed) <= 3);
 }
 
@@ -146,4 +149,36 @@ async fn a_request_that_waits_in_one_queue_outlasts_the_overload_of_the_others()
     let (answer, asked) = tokio::join!(client.submit(gift(&chain)), land_later);
     assert!(answer.unwrap().value.is_accepted());
     assert!(asked <= 6, "it was sent {asked} times more");
+}
+
+/// Has room only for requests that another node may hold, and lands those.
+struct ForRepeats(Overloaded, Arc<dyn Sink>);
+
+impl Sink for ForRepeats {
+    fn submit(&self, requests: Vec<Request>) -> BoxFuture<'_, Vec<Result<(), TurnedAway>>> {
+        self.0.submit(requests)
+    }
+
+    fn submit_again(&self, requests: Vec<Request>) -> BoxFuture<'_, Vec<Result<(), TurnedAway>>> {
+        self.1.submit(requests)
+    }
+}
+
+#[tokio::test]
+async fn a_request_that_a_node_sits_on_gets_past_the_overload_of_the_others() {
+    let chain = Chain::started();
+    let (holder, _held) = mpsc::channel(64);
+    let rest = Arc::new(ForRepeats(Overloaded::default(), chain.clone()));
+    let client = client_of(&chain, Arc::new(Holder(holder)), rest);
+    assert!(client.submit(gift(&chain)).await.unwrap().value.is_accepted());
+}
+
+#[tokio::test]
+async fn the_json_api_says_when_to_try_again() {
+    let (chain, sink) = (Chain::started(), Arc::new(Overloaded::default()));
+    let url = serve(quay_api::router(chain.replica.clone(), sink, &Monitor::new("test")));
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let answer = http.post(format!("{url}/v1/requests")).json(&gift(&chain)).send().await.unwrap();
+    assert_eq!(answer.status(), 429);
+    assert_eq!(answer.headers()["retry-after"], "255");
 }

@@ -8,12 +8,13 @@ mod pace;
 mod tests;
 
 use std::collections::{BTreeMap, HashMap};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use consensus::Seat;
 use ledger::bridge::BridgeAction;
 use ledger::{AccountId, Action, Amount, Nonce, Request, State};
-use pace::Pace;
+pub(crate) use pace::Ask;
+use pace::{Draw, Pace};
 
 /// What a request's indexes take, on top of its encoding.
 const OVERHEAD_BYTES: usize = 320;
@@ -28,8 +29,11 @@ const DUTY_BYTES_PERCENT: usize = 75;
 /// Behind so many that blocks have yet to reach, a request is only waiting its turn. Checking it or
 /// sending it again would cost more the longer the queue is, and so keep the queue long.
 const FRONT_REQUESTS: usize = 16;
-/// A queue no longer than this is no backlog, however slowly it moves.
-const BACKLOG_MIN: usize = 256;
+/// A queue of paying requests gives one more at each turn for so many that it holds. A burst falls
+/// unevenly on the sequencers, and the longest queue would otherwise wait many times longer than the rest.
+const REQUESTS_A_SHARE: usize = 128;
+/// But a flood through one sequencer gets only about a third of a block that others want.
+const SHARES_MAX: usize = 6;
 
 /// Of two requests with the same one, only one can land.
 type Ticket = (AccountId, Nonce);
@@ -92,6 +96,10 @@ impl Source {
 
     fn requests_a_block(self) -> usize {
         if let Self::Member(_) = self { DUTIES_MAX } else { usize::MAX }
+    }
+
+    fn requests_a_turn(self, waiting: usize) -> usize {
+        if let Self::Paying(_) = self { SHARES_MAX.min(1 + waiting / REQUESTS_A_SHARE) } else { 1 }
     }
 
     /// With 12 sequencers and 40 operators, all queues together hold 28 times `paying_bytes`.
@@ -165,13 +173,10 @@ impl Pool {
         used + cost_bytes(request) <= source.share_bytes(self.paying_bytes)
     }
 
-    /// Whether a paying request that came in here now would wait too long behind the others.
-    pub fn is_overloaded(&self) -> bool {
-        let wait = self.queues.get(&Source::Paying(self.seat)).and_then(|queue| {
-            let arrival = queue.by_arrival.keys().nth(BACKLOG_MIN)?;
-            self.pace.wait(*arrival, queue.by_arrival.len())
-        });
-        wait.is_some_and(|wait| wait > pace::WAIT_MAX)
+    /// Whether a paying request may come in here now. If not, it says how long the queue will take.
+    pub fn admit_paying(&mut self, ask: Ask) -> Result<(), Duration> {
+        let queue = self.queues.get(&Source::Paying(self.seat));
+        self.pace.admit(ask, queue.map_or(0, |queue| queue.by_arrival.len()))
     }
 
     /// Whether overload turns `request` away. Duties, reclaims, reports and new addresses have
@@ -211,14 +216,24 @@ impl Pool {
         Ok(true)
     }
 
-    /// Retires the requests of a block that was confirmed `now`.
-    pub fn retire_block<'a>(&mut self, now: SystemTime, block: impl Iterator<Item = &'a Request>) {
-        let paying = |pool: &Self| {
-            pool.queues.get(&Source::Paying(pool.seat)).map_or(0, |queue| queue.by_arrival.len())
-        };
-        let before = paying(self);
-        block.for_each(|request| self.retire(request));
-        self.pace.note(now, self.arrivals, before - paying(self));
+    /// Retires the requests of a block that was confirmed `now`, with a quorum `round_trip` away.
+    pub fn retire_block<'a>(
+        &mut self,
+        (now, round_trip): (SystemTime, Duration),
+        block: impl Iterator<Item = &'a Request>,
+    ) {
+        let (mut taken, mut waited) = (0, Duration::ZERO);
+        for request in block {
+            let place = self.places.get(&ticket(request));
+            if let Some(&place) = place.filter(|(source, _)| *source == Source::Paying(self.seat)) {
+                taken += 1;
+                waited += now.duration_since(self.at(place).since).unwrap_or_default();
+            }
+            self.retire(request);
+        }
+        if let Some(waited) = waited.checked_div(taken as u32) {
+            self.pace.note(Draw { at: now, taken, waited, round_trip });
+        }
     }
 
     /// Drops whichever request has the nonce that `confirmed` spent.
@@ -242,22 +257,26 @@ impl Pool {
         let mut in_order = Vec::from_iter(&self.queues);
         in_order.sort_by_key(|(source, queue)| (!source.is_chore(), queue.served));
         let due = in_order.into_iter().map(|(source, it)| {
-            (source, it.by_arrival.values().filter(is_admitted).take(source.requests_a_block()))
+            let waiting =
+                it.by_arrival.values().filter(is_admitted).take(source.requests_a_block());
+            (source, source.requests_a_turn(it.by_arrival.len()), waiting)
         });
         let (mut queues, mut selected) = (Vec::from_iter(due), Vec::new());
         let mut duties = Budget { bytes: budget.bytes * DUTY_BYTES_PERCENT / 100, ..budget };
-        while let Some((first, _)) = queues.first() {
+        while let Some((first, ..)) = queues.first() {
             let is_chores_turn = first.is_chore() && selected.len() < CHORES_FIRST;
-            queues.retain_mut(|(source, queue)| {
+            queues.retain_mut(|(source, count, queue)| {
                 if is_chores_turn && (!source.is_chore() || selected.len() >= CHORES_FIRST) {
                     return true;
                 }
                 let is_duty = matches!(source, Source::Member(_));
-                let next = queue.next().filter(|it| {
-                    (!is_duty || duties.spend(&it.request)) && budget.spend(&it.request)
-                });
-                selected.extend(next.map(|waiting| waiting.request.clone()));
-                next.is_some()
+                (0..*count).all(|_| {
+                    let next = queue.next().filter(|it| {
+                        (!is_duty || duties.spend(&it.request)) && budget.spend(&it.request)
+                    });
+                    selected.extend(next.map(|waiting| waiting.request.clone()));
+                    next.is_some()
+                })
             });
         }
         selected

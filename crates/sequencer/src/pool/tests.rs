@@ -1,12 +1,13 @@
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
 
 use consensus::Seat;
 use ledger::{AccountKey, Action, Amount, Genesis, NetworkId, Nonce, Request, Rules, State};
+use quay_client::wire::Urgency;
 
-use super::pace::WAIT_MAX;
+use super::pace::WAIT;
 use super::{
-    BridgeAction, Budget, CHORES_FIRST, DUTIES_MAX, FRONT_REQUESTS, Pool, Source, Unpooled,
+    Ask, BridgeAction, Budget, CHORES_FIRST, DUTIES_MAX, FRONT_REQUESTS, Pool, Source, Unpooled,
     cost_bytes,
 };
 
@@ -42,6 +43,19 @@ fn a_flood_at_one_origin_takes_neither_the_memory_nor_the_blocks_of_another() {
 
     let block = pool.select(&rich(), Budget { requests: 3, bytes: 1 << 20 });
     assert_eq!(block, [transfer(1, 0, 1), transfer(2, 0, 1), transfer(1, 1, 1)]);
+}
+
+#[test]
+fn a_long_queue_gets_more_of_a_block_than_a_short_one_but_not_all() {
+    let (mut pool, state) = (pool_of(1 << 20), rich());
+    for (seat, sample, count) in [(0, transfer(1, 0, 1), 4_000), (1, transfer(2, 0, 1), 100)] {
+        for nonce in (0..count).map(Nonce) {
+            pool.insert((Seat(seat), NOW), Request { nonce, ..sample.clone() }, &state).unwrap();
+        }
+    }
+    let (block, short) =
+        (pool.select(&state, Budget { requests: 70, bytes: 1 << 20 }), transfer(2, 0, 1));
+    assert_eq!(block.iter().filter(|it| it.account == short.account).count(), 10);
 }
 
 #[test]
@@ -193,28 +207,40 @@ fn of_a_long_queue_only_the_front_and_what_was_passed_over_is_sent_again() {
 
 const BLOCK_GAP: Duration = Duration::from_millis(250);
 
-/// A pool that is offered transfers at its door, and whose blocks take at most `capacity` of them.
+/// A pool that is offered requests at its door, and whose blocks take at most `capacity` of them.
 struct Door {
     pool: Pool,
     state: State,
     sample: Request,
     now: SystemTime,
+    round_trip: Duration,
+    is_stretched: bool,
     capacity: usize,
     offered: u64,
-    turned_away: usize,
+    turned_away: BTreeMap<Urgency, usize>,
 }
 
 impl Door {
     fn new(capacity: usize) -> Self {
         let (pool, state, sample) = (pool_of(1 << 20), rich(), transfer(1, 0, 1));
-        Self { pool, state, sample, now: NOW, capacity, offered: 0, turned_away: 0 }
+        let (round_trip, is_stretched, offered, turned_away) = Default::default();
+        Self {
+            pool,
+            state,
+            sample,
+            now: NOW,
+            round_trip,
+            is_stretched,
+            capacity,
+            offered,
+            turned_away,
+        }
     }
 
-    /// Lets the time of one block pass, in which `count` are offered.
-    fn offer(&mut self, count: usize) {
-        self.now += BLOCK_GAP;
-        if self.pool.is_overloaded() {
-            self.turned_away += count;
+    fn offer(&mut self, urgency: Urgency, count: usize) {
+        let ask = Ask { urgency, now: self.now, are_timeouts_stretched: self.is_stretched };
+        if self.pool.admit_paying(ask).is_err() {
+            *self.turned_away.entry(urgency).or_default() += count;
             return;
         }
         for _ in 0..count {
@@ -225,25 +251,64 @@ impl Door {
         }
     }
 
-    /// Confirms a block, and says how many it took.
-    fn confirm(&mut self) -> usize {
+    /// Confirms a block that took `gap`, and says how many requests it held.
+    fn confirm(&mut self, gap: Duration) -> usize {
+        self.now += gap;
         let budget = Budget { requests: self.capacity, bytes: usize::MAX / 100 };
         let block = self.pool.select(&self.state, budget);
-        self.pool.retire_block(self.now, block.iter());
+        self.pool.retire_block((self.now, self.round_trip), block.iter());
         block.len()
+    }
+
+    fn wait(&self) -> Duration {
+        BLOCK_GAP * (self.pool.len() / self.capacity) as u32
     }
 }
 
 #[test]
 fn under_a_lasting_overload_the_wait_is_bounded_and_every_block_is_full() {
-    for (capacity, offered) in [(100, 120), (100, 300), (500, 1500)] {
-        let mut door = Door::new(capacity);
-        for _ in 0..200 {
-            door.offer(offered);
-            assert_eq!(door.confirm(), capacity);
-            let wait = BLOCK_GAP * (door.pool.len() / capacity) as u32;
-            assert!(wait <= WAIT_MAX + Duration::from_secs(1), "{wait:?} at {offered} a block");
+    for (urgency, most) in [(Urgency::Transfer, WAIT), (Urgency::Repeat, 4 * WAIT)] {
+        for (capacity, offered) in [(100, 120), (100, 300), (500, 1500)] {
+            let mut door = Door::new(capacity);
+            for block in 0..200 {
+                door.offer(urgency, offered);
+                assert_eq!(door.confirm(BLOCK_GAP), capacity);
+                let most = if block < 30 { 4 * WAIT } else { most } + Duration::from_secs(1);
+                assert!(door.wait() <= most, "{:?} at {offered} a block", door.wait());
+            }
         }
+    }
+}
+
+#[test]
+fn transfers_make_way_for_crossings_and_are_let_in_again_soon_after_the_burst() {
+    let mut door = Door::new(300);
+    let mut play = |blocks, each| {
+        door.turned_away.clear();
+        for _ in 0..blocks {
+            door.offer(Urgency::Transfer, each);
+            door.offer(Urgency::Crossing, each);
+            door.confirm(BLOCK_GAP);
+        }
+        Vec::from_iter(door.turned_away.keys().copied())
+    };
+    play(40, 250);
+    assert_eq!(play(100, 250), [Urgency::Transfer]);
+    play(4, 100);
+    assert_eq!(play(100, 100), []);
+}
+
+/// A starved machine leaves no queue behind: each block takes all that waits, and is the slower for it.
+#[test]
+fn blocks_that_slow_down_with_their_size_are_an_overload_too() {
+    let (mut door, mut gap) = (Door::new(usize::MAX), BLOCK_GAP);
+    for block in 0..100 {
+        for _ in 0..gap.as_millis() / 10 {
+            door.offer(Urgency::Transfer, 15);
+        }
+        gap = BLOCK_GAP + Duration::from_millis(door.pool.len() as u64);
+        door.confirm(gap);
+        assert!(block < 30 || gap < WAIT * 5 / 4, "block {block} took {gap:?}");
     }
 }
 
@@ -254,11 +319,29 @@ fn neither_a_stall_nor_a_burst_after_a_quiet_spell_turns_anybody_away() {
         [(20, 1, false), (1, 3000, false), (20, 50, false), (80, 50, true), (20, 50, false)]
     {
         for _ in 0..blocks {
-            door.offer(offered);
-            if !is_stalled {
-                door.confirm();
-            }
+            door.offer(Urgency::Transfer, offered);
+            if is_stalled { door.now += BLOCK_GAP } else { _ = door.confirm(BLOCK_GAP) }
         }
     }
-    assert_eq!((door.turned_away, door.pool.len()), (0, 0));
+    assert_eq!((door.turned_away.len(), door.pool.len()), (0, 0));
+}
+
+#[test]
+fn distance_turns_nobody_away() {
+    let mut door = Door { round_trip: Duration::from_millis(600), ..Door::new(4096) };
+    for _ in 0..50 {
+        (0..10).for_each(|_| door.offer(Urgency::Transfer, 50));
+        door.confirm(3 * door.round_trip);
+    }
+    assert!(door.turned_away.is_empty());
+}
+
+#[test]
+fn a_flood_that_lets_no_block_be_confirmed_in_time_is_stopped_without_one() {
+    let mut door = Door { is_stretched: true, ..Door::new(400) };
+    for _ in 0..100 {
+        door.offer(Urgency::Crossing, 100);
+        door.now += BLOCK_GAP;
+    }
+    assert_eq!(door.pool.len(), 100);
 }

@@ -132,8 +132,7 @@ impl Users {
         let mut body = vec![0; random.random_range(1..GARBAGE_BYTES_MAX)];
         random.fill(&mut body[..]);
         if let Some(request) = self.confirmed.draw(random).filter(|_| random.random()) {
-            body =
-                codec::encode(&Submit { min_height: self.quay_height(), requests: vec![request] });
+            body = codec::encode(&Submit::new(self.quay_height(), vec![request]));
             body.truncate(random.random_range(1..body.len()));
             let position = random.random_range(0..body.len());
             body[position] = random.random();
