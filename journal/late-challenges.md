@@ -111,4 +111,4 @@ block, seed 77 of the simulation paid 0.24 coin when the going rate asked 0.0007
 
 ## Later runs
 
-At `f7d44c7`, each on its own machine of 8 cores, `long-squeeze` passed on seeds 1 to 3 with 106 or 107 blocks of slack. `claim-storm` passed with only 7, against its limit of 6; we didn't look into why that is less than before.
+At `f7d44c7`, each on its own machine of 8 cores, `long-squeeze` passed on seeds 1 to 3 with 106 or 107 blocks of slack. `claim-storm` passed with only 7, against its limit of 6; [the watcher's calls were too long](swamped-node.md#shorter-calls) for a slow machine.

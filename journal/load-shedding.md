@@ -23,7 +23,9 @@ Every run here is on seed 1, in the release profile, on virtual machines with 8 
 | Most coins fronted | 9,584, 9,371, 9,730 | 10,427, 10,501, 10,088 |
 | Vbytes a crossing | 103.4, 103.7, 103.4 | 104.4, 103.9, 104.1 |
 
-CPU is up by 3% on average, which is less than one build's runs differ, and no function stood out in the profiles. **Operators front about 8% more coins**, in every pair. We haven't traced that; the seal that a Take now waits for may be why.
+CPU is up by 3% on average, which is less than one build's runs differ, and no function stood out in the profiles. **Operators front about 8% more coins**, in every pair. We guessed that the seal on a Take was why, and it isn't.
+In one later pair of runs of 50 blocks (9,806 coins on average, against 10,823), every Take came 6 blocks after its Claim in both builds. The whole difference was buried credit that no claim had used yet: 1,925 coins against 3,134 by Keelchain's block 24.
+It arose in the first turns, when the newer build was slower to start, and was gone after the drain (2,976 against 3,055). Why those turns left more operators short of a lot is not known.
 
 Both builds are too much for one such machine, as 13 ms a crossing is nearly 10 cores (derived). With 25 blocks, one machine took 16.7 and 17.5 ms a crossing on the old build and 17.1 and 17.3 on the new. A slower one took 33.1 and 21.7,
 and 25.7 and 30.2. One run of each build broke promise 3. At load 10 the old build also had 250,000 requests open by block 25, and we stopped it.

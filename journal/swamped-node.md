@@ -81,6 +81,24 @@ The flood comes from the same address as everyone else, so taking addresses in t
 **the old code was not robbed in any of them**: these machines didn't reproduce the robbery, even on four cores. The flood test is the evidence that the
 advantage no longer rests on the number of calls.
 
+## Shorter calls
+
+Later runs of `claim-storm` on 8 cores had 7 to 14 blocks of slack, and we blamed the favour for payers, which scenarios had turned off. That was wrong. We held the storm to 4 cores, where the loss is plain, and read the watcher's gauges every 2 s.
+Its rounds took 18 to 30 s, though it used a tenth of a core on 8. A round sends twice, and a call of 1,000 Challenges waits for eight turns, one after another. So a block's 4,000 took as long as 16,000, and the next blocks' waited behind them.
+
+A wave is now spread over 32 calls, however small it is. One run each, on seed 1, with about 156,800 false claims and none paid:
+
+| calls | favour for payers | cores | slack |
+| --- | --- | ---: | ---: |
+| of 1,000 | off | 8 | 23 |
+| of 1,000 | off | 4 | **0** |
+| of 1,000 | on | 4 | **2** |
+| 32 to a wave | off | 4 | 14 |
+| the same, on seed 2 | off | 4 | 16 |
+| 32 to a wave | off | 8 | 23 |
+
+So the margin follows the machine, and this one didn't show the loss on 8 cores. The change is also a larger share of a shared node, which cheats could match.
+
 ## What is left
 
 - **A real node has no paying line.** So it is now a setting, `favours_payers`, and scenarios run without it. [The storm still passes](late-challenges.md#what-was-measured), with less slack. We haven't repeated the floods that way.

@@ -5,8 +5,11 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use keel_client::{Client, Error};
 
-/// Keeps each call short, in a storm of tens of thousands of claims.
-const CALL_ITEMS: usize = 1_000;
+/// A busy node serves each call a little at a time, so a wave takes as long as its longest call. It
+/// is spread over this many, however small it is.
+const CALLS_MAX: usize = 32;
+/// A shorter call would be answered no sooner.
+const CALL_ITEMS_MIN: usize = 125;
 /// More than two full blocks of Challenges, so that a round trip a block still gains on a storm.
 const WAVE_ITEMS_MAX: usize = 16_000;
 const WAVE_ITEMS_MIN: usize = 250;
@@ -36,9 +39,10 @@ impl Waves {
         let (mut answers, mut outcome) = (Vec::new(), Ok(()));
         while !items.is_empty() && outcome.is_ok() {
             let (wave, rest) = items.split_at(self.items.min(items.len()));
-            let started = Instant::now();
-            let replies = join_all(wave.chunks(CALL_ITEMS).map(&call)).await;
-            for (asked, reply) in wave.chunks(CALL_ITEMS).zip(replies) {
+            let (started, size) =
+                (Instant::now(), wave.len().div_ceil(CALLS_MAX).max(CALL_ITEMS_MIN));
+            let replies = join_all(wave.chunks(size).map(&call)).await;
+            for (asked, reply) in wave.chunks(size).zip(replies) {
                 match reply {
                     Ok(reply) => answers.extend(asked.iter().zip(reply)),
                     Err(error) => outcome = Err(error),

@@ -32,3 +32,19 @@ async fn everything_gets_through_a_narrow_link_and_waves_grow_again_on_a_wide_on
     assert_eq!(answered(&mut waves, 50_000, usize::MAX).await, 50_000);
     assert_eq!(waves.items, WAVE_ITEMS_MAX);
 }
+
+#[tokio::test]
+async fn a_blocks_worth_of_challenges_waits_for_one_turn_at_a_swamped_node() {
+    const TURN_ITEMS: usize = 128;
+    let mut waves = Waves { items: WAVE_ITEMS_MAX, timeout: TIMEOUT };
+    for (count, turns) in [(4_000, 1), (WAVE_ITEMS_MAX, 4)] {
+        let (items, calls, longest) = (vec![(); count], Cell::new(0), Cell::new(0));
+        let call = |asked: &[()]| {
+            calls.set(calls.get() + 1);
+            longest.set(longest.get().max(asked.len()));
+            std::future::ready(Ok(asked.to_vec()))
+        };
+        assert_eq!(waves.ask(&items, call).await.0.len(), count);
+        assert_eq!((calls.get(), longest.get().div_ceil(TURN_ITEMS)), (CALLS_MAX, turns));
+    }
+}
