@@ -51,7 +51,7 @@ Nothing was turned away in `lights-out` or `claim-storm` with the peak's 1,000 w
 
 ### What a flood costs
 
-Only a withdrawal that is really made takes room, and it pays for 603 vbytes where it uses 43. To hold the door shut, a flood must buy a round in every block: 6,479 of the smallest, or 31 parts of 126 coins.
+These are the prices from before [fees followed cost](next-block.md#what-a-flood-costs). Only a withdrawal that is really made takes room, and it pays for 603 vbytes where it uses 43. To hold the door shut, a flood must buy a round in every block: 6,479 of the smallest, or 31 parts of 126 coins.
 Either costs 0.39 coin a block at the normal rate, which is 56 coins a day, and the second needs 3,900 coins a block to go round (all derived). The fee comes back only if nobody pays, and then the door is open.
 Honest users still compete for the room that each block frees. Before, the same flood would have made everyone late.
 

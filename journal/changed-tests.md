@@ -89,3 +89,12 @@ When [the door's rule for overload changed](no-cliff.md#the-door):
 - `under_a_lasting_overload_the_wait_is_bounded_and_every_block_is_full` keeps its loads and its 5 s, for the most urgent kind of request. It now also holds transfers to 2 s once 30 blocks have passed.
 - `neither_a_stall_nor_a_burst_after_a_quiet_spell_turns_anybody_away` keeps its steps and its assertion, and offers transfers, which are shed first.
 - `overloaded_nodes_give_a_verdict_and_are_asked_once_each_at_most` also checks the time to try again.
+
+When [batches stopped waiting for a block](next-block.md):
+
+- `Crew::batch` runs its block before it asks, where it ran it after. So the batch is as fresh as it was, and each exact wait or limit in the operator's `payouts::` is one block less.
+- Two ledger tests that need two withdrawals in one batch ask for them in one Quay block. `others_may_pay_a_block_later_…` no longer mines a block to get its batch, and `batons_leave_the_old_seal_…` withdraws after the handover, as its name says.
+- `with_no_operator_a_full_backlog_…` floods for 6 blocks and not 7, since the silence shows a block sooner.
+- `quay_halted_mints_and_payouts_wait_…` doesn't check solvency during the halt. Its operator now sees a batch, and its offers run on a state that has not heard of its Take. The check is on again once Quay has caught up.
+- The API's stream is followed from `batched` to `reclaimable`, where it was from `queued` to `batched`. Its story reaches `queued` behind another withdrawal, and quotes expect one block less. The rehearsal's cap on a fee is 2 coins, for a withdrawal of 7,750.
+- A scenario's drain also waits while a sound operator has a lot reserved. It used to end 4 blocks after the last crossing if no Claim was mined by then, and a busy machine once failed `advance-reorgs` with a lot reserved. A claim that never comes still fails the run, at `drain_blocks`.

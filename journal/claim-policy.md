@@ -26,7 +26,7 @@ long tail (the largest holds 60). Nobody earns enough for a full lot.
 | 100,000 | yes | 4 | 1,959 | 0 | 1,159 |
 
 Claiming crumbs halves the idle credit and takes five times the bytes. 10,000 is also where a claim pays for itself: a
-withdrawal's fee includes 100 millionths. I expected that threshold to do the work, but below it the other rule does.
+withdrawal's fee included 100 millionths ([now 185](next-block.md#fees)). I expected that threshold to do the work, but below it the other rule does.
 Without it an operator nibbles, and each nibble locks all its receipts for 7 blocks. It is dropped when the operator is
 short of coins, since then any coins back are worth having.
 

@@ -15,7 +15,7 @@ send takes 100 ms. They are the same on every run:
     cargo run --release -p operator --example policies
     cargo test --release -p operator -- --show-output payouts
 
-A wait of 2 blocks is the floor: a batch is cut on the block after the request, and mined in the next.
+A wait of 2 blocks was the floor here: a batch was cut on the block after the request, and mined in the next. [It is now 1](next-block.md).
 
 ## One rule
 

@@ -214,11 +214,10 @@ impl Crew {
         self.world.keelchain.submit_package(package).unwrap();
     }
 
-    /// Asks for a withdrawal, and mines the block that has it batched.
+    /// Runs a block, and then asks for a withdrawal, which no operator has yet seen.
     pub fn batch(&mut self, amount: Amount) -> WithdrawalId {
-        let id = self.world.withdraw(amount);
         self.run(1);
-        id
+        self.world.withdraw(amount)
     }
 
     /// Blocks from a buried withdrawal's request to its payout.

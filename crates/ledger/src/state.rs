@@ -202,6 +202,8 @@ tables! {
     62 backlog: () => Backlog,
     /// One row: how well the lanes have kept up.
     63 pace: () => Pace,
+    /// One row: the withdrawals of recent Keelchain blocks.
+    64 traffic: () => Traffic,
 
     /// One row, while the sequencers are making a FROST key.
     65 seal_formation: () => Arc<signing::frost::Formation>,

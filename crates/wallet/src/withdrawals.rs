@@ -63,7 +63,8 @@ impl Bridge {
             script,
             amount,
         )?;
-        Ok(self.settings().quote(self.seen_by_quay().await?.fee_rate, script, amount)?)
+        let traffic = self.row(&keys::traffic(&()), "traffic").await?;
+        Ok(self.settings().quote(self.seen_by_quay().await?.fee_rate, traffic, script, amount)?)
     }
 
     /// The request for a withdrawal. Its outcome's number is the [`WithdrawalId`].

@@ -25,7 +25,7 @@ export function withdrawalCrossing(row: Withdrawal, clock: Clock, sent?: string)
     facts,
     steps: [
       REQUESTED,
-      { title: "Put in a batch", detail: "A batch is cut with each Keelchain block." },
+      { title: "Put in a batch", detail: "A batch is cut as soon as enough withdrawals wait." },
       { title: "Paid on Keelchain", detail: "Any operator may pay it, from its own coins." },
       { title: "Buried", depth: [confirmations, clock.burialBlocks] },
     ] satisfies Step[],

@@ -15,6 +15,9 @@ const BOND_PER_BOUNTY: u64 = 10;
 impl Books<'_> {
     pub(super) fn enter_facts(&mut self, facts: &Facts, found: &mut Violations) {
         let (chain, height) = (self.chain, self.height);
+        if facts.tip.height > self.tip.height {
+            self.tariff.enter_keelchain_block();
+        }
         let is_new_tip = std::mem::replace(&mut self.tip, facts.tip) != facts.tip;
         self.page.buried = facts.buried.height.0;
         self.return_reclaimed();

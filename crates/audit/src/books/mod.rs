@@ -10,6 +10,7 @@ mod facts;
 mod requests;
 mod room;
 mod seats;
+mod tariff;
 mod withdrawals;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -28,7 +29,7 @@ pub use requests::{Landed, Verdict};
 pub use seats::Seat;
 pub use withdrawals::{Part, Withdrawals};
 
-use self::committee::Committee;
+use self::{committee::Committee, tariff::Tariff};
 use crate::chain::{BlockIndex, Chain, TransactionIndex};
 use crate::findings::{Promise, Violations};
 use crate::record::{self, Entry};
@@ -87,6 +88,7 @@ pub struct Books<'a> {
     height: Height,
     tip: ledger::bridge::BlockId,
     fee_reports: Vec<FeeRate>,
+    tariff: Tariff,
     reporters: HashMap<OperatorId, AccountId>,
     /// The addresses whose owners have ever asked for advances.
     fast: HashSet<DepositTerms>,
@@ -133,6 +135,7 @@ impl<'a> Books<'a> {
             height: Height::GENESIS,
             tip: founding.keelchain.tip,
             fee_reports: founding.keelchain.fee_reports.clone(),
+            tariff: Tariff::default(),
             reporters: HashMap::new(),
             fast: HashSet::new(),
             advanced: HashMap::new(),

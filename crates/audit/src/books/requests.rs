@@ -9,8 +9,6 @@ use super::{Books, accounts::AccountIndex};
 use crate::findings::{Promise, Violations};
 use crate::units::signed;
 
-/// The published tariff: each part of a withdrawal pays for this much, beside its own output.
-const PAYOUT_VBYTES: u64 = 560;
 const PARTS_MAX: u64 = 4_096;
 /// A sequencer's report of the going fee rate is capped at this many times the normal one.
 const FEE_TIMES_MAX: u64 = 1_000;
@@ -83,6 +81,7 @@ impl Books<'_> {
                     && fee <= *fee_max
                     && self.debit(id, payer, *amount + fee)
                 {
+                    self.tariff.so_far += parts.len() as u64;
                     self.escrow(payer, script, &parts)
                 } else {
                     Verdict::Refused
@@ -143,7 +142,7 @@ impl Books<'_> {
         let median = rates.len() / 2;
         let rate = *rates.select_nth_unstable(median).1;
         let vbytes = TxOut { value: amount, script_pubkey: script.into() }.size() as u64;
-        let for_bytes = rate.fee_vb(PAYOUT_VBYTES + vbytes).unwrap_or(Amount::MAX_MONEY);
+        let for_bytes = self.tariff.fee(rate, vbytes, self.founding.batons.len() as u64 - 1);
         let mut left = amount;
         let part = |parts_left| {
             let part = Amount::from_sat(left.to_sat().div_ceil(parts_left));

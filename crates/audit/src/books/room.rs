@@ -8,8 +8,8 @@ use ledger::{AccountId, RequestId};
 use super::Books;
 use crate::findings::{Promise, Violations};
 
-/// A batch closes with this many withdrawals at the least, unless its coins or a block close it.
-const BATCH_WITHDRAWALS: u64 = 209;
+/// A batch closes with this many withdrawals at the least, unless it is cut early or its coins close it.
+pub(super) const BATCH_WITHDRAWALS: u64 = 209;
 
 impl Books<'_> {
     /// Whether Quay refused a withdrawal of these parts for want of room. If no client heard the
@@ -36,7 +36,8 @@ impl Books<'_> {
         had_no_room
     }
 
-    /// There is always room for a round and a half, of which one round may be empty batches.
+    /// There is always room for a round and a half, of which one round may be batches that are
+    /// empty or were cut early.
     fn could_be_full(&self, parts: &[(Amount, Amount)]) -> bool {
         let (settings, (waiting, amount)) = (&self.founding.settings, self.withdrawals.unsettled);
         let amount = amount + parts.iter().map(|(amount, _)| *amount).sum();

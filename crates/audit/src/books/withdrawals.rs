@@ -140,6 +140,7 @@ impl Books<'_> {
             if part.asked_back_at.is_some() {
                 self.accounts.change(part.account).due -= amount + fee;
             }
+            self.tariff.paid += u64::from(matches!(self.chain[payout].kind, Kind::Payout(_)));
             if let Some(operator) = operator {
                 self.accounts.change(operator).due += amount + fee;
             } else {

@@ -27,7 +27,7 @@ fn a_crossing_each_way_gives_every_number_of_the_report() {
         ("withdrawal_wait_blocks_max", 3.0),
         ("withdrawal_wait_blocks_mean", 3.0),
         ("withdrawal_next_block_share", 0.0),
-        ("withdrawal_fee_units_p50", 126_030.0),
+        ("withdrawal_fee_units_p50", 228_788.0),
         ("payouts_at_a_loss", 0.0),
         ("quay_confirm_ms_max", 5.0),
         ("quay_stall_ms_max", 5.0),
@@ -36,7 +36,7 @@ fn a_crossing_each_way_gives_every_number_of_the_report() {
     assert_clean(&findings, &numbers);
     assert!((12.0..12.01).contains(&findings.numbers["coins_fronted_max"]));
     // The fee, less a Payout of 374 vbytes (4 sequencers seal it) and a receipt of 20,000 units.
-    assert!((0.001_022..0.001_023).contains(&findings.numbers["payout_income_coins"]));
+    assert!((0.002_050..0.002_051).contains(&findings.numbers["payout_income_coins"]));
     assert!(findings.numbers["vbytes_per_crossing"] > 300.0);
 }
 

@@ -143,7 +143,7 @@ impl State {
         });
     }
 
-    /// Counts afresh. Between Keelchain blocks nothing is mined, and cutting a batch changes no count.
+    /// Counts afresh. Between Keelchain blocks nothing is mined, and cutting a full batch changes no count.
     pub(super) fn count_backlog(&mut self) {
         let round = self.operators_lanes().count();
         let blocks = clearing_blocks(self.params());
@@ -162,7 +162,7 @@ impl State {
         self.backlog.insert((), backlog);
     }
 
-    fn operators_lanes(&self) -> impl Iterator<Item = &Lane> {
+    pub(super) fn operators_lanes(&self) -> impl Iterator<Item = &Lane> {
         self.lanes.iter().filter(|(id, _)| **id != HARBOUR_LANE).map(|(_, lane)| lane)
     }
 

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::{Backlog, Payer, Step};
 use crate::State;
 
-/// One block to cut a batch or sign a plan, one for its first owner to fail, and one for a reorg.
+/// One block to fill a batch or sign a plan, one for its first owner to fail, and one for a reorg.
 const STALLED_BLOCKS: u32 = 4;
 /// One gap between blocks in 3,000 is this many times the usual one.
 const USUAL_GAPS_MAX: u64 = 8;

@@ -211,6 +211,7 @@ impl Step<'_> {
         }
         if is_higher {
             self.give_notice();
+            self.age_traffic();
         }
         let reached = facts.reached.unwrap_or_default().max(self.keelchain_height());
         match reached > self.tip() {

@@ -7,7 +7,7 @@ use graph::{Coin, OperatorId, Roster, RosterId, SeedTree};
 
 use super::{
     BlockId, BridgeRefusal, Keelchain, Lane, LaneId, LotStatus, Operator, Settings, Signers,
-    Sitting, Subject,
+    Sitting, Subject, Traffic,
 };
 use crate::{AccountId, State};
 
@@ -61,6 +61,7 @@ impl State {
         for (id, (account, bond)) in operators {
             self.operators.insert(id, Operator::new(account, bond));
         }
+        self.traffic.insert((), Traffic::with_lanes(founding.batons.len() - 1));
         for (id, baton) in (0..).map(LaneId).zip(founding.batons) {
             self.lanes.insert(id, Lane { baton, batches: Vec::new(), roster });
             self.watch(baton.outpoint, Subject::Baton(id));

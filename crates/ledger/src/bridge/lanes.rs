@@ -20,6 +20,8 @@ use crate::State;
 pub(super) const USER_BYTES_MAX: usize = 9_000;
 /// The size of the largest output that a withdrawal can ask for.
 const USER_BYTES: usize = 43;
+/// A batch has room for this many withdrawals, whatever their scripts.
+pub(super) const BATCH_WITHDRAWALS: usize = USER_BYTES_MAX / USER_BYTES;
 /// Kept for harbour payouts, which must get through when every other lane is stuck.
 pub(super) const HARBOUR_LANE: LaneId = LaneId(0);
 
@@ -113,6 +115,21 @@ impl State {
             && self.last_baton(lane).is_some_and(|baton| !self.is_low(baton))
     }
 
+    /// The lanes that can take a batch for operators, in the order to use them.
+    pub(super) fn free_lanes(&self) -> Vec<LaneId> {
+        let is_open = |(id, lane): &(&LaneId, &Lane)| **id != HARBOUR_LANE && self.is_free(lane);
+        let free: Vec<_> = self.lanes.iter().filter(is_open).collect();
+        // An earlier committee's seal outlasts fewer outages, so its lanes are a last resort.
+        let any_has_moved = free.iter().any(|(_, lane)| self.has_moved(lane));
+        let free = free.into_iter().filter(|(_, lane)| {
+            self.has_moved(lane) || (!any_has_moved && self.can_seal_now(lane.roster))
+        });
+        let mut free: Vec<_> = free.map(|(id, lane)| (lane.batches.len(), *id)).collect();
+        // After a reorg a lane redoes its unburied batches one a block, so the emptiest goes first.
+        free.sort_unstable();
+        free.into_iter().map(|(_, id)| id).collect()
+    }
+
     /// The baton that a lane's batches leave, once they are all mined.
     pub(super) fn last_baton(&self, lane: &Lane) -> Option<Coin> {
         self.baton_after(lane, lane.batches.iter())
@@ -156,6 +173,17 @@ impl State {
         candidates.take_while(|id| fits(id).is_some()).collect()
     }
 
+    /// The front of the queue, if it should be a batch now.
+    fn due_batch(&self, new_tip: bool, has_spare_lane: bool) -> Option<Vec<WithdrawalId>> {
+        let (queued, most) = (self.queued.iter().map(|(id, _)| *id), self.settings().batch_max);
+        let batch = self.fill(queued, most, USER_BYTES_MAX);
+        let rows = batch.iter().filter_map(|id| self.withdrawals.get(id));
+        let is_full = batch.len() < self.queued.len()
+            || rows.map(|it| it.amount).sum::<Amount>() + self.settings().withdrawal_min > most;
+        let is_enough = has_spare_lane && batch.len() >= self.traffic().batch_withdrawals();
+        (!batch.is_empty() && (new_tip || is_full || is_enough)).then_some(batch)
+    }
+
     /// The next operator after `after` that is likely to pay.
     fn next_payer(&self, after: Option<OperatorId>) -> Option<OperatorId> {
         let able = self.sitting_operators().filter(|id| {
@@ -169,29 +197,21 @@ impl State {
 }
 
 impl Step<'_> {
-    /// Full batches go at once. The rest waits for the next block, since a lane takes one a block.
+    /// Cuts a batch as soon as it is full, or [`super::Traffic`] says that it is large enough, and
+    /// cuts the rest with each Keelchain block. A lane takes one batch a block, so half of them are
+    /// kept for full ones.
     pub(super) fn cut_batches(&mut self, new_tip: bool) {
-        let least = if new_tip { 1 } else { USER_BYTES_MAX / USER_BYTES };
-        if self.queued.len() < least {
+        if self.due_batch(new_tip, true).is_none() {
             return;
         }
-        let is_open = |(id, lane): &(&LaneId, &Lane)| **id != HARBOUR_LANE && self.is_free(lane);
-        let free: Vec<_> = self.lanes.iter().filter(is_open).collect();
-        // An earlier committee's seal outlasts fewer outages, so its lanes are a last resort.
-        let any_has_moved = free.iter().any(|(_, lane)| self.has_moved(lane));
-        let free = free.into_iter().filter(|(_, lane)| {
-            self.has_moved(lane) || (!any_has_moved && self.can_seal_now(lane.roster))
-        });
-        let mut free: Vec<_> = free.map(|(id, lane)| (lane.batches.len(), *id)).collect();
-        // After a reorg a lane redoes its unburied batches one a block, so the emptiest goes first.
-        free.sort_unstable();
-        for (_, lane) in free {
-            if self.queued.len() < least {
-                return;
-            }
-            let queued = self.queued.iter().map(|(id, _)| *id);
-            let withdrawals = self.fill(queued, self.settings().batch_max, USER_BYTES_MAX);
-            self.make_batch(lane, withdrawals);
+        let (free, kept) = (self.free_lanes(), self.operators_lanes().count() / 2);
+        for (nth, lane) in free.iter().enumerate() {
+            let Some(withdrawals) = self.due_batch(new_tip, free.len() - nth > kept) else { break };
+            self.make_batch(*lane, withdrawals);
+        }
+        // The last batch may have had room to spare, which no later withdrawal can use.
+        if self.queued.is_empty() {
+            self.count_backlog();
         }
     }
 

@@ -11,6 +11,7 @@
 //! | `advances` | a deposit that a lender pays before its mint |
 //! | `congestion`, `slow_start` | how many plans are signed at once |
 //! | `backlog`, `withdrawals`, `lanes`, `payouts`, `pledges` | a withdrawal, from escrow to its payout |
+//! | `traffic` | how large a batch is, and each user's share of its cost |
 //! | `receipts`, `receipt_spends`, `lots`, `releases`, `takes`, `bonds` | an operator's credit, from its payout to its Take |
 //! | `delays` | whether crossings are moving, for quotes |
 //! | `reclaims`, `escapes` | the timeout paths |
@@ -76,6 +77,7 @@ mod step;
 mod stragglers;
 mod sweeping;
 mod takes;
+mod traffic;
 mod turnover;
 mod view;
 mod withdrawals;
@@ -122,5 +124,6 @@ pub use seeds::{Allotment, LOT_PER_LARGE, QUAY_SEEDS_RESERVED, Seed, Stock};
 pub use settings::Settings;
 pub(crate) use step::Step;
 pub use stragglers::Stragglers;
+pub use traffic::Traffic;
 pub use view::View;
 pub use withdrawals::{Asked, Withdrawal, WithdrawalStatus};

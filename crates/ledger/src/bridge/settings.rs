@@ -1,15 +1,15 @@
 //! The bridge's constants, and the fees that follow from them.
 
 use bitcoin::{Amount, FeeRate, Script, TxOut};
-use params::{Params, fee_at};
+use params::{Params, fee_at, scale};
 use serde::{Deserialize, Serialize};
 
-use super::{BridgeRefusal, plans::LOTS_MAX};
+use super::{BridgeRefusal, Traffic, plans::LOTS_MAX};
 use crate::State;
 
-/// A Payout without its users: the baton and its seal, one funding coin, the receipt, change.
-/// Each withdrawal pays for all of it, since it may be alone in its batch.
-const PAYOUT_OVERHEAD_VBYTES: u64 = 560;
+/// Bytes are charged at this share of the going rate. An operator bids a tenth over it, may need
+/// several coins, and must later spend its receipt.
+const BYTES_PERCENT: u64 = 125;
 /// Keeps what one request adds to a block's work small.
 pub(super) const PARTS_MAX: u64 = 4_096;
 
@@ -39,7 +39,7 @@ pub struct Settings {
     pub withdrawal_min: Amount,
     /// The most that one batch pays, and so the most that an operator must front at once.
     pub batch_max: Amount,
-    /// What a withdrawal pays, in millionths, for its operator's claim and idle coins.
+    /// What a withdrawal pays, beside its bytes, in millionths: its operator's share.
     pub fee_millionths: u32,
     /// What a baton should hold: the fees of the timeout paths come out of it.
     pub baton_value: Amount,
@@ -74,7 +74,7 @@ impl Settings {
             deposit_min: Amount::from_sat(100_000),
             withdrawal_min: Amount::from_sat(10_000),
             batch_max: params.lot_max / 2,
-            fee_millionths: 100,
+            fee_millionths: 185,
             baton_value: Amount::from_sat(5_000_000),
             history_blocks: HISTORY_BLOCKS.max(u32::from(params.refund_blocks) + 1),
             finished_blocks: FINISHED_BLOCKS,
@@ -121,22 +121,25 @@ impl Settings {
     pub fn quote(
         &self,
         fee_rate: FeeRate,
+        traffic: Traffic,
         script: &Script,
         amount: Amount,
     ) -> Result<Amount, BridgeRefusal> {
-        Ok(self.parts(fee_rate, script, amount)?.iter().map(|(_, fee)| *fee).sum())
+        Ok(self.parts(fee_rate, traffic, script, amount)?.iter().map(|(_, fee)| *fee).sum())
     }
 
     /// The amount and fee of each part that a withdrawal is paid in.
     pub fn parts(
         &self,
         fee_rate: FeeRate,
+        traffic: Traffic,
         script: &Script,
         amount: Amount,
     ) -> Result<Vec<(Amount, Amount)>, BridgeRefusal> {
         self.check_withdrawal(script, amount)?;
         let output = TxOut { value: amount, script_pubkey: script.into() };
-        let base = fee_at(fee_rate, PAYOUT_OVERHEAD_VBYTES + output.size() as u64);
+        let vbytes = output.size() as u64 + traffic.shared_vbytes();
+        let base = fee_at(scale(fee_rate, BYTES_PERCENT), vbytes);
         let share = |part: Amount| (part * self.fee_millionths.into()) / 1_000_000;
         Ok(split(amount, self.batch_max).map(|part| (part, base + share(part))).collect())
     }

@@ -85,7 +85,8 @@ impl State {
         amount: Amount,
         fee_max: Amount,
     ) -> Result<Amount, BridgeRefusal> {
-        let fee = self.settings().quote(self.keelchain().fee_rate, script, amount)?;
+        let fee =
+            self.settings().quote(self.keelchain().fee_rate, self.traffic(), script, amount)?;
         self.waiting().check_room(self.settings(), script, amount)?;
         if fee > fee_max { Err(BridgeRefusal::FeeOverCap { fee }) } else { Ok(amount + fee) }
     }
@@ -100,9 +101,11 @@ impl Step<'_> {
         fee_max: Amount,
     ) -> Result<WithdrawalId, Refusal> {
         let escrow = self.escrow_for(script, amount, fee_max)?;
-        let parts = self.settings().parts(self.keelchain().fee_rate, script, amount)?;
+        let parts =
+            self.settings().parts(self.keelchain().fee_rate, self.traffic(), script, amount)?;
         self.debit(account, escrow)?;
         self.add_to_backlog(script, amount);
+        self.add_traffic(parts.len());
         let first = WithdrawalId(self.next_numbers().withdrawals);
         let asked = Asked { time_s: self.slot.time_ms / 1000, height: self.keelchain_height() };
         for (parts_after, (amount, fee)) in (0..parts.len() as u32).rev().zip(parts) {

@@ -191,9 +191,9 @@ fn batons_leave_the_old_seal_with_the_handover_so_that_the_next_withdrawal_needs
     world.send(&payout);
     world.mine(1);
 
-    let withdrawal = world.withdraw(coins(5));
     world.replace(0).unwrap();
     assert_eq!(world.state.own_approvals().len(), 11, "all but one, before Keelchain's next block");
+    let withdrawal = world.withdraw(coins(5));
     world.mine_with_sequencers(1);
     let batch = world.state.batches.get(&world.batch_of(withdrawal)).unwrap();
     assert_eq!(batch.baton_roster, RosterId(1));

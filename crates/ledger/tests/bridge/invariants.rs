@@ -42,7 +42,7 @@ fn a_state_with_a_coin_too_many_or_a_row_too_few_breaks_an_invariant() {
 #[test]
 fn a_block_that_misses_a_row_goes_on_and_records_it() {
     let mut world = World::new();
-    let [lost, reclaimed] = [(); 2].map(|()| world.withdraw(coins(1)));
+    let [lost, reclaimed] = world.withdraw_together(&[coins(1); 2])[..] else { panic!() };
     world.mine(19);
     let reclaim = BridgeAction::Reclaim { withdrawal: reclaimed, form: ReclaimForm::OnQuay };
     world.ask(By::User, reclaim).unwrap();

@@ -59,7 +59,6 @@ fn others_may_pay_a_block_later_and_only_the_rival_that_is_buried_earns_credit()
     let mut world = World::new();
     let (first, second) = (world.operator_coin(0), world.operator_coin(1));
     let id = world.withdraw(coins(5));
-    world.mine(1);
     let batch = world.batch_of(id);
     let assigned = world.payout(0, batch, first).unwrap();
     assert!(matches!(world.payout(1, batch, second), Err(BridgeRefusal::TooEarly { .. })));
@@ -103,7 +102,7 @@ fn an_operator_that_double_spends_its_funding_is_barred() {
 #[test]
 fn a_void_returns_the_reclaimed_withdrawal_and_queues_the_others_again() {
     let mut world = World::new();
-    let (id, patient) = (world.withdraw(coins(5)), world.withdraw(coins(7)));
+    let [id, patient] = world.withdraw_together(&[coins(5), coins(7)])[..] else { panic!() };
     let balance = world.balance(By::User);
     world.mine(17);
     let batch = world.batch_of(patient);

@@ -4,7 +4,7 @@ use anyhow::{Context, ensure};
 use bitcoin::{Address, Amount, ScriptBuf, address::NetworkUnchecked};
 use graph::{Coin, Draft, output::KeyOutput};
 use ledger::{
-    bridge::{BridgeAction, Hold, Tenure},
+    bridge::{BridgeAction, Hold, Tenure, Traffic},
     keys,
 };
 
@@ -23,11 +23,15 @@ impl Clerk {
         let own = KeyOutput::wallet(self.key());
         let script = address.map_or_else(|| Ok(own.script_pubkey().into()), script_of)?;
         let fee_rate = self.row(&keys::keelchain(&())).await?.fee_rate;
-        let fee_max = self.settings.quote(fee_rate, &script, amount);
+        let fee_max = self.settings.quote(fee_rate, Traffic::default(), &script, amount);
         let fee_max = fee_max.map_err(|refusal| anyhow::anyhow!("the withdrawal {refusal}"))?;
         let action = BridgeAction::Withdraw { script, amount, fee_max };
         let id = self.ask(self.quay.network().fee, action).await?.context("Quay gave no number")?;
-        println!("Withdrawal {id} pays {}, for a fee of {}.", coins(amount), coins(fee_max));
+        println!(
+            "Withdrawal {id} pays {}, for a fee of at most {}.",
+            coins(amount),
+            coins(fee_max)
+        );
         Ok(())
     }
 

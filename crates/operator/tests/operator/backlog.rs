@@ -85,6 +85,18 @@ fn a_burst_of_six_rounds_is_taken_and_the_next_withdrawal_costs_nothing_until_it
 }
 
 #[test]
+fn a_full_burst_behind_tiny_withdrawals_on_a_quiet_bridge_is_paid_in_time_through_a_reorg() {
+    let mut crew = rich();
+    crew.run(12);
+    let mut all: Vec<_> = (0..40).map(|_| crew.world.withdraw(coins(1) / 10_000)).collect();
+    all.extend((0..6 * ROUND).map_while(|_| ask_for(&mut crew, PART).ok()));
+    assert_eq!(all.len(), 40 + 6 * ROUND - ROUND.div_ceil(2));
+    crew.run(5);
+    crew.world.reorg(Reorg { depth: 5, ..Reorg::default() });
+    assert!(longest_wait(&mut crew, &all) <= 12);
+}
+
+#[test]
 fn one_request_that_could_never_be_paid_in_time_is_told_the_most_that_can() {
     let mut crew = rich();
     let most = crew.world.state.waiting().withdrawal_max(crew.world.state.settings());
@@ -98,7 +110,7 @@ fn one_request_that_could_never_be_paid_in_time_is_told_the_most_that_can() {
 fn with_no_operator_a_full_backlog_shuts_nobody_out_of_the_timeout_path() {
     let mut crew = rich();
     crew.keep_only(|_| false);
-    let first = flood(&mut crew, 7, 6 * ROUND);
+    let first = flood(&mut crew, 6, 6 * ROUND);
     assert_eq!(first.len(), 6 * ROUND);
     assert!(!crew.world.state.waiting().are_operators_paying());
 
@@ -106,7 +118,7 @@ fn with_no_operator_a_full_backlog_shuts_nobody_out_of_the_timeout_path() {
     let mut late = Vec::new();
     for block in 0..30 {
         late.push(ask_for(&mut crew, PART).unwrap());
-        for withdrawal in first.iter().copied().take(ROUND).filter(|_| block == 14) {
+        for withdrawal in first.iter().copied().take(ROUND).filter(|_| block == 15) {
             let reclaim = BridgeAction::Reclaim { withdrawal, form: ReclaimForm::OnQuay };
             crew.world.ask(By::User, reclaim).unwrap();
         }

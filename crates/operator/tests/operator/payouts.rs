@@ -80,8 +80,27 @@ fn longest(waits: &[u32]) -> u32 {
 #[test]
 fn on_a_quiet_day_each_batch_is_offered_once_and_mined_in_the_next_block() {
     let mut crew = forty();
-    assert_eq!(longest(&stream(&mut crew, 20, |_| {})), 2);
+    assert_eq!(longest(&stream(&mut crew, 20, |_| {})), 1);
     assert_eq!(crew.offers(), 20);
+}
+
+#[test]
+fn on_a_busier_day_fees_fall_and_most_are_still_paid_in_the_next_block_at_a_profit() {
+    let mut crew = Crew::new(4, 0, vec![coins(500); 4], coins(5_000));
+    crew.run(8);
+    let worth = |crew: &Crew, id| crew.balance(id) + crew.world.credit(id);
+    let (before, least, mut ids) =
+        ([0, 1, 2, 3].map(|id| worth(&crew, id)), coins(1) / 10_000, vec![]);
+    for _ in 0..30 {
+        ids.extend((0..32).map(|_| crew.world.withdraw(least)));
+        crew.run(1);
+    }
+    crew.run(7);
+    let fee = |id| crew.world.state.withdrawals.get(id).unwrap().fee;
+    assert!(fee(&ids[ids.len() - 1]) < fee(&ids[0]) / 3);
+    let prompt = ids[ids.len() - 320..].iter().filter(|id| crew.wait_blocks(**id) == 1);
+    assert!(prompt.count() >= 256);
+    assert!((0..4).all(|id| worth(&crew, id) > before[usize::from(id)]));
 }
 
 #[test]
@@ -89,7 +108,7 @@ fn a_batch_is_paid_without_waiting_for_keelchain_to_answer() {
     let mut crew = Crew::small();
     crew.run(8);
     crew.is_answering = false;
-    assert_eq!(longest(&stream(&mut crew, 8, |_| {})), 2);
+    assert_eq!(longest(&stream(&mut crew, 8, |_| {})), 1);
     assert_eq!(crew.offers(), 8);
 }
 
@@ -133,7 +152,7 @@ fn payouts_that_a_deep_reorg_takes_are_all_in_the_next_block() {
 fn a_dead_operators_batch_loses_one_block_and_draws_no_stampede() {
     let mut crew = forty();
     crew.keep_only(|id| id % 4 != 0);
-    assert_eq!(longest(&stream(&mut crew, 40, |_| {})), 3);
+    assert_eq!(longest(&stream(&mut crew, 40, |_| {})), 2);
     println!("offers: {}", crew.offers());
     assert!(crew.offers() <= 50);
 }
@@ -143,8 +162,8 @@ fn one_live_operator_of_forty_pays_everything() {
     let mut crew = forty();
     crew.keep_only(|id| id == 30);
     let waits = stream(&mut crew, 30, |_| {});
-    assert!(longest(&waits) <= 6);
-    assert!(longest(&waits[10..]) <= 3, "once it has stood in, it goes first");
+    assert!(longest(&waits) <= 5);
+    assert!(longest(&waits[10..]) <= 2, "once it has stood in, it goes first");
 }
 
 #[test]
@@ -154,7 +173,7 @@ fn an_operator_without_the_coins_passes_and_no_block_is_lost() {
     crew.world.fund(script, coins(200));
     let id = crew.batch(coins(150));
     crew.run(7);
-    assert_eq!(crew.wait_blocks(id), 2);
+    assert_eq!(crew.wait_blocks(id), 1);
     assert_eq!(crew.count(|it| matches!(it, BridgeAction::Pass { .. })), 2);
 }
 
@@ -165,7 +184,7 @@ fn a_payout_is_bumped_when_fees_jump_tenfold() {
     crew.ticks(10);
     crew.world.keelchain.set_strangers(Strangers::new(1.2, 10.0).unwrap());
     crew.run(7);
-    assert_eq!((crew.wait_blocks(id), crew.offers(), crew.paid()), (2, 2, coins(5)));
+    assert_eq!((crew.wait_blocks(id), crew.offers(), crew.paid()), (1, 2, coins(5)));
 }
 
 #[test]
@@ -186,13 +205,13 @@ fn a_payout_pays_no_more_than_its_operators_ceiling_and_another_may_pay_more() {
     crew.policy = generous;
     crew.restart(1);
     crew.run(8);
-    assert!(crew.wait_blocks(id) <= 12);
+    assert!(crew.wait_blocks(id) <= 11);
 }
 
 #[test]
 fn a_spike_of_one_block_is_waited_out_but_lasting_high_fees_are_paid() {
     let spike = Strangers::new(1.2, 5_000.0).unwrap();
-    for (is_lasting, wait_blocks_max, fees_max) in [(false, 5, coins(1) / 10), (true, 7, coins(1))]
+    for (is_lasting, wait_blocks_max, fees_max) in [(false, 4, coins(1) / 10), (true, 6, coins(1))]
     {
         let mut crew = Crew::small();
         crew.keep_only(|id| id == 0);
@@ -224,7 +243,7 @@ fn one_honest_operator_outbids_pins_at_ten_times_the_fees() {
         }
     });
     assert_eq!(pins, 12);
-    assert!(longest(&waits) <= 6);
+    assert!(longest(&waits) <= 5);
 }
 
 #[test]
@@ -245,7 +264,7 @@ fn a_payout_that_miners_are_paid_to_leave_out_makes_up_the_difference() {
         }
         crew.world.mine(1);
     }
-    assert_eq!(crew.wait_blocks(id), 2);
+    assert_eq!(crew.wait_blocks(id), 1);
 }
 
 #[test]
@@ -270,7 +289,7 @@ fn an_evicted_payout_is_back_before_the_block_and_the_cycler_is_barred() {
         );
     }
     crew.run(7);
-    assert_eq!((crew.wait_blocks(id), crew.offers()), (3, 1));
+    assert_eq!((crew.wait_blocks(id), crew.offers()), (2, 1));
     crew.assert_in_good_standing();
 }
 
@@ -344,7 +363,7 @@ fn operators_that_keep_losing_their_memory_pay_each_batch_once() {
         crew.ticks(ticks);
         (0..4).for_each(|id| crew.restart(id));
     });
-    assert_eq!((longest(&waits), crew.offers()), (2, 24));
+    assert_eq!((longest(&waits), crew.offers()), (1, 24));
 }
 
 #[test]
@@ -354,7 +373,7 @@ fn a_wallet_of_one_coin_is_split_to_pay_many_batches_at_once() {
     let id = crew.batch(coins(2_500));
     crew.run(9);
     assert_eq!(crew.paid(), coins(2_500));
-    assert!((0..10).all(|part| crew.wait_blocks(WithdrawalId(id.0 + part)) <= 3));
+    assert!((0..10).all(|part| crew.wait_blocks(WithdrawalId(id.0 + part)) <= 2));
 }
 
 #[test]
@@ -377,8 +396,8 @@ fn a_miner_paid_to_leave_payouts_out_delays_only_the_first_few() {
         crew.world.mine(1);
     }
     let waits: Vec<_> = ids.iter().map(|id| crew.wait_blocks(*id)).collect();
-    assert!(longest(&waits) <= 7);
-    assert!(longest(&waits[8..]) <= 3);
+    assert!(longest(&waits) <= 6);
+    assert!(longest(&waits[8..]) <= 2);
 }
 
 #[test]
@@ -390,7 +409,7 @@ fn a_batch_that_a_reorg_has_made_late_does_not_wait_out_a_spike() {
     crew.world.reorg(Reorg { depth: 5, ..Reorg::default() });
     crew.world.keelchain.set_strangers(Strangers::new(1.2, 10_000.0).unwrap());
     crew.run(14);
-    assert_eq!(crew.wait_blocks(id), 8);
+    assert_eq!(crew.wait_blocks(id), 7);
 }
 
 #[test]
@@ -437,7 +456,7 @@ fn dust_in_an_operators_wallet_adds_little_to_what_it_asks_of_keelchain() {
     for value in [DUST_VALUE, Amount::from_sat(20_000)] {
         crew.world.keelchain.faucet(&vec![wallet.holding(value); 2_000]).unwrap();
     }
-    assert!(stream(&mut crew, 3, |_| {}).iter().all(|wait| *wait <= 3));
+    assert!(stream(&mut crew, 3, |_| {}).iter().all(|wait| *wait <= 2));
     let coins = Vec::from_iter(crew.operators[&0].wallet().coins());
     assert!(coins.len() <= 1_024 && coins.iter().all(|coin| coin.value > DUST_VALUE));
 }

@@ -73,11 +73,11 @@ async fn a_stream_gives_each_crossing_and_then_only_changes_and_streams_are_boun
     let mut stream = served.call(&path).await.into_body().into_data_stream();
     assert!(next_event(&mut stream).await.contains("event: deposit"));
     served.world.withdraw(coins(1));
-    for state in ["queued", "batched"] {
+    for state in ["batched", "reclaimable"] {
         served.catch_up().await;
         let event = next_event(&mut stream).await;
         assert!(event.contains("event: withdrawal") && event.contains(state), "{event}");
-        served.world.mine(1);
+        served.world.mine(18);
     }
 
     let mut others = Vec::new();

@@ -56,15 +56,15 @@ async fn one_crossing_that_nobody_serves_shows_in_the_quotes_until_the_next_is_s
     served.world.send(&payout);
     served.world.mine(1);
     let quote = served.get(QUOTE).await;
-    assert!(quote["operators_paying"] == true && quote["expected_blocks"] == 2);
+    assert!(quote["operators_paying"] == true && quote["expected_blocks"] == 1);
 }
 
 #[tokio::test]
 async fn a_queue_lengthens_the_expected_wait() {
     let mut served = Served::of(World::with(|settings| settings.batch_max = coins(5)));
-    assert_eq!(served.get(QUOTE).await["expected_blocks"], 2);
+    assert_eq!(served.get(QUOTE).await["expected_blocks"], 1);
     served.world.withdraw(coins(40));
-    assert_eq!(served.get(QUOTE).await["expected_blocks"], 6);
+    assert_eq!(served.get(QUOTE).await["expected_blocks"], 5);
 }
 
 #[tokio::test]

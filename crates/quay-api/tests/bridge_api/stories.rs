@@ -113,6 +113,8 @@ impl Teller {
 
     async fn paid_after_a_reorg(&mut self) {
         let funding = [0, 1].map(|operator| self.served.world.operator_coin(operator));
+        // The first takes a lane at once, and the other lane is kept for a full batch.
+        self.served.world.withdraw(coins(1));
         let id = self.served.world.withdraw(coins(5));
         let item = self.withdrawal(id, "queued", 0).await;
         let query = format!("amount=500000000&address={}", item["address"].as_str().unwrap());

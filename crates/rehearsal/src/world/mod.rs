@@ -173,11 +173,13 @@ impl World {
         }
     }
 
+    /// Nothing here checks signatures, and hashing a large genesis for each is slow.
+    fn network_id(&self) -> NetworkId {
+        self.played.as_ref().map_or(NetworkId([0; 32]), |_| self.genesis.network().id)
+    }
+
     pub fn request(&mut self, by: By, fee: Amount, action: Action) -> Outcome {
-        // Nothing here checks signatures, and hashing a large genesis for each is slow.
-        let network =
-            self.played.as_ref().map_or(NetworkId([0; 32]), |_| self.genesis.network().id);
-        let request = by.key().sign(network, Nonce(self.blocks), fee, action);
+        let request = by.key().sign(self.network_id(), Nonce(self.blocks), fee, action);
         let no_room = Refusal::from(BridgeRefusal::NoRoom);
         match self.state.admit(&request) {
             Err(Rejection::WouldBeRefused(refusal)) => Outcome::Refused(refusal),

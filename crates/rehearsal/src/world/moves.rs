@@ -11,6 +11,7 @@ use ledger::bridge::{
     Approval, BatchId, BridgeAction, BridgeRefusal, Deposit, LotId, Offer, Payer, PlanId,
     WithdrawalId, WithdrawalStatus,
 };
+use ledger::{Nonce, Outcome};
 
 use super::{By, World, coins};
 
@@ -98,9 +99,29 @@ impl World {
     }
 
     pub fn withdraw(&mut self, amount: Amount) -> WithdrawalId {
-        let action =
-            BridgeAction::Withdraw { script: self.user_script(), amount, fee_max: coins(1) };
-        WithdrawalId(self.ask(By::User, action).unwrap().unwrap())
+        WithdrawalId(self.ask(By::User, self.withdrawal(amount)).unwrap().unwrap())
+    }
+
+    /// Asks for all of these in one Quay block, so that they share batches.
+    pub fn withdraw_together(&mut self, amounts: &[Amount]) -> Vec<WithdrawalId> {
+        let (network, fee) = (self.network_id(), self.state.rules().fee);
+        let nonces = (self.blocks..).map(Nonce);
+        let sign = |(amount, nonce): (&Amount, _)| {
+            By::User.key().sign(network, nonce, fee, self.withdrawal(*amount).into())
+        };
+        let requests = amounts.iter().zip(nonces).map(sign).collect();
+        let outcomes = self.land(requests);
+        // Each of the world's requests has the number of its block for a nonce.
+        (1..amounts.len()).for_each(|_| _ = self.land(Vec::new()));
+        let id = |outcome| match outcome {
+            Outcome::Accepted { number } => WithdrawalId(number.unwrap()),
+            Outcome::Refused(refusal) => panic!("{refusal}"),
+        };
+        outcomes.into_iter().map(id).collect()
+    }
+
+    fn withdrawal(&self, amount: Amount) -> BridgeAction {
+        BridgeAction::Withdraw { script: self.user_script(), amount, fee_max: coins(2) }
     }
 
     pub fn status(&self, id: WithdrawalId) -> WithdrawalStatus {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bitcoin::{Amount, FeeRate, ScriptBuf};
 use graph::output::KeyOutput;
-use ledger::bridge::{ReclaimForm, WithdrawalId, WithdrawalStatus};
+use ledger::bridge::{ReclaimForm, Traffic, WithdrawalId, WithdrawalStatus};
 use ledger::{Outcome, OutputKey, keys};
 use node::Secret;
 use params::Height;
@@ -63,7 +63,8 @@ impl Users {
         let quoted = self.sight.read().quoted_rate.to_sat_per_kwu() as f64;
         let normal = self.settings().params.normal_fee_rate.to_sat_per_kwu() as f64;
         let rate = FeeRate::from_sat_per_kwu((normal * jump).max(quoted * CAP_MARGIN) as u64);
-        let fee_max = self.settings().quote(rate, &script, amount).unwrap_or_default();
+        let fee_max =
+            self.settings().quote(rate, Traffic::default(), &script, amount).unwrap_or_default();
         Order { script, amount, fee_max }
     }
 

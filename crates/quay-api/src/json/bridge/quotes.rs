@@ -16,8 +16,10 @@ use crate::bridge::ADDRESSES;
 use crate::error::ApiError;
 use crate::json::{Answer, Query, Shared};
 
-/// A payment is mined in one block, and its Sweep in the next. So is a batch cut, and then paid.
-const CROSSING_BLOCKS: u32 = 2;
+/// A payment is mined in one block, and its Sweep in the next.
+const SWEEP_BLOCKS: u32 = 2;
+/// Most withdrawals are paid in the next block.
+const PAYOUT_BLOCKS: u32 = 1;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -79,7 +81,10 @@ pub(super) async fn deposit_quote(
         minted: amount - fee,
         advance_fee: state.settings().advance_fee(Amount::from_sat(amount), 1).to_sat(),
         fee_rate: per_kilo_vbyte(state.keelchain().fee_rate),
-        expected_blocks: until_buried(params, until_mined(state, state.delays().unswept_blocks, 0)),
+        expected_blocks: until_buried(
+            params,
+            until_mined(state, state.delays().unswept_blocks.max(SWEEP_BLOCKS), 0),
+        ),
         refund_blocks: params.refund_blocks,
         operators_signing: state.are_deposits_moving(),
         following_keelchain: is_following(state),
@@ -150,13 +155,15 @@ pub(super) async fn withdrawal_quote(
     let to = asked.address.parse::<Address<_>>().and_then(|it| it.require_network(ADDRESSES));
     let script = to.map_err(|_| rejected("that is not a Keelchain address"))?.script_pubkey();
     let (amount, fee_rate) = (asked.amount, state.keelchain().fee_rate);
-    let parts = state.settings().parts(fee_rate, &script, Amount::from_sat(amount));
+    let parts =
+        state.settings().parts(fee_rate, state.traffic(), &script, Amount::from_sat(amount));
     let (parts, backlog) = (parts.map_err(refused)?, state.waiting());
     backlog.check_room(state.settings(), &script, Amount::from_sat(amount)).map_err(refused)?;
     let fee = parts.iter().map(|(_, fee)| fee.to_sat()).sum();
     let request_fee = state.rules().fee.to_sat();
     let queue_blocks = backlog.blocks_ahead(state.settings(), &script, Amount::from_sat(amount));
-    let expected_blocks = until_mined(state, state.delays().unpaid_blocks, queue_blocks);
+    let expected_blocks =
+        until_mined(state, state.delays().unpaid_blocks.max(PAYOUT_BLOCKS), queue_blocks);
     Ok(Json(WithdrawalQuote {
         amount,
         fee,
@@ -175,11 +182,8 @@ pub(super) async fn withdrawal_quote(
 }
 
 /// Work that has stood still for longer than a crossing takes is likely to stand as long again.
-fn until_mined(state: &State, stalled_blocks: u32, queue_blocks: u32) -> u32 {
-    CROSSING_BLOCKS
-        .max(stalled_blocks)
-        .saturating_add(queue_blocks)
-        .saturating_add(state.blocks_behind())
+fn until_mined(state: &State, own_blocks: u32, queue_blocks: u32) -> u32 {
+    own_blocks.saturating_add(queue_blocks).saturating_add(state.blocks_behind())
 }
 
 fn until_buried(params: &Params, mining_blocks: u32) -> u32 {

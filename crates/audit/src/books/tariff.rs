@@ -1,0 +1,44 @@
+//! The published tariff for a withdrawal's bytes, as `docs/protocol.md` states it.
+
+use bitcoin::{Amount, FeeRate};
+
+use super::room::BATCH_WITHDRAWALS;
+
+/// What a Payout has beside its users.
+const PAYOUT_VBYTES: u64 = 500;
+/// A usual block's withdrawals share this many Payouts.
+const PAYOUTS_A_BLOCK: u64 = 6;
+/// A usual block is the mean of about this many.
+const BLOCKS_AVERAGED: u64 = 8;
+
+/// The withdrawals that the fee depends on, counted in parts.
+#[derive(Default)]
+pub struct Tariff {
+    /// Since the last Keelchain block.
+    pub so_far: u64,
+    /// Before it, with each block's share falling by an eighth a block.
+    recent: u64,
+    /// Those in operators' buried Payouts, likewise.
+    pub paid: u64,
+}
+
+impl Tariff {
+    pub fn enter_keelchain_block(&mut self) {
+        self.paid -= self.paid / BLOCKS_AVERAGED;
+        self.recent -= self.recent / BLOCKS_AVERAGED;
+        self.recent += std::mem::take(&mut self.so_far);
+    }
+
+    /// The fee for one output's bytes, where operators have this many lanes.
+    pub fn fee(&self, rate: FeeRate, output_vbytes: u64, lanes: u64) -> Amount {
+        let shared = (PAYOUT_VBYTES * PAYOUTS_A_BLOCK * BLOCKS_AVERAGED)
+            .div_ceil(self.recent.min(self.paid).max(1))
+            .max(PAYOUT_VBYTES.div_ceil(BATCH_WITHDRAWALS));
+        let half_a_round = lanes * BATCH_WITHDRAWALS / 2;
+        let load = self.so_far.max(self.recent.div_ceil(BLOCKS_AVERAGED));
+        let crowded = PAYOUT_VBYTES * load.saturating_sub(half_a_round) / half_a_round;
+        let rate = FeeRate::from_sat_per_kwu(rate.to_sat_per_kwu() * 5 / 4);
+        let vbytes = output_vbytes + shared.max(crowded).min(PAYOUT_VBYTES);
+        rate.fee_vb(vbytes).unwrap_or(Amount::MAX_MONEY)
+    }
+}
