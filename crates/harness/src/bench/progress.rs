@@ -42,7 +42,8 @@ impl Progress<'_> {
             self.stage.clock.wait_until(f64::from(block) + 0.5).await;
             self.show(block);
             let tip = self.users.tip();
-            if self.is_busy() {
+            if self.is_busy() || (tip.since(busy_tip) >= QUIET_BLOCKS && self.is_claim_due().await)
+            {
                 busy_tip = tip;
             }
             if tip.since(busy_tip) >= QUIET_BLOCKS || tip.since(load_tip) >= drain_blocks {
@@ -57,6 +58,15 @@ impl Progress<'_> {
             || self.awaited_claims() > 0
             || !self.faults.is_done()
             || self.has_errand.load(Ordering::Relaxed)
+    }
+
+    /// Whether a sound operator has reserved a lot. Its Claim may not be on Keelchain yet.
+    async fn is_claim_due(&self) -> bool {
+        // A scenario may end with Quay down.
+        let holders = tokio::time::timeout(self.stage.clock.block, self.users.lot_holders()).await;
+        let (victims, mut holders) =
+            (self.faults.victims(), holders.into_iter().flatten().flatten());
+        holders.any(|id| !victims.contains(&Role::Operator.node(id.0.into())))
     }
 
     /// A sound operator must see its claim through. Any other's is waited for while it could still

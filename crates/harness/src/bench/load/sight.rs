@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use bitcoin::{Block, FeeRate, OutPoint};
-use graph::{Claimant, RosterId};
+use graph::{Claimant, OperatorId, RosterId};
 use keel_client::{Connected, Event, Follower, Mode};
-use ledger::bridge::{BlockId, Mined, Sitting, View};
+use ledger::bridge::{BlockId, LotId, LotStatus, Mined, Sitting, View};
+use ledger::keys;
 use params::Height;
 use tokio::sync::watch;
 
@@ -72,6 +73,18 @@ impl Users {
         let open = sight.view.claims().filter(|(_, claim)| is_open(claim));
         let depth = |claim: Mined| claim.height.depth_at(sight.tip());
         open.map(|(tag, claim)| OpenClaim { claimant: tag.claimant, depth: depth(claim) }).collect()
+    }
+
+    /// The operators that have a lot reserved.
+    pub async fn lot_holders(&self) -> Option<Vec<OperatorId>> {
+        let counters = self.read_rows(&[keys::counters(&())]).await?.pop()??;
+        let lots = (0..counters.lots).map(|it| keys::lots(&LotId(it)));
+        let lots = self.read_rows(&Vec::from_iter(lots)).await?.into_iter().flatten();
+        let holder = |status: &_| match status {
+            LotStatus::Reserved(held) => Some(held.operator),
+            _ => None,
+        };
+        Some(lots.filter_map(|lot| holder(&lot.status)).collect())
     }
 
     pub(super) async fn follow_keelchain(self: Arc<Self>) {
