@@ -76,6 +76,8 @@ pub enum BridgeAction {
     StoreTakeSeal { lot: LotId, seal: InputSeal },
     /// Anyone: pay these deposits' owners now, and get their mints later.
     Advance(AdvanceOffer),
+    /// An operator: make a batch of at most `most` out of a late one that nobody has offered to pay.
+    Split { batch: BatchId, most: Amount },
 }
 
 impl BridgeAction {
@@ -113,6 +115,7 @@ impl State {
             Return => self.member(from).map(drop),
             Pay { .. }
             | Pass { .. }
+            | Split { .. }
             | Release { .. }
             | Merge(_)
             | Cash(_)

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use bitcoin::{Amount, OutPoint};
 
 use super::settings::PARTS_MAX;
+use super::splits::SPLIT_COST;
 use super::{BridgeAction, LotId, Mined, Plan, PlanId, Subject};
 use crate::budget::{ARCHIVE, DERIVE, READ, WRITE};
 use crate::{AccountId, State};
@@ -42,6 +43,7 @@ impl State {
                 let each = 3 * WRITE + READ * self.latest_sitting().seats();
                 each * offer.deposits.len()
             }
+            Split { .. } => SPLIT_COST,
             Accuse { members } => READ * members.len(),
             Seat(_) | AddSeeds(_) => DERIVE,
             MakeSealKey(_) | StoreTakeSeal { .. } => DERIVE * self.rules().sequencers.len(),

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bitcoin::Amount;
 use graph::{Coin, OperatorId, RosterId};
-use params::Height;
+use params::{Height, Params};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -53,7 +53,8 @@ pub struct Batch {
     pub amount: Amount,
     /// What they pay on top.
     pub fees: Amount,
-    /// Keelchain's height when it was made. From the next block on, any operator may pay it.
+    /// Keelchain's height when it was made, or a little before for one that was split off.
+    /// From the next block on, any operator may pay it.
     pub made: Height,
     /// Who alone may pay it until then; with nobody, all may.
     pub assigned: Option<OperatorId>,
@@ -173,10 +174,15 @@ impl State {
         candidates.take_while(|id| fits(id).is_some()).collect()
     }
 
-    /// The front of the queue, if it should be a batch now.
+    /// The front of the queue, if it should be a batch now. None in it can be reclaimed, which voids
+    /// it for all, before the others have had their 2 hours.
     fn due_batch(&self, new_tip: bool, has_spare_lane: bool) -> Option<Vec<WithdrawalId>> {
         let (queued, most) = (self.queued.iter().map(|(id, _)| *id), self.settings().batch_max);
-        let batch = self.fill(queued, most, USER_BYTES_MAX);
+        let requested = |id: &_| self.withdrawals.get(id).map(|it| it.requested);
+        let first = self.queued.iter().next().and_then(|(id, _)| requested(id))?;
+        let last = first + self.params().reclaim_blocks.saturating_sub(Params::PAYOUT_BLOCKS);
+        let peers = queued.take_while(|id| requested(id) <= Some(last));
+        let batch = self.fill(peers, most, USER_BYTES_MAX);
         let rows = batch.iter().filter_map(|id| self.withdrawals.get(id));
         let is_full = batch.len() < self.queued.len()
             || rows.map(|it| it.amount).sum::<Amount>() + self.settings().withdrawal_min > most;

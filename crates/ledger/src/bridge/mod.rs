@@ -11,6 +11,7 @@
 //! | `advances` | a deposit that a lender pays before its mint |
 //! | `congestion`, `slow_start` | how many plans are signed at once |
 //! | `backlog`, `withdrawals`, `lanes`, `payouts`, `pledges` | a withdrawal, from escrow to its payout |
+//! | `splits` | a batch that no operator can afford |
 //! | `traffic` | how large a batch is, and each user's share of its cost |
 //! | `receipts`, `receipt_spends`, `lots`, `releases`, `takes`, `bonds` | an operator's credit, from its payout to its Take |
 //! | `delays` | whether crossings are moving, for quotes |
@@ -73,6 +74,7 @@ mod seal_keys;
 mod seeds;
 mod settings;
 mod slow_start;
+mod splits;
 mod step;
 mod stragglers;
 mod sweeping;

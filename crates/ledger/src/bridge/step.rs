@@ -34,6 +34,7 @@ impl Step<'_> {
             ReportClaim { operator } => self.report_claim(*operator, from),
             Pay { batch, offer } => self.approve_payout(operator()?, *batch, offer),
             Pass { batch } => self.pass(operator()?, *batch),
+            Split { batch, most } => self.split_batch(operator()?, *batch, *most),
             Release { lot, release } => self.approve_release(operator()?, *lot, release),
             Merge(merge) => self.approve_merge(operator()?, merge),
             Cash(cash) => self.approve_cash(operator()?, cash),

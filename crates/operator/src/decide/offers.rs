@@ -1,9 +1,11 @@
-//! Funding and signing this operator's offer to pay a batch, or passing the batch on.
+//! Funding and signing this operator's offer to pay a batch, or passing it on or splitting it.
+
+use std::cmp::Reverse;
 
 use bitcoin::{Amount, FeeRate, OutPoint, Txid};
 use graph::{Coin, OperatorId};
 use ledger::bridge::{Batch, BatchId, BridgeAction, FUNDING_COINS_MAX, Offer, Payer};
-use params::DUST_VALUE;
+use params::{DUST_VALUE, fee_at, scale};
 
 use super::{
     Duty, OpenBatch, Sight,
@@ -12,6 +14,10 @@ use super::{
     selection::Need,
     turn::{Outcome, Turn},
 };
+
+/// A split leaves the coins for a Payout of the largest size, at the top of the ladder of fees.
+const PAYOUT_VBYTES_MAX: u64 = 10_000;
+const TOP_BID_PERCENT: u64 = 3_600;
 
 /// This operator's best-paying approved Payout that could be mined on this branch.
 pub(super) fn best_offer<'a>(turn: &Turn<'a>, open: OpenBatch) -> Option<(Txid, &'a Offer)> {
@@ -88,6 +94,31 @@ fn leaves_enough(turn: &Turn, open: OpenBatch, funding: &[Coin], amount: Amount)
     let mut attempts = turn.sight.state.attempts_at(open.id);
     held >= amount + seeds::kept_back(turn)
         || attempts.any(|(_, it)| it.payer.offer_by(turn.keys.id).is_some())
+}
+
+/// Asks for what its idle coins can pay of the oldest batch that nobody can afford.
+pub(super) fn split(turn: &mut Turn, mut open: Vec<OpenBatch>) {
+    let (state, me) = (turn.sight.state, turn.keys.id);
+    open.retain(|it| state.is_unoffered(it.id, it.batch));
+    if open.is_empty() || turn.is_pending(|it| matches!(it, BridgeAction::Split { .. })) {
+        return;
+    }
+    open.sort_by_key(|it| it.batch.withdrawals.first().copied());
+    let most = affordable(turn, open[0]);
+    if let Some(open) = open.iter().find(|it| state.split_of(me, it.id, most).is_ok()) {
+        turn.request(BridgeAction::Split { batch: open.id, most });
+    }
+}
+
+/// The largest batch that [`make_offer`] could fund from idle coins.
+fn affordable(turn: &Turn, open: OpenBatch) -> Amount {
+    let [_, _, mut float, _] = turn.funds.for_payout(open.id);
+    float.sort_by_key(|coin| Reverse(coin.value));
+    let funding: Amount = float.iter().take(FUNDING_COINS_MAX).map(|coin| coin.value).sum();
+    let idle: Amount = turn.funds.idle().map(|coin| coin.value).sum();
+    let spare = funding.min(idle.checked_sub(seeds::kept_back(turn)).unwrap_or_default());
+    let fee = fee_at(scale(turn.patient_rate(0), TOP_BID_PERCENT), PAYOUT_VBYTES_MAX);
+    spare.checked_sub(fee + turn.sight.state.settings().baton_value).unwrap_or_default()
 }
 
 /// Hands a batch on, if it is this operator's alone and so would otherwise lose a block.

@@ -13,5 +13,6 @@ mod rolls;
 mod second_graphs;
 mod seeds;
 mod snapshots;
+mod splits;
 mod takes;
 mod trust;

@@ -109,6 +109,7 @@ fn of_action(action: &BridgeAction) -> Option<&'static str> {
     Some(match action {
         BridgeAction::Merge(it) if it.to != it.operator => "quay: an heir sends its old key credit",
         BridgeAction::Pass { .. } => "quay: a batch is passed on",
+        BridgeAction::Split { .. } => "quay: a batch is split",
         BridgeAction::AddSeeds(_) => "quay: seeds are added",
         BridgeAction::Accuse { .. } => "quay: an accusation",
         BridgeAction::Return => "quay: a return from the bench",

@@ -217,6 +217,7 @@ impl Operator {
         }
         if is_fronting && sight.is_current() {
             report("chores", self.chores.run(turn));
+            offers::split(turn, self.to_pay(sight));
             if sight.state.may_return(Member::Operator(self.keys.id))
                 && !sight.pending.contains(&BridgeAction::Return)
             {
@@ -246,6 +247,7 @@ fn is_of_a_round(action: &BridgeAction) -> bool {
             | BridgeAction::Merge(_)
             | BridgeAction::Cash(_)
             | BridgeAction::SetAside(_)
+            | BridgeAction::Split { .. }
             | BridgeAction::OpenAddress { .. }
     )
 }
