@@ -16,6 +16,8 @@ pub struct Policy {
     pub coins: u64,
     /// A lot is claimed only if it is worth this many times the fees of claiming it.
     pub lot_per_fee: u64,
+    /// How long credit may wait for a lot before it is cashed for a balance on Quay.
+    pub idle_credit_blocks: u32,
     /// The most that one Payout pays the miner. If that isn't enough, its batch is left to others.
     #[serde(rename = "payout_fee_max_units")]
     pub payout_fee_max: Amount,
@@ -52,6 +54,7 @@ impl Default for Policy {
             stagger_ms: 200,
             coins: 32,
             lot_per_fee: 10_000,
+            idle_credit_blocks: 144,
             payout_fee_max: Amount::ONE_BTC,
             bump_max_percent: 10,
             bump_max: Amount::from_int_btc(2),

@@ -25,7 +25,7 @@ pub struct Receipt {
     pub value: Amount,
     /// What it is worth on Quay.
     pub credit: Amount,
-    /// The block that made it.
+    /// The block that made it, or the oldest of the receipts that were merged into it.
     pub mined: Height,
     /// Why it can't be merged or cashed, if it can't.
     pub hold: Option<Hold>,
@@ -135,10 +135,12 @@ impl Step<'_> {
             return self.emit(BridgeEvent::Forfeited { operator, receipt: outpoint, amount });
         };
         let spent = spend.receipts().iter();
+        let rows = spent.clone().filter_map(|coin| self.receipts.get(&(operator, coin.outpoint)));
+        let oldest = rows.map(|it| it.mined).min().unwrap_or(by.height);
         let credit = spent.map(|coin| self.remove_receipt(operator, coin.outpoint)).sum();
         match spend {
             ReceiptSpend::Merge { merge, merged } => {
-                self.add_receipt(merge.to, merged, credit, by.height);
+                self.add_receipt(merge.to, merged, credit, oldest);
             }
             ReceiptSpend::Cash(_) => self.pay_on_quay(operator, credit),
             ReceiptSpend::Release { lot, price, change, .. } => {

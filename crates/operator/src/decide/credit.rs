@@ -5,6 +5,7 @@ use std::cmp::Reverse;
 use bitcoin::Amount;
 use graph::{Coin, Release};
 use ledger::bridge::{BridgeAction, Lot, LotId, Stragglers};
+use params::fee_at;
 
 use super::{
     fees::LEISURELY,
@@ -13,11 +14,17 @@ use super::{
     turn::Turn,
 };
 
+/// A Cash of one receipt, with a coin for its fee.
+const CASH_VBYTES: u64 = 169;
+/// Idle credit is cashed only if it is worth this many times that.
+const CREDIT_PER_FEE: u64 = 100;
+
 /// A free receipt and what it is worth on Quay.
 type Credit = (Coin, Amount);
 
 /// Asks for one more lot if the free receipts pay for one, or sends them to the earlier key that
-/// can. Otherwise it merges them if they are too many for one Release.
+/// can. Otherwise it cashes them if they have waited too long, or merges them if they are too many
+/// for one Release.
 pub(super) fn spend(turn: &mut Turn) {
     use BridgeAction::{Cash, Merge, Release};
     if turn.is_pending(|it| matches!(it, Release { .. } | Merge(_) | Cash(_))) {
@@ -45,7 +52,11 @@ pub(super) fn spend(turn: &mut Turn) {
     }
     let fit = graph::Release::coins_max(turn.context()) - 1;
     let reach = total(&free[..fit.min(free.len())]);
-    match lots::choose(turn, reach).filter(|it| it.cost <= reach) {
+    let choice = lots::choose(turn, reach);
+    if choice.is_none() && has_waited_too_long(turn, total(&free)) {
+        return merges::ask(turn, Goal::Cash, first(RECEIPTS_MAX));
+    }
+    match choice.filter(|it| it.cost <= reach) {
         Some(it) if it.claimant == me => reserve(turn, it.lot, &free, fit),
         Some(it) => merges::ask(turn, Goal::Merge(it.claimant), first(enough(&free, it.cost))),
         None if free.len() > fit => merges::ask(turn, goal, first(RECEIPTS_MAX)),
@@ -55,6 +66,20 @@ pub(super) fn spend(turn: &mut Turn) {
 
 fn total(receipts: &[Credit]) -> Amount {
     receipts.iter().map(|(_, credit)| *credit).sum()
+}
+
+/// Whether credit that pays for no lot should be cashed. See `journal/small-credit.md`.
+///
+/// Only claims bring coins out of the vault, and cashed credit makes none. So the wallet must still be
+/// able to front a whole lot, and the account must not hold one already.
+fn has_waited_too_long(turn: &Turn, credit: Amount) -> bool {
+    let (state, me) = (turn.sight.state, turn.keys.id);
+    let (lot_max, fee) = (state.params().lot_max, fee_at(turn.going_rate(), CASH_VBYTES));
+    let mut free = state.receipts_of(me).filter(|(_, it)| it.is_free());
+    free.any(|(_, it)| state.tip().since(it.mined) >= turn.policy.idle_credit_blocks)
+        && credit / CREDIT_PER_FEE >= fee
+        && turn.wallet.balance() >= lot_max + state.settings().batch_max
+        && state.operators.get(&me).is_some_and(|it| state.balance(&it.account) < lot_max)
 }
 
 /// A key that has given up its seat keeps its credit only while it has a use for it.

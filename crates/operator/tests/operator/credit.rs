@@ -73,3 +73,59 @@ fn an_operator_that_a_rogue_seal_has_stopped_still_claims_what_it_earned_before(
     assert!(crew.operators[&0].breach().is_some());
     assert_eq!(crew.world.state.lots.len(), 1);
 }
+
+/// The wait for a lot, and then for a Cash to be mined and buried.
+const SMALL_CREDIT_BLOCKS: u32 = 144 + 6;
+
+/// Operator 0, alone, has just had a Payout of `amount` mined, on a bridge of full lots.
+fn having_fronted(amount: Amount, wallet: Amount) -> Crew {
+    let mut crew = Crew::new(4, 0, vec![coins(500); 4], wallet);
+    crew.keep_only(|id| id == 0);
+    crew.batch(amount);
+    crew.run(1);
+    assert_eq!(crew.paid(), amount);
+    crew
+}
+
+fn cashed(crew: &Crew) -> Amount {
+    crew.world.balance(By::Operator(0))
+}
+
+#[test]
+fn one_coin_of_credit_on_a_quiet_bridge_comes_back_in_a_day_and_takes_no_lot_or_seed() {
+    let mut crew = having_fronted(coins(1), coins(1_000));
+    crew.run(143);
+    let (credit, lots) = (crew.world.credit(0), crew.world.state.next_numbers().lots);
+    assert!(credit > coins(1) && cashed(&crew) == Amount::ZERO);
+    for _ in 143..SMALL_CREDIT_BLOCKS {
+        crew.restart(0);
+        crew.run(1);
+    }
+    assert_eq!((cashed(&crew), crew.world.credit(0)), (credit, Amount::ZERO));
+    assert_eq!(crew.world.state.next_numbers().lots, lots);
+    assert_eq!(crew.count(|it| matches!(it, BridgeAction::Cash(_))), 1);
+}
+
+#[test]
+fn a_trickle_of_payouts_and_their_merges_do_not_start_the_wait_again() {
+    let mut crew = having_fronted(coins(1), coins(1_000));
+    // A Merge may be under way when the day is over.
+    for _ in 0..SMALL_CREDIT_BLOCKS + 6 {
+        crew.batch(coins(1) / 100);
+    }
+    assert!(crew.count(|it| matches!(it, BridgeAction::Merge(_))) > 0);
+    assert!(cashed(&crew) > coins(2));
+}
+
+#[test]
+fn credit_is_kept_if_it_is_dust_or_cashing_could_leave_the_operator_unable_to_earn_a_lot() {
+    let mut unwithdrawn = having_fronted(coins(1), coins(1_000));
+    let account = unwithdrawn.world.seat(0).account;
+    let gift = ledger::Action::Transfer { to: account, amount: coins(500) };
+    unwithdrawn.world.request(By::User, unwithdrawn.world.state.rules().fee, gift);
+    let dust = having_fronted(coins(1) / 1_000, coins(1_000));
+    for mut crew in [dust, having_fronted(coins(1), coins(700)), unwithdrawn] {
+        crew.run(SMALL_CREDIT_BLOCKS + 6);
+        assert!(crew.world.credit(0) > Amount::ZERO);
+    }
+}
