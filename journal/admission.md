@@ -95,7 +95,7 @@ Operators now have seven eighths of their coins out. What remains is a real shor
 
 - **The pace is hindsight.** A burst that fills 6 rounds just as the operators dwindle to one, which is then pinned, would be late (reasoned).
 - **Operators that pay only 2 or 3 batches a block look like none**, so the limit comes and goes. That is the likely reason why withdrawals still timed out at 400 coins.
-- **A batch is cut without regard to what operators hold.** With 60 coins each, in `thin-operators`, most withdrawals time out, and nobody is turned away.
+- **A batch is cut without regard to what operators hold.** With 60 coins each, in `thin-operators`, most withdrawals time out, and nobody is turned away. Operators now [split a late batch](splitting-a-batch.md).
 - **What was confirmed while nobody paid** may be more than returning operators can clear in 12 blocks. It can be reclaimed.
 - **If the operators die with the queue full, the door stays shut for 6 or 7 blocks.** Cheats that go on paying half a round an hour can keep it shut behind a queue that they never clear, but any live operator could veto an Escape anyway.
 - **The simulation's seeds hardly overload the lanes.** It now excuses a long queue only if that grew while nobody paid, and 1,500 seeds pass, but 1,000 also pass with the limit taken out.

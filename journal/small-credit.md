@@ -1,0 +1,37 @@
+# Small credit
+
+## The problem
+
+Coins leave the vault only as whole lots. In an independent review an operator on a quiet bridge fronted one coin, and was still owed it 390 blocks later, since no lot was that small.
+Nothing bounded the wait.
+
+## Options
+
+All reasoned.
+
+| option | why, or why not |
+| --- | --- |
+| Roll a lot into two, one of them the size of the credit | It is the only way to repay the coin out of the vault. But every signer of the old lot must help, so it bounds nothing. Each new lot takes a seed from every operator, and any operator could order them: the harm that [rationing small lots](small-lots.md) ended. |
+| The operator deposits that much, and claims the lot that it makes | It ends with the same balance on Quay as a Cash gives, for ten times the bytes and 41 seeds. |
+| Cash it, and withdraw the balance at once | Another operator fronts that, and is then owed the coin. The debt would go round for ever, and pay two miners' fees each time. |
+| **Cash it after a day** | Chosen. It needs no signer, lot or seed, and is one of the spends that [the rule for credit](credit.md) already has. |
+
+## The bound
+
+An operator whose credit pays for no lot cashes it once a receipt is `idle_credit_blocks` old: 144 by default. So **it has the coins on Quay 150 blocks after its Payout**, or 156 if a Merge was under way, and later by any blocks that the Cash waits to be mined.
+A Merge passes on the age of its oldest receipt, or a trickle of Payouts would start the wait again and again. A claim does start it again, for the change.
+
+The balance can be spent on Quay. `ferry operator withdraw` brings it back to the wallet, and is best left until there is a lot's worth, which the operator that pays it can then claim.
+
+    cargo test --release -p operator --test operator credit::
+
+## When it keeps the credit
+
+Cashed credit never becomes a claim. If operators cashed without limit and nobody withdrew, their wallets would run dry with the vault untouched. So the bound doesn't hold:
+
+- while the wallet has under 750 coins, a lot and a batch. Such an operator needs all of its credit to reach a lot;
+- while the key's account on Quay holds a lot's worth, 500 coins, until its owner withdraws that;
+- while it is saving for [a lot that never rolls](lots-that-never-roll.md);
+- for credit under 100 times the Cash's fee, which is 0.0017 coin at the normal rate.
+
+`ferry operator cash` cashes it at any time.
