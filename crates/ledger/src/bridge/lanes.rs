@@ -187,7 +187,19 @@ impl State {
         let is_full = batch.len() < self.queued.len()
             || rows.map(|it| it.amount).sum::<Amount>() + self.settings().withdrawal_min > most;
         let is_enough = has_spare_lane && batch.len() >= self.traffic().batch_withdrawals();
-        (!batch.is_empty() && (new_tip || is_full || is_enough)).then_some(batch)
+        let is_due = new_tip || is_full || (is_enough && self.are_operators_keeping_up());
+        (is_due && !batch.is_empty()).then_some(batch)
+    }
+
+    /// Whether every unmined batch has an offer, and has missed one block at most. Each Payout ties
+    /// up a coin for a block, so more batches would only queue behind operators that have few coins.
+    fn are_operators_keeping_up(&self) -> bool {
+        let last = self.operators_lanes().filter_map(|lane| lane.batches.last());
+        last.filter_map(|id| Some((*id, self.batches.get(id)?))).all(|(id, batch)| {
+            batch.mined.is_some()
+                || batch.withdrawals.is_empty()
+                || (self.tip().since(batch.made) <= 1 && self.attempts_at(id).next().is_some())
+        })
     }
 
     /// The next operator after `after` that is likely to pay.

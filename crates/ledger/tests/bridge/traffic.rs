@@ -1,6 +1,7 @@
 //! When batches are cut, and what their withdrawals pay.
 
-use bitcoin::Amount;
+use bitcoin::{Amount, OutPoint};
+use graph::Coin;
 use ledger::bridge::{BridgeAction, BridgeRefusal, WithdrawalId, WithdrawalStatus};
 use ledger::codec;
 use rehearsal::{
@@ -39,9 +40,17 @@ fn quote(world: &World, amount: Amount) -> Amount {
     state.settings().quote(rate, state.traffic(), &script, amount).unwrap()
 }
 
-/// Asks for withdrawals one at a time, with no Keelchain block between them.
-fn trickle(world: &mut World, count: usize) -> Vec<WithdrawalId> {
-    (0..count).map(|_| world.withdraw(LEAST)).collect()
+/// Asks for withdrawals one at a time, with no Keelchain block between them. Each batch gets an
+/// offer at once, which is never sent.
+fn trickle(world: &mut World, count: usize) {
+    for _ in 0..count {
+        let id = world.withdraw(LEAST);
+        if let WithdrawalStatus::Batched(batch) = world.status(id) {
+            let operator = world.state.batches.get(&batch).unwrap().assigned.unwrap();
+            let outpoint = OutPoint { vout: batch.0 as u32, ..OutPoint::null() };
+            world.payout(operator.0, batch, Coin { outpoint, value: coins(1) }).unwrap();
+        }
+    }
 }
 
 #[test]
@@ -82,10 +91,21 @@ fn tiny_withdrawals_waste_half_of_the_lanes_at_most_and_pay_for_each() {
 }
 
 #[test]
+fn no_batch_is_cut_early_while_another_has_no_offer_or_has_missed_two_blocks() {
+    let (mut unoffered, mut unsent) = (idle(), idle());
+    unoffered.withdraw(LEAST);
+    trickle(&mut unsent, 1);
+    unsent.mine(2);
+    for mut world in [unoffered, unsent] {
+        let id = world.withdraw(LEAST);
+        assert_eq!(world.status(id), WithdrawalStatus::Queued);
+    }
+}
+
+#[test]
 fn the_room_that_an_early_batch_left_unused_is_not_promised_to_later_withdrawals() {
     let mut world = idle();
-    world.withdraw(LEAST);
-    world.withdraw(LEAST);
+    trickle(&mut world, 2);
     let (settings, backlog) = (world.state.settings(), world.state.waiting());
     assert_eq!(backlog.withdrawal_room(settings), settings.batch_max * (6 * ROUND as u64 - 2));
 }

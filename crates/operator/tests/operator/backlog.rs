@@ -88,7 +88,11 @@ fn a_burst_of_six_rounds_is_taken_and_the_next_withdrawal_costs_nothing_until_it
 fn a_full_burst_behind_tiny_withdrawals_on_a_quiet_bridge_is_paid_in_time_through_a_reorg() {
     let mut crew = rich();
     crew.run(12);
-    let mut all: Vec<_> = (0..40).map(|_| crew.world.withdraw(coins(1) / 10_000)).collect();
+    let mut all = Vec::new();
+    for _ in 0..40 {
+        all.push(crew.world.withdraw(coins(1) / 10_000));
+        crew.ticks(2);
+    }
     all.extend((0..6 * ROUND).map_while(|_| ask_for(&mut crew, PART).ok()));
     assert_eq!(all.len(), 40 + 6 * ROUND - ROUND.div_ceil(2));
     crew.run(5);

@@ -92,7 +92,10 @@ fn on_a_busier_day_fees_fall_and_most_are_still_paid_in_the_next_block_at_a_prof
     let (before, least, mut ids) =
         ([0, 1, 2, 3].map(|id| worth(&crew, id)), coins(1) / 10_000, vec![]);
     for _ in 0..30 {
-        ids.extend((0..32).map(|_| crew.world.withdraw(least)));
+        for _ in 0..32 {
+            ids.push(crew.world.withdraw(least));
+            crew.ticks(2);
+        }
         crew.run(1);
     }
     crew.run(7);
@@ -101,6 +104,22 @@ fn on_a_busier_day_fees_fall_and_most_are_still_paid_in_the_next_block_at_a_prof
     let prompt = ids[ids.len() - 320..].iter().filter(|id| crew.wait_blocks(**id) == 1);
     assert!(prompt.count() >= 256);
     assert!((0..4).all(|id| worth(&crew, id) > before[usize::from(id)]));
+}
+
+#[test]
+fn a_lone_operator_with_one_coin_is_not_given_more_batches_than_it_can_pay() {
+    let mut crew = Crew::new(4, 0, vec![coins(500); 4], coins(60));
+    crew.keep_only(|id| id == 0);
+    let mut ids = Vec::new();
+    for _ in 0..20 {
+        for _ in 0..10 {
+            ids.push(crew.world.withdraw(coins(1) / 100));
+            crew.ticks(2);
+        }
+        crew.world.mine(1);
+    }
+    crew.run(12);
+    assert!(longest(&Vec::from_iter(ids.iter().map(|id| crew.wait_blocks(*id)))) <= 5);
 }
 
 #[test]
