@@ -36,7 +36,8 @@ Inflating the usual block gives the old behaviour, until the mean has decayed.
 Bytes are charged at a quarter over the going rate, so a batch that is cut between blocks pays for itself even if all its withdrawals are the smallest. Bytes used to bring operators half of their income, so their share rose from 100 millionths to 185.
 At the peak a withdrawal under 0.64 coin now pays less, and a larger one pays more (derived).
 
-The discount counts only withdrawals that operators went on to pay. We first counted all that were asked for. But with the operators gone, a stranger could then keep every fee too low to [pay its way out of the harbour](harbour-fees.md), and reclaim its own.
+There is no discount once withdrawals have waited over 12 blocks with no Payout buried. With the operators gone, a stranger could otherwise keep every fee too low to [pay its way out of the harbour](harbour-fees.md), and reclaim its own.
+We first counted only withdrawals that had been paid. That made the first 7 blocks of every rush dear, and raised the median fee of a 60-block peak from 4,404 units to 5,175.
 
 ### What a flood costs
 

@@ -10,6 +10,8 @@ const PAYOUT_VBYTES: u64 = 500;
 const PAYOUTS_A_BLOCK: u64 = 6;
 /// A usual block is the mean of about this many.
 const BLOCKS_AVERAGED: u64 = 8;
+/// After this many blocks with no Payout buried, nothing is shared.
+const UNPAID_BLOCKS_MAX: u64 = 12;
 
 /// The withdrawals that the fee depends on, counted in parts.
 #[derive(Default)]
@@ -18,13 +20,13 @@ pub struct Tariff {
     pub so_far: u64,
     /// Before it, with each block's share falling by an eighth a block.
     recent: u64,
-    /// Those in operators' buried Payouts, likewise.
-    pub paid: u64,
+    /// Blocks since the first withdrawal after the last buried Payout.
+    pub unpaid_blocks: u64,
 }
 
 impl Tariff {
     pub fn enter_keelchain_block(&mut self) {
-        self.paid -= self.paid / BLOCKS_AVERAGED;
+        self.unpaid_blocks += u64::from(self.unpaid_blocks + self.so_far > 0);
         self.recent -= self.recent / BLOCKS_AVERAGED;
         self.recent += std::mem::take(&mut self.so_far);
     }
@@ -32,7 +34,7 @@ impl Tariff {
     /// The fee for one output's bytes, where operators have this many lanes.
     pub fn fee(&self, rate: FeeRate, output_vbytes: u64, lanes: u64) -> Amount {
         let shared = (PAYOUT_VBYTES * PAYOUTS_A_BLOCK * BLOCKS_AVERAGED)
-            .div_ceil(self.recent.min(self.paid).max(1))
+            .div_ceil(if self.unpaid_blocks > UNPAID_BLOCKS_MAX { 1 } else { self.recent.max(1) })
             .max(PAYOUT_VBYTES.div_ceil(BATCH_WITHDRAWALS));
         let half_a_round = lanes * BATCH_WITHDRAWALS / 2;
         let load = self.so_far.max(self.recent.div_ceil(BLOCKS_AVERAGED));

@@ -140,7 +140,9 @@ impl Books<'_> {
             if part.asked_back_at.is_some() {
                 self.accounts.change(part.account).due -= amount + fee;
             }
-            self.tariff.paid += u64::from(matches!(self.chain[payout].kind, Kind::Payout(_)));
+            if let Kind::Payout(_) = self.chain[payout].kind {
+                self.tariff.unpaid_blocks = 0;
+            }
             if let Some(operator) = operator {
                 self.accounts.change(operator).due += amount + fee;
             } else {

@@ -239,7 +239,7 @@ impl Step<'_> {
             Payer::Operator(operator, offer) => {
                 let outpoint = OutPoint::new(by.txid, Payout::RECEIPT_VOUT);
                 let receipt = Coin { outpoint, value: offer.receipt_value };
-                self.add_paid_traffic(batch.withdrawals.len());
+                self.note_paid_traffic();
                 self.credit_payout(operator, receipt, batch.amount + batch.fees, by.height);
             }
         }

@@ -1,6 +1,7 @@
 //! How many withdrawals come between two Keelchain blocks, which sets both the size of a batch and
 //! each user's share of its Payout. `journal/next-block.md` says how the numbers were chosen.
 
+use params::Params;
 use serde::{Deserialize, Serialize};
 
 use super::lanes::BATCH_WITHDRAWALS;
@@ -21,8 +22,8 @@ pub struct Traffic {
     so_far: u64,
     /// Those before it, less an eighth with each block. That is eight usual blocks' worth.
     recent: u64,
-    /// The same sum for the withdrawals of operators' buried Payouts.
-    paid: u64,
+    /// Blocks since the first withdrawal that no operator's buried Payout has followed.
+    unpaid_blocks: u32,
     /// How many the lanes can pay in a block.
     capacity: u64,
 }
@@ -39,13 +40,15 @@ impl Traffic {
 
     /// A withdrawal's share of the bytes that its Payout has beside its users.
     ///
-    /// Only what operators go on to pay lowers it, since a withdrawal that is reclaimed costs nothing.
+    /// It is all of them while no operator pays, since withdrawals that are reclaimed cost nothing.
     /// From half of the lanes' capacity it rises, and at capacity each pays for a whole Payout. Or a
     /// flood could fill the lanes for the price of its outputs.
     pub(super) fn shared_vbytes(self) -> u64 {
         let (whole, half) = (PAYOUT_OVERHEAD_VBYTES, (self.capacity / 2).max(1));
-        let sharing = self.recent.min(self.paid).max(1);
-        let usual = (whole * BATCHES_A_BLOCK * BLOCKS_AVERAGED).div_ceil(sharing);
+        if self.unpaid_blocks > Params::PAYOUT_BLOCKS.into() {
+            return whole;
+        }
+        let usual = (whole * BATCHES_A_BLOCK * BLOCKS_AVERAGED).div_ceil(self.recent.max(1));
         let crowded = whole.saturating_mul(self.expected().saturating_sub(half)) / half;
         usual.max(crowded).clamp(whole.div_ceil(BATCH_WITHDRAWALS as u64), whole)
     }
@@ -66,14 +69,15 @@ impl State {
         self.traffic.upsert((), |it| it.so_far += withdrawals as u64);
     }
 
-    pub(super) fn add_paid_traffic(&mut self, withdrawals: usize) {
-        self.traffic.upsert((), |it| it.paid += withdrawals as u64);
+    /// Notes that an operator's Payout to users is buried.
+    pub(super) fn note_paid_traffic(&mut self) {
+        self.traffic.upsert((), |it| it.unpaid_blocks = 0);
     }
 
     /// Notes that a higher Keelchain block has come.
     pub(super) fn age_traffic(&mut self) {
         self.traffic.upsert((), |it| {
-            it.paid -= it.paid / BLOCKS_AVERAGED;
+            it.unpaid_blocks += u32::from(it.unpaid_blocks > 0 || it.so_far > 0);
             it.recent = it.recent - it.recent / BLOCKS_AVERAGED + std::mem::take(&mut it.so_far);
         });
     }

@@ -23,9 +23,10 @@ fn idle() -> World {
 
 /// A bridge whose operators have long been paying this many withdrawals in each block.
 fn used_to(withdrawals: usize) -> World {
-    let (mut world, sum) = (idle(), 8 * withdrawals);
-    let (so_far, recent, paid, capacity) = (0_usize, sum, sum, 209 * ROUND);
-    let traffic = codec::decode(&codec::encode(&(so_far, recent, paid, capacity))).unwrap();
+    let mut world = idle();
+    let (so_far, recent, unpaid_blocks, capacity) = (0_usize, 8 * withdrawals, 0_u32, 209 * ROUND);
+    let traffic =
+        codec::decode(&codec::encode(&(so_far, recent, unpaid_blocks, capacity))).unwrap();
     world.state.traffic.insert((), traffic);
     world
 }
@@ -162,11 +163,13 @@ fn no_mix_of_small_and_large_withdrawals_fills_every_lane_cheaply() {
 }
 
 #[test]
-fn withdrawals_that_nobody_pays_lower_no_fee() {
+fn withdrawals_lower_no_fee_once_nobody_has_paid_for_2_hours() {
     let mut world = idle();
-    for _ in 0..8 {
+    for _ in 0..13 {
         world.withdraw_together(&[LEAST; 100]);
         world.mine(1);
     }
     assert_eq!(quote(&world, LEAST), WHOLE_FEE);
+    world.earn(0, coins(1));
+    assert!(quote(&world, LEAST) < WHOLE_FEE / 2);
 }
