@@ -56,12 +56,14 @@ impl State {
     /// Whether `member` is accused and has served its time, so that it should ask to return.
     pub fn may_return(&self, member: Member) -> bool {
         let absence = self.absences.get(&member);
-        absence.is_some_and(|it| !it.accusers.is_empty() && self.end_of_stay(it) <= self.tip())
+        absence
+            .is_some_and(|it| !it.accusers.is_empty() && self.end_of_stay(member, it) <= self.tip())
     }
 
-    /// The bench is there to keep deposits moving. If it stops them, it lasts one block.
-    fn end_of_stay(&self, absence: &Absence) -> Height {
-        if self.bench_stops_plans() {
+    /// The bench is there to keep deposits moving. If it stops them, or payouts, it lasts one block.
+    fn end_of_stay(&self, member: Member, absence: &Absence) -> Height {
+        let seals = matches!(member, Member::Sequencer(_));
+        if self.bench_stops_plans() || (seals && self.bench_stops_batches()) {
             absence.until.min(absence.since + 1u32)
         } else {
             absence.until
@@ -166,7 +168,7 @@ impl Step<'_> {
     pub(super) fn leave_bench(&mut self, member: Member) -> Result<(), BridgeRefusal> {
         let absence = self.absences.get(&member).filter(|absence| !absence.accusers.is_empty());
         let absence = absence.ok_or(BridgeRefusal::AlreadyDone)?;
-        self.wait_for(self.end_of_stay(absence))?;
+        self.wait_for(self.end_of_stay(member, absence))?;
         let is_confirmed = absence.past_accusers.len() > self.cheats_max();
         // Stays that are cut short can come in every block, so they would soon double to days.
         let is_served = self.tip() >= absence.since + absence.stay_blocks();

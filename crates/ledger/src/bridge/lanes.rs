@@ -131,6 +131,13 @@ impl State {
         free.into_iter().map(|(_, id)| id).collect()
     }
 
+    /// Whether withdrawals wait only because each free lane's old seal needs a benched sequencer.
+    pub(super) fn bench_stops_batches(&self) -> bool {
+        !self.queued.is_empty()
+            && self.operators_lanes().any(|lane| self.is_free(lane))
+            && self.free_lanes().is_empty()
+    }
+
     /// The baton that a lane's batches leave, once they are all mined.
     pub(super) fn last_baton(&self, lane: &Lane) -> Option<Coin> {
         self.baton_after(lane, lane.batches.iter())

@@ -226,6 +226,23 @@ fn the_last_open_lane_is_not_voided_ahead_of_a_queued_withdrawal() {
     assert!(matches!(world.status(withdrawal), WithdrawalStatus::Batched(_)));
 }
 
+/// The cause of a late withdrawal in a simulated run.
+#[test]
+fn a_sequencer_that_every_lanes_old_seal_needs_may_leave_the_bench_after_one_block() {
+    let (mut world, member) = (World::new(), Member::Sequencer(SequencerIndex(3)));
+    world.replace(0).unwrap();
+    for accuser in 1..3 {
+        world.ask(By::Sequencer(accuser), BridgeAction::Accuse { members: vec![member] }).unwrap();
+    }
+    world.state.absences.update(&member, |it| it.until = it.since + 100u32);
+    world.mine(1);
+    assert!(!world.state.may_return(member));
+    let withdrawal = world.withdraw(coins(5));
+    world.ask(By::Sequencer(3), BridgeAction::Return).unwrap();
+    world.mine(1);
+    assert!(matches!(world.status(withdrawal), WithdrawalStatus::Batched(_)));
+}
+
 #[test]
 fn a_withdrawal_stays_queued_while_the_old_seal_cant_move_a_baton() {
     let mut world = World::new();
