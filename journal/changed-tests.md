@@ -92,7 +92,7 @@ When [the door's rule for overload changed](no-cliff.md#the-door):
 
 When [batches stopped waiting for a block](next-block.md):
 
-- `Crew::batch` runs its block before it asks, where it ran it after. So the batch is as fresh as it was, and each exact wait or limit in the operator's `payouts::` is one block less.
+- `Crew::batch` runs its block before it asks, where it ran it after. So the batch is as fresh as it was, and the waits and limits in the operator's `payouts::` are one block less. A lone operator's limit of 3 stays. `payouts_that_a_deep_reorg_takes_…` asks at the end of each block, so that its last withdrawal has a batch before the reorg.
 - Two ledger tests that need two withdrawals in one batch ask for them in one Quay block. `others_may_pay_a_block_later_…` no longer mines a block to get its batch, and `batons_leave_the_old_seal_…` withdraws after the handover, as its name says.
 - `with_no_operator_a_full_backlog_…` floods for 6 blocks and not 7, since the silence shows a block sooner.
 - `quay_halted_mints_and_payouts_wait_…` doesn't check solvency during the halt. Its operator now sees a batch, and its offers run on a state that has not heard of its Take. The check is on again once Quay has caught up.

@@ -60,5 +60,6 @@ RESULTS
 
 - **The batch that a block cuts can be too small for its fee**, when one or two small withdrawals are left over. It loses 6,000 units at most, once a block, and its operator also gets the batches that follow.
 - **Cheats' offers that are never sent can still leave 16 small batches waiting.** A lone honest operator needs three coins to clear those within the 2 hours, and splits its wallet that far from about 400 coins (reasoned).
+- **While most operators are dead, batches are cut as before**, since the one that is assigned makes no offer. A lone operator pays in 3 blocks.
 - **When traffic falls suddenly, withdrawals wait two blocks again** until the mean has followed: 13 blocks for each sixfold fall (derived).
 - **A wallet that signs for exactly the quoted fee can be refused** if a block comes first, since that can raise the fee by a seventh. Ours allow a quarter.

@@ -151,7 +151,11 @@ fn payouts_that_a_deep_reorg_takes_are_all_in_the_next_block() {
         let mut crew = Crew::new(4, 0, vec![coins(100); 12], coins(wallet_coins));
         crew.keep_only(|id| id == 0);
         crew.run(12);
-        (0..8).for_each(|_| _ = crew.batch(coins(1)));
+        for _ in 0..8 {
+            crew.work();
+            crew.world.withdraw(coins(1));
+            crew.world.mine(1);
+        }
         let unmined = |crew: &Crew| {
             let batches = crew.world.state.batches.iter();
             Vec::from_iter(batches.filter(|(_, it)| it.mined.is_none()).map(|(id, _)| *id))
@@ -182,7 +186,7 @@ fn one_live_operator_of_forty_pays_everything() {
     crew.keep_only(|id| id == 30);
     let waits = stream(&mut crew, 30, |_| {});
     assert!(longest(&waits) <= 5);
-    assert!(longest(&waits[10..]) <= 2, "once it has stood in, it goes first");
+    assert!(longest(&waits[10..]) <= 3, "once it has stood in, it goes first");
 }
 
 #[test]
