@@ -31,8 +31,10 @@ A batch now holds only withdrawals that were asked for within 6 blocks of its fi
 
     cargo test --release -p operator --test operator splits::
 
+In `thin-operators`, operators now pay 362 of 867 withdrawals, where they paid 158 (measured, one run each). They end most blocks with under 4 coins each, but for what they keep for seeds.
+
 ## What is left
 
 - **A cheat can stop a split** by making an offer that it never sends. A small withdrawal is then as late as before, if every honest operator is too poor for its batch.
 - **A cheat can split a batch that nobody has offered to pay for 4 blocks.** If every lane is busy then, operators that come back lose up to one round.
-- **An operator doesn't front the coins that it keeps for seeds**, which are about 7 while its stock of the largest is low. The checkers count those as coins that it has.
+- **An operator doesn't front the coins that it keeps for seeds**, which are about 7 while its stock of the largest is low. The checkers count those as coins that it has. In the run above one sat on 8.1 coins while 0.15 went unpaid, so the same failure can still be reported if a run ends with a small withdrawal alone.
