@@ -59,9 +59,9 @@ Each figure is from one run on seed 1, on an 8-core machine of its own.
 | | paid in the next block | wait: mean, p99 | vbytes a crossing | median fee, units | operators' income, coins | most coins fronted |
 | --- | ---: | --- | ---: | ---: | ---: | ---: |
 | `quiet-hour`, before | 0.6% | 1.99, 2 | 127.8 | 8,088 | 0.283 | 1,196 |
-| after | 88.2% | 1.12, 2 | 155.5 | 5,468 | 0.288 | 1,164 |
+| after | 88.5% | 1.12, 2 | 155.4 | 5,468 | 0.288 | 1,164 |
 | `trade-offs/peak-crossings`, before | 78.0% | 1.22, 2 | 102.6 | 8,028 | 7.00 | 10,157 |
-| after | 83.2% | 1.17, 2 | 103.2 | 4,404 | 6.91 | 9,113 |
+| after | 80.3% | 1.20, 2 | 103.0 | 4,405 | 6.91 | 9,808 |
 
 ## What is left
 
