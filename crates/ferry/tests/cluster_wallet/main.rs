@@ -75,7 +75,7 @@ async fn old_crossings_come_from_an_indexer_that_was_killed_and_nothing_false_is
     alice.until("status", |status| states(&status["withdrawals"]).is_empty()).await;
     let status = alice.run("status").await;
     assert_eq!(
-        (states(&status["deposits"]), &status["has_archive"]),
+        (states(&status["deposits"]), &status["indexer_answered"]),
         (vec!["settled"], &false.into())
     );
 

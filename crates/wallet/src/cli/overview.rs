@@ -62,7 +62,7 @@ impl Session {
         let (mut deposits, listed) = self.deposit_lines().await?;
         let (account, asked) = (self.signer.id(), most.saturating_add(1));
         let mut rows = BTreeMap::from_iter(self.bridge.withdrawals_of(&account, asked).await?);
-        let (has_archive, mut finished) = match tokio::join!(
+        let (has_indexer, mut finished) = match tokio::join!(
             self.bridge.finished_of(account, Cursor::deposits(), asked),
             self.bridge.finished_of(account, Cursor::WITHDRAWALS, asked),
         ) {
@@ -92,7 +92,7 @@ impl Session {
         if more_deposits || rows.len() > most {
             report.text += "\nThere are older crossings; `status --all` lists them.";
         }
-        if !has_archive {
+        if !has_indexer {
             let blocks = self.bridge.settings().finished_blocks;
             report.text += &format!(
                 "\nNo indexer answers, so crossings that ended over {blocks} blocks ago may be left out."
@@ -100,7 +100,7 @@ impl Session {
         }
         report.json["withdrawals"] = rest.json["withdrawals"].take();
         report.json["more_withdrawals"] = json!(rows.len() > most);
-        report.json["has_archive"] = json!(has_archive);
+        report.json["indexer_answered"] = json!(has_indexer);
         Ok(report)
     }
 
