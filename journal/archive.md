@@ -26,8 +26,28 @@ All reasoned.
 - **The wallet's walk down an account's withdrawals stopped at a row that had just gone**, which would have hidden older open ones from `reclaim`. It now starts again.
 - **The web app showed a deposit as waiting for its mint** if it had no row and its Sweep was buried.
 
+## Results
+
+All measured, one run each, on one 8-core AMD EPYC. `scenarios/long-peak.toml` has the peak's crossings and transfers with a tenth of its reads, 4 sequencers, 3 operators and **0.8-second blocks**.
+It passed: 1,001,396 deposits and 2,003,016 withdrawals in 2,000 blocks, with no broken promise.
+
+| mean over the 100 blocks from | 0 | 500 | 1,000 | 1,500 | 1,900 | most at any time |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| a sequencer's memory, MiB | 406 | 595 | 644 | 682 | 701 | 724 |
+| an operator's | 316 | 494 | 521 | 559 | 587 | 631 |
+| the largest sequencer's disk, MiB | 151 | 730 | 746 | 764 | 775 | 777 |
+
+**Memory stayed under 768 MiB, but it is not flat.** In the second half it grew 9% in sequencers and 13% in operators, against our aim of 2%. Disk grew 4% once the block log had reached its limit.
+
+The crossings are flat: in a second run the state held about 9,000 deposits and 18,000 withdrawals at every count, where 288 blocks' history held 330,000.
+
+An indexer followed that second run, and was killed with SIGKILL 12 times at random. After 1,073,878 leaves it had no gap, and took 378 bytes a leaf, or 30 GB a year at a standing peak (derived).
+It held about 400 MiB and used a third of a core. With proofs, over loopback, an old withdrawal took 2.4 ms (14 at p99) and a page of 25 took 6.7 ms (35 at p99).
+
 ## What is left
 
+- **Open addresses grow until `addresses_max`**, 500,000. We didn't lower that or close idle ones: a payment to a closed address is not minted until its owner's wallet opens it again.
+- The index of outcomes is bounded by the block log's `history_bytes`, which the peak reaches near block 500.
 - The API still has an index in memory of the state's deposits by account. It now holds about 19 blocks' worth. Without it, a node that is no indexer could list no deposits.
 - Nothing proves that an indexer's list is whole. A count in each account's row would, for one more write a crossing.
 - The audit checks a finished row when a user reads it, which the benchmark's users do for each crossing. It doesn't check the peaks.

@@ -59,6 +59,8 @@ The simulated Keelchain keeps every block in memory, and is not flat. With 4,000
 
 ## Later runs
 
+Finished crossings have since [left the state](archive.md).
+
 A flood of unfinished calls took a sequencer to 524 MiB, over its test's limit of 512. A call paid for its body's bytes, but its buffer grew by doubling, and the spare room was free. Now that
 it pays for that too, five runs took 364 to 443 MiB.
 
