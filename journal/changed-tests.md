@@ -70,6 +70,7 @@ When [a harbour payout began to keep its users' fees](harbour-fees.md):
 When the TypeScript client stopped forgetting [a rejected request that landed](reviews-of-the-cures.md#wallets-and-clients):
 
 - `a node that passes a payment on and denies it can't get it made twice` let the third try pay. It now expects that to fail too, and pays only after `dismiss()`.
+  A second reader found it stricter. Every earlier assertion stands, and the final balance of 14 still fails if any try pays twice, the one that calls `dismiss()` included. It also checks that another payee can be paid meanwhile.
 
 When a leaver began to wait [a week at most](reviews-of-the-cures.md#rolls-seeds-and-bonds) for another's claim:
 

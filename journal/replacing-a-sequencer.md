@@ -30,10 +30,9 @@ block, and proposes it again until it is confirmed.
 | **The block with the deciding vote is the last, and says so in its header** | Chosen. Ordinary blocks pay one byte. |
 
 Two forks can now end at different heights, so the engine gets two answers (`consensus/src/epochs.rs` and `closing.rs`).
-Its store of blocks, which throws things away, hears only of confirmed ends. Its voter is given a guess from the blocks
-that it has handled, used only to propose the last block again. Safety doesn't rest on the guess, since a child of a last
-block is refused by looking at that block. A wrong guess is dropped at the next confirmation; without that, nodes that
-shared one would propose the same ordinary block for ever.
+Its store of blocks, which throws things away, hears only of confirmed ends. Its voter is told whether the current view's
+parent is a last block, and uses that only to propose it again. A child of a last block is refused by looking at that block.
+At first the voter was given a guess from the blocks that it had handled, with which [cheats could halt Quay](reviews-of-the-cures.md#turns-and-handovers).
 
 ## Old and empty disks
 

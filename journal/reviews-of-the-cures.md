@@ -316,3 +316,15 @@ and no new plan could be made just then (reasoned). The review now follows the d
 
 **What held.** `a_deposit_that_a_reorg_moves_to_a_newer_block_waits_for_that_blocks_confirmations` and `a_rival_that_lends_past_its_limits_on_one_block_does_not_stop_it_on_the_next`.
 By reading: an advance only moves existing coins, a mint has one payee, and neighbours that time out one after another can't keep a deposit from being swept.
+
+## Turns and handovers
+
+The aim was to halt Quay, or keep an honest sequencer out of it, as 3 sequencers with 30 s turns. The tests are in `crates/harness/tests/simulated/last_block.rs`.
+
+**Cheats that were being replaced could halt Quay for as long as they liked (high, fixed).** An epoch's last block that is notarized and not confirmed must be proposed again, and a sequencer voted for that only if it remembered
+the block's height as the epoch's end. Any valid block at that height which ended nothing made it forget, and it learned the end again only in its own turn. So the cheats held back their votes for the last block until its view
+had been skipped, and then showed six sequencers such a rival once in each round. Nine never remembered at once, and nothing was confirmed in the test's 120 s and 32 turns: `a_rival_to_the_last_block_in_each_round_does_not_halt_quay`.
+Now nothing is remembered. Before a sequencer proposes, or judges a block that is proposed again, it reads the view's parent.
+
+**What held.** `a_last_block_that_is_notarized_after_its_view_was_skipped_is_confirmed`, and with the fix `nor_if_an_honest_sequencer_loses_its_disk_meanwhile`. By reading only: a block dated 2 s ahead gets no honest leader refused,
+three cheats can't lengthen timeouts while nine honest sequencers are near, a false answer can't move a rejoining sequencer's frontier, and a peer that fills its queue takes no other's place. The links' thread was not put under load.

@@ -14,7 +14,6 @@ use parking_lot::Mutex;
 use rand_core::CryptoRng;
 use tokio::sync::watch;
 
-use crate::closing::Closing;
 use crate::evidence::CrossCheck;
 use crate::pace::{Pace, Pacer};
 use crate::rejoin::{Guard, Standing};
@@ -34,7 +33,6 @@ pub(crate) struct Observer<R> {
     pace: Pace,
     guard: Guard,
     standing: Arc<Mutex<Standing>>,
-    closing: Closing,
     status: watch::Sender<Status>,
 }
 
@@ -45,7 +43,7 @@ impl<R: Clock + CryptoRng> Observer<R> {
         standing: Arc<Mutex<Standing>>,
         status: watch::Sender<Status>,
     ) -> Self {
-        let Sitting { member, timing, closing, guard, pace } = sitting;
+        let Sitting { member, timing, guard, pace, .. } = sitting;
         let committee = member.committee;
         let rotation = Config::<Scheme>::build(timing.rotation(), committee.participants());
         let cross_check = CrossCheck::default();
@@ -60,7 +58,6 @@ impl<R: Clock + CryptoRng> Observer<R> {
             pace,
             guard,
             standing,
-            closing,
             status,
         }
     }
@@ -90,7 +87,6 @@ impl<R: Clock + CryptoRng> Observer<R> {
             Activity::Finalization(finalization) => {
                 self.guard.update(|doubt| doubt.confirmed(finalization.view()));
                 self.pacer.confirmed();
-                self.closing.confirmed(finalization.view());
                 self.advance(Certificate::Finalization(finalization));
             }
             // Its signature may be unchecked, but it came over the voter's own link.

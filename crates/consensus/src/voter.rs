@@ -20,7 +20,7 @@ use commonware_utils::NonZeroDuration;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use crate::closing::Closing;
+use crate::closing::{Closing, ParentFirst};
 use crate::links::{Subchannel, VotingChannels, by_seat};
 use crate::observer::{Observer, Shared};
 use crate::pace::{Pace, Paced, measure_round_trips};
@@ -67,7 +67,11 @@ impl Voter {
         let Sitting { member, closing, guard, pace, .. } = sitting.clone();
         let (committee, stores) = (&member.committee, self.stores);
         let turns = Turns::new(self.application, sitting.clone());
-        let inline = Inline::new(context.child("blocks"), turns, self.marshal, closing);
+        let inline =
+            Inline::new(context.child("blocks"), turns, self.marshal.clone(), closing.clone());
+        let runtime = Arc::new(context.child("closing"));
+        let automaton =
+            ParentFirst { runtime, marshal: self.marshal, closing, inner: inline.clone() };
         let observer = Observer::new(context.child("observer"), sitting, standing, self.status);
         let observer = Arc::new(Mutex::new(observer));
         let (echoes, listener) = (by_seat(&self.epochs, echoes), observer.clone());
@@ -80,7 +84,7 @@ impl Voter {
             scheme: Scheme::signer(&member, guard),
             elector: timing.rotation(),
             blocker,
-            automaton: inline.clone(),
+            automaton,
             relay: inline.clone(),
             reporter: Reporters::from((Shared(observer), inline)),
             track_historical_votes: true,

@@ -171,7 +171,7 @@ impl<E: Clock> commonware_consensus::Application<E> for Turns {
     ) -> Option<Digested<Block>> {
         let (view, now) = (context.round.view(), runtime.current());
         let parent = ancestry.next().await?;
-        if self.closing.note(&parent.inner().id, view) || !self.guard.may_endorse(view) {
+        if self.closing.is_last(&parent.inner().id) || !self.guard.may_endorse(view) {
             return None;
         }
         let opening = self.clock.lock().opening(view, now, self.pace.stretch());
@@ -186,7 +186,6 @@ impl<E: Clock> commonware_consensus::Application<E> for Turns {
             .application
             .propose(self.stage(&context, now), erase([parent], ancestry), opening)
             .await?;
-        self.closing.note(&block.id, view);
         self.clock.lock().last_block = runtime.current();
         let digest = block.id.digest.into();
         Some(Digested::precomputed(block, digest))
@@ -205,15 +204,10 @@ impl<E: Clock> commonware_consensus::Application<E> for Turns {
         let (Some(block), Some(parent)) = (ancestry.next().await, ancestry.next().await) else {
             return false;
         };
-        if self.closing.note(&parent.inner().id, view) {
+        if self.closing.is_last(&parent.inner().id) {
             return false;
         }
-        let (id, ancestry) = (block.inner().id, erase([block, parent], ancestry));
-        let is_valid = self.application.verify(self.stage(&context, now), ancestry).await;
-        if is_valid {
-            self.closing.note(&id, view);
-        }
-        is_valid
+        self.application.verify(self.stage(&context, now), erase([block, parent], ancestry)).await
     }
 }
 

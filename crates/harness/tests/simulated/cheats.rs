@@ -24,13 +24,13 @@ const FIRST_LONG_LEADER: Machine = 2;
 /// How much of a long turn a leader keeps if it passes a request over.
 const CENSORED_TURN_MS: u64 = 5_000;
 
-/// The machines that have the first three long turns. The lead goes round in the order of the keys.
-fn first_long_leaders(world: &World) -> [Machine; 3] {
+/// The machines that have the first long turns. The lead goes round in the order of the keys.
+pub fn first_long_leaders<const N: usize>(world: &World) -> [Machine; N] {
     let keys = world.genesis.network().sequencers;
     let mut machines = Vec::from_iter(0..keys.len());
     machines.sort_by_key(|machine| keys[*machine]);
     let first = machines.iter().position(|machine| *machine == FIRST_LONG_LEADER).unwrap();
-    [0, 1, 2].map(|nth| machines[(first + nth) % machines.len()])
+    std::array::from_fn(|nth| machines[(first + nth) % machines.len()])
 }
 
 pub fn equivocating() -> Conduct {
@@ -126,7 +126,7 @@ fn three_censors_delay_a_transfer_by_a_sixth_of_their_three_long_turns() {
     simulate(12, LONG_TURN_MS, async |mut world| {
         let conduct: Conduct =
             Arc::new(|node, setup, _| Arc::new(Censor::new(honest(node), setup)));
-        world.conduct.extend(first_long_leaders(&world).map(|cheat| (cheat, conduct.clone())));
+        world.conduct.extend(first_long_leaders::<3>(&world).map(|cheat| (cheat, conduct.clone())));
         world.traffic.lock().never_resends = true;
         let since = world.now();
         world.launch().await;
