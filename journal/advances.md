@@ -45,3 +45,24 @@ All of these are reasoned, and each has a test.
 
 Whether an offer is accepted depends on plans, which the audit's books don't have, and lenders write no record. Inferring outcomes from deposits' rows fails when nobody read the row,
 or when one lender offered twice. So the harness fetches the proven outcome of every offer in a block. The audit then checks that each accepted one could have been, and works out the amounts itself.
+
+## Results
+
+Each is one measured run on AMD EPYC machines, with `ferry bench scenarios/NAME.toml --seed N`. All six passed, with no broken promise and no loss. The build had
+[next-block payouts](next-block.md), but not yet the archive or the later changes for overload. `quiet-hour` ran on one machine. `fast-peak` ran on two of 8 cores, one of them with 36 operators and the watchers.
+
+| | `quiet-hour`, seeds 1, 2, 3 | limit | `fast-peak`, seeds 1, 2, 3 | limit |
+| --- | --- | ---: | --- | ---: |
+| Mean wait until spendable, blocks | **1.39, 1.40, 1.41** | 1.6 | **2.97, 2.83, 2.98** | 3.2 |
+| The slowest 1% | 3, 3, 3 | | 6, 5, 6 | 7 |
+| The slowest 1% of mints | 7, 7, 7 | 7 | 8, 8, 8 | 9 |
+| Modelled mean | 1.4 | | 2.7 | |
+
+The peak is slower than the model, which gave signing no time. With 2-second blocks some Sweeps miss the next block, and their deposits' advances wait with them. Seed 1 gave 2.82 on an earlier build,
+whose lenders didn't wait for a late Sweep. There a lender took about 0.07 of a core and 490 MiB.
+
+`scenarios/advance-reorgs.toml` double-spends every deposit in reorgs of 1 to 5 blocks, with deposits large enough for every limit to bind. The limits allow a loss of 1,790 coins in all.
+Lenders lost 1,587 on seed 1 (with that earlier build) and 1,325 on seed 2. The audit was clean, and no block's loss was over its limit.
+
+The simulation with `--lending` passed seeds 0..600, plain, `--shifting` and `--replacing`, and 0..60 with `--production`, also on the earlier build. A lender stopped in about a tenth of them.
+None reached the Refund of an advanced deposit, so only tests by hand cover that.
