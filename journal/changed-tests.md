@@ -99,3 +99,14 @@ When [batches stopped waiting for a block](next-block.md):
 - `quay_halted_mints_and_payouts_wait_…` doesn't check solvency during the halt. Its operator now sees a batch, and its offers run on a state that has not heard of its Take. The check is on again once Quay has caught up.
 - The API's stream is followed from `batched` to `reclaimable`, where it was from `queued` to `batched`. Its story reaches `queued` behind another withdrawal, and quotes expect one block less. The rehearsal's cap on a fee is 2 coins, for a withdrawal of 7,750.
 - A scenario's drain also waits while a sound operator has a lot reserved. It used to end 4 blocks after the last crossing if no Claim was mined by then, and a busy machine once failed `advance-reorgs` with a lot reserved. A claim that never comes still fails the run, at `drain_blocks`.
+
+An independent review read the three changes that date a timeout by Keelchain's timestamps, keep a harbour batch's fees, and sort the harbour's queue. **None left a test or check less strict.**
+
+- The first and the third only add tests and invariants. The second checker and the simulation's books now allow no fee to come back, and the test of announcements covers the fees too.
+- The audit, the simulation and the search let a harbour payout take its users' fees from the vault, which is the new rule, and no more. For a payout that a reorg removed for good, the audit can't tell which of several
+  withdrawals with one address and amount it paid, and allows the largest of their fees. That slack is new, but it is a difference between two fees, and never applies to a payout that stays in the chain.
+- The two `forks::` tests that moved to lot 2 assert what they did, and still fail for their planted bugs.
+
+When a harbour payout began to [race a withheld Sweep](reviews-of-the-cures.md#the-timeout-path):
+
+- An invariant said that a harbour output which pays a batch is in no plan. That was the bug. It now says that the output is in no plan that Quay is waiting for.

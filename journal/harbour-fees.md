@@ -40,4 +40,5 @@ The lane no longer asks operators for a refill, which would have blocked it whil
 
 ## What is left
 
-- An announcement has no output to bump it from. If fees rise past its limit before it is mined, its users wait for them to fall.
+- An announcement has no output to bump it from. If fees rise past its limit before it is mined, its users wait for them to fall, and so does every later batch.
+- A [later review](reviews-of-the-cures.md#the-timeout-path) found two ways to make a batch too cheap to relay. Since its fix, a reorg can take the baton under half, by about 1,000 units at most (derived).

@@ -328,3 +328,31 @@ Now nothing is remembered. Before a sequencer proposes, or judges a block that i
 
 **What held.** `a_last_block_that_is_notarized_after_its_view_was_skipped_is_confirmed`, and with the fix `nor_if_an_honest_sequencer_loses_its_disk_meanwhile`. By reading only: a block dated 2 s ahead gets no honest leader refused,
 three cheats can't lengthen timeouts while nine honest sequencers are near, a false answer can't move a rejoining sequencer's frontier, and a peer that fills its queue takes no other's place. The links' thread was not put under load.
+
+## The timeout path
+
+The aim was to get a withdrawal paid twice, or paid and reclaimed, or to keep its coins for good: as a user, a miner, every operator and 3 sequencers. No theft was found, and four ways to freeze coins.
+The tests are in `crates/ledger/tests/bridge/harbour.rs`, but for the last finding's, which is in `withdrawals.rs`.
+
+**A withheld Sweep froze the harbour's coins (high, fixed).** Idle harbour outputs join the next Sweep, and no payout could spend them while its plan was stored. That lasts until its deposit is spent. So a cheating coordinator
+stored a plan for a deposit of 0.001 coin, and never sent the Sweep or the Refund. With no operator to sign another, 99 coins stayed in the harbour for good, and a user who asked for them was sent back to Quay:
+`a_sweep_that_is_withheld_for_good_freezes_no_harbour_output`. Quay stores graphs unverified, so no operator has to sign, though one must be off the bench (reasoned).
+Now a payout may race any Sweep that Quay has given up on. If the Sweep is buried, the batch is voided: `a_withheld_sweep_that_beats_a_harbour_payout_strands_nobody`.
+
+**Late Escapes watered down a payout's fee (high, fixed).** A batch was priced for the harbour outputs in sight when it was cut, and paid from all that there were 6 blocks later, up to 8. A stranger can time both, and takes its large
+withdrawals back for free. Its payout then offered 847 units for 984 vB, which nobody relays. Only the stranger could bump it, and no other batch is cut until it is mined. At higher fees the same holds while the mempool stays full.
+Now a payout spends the outputs that it needs, and more only if it can pay for them: `lots_that_reach_the_harbour_after_an_announcement_dont_water_down_its_payouts_fee`.
+
+**A reorg of one block did the same (medium, fixed).** A batch was cut on the strength of the baton's reserve, and the reorg mined a dearer payout of the batch before, which had spent that reserve. It needs a miner, and a withdrawal that was quoted
+near the lowest rate. Now none of Quay's attempts offers less than is relayed: `a_reorg_that_shrinks_the_baton_leaves_no_batch_too_cheap_to_relay`.
+
+**Reorgs could use up a batch's Voids (medium, fixed).** A batch got 256 at most. A miner kept the Payout before it from being buried until all of them spent that Payout's baton, and then mined a rival. The batch could never be voided.
+That takes over 50 reorgs of 5 blocks in a row. Now the limit is for each baton: `reorgs_that_use_up_a_batchs_voids_on_one_baton_leave_it_one_on_another`.
+
+**Open, all reasoned.**
+- Medium: the harbour pays one batch at a time, and a batch's fee is limited by its own users'. If the going rate rises past that limit, or a reorg lowers the limit, those who would pay more wait behind it until fees fall. They can still take their coins on Quay.
+- Low: a withheld Sweep that is sent late, at too low a rate to be mined, holds up a payout of its harbour outputs in the same way, unless the payout can outbid it.
+- Low: a payout spends 8 harbour outputs at most. If the vault has only small lots, a withdrawal that is larger than 8 of them waits until smaller ones have gathered them, or until its user makes it again in parts.
+
+**What held.** `a_harbour_payout_that_a_reorg_takes_at_any_point_is_paid_or_reclaimed_and_never_both`. By reading: only a buried spend of its baton frees a batch's escrow, no operator's Payout can spend an announced baton,
+and a harbour payout takes exactly its escrow from the vault. No timestamp puts a timeout off by more than 1,008 blocks, and one that starts early only brings the Void sooner.

@@ -15,8 +15,8 @@ use params::DUST_VALUE;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Alarm, Batch, BatchId, Lot, LotId, LotStatus, Mined, PlanId, ReclaimForm, Row, Step, Subject,
-    Task, Withdrawal, WithdrawalId,
+    Alarm, Batch, BatchId, Lot, LotId, LotStatus, Mined, Payer, PlanId, ReclaimForm, Row, Step,
+    Subject, Task, Withdrawal, WithdrawalId,
     lanes::{HARBOUR_LANE, USER_BYTES_MAX},
 };
 use crate::State;
@@ -34,7 +34,7 @@ pub struct Harbour {
     pub value: Amount,
     /// The batch that it pays.
     pub batch: Option<BatchId>,
-    /// The plans that would sweep it back into a lot.
+    /// The plans that would sweep it back into a lot. Once Quay has given up on them, a payout may race them.
     pub plans: Vec<PlanId>,
     /// The roster whose seal spends it.
     pub roster: RosterId,
@@ -44,12 +44,16 @@ impl State {
     /// Harbour outputs that no user is waiting for. A lot's covenant guards them better.
     pub(super) fn harbours_to_sweep(&self) -> Vec<(RosterId, Coin)> {
         let is_idle = |harbour: &Harbour| {
-            self.escaping.is_empty()
-                && harbour.batch.is_none()
-                && !harbour.plans.iter().any(|plan| self.open_plans.contains(plan))
+            self.escaping.is_empty() && harbour.batch.is_none() && !self.is_being_swept(harbour)
         };
         let with_roster = |coin: Coin| Some((self.harbours.get(&coin.outpoint)?.roster, coin));
         self.largest_harbours(is_idle).into_iter().filter_map(with_roster).collect()
+    }
+
+    /// Whether a Sweep of it is mined, or Quay is still waiting for one. Any other may be withheld for good.
+    pub(super) fn is_being_swept(&self, harbour: &Harbour) -> bool {
+        let is_mined = |id| self.plans.get(id).is_some_and(|plan| self.mined_sweep(plan).is_some());
+        harbour.plans.iter().any(|id| self.open_plans.contains(id) || is_mined(id))
     }
 
     fn largest_harbours(&self, wanted: impl Fn(&Harbour) -> bool) -> Vec<Coin> {
@@ -69,7 +73,8 @@ impl State {
             let spender = self.spender(&lot.output.outpoint).map(|by| by.txid);
             matches!(lot.status, LotStatus::Escaping { escape, .. } if spender == Some(escape))
         });
-        let held = self.largest_harbours(|it| it.plans.is_empty()).into_iter().map(|it| it.value);
+        let held =
+            self.largest_harbours(|it| !self.is_being_swept(it)).into_iter().map(|it| it.value);
         let mut values = Vec::from_iter(escaped.map(|lot| lot.output.value).chain(held));
         values.sort_unstable_by_key(|value| Reverse(*value));
         values.truncate(HARBOURS_MAX);
@@ -83,7 +88,7 @@ impl State {
     fn shortfall(&self) -> Amount {
         let wanted = self.escaping_amount.get(&()).copied().unwrap_or_default();
         let coming = self.escapes.iter().filter_map(|(id, _)| self.lots.get(id));
-        let held = self.harbours.iter().filter(|(_, harbour)| harbour.plans.is_empty());
+        let held = self.harbours.iter().filter(|(_, harbour)| !self.is_being_swept(harbour));
         let supply = coming.map(|lot| lot.output.value).chain(held.map(|(_, it)| it.value)).sum();
         wanted.checked_sub(supply).unwrap_or_default()
     }
@@ -199,11 +204,15 @@ impl Step<'_> {
         let Some(batch) = self.batches.get(&id) else { return self.miss(Row::Batch(id)) };
         let rows = batch.withdrawals.iter().filter_map(|id| self.withdrawals.get(id));
         let user_bytes: usize = rows.map(|it| it.output().size()).sum();
-        let mut coins = self.largest_harbours(|it| it.batch.is_none() && it.plans.is_empty());
+        let mut coins = self.largest_harbours(|it| it.batch.is_none() && !self.is_being_swept(it));
         coins.truncate(USER_BYTES_MAX.saturating_sub(user_bytes) / HARBOUR_INPUT_VBYTES);
-        if coins.iter().map(|coin| coin.value).sum::<Amount>() < batch.escrow() {
-            coins.clear();
-        }
+        let covers = |count: &usize| {
+            coins[..*count].iter().map(|coin| coin.value).sum::<Amount>() >= batch.escrow()
+        };
+        // Spending more than it needs gathers the harbour's outputs, if its fees stretch to that.
+        let needed = (1..=coins.len()).find(covers);
+        let paid_for = self.harbour_inputs_paid_for(batch, user_bytes).unwrap_or_default();
+        coins.truncate(needed.map_or(0, |needed| needed.max(paid_for)));
         for coin in &coins {
             self.harbours.update(&coin.outpoint, |harbour| harbour.batch = Some(id));
         }
@@ -224,6 +233,22 @@ impl Step<'_> {
         }
     }
 
+    /// Forgets an output whose Sweep is buried. A batch that it was to pay is voided, as its payouts can
+    /// never be mined.
+    pub(super) fn sweep_harbour(&mut self, outpoint: OutPoint) {
+        if let Some(id) = self.harbours.get(&outpoint).and_then(|harbour| harbour.batch) {
+            self.drop_attempts(id, |payer| matches!(payer, Payer::Harbour(..)));
+            let unfund = |batch: &mut Batch| {
+                batch.is_reclaimed = true;
+                std::mem::take(&mut batch.harbours)
+            };
+            for coin in self.batches.update(&id, unfund).unwrap_or_default() {
+                self.harbours.update(&coin.outpoint, |harbour| harbour.batch = None);
+            }
+        }
+        self.remove_harbour(outpoint);
+    }
+
     /// An approved spend has a baton or a deposit as its first input, which settled it already.
     pub(super) fn bury_harbour_spend(&mut self, outpoint: OutPoint, by: Mined) {
         self.remove_harbour(outpoint);
@@ -236,7 +261,7 @@ impl Step<'_> {
         self.watch(coin.outpoint, Subject::Harbour);
     }
 
-    pub(super) fn remove_harbour(&mut self, outpoint: OutPoint) {
+    fn remove_harbour(&mut self, outpoint: OutPoint) {
         self.watches.remove(&outpoint);
         let plans = self.harbours.remove(&outpoint).into_iter().flat_map(|harbour| harbour.plans);
         plans.for_each(|plan| self.discard_plan(plan));

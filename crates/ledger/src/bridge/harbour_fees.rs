@@ -2,13 +2,14 @@
 //!
 //! Its users' fees go into its lane's baton, which pays for the announcement and the payout. Together
 //! those may cost the users' fees and what the baton holds over half of a full one. So however small
-//! the batches and however high the going rate, they never take the baton below that half.
+//! the batches and however high the going rate, they never take the baton below that half,
+//! but by the least that is relayed, if a reorg has left a batch a smaller baton than it was cut for.
 
 use bitcoin::{Amount, FeeRate};
 use graph::Void;
 use params::{DUST_VALUE, fee_at, scale};
 
-use super::{Lane, reclaims::FIRST_FEE_PERCENT};
+use super::{Batch, Lane, reclaims::FIRST_FEE_PERCENT};
 use crate::State;
 
 /// The baton keeps this share of a full one, to pay for an announcement before its users' fees come.
@@ -46,6 +47,21 @@ impl State {
             let second = self.harbour_fee_max(baton.value - first, user_fees);
             fee_at(rate, announcement) <= first && fee_at(rate, frame + user_bytes as u64) <= second
         })
+    }
+
+    /// How many harbour outputs an announced batch's payout could spend, and still pay the going rate.
+    pub(super) fn harbour_inputs_paid_for(
+        &self,
+        batch: &Batch,
+        user_bytes: usize,
+    ) -> Option<usize> {
+        let (baton, context) =
+            (self.lanes.get(&batch.lane)?.baton, self.context(batch.roster).ok()?);
+        let each = Void { baton, fee_rate: FeeRate::ZERO }.draft(context).ok()?.vbytes();
+        let rate = scale(self.keelchain().fee_rate, FIRST_FEE_PERCENT);
+        let most = self.harbour_fee_max(baton.value, batch.fees);
+        let left = most.checked_sub(fee_at(rate, each + user_bytes as u64))?;
+        usize::try_from(left.to_sat().checked_div(fee_at(rate, each).to_sat())?).ok()
     }
 
     fn over_reserve(&self, baton: Amount) -> Amount {

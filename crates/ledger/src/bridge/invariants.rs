@@ -215,14 +215,15 @@ impl State {
         }
     }
 
-    /// A harbour output is watched, and either pays one batch or is being swept.
+    /// A harbour output is watched, and pays one batch at most, and none while Quay waits for a Sweep of it.
     fn check_harbours(&self) -> Checked {
         for (&outpoint, harbour) in self.harbours.iter() {
             self.check_watched(outpoint, Subject::Harbour)?;
             if let Some(id) = harbour.batch {
                 let batch = present(self.batches.get(&id), Row::Batch(id))?;
                 let pays_it = batch.harbours.iter().any(|coin| coin.outpoint == outpoint);
-                agrees(pays_it && harbour.plans.is_empty(), Row::Harbour(outpoint))?;
+                let is_awaited = harbour.plans.iter().any(|it| self.open_plans.contains(it));
+                agrees(pays_it && !is_awaited, Row::Harbour(outpoint))?;
             }
         }
         Ok(())

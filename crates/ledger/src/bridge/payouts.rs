@@ -226,7 +226,7 @@ impl Step<'_> {
             return self.raise(baton, Alarm::RogueSeal { by: by.txid });
         };
         self.lanes.update(&lane, |lane| lane.baton = winner.next_baton);
-        self.drop_attempts(id, by.txid);
+        self.drop_attempts(id, |_| true);
         if self.batches.get(&id).is_some_and(Batch::awaits_announcement) {
             return self.fund_harbour_batch(id);
         }
@@ -251,11 +251,15 @@ impl Step<'_> {
         }
     }
 
-    fn drop_attempts(&mut self, id: BatchId, winner: Txid) {
-        let attempts: Vec<_> = self.attempts_at(id).map(|(txid, it)| (txid, it.clone())).collect();
+    /// The baton that the lane has reached stays watched.
+    pub(super) fn drop_attempts(&mut self, id: BatchId, is_over: impl Fn(&Payer) -> bool) {
+        let lane = self.batches.get(&id).and_then(|batch| self.lanes.get(&batch.lane));
+        let winner = lane.map(|lane| lane.baton.outpoint.txid);
+        let over = self.attempts_at(id).filter(|(_, attempt)| is_over(&attempt.payer));
+        let attempts: Vec<_> = over.map(|(txid, it)| (txid, it.clone())).collect();
         for (txid, attempt) in attempts {
             self.attempts.remove(&(id, txid));
-            if txid != winner {
+            if Some(txid) != winner {
                 self.watches.remove(&attempt.next_baton.outpoint);
             }
             let Payer::Operator(operator, offer) = attempt.payer else { continue };

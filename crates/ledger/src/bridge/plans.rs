@@ -323,7 +323,7 @@ impl Step<'_> {
     pub(super) fn bury_sweep(&mut self, id: PlanId) {
         let Some(plan) = self.remove_plan(id) else { return self.miss(Row::Plan(id)) };
         plan.lots.iter().for_each(|lot| self.admit_lot(*lot));
-        plan.sweep.harbours.iter().for_each(|(_, coin)| self.remove_harbour(coin.outpoint));
+        plan.sweep.harbours.iter().for_each(|(_, coin)| self.sweep_harbour(coin.outpoint));
         self.bury_rolled(&plan);
         let (sweep, at) = (plan.txid, self.tip());
         for deposit in &plan.sweep.deposits {

@@ -79,7 +79,10 @@ impl State {
         let least = self.outbidding_rate(id).filter(|_| earlier <= VOID_DOUBLINGS_MAX);
         let void_rate = |doublings_max| rate(doublings_max).max(least.unwrap_or(FeeRate::ZERO));
         let void = |fee_rate| Payer::Nobody(Void { baton, fee_rate });
-        let payer = if earlier >= OWN_ATTEMPTS_MAX {
+        // A reorg may give it another baton, which none of those spends.
+        let rivals =
+            self.attempts_at(id).filter(|(_, it)| is_own(&it.payer) && it.payer.baton() == baton);
+        let payer = if rivals.count() >= OWN_ATTEMPTS_MAX {
             None
         } else if batch.awaits_announcement() {
             let fee_max = self.announcement_fee_max(baton.value, batch.fees);
@@ -105,7 +108,8 @@ impl State {
         baton.value.checked_sub(kept.min(baton.value / 2).max(DUST_VALUE))
     }
 
-    /// The attempt at `fee_rate`, or at the highest rate that costs no more than `fee_max`.
+    /// The attempt at `fee_rate`, or at the highest rate that costs no more than `fee_max`. It is never
+    /// too cheap to be relayed, or it would block its lane for good.
     fn capped(
         &self,
         batch: &Batch,
@@ -115,7 +119,7 @@ impl State {
     ) -> Option<Payer> {
         let vbytes = self.attempt_draft(batch, &attempt(FeeRate::ZERO)).ok()?.vbytes();
         let most = FeeRate::from_sat_per_kwu(fee_max.to_sat().checked_mul(250)? / vbytes);
-        Some(attempt(fee_rate.min(most)))
+        Some(attempt(fee_rate.min(most).max(FeeRate::BROADCAST_MIN)))
     }
 
     /// A little above the batch's dearest Void. Only the dearest is sent, so when fees fall one that

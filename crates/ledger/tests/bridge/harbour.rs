@@ -1,11 +1,16 @@
-//! Closing the way out of the vault by emptying the harbour's baton, once every operator is gone.
+//! Closing the way out of the vault once every operator is gone.
 
-use bitcoin::{Amount, FeeRate};
+use bitcoin::{Amount, FeeRate, Transaction};
+use graph::Draft;
+use keelchain::Reorg;
 use ledger::{
     NetworkId, Nonce, Request,
-    bridge::{BridgeAction, LaneId, ReclaimForm, WithdrawalId, WithdrawalStatus},
+    bridge::{Approval, BridgeAction, LaneId, ReclaimForm, WithdrawalId, WithdrawalStatus},
 };
-use rehearsal::world::{By, World, coins};
+use rehearsal::{
+    Cast,
+    world::{By, Size, World, coins},
+};
 
 const BATON: Amount = Amount::from_sat(200_000);
 const LEAST: Amount = Amount::from_sat(10_000);
@@ -143,4 +148,145 @@ fn very_high_fees_strand_no_announced_batch_and_leave_the_harbour_open() {
     set_fee_rate(&mut world, 10);
     world.mine_with_sequencers(30);
     assert!(is_paid(&world, second) && baton(&world) >= BATON / 2);
+}
+
+/// The best announcement or harbour payout that Quay has approved.
+fn attempt(world: &World) -> Option<Draft> {
+    let batches = &world.state.lanes.get(&LaneId(0))?.batches;
+    let is_wanted =
+        |it: &Approval| matches!(it, Approval::Attempt { batch, .. } if batches.contains(batch));
+    world.state.approved(world.state.own_approvals().into_iter().find(is_wanted)?).unwrap().pop()
+}
+
+fn sealed(world: &World, draft: Draft) -> Transaction {
+    world.cast.seal(draft).unwrap().finish().unwrap()
+}
+
+fn mine_until_a_payout_is_approved(world: &mut World) -> Draft {
+    for _ in 0..30 {
+        world.mine_with_sequencers(1);
+        if let Some(payout) = attempt(world).filter(|it| it.unsigned().input.len() > 1) {
+            return payout;
+        }
+    }
+    panic!("the harbour pays nobody");
+}
+
+/// The harbour's change is in a Sweep whose coordinator withholds it, and whose deposit nobody refunds.
+fn with_a_withheld_sweep() -> (World, Transaction) {
+    let mut world = deserted();
+    world.open().unwrap();
+    let [deposit] = world.deposit([LEAST * 10]);
+    let sweep = world.sign_plan(world.plan_of(deposit));
+    assert_eq!(sweep.input.len(), 2);
+    for _ in 0..2 * world.state.params().refund_blocks {
+        world.time_ms += 600_000;
+        world.mine(1);
+    }
+    assert!(world.state.open_plans.is_empty());
+    (world, sweep)
+}
+
+/// The other lots hold only 100 coins.
+#[test]
+fn a_sweep_that_is_withheld_for_good_freezes_no_harbour_output() {
+    let (mut world, sweep) = with_a_withheld_sweep();
+    let ids = leave(&mut world, &[coins(50); 3]);
+    world.mine_with_sequencers(75);
+    assert!(ids.iter().all(|id| is_paid(&world, *id)), "it is {:?}", world.status(ids[2]));
+    assert!(world.keelchain.submit(sweep).is_err() && world.state.plans.is_empty());
+    assert!(world.state.alarms.is_empty() && world.margin() == Some(Amount::ZERO));
+}
+
+#[test]
+fn a_withheld_sweep_that_beats_a_harbour_payout_strands_nobody() {
+    for depth in [0, 1, 5] {
+        let (mut world, sweep) = with_a_withheld_sweep();
+        let id = leave(&mut world, &[coins(5)])[0];
+        mine_until_a_payout_is_approved(&mut world);
+        if depth == 0 {
+            world.send(&sweep);
+            world.mine(1);
+        } else {
+            world.mine_with_sequencers(depth);
+            world.reorg(Reorg { depth: depth.into(), conflicts: vec![sweep], ..Reorg::default() });
+        }
+        world.mine_with_sequencers(14);
+        assert_eq!(world.status(id), WithdrawalStatus::Escaping);
+        world.mine_with_sequencers(55);
+        assert!(is_paid(&world, id), "it is {:?}", world.status(id));
+        assert!(world.state.alarms.is_empty() && world.margin() == Some(Amount::ZERO));
+    }
+}
+
+/// The stranger's batch is priced for one harbour output, and more arrive before it is paid. Only
+/// the stranger could bump that payout, and no other batch is cut until it is mined.
+#[test]
+fn lots_that_reach_the_harbour_after_an_announcement_dont_water_down_its_payouts_fee() {
+    for rate in [1, 10] {
+        let lots = [vec![coins(100)], vec![coins(20); 8]].concat();
+        let size = Size { lots, lanes: 3, seeds: 16 };
+        let mut world =
+            World::sized(Cast::new(4, 4, 0).unwrap(), |it| it.baton_value = BATON / 4, &size);
+        set_fee_rate(&mut world, rate);
+        leave(&mut world, &[LEAST; 3]);
+        world.mine_with_sequencers(55);
+        drain(&mut world);
+
+        let small = [LEAST; 2].map(|amount| world.withdraw(amount));
+        let large = leave(&mut world, &[coins(100); 2]);
+        world.mine_with_sequencers(10);
+        for withdrawal in large {
+            let form = ReclaimForm::OnQuay;
+            world.ask(By::User, BridgeAction::Reclaim { withdrawal, form }).unwrap();
+        }
+        let payout = loop {
+            let mut timed = world.clone();
+            small.into_iter().for_each(|id| ask_for_the_vault(&mut timed, id));
+            while attempt(&timed).is_none() {
+                timed.mine_with_sequencers(1);
+            }
+            // The announcement misses one block.
+            let txid = attempt(&timed).unwrap().txid();
+            timed.keelchain.prioritise(txid, -BATON.to_signed().unwrap()).unwrap();
+            timed.mine_with_sequencers(1);
+            timed.keelchain.prioritise(txid, BATON.to_signed().unwrap()).unwrap();
+            let payout = mine_until_a_payout_is_approved(&mut timed);
+            if timed.state.harbours.len() > 1 {
+                break payout;
+            }
+            world.mine_with_sequencers(1);
+        };
+        let (fee, vbytes) = (payout.fee().to_sat(), payout.vbytes());
+        assert!(
+            fee >= u64::from(rate) * vbytes,
+            "{fee} for {vbytes} vB, at a going rate of {rate}"
+        );
+    }
+}
+
+/// A batch is cut on the strength of a baton, and a reorg then mines a dearer rival of its maker.
+#[test]
+fn a_reorg_that_shrinks_the_baton_leaves_no_batch_too_cheap_to_relay() {
+    let mut world = deserted();
+    set_fee_rate(&mut world, 1);
+    let stranger = world.withdraw(LEAST);
+    let first = leave(&mut world, &[LEAST])[0];
+    world.mine_with_sequencers(8);
+    ask_for_the_vault(&mut world, stranger);
+    let cheap = mine_until_a_payout_is_approved(&mut world);
+    set_fee_rate(&mut world, 1_000);
+    world.mine(1);
+    let dear = sealed(&world, attempt(&world).unwrap());
+    set_fee_rate(&mut world, 1);
+    world.mine(2);
+    world.send(&sealed(&world, cheap));
+    world.mine(1);
+    let batches = &world.state.lanes.get(&LaneId(0)).unwrap().batches;
+    assert_eq!(*batches, [first, stranger].map(|id| world.batch_of(id)));
+    world.reorg(Reorg { depth: 1, conflicts: vec![dear], ..Reorg::default() });
+
+    let honest = leave(&mut world, &[coins(5)])[0];
+    world.mine_with_sequencers(60);
+    assert!(is_paid(&world, honest), "it is {:?}", world.status(honest));
 }

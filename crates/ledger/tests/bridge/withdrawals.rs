@@ -1,11 +1,14 @@
-use bitcoin::{Amount, ScriptBuf};
+use bitcoin::{Amount, FeeRate, ScriptBuf};
 use graph::{Claimant, OperatorId, Payment};
 use keelchain::Reorg;
 use ledger::bridge::{
     BridgeAction, BridgeRefusal, Facts, LotId, ReclaimForm, WithdrawalId, WithdrawalStatus,
 };
 use ledger::{Body, codec};
-use rehearsal::world::{By, OPENING_BALANCE, RATE, World, coins};
+use rehearsal::{
+    Cast,
+    world::{By, OPENING_BALANCE, RATE, Size, World, coins},
+};
 
 const QUAY_FEE: Amount = Amount::from_sat(10);
 
@@ -138,6 +141,62 @@ fn a_late_payout_that_beats_the_void_is_paid_and_not_reclaimed() {
     world.reorg(Reorg { depth: 4, conflicts: vec![late], ..Reorg::default() });
     world.mine_with_sequencers(10);
     assert_eq!((received(&world), world.balance(By::User)), (coins(5), balance));
+}
+
+/// A miner keeps a Payout from being buried until the next batch has had all of its Voids approved, on that
+/// Payout's baton. Then it lets a rival settle the first batch.
+#[test]
+fn reorgs_that_use_up_a_batchs_voids_on_one_baton_leave_it_one_on_another() {
+    let size = Size { lots: vec![coins(100)], lanes: 2, seeds: 16 };
+    let mut world = World::sized(Cast::new(4, 4, 0).unwrap(), |_| {}, &size);
+    let first = world.withdraw(coins(1));
+    let funding = [0, 1].map(|operator| (operator, world.operator_coin(operator)));
+    let [payout, rival] =
+        funding.map(|(by, coin)| world.payout(by, world.batch_of(first), coin).unwrap());
+    world.send(&payout);
+    let id = world.withdraw(coins(5));
+    for block in 1..=400 {
+        for index in 0..4 {
+            let report = BridgeAction::ReportFeeRate(FeeRate::from_sat_per_kwu(2_500 + block));
+            world.ask(By::Sequencer(index), report).unwrap();
+        }
+        world.mine(1);
+        let _too_early_or_done = reclaim(&mut world, id, ReclaimForm::OnQuay);
+        if block % 5 == 0 {
+            let conflicts = Vec::from_iter((block == 400).then(|| rival.clone()));
+            world.reorg(Reorg { depth: 5, conflicts, ..Reorg::default() });
+        }
+    }
+    world.mine_with_sequencers(14);
+    let status = world.status(id);
+    assert!(matches!(status, WithdrawalStatus::Reclaimed(_)), "it is {status:?}");
+}
+
+/// Its user asks for the coins on Quay after every block, while a miner takes 5 blocks back once.
+#[test]
+fn a_harbour_payout_that_a_reorg_takes_at_any_point_is_paid_or_reclaimed_and_never_both() {
+    let mut announced = World::new();
+    let id = announced.withdraw(coins(5));
+    let (balance, fee) =
+        (announced.balance(By::User), announced.state.withdrawals.get(&id).unwrap().fee);
+    announced.mine(18);
+    reclaim(&mut announced, id, ReclaimForm::FromVault).unwrap();
+    while !announced.state.batches.iter().any(|(_, batch)| batch.awaits_announcement()) {
+        announced.mine_with_sequencers(1);
+    }
+    for reorg_at in 0..14 {
+        let mut world = announced.clone();
+        for block in 0..40 {
+            if block == reorg_at {
+                world.reorg(Reorg { depth: 5, ..Reorg::default() });
+            }
+            let _refused_while_batched = reclaim(&mut world, id, ReclaimForm::OnQuay);
+            world.mine_with_sequencers(1);
+        }
+        let ending = (received(&world), world.balance(By::User) - balance);
+        let endings = [(coins(5), Amount::ZERO), (Amount::ZERO, coins(5) + fee)];
+        assert!(endings.contains(&ending), "{ending:?}, with the reorg in block {reorg_at}");
+    }
 }
 
 #[test]
