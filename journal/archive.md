@@ -39,7 +39,15 @@ It passed: 1,001,396 deposits and 2,003,016 withdrawals in 2,000 blocks, with no
 
 **Memory stayed under 768 MiB, but it is not flat.** In the second half it grew 9% in sequencers and 13% in operators, against our aim of 2%. Disk grew 4% once the block log had reached its limit.
 
-The crossings are flat: in a second run the state held about 9,000 deposits and 18,000 withdrawals at every count, where 288 blocks' history held 330,000.
+**We blamed open addresses, and that was mostly wrong.** A second run, of 1,400 blocks with `--set addresses_max=30000`, stopped them growing before block 400:
+
+| from block 700 to block 1,300 | sequencers' memory | operators' memory | sequencers' disk |
+| --- | ---: | ---: | ---: |
+| addresses grow | +6.7% | +5.7% | +2.0% |
+| addresses don't | +6.3% | +4.1% | +1.0% |
+
+The state itself was nearly flat in that run. At five counts it held about 9,000 deposits and 18,000 withdrawals, where [288 blocks' history](memory.md) held 330,000, and from block 655 to 1,180 its large tables' encoded rows grew by under 2%.
+So most of the creep is not rows. We suspect the allocator's partly empty pages, but took no heap profile.
 
 An indexer followed that second run, and was killed with SIGKILL 12 times at random. After 1,073,878 leaves it had no gap, and took 378 bytes a leaf, or 30 GB a year at a standing peak (derived).
 It held about 400 MiB and used a third of a core. With proofs, over loopback, an old withdrawal took 2.4 ms (14 at p99) and a page of 25 took 6.7 ms (35 at p99).
