@@ -62,6 +62,15 @@ Each figure is from one run on seed 1, on an 8-core machine of its own.
 | after | 88.5% | 1.12, 2 | 155.4 | 5,468 | 0.288 | 1,164 |
 | `trade-offs/peak-crossings`, before | 78.0% | 1.22, 2 | 102.6 | 8,028 | 7.00 | 10,157 |
 | after | 80.3% | 1.20, 2 | 103.0 | 4,405 | 6.91 | 9,808 |
+| The same with Poisson blocks, before | 78.9% | 1.24, 3 | 102.7 | 8,028 | 7.00 | 9,971 |
+| after | 78.3% | 1.27, 3 | 103.1 | 4,781 | 7.08 | 9,711 |
+| 80 blocks of `trade-offs/least-capital`, before | 80.4% | 1.20, 2 | 57.4 | 8,026 | 9.39 | 13,299 |
+| after | 76.5% | 1.24, 2 | 58.2 | 4,373 | 9.28 | 13,189 |
+
+    cargo run --release -- bench scenarios/quiet-hour.toml --out out/quiet
+
+Income is `payout_income_coins`. So quiet hours gain most of a block for 28 vbytes a crossing, and at the peak the wait is about what it was. The last pair has 40 operators on 8 cores and lost 4 points, for which we found no cause.
+Of the 1,459 Payouts in the four later runs, 3 cost more than their fees. Before, none did.
 
 ## What is left
 
