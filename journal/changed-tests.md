@@ -74,7 +74,7 @@ When the TypeScript client stopped forgetting [a rejected request that landed](r
 
 When a leaver began to wait [a week at most](reviews-of-the-cures.md#rolls-seeds-and-bonds) for another's claim:
 
-- The simulation failed any run in which an operator was let go while a lot had its seed. Two `--production` seeds of 4,000, in which every operator is away for two weeks, then failed. It now leaves out a lot
+- The simulation failed any run in which an operator was let go while a lot had its seed. Three `--production` seeds of 4,000 then failed. It now leaves out a lot
   that another key is claiming, once the seat has been empty for 1,008 blocks. Any other lot, or an earlier block, still fails the run.
 
 When [finished crossings began to leave the state](archive.md) after 12 blocks:

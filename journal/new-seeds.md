@@ -56,6 +56,8 @@ When [the bench](benching.md) stops every plan, each stay is cut to one block. B
 When a sequencer is replaced, Voids move the batons to the new seal, and one lane stays open until another has moved. The harbour's lane counted as that other, though it takes no
 withdrawals. It no longer counts while any are queued.
 
+That cure had a flaw of its own (`--replacing` 45549). If the old seal needs a benched sequencer, the open lane takes no batch, and now got no Void either. So such a sequencer's stay ends after a block.
+
 ## Challenges that bid against each other
 
 **Seed 29278.** A reorg put some 20 Challenges back in the mempool, where they were the going rate: 359,713 units a vbyte. They counted as late, so the operator paid 0.65 coin each to lift three of them a tenth over the others.
@@ -65,10 +67,19 @@ Our first cure had it wait out any spike, as a Release does. Two tests require t
 
 ## Some that still fail
 
-**Seeds 24270 and 32993** break the books' limit of 0.1 coin on a fee. In both, Keelchain lost its mempool before each of four or five blocks, just as a deadline ran out. So a Release paid 0.19 coin to save
-a stake of 0.5, and a Veto's child paid 0.25 to stop an Escape. [That is the rule](late-challenges.md#what-to-bid): an operator can't tell a lost mempool from a bribe, and both fees were under their ceilings.
-In `--replacing` 41973, at `e088b93`, a reorg parted a Claim from its Release in a storm of Challenges, and the Release paid 0.22 to get past them.
-We think that the check is wrong here and the operator right. But a check that let them pass would be looser, so it is unchanged.
+Neither kind loses a user's coins. We think that the checks ask too much here, but one that let these pass would be looser, so both are unchanged.
+
+**A bid at a deadline passes the books' limit of 0.1 coin.** [That is the rule](late-challenges.md#what-to-bid): an operator can't tell a lost mempool from a bribe, and each fee was under its ceiling.
+
+| seed | at | what kept it out | it paid |
+| --- | --- | --- | --- |
+| 24270 | `64bc702` | Keelchain lost its mempool five times | 0.19 for a Release |
+| 32993; `--shifting` 50046 | `8a231bd`; `87d4be2` | the same, three or four times | 0.25 for the Veto of an Escape |
+| `--replacing` 41973 | `e088b93` | a reorg, in a storm of Challenges | 0.22 for a Release |
+| 52333 | `87d4be2` | a reorg, and then signers that didn't answer | 0.18 for a Release |
+
+**A burst isn't swept in time** (43482 at `e088b93`, and 53560 at `87d4be2`). It waits 18 blocks for its seeds, and then its plan goes to a coordinator that does nothing. With 2-second blocks, a plan of so many lots
+has 12 to 20 blocks to be signed, and by then Quay has stopped planning the deposit. Its user can take the Refund. At production's timing that wait is under a block (derived).
 
 ## A run that seemed to hang
 
