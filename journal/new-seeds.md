@@ -37,6 +37,8 @@ A reorg returned two operators' splits to the mempool, with the Payouts that the
   This needs no small blocks. With ten withdrawals, full blocks and fees at 1.4 times normal, they were still unpaid after 12 blocks (measured). A chore now pays for its children, as a Payout does for a pin.
 - **Keelchain mined empty blocks.** The four made one package of 5,222 vbytes, and the simulation's blocks hold 5,000. Bitcoin's hold ten of the largest cluster. Such a package is now mined in parts.
 
+**Seed 70210**, at `bed0e70`, was its sibling. The operator had restarted, so the split that a reorg left under the going rate was one that it had forgotten, and nobody raised its fee. It now replaces such a payment.
+
 ## Stays that were never served
 
 **`--shifting` 3821.** Fifty blocks of lost messages left honest operators benched until block 512, and a leaver's bond waited for them.
@@ -76,6 +78,7 @@ Neither kind loses a user's coins. We think that the checks ask too much here, b
 | 24270 | `64bc702` | Keelchain lost its mempool five times | 0.19 for a Release |
 | 32993; `--shifting` 50046 | `8a231bd`; `87d4be2` | the same, three or four times | 0.25 for the Veto of an Escape |
 | `--replacing` 41973 | `e088b93` | a reorg, in a storm of Challenges | 0.22 for a Release |
+| 56053, 56443; 62012; `--shifting` 71009 | `87d4be2`; `1ba7e21`; `bed0e70` | a lost mempool again | over 0.1, it seems for a Release each time |
 | 52333 | `87d4be2` | a reorg, and then signers that didn't answer | 0.18 for a Release |
 
 **A burst isn't swept in time** (43482 at `e088b93`, and 53560 at `87d4be2`). It waits 18 blocks for its seeds, and then its plan goes to a coordinator that does nothing. With 2-second blocks, a plan of so many lots

@@ -27,7 +27,7 @@ const BALANCE_PER_RESERVE: u64 = 50;
 const BATCH_PER_CRUMB: u64 = 7;
 const CRUMBS: std::ops::RangeInclusive<usize> = 8..=64;
 const OUTPUT_VBYTES: u64 = 43;
-/// Nobody raises a forgotten payment's fee, so new seeds wait for it no longer than this.
+/// New seeds wait for a forgotten payment no longer than this.
 const FORGOTTEN_BLOCKS: u32 = 2;
 
 /// Payments that are not buried yet. Their coins are kept out of Payouts until they are.
@@ -132,8 +132,14 @@ fn send(turn: &mut Turn, payment: &Payment) -> Outcome {
 }
 
 /// Coins that an earlier run set aside are of no use to Payouts until something has spent them.
+/// If that run's own payment waits under the going rate, this one replaces it.
 fn free_forgotten(turn: &Turn) -> Option<Payment> {
-    let forgotten = turn.funds.idle().filter(|coin| turn.funds.is_aside(coin));
+    let is_stuck = |coin: &Coin| match turn.mempool.spendings.get(&coin.outpoint) {
+        Some(Spending::Waiting(earlier)) => earlier.mining_rate() < turn.leisurely_rate(),
+        _ => false,
+    };
+    let stuck = Vec::from_iter(turn.wallet.coins().filter(is_stuck));
+    let forgotten = turn.funds.for_fees(&stuck).filter(|coin| turn.funds.is_aside(coin));
     let funding: Vec<_> = forgotten.take(*CRUMBS.end()).collect();
     let fee_rate = LEISURELY.bid(turn.patient_rate(0), 0);
     (!funding.is_empty()).then_some(Payment { funding, outputs: Vec::new(), fee_rate })

@@ -68,3 +68,18 @@ fn a_split_that_a_reorg_leaves_under_payouts_is_still_bumped() {
     crew.run(12);
     assert!(ids.iter().all(|id| crew.wait_blocks(*id) <= 7));
 }
+
+/// The cause of simulated seed 70210.
+#[test]
+fn a_split_from_before_a_restart_is_replaced_when_fees_leave_it_behind() {
+    let (mut crew, gift) = about_to_split();
+    crew.run(1);
+    crew.work();
+    assert!(crew.waiting_spender(gift).is_some());
+    crowd(&mut crew, 3.0);
+    crew.restart(0);
+    crew.world.mine(1);
+    let id = crew.world.withdraw(coins(200));
+    crew.run(12);
+    assert!(crew.wait_blocks(id) <= 4);
+}
