@@ -29,11 +29,6 @@ const DUTY_BYTES_PERCENT: usize = 75;
 /// Behind so many that blocks have yet to reach, a request is only waiting its turn. Checking it or
 /// sending it again would cost more the longer the queue is, and so keep the queue long.
 const FRONT_REQUESTS: usize = 16;
-/// A queue of paying requests gives one more at each turn for so many that it holds. A burst falls
-/// unevenly on the sequencers, and the longest queue would otherwise wait many times longer than the rest.
-const REQUESTS_A_SHARE: usize = 128;
-/// But a flood through one sequencer gets only about a third of a block that others want.
-const SHARES_MAX: usize = 6;
 
 /// Of two requests with the same one, only one can land.
 type Ticket = (AccountId, Nonce);
@@ -96,10 +91,6 @@ impl Source {
 
     fn requests_a_block(self) -> usize {
         if let Self::Member(_) = self { DUTIES_MAX } else { usize::MAX }
-    }
-
-    fn requests_a_turn(self, waiting: usize) -> usize {
-        if let Self::Paying(_) = self { SHARES_MAX.min(1 + waiting / REQUESTS_A_SHARE) } else { 1 }
     }
 
     /// With 12 sequencers and 40 operators, all queues together hold 28 times `paying_bytes`.
@@ -257,26 +248,22 @@ impl Pool {
         let mut in_order = Vec::from_iter(&self.queues);
         in_order.sort_by_key(|(source, queue)| (!source.is_chore(), queue.served));
         let due = in_order.into_iter().map(|(source, it)| {
-            let waiting =
-                it.by_arrival.values().filter(is_admitted).take(source.requests_a_block());
-            (source, source.requests_a_turn(it.by_arrival.len()), waiting)
+            (source, it.by_arrival.values().filter(is_admitted).take(source.requests_a_block()))
         });
         let (mut queues, mut selected) = (Vec::from_iter(due), Vec::new());
         let mut duties = Budget { bytes: budget.bytes * DUTY_BYTES_PERCENT / 100, ..budget };
-        while let Some((first, ..)) = queues.first() {
+        while let Some((first, _)) = queues.first() {
             let is_chores_turn = first.is_chore() && selected.len() < CHORES_FIRST;
-            queues.retain_mut(|(source, count, queue)| {
+            queues.retain_mut(|(source, queue)| {
                 if is_chores_turn && (!source.is_chore() || selected.len() >= CHORES_FIRST) {
                     return true;
                 }
                 let is_duty = matches!(source, Source::Member(_));
-                (0..*count).all(|_| {
-                    let next = queue.next().filter(|it| {
-                        (!is_duty || duties.spend(&it.request)) && budget.spend(&it.request)
-                    });
-                    selected.extend(next.map(|waiting| waiting.request.clone()));
-                    next.is_some()
-                })
+                let next = queue.next().filter(|it| {
+                    (!is_duty || duties.spend(&it.request)) && budget.spend(&it.request)
+                });
+                selected.extend(next.map(|waiting| waiting.request.clone()));
+                next.is_some()
             });
         }
         selected

@@ -18,6 +18,8 @@ pub(super) const WAIT: Duration = Duration::from_secs(1);
 const ROUND_TRIPS: u32 = 6;
 /// The pace is that of so many blocks. An overload ends when as many have come with nobody turned away.
 const BLOCKS_KEPT: usize = 8;
+/// No overload begins with a queue as short as this, which any stall can leave.
+const BACKLOG_MIN: usize = 512;
 /// A whole block's worth is an overload in any case. A sequencer that has just started has seen no
 /// other sign of one, and would get all that the others turn away.
 const WAITING_MAX: usize = 4096;
@@ -54,10 +56,7 @@ impl Pace {
     pub(super) fn note(&mut self, draw: Draw) {
         self.draws.push_back(draw);
         self.draws.drain(..self.draws.len().saturating_sub(BLOCKS_KEPT));
-        self.overloaded_blocks = match self.is_falling_behind() {
-            true => BLOCKS_KEPT,
-            false => self.overloaded_blocks.saturating_sub(1),
-        };
+        self.overloaded_blocks = self.overloaded_blocks.saturating_sub(1);
     }
 
     /// Whether a request may join `waiting` others. If not, it says how long those will take.
@@ -68,8 +67,9 @@ impl Pace {
             Urgency::Crossing => (self.wait() * 2, 64),
             Urgency::Repeat => (self.wait() * 4, 128),
         };
-        let is_overloaded =
-            self.overloaded_blocks > 0 || ask.are_timeouts_stretched || waiting > WAITING_MAX;
+        let is_slow = ask.are_timeouts_stretched || self.is_falling_behind();
+        let backlog = if is_slow { BACKLOG_MIN } else { WAITING_MAX };
+        let is_overloaded = self.overloaded_blocks > 0 || waiting > backlog;
         let wait = self.time_for(waiting, ask.now).unwrap_or(Duration::MAX);
         if !is_overloaded || waiting <= waiting_min || wait <= most {
             return Ok(());

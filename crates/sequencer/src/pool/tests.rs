@@ -46,19 +46,6 @@ fn a_flood_at_one_origin_takes_neither_the_memory_nor_the_blocks_of_another() {
 }
 
 #[test]
-fn a_long_queue_gets_more_of_a_block_than_a_short_one_but_not_all() {
-    let (mut pool, state) = (pool_of(1 << 20), rich());
-    for (seat, sample, count) in [(0, transfer(1, 0, 1), 4_000), (1, transfer(2, 0, 1), 100)] {
-        for nonce in (0..count).map(Nonce) {
-            pool.insert((Seat(seat), NOW), Request { nonce, ..sample.clone() }, &state).unwrap();
-        }
-    }
-    let (block, short) =
-        (pool.select(&state, Budget { requests: 70, bytes: 1 << 20 }), transfer(2, 0, 1));
-    assert_eq!(block.iter().filter(|it| it.account == short.account).count(), 10);
-}
-
-#[test]
 fn a_repeat_is_welcome_and_a_rival_is_not() {
     let mut pool = pool_of(10);
     assert_eq!(pool.insert((Seat(0), NOW), transfer(1, 7, 1), &rich()), Ok(true));
@@ -343,5 +330,15 @@ fn a_flood_that_lets_no_block_be_confirmed_in_time_is_stopped_without_one() {
         door.offer(Urgency::Crossing, 100);
         door.now += BLOCK_GAP;
     }
-    assert_eq!(door.pool.len(), 100);
+    assert_eq!(door.pool.len(), 600);
+}
+
+#[test]
+fn a_light_load_is_never_turned_away_however_slow_quay_is() {
+    let mut door = Door { is_stretched: true, ..Door::new(400) };
+    for seconds in 1..10 {
+        (0..25).for_each(|_| door.offer(Urgency::Transfer, 10));
+        door.confirm(Duration::from_secs(seconds));
+    }
+    assert!(door.turned_away.is_empty());
 }
