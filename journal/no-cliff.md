@@ -44,9 +44,10 @@ and transfers are gone before a withdrawal is refused. [docs/sequencer.md](../do
 | The timeouts are stretched | At load 3.75 a flood let one block be confirmed in 16 s, and 109,000 requests were pooled before the first sign could show. |
 | 4,096 requests wait at this door | A restarted sequencer had seen neither sign, and took some 20,000 that the others had refused. |
 
+The first two count only once 512 requests wait at this door. That was added last, when a test that halts Quay under a light load left an honest request with no outcome.
+
 - **A leader fills its block for 100 ms however long the timeouts are.** Facts and duties go first in a block, so short blocks are what gives payouts and signing their priority. At load 2 with faults, one pair of runs gave 2,103 crossings a block
   with this and 1,502 without. At 50 ms it was 977, and requests waited over 30 s.
-- **A long queue gives up to 6 requests at a turn.** Blocks drew evenly from the sequencers' queues, so the one that a burst had fallen on kept its requests for 15 to 30 s while the median was 3 (the cause is reasoned).
 - **A request that a silent node may hold gets in more easily elsewhere.** A censor or a crashed node could still land it, so the client can't call it refused, and would have asked until its timeout.
 - **A client that has met an overload sends each kind apart, 128 at a time**, so that a node takes a batch whole or not at all.
 
@@ -62,12 +63,25 @@ users share one client, and real ones don't. Members' calls already have their o
 
 ## Results
 
-They are in [docs/performance.md](../docs/performance.md#load).
+They are in [docs/performance.md](../docs/performance.md#past-capacity). Much of the old collapse on one machine was the load generator's: with only `--users-first`, the old build carried 1,684 and 2,044 at load 2, in place of 540.
+The changes to the bridge show from load 3, where it had broken promise 3 over 100,000 times. Without `--users-first`, one run of an intermediate build carried 2,677 at load 2 with no promise broken, and one at 3.75 ran out of memory.
+
+Nobody was turned away in `bad-week`, or in `leader-and-three-die` at load 0.6, and both passed. That scenario at its full load was too much for one such machine, and it **failed** there with 26,136 refusals and no promise broken.
+
+## What is left
+
+- **Three faulty sequencers on a starved machine.** A quorum then needs all the rest, and in the one log that we read a restarted sequencer took 20 s to catch up, by when the next had been killed. Quay stalls for 10 s and more, and the door reads that as a slow pace.
+  **With faults the new build finishes fewer crossings than the old**, and at load 2 it broke promise 3 where the old build's one run didn't. That run refunded two deposits in five, which spared it their signing.
+- **Signing doesn't slow down for Quay.** Five plans at once fill a small machine, so Quay's blocks take a second however few requests it admits, and withdrawals are shed for nothing. Planning less while Quay is behind Keelchain is the next thing to try.
+- **Just past capacity, the door refuses what could have waited.** At load 1.25 it refused 15,398 transfers on a machine where the old build had kept the slowest 1% to 1.5 s.
+- **Deposits are the last to recover.** Requests are answered at the usual pace 2 to 4 blocks after the load ends, but the queue of deposits takes about 5 blocks more at load 2, and 35 at 3.75.
+- **Opening a deposit address is never shed**, and nothing favours a higher fee.
 
 ## What failed
 
 - **Giving sequencers priority over operators.** Operators fell behind and were benched, up to 33 of them, and most deposits were refunded.
 - **Having a restarted sequencer take its peers' timeouts.** We guessed that its short ones were what lost views. Three runs at load 3 with faults gave 484 to 1,555 crossings a block, which was no better, so it was taken out.
+- **Drawing up to 6 requests at a turn from a long queue.** It was meant for the slowest 1%, hardly moved it, and halved the duties' share of a block past their head start. The plotted runs have it, and not the floor of 512.
 - **Letting withdrawals wait 3 s, and 96 at a door however slow Quay is.** With faults, load 1.25 then gave 1,803 crossings a block in place of 1,392. But four of seven runs at loads of 2 and more broke promise 3, one of them with no faults.
 
 ## Wrong guesses
