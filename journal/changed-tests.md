@@ -110,3 +110,31 @@ An independent review read the three changes that date a timeout by Keelchain's 
 When a harbour payout began to [race a withheld Sweep](reviews-of-the-cures.md#the-timeout-path):
 
 - An invariant said that a harbour output which pays a batch is in no plan. That was the bug. It now says that the output is in no plan that Quay is waiting for.
+
+## An independent reading of the changes since `cd22839`
+
+It read each change to an existing test, helper, scenario, check or planted bug, and ran nothing. The reviews' tests keep their names and assertions.
+No scenario's limits, timing or seed changed, though the drain did.
+
+**Less strict.**
+
+| what | why | what restores it |
+| --- | --- | --- |
+| The reviews' `a_void_outbids_a_parked_payout_at_tenfold_fees` and `and_at_fortyfold_fees` | Their text is unchanged, but the first of their 209 withdrawals now gets a batch to itself. So the cheat parks a Payout to one user and not a full one, which is far cheaper to outbid | `withdraw_together` in `is_reclaimed_at`, and an assertion that the batch has 209 |
+| The reviews' `an_honest_payout_pays_the_miner_less_than_it_pays_its_users` | Likewise. It holds the fee of a Payout of 0.01 coin to 2 coins, and doesn't look at the Payout to the other 199 | `withdraw_together`, and an assertion that the batch has 200 |
+| `quay_halted_mints_and_payouts_wait_…` | Solvency is unchecked while Quay catches up, as well as during the halt, in which Quay still takes the operator's offers | Let no request land during the halt, and never turn the check off |
+| `one_live_operator_of_forty_pays_everything`, `a_split_that_it_has_forgotten_…` | Each keeps a limit of 3, where the other limits in `payouts::` fell by one with the waits | A limit of 2 for the first. The second should ask for its withdrawal after the block, and have a limit of 2 |
+| A scenario's drain | It was lengthened after `advance-reorgs` failed. No document promises a Claim in 4 blocks, so the old failure was false. But a reservation may now take all of `drain_blocks` | A bound on the blocks from a sound operator's reservation to its Claim |
+| The audit's closing snapshot | It held every crossing of a run under 288 blocks, and now holds those of the last 12. Older rows are checked only if a user read them in time, and a deposit's missing row is no finding | Rebuild the archive from the record, and compare its peaks with Quay's |
+
+**Looser because the rule changed, and no further.** The simulation's leaver who has waited a week, the invariant on a harbour output in a plan, and a harbour payout's fees.
+
+**Changed, and not listed above.**
+
+- `draw_production` may add a cheat that pins Sweeps, and draws a thief differently for small lots. So the slice of 48 seeds and seed 1671 may play other scenarios. Nothing shows that seed 1671 still meets its spike.
+- `neither_a_stall_nor_a_burst_…` never stretches the timeouts. A stall that does stretch them now turns requests away behind a long queue.
+- `a_flood_that_lets_no_block_be_confirmed_in_time_…` lets 600 wait and not 100, since the door's least queue was raised on purpose. It is still exact. `a_long_queue_gets_more_of_a_block_…` went with its rule. Both were new since `cd22839`.
+- The report's `processes` counts lenders too, and the bridge's processor time doesn't. The scenarios that set a limit on `processes` have none.
+
+**As strict or stricter.** The rest, including the proxies in child processes, the audit's tariff, the second checker, and the planted bugs that were remade.
+`forget-a-signed-chore` was remade with the same two edits. It applies, and was not run.
