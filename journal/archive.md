@@ -59,3 +59,12 @@ It held about 400 MiB and used a third of a core. With proofs, over loopback, an
 - The API still has an index in memory of the state's deposits by account. It now holds about 19 blocks' worth. Without it, a node that is no indexer could list no deposits.
 - Nothing proves that an indexer's list is whole. A count in each account's row would, for one more write a crossing.
 - The audit checks a finished row when a user reads it, which the benchmark's users do for each crossing. It doesn't check the peaks.
+
+## What a second reader found
+
+It read the code and ran nothing. The cures have no tests of their own.
+
+- **The wallet asked indexers through a client that knew of no handover**, so a retired committee's keys could show an open withdrawal as paid. That client now gets the wallet's handovers and its floor, and the state's row wins.
+- **Both wallets read a withdrawal's number of parts from its first row**, which may have left. One then left parts out, and the other threw an error that invited a second payment. They now work it out from the amount.
+- **With no indexer, the command line called a swept deposit minted.** It now says only what Keelchain shows.
+- **Open:** an indexer with a gap answers, so `status` doesn't warn that crossings may be left out.

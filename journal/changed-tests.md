@@ -127,6 +127,9 @@ No scenario's limits, timing or seed changed, though the drain did.
 | A scenario's drain | It was lengthened after `advance-reorgs` failed. No document promises a Claim in 4 blocks, so the old failure was false. But a reservation may now take all of `drain_blocks` | A bound on the blocks from a sound operator's reservation to its Claim |
 | The audit's closing snapshot | It held every crossing of a run under 288 blocks, and now holds those of the last 12. Older rows are checked only if a user read them in time, and a deposit's missing row is no finding | Rebuild the archive from the record, and compare its peaks with Quay's |
 
+The first three rows, and `a_split_that_it_has_forgotten_…`, were then restored as the table says, and pass. `one_live_operator_…` fails at 2, because a lone operator's users still wait 3 blocks,
+as they did before: [a batch is cut early](next-block.md) only while operators keep up. It keeps its old limit. The drain and the snapshot are **not restored**.
+
 **Looser because the rule changed, and no further.** The simulation's leaver who has waited a week, the invariant on a harbour output in a plan, and a harbour payout's fees.
 
 **Changed, and not listed above.**

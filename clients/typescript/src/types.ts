@@ -41,6 +41,8 @@ export interface Public {
     params: Params;
     deposit_min: number;
     withdrawal_min: number;
+    /** A larger withdrawal is paid in parts. */
+    batch_max: number;
     /** A lender's fee for each block that it saves a depositor. */
     advance_millionths: number;
   };

@@ -7,7 +7,6 @@ import {
   MayHaveLandedError,
   RefusedError,
   RejectedError,
-  UnreachableError,
 } from "./errors.ts";
 import { Deposits, type Payment, type Refund } from "./keelchain/refunds.ts";
 import {
@@ -128,17 +127,8 @@ export class Wallet {
   async withdraw(withdrawing: Withdrawing): Promise<number[]> {
     const { number: first } = await this.#spend(withdrawalAction(withdrawing));
     demand(first !== null, "an accepted withdrawal has no number");
-    const partsAfter = async () =>
-      (await this.bridge.quay.get(rows.withdrawal(first)))?.partsAfter ??
-      (await this.bridge.withdrawal(first))?.parts_after;
-    const more = await partsAfter().catch((error) => {
-      // A caller would take a rejection to mean that nothing was withdrawn.
-      if (!(error instanceof RejectedError)) throw error;
-    });
-    if (more === undefined) {
-      throw new UnreachableError(`withdrawal ${first} is confirmed, but no node shows its parts`);
-    }
-    return Array.from({ length: more + 1 }, (_, part) => first + part);
+    const parts = Math.ceil(withdrawing.amount / this.bridge.published.settings.batch_max);
+    return Array.from({ length: parts }, (_, part) => first + part);
   }
 
   /** Takes the timeout path for a withdrawal that is `reclaimable`. */

@@ -41,6 +41,8 @@ pub struct Crew {
     pub requests: Vec<(u16, BridgeAction, Result<(), BridgeRefusal>)>,
     /// Turned off to hold back what needs a seal.
     pub is_sealing: bool,
+    /// Whether the operators' requests reach Quay.
+    pub takes_requests: bool,
     /// Turned off to leave them with Keelchain's last answers, as a slow link does.
     pub is_answering: bool,
     /// Turned off as if they had started while Quay was out of reach.
@@ -90,6 +92,7 @@ impl Crew {
             open_claims: Vec::new(),
             requests: Vec::new(),
             is_sealing: true,
+            takes_requests: true,
             is_answering: true,
             is_caught_up: true,
             answers: BTreeMap::new(),
@@ -191,6 +194,7 @@ impl Crew {
     /// Keelchain may refuse any of these, as it may a real operator's.
     fn perform(&mut self, id: u16, duty: Duty) {
         let package = match duty {
+            Duty::Request(_) if !self.takes_requests => return,
             Duty::Request(action) => {
                 let answer = self.world.ask(By::Operator(id), action.clone()).map(drop);
                 return self.requests.push((id, action, answer));

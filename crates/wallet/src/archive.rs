@@ -27,9 +27,12 @@ impl Indexers {
         Self { client, failed_at: Mutex::default() }
     }
 
-    async fn search(&self, search: Search) -> Option<Vec<Finished>> {
+    /// Holds the answer to all that `quay` knows, or a retired committee's keys could forge it.
+    async fn search(&self, quay: &Client, search: Search) -> Option<Vec<Finished>> {
         let is_resting = self.failed_at.lock().is_some_and(|at| at.elapsed() < REST);
-        let found = self.client.as_ref().filter(|_| !is_resting)?.finished(&search).await.ok();
+        let client = self.client.as_ref().filter(|_| !is_resting)?;
+        client.resume(quay.succession().since(0), quay.floor()).ok()?;
+        let found = client.finished(&search).await.ok();
         *self.failed_at.lock() = found.is_none().then(Instant::now);
         found
     }
@@ -38,7 +41,7 @@ impl Indexers {
 impl Bridge {
     /// A finished crossing, if an indexer proves it.
     pub async fn finished(&self, id: CrossingId) -> Option<Finished> {
-        self.indexers.search(Search::One(id)).await?.pop()
+        self.indexers.search(&self.quay, Search::One(id)).await?.pop()
     }
 
     /// Up to `most` of an account's finished crossings of one kind, newest first, starting at `from`.
@@ -51,7 +54,8 @@ impl Bridge {
     ) -> Option<Vec<Finished>> {
         let mut found = Vec::new();
         while found.len() < most {
-            let mut page = self.indexers.search(Search::OfAccount { account, from }).await?;
+            let mut page =
+                self.indexers.search(&self.quay, Search::OfAccount { account, from }).await?;
             let next = (page.len() == Search::FOUND_MAX).then(|| page.pop()).flatten();
             found.extend(page);
             let Some(next) = next else { break };

@@ -101,7 +101,9 @@ impl fmt::Display for DepositProgress {
             Self::Minted { amount, .. } => {
                 write!(out, "minted {} on Quay", crate::coins(*amount))
             }
-            Self::Settled { sweep } => write!(out, "swept by {sweep} and minted, some time ago"),
+            Self::Settled { sweep } => {
+                write!(out, "swept by {sweep} some time ago; no indexer shows its mint")
+            }
             Self::Unsweepable { refund_height } => {
                 write!(out, "too small or too large to sweep; refundable at block {refund_height}")
             }

@@ -116,7 +116,8 @@ export class Nodes {
         if (patienceMs <= 0) break;
         try {
           const answer = await question(new Node(url, AbortSignal.timeout(patienceMs)));
-          this.#urls = [url, ...this.#without(url)];
+          // The answer may have shown that this node was replaced.
+          if (this.#urls.includes(url)) this.#urls = [url, ...this.#without(url)];
           return answer;
         } catch (error) {
           if (error instanceof ForkError) throw error;
@@ -150,6 +151,7 @@ export class Nodes {
 
   /** Puts a node last of its kind, and the sequencers first. */
   #demote(url: string): void {
+    if (!this.#urls.includes(url)) return;
     const rank = (it: string) => (this.#sequencers.includes(it) ? 0 : 1);
     this.#urls = [...this.#without(url), url].sort((one, other) => rank(one) - rank(other));
   }

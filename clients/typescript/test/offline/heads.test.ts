@@ -89,6 +89,8 @@ test("a node can't fill the storage by padding a true handover", async (context)
 });
 
 test("it calls a replaced sequencer's successor, and still does after a restart", async (context) => {
+  // So that the node which tells of the handovers is one that they replace.
+  context.mock.method(Math, "random", () => 0);
   const founder = () =>
     serve(context, async ({ url }) => {
       const page = heads.handovers.slice(Number(url.searchParams.get("from")));

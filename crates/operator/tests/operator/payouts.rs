@@ -444,8 +444,8 @@ fn a_split_that_it_has_forgotten_does_not_get_an_operator_barred() {
     let (depth, split) = (chain.tip().height + 1 - split.height, split.transaction.body.clone());
     crew.world.reorg(Reorg { depth, ..Reorg::default() });
     crew.world.keelchain.clear_mempool();
-    let id = crew.world.withdraw(coins(1));
     crew.world.mine(1);
+    let id = crew.world.withdraw(coins(1));
     crew.restart(0);
     crew.work();
 
@@ -454,7 +454,7 @@ fn a_split_that_it_has_forgotten_does_not_get_an_operator_barred() {
     crew.world.mine(1);
     crew.run(8);
     crew.assert_in_good_standing();
-    assert!(crew.wait_blocks(id) <= 3);
+    assert!(crew.wait_blocks(id) <= 2);
 }
 
 #[test]

@@ -93,8 +93,7 @@ fn quay_halted_mints_and_payouts_wait_while_refunds_challenges_and_released_clai
     crew.world.sweep(swept);
     crew.world.withdraw(coins(7));
     (crew.stale, crew.is_sealing) = (Some(crew.world.state.clone()), false);
-    // The operator's offers still reach a state that has not heard of its Take.
-    crew.world.must_be_solvent = false;
+    crew.takes_requests = false;
 
     let bribe = bitcoin::SignedAmount::from_sat(5_000);
     crew.world.keelchain.prioritise(false_claim.compute_txid(), bribe).unwrap();
@@ -115,8 +114,8 @@ fn quay_halted_mints_and_payouts_wait_while_refunds_challenges_and_released_clai
     assert!(crew.paid() - paid > Amount::from_sat(299_000_000), "the Refund");
 
     (crew.stale, crew.is_sealing) = (None, true);
+    crew.takes_requests = true;
     crew.world.learn();
-    crew.world.must_be_solvent = true;
     crew.run(10);
     assert!(matches!(crew.world.row(swept).status, DepositStatus::Minted { .. }));
     assert!(crew.paid() - paid > coins(9));

@@ -120,17 +120,14 @@ impl Session {
         };
         let first = first.context("Quay gave the withdrawal no number")?;
         self.say_how_to_leave();
-        let confirmed =
-            || format!("withdrawal {first} is confirmed; `ferry wallet status` follows it");
-        let row = self.bridge.read_withdrawal(WithdrawalId(first)).await;
-        let more = row.with_context(confirmed)?.map_or(0, |row| row.parts_after);
+        let parts = asked.amount.to_sat().div_ceil(self.bridge.settings().batch_max.to_sat());
         let is_done = |progress: &_| {
             !matches!(
                 progress,
                 WithdrawalProgress::Waiting { .. } | WithdrawalProgress::Sent { .. }
             )
         };
-        self.follow_withdrawals((first..=first + u64::from(more)).map(WithdrawalId), is_done).await
+        self.follow_withdrawals((first..first + parts).map(WithdrawalId), is_done).await
     }
 
     fn warn(&mut self, warnings: Vec<Warning>) {

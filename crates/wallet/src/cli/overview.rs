@@ -73,7 +73,7 @@ impl Session {
         finished[0].truncate(most);
         for crossing in finished.into_iter().flatten() {
             match crossing {
-                Finished::Withdrawal(id, row) => _ = rows.insert(id, row),
+                Finished::Withdrawal(id, row) => _ = rows.entry(id).or_insert(row),
                 Finished::Deposit(outpoint, _) if listed.contains(&outpoint) => {}
                 Finished::Deposit(outpoint, row) => {
                     let progress = self.bridge.progress_by_row(outpoint, Some(row)).await?;
