@@ -141,3 +141,5 @@ as they did before: [a batch is cut early](next-block.md) only while operators k
 
 **As strict or stricter.** The rest, including the proxies in child processes, the audit's tariff, the second checker, and the planted bugs that were remade.
 `forget-a-signed-chore` was remade with the same two edits. It applies, and was not run.
+
+When the TypeScript client stopped reading a withdrawal's row [to count its parts](archive.md#what-a-second-reader-found), `a withdrawal that is confirmed is never reported as rejected` went from expecting `UnreachableError` to expecting the withdrawal's id.

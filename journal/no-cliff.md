@@ -68,10 +68,22 @@ The changes to the bridge show from load 3, where it had broken promise 3 over 1
 
 Nobody was turned away in `bad-week`, or in `leader-and-three-die` at load 0.6, and both passed. That scenario at its full load was too much for one such machine, and it **failed** there with 26,136 refusals and no promise broken.
 
+## Old and new in turn, with faults
+
+The plotted runs had the old build ahead with faults, but each was on another machine. So `scenarios/overload/crashes-and-cheats.toml` was run on four machines of 8 cores, two for each load, with both builds in turn on each.
+The nodes of both were given `nice 10` from outside, since the old one has no `--users-first`. The old is `cd22839` with the timeline, and the new `ce30d94`.
+
+| load | build | violations | crossings a block | deposits refunded | requests refused | slowest 1% of confirmations, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | old | 212, 0, 0, 0 | 791, 1,653, 1,029, 1,267 | 0 | 3,024, 0, 1,647, 0 | 16.7, 6.0, 12.1, 8.5 |
+| 1 | new | 0, 0, 0, 0 | 1,381, 1,416, 1,379, 1,498 | 0 | 4,507, 0, 27,238, 7,716 | 4.0, 1.7, 4.3, 3.4 |
+| 2 | old | 193,474, 129,341, 111,919 | 572, 596, 685 | 30,314, 20,669, 7,699 | 38,479, 45,694, 37,762 | 93, 72, 77 |
+| 2 | new | 602, 735, 599 | 664, 844, 670 | 0, 769, 0 | 160,308, 184,561, 166,240 | 29, 37, 27 |
+
 ## What is left
 
 - **Three faulty sequencers on a starved machine.** A quorum then needs all the rest, and in the one log that we read a restarted sequencer took 20 s to catch up, by when the next had been killed. Quay stalls for 10 s and more, and the door reads that as a slow pace.
-  **With faults the new build finishes fewer crossings than the old**, and at load 2 it broke promise 3 where the old build's one run didn't. That run refunded two deposits in five, which spared it their signing.
+  At load 2 with faults **it still breaks promise 3**, though [far less often than the old build](#old-and-new-in-turn-with-faults).
 - **Signing doesn't slow down for Quay.** Five plans at once fill a small machine, so Quay's blocks take a second however few requests it admits, and withdrawals are shed for nothing. Planning less while Quay is behind Keelchain is the next thing to try.
 - **Just past capacity, the door refuses what could have waited.** At load 1.25 it refused 15,398 transfers on a machine where the old build had kept the slowest 1% to 1.5 s.
 - **Deposits are the last to recover.** Requests are answered at the usual pace 2 to 4 blocks after the load ends, but the queue of deposits takes about 5 blocks more at load 2, and 35 at 3.75.

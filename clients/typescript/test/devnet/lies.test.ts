@@ -137,5 +137,5 @@ test("nor can one that holds it back until the second try has landed", async (co
 
 test("a withdrawal that is confirmed is never reported as rejected", async (context) => {
   const bridge = await denied(context, ({ url }) => url.pathname === "/v1/rows");
-  await assert.rejects(bridge.wallet(victim.keys).withdraw(withdrawing), UnreachableError);
+  assert.equal((await bridge.wallet(victim.keys).withdraw(withdrawing)).length, 1);
 });
