@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use ledger::AccountId;
 use ledger::bridge::{CrossingId, Cursor, Finished};
+use ledger::{AccountId, Height};
 use parking_lot::Mutex;
 use quay_client::wire::Search;
 use quay_client::{Client, Options};
@@ -27,11 +27,11 @@ impl Indexers {
         Self { client, failed_at: Mutex::default() }
     }
 
-    /// Holds the answer to all that `quay` knows, or a retired committee's keys could forge it.
+    /// Holds the answer to the handovers that `quay` knows, or a retired committee's keys could forge it.
     async fn search(&self, quay: &Client, search: Search) -> Option<Vec<Finished>> {
         let is_resting = self.failed_at.lock().is_some_and(|at| at.elapsed() < REST);
         let client = self.client.as_ref().filter(|_| !is_resting)?;
-        client.resume(quay.succession().since(0), quay.floor()).ok()?;
+        client.resume(quay.succession().since(0), Height::GENESIS).ok()?;
         let found = client.finished(&search).await.ok();
         *self.failed_at.lock() = found.is_none().then(Instant::now);
         found
