@@ -12,14 +12,14 @@ import sys
 
 sys.dont_write_bytecode = True
 
-from checker import credit, promises, terms
+from checker import advances, credit, promises, terms
 from checker.record import Run, load
 
 
 def main():
     lines = load(sys.stdin)
     run = Run(lines)
-    for check in promises.CHECKS + terms.CHECKS + credit.CHECKS:
+    for check in promises.CHECKS + terms.CHECKS + credit.CHECKS + advances.CHECKS:
         check(run)
     print("checks:", dict(run.counts))
     for promise, texts in run.broken.items():
@@ -29,7 +29,7 @@ def main():
     if "--doctor" in sys.argv:
         # A run with no clients has no answers to spoil.
         silent = (promises.backed, promises.accounted, promises.earned)
-        for check, spoil in terms.SPOILERS + credit.SPOILERS if run.withdrawals else ():
+        for check, spoil in terms.SPOILERS + credit.SPOILERS + advances.SPOILERS if run.withdrawals else ():
             if undo := spoil(run):
                 demand_failure(run, check, spoil.__name__)
                 undo()

@@ -97,7 +97,6 @@ def minted_once(run):
             holds = holds and 0 < fields["amount"] <= deposit["coin"]["value"]
             run.expect(2, holds, f"{outpoint} was swept, and is {kind}")
     balances(run)
-    advances(run)
 
 
 def balances(run):
@@ -132,25 +131,6 @@ def balances(run):
                          for it in (run.opening["account"], run.closing["account"]))
         extra = after - before - units
         run.expect(2, extra == 0, f"account {account} is off by {extra}")
-
-
-def advances(run):
-    """An advance is asked for and final, and its lender gains the mint less what it paid."""
-    gains = Counter()
-    for outpoint, versions in run.seen["deposit"].items():
-        shown, row = [it["advance"] for _, it in versions], versions[-1][1]
-        if advance := next(filter(None, shown), None):
-            stays = all(it == advance for it in shown[shown.index(advance):])
-            holds = stays and row["fast"] and advance["paid"] < row["value"]
-            run.expect(2, holds, f"{outpoint} has an advance that changed, or wasn't asked for")
-            kind, mint = variant(row["status"])
-            gains[advance["lender"]] += (mint["amount"] if kind == "minted" else 0) - advance["paid"]
-    # The record doesn't say whose each refused offer was.
-    fees = len(run.lines["outcome"]) * run.founding["least_fee"]
-    for lender, gain in gains.items():
-        before, after = (it[lender]["balance"] for it in (run.opening["account"], run.closing["account"]))
-        spent = before + gain - after
-        run.expect(2, 0 < spent <= fees, f"lender {lender} is off by {spent}")
 
 
 def wallets(run):
@@ -259,8 +239,11 @@ def earned(run):
             for payer in payers[:1]:
                 owed[payer] += sum(value + round(value * fees[it]) + 1 for it, value in to_users)
         elif to_users:
-            holds = left <= sum(value for _, value in to_users)
-            run.expect(4, holds, f"{transaction['txid']} takes more than it pays users")
+            given_up = sum(min((it["fee"] for it in run.parts[script] if it["amount"] == value), default=0)
+                           for script, value in to_users)
+            holds = left == sum(value for _, value in to_users) + given_up
+            run.counts["harbour payouts"] += 1
+            run.expect(4, holds, f"{transaction['txid']} takes other than its users' coins and fees")
         else:
             taker = next((by_wallet[it] for it, _ in outputs if it in by_wallet), None)
             owed[taker] -= left

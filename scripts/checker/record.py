@@ -51,6 +51,9 @@ class Run:
         ]
         self.index_rows()
         self.closing = tables(lines["state"][-1][1])
+        self.lot_makers = {row[2]["output"]["outpoint"].split(":")[0] for _, rows in lines["state"]
+                           for row in rows if row and row[0] == "lot"}
+        self.lot_makers -= {it["output"]["outpoint"].split(":")[0] for it in self.opening["lot"].values()}
         rosters = list(filter(None, self.closing["roster"].values()))
         operators = [it for roster in rosters for it in roster["operators"]]
         self.harbours = {it["harbour"] for it in rosters}
@@ -107,13 +110,18 @@ class Run:
         coins = {it["output"]["outpoint"]: it["output"]["value"]
                  for it in self.opening["lot"].values()}
         outside = {ANCHOR, *self.by_wallet, *(it["script"] for _, it in self.withdrawals)}
-        # No client pays an operator's fare, so only Quay's rows name those.
+        # No client pays an operator's fare or bond, and its row soon leaves the state. So a Sweep of
+        # one is known by its lots, and a roll by keeping all that it spends and paying nobody.
         deposits = self.deposits.keys() | self.seen["deposit"].keys()
         for height, transaction in self.transactions(blocks):
             spends, txid = transaction["spends"], transaction["txid"]
             taken = sum(coins.pop(outpoint, 0) for outpoint in spends)
             scripts = [output["script_pubkey"] for output in transaction["outputs"]]
             is_sweep = not deposits.isdisjoint(spends) and txid not in self.refunds
+            is_sweep = is_sweep or not taken and txid in self.lot_makers
+            values = [it["value"] for it in transaction["outputs"] if it["script_pubkey"] != ANCHOR]
+            if 0 < taken <= sum(values) and self.harbours.isdisjoint(scripts):
+                is_sweep = is_sweep or outside.isdisjoint(set(scripts) - {ANCHOR})
             kept = 0
             for vout, output in enumerate(transaction["outputs"]):
                 is_kept = is_sweep or taken and scripts[vout] in self.harbours

@@ -3,8 +3,8 @@
 from collections import Counter, defaultdict
 from functools import lru_cache
 
-from .promises import PAYOUT_BLOCKS, WAIT_MS_MAX, has_quorum_for
-from .record import variant
+from .promises import ENDINGS, PAYOUT_BLOCKS, WAIT_MS_MAX, has_quorum_for
+from .record import tables, variant
 
 NO_ROOM = {"Rejected": {"would_be_refused": {"bridge": "no_room"}}}
 NO_ROOM_IN_BLOCK = {"refused": {"bridge": "no_room"}}
@@ -15,6 +15,8 @@ DEPOSIT_MIN = 100_000
 # How far behind Keelchain the nodes that turn a withdrawal away may be.
 LAG_BLOCKS = 2
 NEVER = 1 << 32
+RETRY_SECONDS_MAX = 10
+FINISHED_BLOCKS = 12
 
 
 def answered(run, answer):
@@ -83,23 +85,37 @@ def all_answered(run):
     calls = [(it["sent"]["due_ms"], it["sent"]["ended_ms"], "Failed" not in it["sent"]["answer"])
              for it in run.lines["submission"]]
     calls += [(it["sent_ms"], it["ended_ms"], it["proof"]) for it in run.lines["read"]]
-    run.counts["shed"] = sum("overloaded" in it["sent"]["answer"].get("Rejected", ())
-                             for it in run.lines["submission"])
     for from_ms, until_ms, is_answered in calls:
         span_ms = min(until_ms - from_ms - 1, WAIT_MS_MAX)
         holds = is_answered or not has_quorum_for(run, from_ms, until_ms, span_ms)
         run.expect("answered", holds, f"a call at {from_ms} had no answer in {until_ms - from_ms} ms")
 
 
+def shed(run):
+    """Each request that was turned away as overloaded, with the seconds after which to try again."""
+    for entry in run.lines["submission"]:
+        rejection = entry["sent"]["answer"].get("Rejected")
+        if isinstance(rejection, dict) and "overloaded" in rejection:
+            yield entry, rejection["overloaded"]["retry_seconds"]
+
+
+def shed_fairly(run):
+    """Only transfers and withdrawals are shed, with a time to try again. Only a faulty node keeps a copy."""
+    is_sound = all(it["role"] != "sequencer" for it in run.lines["fault"])
+    for entry, seconds in shed(run):
+        kind, fields = variant(entry["sent"]["request"]["action"])
+        kind = variant(fields)[0] if kind == "bridge" else kind
+        holds = kind in ("transfer", "withdraw") and 1 <= seconds <= RETRY_SECONDS_MAX
+        run.expect("shed", holds, f"a request to {kind} was shed for {seconds} s")
+        if is_sound and entry["id"] in run.landed and entry["id"] not in run.confirmed:
+            run.expect("shed", False, f"{entry['id']} was shed, and landed")
+
+
 def fresh_timeouts(run):
-    """A withdrawal's timeout leaves operators their 2 hours, from the last height that Quay could know."""
-    cuts = [(run.tip(it["from_ms"]), run.tip(it["until_ms"] or run.connected_ms[-1]))
-            for it in run.lines["fault"] if it["role"] == "keelchain" and variant(it["kind"])[0] == "Cut"]
+    """A withdrawal's timeout leaves operators their 2 hours, even if Quay couldn't see Keelchain."""
     for sent, fields in run.withdrawals:
-        tip = run.tip(sent["due_ms"])
-        known = min([tip] + [first for first, last in cuts if first <= tip <= last])
         for part in run.parts[fields["script"]]:
-            left = part["requested"] + run.params["reclaim_blocks"] - known
+            left = part["requested"] + run.params["reclaim_blocks"] - run.tip(sent["due_ms"])
             run.expect("timeouts", left >= PAYOUT_BLOCKS, f"{part['script']} had {left} blocks")
 
 
@@ -159,15 +175,58 @@ def final_states(run):
         run.expect("final", holds, f"{key} was shown as refunded with no buried Refund")
 
 
+def finished(run):
+    """Each crossing that was shown to have ended, with the Keelchain block that ended it, and when it was first shown."""
+    for table in ("deposit", "withdrawal"):
+        for key, versions in run.seen[table].items():
+            for at_ms, row in versions:
+                kind, fields = variant(row["status"])
+                if kind == "paid":
+                    yield table, key, fields["height"] + run.params["burial_blocks"] - 1, at_ms
+                elif kind in ENDINGS:
+                    yield table, key, fields if kind == "reclaimed" else fields["at"], at_ms
+                if kind in ENDINGS:
+                    break
+
+
+def stays_then_goes(run):
+    """A finished crossing's row stays for 12 blocks and then goes. No withdrawal's is gone any sooner."""
+    ended = list(finished(run))
+    for _, rows in run.lines["state"]:
+        state = tables(rows)
+        reached = state["keelchain"][None]["buried"]["height"] + run.params["burial_blocks"] - 1
+        for table, key, height, shown_ms in ended:
+            if height < reached < height + FINISHED_BLOCKS:
+                run.expect("stays", key in state[table], f"{table} {key} left the state early")
+            elif reached > run.tip(shown_ms) + FINISHED_BLOCKS:
+                run.expect("goes", key not in state[table], f"{table} {key} is still in the state")
+    ends = {key: height for table, key, height, _ in ended if table == "withdrawal"}
+    for read in run.lines["read"]:
+        for table, key, row in filter(None, read["rows"]):
+            if table == "withdrawal" and row is None:
+                holds = run.tip(read["ended_ms"]) >= ends.get(key, NEVER) + FINISHED_BLOCKS
+                run.expect("stays", holds, f"withdrawal {key} was read as gone too soon")
+
+
 def no_skimming(run):
-    """A Sweep's deposits are minted exactly what the vault gained by it."""
+    """A Sweep's deposits are minted exactly what the vault gained by it.
+
+    Nobody may have read the mint of an operator's own deposit, which is at most what that paid in.
+    """
     minted = defaultdict(dict)
     for outpoint, _, _, mint in sights(run, "deposit", "minted"):
         minted[mint["sweep"]][outpoint] = mint["amount"]
-    for _, transaction, left, _ in run.vault(run.final):
-        if mints := minted.get(transaction["txid"]):
+    others = {}
+    for _, transaction, left, coins in run.vault(run.final):
+        txid = transaction["txid"]
+        if mints := minted.get(txid):
             surplus = -left - sum(mints.values())
-            run.expect("no skimming", surplus == 0, f"{transaction['txid']} is off by {surplus}")
+            unread = sum(others.get(it, 0) for it in transaction["spends"] if it not in mints)
+            run.counts["unread mints"] += unread > 0
+            run.expect("no skimming", 0 <= surplus <= unread, f"{txid} is off by {surplus}")
+        for vout, output in enumerate(transaction["outputs"]):
+            if (outpoint := f"{txid}:{vout}") not in coins and outpoint not in run.deposits:
+                others[outpoint] = output["value"]
 
 
 def cheats(run):
@@ -184,7 +243,7 @@ def seats_kept(run):
 
 
 CHECKS = (turned_away, had_no_room, answered_once, bounded, as_asked, final_states, no_skimming,
-          seats_kept, all_answered, fresh_timeouts)
+          seats_kept, all_answered, fresh_timeouts, shed_fairly, stays_then_goes)
 
 
 def swap(holder, key, value):
@@ -217,6 +276,26 @@ def given_up_on(run):
     return swap(entry, "sent", {**entry["sent"], "answer": {"Failed": ""}, **times})
 
 
+def address_shed(run):
+    for entry in run.lines["submission"]:
+        if "open_address" in entry["sent"]["request"]["action"].get("bridge", ()):
+            answer = {"Rejected": {"overloaded": {"retry_seconds": 1}}}
+            return swap(entry, "sent", {**entry["sent"], "answer": answer})
+
+
+def gone_while_open(run):
+    read = {"ended_ms": run.connected_ms[0], "rows": [["withdrawal", next(iter(run.seen["withdrawal"])), None]]}
+    return swap(run.lines, "read", [read])
+
+
+def never_leaves(run):
+    rows, last = run.lines["state"][-1][1], run.closing["keelchain"][None]["buried"]["height"]
+    for table, key, _, shown_ms in finished(run):
+        if last > run.tip(shown_ms) + FINISHED_BLOCKS:
+            rows.append([table, key, {}])
+            return rows.pop
+
+
 def timed_from_long_ago(run):
     return swap(run.parts[run.withdrawals[0][1]["script"]][0], "requested", -PAYOUT_BLOCKS)
 
@@ -236,8 +315,9 @@ def paid_before_it_was_mined(run):
 
 
 def minted_a_unit_short(run):
-    for _, _, _, mint in list(sights(run, "deposit", "minted"))[-1:]:
-        return swap(mint, "amount", mint["amount"] - 1)
+    for key, _, _, mint in reversed(list(sights(run, "deposit", "minted"))):
+        if all(it in run.deposits for it in run.spender[key]["spends"]):
+            return swap(mint, "amount", mint["amount"] - 1)
 
 
 def honest_one_ejected(run):
@@ -253,6 +333,9 @@ SPOILERS = (
     (answered_once, landed_twice),
     (all_answered, given_up_on),
     (fresh_timeouts, timed_from_long_ago),
+    (shed_fairly, address_shed),
+    (stays_then_goes, gone_while_open),
+    (stays_then_goes, never_leaves),
     (bounded, stuffed_block),
     (as_asked, anothers_withdrawal),
     (final_states, paid_before_it_was_mined),

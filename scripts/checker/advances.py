@@ -1,0 +1,138 @@
+"""Lenders' advances. `SPOILERS` is as in `terms`."""
+
+from collections import Counter, defaultdict
+
+from .record import variant
+from .terms import swap
+
+MILLIONTHS_A_BLOCK = 20
+# The most that all lenders advance on one block, by its confirmations.
+LIMITS = {1 + nth: coins * 100_000_000 for nth, coins in enumerate((10, 30, 90, 270, 810))}
+
+
+def advanced(run):
+    """Each advanced deposit's last row, with every block of any branch that held the deposit."""
+    for outpoint, versions in run.seen["deposit"].items():
+        if (row := versions[-1][1])["advance"]:
+            yield outpoint, row, row["advance"], run.homes[outpoint.split(":")[0]]
+
+
+def asked_for(run):
+    """An advance never changes, and is on an address that its owner asked to be fast."""
+    openings = (it["sent"]["request"] for it in run.lines["submission"] if it["id"] in run.landed)
+    fast = {(it["account"], str(fields["refund_key"])) for it in openings
+            if (fields := it["action"].get("bridge", {}).get("open_address")) and fields["fast"]}
+    for outpoint, versions in run.seen["deposit"].items():
+        shown, terms = [it["advance"] for _, it in versions], versions[-1][1]["terms"]
+        if advance := next(filter(None, shown), None):
+            stays = all(it == advance for it in shown[shown.index(advance):])
+            holds = stays and (bytes(terms["account"]).hex(), str(terms["refund_key"])) in fast
+            run.expect("advances", holds, f"{outpoint} has an advance that changed, or wasn't asked for")
+
+
+def fee(run, row, home):
+    blocks_saved = run.params["burial_blocks"] - (row["advance"]["at"] - home["height"])
+    return row["value"] * MILLIONTHS_A_BLOCK * blocks_saved // 1_000_000
+
+
+def settled(run):
+    """The advances that were priced by the Sweep that minted them: it was mined, and no reorg came near."""
+    orphaned = {it["height"] for it in run.blocks if it["disconnected_ms"]}
+    for outpoint, row, advance, homes in advanced(run):
+        kind, mint = variant(row["status"])
+        if kind == "minted" and len(homes) == 1 and run.mined[mint["sweep"]] <= advance["at"]:
+            if orphaned.isdisjoint(range(homes[0]["height"], advance["at"] + 1)):
+                yield outpoint, row, mint, homes[0]
+
+
+def priced(run):
+    """An advance is on a deposit 1 to 6 deep, and costs 20 millionths for each block that it saves."""
+    for outpoint, row, advance, homes in advanced(run):
+        holds = any(0 <= advance["at"] - it["height"] < run.params["burial_blocks"]
+                    and 0 < advance["paid"] < row["value"] - fee(run, row, it) for it in homes)
+        run.expect("advances", holds, f"{outpoint} was advanced too early, too late or for too much")
+    for outpoint, row, mint, home in settled(run):
+        extra = mint["amount"] - row["advance"]["paid"] - fee(run, row, home)
+        run.expect("advance's price", extra == 0, f"the advance on {outpoint} cost {extra} too much")
+
+
+def within_limits(run):
+    """Lenders together keep to each block's limit. A deposit that a reorg moved counts for no block."""
+    by_block = defaultdict(Counter)
+    for _, _, advance, homes in advanced(run):
+        for home in homes if len(homes) == 1 else ():
+            by_block[home["height"], id(home)][advance["at"] - home["height"] + 1] += advance["paid"]
+    for (height, _), paid in by_block.items():
+        for depth, limit in LIMITS.items():
+            total = sum(units for at, units in paid.items() if at <= depth)
+            run.expect("limits", total <= limit, f"{total} units were advanced on block {height}, {depth} deep")
+
+
+def lost(run):
+    """Each advance whose deposit a reorg took for good, with the height at which that reorg ended."""
+    for outpoint, _, advance, homes in advanced(run):
+        if homes and outpoint.split(":")[0] not in run.mined:
+            yield advance, run.tip(homes[-1]["disconnected_ms"]) + 1
+
+
+def stops_at_a_loss(run):
+    """A lender lends no more once a reorg has cost it an advance."""
+    last = Counter()
+    for _, _, advance, _ in advanced(run):
+        last[advance["lender"]] = max(last[advance["lender"]], advance["at"])
+    for advance, height in lost(run):
+        at = last[advance["lender"]]
+        run.expect("stops", at <= height, f"{advance['lender']} lent at {at}, after a loss at {height}")
+
+
+def repaid(run):
+    """A lender gains its mints, less what it paid and Quay's fees. The record doesn't say whose each offer was."""
+    gains, least_fee, offers = Counter(), run.founding["least_fee"], 0
+    for _, row, advance, _ in advanced(run):
+        kind, mint = variant(row["status"])
+        gains[advance["lender"]] += (mint["amount"] if kind == "minted" else 0) - advance["paid"]
+    for lender, gain in gains.items():
+        before, after = (it[lender]["balance"] for it in (run.opening["account"], run.closing["account"]))
+        spent = before + gain - after
+        offers += spent // least_fee
+        holds = spent > 0 and spent % least_fee == 0 and offers <= len(run.lines["outcome"])
+        run.expect("repaid", holds, f"lender {lender} is off by {spent}")
+
+
+CHECKS = (asked_for, priced, within_limits, stops_at_a_loss, repaid)
+
+
+def unasked(run):
+    for _, row, _, _ in advanced(run):
+        return swap(row, "terms", {**row["terms"], "refund_key": "thief"})
+
+
+def a_unit_dearer(run):
+    for _, row, _, _ in settled(run):
+        return swap(row["advance"], "paid", row["advance"]["paid"] - 1)
+
+
+def over_the_limit(run):
+    for _, _, advance, homes in advanced(run):
+        if len(homes) == 1 and (limit := LIMITS.get(advance["at"] - homes[0]["height"] + 1)):
+            return swap(advance, "paid", limit + 1)
+
+
+def lent_after_a_loss(run):
+    for advance, height in lost(run):
+        return swap(advance, "at", height + 1)
+
+
+def repaid_a_unit_short(run):
+    for _, _, advance, _ in advanced(run):
+        account = run.closing["account"][advance["lender"]]
+        return swap(account, "balance", account["balance"] - 1)
+
+
+SPOILERS = (
+    (asked_for, unasked),
+    (priced, a_unit_dearer),
+    (within_limits, over_the_limit),
+    (stops_at_a_loss, lent_after_a_loss),
+    (repaid, repaid_a_unit_short),
+)
