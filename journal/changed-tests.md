@@ -143,3 +143,7 @@ as they did before: [a batch is cut early](next-block.md) only while operators k
 `forget-a-signed-chore` was remade with the same two edits. It applies, and was not run.
 
 When the TypeScript client stopped reading a withdrawal's row [to count its parts](archive.md#what-a-second-reader-found), `a withdrawal that is confirmed is never reported as rejected` went from expecting `UnreachableError` to expecting the withdrawal's id.
+
+An independent reading found none of these last changes less strict. It was in turn read for its repair of the second checker, which had failed any run with a harbour payout or a roll.
+A harbour payout is now held to its users' coins and fees exactly, and timeouts get no allowance for a cut. But **the checker's vault is a little looser**: fares' rows now leave the state, so it takes for a roll
+any spend that keeps its value and pays no known wallet. A theft of that shape would need every signer, and is left to the audit.
