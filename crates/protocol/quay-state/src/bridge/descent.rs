@@ -67,11 +67,7 @@ impl State {
             Err(_) => {
                 let last =
                     id.0.checked_sub(1).and_then(|last| self.roster_version(RosterId(last)).ok());
-                let next =
-                    last.zip(roster_version.change()).map(|(last, it)| last.amend(it.clone()));
-                next.is_some_and(|it| {
-                    it.is_ok_and(|it| codec::encode(&it) == codec::encode(roster_version))
-                })
+                last.is_some_and(|last| roster_version.follows(last))
             }
         };
         let newest = self.rosters.iter().next_back().map(|(id, _)| id);

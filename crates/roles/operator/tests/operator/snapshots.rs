@@ -158,15 +158,16 @@ fn veto_on_a_lot_that_only_the_mirror_holds_is_guarded_from_an_operators_claim()
     assert!(is_spent(&crew, graph.take_connector()));
 }
 
-/// No row of a lot's own is known to panic, so this one lacks the rosters that it is derived from.
+/// No row of a lot's own is known to panic, so this one lacks the settings that its Veto is timed by.
 #[test]
 fn a_claim_whose_graph_panics_shields_no_other() {
     let (mut crew, absurd) = (Crew::with_veto(1, 1), LotId(1));
     let mut rows = State::default();
     rows.lots.insert(absurd, crew.world.state.lots.get(&absurd).unwrap().clone());
     rows.stake_trees = crew.world.state.stake_trees.clone();
-    let derive = || rows.claim_graph(rows.lots.get(&absurd).unwrap(), OperatorId(3));
-    assert!(catch_unwind(AssertUnwindSafe(derive)).is_err());
+    rows.rosters = crew.world.state.rosters.clone();
+    rows.claim_graph(rows.lots.get(&absurd).unwrap(), OperatorId(3)).unwrap();
+    assert!(catch_unwind(AssertUnwindSafe(|| rows.params().take_blocks)).is_err());
 
     steal(&mut crew, absurd);
     let take_connector = steal(&mut crew, LOT).take_connector();

@@ -216,6 +216,12 @@ impl RosterVersion {
         Ok(next)
     }
 
+    /// Whether this is the roster that its own change, duly signed, makes of `last`.
+    pub fn follows(&self, last: &Self) -> bool {
+        let next = self.change().and_then(|change| last.amend(change.clone()).ok());
+        next.is_some_and(|next| crate::codec::encode(&next) == crate::codec::encode(self))
+    }
+
     pub(super) fn check_said(
         &self,
         operator: OperatorId,
