@@ -99,7 +99,7 @@ def minted_once(run):
 
 
 def balances(run):
-    """Each user's closing balance is its opening one plus exactly what it was told."""
+    """Each user's closing balance is its opening one plus what it was told, give or take what it wasn't."""
     change = Counter()
     for sent in run.confirmed.values():
         change[sent["request"]["account"]] -= sent["request"]["fee"]
@@ -118,18 +118,31 @@ def balances(run):
         minted = mint["amount"] if kind == "minted" else 0
         change[bytes(row["terms"]["account"]).hex()] += row["advance"]["paid"] if row["advance"] else minted
 
-    for entry in run.lines["submission"]:
-        if entry["id"] in run.landed and entry["id"] not in run.confirmed:
-            request = entry["sent"]["request"]
-            if request["fee"]:
-                run.counts["landed untold"] += 1
-                change.pop(request["account"], None)
-                change.pop(request["action"].get("transfer", {}).get("to"), None)
-    for account, units in change.items():
+    debits, credits = untold(run)
+    for account in change.keys() | debits.keys() | credits.keys():
         before, after = (it.get(account, {"balance": 0})["balance"]
                          for it in (run.opening["account"], run.closing["account"]))
-        extra = after - before - units
-        run.expect(2, extra == 0, f"account {account} is off by {extra}")
+        extra = after - before - change[account]
+        holds = -debits[account] <= extra <= credits[account]
+        run.expect(2, holds, f"account {account} is off by {extra}")
+
+
+def untold(run):
+    """The most that each account can have lost, and gained, by requests that landed unanswered."""
+    debits, credits = Counter(), Counter()
+    requests = {it["id"]: it["sent"]["request"] for it in run.lines["submission"]
+                if it["id"] in run.landed and it["id"] not in run.confirmed}
+    for request in (it for it in requests.values() if it["fee"]):
+        run.counts["landed untold"] += 1
+        kind, fields = variant(request["action"])
+        kind, fields = variant(fields) if kind == "bridge" else (kind, fields)
+        debits[request["account"]] += request["fee"]
+        if kind == "transfer":
+            debits[request["account"]] += fields["amount"]
+            credits[fields["to"]] += fields["amount"]
+        elif kind == "withdraw":
+            debits[request["account"]] += fields["amount"] + fields["fee_max"]
+    return debits, credits
 
 
 def wallets(run):
@@ -147,27 +160,29 @@ def wallets(run):
     return history
 
 
-def is_excused(run, from_ms, until_ms, funded):
-    """Whether Quay lacked a quorum at some moment, or no funded operator was sound throughout."""
-    faults = [it for it in run.lines["fault"]
-              if variant(it["kind"])[0] in OUTAGES
-              and it["from_ms"] <= until_ms and (it["until_ms"] or until_ms) >= from_ms]
+def is_excused(run, held, from_ms, deadline, amount):
+    """Whether at some moment Quay lacked a quorum, or no sound operator held more than `amount`."""
+    until_ms = run.final[deadline]["connected_ms"]
+    faults = [it for it in run.lines["fault"] if variant(it["kind"])[0] in OUTAGES]
 
-    def victims(role, at_ms=None):
-        return {victim for it in faults for victim in it["victims"] if it["role"] == role
-                and (at_ms is None or it["from_ms"] <= at_ms <= (it["until_ms"] or at_ms))}
+    def victims(role, at_ms):
+        return {victim for it in faults for victim in it["victims"]
+                if it["role"] == role and it["from_ms"] <= at_ms <= (it["until_ms"] or at_ms)}
 
-    spare = (run.founding["sequencers"] - 1) // 3
-    return funded <= victims("operator") or any(
-        len(victims("sequencer", max(from_ms, it["from_ms"]))) > spare for it in faults)
+    def is_unserved(at_ms):
+        funded = {operator for operator, units in held[run.tip(at_ms)].items() if units > amount}
+        return (funded <= victims("operator", at_ms)
+                or len(victims("sequencer", at_ms)) > (run.founding["sequencers"] - 1) // 3)
+
+    changes = [it["from_ms"] for it in faults]
+    changes += [it["connected_ms"] for it in run.final[deadline - PAYOUT_BLOCKS:deadline + 1]]
+    return any(is_unserved(it) for it in [from_ms, *changes] if from_ms <= it <= until_ms)
 
 
 def never_lost(run):
     """3: what reached the address and what came back add up to the request, in time."""
     endings(run, "withdrawal", 3)
-    held, demand = wallets(run), Counter()
-    for sent, fields in run.withdrawals:
-        demand[run.tip(sent["ended_ms"])] += fields["amount"]
+    held = wallets(run)
     for sent, fields in run.withdrawals:
         script, asked = fields["script"], run.tip(sent["ended_ms"])
         payments, parts = run.paid.get(script, []), run.parts[script]
@@ -177,12 +192,9 @@ def never_lost(run):
         run.expect(3, sum(it["fee"] for it in parts) <= fields["fee_max"], f"{script} overpaid")
         run.expect(3, all(it["reclaim"] for it in back), f"{script} was sent back unasked")
         deadline = asked + PAYOUT_BLOCKS
-        if deadline < len(run.final) and (back or any(at > deadline for at, _ in payments)):
-            window = range(asked, deadline + 1)
-            needed = sum(demand[height] for height in window)
-            funded = {operator for operator in held[asked]
-                      if all(held[height][operator] > needed for height in window)}
-            excused = is_excused(run, sent["ended_ms"], run.final[deadline]["connected_ms"], funded)
+        late = [it["amount"] for it in back] + [value for at, value in payments if at > deadline]
+        if deadline < len(run.final) and late:
+            excused = is_excused(run, held, sent["ended_ms"], deadline, min(late))
             run.counts["late, excused"] += excused
             run.expect(3, excused, f"{script} wasn't paid by block {deadline}")
 
@@ -222,18 +234,34 @@ def live(run):
             run.expect(3, not is_stalled, f"Quay confirmed nothing for long after {due_ms}")
 
 
+def branches(run):
+    """Each chain that was Keelchain's best until a reorg, and then the final one."""
+    branch = []
+    for block in run.blocks:
+        if block["height"] < len(branch):
+            yield branch
+            branch = branch[:block["height"]]
+        branch.append(block)
+    yield run.final
+
+
 def earned(run):
     """4: coins leave the vault only to users, or to an operator that has paid users as much."""
+    for branch in branches(run):
+        earned_on(run, branch)
+
+
+def earned_on(run, branch):
     by_receipt, by_wallet = ({script: run.seat(it) for script, it in owners.items()}
                              for owners in (run.by_receipt, run.by_wallet))
     fees = {it["script"]: sum(part["fee"] for part in run.parts[it["script"]]) / it["amount"]
             for _, it in run.withdrawals}
     owed = Counter()
-    for _, transaction, left, _ in run.vault(run.final):
+    for _, transaction, left, _ in run.vault(branch):
         outputs = [(it["script_pubkey"], it["value"]) for it in transaction["outputs"]]
         to_users = [(script, value) for script, value in outputs if script in fees]
         payers = [by_receipt[script] for script, _ in outputs if script in by_receipt]
-        run.counts["takes"] += left > 0 and not to_users
+        run.counts["takes"] += branch is run.final and left > 0 and not to_users
         if left <= 0:
             for payer in payers[:1]:
                 owed[payer] += sum(value + round(value * fees[it]) + 1 for it, value in to_users)
@@ -241,7 +269,7 @@ def earned(run):
             given_up = sum(min((it["fee"] for it in run.parts[script] if it["amount"] == value), default=0)
                            for script, value in to_users)
             holds = left == sum(value for _, value in to_users) + given_up
-            run.counts["harbour payouts"] += 1
+            run.counts["harbour payouts"] += branch is run.final
             run.expect(4, holds, f"{transaction['txid']} takes other than its users' coins and fees")
         else:
             taker = next((by_wallet[it] for it, _ in outputs if it in by_wallet), None)

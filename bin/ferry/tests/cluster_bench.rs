@@ -84,6 +84,16 @@ fn faults_that_need_a_leader_are_injected_while_no_sequencer_can_name_one() {
 }
 
 #[test]
+fn a_late_withdrawal_fails_the_run_though_no_operator_was_live() {
+    let outage = "traffic = [{ from_block = 2, withdrawals = 5 }]
+        fault = [{ at_block = 0, for_blocks = 24, do = 'kill', role = 'operator', count = 2 }]";
+    let (code, printed, report) = bench_text(&format!("{TINY}{outage}"));
+    assert_eq!(code, Some(1), "{printed}");
+    assert!(printed.contains("FAILED withdrawals_late_excused is"), "{printed}");
+    assert_eq!(report.unwrap()["violations"], 0, "{printed}");
+}
+
+#[test]
 fn a_missed_limit_fails_the_run() {
     let limits = "expect = { processes = 5 }\nexpect_min = { deposits_minted = 1 }";
     let (code, printed, report) = bench_text(&format!("{TINY}{limits}"));

@@ -42,6 +42,11 @@ impl Faults {
         !self.during(OPERATOR, span_ms).any(|fault| fault.victims.contains(&operator.0.into()))
     }
 
+    /// When each fault of operators that touches the span began.
+    pub fn operator_onsets_ms(&self, span_ms: RangeInclusive<u64>) -> impl Iterator<Item = u64> {
+        self.during(OPERATOR, span_ms).map(|fault| fault.from_ms)
+    }
+
     /// Whether a quorum of sound sequencers could reach Keelchain at every moment of the span. They
     /// need not be the same ones throughout.
     pub fn has_quorum(&self, sequencers: usize, span_ms: RangeInclusive<u64>) -> bool {

@@ -150,11 +150,10 @@ impl Game {
             LotStatus::Released { operator, .. } => is_honest(operator),
             _ => false,
         });
-        // An operator that restarts forgets a Take connector whose lot has gone.
         let chain = self.world().keelchain.chain();
         let mut take_connectors =
             self.books.honest_claims.iter().map(|claim| ClaimTag::take_connector_of(*claim));
-        let is_stake_due = self.rules.miners == Miners::Shared && !self.books.has_restarted;
+        let is_stake_due = self.rules.miners == Miners::Shared;
         let stake = take_connectors
             .find(|take_connector| is_stake_due && chain.coin(take_connector).is_some());
         let receipt = state.receipts.iter().find(|(key, it)| is_honest(&key.0) && !it.is_free());

@@ -51,7 +51,6 @@ impl Game {
 #[derive(Default)]
 pub(crate) struct Books {
     pub(crate) honest_claims: BTreeSet<Txid>,
-    pub(crate) has_restarted: bool,
     pub(crate) earned: BTreeMap<OperatorId, Amount>,
     pub(crate) repaid: BTreeMap<OperatorId, Amount>,
     /// The bonds and credit that cheats have thrown away.

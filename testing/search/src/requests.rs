@@ -43,7 +43,6 @@ const RARE: [(&str, Move); 9] = [
     ("an honest operator restarts", |game, _| {
         let id = game.pick(game.crew.operators.keys().copied().collect::<Vec<_>>())?;
         game.crew.restart(id);
-        game.books.has_restarted = true;
         Some(())
     }),
 ];

@@ -32,6 +32,8 @@ pub(crate) struct Keel {
     pub(crate) forgetful_until: u32,
     /// The newest block that a reorg made, or that was mined from a lost mempool.
     pub(crate) calm_since: KeelHeight,
+    /// As `calm_since`, but for the latest reorg: the 2 hours leave room for one.
+    pub(crate) steady_since: KeelHeight,
     /// The highest going rate that an operator was told at each tip.
     pub(crate) quoted: BTreeMap<KeelHeight, FeeRate>,
     /// The Challenges that a cheat has bid against with the second lock off, each with its lot's value.
@@ -51,6 +53,7 @@ impl Keel {
             crowded_until: 0,
             forgetful_until: 0,
             calm_since,
+            steady_since: calm_since,
             quoted,
             outbid,
             in_flight,
@@ -180,6 +183,7 @@ impl Keel {
         if tick < self.forgetful_until {
             self.ledger.clear_mempool();
             self.calm_since = self.tip() + 1u32;
+            self.steady_since = self.calm_since;
         }
         self.ledger.mine(now_ms);
         let tip = self.tip();

@@ -1,9 +1,8 @@
 //! Checks promise 3: that each withdrawal is paid within two hours, and ends in only one way.
 
-use std::collections::HashMap;
-
 use bitcoin::Amount;
 use params::Params;
+use quay_state::QuayHeight;
 use quay_state::bridge::{WithdrawalId, WithdrawalStatus};
 
 use super::Vault;
@@ -16,7 +15,7 @@ const PAYOUT_BLOCKS: u32 = Params::PAYOUT_BLOCKS as u32;
 /// Returns how many were late when the two hours were not promised.
 pub fn check_withdrawals(books: &Books, vault: &Vault, found: &mut Violations) -> usize {
     let mut excused = 0;
-    let (chain, mut batches) = (books.chain, HashMap::new());
+    let chain = books.chain;
     for (id, part) in (0..).map(WithdrawalId).zip(&books.withdrawals.parts) {
         let mut report = |what: &str| found.add(Promise::Paid, format!("withdrawal {id} {what}"));
         let paid = paid_at(books, part);
@@ -32,8 +31,7 @@ pub fn check_withdrawals(books: &Books, vault: &Vault, found: &mut Violations) -
         if deadline > chain.height() || paid.is_some_and(|height| height <= deadline) {
             continue;
         }
-        let batch = *batches.entry(deadline).or_insert_with(|| largest_batch_at(books, deadline));
-        if was_promised(books, vault, (from_ms, deadline), batch) {
+        if was_promised(books, vault, (from_ms, deadline), part.amount) {
             let paid = paid.map_or("never paid".into(), |height| format!("paid in {height}"));
             report(&format!("was due by Keelchain block {deadline}, and was {paid}"));
         } else {
@@ -53,39 +51,37 @@ fn deadline_of(books: &Books, part: &Part) -> (u64, u32) {
     (from_ms, books.chain.height_at(from_ms) + PAYOUT_BLOCKS)
 }
 
-/// The most that one batch could have held, of what was asked for and unpaid at a height.
-fn largest_batch_at(books: &Books, height: u32) -> Amount {
-    let (parts, most) = (&books.withdrawals.parts, books.founding.settings.batch_max);
-    let asked = parts.partition_point(|it| deadline_of(books, it).1 <= height + PAYOUT_BLOCKS);
-    let is_unpaid = |part: &&Part| paid_at(books, part).is_none_or(|paid| paid > height);
-    let mut unpaid = parts[..asked].iter().rev().filter(is_unpaid);
-    let add = |total: Amount, part: &Part| Some(total + part.amount).filter(|it| *it < most);
-    unpaid.try_fold(Amount::ZERO, add).unwrap_or(most)
-}
-
-/// Whether, from confirmation to deadline, Quay had a quorum and one operator was honest, running,
-/// in reach, and never short of the coins for a batch.
+/// Whether, at every moment from confirmation to deadline, Quay had a quorum and some operator was
+/// able to pay this amount. It need not be the same one throughout.
 fn was_promised(
     books: &Books,
     vault: &Vault,
     (from_ms, deadline): (u64, u32),
-    batch: Amount,
+    amount: Amount,
 ) -> bool {
     let (chain, founding, faults) = (books.chain, books.founding, &books.notes.faults);
     let blocks = || (deadline - PAYOUT_BLOCKS..=deadline).filter_map(|height| chain.at(height));
     let span_ms = from_ms..=blocks().next_back().map_or(from_ms, |last| chain[last].connected_ms);
+    // Only a block, a fault or a departure can take the last able operator away.
+    let departures = books.seats.values().filter_map(|seat| seat.left);
+    let changes = (blocks().map(|block| chain[block].connected_ms))
+        .chain(faults.operator_onsets_ms(span_ms.clone()))
+        .chain(departures.map(|(left, _)| books.notes.confirmed_ms(left)));
+    let mut moments = changes.filter(|at_ms| span_ms.contains(at_ms)).chain([from_ms]);
     faults.has_quorum(founding.network.sequencers.len(), span_ms.clone())
-        && books.seats.iter().any(|(operator, seat)| {
-            let at_ms = |height| books.notes.confirmed_ms(height);
-            let sat = (seat.seated() == quay_state::QuayHeight::GENESIS
-                || at_ms(seat.seated()) <= from_ms)
-                && seat.left.is_none_or(|(left, _)| at_ms(left) > *span_ms.end());
-            let is_ejected = books.slashings.contains_key(operator) && !faults.is_honest(*operator);
-            let has_coins = |block| {
-                vault.after(block).wallets.get(operator).is_some_and(|coins| *coins > signed(batch))
-            };
-            sat && !is_ejected
-                && faults.is_sound(*operator, span_ms.clone())
-                && blocks().all(has_coins)
-        })
+        && moments.all(|at_ms| can_someone_pay(books, vault, at_ms, amount))
+}
+
+/// Whether some operator sat, was honest, running and in reach, and held more than the amount.
+fn can_someone_pay(books: &Books, vault: &Vault, at_ms: u64, amount: Amount) -> bool {
+    let (wallets, faults) = (&vault.after(books.chain.tip_at(at_ms)).wallets, &books.notes.faults);
+    let has_come =
+        |height| height == QuayHeight::GENESIS || books.notes.confirmed_ms(height) <= at_ms;
+    books.seats.iter().any(|(operator, seat)| {
+        let sits = has_come(seat.seated()) && !seat.left.is_some_and(|(left, _)| has_come(left));
+        let is_ejected = books.slashings.contains_key(operator) && !faults.is_honest(*operator);
+        sits && !is_ejected
+            && faults.is_sound(*operator, at_ms..=at_ms)
+            && wallets.get(operator).is_some_and(|coins| *coins > signed(amount))
+    })
 }

@@ -1,7 +1,7 @@
 //! Promises 1 to 4: a quorum certifies a false story, or Keelchain shows a real theft.
 
 use audit::Promise::{Backed, Earned, Final, MintedOnce, Paid};
-use audit::record::FaultKind;
+use audit::record::{Entry, Fault, FaultKind};
 use bitcoin::Amount;
 use keelchain::Reorg;
 use quay_state::{
@@ -13,7 +13,7 @@ use testkit::world::{By, RATE, coins};
 use tx_graph::{Draft, OperatorId, output::DepositOutput};
 
 use crate::plays::*;
-use crate::story::{Story, assert_broke, assert_clean, assert_numbers};
+use crate::story::{BLOCK_MS, Story, assert_broke, assert_clean, assert_numbers};
 
 const FIRST: WithdrawalId = WithdrawalId(0);
 
@@ -147,6 +147,46 @@ fn promise_3_is_excused_only_by_no_quorum_or_no_able_operator() {
         assert_eq!(findings.count(Paid) == 0, is_excused, "{role} {victims:?} {kind:?}");
         assert_numbers(&findings, &[("withdrawals_late_excused", u8::from(is_excused).into())]);
     }
+}
+
+#[test]
+fn promise_3_holds_while_operators_restart_in_turn() {
+    let late = |second_stops_at: u64| {
+        let mut world = begin();
+        let [funding, _] = [0, 1].map(|operator| world.operator_coin(operator));
+        let id = world.withdraw(coins(5));
+        let asked = world.keelchain.chain().history().len() as u64;
+        world.mine(12);
+        let payout = world.payout(0, world.batch_of(id), funding).unwrap();
+        world.send(&payout);
+        world.mine(7);
+        let mut story = Story::of(&world);
+        for (victim, block) in [(0, asked + 2), (1, asked + second_stops_at)] {
+            story.extras.push(Entry::Fault(Fault {
+                from_ms: block * BLOCK_MS,
+                until_ms: Some((block + 2) * BLOCK_MS),
+                role: "operator".into(),
+                victims: vec![victim],
+                kind: FaultKind::Kill { loses_disk: false },
+            }));
+        }
+        story.audit()
+    };
+    assert_broke(&late(5), &[Paid], "was due by Keelchain block");
+    assert_clean(&late(3), &[("withdrawals_late_excused", 1.0)]);
+}
+
+#[test]
+fn promise_3_is_judged_by_each_withdrawals_own_amount() {
+    let mut world = begin();
+    let wallet = world.cast.context.wallet(OperatorId(0)).unwrap().script_pubkey().into();
+    world.fund(wallet, coins(2));
+    world.withdraw(coins(5));
+    world.withdraw(coins(1));
+    world.mine(13);
+    let findings = Story::of(&world).audit();
+    assert_broke(&findings, &[Paid], "withdrawal 1 was due by Keelchain block");
+    assert_numbers(&findings, &[("violations", 1.0), ("withdrawals_late_excused", 1.0)]);
 }
 
 #[test]

@@ -17,6 +17,8 @@ use crate::scenario::{Effect, Fault, Scenario};
 pub const REPORT_FILE: &str = "report.json";
 /// Stands for an endless wait in JSON, which has no infinity.
 const ENDLESS: f64 = 1e18;
+/// Must be 0, unless a scenario whose faults suspend the two hours gives it a limit.
+const LATE_EXCUSED: &str = "withdrawals_late_excused";
 const MIB: f64 = (1 << 20) as f64;
 
 /// What the harness knows of a run that the record doesn't hold.
@@ -89,6 +91,8 @@ impl Report {
         let bribes = |it: &Fault| matches!(&it.effect, Effect::Cheat(it) if it.how.contains(&Cheat::BribeMiners));
         let unless_bribed = (!scenario.faults.iter().any(bribes)).then_some("false_claims_matured");
         let must_be_zero = must_be_zero.into_iter().chain(unless_bribed);
+        let unless_allowed = (!scenario.expect.contains_key(LATE_EXCUSED)).then_some(LATE_EXCUSED);
+        let must_be_zero = must_be_zero.chain(unless_allowed);
         let limits = scenario.expect.iter().map(|(key, most)| (key.as_str(), *most));
         for (key, most) in must_be_zero.map(|key| (key, 0.0)).chain(limits) {
             if numbers[key].partial_cmp(&most).is_none_or(|order| order.is_gt()) {

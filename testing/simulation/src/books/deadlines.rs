@@ -41,6 +41,8 @@ pub(super) struct Deadlines {
     congested: KeelHeight,
     /// The last block at which some honest operator had been live for [`VETO_BLOCKS`].
     guarded: KeelHeight,
+    /// The last block before which no honest operator was both live and able to pay a batch.
+    unserved: KeelHeight,
     /// Withdrawals whose users gave up on the operators.
     abandoned: BTreeSet<usize>,
     /// When each user was first seen to want its coins back on Quay.
@@ -65,6 +67,7 @@ impl Deadlines {
             is_swollen: false,
             congested,
             guarded,
+            unserved: KeelHeight::default(),
             abandoned,
             reclaims,
             escapes: BTreeMap::new(),
@@ -95,7 +98,22 @@ impl Deadlines {
         }
         self.check_reclaims(stage, books.0, quay.max(keelchain))?;
         self.check_escapes(stage, quay.max(keelchain))?;
-        self.check_payouts(stage, books, operator.max(quay))
+        if !stage.quay.state().sitting_operators().any(|id| self.can_pay(stage, id)) {
+            self.unserved = tip;
+        }
+        self.check_payouts(stage, books, self.unserved.max(quay).max(stage.keel.steady_since))
+    }
+
+    /// Whether it is honest, has been live since the last block, and has a batch's worth. A founder
+    /// that began with ample coins has no excuse for lacking that.
+    fn can_pay(&self, stage: &SimulationStage, id: OperatorId) -> bool {
+        let state = stage.quay.state();
+        let wallet = state.latest_context().wallet(id);
+        let coins = wallet.iter().flat_map(|it| stage.keel.chain().coins_of(it.script_pubkey()));
+        stage.is_honest(id)
+            && stage.node(Member::Operator(id)).calm_since < stage.keel.tip()
+            && (self.is_liquid && self.stayers.contains(&id)
+                || coins.map(|(_, it, _)| it.value).sum::<Amount>() > state.settings().batch_max)
     }
 
     /// A deposit need not be minted, but one that is left to its Refund for no reason is a jam.
@@ -141,8 +159,7 @@ impl Deadlines {
         overdue.map_or(Ok(()), |it| Err(Violation::Deposit { deposit: it.coin.outpoint, reason }))
     }
 
-    /// An honest operator with the coins, and time to have bought stake outputs, is in every new
-    /// lot.
+    /// An honest operator with time to have bought stake outputs is in every new lot.
     pub(super) fn check_stake_outputs(
         &self,
         stage: &SimulationStage,
@@ -159,7 +176,7 @@ impl Deadlines {
         let new = || state.lots.iter().rev().take_while(|(id, _)| !parent.lots.contains(id));
         let lacks =
             |id| new().any(|(_, lot)| !lot.stake_outputs.contains_key(&Claimant::Operator(id)));
-        match state.sitting_operators().filter(is_due).find(|id| self.is_liquid && lacks(*id)) {
+        match state.sitting_operators().filter(is_due).find(|id| lacks(*id)) {
             Some(operator) => Err(Violation::Wronged { operator, reason: "was left out of a lot" }),
             None => Ok(()),
         }
@@ -255,8 +272,7 @@ impl Deadlines {
             let unpaid = asked.amount().checked_sub(chain.paid(withdrawal) + asked.reclaimed());
             backlog += unpaid.unwrap_or_default();
             let since = asked.at.max(calm).max(self.congested);
-            if self.is_liquid
-                && unpaid > Some(Amount::ZERO)
+            if unpaid > Some(Amount::ZERO)
                 && !self.abandoned.contains(&withdrawal)
                 && tip.since(since) >= Params::PAYOUT_BLOCKS.into()
             {

@@ -50,7 +50,7 @@ pub struct Scenario {
     pub spare_stake_outputs: u32,
     /// How many coins each operator splits its wallet into.
     pub wallet_coins: u64,
-    /// What each operator starts with. The 2 hours apply only if that is [ample](Self::is_liquid).
+    /// What each operator starts with. If that is [ample](Self::is_liquid), it must never run short.
     pub wallet: Amount,
     /// How often a healthy node is a tick behind either ledger, or its message a tick late.
     pub lag_percent: u8,

@@ -1,0 +1,82 @@
+"""Small records that the checks must not excuse. `scripts/check` runs them."""
+
+import unittest
+from collections import Counter, defaultdict
+
+from . import promises, terms
+from .record import Run
+
+BLOCK_MS = 1_000
+
+
+def transaction(txid, spends, script, value):
+    return {"txid": txid, "spends": spends, "outputs": [{"script_pubkey": script, "value": value}]}
+
+
+def block(height, transactions=()):
+    return {"height": height, "connected_ms": height * BLOCK_MS, "transactions": list(transactions)}
+
+
+def blank():
+    """Two operators with 10 units each, and 20 empty blocks."""
+    run = Run.__new__(Run)
+    run.lines, run.broken, run.counts = defaultdict(list), defaultdict(list), Counter()
+    run.founding, run.by_wallet, run.by_receipt = {"sequencers": 4}, {"first": 0, "second": 1}, {}
+    run.final = [block(0, (transaction(it, [], it, 10) for it in run.by_wallet))]
+    run.final += map(block, range(1, 21))
+    run.blocks, run.connected_ms = run.final, [it["connected_ms"] for it in run.final]
+    run.seen, run.deposits, run.confirmed = defaultdict(dict), {}, {}
+    run.withdrawals, run.paid, run.parts, run.harbours = [], {}, {}, set()
+    run.opening, run.closing = defaultdict(dict), defaultdict(dict)
+    return run
+
+
+def late(amounts, outages=()):
+    """The first withdrawal is paid after 13 blocks, and the others at once."""
+    run = blank()
+    for script, amount in enumerate(amounts):
+        run.withdrawals.append(({"ended_ms": BLOCK_MS}, {"script": script, "amount": amount, "fee_max": 0}))
+        run.paid[script], run.parts[script] = [(2 if script else 14, amount)], []
+    run.lines["fault"] = [{"kind": "Pause", "role": "operator", "victims": [victim],
+                           "from_ms": first * BLOCK_MS, "until_ms": last * BLOCK_MS}
+                          for victim, first, last in outages]
+    promises.never_lost(run)
+    return bool(run.broken)
+
+
+class Excuses(unittest.TestCase):
+    def test_a_late_withdrawal_is_judged_by_its_own_amount(self):
+        self.assertTrue(late([1, 50]))
+        self.assertFalse(late([50, 1]))
+
+    def test_operators_that_pause_in_turn_excuse_nothing(self):
+        self.assertTrue(late([1], [(0, 2, 4), (1, 5, 7)]))
+        self.assertFalse(late([1], [(0, 2, 4), (1, 3, 7)]))
+
+    def test_an_unanswered_transfer_moves_no_more_than_its_amount(self):
+        for payer, payee, is_broken in [(94, 5, False), (99, 0, False), (93, 5, True), (94, 6, True)]:
+            run = blank()
+            request = {"account": "payer", "fee": 1, "action": {"transfer": {"to": "payee", "amount": 5}}}
+            run.lines["submission"], run.landed = [{"id": 0, "sent": {"request": request}}], {0}
+            run.opening["account"] = {"payer": {"balance": 100}}
+            run.closing["account"] = {"payer": {"balance": payer}, "payee": {"balance": payee}}
+            promises.balances(run)
+            self.assertEqual(bool(run.broken), is_broken)
+
+    def test_a_theft_counts_though_a_reorg_undid_it(self):
+        run = blank()
+        run.opening["lot"] = {0: {"output": {"outpoint": "lot:0", "value": 7}}}
+        orphan = block(3, [transaction("take", ["lot:0"], "first", 7)])
+        run.blocks = [*run.final[:3], orphan, *run.final[3:]]
+        promises.earned(run)
+        self.assertEqual(run.broken, {4: ["take overpays operator 0"]})
+
+    @unittest.expectedFailure  # Known issue K74.
+    def test_a_read_that_failed_under_load_is_not_taken_for_a_refusal(self):
+        run = blank()
+        run.quay = [{"header": {"time_ms": it}} for it in run.connected_ms]
+        shed = {"due_ms": 5_000, "ended_ms": 5_001, "answer": {"Rejected": {"overloaded": {"retry_seconds": 1}}}}
+        run.lines["submission"], run.lines["end"] = [{"sent": shed}], [20_000]
+        run.lines["read"] = [{"sent_ms": 5_000, "ended_ms": 5_010, "proof": nth > 0} for nth in range(100)]
+        terms.all_answered(run)
+        self.assertTrue(run.broken, "the read was excused")
