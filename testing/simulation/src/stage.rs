@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, rc::Rc};
 
-use bitcoin::ScriptBuf;
+use bitcoin::{Amount, ScriptBuf};
 use cosigner::{Cosigner, Feed, Identity, checks};
 use fastrand::Rng;
 use parking_lot::Mutex;
@@ -26,6 +26,7 @@ pub(crate) struct SimulationStage {
     pub(crate) is_stormy: bool,
     pub(crate) dice: Rng,
     lag_percent: u8,
+    pub(crate) payout_fee_max: Amount,
     pub(crate) cast: Rc<Cast>,
     pub(crate) keel: Keel,
     pub(crate) quay: Quay,
@@ -49,6 +50,7 @@ impl SimulationStage {
             pace: TickPace::new(scenario),
             is_stormy: true,
             lag_percent: scenario.lag_percent,
+            payout_fee_max: scenario.payout_fee_max,
             dice: Rng::with_seed(!scenario.seed),
             cast: Rc::new(cast),
             nodes: scenario.seats().into_iter().map(node).collect(),

@@ -38,7 +38,8 @@ impl OperatorRole {
         let veto = stage.cast.context.roster().veto_key.map(|_| stage.cast.veto);
         let keys = Keys { id, keypair: stage.keypair(me), veto };
         let retired_keys = stage.quay.state().earlier_keys(id).collect();
-        let policy = Policy { coins: wallet_coins, retired_keys, ..Policy::default() };
+        let (coins, payout_fee_max) = (wallet_coins, stage.payout_fee_max);
+        let policy = Policy { coins, retired_keys, payout_fee_max, ..Policy::default() };
         Self {
             vetoer: Vetoer::new(keys, &policy),
             operator: Operator::new(keys, policy, &stage.quay.state()).expect("it has had a seat"),

@@ -111,6 +111,7 @@ impl Scenario {
             wallet_coins: pick(dice, &[4, 8, 32]),
             turn_ticks: dice.u32(1..=4),
             wallet: lot_max * pick(dice, &[2, AMPLE_LOTS, AMPLE_LOTS, AMPLE_LOTS]),
+            payout_fee_max: operator::Policy::default().payout_fee_max,
             lag_percent: pick(dice, &[0, 20, 50]),
             cheats: BTreeMap::new(),
             faults: Vec::new(),

@@ -52,6 +52,8 @@ pub struct Scenario {
     pub wallet_coins: u64,
     /// What each operator starts with. If that is [ample](Self::is_liquid), it must never run short.
     pub wallet: Amount,
+    /// The most that an operator spends on one Payout's fee. The books assume that it is enough.
+    pub payout_fee_max: Amount,
     /// How often a healthy node is a tick behind either ledger, or its message a tick late.
     pub lag_percent: u8,
     /// How far apart Keelchain's blocks are.
