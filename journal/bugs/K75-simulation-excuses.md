@@ -17,6 +17,8 @@ Each deadline restarted at any disturbance, and two were off altogether in seeds
 - They run in every seed while, in each block, some seated honest operator is live and holds a batch's worth. Newcomers and rotated keys count, and it need not be the same one throughout.
 - Founders' stake outputs are checked in seeds with thin wallets too. This and the newcomers have no test of their own.
 
+That found N29 and N30.
+
 These remain, and removing them has not been tried:
 
 - A lost mempool or a second reorg restarts the 12 blocks. Any reorg restarts the deadlines of Voids, Refunds, Escapes and stake outputs.

@@ -54,6 +54,7 @@ pub(super) struct Deadlines {
     /// Only a squeeze keeps a deposit waiting for so long.
     is_squeezed: bool,
     is_liquid: bool,
+    is_lenient: bool,
     /// Only these are sure to sit, and to be named in every lot's vetoes.
     stayers: BTreeSet<OperatorId>,
 }
@@ -74,6 +75,7 @@ impl Deadlines {
             outlived_keys,
             is_squeezed: scenario.is_squeezed(),
             is_liquid: scenario.is_liquid(),
+            is_lenient: scenario.is_lenient,
             stayers: scenario.stayers(),
         }
     }
@@ -100,6 +102,9 @@ impl Deadlines {
         self.check_escapes(stage, quay.max(keelchain))?;
         if !stage.quay.state().sitting_operators().any(|id| self.can_pay(stage, id)) {
             self.unserved = tip;
+        }
+        if self.is_lenient {
+            self.unserved = if self.is_liquid { operator } else { tip };
         }
         self.check_payouts(stage, books, self.unserved.max(quay).max(stage.keel.steady_since))
     }

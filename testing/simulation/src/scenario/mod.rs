@@ -54,6 +54,8 @@ pub struct Scenario {
     pub wallet: Amount,
     /// The most that an operator spends on one Payout's fee. The books assume that it is enough.
     pub payout_fee_max: Amount,
+    /// Whether thin wallets and any reorg excuse a late payout. Only for known issues N29 and N30.
+    pub is_lenient: bool,
     /// How often a healthy node is a tick behind either ledger, or its message a tick late.
     pub lag_percent: u8,
     /// How far apart Keelchain's blocks are.

@@ -166,3 +166,18 @@ fn seed_18243_a_payout_in_a_block_of_stakes_pays_no_more_than_the_market_asks() 
 fn seed_1336_a_challenge_that_is_seen_on_both_its_inputs_is_not_yet_buried() {
     run_all([422, 1336, 4401, 6634].into_iter().map(Scenario::draw));
 }
+
+#[test]
+#[should_panic(expected = "and wasn't in 12")] // Known issue N29.
+fn seed_174_a_lone_operator_that_holds_a_batchs_worth_pays_it() {
+    Scenario::draw(174).run().unwrap_or_else(|violation| panic!("{violation}"));
+}
+
+#[test]
+#[should_panic(expected = "and wasn't in 12")] // Known issue N30.
+fn seed_20042_one_reorg_makes_no_payout_late() {
+    let scenario = variations(20041).find(|it| it.seed == 20_042).unwrap();
+    crate::with_sealed_takes(scenario, false)
+        .run()
+        .unwrap_or_else(|violation| panic!("{violation}"));
+}

@@ -1,0 +1,18 @@
+# N30: A single reorg may make a payout miss its 2 hours
+
+Status: open
+Tests: `seed_20042_one_reorg_makes_no_payout_late` (expected to fail)
+
+## How it showed
+
+The simulation's books stopped restarting the 12 blocks at one reorg (K75). A variation of seed 20041, with ample wallets, then left a withdrawal unpaid for 12 blocks.
+
+## Cause
+
+Not traced. The reorg is inferred: it is the only removed excuse that fits that run.
+
+## Changed tests
+
+The variations of seed 20041 play this one with `is_lenient`, which is the rule for late payouts that every seed had before. Take it out of `LATE_SEEDS` with the fix.
+
+## Review
