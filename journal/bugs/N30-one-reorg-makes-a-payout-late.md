@@ -7,6 +7,8 @@ Tests: `seed_20042_one_reorg_makes_no_payout_late` (expected to fail)
 
 The simulation's books stopped restarting the 12 blocks at one reorg (K75). A variation of seed 20041, with ample wallets, then left a withdrawal unpaid for 12 blocks.
 
+Seed 2710324 with `--replacing` is late too, with one reorg of 4 blocks in the ninth of its 12.
+
 ## Cause
 
 Not traced. The reorg is inferred: it is the only removed excuse that fits that run.

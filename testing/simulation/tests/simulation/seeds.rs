@@ -181,3 +181,9 @@ fn seed_20042_one_reorg_makes_no_payout_late() {
         .run()
         .unwrap_or_else(|violation| panic!("{violation}"));
 }
+
+#[test]
+#[should_panic(expected = "was left out of a lot")] // Known issue N31.
+fn seed_2710335_an_operator_with_ample_coins_is_in_every_lot() {
+    Scenario::draw_replacing(2_710_335).run().unwrap_or_else(|violation| panic!("{violation}"));
+}
