@@ -17,7 +17,7 @@ The record doesn't say why a read failed, so the checker can only ask whether a 
 - A request that landed with no answer used to end all checks of its accounts. Their balances must now lie within what that request could have moved.
 - Promise 4 is checked on each branch that was ever Keelchain's best.
 
-Each has a test that fails on the old checker. `scripts/check` runs them.
+Each has a test that fails on the old checker. `scripts/check` runs them. None has been tried on the record of a real run.
 
 What remains needs the load's clients to record each failed read's error. That has not been tried.
 
