@@ -6,7 +6,7 @@ use std::cmp::Reverse;
 use bitcoin::{Amount, FeeRate, TxOut};
 use params::KeelHeight;
 use quay_state::bridge::BridgeAction;
-use tx_graph::{Coin, Payment, RosterAnnouncement};
+use tx_graph::{Coin, Payment};
 
 use super::{
     OpenBatch, Spending,
@@ -48,8 +48,7 @@ pub(super) struct CoinMaintenance {
     cut: Option<Coin>,
     /// Since when a payment made before the last restart has been seen in the mempool.
     forgotten_since: Option<KeelHeight>,
-    /// The roster announcements that Keelchain lacks.
-    pub(super) unposted: Vec<RosterAnnouncement>,
+    pub(super) unposted: upkeep::Unposted,
 }
 
 impl CoinMaintenance {
@@ -83,7 +82,7 @@ impl CoinMaintenance {
         let is_sitting = state.operators.get(&turn.keys.id).is_some_and(|me| me.is_sitting());
         let mut outputs = if is_sitting { stake_outputs::restock(turn)? } else { Vec::new() };
         let under_way = self.under_way.iter().map(|(payment, _)| payment);
-        outputs.extend(upkeep::due(turn, under_way, &self.unposted));
+        outputs.extend(upkeep::due(turn, under_way, &mut self.unposted));
         if self.awaits_forgotten(turn) {
             outputs.clear();
         }

@@ -2,7 +2,7 @@
 //! rosters.
 
 use bitcoin::TxOut;
-use params::fee_at;
+use params::{KeelHeight, fee_at};
 use quay_state::{
     State,
     bridge::{AddressId, BridgeAction, Member},
@@ -21,26 +21,46 @@ const MIGRATION_FEES_MAX: usize = 4;
 /// raised.
 const MIGRATION_FEE_VBYTES: u64 = 16_000;
 
+/// The roster announcements that Keelchain lacks.
+#[derive(Debug, Default)]
+pub(super) struct Unposted {
+    /// Oldest first.
+    pub(super) announcements: Vec<RosterAnnouncement>,
+    /// Since when the present roster's has been among them.
+    lacking_since: Option<KeelHeight>,
+}
+
+impl Unposted {
+    /// The present roster's announcement, once a whole turn has passed without it. Wallets may have
+    /// no address until it is buried, so every operator then posts it, whoever's turn it is.
+    fn overdue(&mut self, state: &State) -> Option<RosterAnnouncement> {
+        let present = || RosterAnnouncement::of(state.latest_context());
+        let lacking = self.announcements.last().copied().filter(|it| *it == present());
+        self.lacking_since = lacking.map(|_| self.lacking_since.unwrap_or(state.tip()));
+        lacking.filter(|_| self.lacking_since.is_some_and(|it| state.tip() >= it + TURN_BLOCKS))
+    }
+}
+
 /// The outputs that this operator should pay for now. `under_way` are its payments that aren't
-/// buried, and `unposted` the roster announcements that Keelchain lacks.
+/// buried. The newest announcement goes first, since only that one can give wallets an address.
 pub(super) fn due<'a>(
     turn: &mut DecisionTurn,
     under_way: impl Iterator<Item = &'a Payment> + Clone,
-    unposted: &[RosterAnnouncement],
+    unposted: &mut Unposted,
 ) -> Vec<TxOut> {
-    if !is_my_turn(turn) {
-        return Vec::new();
-    }
+    let overdue = unposted.overdue(turn.observation.state);
+    let (announcements, migration_fees) = match is_my_turn(turn) {
+        true => (unposted.announcements.as_slice(), migration_fees(turn)),
+        false => (overdue.as_slice(), Vec::new()),
+    };
     let is_paying = |output: &TxOut| {
         let mut paid = under_way.clone().flat_map(|payment| &payment.outputs);
         paid.any(|paid| paid.script_pubkey == output.script_pubkey)
     };
     let founders = turn.observation.state.founding_context();
-    let mut postings =
-        unposted.iter().map(|roster_announcement| roster_announcement.outputs(founders));
+    let mut postings = announcements.iter().rev().map(|it| it.outputs(founders));
     let posting = postings.find(|[_, roster_announcement]| !is_paying(roster_announcement));
-    let migration_fees =
-        migration_fees(turn).into_iter().filter(|migration_fee| !is_paying(migration_fee));
+    let migration_fees = migration_fees.into_iter().filter(|it| !is_paying(it));
     migration_fees.chain(posting.into_iter().flatten()).collect()
 }
 

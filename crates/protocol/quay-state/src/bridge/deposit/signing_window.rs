@@ -5,12 +5,19 @@
 //! Keelchain, where they cost no node anything. See `journal/no-cliff.md`.
 
 use params::KeelHeight;
+use tx_graph::SweptDeposit;
 
+use super::pooling::Pool;
 use crate::State;
 use crate::bridge::Step;
 
 /// While the window is full, Quay reads no more deposits once it has this many Sweeps' worth waiting.
 const QUEUED_SWEEPS: usize = 4;
+/// How many stored plans a pool of old addresses has with no pause between them. The fee has reached
+/// its ceiling by the last of these.
+const PROMPT_PLANS: usize = 4;
+/// The longest pause between such a pool's later plans is a deposit's timeout divided by this.
+const PAUSES_PER_TIMEOUT: u32 = 16;
 
 impl State {
     fn signing_window(&self) -> usize {
@@ -32,6 +39,30 @@ impl State {
         // their deadlines waiting for its blocks.
         let window = if self.is_behind_keelchain() { 1 } else { self.signing_window() };
         self.plans_being_signed() < window.max(self.window_floor()) && new.count() < window
+    }
+
+    /// Whether a pool that has failed before must leave its place to other deposits for now.
+    ///
+    /// An old address may be under cheats' keys alone, or under a seal that one absent sequencer
+    /// denies. Its plans can then use all of their time with nobody to blame, and the oldest deposits
+    /// are served first. So such pools share half of the window, and pause twice as long each time.
+    pub(super) fn must_give_way(&self, pool: &Pool) -> bool {
+        let Some(first) = pool.deposits.first().filter(|_| self.are_all_old(&pool.deposits)) else {
+            return false;
+        };
+        let earlier = self.deposits.get(&first.coin.outpoint).map_or(&[][..], |it| &it.plans);
+        let Some(last) = earlier.last().and_then(|id| self.plans.get(id)) else { return false };
+        let pause_max = u32::from(self.params().refund_blocks) / PAUSES_PER_TIMEOUT;
+        let doublings = earlier.len().checked_sub(PROMPT_PLANS);
+        let pause = doublings.map_or(0, |it| 2u32.saturating_pow(it as u32).min(pause_max));
+        let signing = self.signing_plans().filter_map(|id| self.plans.get(&id));
+        let old = signing.filter(|plan| self.are_all_old(&plan.sweep.deposits)).count();
+        self.tip() < last.ordered + pause || old >= (self.signing_window() / 2).max(1)
+    }
+
+    /// Whether none of these deposits is at an address that all the present members guard.
+    fn are_all_old(&self, deposits: &[SweptDeposit]) -> bool {
+        !deposits.iter().any(|it| self.needs_every_member(it.roster, self.roster_id()))
     }
 
     /// The first Keelchain block whose deposits Quay has yet to read.
