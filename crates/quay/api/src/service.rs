@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use node_runtime::{Caller, Counter, Metrics, Share};
+use node_runtime::{Caller, Counter, Job, Metrics, Share};
 use quay_client::wire::{Code, MAX_READ_BYTES};
 use quay_proof::{ProvenOutcomes, ProvenRead};
 use quay_state::{Blob, QuayHeight, RequestId};
@@ -26,9 +26,6 @@ const PORTION_BYTES: usize = 256 << 10;
 /// The memory that each byte of blocks takes while it is read: the disk's page, the row, and the
 /// answer.
 const READING_BYTES_A_BYTE: usize = 3;
-
-/// From [`node_runtime::worker_place`].
-type Place = Option<OwnedSemaphorePermit>;
 
 pub(crate) struct Service {
     pub(crate) replica: Replica,
@@ -129,9 +126,11 @@ impl Service {
     pub(crate) async fn runs<T: Send + 'static>(
         &self,
         after: QuayHeight,
-        (caller, place): (Option<&Caller>, Place),
+        caller: Option<&Caller>,
         shape: fn(Vec<Vec<u8>>) -> T,
     ) -> Result<(T, QuayHeight), ApiError> {
+        // A call costs its sender nothing, and one block wakes all of a caller's streams.
+        let place = Job::Blocks.place().await;
         let size_bytes = self.replica.bytes_after(after, PORTION_BYTES);
         let share = charge(caller, READING_BYTES_A_BYTE * size_bytes).await?;
         let read = move |replica: &Replica| {
@@ -151,7 +150,7 @@ impl Service {
     async fn in_turn<T: Send + 'static>(
         &self,
         places: &Arc<Semaphore>,
-        callers_place: Place,
+        callers_place: Option<OwnedSemaphorePermit>,
         job: impl FnOnce(&Replica) -> T + Send + 'static,
     ) -> Result<T, ApiError> {
         let place = places.clone().acquire_owned().await.expect("it is never closed");

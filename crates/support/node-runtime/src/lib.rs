@@ -23,7 +23,7 @@ pub use disk::{FAILURE_FILE, check_writable, keep_mending, noting_failure};
 pub use file::create_file;
 pub use http::{OPEN_FILES_WANTED, listen, serve, serve_at_most, serve_with};
 pub use limiter::{
-    BODY_BYTES_MAX, Caller, SHARES_MAX, Share, StreamPlace, UNSAMPLED_BYTES, decoding_bytes,
+    BODY_BYTES_MAX, Caller, Job, SHARES_MAX, Share, StreamPlace, UNSAMPLED_BYTES, decoding_bytes,
     worker_place,
 };
 pub use metrics::{Counter, Gauge, Gauges, Histogram, Metrics};

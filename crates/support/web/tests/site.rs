@@ -72,6 +72,62 @@ async fn only_a_wallets_calls_reach_keelchain() {
 }
 
 #[tokio::test]
+async fn no_parameter_that_swells_a_reply_reaches_keelchain() {
+    let echo = Router::new().fallback(async |call: String| call);
+    let url = serve(web::keelchain(&serve(echo).await)).await + "/keelchain";
+    let call = |method, params| json!({ "method": method, "params": params, "id": 1 });
+    let (txid, script) = ("11".repeat(32), "raw(51)");
+    let spent = json!([{ "txid": txid, "vout": 0 }]);
+    for refused in [
+        call("gettxspendingprevout", json!([spent, { "return_spending_tx": true }])),
+        call("gettxspendingprevout", json!({ "outputs": spent, "return_spending_tx": true })),
+        json!(vec![call("getrawtransaction", json!([txid, true])); 2]),
+        call("getrawtransaction", json!([txid, 2])),
+        call("getdescriptoractivity", json!([[txid], [script]])),
+        call("scantxoutset", json!(["abort"])),
+        call("scantxoutset", json!(["start", [{ "desc": script, "range": 1_000_000 }]])),
+        call("scantxoutset", json!(["start", ["combo(tpub/*)"]])),
+    ] {
+        let answer = http().post(&url).json(&refused).send().await.unwrap();
+        assert_eq!(answer.status(), StatusCode::BAD_REQUEST, "{refused}");
+    }
+    let activity =
+        |scripts| call("getdescriptoractivity", json!([[], vec![script; scripts], true]));
+    let passed = http().post(&url).json(&activity(1_000)).send().await.unwrap();
+    assert_eq!(passed.json::<Value>().await.unwrap(), activity(1));
+}
+
+#[tokio::test]
+async fn one_address_takes_only_its_own_places_at_keelchain_even_with_calls_that_it_abandons() {
+    let (arrived, mut arrivals) = tokio::sync::mpsc::unbounded_channel();
+    let stuck = async move |call: String| {
+        if call.contains("getblockcount") {
+            arrived.send(()).unwrap();
+            std::future::pending().await
+        }
+    };
+    let url =
+        serve(web::keelchain(&serve(Router::new().fallback(stuck)).await)).await + "/keelchain";
+    let stranger = reqwest::Client::builder().no_proxy().http2_prior_knowledge();
+    let stranger = stranger.local_address(std::net::IpAddr::from([127, 0, 1, 1])).build().unwrap();
+    let flood = || {
+        let call = || stranger.post(&url).json(&json!({ "method": "getblockcount" })).send();
+        tokio::task::JoinSet::from_iter((0..100).map(|_| call()))
+    };
+    let mut abandoned = flood();
+    for _ in 0..8 {
+        arrivals.recv().await.unwrap();
+    }
+    abandoned.shutdown().await;
+    let _waiting = flood();
+    for _ in 0..10 {
+        let answer = http().post(&url).json(&json!({ "method": "getbestblockhash" })).send().await;
+        assert_eq!(answer.unwrap().status(), StatusCode::OK);
+    }
+    assert_eq!(arrivals.len(), 0, "more than its 8 calls reached Keelchain");
+}
+
+#[tokio::test]
 async fn a_gateway_passes_over_a_failing_node_and_never_serves_a_nodes_page() {
     let failing = Router::new().fallback(async || StatusCode::SERVICE_UNAVAILABLE);
     let hostile = Router::new().route("/v1/head", get(async || Html("<script>steal()</script>")));

@@ -22,8 +22,8 @@ use crate::error::ApiError;
 
 /// The network whose addresses Keelchain uses.
 pub(crate) const ADDRESSES: bitcoin::Network = bitcoin::Network::Regtest;
-/// The most update streams at once. Each makes two pages twice a second, so their number bounds
-/// that work.
+/// The most streams of crossings and of block updates at once. Each makes two pages twice a second,
+/// or writes out every block, so their number bounds that work.
 pub(crate) const STREAMS_MAX: usize = 256;
 
 /// Where pages of history are made, one at a time. Readers can keep one core busy and no more,

@@ -102,8 +102,7 @@ pub(super) async fn blocks(
     caller: Option<Extension<Caller>>,
     Query(Cursor { after }): Query<Cursor>,
 ) -> Result<impl IntoResponse, ApiError> {
-    let turn = (caller.as_deref(), node_runtime::worker_place().await);
-    let (runs, next_after) = service.runs(after, turn, |runs| runs).await?;
+    let (runs, next_after) = service.runs(after, caller.as_deref(), |runs| runs).await?;
     let work_bytes = JSON_BYTES_A_BYTE * runs.iter().map(Vec::len).sum::<usize>();
     let share = charge(caller.as_deref(), work_bytes).await?;
     let write = move |_: &_| {
@@ -137,20 +136,30 @@ struct BlockUpdate<'a> {
     get,
     path = "/v1/blocks/updates",
     operation_id = "block_updates",
-    responses((status = 200, content_type = "text/event-stream", body = BlockUpdate)),
+    responses(
+        (status = 200, content_type = "text/event-stream", body = BlockUpdate),
+        (status = 429, body = Problem, description = "The node has `streams_max` open"),
+    ),
 )]
 pub(super) async fn updates(
     service: Shared,
-) -> Sse<impl Stream<Item = Result<sse::Event, axum::Error>>> {
-    let events = stream::unfold(service.replica.subscribe(), async |mut confirmed| {
-        let applied = confirmed.recv().await.ok()?;
-        let (height, digest) = (applied.block.header.height, applied.block.digest());
-        let update =
-            BlockUpdate { height, digest, outcomes: &applied.outcomes, events: &applied.events };
-        Some((
-            sse::Event::default().event("block").id(height.to_string()).json_data(update),
-            confirmed,
-        ))
-    });
-    Sse::new(events).keep_alive(KeepAlive::default())
+    caller: Option<Extension<Caller>>,
+) -> Result<Sse<impl Stream<Item = Result<sse::Event, axum::Error>>>, ApiError> {
+    let place = service.history_worker.open_stream(caller.as_deref()).await?;
+    let events =
+        stream::unfold((service.replica.subscribe(), place), async |(mut confirmed, place)| {
+            let applied = confirmed.recv().await.ok()?;
+            let (height, digest) = (applied.block.header.height, applied.block.digest());
+            let update = BlockUpdate {
+                height,
+                digest,
+                outcomes: &applied.outcomes,
+                events: &applied.events,
+            };
+            Some((
+                sse::Event::default().event("block").id(height.to_string()).json_data(update),
+                (confirmed, place),
+            ))
+        });
+    Ok(Sse::new(events).keep_alive(KeepAlive::default()))
 }

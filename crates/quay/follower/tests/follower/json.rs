@@ -109,13 +109,17 @@ async fn the_openapi_document_names_routes_that_exist_and_schemas_that_it_has() 
 
 #[tokio::test]
 async fn an_address_that_fills_the_nodes_memory_with_idle_streams_keeps_no_other_out() {
-    let (url, mut idle) = (Chain::started().serve(), Vec::new());
+    let (chain, mut idle) = (Chain::started(), Vec::new());
+    let (url, account) = (chain.serve(), chain.replica.network().address_of(crate::chain::SHOP));
     while idle.last().is_none_or(|last: &reqwest::Response| last.status().is_success()) {
         let stranger = reqwest::Client::builder().no_proxy().http2_prior_knowledge();
         let stranger = stranger.local_address(IpAddr::from([127, 0, 0, 2])).build().unwrap();
         for _ in 0..1_000 {
-            idle.push(stranger.get(format!("{url}/v1/blocks/updates")).send().await.unwrap());
+            idle.push(
+                stranger.get(format!("{url}/v1/accounts/{account}/updates")).send().await.unwrap(),
+            );
         }
     }
+    assert!(idle.len() > 1_000);
     assert_eq!(call(http().get(format!("{url}/v1/head"))).await.0, 200);
 }

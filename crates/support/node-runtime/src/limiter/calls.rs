@@ -3,7 +3,7 @@
 //!
 //! A call is charged for its headers, for its body as that arrives, for what the body may be
 //! decoded into, and for each piece of its answer. So neither a flood nor a slow reader adds to a
-//! node's memory.
+//! node's memory. Its route, and the stream of its answer, both run in the caller's time and places.
 
 use std::pin::pin;
 use std::sync::atomic::Ordering;
@@ -15,9 +15,9 @@ use axum::extract::Request;
 use axum::http::request::Parts;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use futures::StreamExt;
 use futures::future::Either;
-use http_body_util::{BodyStream, StreamBody};
+use futures::{StreamExt, stream};
+use http_body_util::{BodyExt, StreamBody};
 use tower::ServiceExt;
 
 use super::time_slices::Work;
@@ -99,8 +99,7 @@ impl Caller {
         head.extensions.insert(self.clone());
         let kind = Work::call(body.len());
         let answering = routes.oneshot(Request::from_parts(head, Body::from(body)));
-        let answering = self.line.processor().workers.clone().lend(answering);
-        let Ok(response) = self.line.run(kind, pin!(answering)).await;
+        let Ok(response) = self.work(kind, answering).await;
         drop(decoding);
 
         if response.body().size_hint().exact().is_none() {
@@ -134,17 +133,23 @@ impl Caller {
         Ok(whole.into())
     }
 
+    /// Runs a route's code in this caller's time slices and worker places.
+    async fn work<T>(&self, kind: Work, work: impl Future<Output = T>) -> T {
+        self.line.run(kind, pin!(self.line.processor().workers.clone().lend(work))).await
+    }
+
     /// An answer that the budget can't cover is cut off, and its caller tries another node.
-    fn metered(self, body: Body, share: Share) -> Body {
-        Body::new(StreamBody::new(BodyStream::new(body).then(move |frame| {
-            let (_held_to_the_end, caller) = (&share, self.clone());
-            async move {
-                let frame = frame?;
-                let share = caller.pay(frame.data_ref().map_or(0, Bytes::len)).await;
-                let share = share.map_err(axum::Error::new)?;
-                Ok::<_, axum::Error>(frame.map_data(|bytes| Bytes::from_owner(Paid(bytes, share))))
-            }
-        })))
+    fn metered(self, body: Body, held_to_the_end: Share) -> Body {
+        let next = async |(caller, mut body, held): (Self, Body, Share)| {
+            let Some(frame) = caller.work(Work::Stream, body.frame()).await.transpose()? else {
+                return Ok::<_, axum::Error>(None);
+            };
+            let share = caller.pay(frame.data_ref().map_or(0, Bytes::len)).await;
+            let share = share.map_err(axum::Error::new)?;
+            let frame = frame.map_data(|bytes| Bytes::from_owner(Paid(bytes, share)));
+            Ok(Some((frame, (caller, body, held))))
+        };
+        Body::new(StreamBody::new(stream::try_unfold((self, body, held_to_the_end), next)))
     }
 
     async fn pay(&self, size_bytes: usize) -> Result<Share, Refusal> {

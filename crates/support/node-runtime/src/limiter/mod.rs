@@ -30,7 +30,7 @@ use time_slices::{TimeSlices, Work};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
 use workers::Workers;
-pub use workers::worker_place;
+pub use workers::{Job, worker_place};
 
 /// The memory that all connections, calls and answers may hold together.
 const BUDGET_BYTES: usize = 128 << 20;

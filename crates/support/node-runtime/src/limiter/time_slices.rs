@@ -21,11 +21,13 @@ pub(super) enum Work {
     Connection,
     SmallCall,
     LargeCall,
+    /// Making the pieces of a streamed answer.
+    Stream,
 }
 
 /// One party's time, by the kind of [`Work`].
 #[derive(Default)]
-pub(super) struct TimeSlices([Queue; 3]);
+pub(super) struct TimeSlices([Queue; 4]);
 
 #[derive(Default)]
 struct Queue {

@@ -12,13 +12,25 @@ tokio::task_local! {
     static PLACES: Workers;
 }
 
-/// One party's places.
+/// What a job waits for. A party has places for each kind, since a proxy's users are all one party,
+/// and its followers must not get their blocks only after its wallets' proofs.
+#[derive(Clone, Copy)]
+pub enum Job {
+    /// Proofs, signatures, pages of history and the like.
+    Ordinary,
+    /// Reading blocks for a follower.
+    Blocks,
+    /// A call that is passed on to Keelchain.
+    Keelchain,
+}
+
+/// One party's places, by the kind of [`Job`].
 #[derive(Clone)]
-pub(super) struct Workers(Arc<Semaphore>);
+pub(super) struct Workers([Arc<Semaphore>; 3]);
 
 impl Default for Workers {
     fn default() -> Self {
-        Self(Arc::new(Semaphore::new(JOBS_A_PARTY)))
+        Self(std::array::from_fn(|_| Arc::new(Semaphore::new(JOBS_A_PARTY))))
     }
 }
 
@@ -32,5 +44,12 @@ impl Workers {
 /// Waits until the party whose call this is may start another job on another thread. The job itself
 /// must hold the place, as it outlives a call that is abandoned. Outside a call there is no wait.
 pub async fn worker_place() -> Option<OwnedSemaphorePermit> {
-    PLACES.try_with(|places| places.0.clone()).ok()?.acquire_owned().await.ok()
+    Job::Ordinary.place().await
+}
+
+impl Job {
+    /// As [`worker_place`], for a job of this kind.
+    pub async fn place(self) -> Option<OwnedSemaphorePermit> {
+        PLACES.try_with(|places| places.0[self as usize].clone()).ok()?.acquire_owned().await.ok()
+    }
 }

@@ -1,6 +1,7 @@
 //! A browser's proxy to Keelchain: the few of Bitcoin Core's RPC calls that a wallet needs, passed
 //! to this node's own Keelchain node.
 
+mod calls;
 mod sifting;
 
 use std::sync::Arc;
@@ -12,78 +13,25 @@ use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::{AppendHeaders, IntoResponse, Response};
 use axum::routing::post;
-use serde::{Deserialize, Serialize};
-use serde_json::Value;
+use node_runtime::Job;
 use tokio::sync::Semaphore;
 
+use self::calls::{Checked, read};
 use crate::http::{self, problem};
 
 pub(crate) const PATH: &str = "/keelchain";
-/// Nothing here waits for a block, favours a transaction, or gives a whole block or mempool.
-const ALLOWED: [&str; 12] = [
-    "estimatesmartfee",
-    "getbestblockhash",
-    "getblockchaininfo",
-    "getblockcount",
-    "getblockhash",
-    "getblockheader",
-    "getdescriptoractivity",
-    "getrawtransaction",
-    "gettxout",
-    "gettxspendingprevout",
-    SCAN,
-    "sendrawtransaction",
-];
-const BODY_BYTES_MAX: usize = 256 << 10;
 const REPLY_BYTES_MAX: usize = 2 << 20;
-const BATCH_CALLS_MAX: usize = 256;
 /// Each may hold a whole reply that the limiter hasn't seen yet.
 const REQUESTS_AT_ONCE: usize = 16;
 /// Scans are slow and each takes a thread, so they wait apart from the other calls.
 const SCANS_AT_ONCE: usize = 4;
-const SCAN: &str = "scantxoutset";
 const TIMEOUT: Duration = Duration::from_secs(15);
-
-/// What is passed on is written afresh from this, so Keelchain can't read it in another way.
-#[derive(Serialize, Deserialize)]
-struct Call {
-    method: String,
-    #[serde(default, skip_serializing_if = "Value::is_null")]
-    params: Value,
-    #[serde(default)]
-    id: Value,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    jsonrpc: Option<String>,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(untagged)]
-enum Calls {
-    Batch(Vec<Call>),
-    One(Call),
-}
-
-impl Calls {
-    fn all(&self) -> &[Call] {
-        match self {
-            Self::Batch(calls) => calls,
-            Self::One(call) => std::slice::from_ref(call),
-        }
-    }
-}
-
-/// Calls that may be passed on. They wait as text, since parsed JSON can take 32 times the room.
-struct Checked {
-    json: Vec<u8>,
-    has_scan: bool,
-    is_batch: bool,
-}
 
 struct Passage {
     http: reqwest::Client,
     url: String,
-    requests: Semaphore,
-    scans: Semaphore,
+    requests: Arc<Semaphore>,
+    scans: Arc<Semaphore>,
 }
 
 /// `POST /keelchain`, in front of the node at `url`. Pages of other origins may use it too.
@@ -91,8 +39,8 @@ pub fn keelchain(url: &str) -> Router {
     let passage = Arc::new(Passage {
         http: http::client(),
         url: url.to_owned(),
-        requests: Semaphore::new(REQUESTS_AT_ONCE),
-        scans: Semaphore::new(SCANS_AT_ONCE),
+        requests: Arc::new(Semaphore::new(REQUESTS_AT_ONCE)),
+        scans: Arc::new(Semaphore::new(SCANS_AT_ONCE)),
     });
     let open_to_all = async |response: Response| {
         let allowed = [
@@ -121,26 +69,16 @@ async fn handle(State(passage): State<Arc<Passage>>, body: Bytes) -> Response {
     tokio::time::timeout(TIMEOUT, in_turn).await.unwrap_or_else(late)
 }
 
-fn read(body: &[u8]) -> anyhow::Result<Checked> {
-    anyhow::ensure!(body.len() <= BODY_BYTES_MAX, "a body holds {BODY_BYTES_MAX} bytes at most");
-    let calls: Calls = serde_json::from_slice(body)?;
-    let all = calls.all();
-    anyhow::ensure!(all.len() <= BATCH_CALLS_MAX, "a batch holds {BATCH_CALLS_MAX} calls at most");
-    let is_allowed = all.iter().all(|call| ALLOWED.contains(&call.method.as_str()));
-    anyhow::ensure!(is_allowed, "only these calls are passed on: {}", ALLOWED.join(", "));
-    Ok(Checked {
-        has_scan: all.iter().any(|call| call.method == SCAN),
-        is_batch: matches!(calls, Calls::Batch(_)),
-        json: serde_json::to_vec(&calls)?,
-    })
-}
-
 impl Passage {
-    async fn pass(
-        &self,
-        Checked { json, has_scan, is_batch }: Checked,
-    ) -> anyhow::Result<Response> {
-        let _place = if has_scan { &self.scans } else { &self.requests }.acquire().await;
+    /// Waits for one of the caller's own places first, so that it has few calls in the queue that all
+    /// share. Keelchain goes on with a call whose caller has left, so that keeps its places to the end.
+    async fn pass(self: Arc<Self>, checked: Checked) -> anyhow::Result<Response> {
+        let shared = if checked.has_scan { &self.scans } else { &self.requests }.clone();
+        let places = (Job::Keelchain.place().await, shared.acquire_owned().await);
+        tokio::spawn(async move { (self.ask(checked).await, places) }).await?.0
+    }
+
+    async fn ask(&self, Checked { json, has_scan, is_batch }: Checked) -> anyhow::Result<Response> {
         let request = self.http.post(&self.url).header(header::CONTENT_TYPE, "application/json");
         let answer = request.body(json).timeout(TIMEOUT).send().await?;
         let status = answer.status();

@@ -1,0 +1,139 @@
+//! The calls that are passed on, with their parameters.
+//!
+//! A node builds its whole reply before anyone can refuse it. So each call is parsed into a type that
+//! has no room for an option that swells the reply, and is written afresh from that.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, bail, ensure};
+use bitcoin::{BlockHash, Txid};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+const BODY_BYTES_MAX: usize = 256 << 10;
+const BATCH_CALLS_MAX: usize = 256;
+const SCAN: &str = "scantxoutset";
+/// The calls whose replies can be far larger than they are. A batch may hold only one.
+const LARGE: [&str; 3] = [SCAN, "getdescriptoractivity", "getrawtransaction"];
+
+#[derive(Serialize, Deserialize)]
+struct Call {
+    method: String,
+    #[serde(default)]
+    params: Option<Vec<Value>>,
+    #[serde(default)]
+    id: Value,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    jsonrpc: Option<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+enum Calls {
+    Batch(Vec<Call>),
+    One(Call),
+}
+
+/// Calls that may be passed on. They wait as text, since parsed JSON can take 32 times the room.
+pub(super) struct Checked {
+    pub(super) json: Vec<u8>,
+    pub(super) has_scan: bool,
+    pub(super) is_batch: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Prevout {
+    txid: Txid,
+    vout: u32,
+}
+
+/// Core takes a flag, or a level. Levels above 1 add every input's own output.
+#[derive(Serialize, Deserialize)]
+#[serde(try_from = "Value")]
+struct Verbose(bool);
+
+/// One script. Any other descriptor can stand for a range of them.
+#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+struct Descriptor(String);
+
+/// A scan's other actions would show or end another caller's.
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum ScanAction {
+    Start,
+}
+
+type Parse = fn(Value) -> serde_json::Result<Value>;
+
+/// Reads calls, and fails unless each may be passed on.
+pub(super) fn read(body: &[u8]) -> anyhow::Result<Checked> {
+    ensure!(body.len() <= BODY_BYTES_MAX, "a body holds {BODY_BYTES_MAX} bytes at most");
+    let mut calls: Calls = serde_json::from_slice(body)?;
+    let is_batch = matches!(calls, Calls::Batch(_));
+    let all = match &mut calls {
+        Calls::Batch(calls) => calls,
+        Calls::One(call) => std::slice::from_mut(call),
+    };
+    ensure!(all.len() <= BATCH_CALLS_MAX, "a batch holds {BATCH_CALLS_MAX} calls at most");
+    let large = all.iter().filter(|call| LARGE.contains(&call.method.as_str()));
+    ensure!(large.count() <= 1, "a batch holds only one call among {}", LARGE.join(", "));
+    all.iter_mut().try_for_each(Call::rewrite)?;
+    let has_scan = all.iter().any(|call| call.method == SCAN);
+    Ok(Checked { has_scan, is_batch, json: serde_json::to_vec(&calls)? })
+}
+
+impl Call {
+    fn rewrite(&mut self) -> anyhow::Result<()> {
+        let (method, given) = (&self.method, self.params.take().unwrap_or_default());
+        let parsers = parameters_of(method)?;
+        ensure!(given.len() <= parsers.len(), "{method} takes {} parameters here", parsers.len());
+        let parsed = given.into_iter().zip(parsers).map(|(value, parse)| parse(value));
+        let parsed = parsed.collect::<Result<_, _>>();
+        self.params =
+            Some(parsed.with_context(|| format!("{method} takes no such parameter here"))?);
+        Ok(())
+    }
+}
+
+/// Nothing here waits for a block, favours a transaction, or gives a whole block or mempool.
+fn parameters_of(method: &str) -> anyhow::Result<&'static [Parse]> {
+    Ok(match method {
+        "getbestblockhash" | "getblockchaininfo" | "getblockcount" => &[],
+        "estimatesmartfee" | "getblockhash" => &[parse::<u32>],
+        "getblockheader" => &[parse::<BlockHash>, parse::<bool>],
+        "getdescriptoractivity" => {
+            &[parse::<[BlockHash; 0]>, parse::<BTreeSet<Descriptor>>, parse::<bool>]
+        }
+        "getrawtransaction" => &[parse::<Txid>, parse::<Verbose>, parse::<BlockHash>],
+        "gettxout" => &[parse::<Txid>, parse::<u32>, parse::<bool>],
+        "gettxspendingprevout" => &[parse::<Vec<Prevout>>],
+        SCAN => &[parse::<ScanAction>, parse::<BTreeSet<Descriptor>>],
+        "sendrawtransaction" => &[parse::<String>, parse::<serde_json::Number>],
+        _ => bail!("only the calls that a wallet needs are passed on"),
+    })
+}
+
+fn parse<T: Serialize + DeserializeOwned>(value: Value) -> serde_json::Result<Value> {
+    serde_json::to_value(serde_json::from_value::<T>(value)?)
+}
+
+impl TryFrom<Value> for Verbose {
+    type Error = &'static str;
+
+    fn try_from(value: Value) -> Result<Self, Self::Error> {
+        let level = value.as_u64().filter(|level| *level <= 1).map(|level| level == 1);
+        value.as_bool().or(level).map(Self).ok_or("the verbosity is 0 or 1")
+    }
+}
+
+impl TryFrom<String> for Descriptor {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        let is_one_script = text.starts_with("raw(") || text.starts_with("addr(");
+        is_one_script.then_some(Self(text)).ok_or("a descriptor is raw() or addr()")
+    }
+}

@@ -1,0 +1,37 @@
+# S1: One address stalls a node with streams of block updates, or of snapshots
+
+Status: fixed
+Tests: `a_strangers_streams_of_block_updates_hold_up_no_block`, `a_strangers_calls_for_snapshots_hold_up_no_user`, `an_answers_stream_works_in_its_callers_places`, `a_party_with_many_slow_streams_takes_turns_with_the_others`
+
+Also reported as S5.
+
+## How it showed
+
+An independent review held 12,000 streams of `/v1/blocks/updates` from one address. After one full block the node needed half a minute for the next,
+which is enough to get an operator suspended. As many calls for snapshots kept a user's outcome waiting as long.
+
+## Cause
+
+The limiter ran a route's handler in its caller's time slices and worker places, but polled the stream that the handler returned outside both.
+Two routes also had no bound of their own: block updates took no place among the streams, and `follow` took a worker place for its first portion only.
+
+## Fix
+
+`Caller::work` runs both the handler and each step of its stream, so no route can opt out. `/v1/blocks/updates` takes one of the `streams_max` places.
+Every portion of `follow` waits for one of its caller's places for blocks. Those are apart from its other places, so that followers behind a proxy don't
+wait for the proofs of wallets behind it.
+
+`/v1/accounts/{id}/updates` takes no place. A wallet holds one for as long as it is open, each step reads one row, and that is now charged.
+
+## Cost
+
+A node serves 256 streams of block updates and of crossings together, where block updates had no bound but memory. One address has 8 reads of blocks under way at most.
+
+## Changed tests
+
+- The four timed tests in `crates/quay/follower/tests/streams.rs` keep their names and their load, and count large pieces of answers in place of seconds.
+  A piece took 2 to 3 ms, so the old limits of 3 s and 2 s stood for about 1,000 and 800. The new ones are 300 and 100. In the two about a user's wait the node
+  has one thread of each kind, so that a paused thread can't change the count.
+- `an_address_that_fills_the_nodes_memory_with_idle_streams_keeps_no_other_out` holds streams of an account. Those of blocks now run out of places before they fill the memory.
+
+## Review
