@@ -13,7 +13,7 @@ which is enough to get an operator suspended. As many calls for snapshots kept a
 ## Cause
 
 The limiter ran a route's handler in its caller's time slices and worker places, but polled the stream that the handler returned outside both.
-Two routes also had no bound of their own: block updates took no place among the streams, and `follow` took a worker place for its first portion only.
+Three routes also had no bound of their own: block updates took no place among the streams, `follow` took a worker place for its first portion only, and the CSV took none.
 
 ## Fix
 

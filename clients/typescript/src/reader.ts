@@ -137,7 +137,11 @@ export class Reader {
     });
     if (answer === null) return null;
     const proven = await this.quay.check(node, floor, answer.proof.keys, answer.proof);
-    proven.addArchived(answer.proof.archived);
+    const earlier = [];
+    for (const read of answer.proof.earlier ?? []) {
+      earlier.push(await this.quay.check(node, 0, [rows.archive.key], read));
+    }
+    proven.addArchived(answer.proof.archived, earlier);
     return { answer, proven };
   }
 

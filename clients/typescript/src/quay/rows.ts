@@ -44,14 +44,12 @@ export class Rows {
     });
   }
 
-  /** Adds the final rows of crossings that have left the state. */
-  addArchived(leaves: Archived[]): void {
+  /** Adds the final rows of crossings that have left the state. `earlier` headers may prove some. */
+  addArchived(leaves: Archived[], earlier: Rows[] = []): void {
     for (const leaf of leaves) {
-      const range = this.get(archive);
-      demand(
-        range && holds(range, leaf),
-        `the row for key ${leaf.entry.key} is not in the archive`,
-      );
+      const ranges = [this, ...earlier].map((rows) => rows.get(archive));
+      const isHeld = ranges.some((range) => range && holds(range, leaf));
+      demand(isHeld, `the row for key ${leaf.entry.key} is not in the archive`);
       this.#archived.set(leaf.entry.key, hex.decode(leaf.entry.value));
     }
   }
@@ -187,7 +185,7 @@ export const batch = (id: number) =>
 export const attemptPays = (batch: number, id: Hex) =>
   row(55, [varint(batch), txid(id)], (from) => from.number() !== 2);
 
-const archive = row(80, [], (from) => ({
+export const archive = row(80, [], (from) => ({
   leaves: from.number(),
   peaks: from.list(() => from.id32()),
 }));

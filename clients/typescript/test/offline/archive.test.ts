@@ -38,6 +38,14 @@ test("an indexer with a gap is believed only if no other has it all", async (con
   );
 });
 
+test("a crossing from before an indexer's gap is proven under an earlier header", async (context) => {
+  const told = structuredClone(vectors.archive.before_a_gap);
+  const ask = async () => through(await saying(context, told)).withdrawal(0);
+  assert.deepEqual(await ask(), oldest.item);
+  told.proof.earlier[0].head.header.time_ms += 1;
+  await assert.rejects(ask(), ProofError);
+});
+
 const leaf = (json: any) => json.proof.archived[0];
 const lies: [string, (json: any) => unknown][] = [
   ["another row", (json) => (leaf(json).entry.value += "00")],

@@ -50,15 +50,18 @@ impl Core {
     async fn search_at(&self, node: usize, search: &Search) -> Result<Found, Failure> {
         let answer = self.transport.call(node, search).await?.only().await?;
         self.keep_up(node, &answer.peaks.head).await?;
-        self.evidence(node, &answer.peaks.head, QuayHeight::GENESIS)?;
-        let row = answer.peaks.verify_proofs(&[keys::archive(&()).bytes().clone()]);
-        let row = row.map_err(Failure::lied)?.pop().flatten();
-        let range: Option<Archive> =
-            row.as_deref().map(codec::decode).transpose().map_err(Failure::lied)?;
-        let proven = answer
-            .leaves
-            .iter()
-            .map(|leaf| range.as_ref()?.proves(leaf).then(|| Finished::of(&leaf.entry))?);
+        let mut ranges = Vec::<Archive>::new();
+        for peaks in std::iter::once(&answer.peaks).chain(&answer.earlier) {
+            self.evidence(node, &peaks.head, QuayHeight::GENESIS)?;
+            let row = peaks.verify_proofs(&[keys::archive(&()).bytes().clone()]);
+            let row = row.map_err(Failure::lied)?.pop().flatten();
+            ranges.extend(
+                row.as_deref().map(codec::decode::<Archive>).transpose().map_err(Failure::lied)?,
+            );
+        }
+        let proven = answer.leaves.iter().map(|leaf| {
+            ranges.iter().any(|range| range.proves(leaf)).then(|| Finished::of(&leaf.entry))?
+        });
         let found: Option<Vec<_>> = proven.collect();
         let found = found.ok_or_else(|| Failure::lied("a crossing that is not in the archive"))?;
         let answers = found.iter().all(|it| search.admits(it))

@@ -206,7 +206,10 @@ impl Search {
 pub struct ProvenFinished {
     /// The row that holds the archive's peaks.
     pub peaks: ProvenRead,
-    /// Each with its path to one of them.
+    /// The same row under earlier headers, for leaves from before a gap in the indexer's archive.
+    #[serde(deserialize_with = "codec::at_most::<{ Search::FOUND_MAX }, _, _>")]
+    pub earlier: Vec<ProvenRead>,
+    /// Each with its path to one of those peaks.
     #[serde(deserialize_with = "codec::at_most::<{ Search::FOUND_MAX }, _, _>")]
     pub leaves: Vec<Archived>,
     /// Whether the indexer says that it has the whole archive.

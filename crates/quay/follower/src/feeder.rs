@@ -2,7 +2,8 @@
 
 use indexer::Index;
 use indexer::history::{Batch, Executed};
-use quay_state::State;
+use quay_proof::Run;
+use quay_state::{State, codec};
 use replica::{Applied, Recorder};
 use tokio::runtime::Handle;
 
@@ -11,12 +12,19 @@ pub(crate) struct Feeder {
     index: Index,
     runtime: Handle,
     batch: Option<Batch>,
+    /// The blocks, for the index's copy of Quay.
+    body: Option<Vec<u8>>,
     pub(crate) failure: Option<indexer::Error>,
 }
 
 impl Feeder {
     pub(crate) fn new(index: Index) -> Self {
-        Self { index, runtime: Handle::current(), batch: None, failure: None }
+        Self { index, runtime: Handle::current(), batch: None, body: None, failure: None }
+    }
+
+    /// Adds `runs`, which it is about to be shown, to the index's copy of Quay in the same write.
+    pub(crate) fn keeping(self, runs: &[Run]) -> Self {
+        Self { body: Some(codec::encode(&runs)), ..self }
     }
 }
 
@@ -27,7 +35,8 @@ impl Recorder for Feeder {
     }
 
     fn save(&mut self) -> bool {
-        let saving = self.batch.take().map(|batch| self.index.record(batch));
+        let saving =
+            self.batch.take().map(|batch| self.index.record(batch.keeping(self.body.take())));
         self.failure = saving.and_then(|it| self.runtime.block_on(it).err());
         self.failure.is_none()
     }

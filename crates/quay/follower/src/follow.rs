@@ -101,7 +101,7 @@ pub fn follow(
 }
 
 /// As [`follow`], and gives `index` each block before the replica has it. While the index can't be
-/// written, the replica waits.
+/// written, the replica waits. A replica that is behind the index starts from the index's copy of Quay.
 pub fn follow_into(
     replica: Replica,
     index: Option<Index>,
@@ -170,6 +170,9 @@ struct Follower {
 
 impl Follower {
     async fn run(&self) -> Stopped {
+        if let Some(index) = &self.index {
+            crate::copy::restore(&self.replica, index, QuayHeight(u64::MAX)).await;
+        }
         let mut needs_snapshot = false;
         loop {
             let spell =
@@ -237,7 +240,8 @@ impl Follower {
                 Some(checks) => checks.signed_bodies(&runs).await,
                 None => Vec::new(),
             };
-            confirm(&self.replica, self.index.as_ref(), Arc::unwrap_or_clone(runs), signed).await?;
+            let feeder = self.index.clone().map(|index| Feeder::new(index).keeping(&runs));
+            confirm(&self.replica, feeder, Arc::unwrap_or_clone(runs), signed).await?;
         }
     }
 
@@ -250,6 +254,8 @@ impl Follower {
         blocking(move || replica.learn(succession.since(0))).await??;
         let snapshot = assemble(download, &self.replica.succession()).await?;
         if let Some(index) = &self.index {
+            let saved = crate::copy::save_peaks(&self.replica, index, 0).await;
+            saved.map_err(|error| Trouble::Passing(error.to_string()))?;
             index.skip_to(height).await.map_err(|error| Trouble::Passing(error.to_string()))?;
         }
         let replica = self.replica.clone();
@@ -289,11 +295,11 @@ pub(crate) async fn arrived(blocks: &mut Blocks) -> Result<Vec<Run>, Error> {
 
 pub(crate) async fn confirm(
     replica: &Replica,
-    index: Option<&Index>,
+    feeder: Option<Feeder>,
     runs: Vec<Run>,
     signed: Vec<Digest>,
 ) -> Result<(), Trouble> {
-    let (replica, feeder) = (replica.clone(), index.cloned().map(Feeder::new));
+    let replica = replica.clone();
     let confirm = move || {
         let Some(mut feeder) = feeder else {
             return Ok(replica.confirm_showing(runs, &signed, &mut ())?);

@@ -4,6 +4,7 @@
 //! passes its callers' requests on to the sequencers. Relays, operators, lenders and sequencers that
 //! wait for a seat all do this. A command that needs the state only once can [`download`] it.
 
+mod copy;
 mod feeder;
 mod follow;
 mod forward;

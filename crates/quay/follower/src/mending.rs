@@ -1,11 +1,12 @@
 //! Filling the gaps in an index, from old blocks or from other indexers.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{BufReader, BufWriter, Read, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use futures::future::join_all;
 use indexer::Index;
 use indexer::history::{Gap, Portion, Position};
@@ -17,6 +18,8 @@ use quay_state::{Digest, Genesis, Header, Network, QuayHeight, codec};
 use replica::{Flush, Replica};
 use tokio::time::{Instant, timeout};
 
+use crate::copy;
+use crate::feeder::Feeder;
 use crate::follow::{arrived, confirm};
 
 /// How long the index may lack something before its owner is told.
@@ -24,12 +27,12 @@ const PATIENCE: Duration = Duration::from_secs(10);
 /// Old blocks must come at a megabyte a second.
 const REPLAY_WAIT_A_BYTE: Duration = Duration::from_micros(1);
 const DIGESTS_FILE: &str = "digests";
-const OTHER_CHAIN: &str = "the node that keeps every block shows another chain than this node's";
+const OTHER_CHAIN: &str = "the node that keeps those blocks shows another chain than this node's";
 
 /// Where an index can get what it lacks.
 #[derive(Default)]
 pub struct Sources {
-    /// Nodes that may still have every block, the genesis, and a folder to execute those blocks in.
+    /// Nodes that may still have old blocks, the genesis, and a folder to execute those blocks in.
     pub blocks: Option<(Vec<String>, Genesis, PathBuf)>,
     /// Indexers whose word is taken for the history.
     pub history: Option<Client>,
@@ -37,15 +40,40 @@ pub struct Sources {
     pub archive: Option<Client>,
 }
 
-/// Fills the index's gaps from `sources`, and raises an alarm while it has any or can't be written.
+/// Fills the index's gaps and mends its damaged entries from `sources`, and raises an alarm while it
+/// has any or can't be written. It also keeps the index's copy of Quay and its file up to date.
 pub async fn keep_whole(index: Index, replica: Replica, sources: Sources, monitor: Monitor) {
-    let mut mender = Mender { index, replica, sources, monitor: monitor.clone() };
-    let mut watchdog = monitor.watchdog(Alarm::IndexIncomplete, PATIENCE);
-    loop {
-        let history = mender.mend_history().await;
-        watchdog.note(&history.and(mender.mend_archive().await));
-        tokio::time::sleep(PATIENCE / 10).await;
-    }
+    let (pruned, reached) = <_>::default();
+    let (mut watchdog, mut place) = (monitor.watchdog(Alarm::IndexIncomplete, PATIENCE), None);
+    let mut mender = Mender {
+        index: index.clone(),
+        replica: replica.clone(),
+        sources,
+        monitor,
+        pruned,
+        reached,
+    };
+    let mending = async {
+        loop {
+            let scrubbed = index.scrub(place).await.map(|next| place = next);
+            let history = mender.mend_history().await.and(scrubbed.map_err(Into::into));
+            watchdog.note(&history.and(mender.mend_archive().await));
+            tokio::time::sleep(PATIENCE / 10).await;
+        }
+    };
+    // Mending may take hours, and this must not wait for it.
+    let saving = async {
+        let mut leaves = 0;
+        loop {
+            let peaks = copy::save_peaks(&replica, &index, leaves).await.map(|now| leaves = now);
+            let saved = copy::save(&replica, &index).await.and(peaks);
+            if let Err(error) = saved.and(index.settle().await.map_err(Into::into)) {
+                tracing::warn!(%error, "can't save the index's copy of Quay for now");
+            }
+            tokio::time::sleep(PATIENCE / 10).await;
+        }
+    };
+    tokio::join!(mending, saving);
 }
 
 struct Mender {
@@ -53,24 +81,41 @@ struct Mender {
     replica: Replica,
     sources: Sources,
     monitor: Monitor,
+    /// For each node that has said so, a height whose next block it no longer keeps.
+    pruned: BTreeMap<String, QuayHeight>,
+    /// How far the index's copy of Quay was found to reach, by the first block that was wanted.
+    reached: BTreeMap<u64, QuayHeight>,
 }
 
 impl Mender {
     async fn mend_history(&mut self) -> anyhow::Result<()> {
         let mut trouble = Ok(());
         for gap in self.gaps().await?.into_iter().rev() {
-            // A replay for the last gap fills them all.
+            // A replay from the genesis fills the earlier gaps too.
             if self.gaps().await?.contains(&gap) {
-                let Gap { first_height, last_height } = gap;
-                let filled = match self.replay_to(QuayHeight(last_height)).await {
-                    Ok(()) => Ok(()),
-                    Err(why) => self.copy(gap).await.with_context(|| format!("{why:#}")),
-                };
-                let lack = || format!("it lacks blocks {first_height} to {last_height}");
-                trouble = trouble.and(filled.with_context(lack));
+                let lack =
+                    || format!("it lacks blocks {} to {}", gap.first_height, gap.last_height);
+                trouble = trouble.and(self.fetch(gap).await.with_context(lack));
+            }
+        }
+        while let Some(height) = self.index.damaged_block() {
+            let damage = || format!("the index is damaged in block {height}");
+            let fetched = self.fetch(Gap { first_height: height, last_height: height }).await;
+            if self.index.damaged_block() == Some(height) {
+                let why = fetched.err().unwrap_or_else(|| anyhow!("the block has no such entry"));
+                trouble = trouble.and(Err(why.context(damage())));
+                break;
             }
         }
         self.gaps().await.and(trouble)
+    }
+
+    /// Gives the index these blocks from the first source that has them.
+    async fn fetch(&mut self, gap: Gap) -> anyhow::Result<()> {
+        match self.replay(gap).await {
+            Ok(()) => Ok(()),
+            Err(why) => self.copy(gap).await.with_context(|| format!("{why:#}")),
+        }
     }
 
     async fn gaps(&self) -> anyhow::Result<Vec<Gap>> {
@@ -79,23 +124,34 @@ impl Mender {
         Ok(gaps)
     }
 
-    /// Executes every block again in a replica of its own.
+    /// Executes the blocks of `gap` again in a replica of its own. That starts from the index's copy of
+    /// Quay before the gap, or else from the genesis.
     ///
     /// An old certificate may be the work of retired keys, and an index never takes a block back. So the
     /// blocks are read twice: first to see that they lead to this node's own head.
-    async fn replay_to(&mut self, last: QuayHeight) -> anyhow::Result<()> {
-        const GONE: &str = "no node keeps every block";
-        let (urls, genesis, folder) = self.sources.blocks.as_mut().context(GONE)?;
-        _ = std::fs::remove_dir_all(&folder);
-        let nodes = with_first_block(urls, &genesis.network()).await.context(GONE)?;
-        let head = self.replica.head().header().clone();
+    async fn replay(&mut self, gap: Gap) -> anyhow::Result<()> {
+        const GONE: &str = "no node keeps those blocks, and all since a state that the index has";
+        let (first, last) = (QuayHeight(gap.first_height), QuayHeight(gap.last_height));
+        let (urls, genesis, folder) = self.sources.blocks.as_ref().context(GONE)?;
+        _ = std::fs::remove_dir_all(folder);
+        let (network, head) = (genesis.network(), self.replica.head().header().clone());
         ensure!(head.height >= last, "this node has not got past those blocks yet");
-        tracing::info!(%last, "executing old blocks again, for the index");
-        std::fs::create_dir_all(&folder)?;
-        let mut digests = digests_to(&head, &nodes, &folder.join(DIGESTS_FILE)).await?;
+        // Loading the copy takes a while, so it is not done for blocks that are gone.
+        let hoped = *self.reached.entry(first.0).or_insert(QuayHeight(first.0.saturating_sub(1)));
+        let mut nodes =
+            with_block_after(hoped, urls, &mut self.pruned, &network).await.context(GONE)?;
         let options = replica::Options { flush: Flush::Lazily, history_bytes: 0, ..<_>::default() };
-        let (scratch, mut blocks) =
-            (Replica::open(folder, genesis, options)?, OldBlocks::of(&nodes));
+        let scratch = Replica::open(folder, genesis, options)?;
+        copy::restore(&scratch, &self.index, first).await;
+        let start = scratch.head().height();
+        if self.reached.insert(first.0, start) != Some(start) {
+            nodes =
+                with_block_after(start, urls, &mut self.pruned, &network).await.context(GONE)?;
+        }
+        tracing::info!(%start, %last, "executing old blocks again, for the index");
+        let digests = folder.join(DIGESTS_FILE);
+        let mut digests = digests_to(&head, OldBlocks::after(start, &nodes), &digests).await?;
+        let mut blocks = OldBlocks::after(start, &nodes);
         while scratch.head().height() < last {
             let mut runs = blocks.next().await?;
             runs.retain(|run| run.blocks.first().is_some_and(|it| it.header.height <= last));
@@ -104,7 +160,7 @@ impl Mender {
                 digests.read_exact(&mut digest.0).context("the old blocks run past this node's")?;
                 ensure!(block.digest() == digest, OTHER_CHAIN);
             }
-            confirm(&scratch, Some(&self.index), runs, Vec::new()).await?;
+            confirm(&scratch, Some(Feeder::new(self.index.clone())), runs, Vec::new()).await?;
         }
         drop((scratch, digests));
         Ok(std::fs::remove_dir_all(folder)?)
@@ -112,7 +168,7 @@ impl Mender {
 
     async fn copy(&self, gap: Gap) -> anyhow::Result<()> {
         let others = self.sources.history.as_ref().context("`trusted_indexers` is empty")?;
-        let (mut held, mut entries) = (gap.first_height - 1, Vec::new());
+        let (mut held, mut entries) = (gap.first_height.saturating_sub(1), Vec::new());
         let mut place = *Position::of_blocks(0..=held).end();
         while held < gap.last_height {
             let portion: Portion = codec::decode(&others.history_after(place.to_string()).await?)?;
@@ -143,7 +199,7 @@ impl Mender {
     }
 }
 
-/// Every block from the first. Webhooks wait for these, so a node may keep them waiting only as long
+/// The blocks above some height. Webhooks wait for these, so a node may keep them waiting only as long
 /// as its bytes earn.
 struct OldBlocks {
     blocks: Blocks,
@@ -151,24 +207,28 @@ struct OldBlocks {
 }
 
 impl OldBlocks {
-    fn of(nodes: &Client) -> Self {
-        Self { blocks: nodes.blocks(QuayHeight::GENESIS), allowance: OUTAGE_MAX }
+    fn after(height: QuayHeight, nodes: &Client) -> Self {
+        Self { blocks: nodes.blocks(height), allowance: OUTAGE_MAX }
     }
 
     async fn next(&mut self) -> anyhow::Result<Vec<Run>> {
         let began = Instant::now();
         let runs = timeout(self.allowance, arrived(&mut self.blocks)).await;
-        let runs = runs.context("the node that keeps every block is too slow")??;
+        let runs = runs.context("the node that keeps those blocks is too slow")??;
         let earned = REPLAY_WAIT_A_BYTE.mul_f64(codec::encoded_bytes(&runs) as f64);
         self.allowance = OUTAGE_MAX.min(self.allowance.saturating_sub(began.elapsed()) + earned);
         Ok(runs)
     }
 }
 
-/// The digest of each block from the first to `head`, kept in `file`. The stream checks that each
+/// The digest of each of `blocks` up to `head`, kept in `file`. The stream checks that each
 /// block is the parent of the next.
-async fn digests_to(head: &Header, nodes: &Client, file: &Path) -> anyhow::Result<BufReader<File>> {
-    let (mut digests, mut blocks) = (BufWriter::new(File::create(file)?), OldBlocks::of(nodes));
+async fn digests_to(
+    head: &Header,
+    mut blocks: OldBlocks,
+    file: &Path,
+) -> anyhow::Result<BufReader<File>> {
+    let mut digests = BufWriter::new(File::create(file)?);
     loop {
         for block in blocks.next().await?.iter().flat_map(|run| &run.blocks) {
             digests.write_all(&block.digest().0)?;
@@ -181,19 +241,27 @@ async fn digests_to(head: &Header, nodes: &Client, file: &Path) -> anyhow::Resul
     }
 }
 
-/// A client of one of the nodes that still have block 1. Those that say they don't are removed from
-/// `urls`. Each is asked by itself, since a client of them all would believe the many that have
-/// dropped it.
-async fn with_first_block(urls: &mut Vec<String>, network: &Network) -> Option<Client> {
+/// A client of one of the nodes that still have the block after `height`. Those that say they don't
+/// are noted in `pruned`, and not asked again. Each is asked by itself, since a client of them all would
+/// believe the many that have dropped it.
+async fn with_block_after(
+    height: QuayHeight,
+    urls: &[String],
+    pruned: &mut BTreeMap<String, QuayHeight>,
+    network: &Network,
+) -> Option<Client> {
     let ask = async |url: String| {
         let node = Client::new(network.clone(), &[url])?;
-        let first = timeout(PATIENCE, node.blocks(QuayHeight::GENESIS).next()).await;
+        let first = timeout(PATIENCE, node.blocks(height).next()).await;
         first.ok().transpose().map(|first| first.map(|_| node))
     };
+    let mut urls = urls.to_vec();
+    urls.retain(|url| pruned.get(url) < Some(&height));
     let answers = join_all(urls.iter().cloned().map(ask)).await;
-    let mut are_pruned = answers.iter().map(
-        |it| matches!(it, Err(quay_client::Error::Refused(problem)) if problem.code == Code::Pruned),
-    );
-    urls.retain(|_| are_pruned.next() == Some(false));
+    for (url, answer) in urls.into_iter().zip(&answers) {
+        if matches!(answer, Err(quay_client::Error::Refused(it)) if it.code == Code::Pruned) {
+            pruned.insert(url, height);
+        }
+    }
     fastrand::choice(Vec::from_iter(answers.into_iter().flatten().flatten()))
 }

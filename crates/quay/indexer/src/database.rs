@@ -12,9 +12,10 @@ use sqlx::{Any, AnyConnection, AssertSqlSafe, ConnectOptions, Executor, SqlSafeS
 
 use crate::{Error, Index};
 
-const MIGRATIONS: [(&str, &str); 2] = [
+const MIGRATIONS: [(&str, &str); 3] = [
     ("archive", include_str!("../migrations/1_archive.sql")),
     ("history", include_str!("../migrations/2_history.sql")),
+    ("copy", include_str!("../migrations/3_copy.sql")),
 ];
 const READERS: u32 = 4;
 /// How long a call waits for a connection.
@@ -25,7 +26,7 @@ const SQLITE_ROWS_MAX: usize = 64;
 const POSTGRES_ROWS_MAX: usize = 512;
 /// The writer's settings on SQLite. Each commit is synced, since the index must never be behind its
 /// replica after a crash. Its writes land all over the inverted index, so the writer has a large
-/// cache, and checkpoints seldom enough to copy each page once for many writes.
+/// cache, and leaves checkpoints to [`Index::settle`], which copies each page once for many writes.
 const SQLITE_WRITER: &str = "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; \
     PRAGMA cache_size = -65536; PRAGMA wal_autocheckpoint = 32768; PRAGMA journal_size_limit = 268435456";
 /// SQLite starts its log afresh only at a moment when nobody is reading from it, which a flood of
@@ -81,7 +82,26 @@ impl Index {
             let name: String = sqlx::query_scalar(name).fetch_one(&writer).await?;
             log_file = Some(Path::new(&name).into());
         }
-        Ok(Self { readers: pool(READERS).connect_lazy_with(options), writer, log_file })
+        let readers = pool(READERS).connect_lazy_with(options);
+        Ok(Self { readers, writer, log_file, damaged: <_>::default() })
+    }
+
+    /// Moves what is in SQLite's log into the database's own file, without waiting for readers.
+    pub async fn settle(&self) -> Result<(), Error> {
+        if self.log_file.is_some() {
+            self.writer.execute("PRAGMA wal_checkpoint(PASSIVE)").await?;
+        }
+        Ok(())
+    }
+
+    /// Ends all use of an SQLite index, and leaves the whole of it in its one file.
+    pub async fn close(&self) -> Result<(), Error> {
+        if self.log_file.is_some() {
+            self.readers.close().await;
+            self.settle().await?;
+            self.writer.close().await;
+        }
+        Ok(())
     }
 
     /// Begins a transaction that holds the one lock on writing. Each writer reads what it builds on

@@ -2,17 +2,21 @@
 //!
 //! - The archive of finished crossings. Every leaf is checked against Quay's peaks before it is stored
 //!   and again before it is served, so an index can lack a crossing but not misstate one.
-//! - The [`history`] of what each block did, with times. It has no proofs.
+//! - The [`history`] of what each block did, with times. It has no proofs, only checksums.
+//! - A copy of Quay as of its newest block, from which it goes on whatever becomes of its replica.
 
+mod copy;
 mod database;
 pub mod history;
 mod reading;
 pub mod schema;
 mod writing;
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use quay_state::bridge::Cursor;
 use sqlx::AnyPool;
 use sqlx::migrate::MigrateError;
@@ -25,8 +29,10 @@ pub enum Error {
     Database(#[from] sqlx::Error),
     #[error("the index is of another version: {0}")]
     Migration(#[from] MigrateError),
-    #[error("the index holds a row that can't be read: {0}")]
-    Unreadable(#[from] quay_state::codec::DecodeError),
+    #[error("the index is damaged at the entry {0}")]
+    DamagedEntry(history::Position),
+    #[error("the index is damaged in the totals of the period that began at {0} ms")]
+    DamagedTotals(i64),
     #[error("the index is of another network")]
     OtherNetwork,
     #[error("the index is damaged, or of another fork: its hashes don't lead to Quay's peaks")]
@@ -43,6 +49,8 @@ pub struct Index {
     writer: AnyPool,
     /// SQLite's write-ahead log.
     log_file: Option<Arc<Path>>,
+    /// The entries that reads have found damaged, until they are written again.
+    damaged: Arc<Mutex<BTreeSet<history::Position>>>,
 }
 
 /// Bytes that sort as cursors do. The first tells the two kinds apart.

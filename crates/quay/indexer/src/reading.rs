@@ -78,8 +78,30 @@ impl Index {
         Ok(covers.bind(range.leaves as i64).fetch_optional(&self.readers).await?.is_some())
     }
 
-    /// Adds its Merkle path to each row. A leaf whose path crosses a gap is left out.
+    /// The proofs that [`Index::save_peaks`] has kept, each after its number of leaves. Newest first.
+    pub async fn proven_peaks(&self) -> Result<Vec<(i64, Vec<u8>)>, Error> {
+        let saved = query_as("SELECT leaves, body FROM proven_peaks ORDER BY leaves DESC");
+        Ok(saved.fetch_all(&self.readers).await?)
+    }
+
+    /// Adds its Merkle path to each row: to the peaks of `range`, or if that crosses a gap, to the newest
+    /// of the [earlier peaks](Index::proven_peaks) that it can. A leaf with no path at all is left out.
     async fn prove(&self, range: &Archive, rows: Vec<Row>) -> Result<Vec<Archived>, Error> {
+        let mut leaves = self.prove_under(range, rows.clone()).await?;
+        if leaves.len() < rows.len() {
+            for (count, _) in self.proven_peaks().await? {
+                let is_left = |row: &&Row| !leaves.iter().any(|leaf| leaf.index == row.0 as u64);
+                let left =
+                    rows.iter().filter(is_left).filter(|row| row.0 < count).cloned().collect();
+                let earlier = peaks_at(&self.readers, count as u64).await?;
+                leaves.extend(self.prove_under(&earlier, left).await?);
+            }
+            leaves.sort_by_key(|leaf| rows.iter().position(|row| row.0 as u64 == leaf.index));
+        }
+        Ok(leaves)
+    }
+
+    async fn prove_under(&self, range: &Archive, rows: Vec<Row>) -> Result<Vec<Archived>, Error> {
         let positions = |row: &Row| Archive::path_positions(row.0 as u64, range.leaves);
         let nodes =
             nodes(&self.readers, BTreeSet::from_iter(rows.iter().flat_map(positions))).await?;

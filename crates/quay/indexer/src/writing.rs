@@ -18,6 +18,18 @@ impl Index {
         Ok(write.commit().await?)
     }
 
+    /// Saves a proof of `state`'s peaks. If a gap follows, the leaves so far have no path to any later ones.
+    pub async fn save_peaks(&self, state: &State, proof: Vec<u8>) -> Result<(), Error> {
+        let (mut write, leaves) = (self.begin().await?, state.archive().leaves as i64);
+        absorb(&mut write, state).await?;
+        let outdated = "DELETE FROM proven_peaks WHERE leaves = $1 \
+            OR leaves < $1 AND leaves > (SELECT COALESCE(MAX(first_leaf), 0) FROM gaps)";
+        query(outdated).bind(leaves).execute(&mut *write).await?;
+        let insert = query("INSERT INTO proven_peaks VALUES ($1, $2)").bind(leaves).bind(proof);
+        insert.execute(&mut *write).await?;
+        Ok(write.commit().await?)
+    }
+
     /// Stores another indexer's leaves, if they are the first of the first gap.
     pub async fn fill(&self, stretch: Stretch) -> Result<(), Error> {
         let gap = self.first_gap().await?.filter(|(from, to)| stretch.lies_between(from, to));

@@ -23,6 +23,17 @@ pub(crate) fn next_chunk(
     SnapshotChunk { entries: taken, last: entries.peek().is_none() }
 }
 
+impl Head {
+    /// Its state, as the chunks that a [`Restore`] takes.
+    pub fn chunks(&self) -> impl Iterator<Item = SnapshotChunk> {
+        let mut entries = self.state().entries().peekable();
+        std::iter::from_fn(move || {
+            entries.peek()?;
+            Some(next_chunk(&mut entries, quay_proof::MAX_CHUNK_BYTES))
+        })
+    }
+}
+
 /// A whole state that matches a certified header.
 pub struct Snapshot(pub(crate) Head);
 

@@ -49,7 +49,8 @@ pub async fn run(config: Config, shutdown: Shutdown) -> anyhow::Result<()> {
         let public = Public::new(network, head.state(), Vec::new(), url);
         (documented, site) = (overview, web::site(public));
     }
-    let routes = quay_api::router_with(replica, sink, &monitor, index, documented).merge(site);
+    let routes =
+        quay_api::router_with(replica, sink, &monitor, index.clone(), documented).merge(site);
     node_runtime::serve_with(
         listener,
         certificate,
@@ -57,5 +58,8 @@ pub async fn run(config: Config, shutdown: Shutdown) -> anyhow::Result<()> {
         shutdown,
     )
     .await;
+    if let Some(index) = index {
+        index.close().await?;
+    }
     Ok(())
 }

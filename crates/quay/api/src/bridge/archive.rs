@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use indexer::Index;
 use quay_client::wire::{Code, CopyHistory, FillGap, ProvenFinished, Search};
-use quay_state::bridge::{Archived, Stretch};
+use quay_proof::ProvenRead;
+use quay_state::bridge::{Archive, Archived, Stretch};
 use quay_state::{Blob, QuayHeight, codec, keys};
 use replica::Head;
 
@@ -12,19 +13,45 @@ use crate::error::ApiError;
 use crate::service::Service;
 
 impl Service {
-    /// Up to `most` of the leaves that `search` asks for, with their paths to `head`'s peaks.
+    /// Up to `most` of the leaves that `search` asks for, with their paths to `head`'s peaks. With a
+    /// `proof`, it adds any earlier peaks that paths lead to, and leaves out what no client would believe.
     pub(crate) async fn archived(
         &self,
         head: &Head,
         search: &Search,
         most: usize,
-    ) -> Result<Vec<Archived>, ApiError> {
-        let Some(index) = &self.index else { return Ok(Vec::new()) };
-        let range = head.state().archive();
-        Ok(match *search {
-            Search::One(id) => Vec::from_iter(index.find(range, id).await?),
-            Search::OfAccount { account, from } => index.list(range, account, from, most).await?,
-        })
+        proof: bool,
+    ) -> Result<(Vec<Archived>, Vec<ProvenRead>), ApiError> {
+        let Some(index) = &self.index else { return Ok(<_>::default()) };
+        let (mut ranges, mut earlier) = (vec![head.state().archive().clone()], Vec::new());
+        let mut leaves = match *search {
+            Search::One(id) => Vec::from_iter(index.find(&ranges[0], id).await?),
+            Search::OfAccount { account, from } => {
+                index.list(&ranges[0], account, from, most).await?
+            }
+        };
+        let is_proven = |ranges: &[Archive], leaf: &_| ranges.iter().any(|it| it.proves(leaf));
+        if proof && !leaves.iter().all(|leaf| is_proven(&ranges, leaf)) {
+            for (_, saved) in index.proven_peaks().await? {
+                let Some((range, read)) = self.believed_peaks(&saved) else { continue };
+                if leaves.iter().any(|leaf| range.proves(leaf) && !is_proven(&ranges, leaf)) {
+                    ranges.push(range);
+                    earlier.push(read);
+                }
+            }
+            leaves.retain(|leaf| is_proven(&ranges, leaf));
+        }
+        Ok((leaves, earlier))
+    }
+
+    /// The peaks in a proof that the index saved, unless that is damaged or its signers have retired.
+    fn believed_peaks(&self, saved: &[u8]) -> Option<(Archive, ProvenRead)> {
+        let (read, succession) =
+            (codec::decode::<ProvenRead>(saved).ok()?, self.replica.succession());
+        (read.head.header.height >= succession.believed_from()).then_some(())?;
+        let row =
+            read.verify(&*succession, &[keys::archive(&()).bytes().clone()]).ok()?.pop()??;
+        Some((codec::decode(&row).ok()?, read))
     }
 
     /// Whether it has every crossing that had ended by `head`.
@@ -41,10 +68,11 @@ impl Service {
         self.reach(QuayHeight::GENESIS).await?;
         let seat = self.history_worker.sit(&self.replica).await;
         let is_whole = self.has_archive(&seat.head).await?;
-        let leaves = self.archived(&seat.head, &search, Search::FOUND_MAX).await?;
+        let (leaves, earlier) = self.archived(&seat.head, &search, Search::FOUND_MAX, true).await?;
         let peaks = seat.work(|head, _| head.read(&[keys::archive(&()).bytes().clone()])).await?;
         Ok(ProvenFinished {
             peaks: peaks.ok_or_else(|| self.behind(QuayHeight::GENESIS))?,
+            earlier,
             leaves,
             is_whole,
         })

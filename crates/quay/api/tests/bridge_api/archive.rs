@@ -20,6 +20,7 @@ on_both!(
     an_indexer_lists_every_crossing_once_and_another_node_says_that_it_may_not,
     an_indexer_that_catches_up_by_blocks_misses_nothing_however_often_it_is_stopped,
     a_gap_raises_an_alarm_and_is_filled_from_an_honest_indexer_and_not_from_a_liar,
+    crossings_from_before_a_gap_that_nobody_can_fill_are_still_listed_and_proven,
     an_index_refuses_another_network_and_another_forks_leaves,
     a_client_takes_no_forged_crossing_and_none_that_it_did_not_ask_for,
 );
@@ -88,6 +89,8 @@ pub async fn vectors() -> Value {
     }
     answers.insert("parameters".into(), served.get("parameters").await);
     answers.insert("oldest".into(), served.get("withdrawals/0?proof=true").await);
+    let before_a_gap = after_a_gap(Engine::Sqlite).await.get("withdrawals/0?proof=true").await;
+    answers.insert("before_a_gap".into(), before_a_gap);
     answers.into()
 }
 
@@ -185,6 +188,41 @@ async fn a_gap_raises_an_alarm_and_is_filled_from_an_honest_indexer_and_not_from
     }
 }
 
+/// An indexer that was away while six more withdrawals ended, and then found only a snapshot.
+async fn after_a_gap(engine: Engine) -> Served {
+    let (mut served, folder) = (busy(engine).await, tempfile::tempdir().unwrap());
+    let copy =
+        |name| Replica::open(&folder.path().join(name), &served.world.genesis, <_>::default());
+    let (own, pruned, index) = (copy("own").unwrap(), copy("pruned").unwrap(), served.index.take());
+    own.confirm(served.replica.runs_after(<_>::default(), usize::MAX).unwrap()).unwrap();
+    (0..6).for_each(|_| _ = served.world.earn(0, coins(1)));
+    served.world.mine(13);
+    served.catch_up().await;
+    let source = client(&served, &[serve(served.router.clone())]);
+    pruned.install(follower::download(&source).await.unwrap()).unwrap();
+    let (monitor, mut head) = (Monitor::new("test"), own.watch());
+    let upstream = client(&served, &[serve(quay_api::router(pruned, Arc::new(Closed), &monitor))]);
+    tokio::select! {
+        stopped = follower::follow_into(own, index.clone(), upstream, &Monitor::new("test")) => panic!("{stopped}"),
+        _ = head.changed() => {}
+    }
+    index.as_ref().unwrap().absorb(&served.world.state).await.unwrap();
+    served
+}
+
+async fn crossings_from_before_a_gap_that_nobody_can_fill_are_still_listed_and_proven(
+    engine: Engine,
+) {
+    let mut served = after_a_gap(engine).await;
+    let path = format!("accounts/{}/withdrawals", address(By::User));
+    assert_eq!(served.get(&path).await["has_archive"], false);
+    assert_eq!(list(&mut served, By::User, "withdrawals", "id").await, json!([5, 4, 3, 2, 1, 0]));
+    assert_eq!(served.get("withdrawals/0").await["item"]["state"], "paid");
+    let search = Search::OfAccount { account: By::User.key().id(), from: Cursor::WITHDRAWALS };
+    let found = client(&served, &[serve(served.router.clone())]).finished(&search).await;
+    assert_eq!(found.unwrap().crossings.len(), 5);
+}
+
 async fn an_index_refuses_another_network_and_another_forks_leaves(engine: Engine) {
     let (served, database) = (busy(engine).await, Database::new(engine));
     drop(open(&served, &database).await);
@@ -223,7 +261,8 @@ async fn a_client_takes_no_forged_crossing_and_none_that_it_did_not_ask_for(engi
     ];
     for (leaves, is_taken) in answers {
         let peaks = head.read(&[quay_state::keys::archive(&()).bytes().clone()]).unwrap();
-        let frames = wire::frames(&[ProvenFinished { peaks, leaves, is_whole: true }]);
+        let frames =
+            wire::frames(&[ProvenFinished { peaks, earlier: Vec::new(), leaves, is_whole: true }]);
         let node = serve(axum::Router::new().route(Search::PATH, post(async || frames)));
         assert_eq!(client(&served, &[node]).finished(&Search::One(id(0))).await.is_ok(), is_taken);
     }

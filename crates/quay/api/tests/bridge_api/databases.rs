@@ -80,7 +80,19 @@ impl Database {
         sqlx::query(statement).execute(&mut write).await.unwrap();
     }
 
-    /// Every row but the readers' places, in order.
+    /// Changes the last byte of `text` in each entry that has it.
+    pub async fn flip_a_bit_in_entries(&self, text: &[u8]) {
+        let mut write = AnyConnection::connect(&self.url).await.unwrap();
+        let rows = sqlx::query_as::<_, (i64, Vec<u8>)>("SELECT position, body FROM entries");
+        for (position, mut body) in rows.fetch_all(&mut write).await.unwrap() {
+            let Some(at) = body.windows(text.len()).position(|it| it == text) else { continue };
+            body[at + text.len() - 1] ^= 1;
+            let update = sqlx::query("UPDATE entries SET body = $1 WHERE position = $2");
+            update.bind(body).bind(position).execute(&mut write).await.unwrap();
+        }
+    }
+
+    /// Every row of the archive and the history, in order.
     pub async fn rows(&self) -> Vec<String> {
         sqlx::any::install_default_drivers();
         let (mut read, mut all) = (AnyConnection::connect(&self.url).await.unwrap(), Vec::new());

@@ -9,6 +9,7 @@ use axum::body::Bytes;
 use axum::http::{HeaderMap, StatusCode};
 use axum::routing::post;
 use axum::{Json, Router};
+use indexer::history::Position;
 use node_runtime::Monitor;
 use quay_client::Client;
 use quay_state::Blob;
@@ -28,6 +29,9 @@ on_both!(
     killed_at_random_it_has_a_clean_runs_rows_and_loses_no_webhook,
     while_its_database_refuses_writes_it_takes_no_block,
     with_a_new_database_it_rebuilds_from_the_blocks,
+    with_its_replica_lost_it_goes_on_from_its_database,
+    with_its_database_behind_its_replica_it_fetches_the_blocks_between,
+    a_damaged_row_is_never_served_and_is_written_again,
     it_says_what_it_lacks_until_an_indexer_that_it_trusts_has_filled_that,
 );
 
@@ -82,6 +86,49 @@ impl Rig {
         let client = Client::new(replica.network().clone(), &whole).unwrap();
         replica.install(follower::download(&client).await.unwrap()).unwrap();
         (pruned, whole)
+    }
+
+    /// Has an indexer in `folder` follow the first half of the story, from a node that then drops those
+    /// blocks. Returns nodes that have all the later blocks and no others.
+    async fn half_followed(&self, folder: &str) -> [String; 3] {
+        let (source, genesis) = (&self.served.replica, &self.served.world.genesis);
+        let open = |name| Replica::open(&self.folder.path().join(name), genesis, <_>::default());
+        let (early, own) = (open("early").unwrap(), open(folder).unwrap());
+        let router = quay_api::router(early.clone(), Arc::new(Closed), &Monitor::new("test"));
+        let client = Client::new(source.network().clone(), &[serve(router)]).unwrap();
+        let (index, monitor) =
+            (self.database.open(source.network().id).await, Monitor::new("test"));
+        let following =
+            follower::follow_into(own.clone(), Some(index.clone()), client.clone(), &monitor);
+        let feed = async |quarters: u64| {
+            while early.head().height().0 < source.head().height().0 * quarters / 4 {
+                early.confirm(source.runs_after(early.head().height(), 1).unwrap()).unwrap();
+            }
+            until("the blocks", async || own.head().height() == early.head().height()).await;
+        };
+        // The database gets a checkpoint, and then blocks on top of that.
+        let story = async {
+            feed(1).await;
+            self.database.execute("DELETE FROM blocks").await;
+            let saving =
+                follower::keep_whole(index.clone(), own.clone(), <_>::default(), monitor.clone());
+            let is_saved = async || index.checkpoint_below(u64::MAX).await.unwrap() > 0;
+            tokio::select! { () = saving => {}, () = until("a checkpoint", is_saved) => {} }
+            feed(2).await;
+        };
+        tokio::select! { stopped = following => panic!("{stopped}"), () = story => {} }
+        let (late, urls) = self.upstream();
+        late.install(follower::download(&client).await.unwrap()).unwrap();
+        late.confirm(source.runs_after(late.head().height(), usize::MAX).unwrap()).unwrap();
+        assert_eq!(late.oldest(), own.head().height().next());
+        urls
+    }
+
+    /// Gives the relay a replica that has every block.
+    fn fill_replica(&self) {
+        let (folder, genesis) = (self.folder.path().join("data"), &self.served.world.genesis);
+        let runs = self.served.replica.runs_after(<_>::default(), usize::MAX).unwrap();
+        Replica::open(&folder, genesis, <_>::default()).unwrap().confirm(runs).unwrap();
     }
 
     /// The relay is killed when its handle is dropped.
@@ -275,6 +322,105 @@ async fn with_a_new_database_it_rebuilds_from_the_blocks(engine: Engine) {
             .iter()
             .all(|it| it["amount"].as_u64() > Some(INVOICES as u64 - 2) || it["memo"] == "")
     );
+}
+
+async fn with_its_replica_lost_it_goes_on_from_its_database(engine: Engine) {
+    let mut rig = Rig::new(engine).await;
+    let upstream = rig.half_followed("lost").await;
+    let _relay = rig.start(&upstream, &[]);
+    rig.ends_whole().await;
+}
+
+async fn with_its_database_behind_its_replica_it_fetches_the_blocks_between(engine: Engine) {
+    let mut rig = Rig::new(engine).await;
+    let upstream = rig.half_followed("earlier").await;
+    rig.fill_replica();
+    let _relay = rig.start(&upstream, &[]);
+    rig.ends_whole().await;
+}
+
+async fn a_damaged_row_is_never_served_and_is_written_again(engine: Engine) {
+    let mut rig = Rig::new(engine).await;
+    let (upstream, whole) = ([serve(rig.served.router.clone())], rig.served.replica.clone());
+    let mut relay = rig.start(&upstream, &[]);
+    rig.ends_whole().await;
+    relay.kill().await.unwrap();
+
+    let shop = format!("/v1/history/account/{}?kind=transfer&direction=in&limit=1", address(SHOP));
+    let payment = rig.served.get(&shop).await["items"][0].clone();
+    let memo = payment["memo"].as_str().unwrap().as_bytes();
+    rig.database.flip_a_bit_in_entries(memo).await;
+    rig.database.execute("DELETE FROM terms WHERE term = (SELECT MIN(term) FROM terms)").await;
+    let (index, monitor) =
+        (Some(rig.database.open(whole.network().id).await), Monitor::new("test"));
+    rig.served.router =
+        quay_api::router_with(whole, Arc::new(Closed), &monitor, index.clone(), <_>::default());
+    assert_eq!(rig.served.call(&shop).await.status(), 500);
+    let before = Position::new(payment["height"].as_u64().unwrap(), 0);
+    let after = payment["cursor"].as_str().unwrap().parse::<Position>().unwrap();
+    let index = index.unwrap();
+    let mut place = before;
+    while let Ok(portion) = index.portion_after(place).await {
+        place = portion.unwrap().reached;
+        assert!(place < after, "webhooks and other indexers read past the damage");
+    }
+
+    let _relay = rig.start(&upstream, &[]);
+    rig.ends_whole().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_copy_of_the_indexs_one_file_has_everything_after_a_stop() {
+    let rig = Rig::new(Engine::Sqlite).await;
+    let source = rig.served.replica.clone();
+    let path = |name: &str| rig.folder.path().join(name);
+    let height_in_a_copy = async || {
+        let folder = tempfile::tempdir().unwrap();
+        std::fs::copy(path("data/index.sqlite"), folder.path().join("copy")).ok()?;
+        let copy = indexer::Index::open(&folder.path().join("copy"), source.network().id).await;
+        Some(copy.ok()?.coverage().await.ok()?.height)
+    };
+    let ((upstream, urls), stop) = (rig.upstream(), node_runtime::Shutdown::new());
+    upstream.confirm(source.runs_after(<_>::default(), 1).unwrap()).unwrap();
+    let config = format!(
+        "genesis_file = 'genesis'\ndata_dir = 'data'\napi_listen = '127.0.0.1:0'\nupstream = {urls:?}\nindex = true"
+    );
+    std::fs::write(path("relay.toml"), config).unwrap();
+    let relay = relay::run(relay::Config::load(&path("relay.toml")).unwrap(), stop.clone());
+    let owner = async {
+        let has_tables =
+            async || path("data/index.sqlite").metadata().is_ok_and(|it| it.len() > 4_096);
+        until("the running index's file", has_tables).await;
+        upstream.confirm(source.runs_after(<_>::default(), usize::MAX).unwrap()).unwrap();
+        let index =
+            indexer::Index::open(&path("data/index.sqlite"), source.network().id).await.unwrap();
+        until("the blocks", async || {
+            index.coverage().await.unwrap().height == source.head().height().0
+        })
+        .await;
+        stop.cancel();
+        index
+    };
+    let (ended, _keeps_the_log_in_use) = tokio::join!(relay, owner);
+    ended.unwrap();
+    assert_eq!(height_in_a_copy().await, Some(source.head().height().0));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a payment is left out")] // Known issue N13.
+async fn a_list_that_a_damaged_term_has_cut_short_is_not_served() {
+    let mut served = Story::told(Engine::Sqlite).await.served;
+    let shop = format!("/v1/history/account/{}?kind=transfer&direction=out", address(SHOP));
+    let payments = served.get(&shop).await["items"].clone();
+    assert_ne!(payments, json!([]));
+    served
+        .database
+        .as_ref()
+        .unwrap()
+        .execute("UPDATE terms SET term = term - 1 WHERE term < 0")
+        .await;
+    let is_refused = served.call(&shop).await.status() == 500;
+    assert!(is_refused || served.get(&shop).await["items"] == payments, "a payment is left out");
 }
 
 async fn it_says_what_it_lacks_until_an_indexer_that_it_trusts_has_filled_that(engine: Engine) {

@@ -200,6 +200,7 @@ async fn nor_by_an_archive_that_they_certify_at_a_height_from_their_own_time() {
         chain.grow(vec![chain.pay(90, 7)]);
         let peaks = chain.replica.head().read(&[quay_state::keys::archive(&()).bytes().clone()]);
         let frames = wire::frames(&[ProvenFinished {
+            earlier: Vec::new(),
             peaks: peaks.unwrap(),
             leaves: Vec::new(),
             is_whole: true,

@@ -111,15 +111,17 @@ async fn the_openapi_document_names_routes_that_exist_and_schemas_that_it_has() 
 async fn an_address_that_fills_the_nodes_memory_with_idle_streams_keeps_no_other_out() {
     let (chain, mut idle) = (Chain::started(), Vec::new());
     let (url, account) = (chain.serve(), chain.replica.network().address_of(crate::chain::SHOP));
-    while idle.last().is_none_or(|last: &reqwest::Response| last.status().is_success()) {
+    // With no room, a call is refused, or its stream is cut off at its first event.
+    let is_open = |it: &reqwest::Result<reqwest::Response>| {
+        it.as_ref().is_ok_and(|it| it.status().is_success())
+    };
+    while idle.last().is_none_or(is_open) {
         let stranger = reqwest::Client::builder().no_proxy().http2_prior_knowledge();
         let stranger = stranger.local_address(IpAddr::from([127, 0, 0, 2])).build().unwrap();
         for _ in 0..1_000 {
-            idle.push(
-                stranger.get(format!("{url}/v1/accounts/{account}/updates")).send().await.unwrap(),
-            );
+            idle.push(stranger.get(format!("{url}/v1/accounts/{account}/updates")).send().await);
         }
     }
-    assert!(idle.len() > 1_000);
+    assert!(idle.iter().filter(|it| is_open(it)).count() > 10_000);
     assert_eq!(call(http().get(format!("{url}/v1/head"))).await.0, 200);
 }

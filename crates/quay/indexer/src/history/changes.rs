@@ -33,6 +33,7 @@ pub struct Batch {
     pub(super) before: State,
     pub(super) leaves: Vec<quay_state::Entry>,
     pub(super) after: Archive,
+    pub(super) body: Option<Vec<u8>>,
 }
 
 /// A thing as it stood before a block, if it did, and as it stands after.
@@ -49,11 +50,17 @@ impl Batch {
             before: before.clone(),
             leaves: Vec::new(),
             after: Archive::default(),
+            body: None,
         });
         batch.heights = *batch.heights.start()..=height;
         batch.entries.extend(executed.entries());
         batch.leaves.extend(after.finished_since(before.archive().leaves).unwrap_or_default());
         batch.after.clone_from(after.archive());
+    }
+
+    /// Has the index keep the blocks themselves too, encoded with their certificates.
+    pub fn keeping(self, body: Option<Vec<u8>>) -> Self {
+        Self { body, ..self }
     }
 }
 

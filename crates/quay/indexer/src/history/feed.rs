@@ -4,7 +4,6 @@
 use serde::{Deserialize, Serialize};
 use sqlx::{query, query_scalar};
 
-use super::lists::entries_where;
 use super::store::coverage;
 use super::{Entry, Gap, Position};
 use crate::{Error, Index};
@@ -88,7 +87,7 @@ impl Index {
         let (after, last, most) = (place.0, end.0, Next::ENTRIES_MAX);
         let clause =
             format!("position > {after} AND position <= {last} ORDER BY position LIMIT {most}");
-        let entries = entries_where(read, clause).await?;
+        let entries = self.entries_where(read, clause).await?;
         let reached = entries.get(most - 1).map_or(end, |it| it.position);
         Ok((gap.filter(|_| entries.is_empty()).map_or(Next::Entries(entries), Next::Gap), reached))
     }

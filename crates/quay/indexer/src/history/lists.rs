@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use quay_state::codec;
 use serde::{Deserialize, Serialize, Serializer};
 use sqlx::{AnyConnection, AssertSqlSafe, query_scalar};
 use utoipa::ToSchema;
@@ -99,7 +98,7 @@ impl Index {
         let has_term =
             |it: &&Entry| it.record.terms().iter().flatten().any(|it| terms.contains(it));
         let is_listed = |entry: &Entry, all: &[Entry]| all.iter().find(has_term) == Some(entry);
-        paging.page(read, coverage, positions, is_listed).await
+        paging.page((self, read), coverage, positions, is_listed).await
     }
 
     /// The things that a block of Quay changed.
@@ -109,9 +108,9 @@ impl Index {
         let clause = paging.clause(height..=height.min(coverage.height));
         let select = format!("SELECT position FROM entries WHERE position > {own} AND {clause}");
         let positions = scalars(read, select).await?;
-        let block = entries_at(read, [own]).await?;
+        let block = entries_at((self, read), [own]).await?;
         let subject = block.first().map(|entry| Item::of(entry.position, &block));
-        Ok(Page { subject, ..paging.page(read, coverage, positions, |_, _| true).await? })
+        Ok(Page { subject, ..paging.page((self, read), coverage, positions, |_, _| true).await? })
     }
 
     /// The first thing that `term` leads to.
@@ -142,7 +141,7 @@ impl Paging {
     /// all the entries of the same thing.
     async fn page(
         &self,
-        read: &mut AnyConnection,
+        (index, read): (&Index, &mut AnyConnection),
         coverage: Coverage,
         mut positions: Vec<i64>,
         is_listed: impl Fn(&Entry, &[Entry]) -> bool,
@@ -151,11 +150,11 @@ impl Paging {
         let has_more = positions.len() > self.limit;
         positions.truncate(self.limit);
         let next_cursor = positions.last().filter(|_| has_more).map(|it| Position(*it).to_string());
-        let mut found = entries_at(read, positions).await?;
+        let mut found = entries_at((index, read), positions).await?;
         if self.order == Order::Newest {
             found.reverse();
         }
-        let lives = lives_of(read, &found, coverage.height).await?;
+        let lives = lives_of((index, read), &found, coverage.height).await?;
         let item = |entry: &Entry| {
             let subject = entry.record.subject();
             let all = match subject.as_ref().and_then(|it| lives.get(&it.key())) {
@@ -194,7 +193,7 @@ impl Item {
 
 /// All entries up to `height` of the things that `entries` are about, by their subjects' keys.
 async fn lives_of(
-    read: &mut AnyConnection,
+    (index, read): (&Index, &mut AnyConnection),
     entries: &[Entry],
     height: u64,
 ) -> Result<BTreeMap<i64, Vec<Entry>>, Error> {
@@ -205,7 +204,9 @@ async fn lives_of(
     }
     let select = format!("SELECT position FROM terms WHERE term IN ({})", numbers(keys));
     let positions = scalars(read, select).await?.into_iter();
-    for entry in entries_at(read, positions.filter(|it| Position(*it).height() <= height)).await? {
+    for entry in
+        entries_at((index, read), positions.filter(|it| Position(*it).height() <= height)).await?
+    {
         if let Some(key) = key(&entry) {
             lives.entry(key).or_insert_with(Vec::new).push(entry);
         }
@@ -215,20 +216,12 @@ async fn lives_of(
 
 /// The entries at `positions`, oldest first.
 async fn entries_at(
-    read: &mut AnyConnection,
+    (index, read): (&Index, &mut AnyConnection),
     positions: impl IntoIterator<Item = i64>,
 ) -> Result<Vec<Entry>, Error> {
-    entries_where(read, format!("position IN ({}) ORDER BY position", numbers(positions))).await
-}
-
-/// The entries that match the SQL `clause`, which must hold nothing of a caller's but numbers.
-pub(super) async fn entries_where(
-    read: &mut AnyConnection,
-    clause: String,
-) -> Result<Vec<Entry>, Error> {
-    let select = AssertSqlSafe(format!("SELECT body FROM entries WHERE {clause}"));
-    let bodies: Vec<Vec<u8>> = query_scalar(select).persistent(false).fetch_all(read).await?;
-    bodies.iter().map(|body| Ok(codec::decode(body)?)).collect()
+    index
+        .entries_where(read, format!("position IN ({}) ORDER BY position", numbers(positions)))
+        .await
 }
 
 async fn scalars(read: &mut AnyConnection, select: String) -> Result<Vec<i64>, Error> {

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use quay_state::codec;
 use serde::{Deserialize, Serialize};
 use sqlx::{AnyConnection, query, query_as, query_scalar};
 use utoipa::ToSchema;
 
+use super::damage::{seal, unseal};
 use super::{DepositStep, Entry, Record, WithdrawalStep};
 use crate::{Error, Index};
 
@@ -93,7 +93,7 @@ impl Index {
         let rows = rows.bind(period as i64).bind(signed(until_ms)).bind(most as i64);
         let bucket = |(start_ms, body): (i64, Vec<u8>)| {
             let Totals { deposits, withdrawals, transfers, refunds, reclaims } =
-                codec::decode(&body)?;
+                unseal((period as i64, start_ms), &body).ok_or(Error::DamagedTotals(start_ms))?;
             let [deposits, withdrawals, transfers] =
                 [deposits, withdrawals, transfers].map(Sums::flow);
             Ok(Bucket {
@@ -120,8 +120,10 @@ pub(super) async fn add(write: &mut AnyConnection, entries: &[Entry]) -> Result<
             let old = query_scalar("SELECT body FROM stats WHERE period_ms = $1 AND start_ms = $2");
             let old: Option<Vec<u8>> =
                 old.bind(period_ms).bind(start_ms).fetch_optional(&mut *write).await?;
-            let mut totals: Totals =
-                old.as_deref().map(codec::decode).transpose()?.unwrap_or_default();
+            // Damaged totals stay so, and fail their readers. They must not keep a block out.
+            let old =
+                old.map_or(Some(Totals::default()), |old| unseal((period_ms, start_ms), &old));
+            let Some(mut totals) = old else { continue };
             entries.iter().for_each(|entry| _ = totals.add(&entry.record));
             let new = query(
                 "INSERT INTO stats VALUES ($1, $2, $3) \
@@ -129,7 +131,7 @@ pub(super) async fn add(write: &mut AnyConnection, entries: &[Entry]) -> Result<
             );
             new.bind(period_ms)
                 .bind(start_ms)
-                .bind(codec::encode(&totals))
+                .bind(seal((period_ms, start_ms), &totals))
                 .execute(&mut *write)
                 .await?;
         }

@@ -2,10 +2,11 @@
 
 use std::ops::RangeInclusive;
 
-use quay_state::codec;
 use sqlx::{AnyConnection, query, query_as, query_scalar};
 
+use super::damage::seal;
 use super::{Batch, Coverage, Entry, Gap, Position, stats};
+use crate::copy::store_body;
 use crate::database::{Repeats, insert};
 use crate::writing::store_leaves;
 use crate::{Error, Index};
@@ -13,7 +14,11 @@ use crate::{Error, Index};
 impl Index {
     /// Stores what these blocks did, and the crossings that they finished.
     pub async fn record(&self, batch: Batch) -> Result<(), Error> {
+        self.repair(&batch.entries).await?;
         let mut write = self.begin().await?;
+        if let Some(body) = batch.body {
+            store_body(&mut write, &batch.heights, body).await?;
+        }
         if !batch.leaves.is_empty() {
             store_leaves(&mut write, &batch.before, &batch.leaves, &batch.after).await?;
         }
@@ -27,6 +32,7 @@ impl Index {
         heights: RangeInclusive<u64>,
         entries: Vec<Entry>,
     ) -> Result<(), Error> {
+        self.repair(&entries).await?;
         let mut write = self.begin().await?;
         store_blocks(&mut write, heights, entries).await?;
         Ok(write.commit().await?)
@@ -98,14 +104,20 @@ pub(super) async fn insert_entries(
     repeats: Repeats,
 ) -> Result<(), Error> {
     insert(write, ("entries", 2, repeats), entries, |row, it| {
-        row.bind(it.position.0).bind(codec::encode(it))
+        row.bind(it.position.0).bind(seal(it.position.0, it))
     })
     .await?;
+    let terms = terms_of(entries);
+    insert(write, ("terms", 2, repeats), &terms, |row, it| row.bind(it.0).bind(it.1)).await
+}
+
+/// The rows that these entries have in the inverted index, in order.
+pub(super) fn terms_of(entries: &[Entry]) -> Vec<(i64, i64)> {
     let mut terms = Vec::new();
     for entry in entries {
         terms.extend(entry.indexed_terms().map(|term| (term.key(), entry.position.0)));
     }
     terms.sort_unstable();
     terms.dedup();
-    insert(write, ("terms", 2, repeats), &terms, |row, it| row.bind(it.0).bind(it.1)).await
+    terms
 }

@@ -78,6 +78,11 @@ struct ProvenRows {
     /// to one of the archive's peaks. The peaks are one of the rows.
     #[schema(value_type = Vec<Object>)]
     archived: Vec<Archived>,
+    /// The peaks' row under earlier certified heads. The path of a crossing from before a gap in this
+    /// indexer's archive leads to one of those.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<Object>, required = false)]
+    earlier: Vec<ProvenRead>,
     #[serde(flatten)]
     #[schema(value_type = Object)]
     read: Option<ProvenRead>,
@@ -88,7 +93,7 @@ impl AsOf {
         head: &Head,
         proof: bool,
         keys: impl IntoIterator<Item = Blob>,
-        archived: Vec<Archived>,
+        (archived, earlier): (Vec<Archived>, Vec<ProvenRead>),
     ) -> Self {
         let proof = proof.then(|| {
             let mut keys: Vec<_> = keys.into_iter().collect();
@@ -96,7 +101,7 @@ impl AsOf {
             keys.extend(archived.first().map(|_| keys::archive(&()).bytes().clone()));
             keys.sort_unstable();
             keys.dedup();
-            ProvenRows { read: head.read(&keys), keys, archived }
+            ProvenRows { read: head.read(&keys), keys, archived, earlier }
         });
         Self { height: head.height(), keelchain_height: head.state().tip(), proof }
     }
@@ -206,12 +211,12 @@ async fn find<T: Crossing>(
     unknown: impl Fn() -> String,
 ) -> Answer<Found<T>> {
     let head = head_from(service, lookup.min_height).await?;
-    let (state, mut archived) = (head.state(), Vec::new());
+    let (state, mut archived) = (head.state(), (Vec::new(), Vec::new()));
     let mut item = T::current(state, id);
     if item.is_none() {
         let _turn = node_runtime::worker_place().await;
-        archived = service.archived(&head, &Search::One(id), 1).await?;
-        item = archived.first().and_then(|leaf| T::finished(state, &Finished::of(&leaf.entry)?));
+        archived = service.archived(&head, &Search::One(id), 1, lookup.proof).await?;
+        item = archived.0.first().and_then(|leaf| T::finished(state, &Finished::of(&leaf.entry)?));
     }
     let item = item.ok_or_else(|| {
         let why = format!("this node has no {} or only an indexer has it now", unknown());
@@ -232,14 +237,14 @@ async fn list<T: Crossing>(
     let seat = service.history_worker.sit(&service.replica).await;
     let has_archive = service.has_archive(&seat.head).await?;
     let search = Search::OfAccount { account, from };
-    let archived = service.archived(&seat.head, &search, size + 1).await?;
+    let (archived, earlier) = service.archived(&seat.head, &search, size + 1, paging.proof).await?;
     let page = seat.work(move |head, index| {
         let state = head.state();
         let Page { items, archived, next } =
             Page::<T>::merge(state, T::in_state(state, index, account, from), archived, size);
         let keys =
             items.iter().flat_map(|it| it.rows(state)).chain(T::anchor(state, account, from));
-        let as_of = AsOf::new(head, paging.proof, keys, archived);
+        let as_of = AsOf::new(head, paging.proof, keys, (archived, earlier));
         Listed { next_cursor: next.map(text_of), has_archive, items, as_of }
     });
     page.await.map(Json)

@@ -78,7 +78,9 @@ pub(super) async fn csv(
         let _place = place;
         yield HEADER.as_bytes().to_vec();
         loop {
+            let turn = node_runtime::worker_place().await;
             let page = index.page(&terms, Paging { cursor, limit: ROWS_AT_ONCE, order: Order::Oldest }).await?;
+            drop(turn);
             check(&page.coverage.gaps)?;
             yield rows(&page.items).map_err(|error| ApiError::new(Code::Internal, error))?;
             let Some(next) = page.next_cursor else { break };

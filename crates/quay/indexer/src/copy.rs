@@ -1,0 +1,116 @@
+//! The index's own copy of Quay: a checkpoint, and the blocks from there to the newest that it recorded.
+//!
+//! A block's entries follow from the state before it, which other nodes have dropped long before they
+//! drop the block. So the index keeps the state that it needs to go on, and to fill each of its gaps.
+//! The bodies are the follower's, which checks them against their certificates.
+
+use std::ops::RangeInclusive;
+
+use sqlx::{AnyConnection, AssertSqlSafe, query, query_as, query_scalar};
+
+use crate::database::numbers;
+use crate::{Error, Index};
+
+/// The least that the blocks grow between checkpoints. They must also grow by the state's own size,
+/// so that checkpoints never write more than blocks do.
+const CHECKPOINT_BYTES: u64 = 32 << 20;
+const CHECKPOINT_BELOW: &str =
+    "SELECT COALESCE(MAX(height), 0) FROM checkpoints WHERE part = 0 AND height < $1";
+const NEWEST_BLOCKS: &str =
+    "SELECT last_height, after_height, total_bytes FROM blocks ORDER BY last_height DESC LIMIT 1";
+
+impl Index {
+    /// The height of the newest checkpoint below `height`. With none, the genesis serves.
+    pub async fn checkpoint_below(&self, height: u64) -> Result<u64, Error> {
+        let newest = query_scalar::<_, i64>(CHECKPOINT_BELOW).bind(signed(height));
+        Ok(newest.fetch_one(&self.readers).await? as u64)
+    }
+
+    /// One part of the checkpoint at `height`.
+    pub async fn checkpoint_part(&self, height: u64, part: u32) -> Result<Vec<u8>, Error> {
+        let body = query_scalar("SELECT body FROM checkpoints WHERE height = $1 AND part = $2");
+        Ok(body.bind(signed(height)).bind(i64::from(part)).fetch_one(&self.readers).await?)
+    }
+
+    /// The first of the saved bodies that have blocks above `height`, oldest first.
+    pub async fn blocks_after(&self, height: u64) -> Result<Vec<Vec<u8>>, Error> {
+        let bodies = query_scalar(
+            "SELECT body FROM blocks WHERE last_height > $1 ORDER BY last_height LIMIT 16",
+        );
+        Ok(bodies.bind(signed(height)).fetch_all(&self.readers).await?)
+    }
+
+    /// Whether the copy doesn't lead to the replica's state at `height`, or takes too long to.
+    pub async fn needs_checkpoint(&self, height: u64, state_bytes: u64) -> Result<bool, Error> {
+        let saved = self.checkpoint_below(u64::MAX).await? as i64;
+        let first =
+            "SELECT total_bytes FROM blocks WHERE last_height > $1 ORDER BY last_height LIMIT 1";
+        let first: Option<i64> =
+            query_scalar(first).bind(saved).fetch_optional(&self.readers).await?;
+        let newest = query_as(NEWEST_BLOCKS).fetch_optional(&self.readers).await?;
+        let serves = |(first, (last, after, total)): (i64, (i64, i64, i64))| {
+            let is_short = total.abs_diff(first) < CHECKPOINT_BYTES.max(state_bytes);
+            after <= saved && signed(height) <= last && is_short
+        };
+        Ok(signed(height) > saved && !first.zip(newest).is_some_and(serves))
+    }
+
+    /// Saves one part of a checkpoint. Part 0 completes it, and drops all older that no gap needs.
+    pub async fn save_checkpoint_part(
+        &self,
+        height: u64,
+        part: u32,
+        body: Vec<u8>,
+    ) -> Result<(), Error> {
+        let mut write = self.begin().await?;
+        let insert = query("INSERT INTO checkpoints VALUES ($1, $2, $3) ON CONFLICT DO NOTHING");
+        insert.bind(signed(height)).bind(i64::from(part)).bind(body).execute(&mut *write).await?;
+        if part == 0 {
+            prune(&mut write, signed(height)).await?;
+        }
+        Ok(write.commit().await?)
+    }
+}
+
+/// Adds the encoded blocks at `heights` to the copy, unless it has later ones.
+pub(crate) async fn store_body(
+    write: &mut AnyConnection,
+    heights: &RangeInclusive<u64>,
+    body: Vec<u8>,
+) -> Result<(), Error> {
+    let (parent, last) = (signed(*heights.start()) - 1, signed(*heights.end()));
+    let newest: Option<(i64, i64, i64)> =
+        query_as(NEWEST_BLOCKS).fetch_optional(&mut *write).await?;
+    let (after, total_bytes) = match newest {
+        Some((held, ..)) if held >= last => return Ok(()),
+        Some((held, after, total_bytes)) if held >= parent => (after, total_bytes),
+        _ => (parent, 0),
+    };
+    let insert = query("INSERT INTO blocks VALUES ($1, $2, $3, $4)").bind(last).bind(after);
+    insert.bind(total_bytes.saturating_add(body.len() as i64)).bind(body).execute(write).await?;
+    Ok(())
+}
+
+async fn prune(write: &mut AnyConnection, height: i64) -> Result<(), Error> {
+    let gaps: Vec<i64> =
+        query_scalar("SELECT first_height FROM history_gaps").fetch_all(&mut *write).await?;
+    let (mut kept, mut blocks) =
+        (vec![height], format!("DELETE FROM blocks WHERE last_height <= {height}"));
+    for first in gaps {
+        let base: i64 = query_scalar(CHECKPOINT_BELOW).bind(first).fetch_one(&mut *write).await?;
+        blocks += &format!(" AND last_height NOT BETWEEN {base} AND {first}");
+        kept.push(base);
+    }
+    let kept = numbers(kept);
+    let checkpoints = format!(
+        "DELETE FROM checkpoints WHERE height < {height} AND (height IN ({kept})) IS NOT TRUE"
+    );
+    for delete in [blocks, checkpoints] {
+        query(AssertSqlSafe(delete)).persistent(false).execute(&mut *write).await?;
+    }
+    Ok(())
+}
+
+fn signed(height: u64) -> i64 {
+    height.try_into().unwrap_or(i64::MAX)
+}

@@ -1,0 +1,25 @@
+# PF3: A backup of `index.sqlite`, made as the guide said, is empty
+
+Status: fixed
+Tests: `a_copy_of_the_indexs_one_file_has_everything_after_a_stop`, `with_its_database_behind_its_replica_it_fetches_the_blocks_between`
+
+Also reported as S6.
+
+## How it showed
+
+Two independent reviews copied the file of an indexer that listed payments, and got 4,096 bytes with no tables, even after a clean stop.
+
+## Cause
+
+Up to 128 MiB of commits stayed in SQLite's write-ahead log, and a stop didn't close the database. The documents named only the one file.
+
+## Fix
+
+The indexer moves the log into the file every second, and closes the database when it stops. A running database can still change under a plain copy, so
+[the guide](../../docs/guides/history.md#backups) now gives `VACUUM INTO`, and says how to restore. A restored index catches up through the fix of [S3](S3-indexer-loses-its-replica.md).
+
+## Cost
+
+Under load a page is copied once a second, and not once for each 128 MiB. The effect on speed was not measured.
+
+## Review
