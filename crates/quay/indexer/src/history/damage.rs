@@ -4,32 +4,13 @@
 
 use std::collections::BTreeSet;
 
-use quay_state::{Blob, Digest, codec};
-use serde::{Serialize, de::DeserializeOwned};
 use sqlx::{AnyConnection, AssertSqlSafe, query, query_as};
 
+use super::checksum::{seal, unseal};
 use super::store::{insert_entries, terms_of};
 use super::{Entry, Next, Position};
 use crate::database::{Repeats, numbers};
 use crate::{Error, Index};
-
-const CHECKSUM_BYTES: usize = 8;
-
-/// A row's body: `value`, and a checksum of that and the row's key.
-pub(super) fn seal(key: impl Serialize, value: &impl Serialize) -> Vec<u8> {
-    let body = codec::encode(value);
-    [&body, &checksum(key, &body)[..CHECKSUM_BYTES]].concat()
-}
-
-/// The value in a body, if that is as it was sealed.
-pub(super) fn unseal<T: DeserializeOwned>(key: impl Serialize, sealed: &[u8]) -> Option<T> {
-    let (body, sum) = sealed.split_last_chunk::<CHECKSUM_BYTES>()?;
-    checksum(key, body).starts_with(sum).then(|| codec::decode(body).ok())?
-}
-
-fn checksum(key: impl Serialize, body: &[u8]) -> [u8; 32] {
-    Digest::of("indexer/row", &(key, Blob::from(body.to_vec()))).0
-}
 
 impl Index {
     /// The newest block that has an entry which is known to be damaged.

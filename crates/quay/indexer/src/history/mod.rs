@@ -7,6 +7,7 @@
 
 mod challenges;
 mod changes;
+mod checksum;
 mod damage;
 mod entry;
 mod feed;

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use sqlx::{AnyConnection, query, query_as, query_scalar};
 use utoipa::ToSchema;
 
-use super::damage::{seal, unseal};
+use super::checksum::{seal, unseal};
 use super::{DepositStep, Entry, Record, WithdrawalStep};
 use crate::{Error, Index};
 

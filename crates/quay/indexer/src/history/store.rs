@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use sqlx::{AnyConnection, query, query_as, query_scalar};
 
-use super::damage::seal;
+use super::checksum::seal;
 use super::{Batch, Coverage, Entry, Gap, Position, stats};
 use crate::copy::store_body;
 use crate::database::{Repeats, insert};
