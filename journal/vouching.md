@@ -2,6 +2,8 @@
 
 **With the veto off, a running operator that is sent to a snapshot fronts nothing until another operator, which executed the skipped blocks, signs for the same state.** This narrows a high finding and doesn't close it: an operator that starts still takes Quay's state on trust.
 
+Later work [made the checked state survive a restart](bugs/H10-restart-launders.md), and [added a quarantine](bugs/H3-operator-away.md). What follows is the design before those.
+
 ## The problem
 
 Nine sequencers could say that their blocks were pruned, and hand every operator a snapshot with other people's coins in their own account. Operators fronted the withdrawals and took lots in repayment, until the vault was empty and the last of them went unpaid.

@@ -48,7 +48,7 @@ We then went through every alarm that stops an operator. The runbook had told ow
 | --- | --- | --- |
 | `quay_forked`, `quay_untrusted` for a false fact, `only_guarding` | Sync Quay again, and keep the mirror and the logbook | `cluster_trust`: `going_on::` |
 | `quay_invalid_block` | The same | `going_on::and_after_an_invalid_block`, `and_after_a_snapshot_that_no_blocks_could_have_led_to` |
-| `quay_untrusted` for blocks that it missed | Restart | `cluster_trust`: `going_on::after_blocks_that_it_missed_a_restart_is_enough` |
+| `quay_untrusted` for blocks that it missed | A vouch, or its owner's consent | `cluster_trust`: `going_on::after_blocks_that_it_missed_it_takes_its_owners_consent` |
 | `quay_untrusted` for its own Keelchain node's lag, `only_guarding` for a hang | The same restart | None of their own |
 | `quay_untrusted` for a Release's seal | `resume_after` | operator: `an_operator_goes_on_after_the_seals_that_its_owner_lists_and_no_others` |
 | `quay_untrusted` for a baton's | Move to the side that approved it, or else wind down | operator: `going_on::after_a_rogue_seal_` |

@@ -11,7 +11,7 @@ use bitcoin::{Amount, ScriptBuf, WPubkeyHash, hashes::Hash};
 use futures::TryFutureExt;
 use harness::{
     bridge::OPERATOR,
-    cluster::{Disk, NodeId},
+    cluster::{DATA_FOLDER, Disk, NodeId},
 };
 use quay_state::{
     Account, AccountKey, Action, Forge, Nonce, Request,
@@ -100,9 +100,10 @@ async fn running_operators_front_no_balance_that_a_snapshot_forged() {
     captors.until_alarm("quay_untrusted", "vouched").await;
 }
 
-/// A row of the trust table where coins are lost: the one that starts is deceived. It passes that on to nobody.
+/// The one with the empty disk has nothing to compare the snapshot with. It passes that on to nobody.
 #[tokio::test(flavor = "multi_thread")]
-async fn one_that_starts_from_the_snapshot_fronts_it_but_cant_vouch_for_it() {
+#[should_panic(expected = "it trusts the forged state")] // Known issue K45.
+async fn one_that_starts_with_an_empty_disk_neither_vouches_for_a_snapshot_nor_trusts_it() {
     let mut captors = captors().await;
     start(&captors, GUARD).await;
     play(&mut captors, 4).await;
@@ -112,6 +113,8 @@ async fn one_that_starts_from_the_snapshot_fronts_it_but_cant_vouch_for_it() {
     until("an offer", async || has_offered(&captors, OTHER)).await;
     assert!(!has_offered(&captors, GUARD));
     captors.until_alarm("quay_untrusted", "vouched").await;
+    let alarms = captors.bridge.cluster.health(OTHER).await.unwrap().alarms;
+    assert!(alarms.contains_key(UNTRUSTED), "it trusts the forged state");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -208,9 +211,9 @@ async fn a_stranger_that_asks_for_vouching_by_the_thousand_holds_up_only_itself(
     assert!(status.is_ok_and(|it| it.is_success()) && wait < Duration::from_secs(5), "{wait:?}");
 }
 
-/// A limit: an honest Quay, and no cheat, but nobody is left who executed the blocks.
+/// Nobody is left who executed the blocks, and those in quarantine don't vouch for each other.
 #[tokio::test(flavor = "multi_thread")]
-async fn operators_that_were_all_cut_off_stay_stopped_until_they_are_restarted() {
+async fn operators_that_were_all_cut_off_front_in_quarantine_until_an_owner_accepts() {
     let mut captors = both_running().await;
     play(&mut captors, 4).await;
     let heard = captors.replica.head().height();
@@ -220,9 +223,36 @@ async fn operators_that_were_all_cut_off_stay_stopped_until_they_are_restarted()
     assert!(captors.replica.oldest() > heard.next());
     captors.bridge.cluster.resume(&[GUARD, OTHER]).unwrap();
     withdraw(&mut captors).await;
-    assert!(!has_offered(&captors, GUARD) && !has_offered(&captors, OTHER));
-    captors.until_alarm(UNTRUSTED, "vouched").await;
+    until("an offer", async || has_offered(&captors, GUARD) || has_offered(&captors, OTHER)).await;
+    captors.until_alarm(UNTRUSTED, "quarantine").await;
     captors.bridge.cluster.kill(&[GUARD]);
     start(&captors, GUARD).await;
-    until("an offer", async || has_offered(&captors, GUARD)).await;
+    play(&mut captors, 2).await;
+    captors.until_alarm(UNTRUSTED, "quarantine").await;
+
+    let cluster = &captors.bridge.cluster;
+    cluster.kill(&[GUARD]);
+    std::fs::write(cluster.folder_of(GUARD).join(DATA_FOLDER).join("accept-snapshot"), "").unwrap();
+    start(&captors, GUARD).await;
+    play(&mut captors, 2).await;
+    let alarms = async |node| captors.bridge.cluster.health(node).await.unwrap().alarms;
+    assert!(!alarms(GUARD).await.contains_key(UNTRUSTED));
+    assert!(alarms(OTHER).await.contains_key(UNTRUSTED), "one owner's consent spread");
+}
+
+/// The other has restarted since the landmark, and the asker finds it missing only as it starts.
+#[tokio::test(flavor = "multi_thread")]
+async fn one_that_was_down_is_vouched_for_by_one_that_has_restarted() {
+    let mut captors = both_running().await;
+    play(&mut captors, 3).await;
+    captors.bridge.cluster.kill(&[GUARD]);
+    for _ in 0..100 {
+        captors.certify(None, 0);
+        captors.until_heard_by(OTHER).await;
+    }
+    captors.bridge.cluster.kill(&[OTHER]);
+    start(&captors, GUARD).await;
+    captors.until_alarm(UNTRUSTED, "quarantine").await;
+    start(&captors, OTHER).await;
+    assert_goes_on(&mut captors).await;
 }

@@ -14,6 +14,8 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
+/// Takes a timeout of 5 seconds past 20 minutes, which is enough for a scan of any set of coins.
+pub(crate) const DOUBLINGS_MAX: u32 = 8;
 
 /// A client of one Keelchain node. Clones share their connections. No call is ever repeated here:
 /// that is the caller's choice.
@@ -42,6 +44,16 @@ impl Client {
     /// How long a call may take before it counts as unanswered.
     pub fn timeout(&self) -> Duration {
         self.transport.timeout
+    }
+
+    /// A client for answers of any size, from a node of one's own. It gives a call up only once the
+    /// node has been silent for the timeout, doubled for each of the caller's `failures` so far,
+    /// since a large answer also takes long to begin.
+    pub fn patient(&self, failures: u32) -> Self {
+        let timeout = self.timeout().saturating_mul(1 << failures.min(DOUBLINGS_MAX));
+        let mut patient = self.clone().with_timeout(timeout);
+        patient.transport.is_patient = true;
+        patient
     }
 
     /// The best chain's newest block.

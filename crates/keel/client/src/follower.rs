@@ -5,6 +5,7 @@
 //! disconnected block is the cursor. So the cursor is a follower's whole state: save it with what
 //! you made of the event, and either side can restart with nothing missed or seen twice.
 
+use crate::client::DOUBLINGS_MAX;
 use crate::{Activity, Client, Error, RpcBlockId};
 use backon::{ExponentialBuilder, Retryable, RetryableWithContext};
 use bitcoin::block::Header;
@@ -96,6 +97,9 @@ pub struct Follower {
     /// Whether the last reading failed or met a crowded block. The next then takes few blocks, each
     /// in requests of its own, so that they wait at a busy node side by side.
     is_strained: bool,
+    /// Heavy readings that failed though the node answers, less those that have since succeeded.
+    /// Each halves the blocks of the next, and doubles its patience.
+    failures: u32,
     /// Keelchain's tip, if a task of its own waits for that.
     tips: Option<watch::Receiver<RpcBlockId>>,
 }
@@ -103,7 +107,15 @@ pub struct Follower {
 impl Follower {
     /// `cursor` is the last block that the caller has dealt with. It may since have been orphaned.
     pub fn new(client: Client, cursor: RpcBlockId, mode: Mode) -> Self {
-        Self { client, cursor, mode, ahead: VecDeque::new(), is_strained: false, tips: None }
+        Self {
+            client,
+            cursor,
+            mode,
+            ahead: VecDeque::new(),
+            is_strained: false,
+            failures: 0,
+            tips: None,
+        }
     }
 
     /// Waits for the next block while it fetches the last, over a second connection. That halves
@@ -150,7 +162,7 @@ impl Follower {
                 return Ok(None);
             }
             // A reorg can also make the reading fail, by taking a block that was asked about.
-            let read = self.read_ahead(tip).await;
+            let (was_heavy, read) = (self.is_heavy(), self.read_ahead(tip).await);
             self.is_strained = read
                 .as_ref()
                 .map_or(true, |blocks| blocks.iter().any(|it| is_crowded(&it.activity)));
@@ -158,6 +170,10 @@ impl Follower {
                 self.ahead = self.find_lost().await?;
             }
             if self.ahead.is_empty() {
+                self.failures = match read {
+                    Err(Error::Unreachable(_)) if was_heavy => DOUBLINGS_MAX.min(self.failures + 1),
+                    _ => self.failures.saturating_sub(1),
+                };
                 self.ahead = read?.into_iter().map(Event::Connected).collect();
             }
         }
@@ -175,11 +191,20 @@ impl Follower {
         Ok(news.ok().and_then(Result::ok).map_or(cursor, |tip| *tip))
     }
 
+    fn is_heavy(&self) -> bool {
+        self.mode == Mode::Full || self.is_strained
+    }
+
     /// The next blocks towards `tip`, in a number of round trips that doesn't grow with how many
     /// they are. There are none if the cursor is on another branch.
     async fn read_ahead(&self, tip: RpcBlockId) -> Result<VecDeque<Connected>, Error> {
-        let is_heavy = self.mode == Mode::Full || self.is_strained;
-        let most = if is_heavy { WHOLE_BLOCKS_AHEAD } else { BLOCKS_AHEAD };
+        // A reading of many blocks keeps its deadline, which bounds its size if they are crowded.
+        let (most, reader) = match self.is_heavy() {
+            true => {
+                ((WHOLE_BLOCKS_AHEAD >> self.failures).max(1), self.client.patient(self.failures))
+            }
+            false => (BLOCKS_AHEAD, self.client.clone()),
+        };
         let heights = Vec::from_iter((self.cursor.height..=tip.height).skip(1).take(most));
         let ids = if heights == [tip.height] {
             vec![tip]
@@ -192,17 +217,17 @@ impl Follower {
                 Mode::Headers => Ok(vec![Default::default(); hashes.len()]),
                 Mode::Activity(scripts) | Mode::Transactions(scripts) => {
                     let groups = hashes.chunks(if self.is_strained { 1 } else { most });
-                    let read = try_join_all(groups.map(|it| self.filtered(it, scripts))).await?;
+                    let read =
+                        try_join_all(groups.map(|it| self.filtered(&reader, it, scripts))).await?;
                     Ok(read.into_iter().flatten().collect())
                 }
                 Mode::Full => {
-                    let whole =
-                        async |hash| Ok((self.client.block(hash).await?.txdata, Vec::new()));
+                    let whole = async |hash| Ok((reader.block(hash).await?.txdata, Vec::new()));
                     try_join_all(hashes.iter().copied().map(whole)).await
                 }
             }
         };
-        let (headers, contents) = futures::try_join!(self.client.headers(&hashes), contents)?;
+        let (headers, contents) = futures::try_join!(reader.headers(&hashes), contents)?;
         let blocks = ids.into_iter().zip(headers).zip(contents).map(
             |((id, header), (transactions, activity))| Connected {
                 id,
@@ -221,10 +246,11 @@ impl Follower {
 
     async fn filtered(
         &self,
+        reader: &Client,
         blocks: &[BlockHash],
         scripts: &[ScriptBuf],
     ) -> Result<Vec<(Vec<Transaction>, Vec<Activity>)>, Error> {
-        let activity = self.client.activity_by_block(blocks, scripts).await?;
+        let activity = reader.activity_by_block(blocks, scripts).await?;
         let is_wanted = matches!(self.mode, Mode::Transactions(_));
         let (mut sparse, mut crowded) = (Vec::new(), Vec::new());
         for (place, (hash, activity)) in blocks.iter().zip(&activity).enumerate() {
@@ -236,9 +262,9 @@ impl Follower {
             }
             sparse.push((*hash, txids));
         }
-        let mut transactions = self.client.transactions_in(&sparse).await?;
+        let mut transactions = reader.transactions_in(&sparse).await?;
         for some in crowded.chunks(WHOLE_BLOCKS_AHEAD) {
-            let whole = try_join_all(some.iter().map(|(_, hash, _)| self.client.block(*hash)));
+            let whole = try_join_all(some.iter().map(|(_, hash, _)| reader.block(*hash)));
             for ((place, _, txids), mut block) in some.iter().zip(whole.await?) {
                 block.txdata.retain(|it| txids.contains(&it.compute_txid()));
                 transactions[*place] = block.txdata;

@@ -15,6 +15,8 @@ pub(crate) struct Transport {
     http: reqwest::Client,
     url: String,
     pub timeout: Duration,
+    /// Whether `timeout` bounds each silence, and not the whole call.
+    pub is_patient: bool,
 }
 
 #[derive(Deserialize)]
@@ -35,7 +37,7 @@ impl Transport {
         let builder = tls::client().connect_timeout(CONNECT_TIMEOUT);
         let http = builder.build().expect("its TLS is already set up");
         let url = if url.contains("://") { url } else { format!("http://{url}") };
-        Self { http, url, timeout }
+        Self { http, url, timeout, is_patient: false }
     }
 
     pub async fn call<T: DeserializeOwned>(&self, method: &str, params: Value) -> Result<T, Error> {
@@ -84,14 +86,20 @@ impl Transport {
         body: &(impl serde::Serialize + Sync),
         wait: Duration,
     ) -> Result<T, Error> {
-        let request =
-            self.http.post(&self.url).json(body).timeout(self.timeout.saturating_add(wait));
-        let response = request.send().await.map_err(unreachable)?;
+        let (mut request, limit) =
+            (self.http.post(&self.url).json(body), self.timeout.saturating_add(wait));
+        if !self.is_patient {
+            request = request.timeout(limit);
+        }
+        let mut response = within(limit, request.send()).await?;
         if response.status().is_server_error() {
             return Err(Error::Unreachable(response.status().to_string()));
         }
         let status = response.status();
-        let bytes = response.bytes().await.map_err(unreachable)?;
+        let mut bytes = Vec::new();
+        while let Some(chunk) = within(limit, response.chunk()).await? {
+            bytes.extend_from_slice(&chunk);
+        }
         serde_json::from_slice(&bytes)
             .map_err(|error| Error::Malformed(format!("{status}: {error}")))
     }
@@ -111,6 +119,14 @@ fn request(id: usize, method: &str, params: Value) -> Value {
     let mut request = json!({ "jsonrpc": "2.0", "id": id, "method": method });
     request["params"] = params;
     request
+}
+
+async fn within<T>(
+    limit: Duration,
+    step: impl Future<Output = reqwest::Result<T>>,
+) -> Result<T, Error> {
+    let silent = |_| Error::Unreachable("operation timed out".to_owned());
+    tokio::time::timeout(limit, step).await.map_err(silent)?.map_err(unreachable)
 }
 
 /// The outer error only says that a request failed; the innermost says how.

@@ -1,5 +1,7 @@
 //! The follower's order of events, through reorgs and restarts of either side.
 
+#![allow(clippy::unwrap_used, reason = "a test's helpers may panic too")]
+
 mod funded;
 
 use bitcoin::Amount;
@@ -7,9 +9,12 @@ use bitcoin::secp256k1::rand::rngs::StdRng;
 use bitcoin::secp256k1::rand::{Rng, SeedableRng};
 use funded::FundedNode;
 use futures::StreamExt;
-use keel_client::{Connected, Error, Event, Follower, Mode, Reorg, RpcBlockId};
+use keel_client::{Client, Connected, Error, Event, Follower, Mode, Reorg, RpcBlockId};
 use keelchain::{Config, Purse};
 use std::time::Duration;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 
 async fn connected(follower: &mut Follower) -> Connected {
@@ -157,4 +162,59 @@ async fn live_followers_keep_order_through_racing_reorgs_and_restarts() {
         let length = tokio::time::timeout(Duration::from_secs(80), mirror).await.unwrap().unwrap();
         assert_eq!(length, tip.height as usize + 1);
     }
+}
+
+/// A client whose link holds each `getblock` for `hold`, and pauses after each KiB of answers.
+async fn behind_a_slow_link(keel: &FundedNode, hold: Duration, pause: Duration) -> Client {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = Client::new(listener.local_addr().unwrap());
+    let target = keel.node.rpc_url().to_string().replace("http://", "").replace('/', "");
+    tokio::spawn(async move {
+        while let Ok((near, _)) = listener.accept().await {
+            let far = TcpStream::connect(&target).await.unwrap();
+            let ((calls, to_caller), (answers, to_node)) = (near.into_split(), far.into_split());
+            let is_for_a_block = |bytes: &[u8]| bytes.windows(10).any(|it| it == b"\"getblock\"");
+            tokio::spawn(pass_on(calls, to_node, move |it| hold * is_for_a_block(it).into()));
+            tokio::spawn(pass_on(answers, to_caller, move |_| pause));
+        }
+    });
+    client
+}
+
+async fn pass_on(
+    mut from: OwnedReadHalf,
+    mut to: OwnedWriteHalf,
+    delay: impl Fn(&[u8]) -> Duration,
+) -> std::io::Result<()> {
+    let mut bytes = [0; 1024];
+    while let count @ 1.. = from.read(&mut bytes).await? {
+        tokio::time::sleep(delay(&bytes[..count])).await;
+        to.write_all(&bytes[..count]).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_answer_that_keeps_coming_is_waited_for() {
+    let keel = FundedNode::start(Config::for_tests());
+    keel.coins(200).await;
+    let client = behind_a_slow_link(&keel, Duration::ZERO, Duration::from_millis(150)).await;
+    let (client, scripts) =
+        (client.with_timeout(Duration::from_secs(4)), [keel.purse.script().to_owned()]);
+    let patient = client.patient(0);
+    let (hasty, patient) = tokio::join!(client.scan(&scripts), patient.scan(&scripts));
+    assert!(matches!(hasty, Err(Error::Unreachable(_))), "the control");
+    assert_eq!(patient.unwrap().unspents.len(), 200);
+}
+
+#[tokio::test]
+async fn a_follower_outwaits_a_node_that_is_slow_to_begin() {
+    let keel = FundedNode::start(Config::for_tests());
+    let cursor = keel.client.tip().await.unwrap();
+    keel.coins(1).await;
+    let client = behind_a_slow_link(&keel, Duration::from_millis(1_500), Duration::ZERO).await;
+    let client = client.with_timeout(Duration::from_millis(500));
+    let mut follower = Follower::new(client, cursor, Mode::Full);
+    let block = tokio::time::timeout(Duration::from_secs(60), connected(&mut follower)).await;
+    assert!(block.unwrap().is_tip);
 }

@@ -26,6 +26,9 @@ pub const MIRROR: Format =
 /// The graphs that an operator has signed.
 pub const SIGNING_LOG: Format =
     Format { name: "the signing log", version: 1, if_older: KEEP_AND_GO_BACK };
+/// What an operator has checked of Quay.
+pub const STANDING: Format =
+    Format { name: "the operator's standing", version: 1, if_older: KEEP_AND_GO_BACK };
 /// Quay's first state.
 pub const GENESIS: Format = Format { name: "the genesis", version: 1, if_older: KEEP_AND_GO_BACK };
 /// `network.json`.

@@ -69,7 +69,8 @@ impl Feed {
     }
 
     /// Follows Keelchain for ever, through outages and reorgs, and raises an alarm while a block
-    /// that Quay buried is off the chain, or the Keelchain node is of no use.
+    /// that Quay buried is off the chain, or the Keelchain node is of no use, or the view
+    /// stays short of that block.
     pub async fn follow(self, keelchain: Client, replica: Replica, monitor: Monitor) {
         let following = async {
             loop {
@@ -85,7 +86,12 @@ impl Feed {
                 tip if tip < buried.0 => {
                     Err(format!("it is at block {tip}, and Quay has buried {buried}"))
                 }
-                _ => Ok(()),
+                _ => match self.view().tip().map(|tip| tip.height).unwrap_or_default() {
+                    read if read < buried => {
+                        Err(format!("it is read up to block {read}, and Quay has buried {buried}"))
+                    }
+                    _ => Ok(()),
+                },
             }
         };
         tokio::join!(
@@ -108,7 +114,7 @@ impl Feed {
             tokio::time::sleep(RETRY).await;
             return Ok(());
         };
-        let block = keelchain.block(start.hash).await?;
+        let block = keelchain.patient(0).block(start.hash).await?;
         self.update(|view| {
             *view = View::starting_at(first);
             view.connect(&block);

@@ -29,7 +29,7 @@ pub enum Alarm {
     IndexIncomplete,
     /// Quay's state breaks one of the ledger's invariants.
     InvariantBroken,
-    /// The Keelchain node doesn't answer, or lacks blocks that Quay has buried.
+    /// The Keelchain node doesn't answer, or it or this node's view lacks blocks that Quay has buried.
     KeelchainLost,
     /// A watcher can't copy new graphs from Quay.
     MirrorStale,
@@ -53,6 +53,8 @@ pub enum Alarm {
     UnknownRules,
     /// Quay has agreed when they will be.
     UpgradeDue,
+    /// An operator is waiting for a scan of its coins, and can spend none meanwhile.
+    WalletBehind,
     /// A watcher is so far behind Keelchain that it may not see a claim in time.
     WatcherBehind,
     /// A webhook's receiver has taken nothing for a minute, so its events wait.

@@ -12,6 +12,7 @@ use quay_state::{
     State,
     bridge::{Facts, FalseClaim, KeelBlockId, LotId, LotStatus, Mined, Spend, Subject, View},
 };
+use serde::{Deserialize, Serialize};
 use tx_graph::{ClaimTag, Claimant, OperatorId};
 
 use super::vetoes::claim_id;
@@ -23,8 +24,9 @@ const UNCHECKED_MAX: usize = 1_024;
 const QUESTIONS_MAX: usize = 2_000;
 
 /// Why an operator no longer trusts Quay with its coins. Each takes a quorum's seal or certificate,
-/// or an outage of the operator's own, so that no one cheat or stranger can stop it.
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+/// or an outage of the operator's own, so that no one cheat or stranger can stop it. It is saved,
+/// so a new variant goes at the end.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[allow(missing_docs, reason = "each variant's message describes it and its fields")]
 pub enum Breach {
     #[error("Quay took {outpoint} as spent by {by}, which Keelchain doesn't show")]
@@ -37,7 +39,7 @@ pub enum Breach {
     WithheldGraph(Txid),
     #[error("Quay has gone {UNCHECKED_MAX} Keelchain blocks beyond what this operator can check")]
     Unchecked,
-    #[error("Quay skipped blocks that this operator never checked; restart it to accept them")]
+    #[error("Quay skipped blocks that this operator never checked")]
     Skipped,
     #[error(
         "Quay skipped blocks, and no operator that executed them has vouched for its state yet"
@@ -45,6 +47,11 @@ pub enum Breach {
     Unvouched,
     #[error("{0} carries a seal that this operator's copy of Quay never approved")]
     RogueSeal(Txid),
+    #[error(
+        "Quay skipped blocks while this operator was away, and no operator has vouched for its \
+         state yet: it is in quarantine, so it fronts but claims nothing"
+    )]
+    Quarantined,
 }
 
 /// Holds the buried facts that the view has yet to confirm, and the last Quay state before them.
@@ -58,7 +65,10 @@ pub struct FactChecker {
     /// The Sweeps that would fund those claims' lots. Quay's taking one as buried is a breach.
     unguarded: HashSet<Txid>,
     breach: Option<Breach>,
-    is_unvouched: bool,
+    /// [`Breach::Unvouched`] or [`Breach::Quarantined`], while blocks are missing.
+    gap: Option<Breach>,
+    /// How many entries of `unchecked` have been borne out.
+    settled: u64,
 }
 
 impl FactChecker {
@@ -72,7 +82,8 @@ impl FactChecker {
             unvetoable,
             unguarded,
             breach: None,
-            is_unvouched: false,
+            gap: None,
+            settled: 0,
         }
     }
 
@@ -81,7 +92,7 @@ impl FactChecker {
         let Facts { buried, mut spends, mut false_claims, .. } = facts;
         spends.retain(|spend| spend.by.height <= buried.height);
         false_claims.retain(|it| it.height <= buried.height && self.checked.params().veto_is_on());
-        if self.unchecked.len() >= UNCHECKED_MAX {
+        if self.is_full() {
             self.breach.get_or_insert(Breach::Unchecked);
         } else if !spends.is_empty() || !false_claims.is_empty() {
             self.unchecked.push_back((buried, spends, false_claims));
@@ -91,21 +102,54 @@ impl FactChecker {
     /// Notes that the operator skipped some of Quay's blocks, so any balance or approval may be
     /// forged. With the veto off, another operator can vouch for them. With it on, nobody can.
     pub fn miss_blocks(&mut self) {
+        self.note_gap(Breach::Unvouched);
+    }
+
+    /// As [`FactChecker::miss_blocks`], where an outage of the operator's own explains it. No
+    /// sequencer can choose that moment, so with the veto off it may go on fronting its own coins.
+    pub fn miss_blocks_while_away(&mut self) {
+        self.note_gap(Breach::Quarantined);
+    }
+
+    fn note_gap(&mut self, gap: Breach) {
         if self.checked.params().veto_is_on() {
             self.breach.get_or_insert(Breach::Skipped);
         } else {
-            self.is_unvouched = true;
+            self.gap.get_or_insert(gap);
+        }
+    }
+
+    /// Takes back the [`FactChecker::breach`] of an earlier run.
+    pub fn recall(&mut self, breach: Option<Breach>) {
+        match breach {
+            Some(Breach::Unvouched | Breach::Quarantined) => self.gap = breach,
+            _ => self.breach = breach,
         }
     }
 
     /// Notes that an operator which executed the missed blocks has reached the same state.
     pub fn hear_vouched(&mut self) {
-        self.is_unvouched = false;
+        self.gap = None;
     }
 
     /// Whether every fact that it has heard is borne out.
     pub fn is_level(&self) -> bool {
         self.unchecked.is_empty()
+    }
+
+    /// Whether hearing more facts would be a breach.
+    pub fn is_full(&self) -> bool {
+        self.unchecked.len() >= UNCHECKED_MAX
+    }
+
+    /// Names the facts that it has heard so far, for [`FactChecker::has_settled`].
+    pub fn mark(&self) -> u64 {
+        self.settled + self.unchecked.len() as u64
+    }
+
+    /// Whether every fact up to `mark` is borne out.
+    pub fn has_settled(&self, mark: u64) -> bool {
+        self.settled >= mark
     }
 
     /// Outputs that Quay says were spent before the view begins. They stay in doubt until
@@ -190,6 +234,7 @@ impl FactChecker {
                 }
             }
             self.unchecked.pop_front();
+            self.settled += 1;
         }
         self.breach = self.breach.take().or_else(|| released_ejection(view, state));
         if self.breach.is_none() && self.unchecked.is_empty() {
@@ -250,9 +295,19 @@ impl FactChecker {
         &self.checked
     }
 
-    /// Why Quay is not to be trusted, if it isn't. Only [`Breach::Unvouched`] ever ends.
+    /// Why Quay is not to be trusted, if it isn't. Only those that a vouch answers ever end.
     pub fn breach(&self) -> Option<&Breach> {
-        self.breach.as_ref().or(self.is_unvouched.then_some(&Breach::Unvouched))
+        self.breach.as_ref().or(self.gap.as_ref())
+    }
+
+    /// Whether its breach is one that stops fronting.
+    pub fn is_betrayed(&self) -> bool {
+        self.breach().is_some_and(|breach| *breach != Breach::Quarantined)
+    }
+
+    /// Whether it has missed blocks that nobody has vouched for.
+    pub fn is_unvouched(&self) -> bool {
+        self.gap.is_some()
     }
 }
 

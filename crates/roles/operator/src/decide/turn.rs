@@ -27,6 +27,8 @@ pub(super) struct DecisionTurn<'a> {
     pub(super) mempool: &'a Mempool,
     /// The going rate has been this or more for some blocks.
     pub(super) lasting_rate: FeeRate,
+    /// See [`crate::Operator::quarantine`].
+    pub(super) is_quarantined: bool,
     pub(super) funds: Funds<'a>,
     pub(super) duties: Vec<Duty>,
 }
@@ -40,7 +42,17 @@ impl<'a> DecisionTurn<'a> {
     ) -> Self {
         let funds = Funds::new(keys.id, observation, (wallet, mempool));
         let lasting_rate = FeeRate::ZERO;
-        Self { keys, policy, observation, wallet, mempool, lasting_rate, funds, duties: Vec::new() }
+        Self {
+            keys,
+            policy,
+            observation,
+            wallet,
+            mempool,
+            lasting_rate,
+            is_quarantined: false,
+            funds,
+            duties: Vec::new(),
+        }
     }
 
     pub(super) fn context(&self) -> &'a Context {

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use bitcoin::{OutPoint, Txid};
+use bitcoin::{OutPoint, ScriptBuf, TxOut, Txid};
 use keel_client::{Client, Error, Glance, MempoolEntry, Spender};
 use node_runtime::retry;
 use params::KeelHeight;
@@ -13,9 +13,10 @@ use quay_state::bridge::KeelBlockId;
 use replica::Head;
 use tx_graph::ClaimTag;
 
-use crate::{Mempool, Operator, Rival, Spending, Wallet};
+use crate::{Mempool, Operator, Rival, Spending};
 
 const RETRY: Duration = Duration::from_secs(1);
+const SCAN_RETRY: Duration = Duration::from_millis(100);
 /// Keeps each call short.
 const CALL_ITEMS: usize = 500;
 
@@ -67,13 +68,26 @@ fn rivals_among(
     })
 }
 
-pub(super) async fn scan(keelchain: &Client, wallet: &mut Wallet) -> Result<(), Error> {
-    let scan = keelchain.scan(&wallet.scripts()).await?;
+/// What [`Wallet::restore`](crate::Wallet::restore) takes.
+pub(super) type Scanned = (KeelBlockId, Vec<(OutPoint, TxOut, KeelHeight)>);
+
+/// Scans until it has an answer. Anyone can make that as large as they like, by paying dust.
+pub(super) async fn scan(keelchain: Client, scripts: [ScriptBuf; 2]) -> Scanned {
+    let mut failures = 0;
+    let scan = loop {
+        let error = match keelchain.patient(failures).scan(&scripts).await {
+            Ok(scan) => break scan,
+            Err(error) => error,
+        };
+        tracing::debug!(%error, "can't scan for coins");
+        // A node that is away says nothing of how long a scan takes.
+        let is_slow = matches!(error, Error::Unreachable(_)) && keelchain.tip().await.is_ok();
+        failures = if is_slow { failures + 1 } else { 0 };
+        tokio::time::sleep(SCAN_RETRY).await;
+    };
     let unspents =
         scan.unspents.into_iter().map(|it| (it.outpoint, it.output, KeelHeight(it.height)));
-    let tip = KeelBlockId { height: KeelHeight(scan.tip.height), hash: scan.tip.hash };
-    wallet.restore(tip, &Vec::from_iter(unspents));
-    Ok(())
+    (KeelBlockId { height: KeelHeight(scan.tip.height), hash: scan.tip.hash }, unspents.collect())
 }
 
 /// The open Escape connectors of Quay's claims, if some could be older than a view of `head`.

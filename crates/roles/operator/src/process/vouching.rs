@@ -1,76 +1,57 @@
 //! Vouching for a state that another operator reached by a snapshot, while the veto is off.
 //!
-//! A quorum can certify a snapshot with any balances. So a running operator that was sent to one
-//! fronts again only once another says: "I executed and checked every block from one that you
+//! A quorum can certify a snapshot with any balances. So an operator that was sent to one
+//! trusts Quay again only once another says: "I executed and checked every block from one that you
 //! executed, up to this one, and its root is true." See `journal/vouching.md`.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use axum::{Router, extract::Path, http::StatusCode, routing::get};
 use bitcoin::secp256k1::Message;
+use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use quay_state::{Digest, Header, QuayHeight, bridge::Member, keys};
+use quay_state::{Digest, QuayHeight, bridge::Member, keys};
 use replica::Head;
 use signing::{SECP, Signature};
 use tokio::{sync::watch, task::spawn_blocking, time::timeout};
 
-use super::attestations::{Attestations, Attester};
+use super::{
+    attestations::{Attestations, Attester},
+    standing::{Landmark, Standing},
+};
 
 const PATH: &str = "/v1/vouch";
-/// Four weeks of Keelchain's ten-minute blocks.
-const LANDMARKS_MAX: usize = 4_032;
 /// How many of its own heads an operator compares with an answer.
 const HEADS_MAX: usize = 64;
 /// The other may have to hash its whole state.
 const PATIENCE: Duration = Duration::from_secs(10);
 const PAUSE: Duration = Duration::from_secs(1);
-
-/// A Quay block that brings a higher Keelchain block. Only miners can make more of those, so every
-/// operator can remember them for weeks.
-pub(super) type Landmark = (QuayHeight, Digest);
-
-/// What this operator can vouch for.
-#[derive(Default)]
-struct Executed {
-    /// Since it started, or last missed a block.
-    landmarks: BTreeMap<QuayHeight, Digest>,
-    checked: Option<Head>,
-}
+/// How long it asks the same operators, before it looks who is seated again.
+const ROUND: Duration = Duration::from_secs(60);
 
 pub(super) struct Vouching {
     peers: Arc<Attestations>,
-    executed: Mutex<Executed>,
+    standing: Standing,
+    /// A head that follows from each of the standing's landmarks, by blocks that it checked or that
+    /// were vouched for.
+    checked: Mutex<Option<Head>>,
     /// Callers take turns, since each may cost a thread for seconds. Only a few of each party's wait here.
     hashing: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Vouching {
-    pub(super) fn new(peers: Arc<Attestations>) -> Arc<Self> {
-        Arc::new(Self { peers, executed: Mutex::default(), hashing: Arc::default() })
-    }
-
-    /// Notes a landmark, which it executed on a state that it trusts.
-    pub(super) fn landmark(&self, header: &Header) -> Landmark {
-        let (landmarks, digest) = (&mut self.executed.lock().landmarks, header.digest());
-        landmarks.insert(header.height, digest);
-        if landmarks.len() > LANDMARKS_MAX {
-            landmarks.pop_first();
-        }
-        (header.height, digest)
+    pub(super) fn new(peers: Arc<Attestations>, standing: Standing) -> Arc<Self> {
+        Arc::new(Self { peers, standing, checked: Mutex::default(), hashing: Arc::default() })
     }
 
     /// Notes a head that rests on no fact in doubt.
     pub(super) fn offer(&self, head: &Head) {
-        self.executed.lock().checked = Some(head.clone());
+        *self.checked.lock() = Some(head.clone());
     }
 
     /// It has missed blocks, or stopped trusting Quay.
     pub(super) fn withdraw(&self) {
-        *self.executed.lock() = Executed::default();
+        *self.checked.lock() = None;
     }
 
     pub(super) fn routes(self: Arc<Self>) -> Router {
@@ -83,17 +64,15 @@ impl Vouching {
     /// The height of its checked head, and its signature.
     async fn vouch(&self, landmark: QuayHeight) -> Option<Vec<u8>> {
         let turn = (node_runtime::worker_place().await, self.hashing.clone().lock_owned().await);
-        let (landmark, head) = {
-            let executed = self.executed.lock();
-            (*executed.landmarks.get(&landmark)?, executed.checked.clone()?)
-        };
+        let (from, head) = (landmark, self.checked.lock().clone()?);
+        let landmark = self.standing.landmark_at(from).filter(|_| from <= head.height())?;
         let (message, height) = (self.message(landmark, &head), head.height().0.to_be_bytes());
         let check = spawn_blocking(move || (has_true_root(&head), turn).0);
         let sign = || SECP.sign_schnorr_no_aux_rand(&message, &self.peers.me.keypair);
         check.await.ok()?.then(|| [&height[..], &sign().serialize()].concat())
     }
 
-    /// Asks the other operators in turn, until one vouches for a head that this replica has from now on.
+    /// Asks all the other operators at once, until one vouches for a head that this replica has from now on.
     pub(super) async fn seek(self: Arc<Self>, landmark: Landmark) {
         let (heads, replica) = (watch::Sender::new(VecDeque::new()), &self.peers.replica);
         let collect = async {
@@ -107,12 +86,20 @@ impl Vouching {
                 watched.changed().await.expect("it holds the replica");
             }
         };
+        let pester = |peer: Attester| {
+            let (vouching, heads) = (&self, &heads);
+            async move {
+                while vouching.ask(&peer, landmark, heads.subscribe()).await != Some(true) {
+                    tokio::time::sleep(PAUSE).await;
+                }
+            }
+        };
         let ask = async {
             loop {
-                for peer in self.peers.seated(replica.head().state()) {
-                    if self.ask(&peer, landmark, heads.subscribe()).await == Some(true) {
-                        return;
-                    }
+                let peers = self.peers.seated(replica.head().state());
+                let mut asking = FuturesUnordered::from_iter(peers.into_iter().map(pester));
+                if let Ok(Some(())) = timeout(ROUND, asking.next()).await {
+                    return;
                 }
                 tokio::time::sleep(PAUSE).await;
             }

@@ -11,7 +11,7 @@ use operator::{Breach, FactChecker, Mirrored};
 use quay_proof::{Certificate, Run};
 use quay_state::{
     Forge, Genesis, NetworkId, SequencerIndex, State,
-    bridge::{LotId, Member, RosterVersion, SweepPlanId, TreeId},
+    bridge::{LotId, LotStatus, Member, RosterVersion, SweepPlanId, TreeId},
 };
 use replica::{ConfirmError, Options, Replica, Restore};
 use testkit::world::{By, World, coins};
@@ -119,25 +119,59 @@ fn nor_change_anything_else_that_a_graph_is_derived_from() {
     });
 }
 
-/// A row of the trust table where coins are lost, so this passes only if the theft succeeds. The crew
-/// stands for operators that start from the snapshot: one that was running would stop.
+/// The crew stands for operators that were away while the balance was forged. The control shows
+/// that they would otherwise take a lot for it.
 #[test]
-fn veto_off_a_forged_balance_is_fronted_and_honest_operators_take_lots_for_it() {
+fn veto_off_a_forged_balance_that_is_fronted_in_quarantine_takes_no_lot() {
     let mut crew = Crew::with_veto(0, 4);
     (crew.world.must_be_solvent, crew.world.checks_invariants) = (false, false);
-    let (honest, balance) = (crew.world.state.clone(), crew.world.balance(By::User));
+    let honest = crew.world.state.clone();
     crew.world.state.accounts.update(&By::User.key().id(), |it| it.balance += coins(202)).unwrap();
     assert!(installs(&honest, &crew.world.state));
-    let mut fact_checker = FactChecker::new(honest.clone());
-    fact_checker.miss_blocks();
-    assert_eq!(fact_checker.breach(), Some(&Breach::Unvouched));
+    let [mut running, mut away] = [(); 2].map(|()| FactChecker::new(honest.clone()));
+    running.miss_blocks();
+    running.miss_blocks_while_away();
+    assert_eq!((running.breach(), running.is_betrayed()), (Some(&Breach::Unvouched), true));
+    away.miss_blocks_while_away();
+    assert!(away.is_unvouched() && !away.is_betrayed());
 
+    let has_lost_a_lot = |crew: &Crew| {
+        honest.lots.iter().any(|(_, lot)| crew.mined_spender(lot.output.outpoint).is_some())
+    };
+    crew.operators.values_mut().for_each(|it| it.quarantine(true));
     crew.batch(coins(200));
     crew.run(60);
-    assert!(crew.paid() >= coins(200) && crew.world.balance(By::User) >= balance);
-    assert!(honest.lots.iter().any(|(_, lot)| crew.mined_spender(lot.output.outpoint).is_some()));
-    assert!(crew.operators.values().all(|it| it.breach().is_none()));
-    assert_eq!(crew.world.margin(), None, "Quay owes more than the vault holds");
+    assert!(crew.paid() >= coins(200) && !has_lost_a_lot(&crew));
+    assert_eq!(crew.world.view.claims().count(), 0);
+
+    crew.operators.values_mut().for_each(|it| it.quarantine(false));
+    crew.run(60);
+    assert!(has_lost_a_lot(&crew), "the control");
+}
+
+/// A forged state could hold the same reservation.
+#[test]
+fn in_quarantine_it_signs_no_claim_for_a_lot_that_is_reserved_for_it() {
+    let mut crew = Crew::with_veto(0, 1);
+    crew.batch(coins(200));
+    let is_reserved = |crew: &Crew| {
+        crew.world.state.lots.iter().any(|(_, it)| matches!(it.status, LotStatus::Reserved(_)))
+    };
+    for tick in 1..2_000 {
+        crew.act();
+        if is_reserved(&crew) {
+            break;
+        } else if tick % 20 == 0 {
+            crew.world.mine(1);
+        }
+    }
+    assert!(is_reserved(&crew));
+    crew.operators.values_mut().for_each(|it| it.quarantine(true));
+    crew.run(8);
+    assert_eq!(crew.world.view.claims().count(), 0);
+    crew.operators.values_mut().for_each(|it| it.quarantine(false));
+    crew.run(8);
+    assert!(crew.world.view.claims().count() > 0, "the control");
 }
 
 pub fn as_mirrored(state: &State, id: LotId) -> Mirrored {

@@ -52,7 +52,9 @@ impl Watcher {
         let (sender, mut events) = mpsc::channel(EVENTS_MAX);
         let fetch = async {
             loop {
-                sender.send(follower.next().await?).await?;
+                // A node that came back without the cursor's block is followed afresh.
+                let Ok(event) = follower.next().await else { return Ok(()) };
+                sender.send(event).await?;
             }
         };
         let act = async {

@@ -1,0 +1,38 @@
+# H3: An operator that is cut off from the sequencers alone, for longer than they keep blocks, pays nothing until another vouches or its owner consents
+
+Status: open
+Tests: `so_does_one_that_was_cut_off_from_the_sequencers_alone` (expected to fail), `so_does_one_that_missed_more_than_an_honest_quay_keeps`, `so_does_one_that_was_paused_for_longer`, `so_does_one_that_lost_keelchain_too`, `operators_that_were_all_cut_off_front_in_quarantine_until_an_owner_accepts`, `one_that_was_down_is_vouched_for_by_one_that_has_restarted`, `veto_off_a_forged_balance_that_is_fronted_in_quarantine_takes_no_lot`, `in_quarantine_it_signs_no_claim_for_a_lot_that_is_reserved_for_it`
+
+Also reported as K1 and PF8.
+
+## How it showed
+
+An independent review paused the only honest operator while an honest Quay pruned the blocks that it was missing. It came back by a snapshot, and offered no Payout in 12 blocks.
+
+## Cause
+
+Any snapshot stopped an operator until another vouched for it, and all the others may cheat.
+
+## Fix
+
+An operator that has itself been away goes into *quarantine*. It fronts with the coins that it has, raises its alarm, vouches for nobody, and signs no new Claim, Merge or Cash. So a forged snapshot gets no lot through it.
+The signing is what stops, and not just the asking, since a forged state can hold a reservation in its name. A vouch or the owner's file ends it. All peers are now asked at once, so a silent one delays nothing.
+
+"Away" rests on signs that no sequencer controls (`process/outages.rs`): a start, a SIGCONT, a gap of 10 s in a thread's heartbeat, or 10 s without its Keelchain node.
+The signal is what tells a short pause from a busy machine. It counts as back once it executes a Quay block that brings a Keelchain block higher than the tip was when the outage ended, since older ones may have waited in a socket.
+
+## What remains
+
+- **One that ran throughout, and lost only the sequencers, still stops.** Captors can produce exactly that whenever they like: go silent, and then serve a snapshot. The operator's inputs are the same in both cases.
+  So paying in the open test means paying in `running_operators_front_no_balance_that_a_snapshot_forged`, and any wait that we demanded first, captors could sit out. Only sequencers that keep every block would close it.
+- In quarantine, payouts last only as long as its coins.
+
+## Cost
+
+Captors who catch an operator as it returns can take the coins that it holds. Before, a restart gave them the vault, and a pause gave them nothing. A reservation that it holds lapses unused while it is in quarantine.
+Each operator has one more thread, and asks Keelchain for its tip once more a second.
+
+## Changed tests
+
+- `operators_that_were_all_cut_off_stay_stopped_until_they_are_restarted` asserted this bug and H10. It is now `operators_that_were_all_cut_off_front_in_quarantine_until_an_owner_accepts`.
+- `veto_off_a_forged_balance_is_fronted_and_honest_operators_take_lots_for_it` is now `veto_off_a_forged_balance_that_is_fronted_in_quarantine_takes_no_lot`, which keeps the taking of a lot as its control.

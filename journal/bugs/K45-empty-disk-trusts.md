@@ -1,0 +1,21 @@
+# K45: With the veto off, 9 sequencers can drain the vault through an operator that starts with an empty disk
+
+Status: open
+Tests: `one_that_starts_with_an_empty_disk_neither_vouches_for_a_snapshot_nor_trusts_it` (expected to fail)
+
+## How it showed
+
+It is what [H10](H10-restart-launders.md)'s fix leaves. An operator that has no standing, as after a lost or damaged disk, on joining, with a rotated key's new folder or after its owner's consent, believes the first state that it is shown, until its first landmark.
+
+## Cause
+
+It has nothing to compare a snapshot with, and the sequencers don't keep the blocks since the genesis.
+
+## Fix
+
+None yet. It vouches for nobody that remembers an earlier landmark, so the deception doesn't spread.
+It could start in quarantine, until any operator in good standing vouches or its owner consents. That is untried. A lone honest operator would then need more than its key and its configuration to be repaid.
+
+## Changed tests
+
+`one_that_starts_from_the_snapshot_fronts_it_but_cant_vouch_for_it` has its new name, keeps its assertions, and ends with the one that fails.
