@@ -87,6 +87,8 @@ pub struct Unspent {
     pub output: TxOut,
     /// The height of its block.
     pub height: u32,
+    /// Whether a coinbase made it, so that it can't be spent at first.
+    pub is_coinbase: bool,
 }
 
 /// An output with a watched script was made or spent.
@@ -203,7 +205,12 @@ impl TryFrom<v31::ScanTxOutSetStart> for Scan {
         let unspent = |it: &v31::ScanTxOutSetUnspent| {
             let outpoint = OutPoint::new(it.txid.parse()?, it.vout);
             let output = output(it.amount, &it.script_pubkey)?;
-            Ok(Unspent { outpoint, output, height: it.height.try_into()? })
+            Ok(Unspent {
+                outpoint,
+                output,
+                height: it.height.try_into()?,
+                is_coinbase: it.coinbase,
+            })
         };
         let unspents = reply.unspents.iter().map(unspent).collect::<Result<_, Unreadable>>()?;
         let tip = RpcBlockId { height: reply.height.try_into()?, hash: reply.best_block.parse()? };

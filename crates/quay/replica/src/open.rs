@@ -72,8 +72,10 @@ impl Replica {
         let succession = log.succession(network.clone())?;
         // A replica that flushes rarely saves roots unchecked. If its files are whole, a false one is
         // Quay's lie, and a captured Quay must not be able to keep an operator from starting.
-        let may_be_false =
-            options.flush == Flush::Rarely && log.0.is_whole()? && checkpoint.is_whole()?;
+        if options.flush == Flush::Rarely && !log.is_unchecked()? {
+            log.mark_unchecked()?;
+        }
+        let may_be_false = log.is_unchecked()? && log.0.is_whole()? && checkpoint.is_whole()?;
         let (mut checkpoints, saved) =
             Checkpoints::open(checkpoint.clone(), &succession, &options, may_be_false)?;
         let mut replay = Replay::new(saved.map_or_else(|| first_head(genesis, &network), Ok)?);

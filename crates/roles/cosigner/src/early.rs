@@ -38,6 +38,10 @@ impl EarlyTake {
         let LotStatus::Released { operator, .. } = lot.status else {
             return Err(Refusal::NotApproved);
         };
+        // An early Take pays the claimant's own wallet, and a rotated key's lot is for the new one.
+        if state.rotated_to(operator) != operator {
+            return Err(Refusal::NotApproved);
+        }
         let claim = state.claim_graph(lot, operator)?;
         let answered = view.spender(&claim.release_connector().outpoint).zip(view.tip());
         let depth = answered.map_or(0, |(release, tip)| release.height.depth_at(tip.height));
@@ -155,8 +159,6 @@ pub fn due(state: &State, view: &View, me: SequencerIndex) -> Vec<(LotId, OutPoi
         LotStatus::Released { operator, take_connector, .. }
             if view.spender(&take_connector).is_none() =>
         {
-            // An early Take pays the claimant's own wallet, so it is skipped for a key that has
-            // rotated, whose Take must pay the rotated-to key.
             (willing.can_repay(lot) && state.rotated_to(operator) == operator)
                 .then_some((*id, take_connector))
         }

@@ -78,7 +78,9 @@ fn a_false_root_proves_nothing_stops_it_and_never_keeps_it_from_starting() {
         assert!(is_refused(restarted.settle()));
         drop(restarted);
         let lazily = Options { flush: Flush::Lazily, ..options.clone() };
-        assert!(Replica::open(folder.path(), &chain.genesis, lazily).is_err());
+        let changed = Replica::open(folder.path(), &chain.genesis, lazily).unwrap();
+        assert_eq!(changed.read(&[keys::accounts(&account(0)).bytes().clone()]), None);
+        assert!(is_refused(changed.settle()));
     }
 }
 

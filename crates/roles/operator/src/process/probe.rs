@@ -5,8 +5,8 @@ use std::{
     time::Duration,
 };
 
-use bitcoin::{OutPoint, ScriptBuf, TxOut, Txid};
-use keel_client::{Client, Error, Glance, MempoolEntry, Spender};
+use bitcoin::{OutPoint, ScriptBuf, TxOut, Txid, constants::COINBASE_MATURITY};
+use keel_client::{Client, Error, Glance, MempoolEntry, Scan, Spender, Unspent};
 use node_runtime::retry;
 use params::KeelHeight;
 use quay_state::bridge::KeelBlockId;
@@ -85,8 +85,19 @@ pub(super) async fn scan(keelchain: Client, scripts: [ScriptBuf; 2]) -> Scanned 
         failures = if is_slow { failures + 1 } else { 0 };
         tokio::time::sleep(SCAN_RETRY).await;
     };
-    let unspents =
-        scan.unspents.into_iter().map(|it| (it.outpoint, it.output, KeelHeight(it.height)));
+    spendable(scan)
+}
+
+/// Leaves out a coinbase's outputs until they are mature, or a miner could hold up whatever they fund.
+fn spendable(scan: Scan) -> Scanned {
+    let is_mature = |it: &Unspent| {
+        !it.is_coinbase || it.height.saturating_add(COINBASE_MATURITY) <= scan.tip.height
+    };
+    let unspents = scan
+        .unspents
+        .into_iter()
+        .filter(is_mature)
+        .map(|it| (it.outpoint, it.output, KeelHeight(it.height)));
     (KeelBlockId { height: KeelHeight(scan.tip.height), hash: scan.tip.hash }, unspents.collect())
 }
 
@@ -107,4 +118,25 @@ pub(super) async fn old_escapes(keelchain: Client, head: Head) -> Vec<(ClaimTag,
         );
     }
     open
+}
+
+#[cfg(test)]
+mod tests {
+    use bitcoin::{BlockHash, hashes::Hash};
+    use keel_client::RpcBlockId;
+
+    use super::*;
+
+    #[test]
+    fn a_coinbase_output_enters_the_wallet_only_once_it_is_mature() {
+        let found = [(100, true), (101, true), (200, false)].map(|(height, is_coinbase)| Unspent {
+            outpoint: OutPoint::null(),
+            output: TxOut::NULL,
+            height,
+            is_coinbase,
+        });
+        let tip = RpcBlockId { height: 200, hash: BlockHash::all_zeros() };
+        let (_, kept) = spendable(Scan { tip, unspents: found.into() });
+        assert_eq!(Vec::from_iter(kept.iter().map(|(_, _, height)| height.0)), [100, 200]);
+    }
 }

@@ -238,3 +238,12 @@ fn with_an_empty_disk_it_does_sign_a_second_graph_for_a_sweep_that_is_held_back(
     assert_eq!(it.ask(&tempdir().unwrap(), &it.world.state, &it.world.view), Ok(()));
     assert_eq!(it.ask(&tempdir().unwrap(), &it.forged, &it.world.view), Ok(()));
 }
+
+/// As after a founding with the veto on, which buys Quay no stake outputs.
+#[tokio::test]
+async fn a_mirror_copies_a_bridge_that_has_numbered_nothing_yet() {
+    let (mut state, disk) = (World::new().state, tempdir().unwrap());
+    state.counters.remove(&());
+    misses_a_graph(&disk, &state).await;
+    assert!(Mirror::open(disk.path(), NonZero::<u32>::MIN).unwrap().state().has_bridge());
+}

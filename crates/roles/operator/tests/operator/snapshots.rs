@@ -210,3 +210,10 @@ fn a_claim_whose_graph_panics_shields_no_other() {
     crew.run(2);
     assert!(is_spent(&crew, take_connector));
 }
+
+#[test]
+fn the_example_configuration_checks_every_state_root() {
+    let example = include_str!("../../../../../config/operator.toml");
+    let config: operator::Config = toml::from_str(example).unwrap();
+    assert_ne!(config.replica.flush, replica::Flush::Rarely);
+}

@@ -204,8 +204,8 @@ impl Copier {
     async fn copy_rows(&self) -> anyhow::Result<LotId> {
         let asked = vec![keys::counters(&()).bytes().clone(), keys::roster_id(&()).bytes().clone()];
         let rows = self.source.rows(asked).await?;
-        let counters: quay_state::bridge::Counters =
-            decode(&rows[0])?.context("Quay has no bridge")?;
+        // There is no such row until something has been numbered.
+        let counters: quay_state::bridge::Counters = decode(&rows[0])?.unwrap_or_default();
         let roster: RosterId = decode(&rows[1])?.context("Quay has no bridge")?;
         let mut lacking = self.mirror.lacking_rows(roster, counters.trees).peekable();
         while lacking.peek().is_some() {

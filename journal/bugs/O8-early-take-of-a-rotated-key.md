@@ -1,0 +1,20 @@
+# O8: One sequencer sends a rotated key's lot to the retired wallet
+
+Status: fixed
+Tests: `no_signer_gives_a_cheating_sequencer_the_early_take_of_a_rotated_key`
+
+## How it showed
+
+An independent review asked the signers for the early Take of a key that had rotated. They signed it, and it paid the old wallet.
+
+## Cause
+
+Only the coordinator's list of due Takes left such a key out.
+
+## Fix
+
+Each signer refuses it too, in `EarlyTake::new`.
+
+## Cost
+
+None. A session that was opened before the rotation may still finish, as an honest coordinator's would.
