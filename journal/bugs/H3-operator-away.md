@@ -36,3 +36,8 @@ Each operator has one more thread, and asks Keelchain for its tip once more a se
 
 - `operators_that_were_all_cut_off_stay_stopped_until_they_are_restarted` asserted this bug and H10. It is now `operators_that_were_all_cut_off_front_in_quarantine_until_an_owner_accepts`.
 - `veto_off_a_forged_balance_is_fronted_and_honest_operators_take_lots_for_it` is now `veto_off_a_forged_balance_that_is_fronted_in_quarantine_takes_no_lot`, which keeps the taking of a lot as its control.
+- The helper `assert_goes_on` waited for an offer, which used to mean that a vouch had come. An offer can now come first, so it waits for the alarm to clear too.
+
+## What failed
+
+The first draft of `one_that_was_down_is_vouched_for_by_one_that_has_restarted` killed the voucher just after Quay had pruned. That most likely cost it its unflushed blocks, and so put it in quarantine too. It now restarts earlier.

@@ -160,8 +160,8 @@ async fn cut_off(captors: &mut Captors, blocks: u32, facts: Option<&Facts>) {
 async fn assert_goes_on(captors: &mut Captors) {
     withdraw(captors).await;
     until("an offer", async || has_offered(captors, GUARD)).await;
-    let alarms = captors.bridge.cluster.health(GUARD).await.unwrap().alarms;
-    assert!(!alarms.contains_key(UNTRUSTED), "{alarms:?}");
+    let alarms = async || captors.bridge.cluster.health(GUARD).await.unwrap().alarms;
+    until("a vouch", async || !alarms().await.contains_key(UNTRUSTED)).await;
 }
 
 /// Honest sequencers vote for facts that say nothing new, so one leader can put them in all its blocks.
@@ -246,13 +246,21 @@ async fn one_that_was_down_is_vouched_for_by_one_that_has_restarted() {
     let mut captors = both_running().await;
     play(&mut captors, 3).await;
     captors.bridge.cluster.kill(&[GUARD]);
+    for _ in 0..2 {
+        let facts = captors.mine_and_look().await;
+        captors.certify(Some(&facts), 0);
+        captors.until_heard_by(OTHER).await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+    captors.bridge.cluster.kill(&[OTHER]);
+    start(&captors, OTHER).await;
     for _ in 0..100 {
         captors.certify(None, 0);
         captors.until_heard_by(OTHER).await;
     }
-    captors.bridge.cluster.kill(&[OTHER]);
+    captors.bridge.cluster.pause(&[OTHER]).unwrap();
     start(&captors, GUARD).await;
     captors.until_alarm(UNTRUSTED, "quarantine").await;
-    start(&captors, OTHER).await;
+    captors.bridge.cluster.resume(&[OTHER]).unwrap();
     assert_goes_on(&mut captors).await;
 }
