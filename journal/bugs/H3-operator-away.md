@@ -27,9 +27,11 @@ The signal is what tells a short pause from a busy machine. It counts as back on
   So paying in the open test means paying in `running_operators_front_no_balance_that_a_snapshot_forged`, and any wait that we demanded first, captors could sit out. Only sequencers that keep every block would close it.
 - In quarantine, payouts last only as long as its coins.
 
+The independent check's experiment in which both operators are cut off from Quay alone is of this first kind. It was not rerun, and should still fail.
+
 ## Cost
 
-Captors who catch an operator as it returns can take the coins that it holds. Before, a restart gave them the vault, and a pause gave them nothing. A reservation that it holds lapses unused while it is in quarantine.
+Captors who catch an operator as it returns, or who make it exit, can take the coins that it holds. Before, a restart gave them the vault, and a pause gave them nothing. A reservation that it holds lapses unused while it is in quarantine.
 Each operator has one more thread, and asks Keelchain for its tip once more a second.
 
 ## Changed tests
