@@ -1,7 +1,7 @@
 # S1: One address stalls a node with streams of block updates, or of snapshots
 
 Status: fixed
-Tests: `a_strangers_streams_of_block_updates_hold_up_no_block`, `a_strangers_calls_for_snapshots_hold_up_no_user`, `an_answers_stream_works_in_its_callers_places`, `a_party_with_many_slow_streams_takes_turns_with_the_others`
+Tests: `a_strangers_streams_of_block_updates_hold_up_no_block`, `a_strangers_calls_for_snapshots_hold_up_no_user`, `an_answers_stream_works_in_its_callers_places`, `a_party_with_many_slow_streams_takes_turns_with_the_others`, `no_route_works_outside_its_callers_budget`
 
 Also reported as S5.
 
@@ -22,6 +22,9 @@ Every portion of `follow` waits for one of its caller's places for blocks. Those
 wait for the proofs of wallets behind it.
 
 `/v1/accounts/{id}/updates` takes no place. A wallet holds one for as long as it is open, each step reads one row, and that is now charged.
+
+`no_route_works_outside_its_callers_budget` takes its routes from the router of Quay's API, which sequencers, operators and relays share, so a new one fails until it has a sample call.
+The few routes that one role adds pass the same limiter, but that test doesn't walk them.
 
 ## Cost
 

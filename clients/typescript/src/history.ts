@@ -62,6 +62,8 @@ export interface WithdrawalItem extends Changing<"withdrawal", WithdrawalStep> {
   amount: number;
   fee: number;
   request: Hex | null;
+  /** Quay's fee for that request. Of a request's parts only the first has it. */
+  request_fee: number | null;
   txid: Hex | null;
   txid_height: number | null;
   waited_blocks: number | null;

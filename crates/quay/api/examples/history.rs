@@ -193,6 +193,7 @@ fn deposit(nth: u64, step: usize) -> Deposit {
 fn withdrawal(id: u64, step: usize) -> Withdrawal {
     let owner = wallet("withdrawer", id);
     Withdrawal {
+        request_fee: None,
         id,
         account: address(owner),
         address: script("own address", owner),

@@ -110,7 +110,9 @@ impl Core {
 
     /// Holds a failure against its node and describes it, unless no other node can mend it.
     pub(crate) fn blame(&self, node: usize, failure: &Failure) -> Result<String, Error> {
-        let trouble = format!("{}: {failure}", self.transport.url(node));
+        // This may end up in `/health`, and the rest of a URL may hold a password.
+        let trouble =
+            format!("{}: {failure}", self.transport.url(node).origin().ascii_serialization());
         match failure {
             Failure::Fork(fork) => return Err(Error::Fork(fork.clone())),
             Failure::Lied(_) => {

@@ -22,26 +22,36 @@ const NEWEST_BLOCKS: &str =
 impl Index {
     /// The height of the newest checkpoint below `height`. With none, the genesis serves.
     pub async fn checkpoint_below(&self, height: u64) -> Result<u64, Error> {
-        let newest = query_scalar::<_, i64>(CHECKPOINT_BELOW).bind(signed(height));
-        Ok(newest.fetch_one(&self.readers).await? as u64)
+        self.in_time(0, async {
+            let newest = query_scalar::<_, i64>(CHECKPOINT_BELOW).bind(signed(height));
+            Ok(newest.fetch_one(&self.readers).await? as u64)
+        })
+        .await
     }
 
     /// One part of the checkpoint at `height`.
     pub async fn checkpoint_part(&self, height: u64, part: u32) -> Result<Vec<u8>, Error> {
-        let body = query_scalar("SELECT body FROM checkpoints WHERE height = $1 AND part = $2");
-        Ok(body.bind(signed(height)).bind(i64::from(part)).fetch_one(&self.readers).await?)
+        self.in_time(0, async {
+            let body = query_scalar("SELECT body FROM checkpoints WHERE height = $1 AND part = $2");
+            Ok(body.bind(signed(height)).bind(i64::from(part)).fetch_one(&self.readers).await?)
+        })
+        .await
     }
 
     /// The first of the saved bodies that have blocks above `height`, oldest first.
     pub async fn blocks_after(&self, height: u64) -> Result<Vec<Vec<u8>>, Error> {
-        let bodies = query_scalar(
-            "SELECT body FROM blocks WHERE last_height > $1 ORDER BY last_height LIMIT 16",
-        );
-        Ok(bodies.bind(signed(height)).fetch_all(&self.readers).await?)
+        self.in_time(0, async {
+            let bodies = query_scalar(
+                "SELECT body FROM blocks WHERE last_height > $1 ORDER BY last_height LIMIT 16",
+            );
+            Ok(bodies.bind(signed(height)).fetch_all(&self.readers).await?)
+        })
+        .await
     }
 
     /// Whether the copy doesn't lead to the replica's state at `height`, or takes too long to.
     pub async fn needs_checkpoint(&self, height: u64, state_bytes: u64) -> Result<bool, Error> {
+        self.in_time(0, async {
         let saved = self.checkpoint_below(u64::MAX).await? as i64;
         let first =
             "SELECT total_bytes FROM blocks WHERE last_height > $1 ORDER BY last_height LIMIT 1";
@@ -53,6 +63,7 @@ impl Index {
             after <= saved && signed(height) <= last && is_short
         };
         Ok(signed(height) > saved && !first.zip(newest).is_some_and(serves))
+        }).await
     }
 
     /// Saves one part of a checkpoint. Part 0 completes it, and drops all older that no gap needs.
@@ -62,13 +73,22 @@ impl Index {
         part: u32,
         body: Vec<u8>,
     ) -> Result<(), Error> {
-        let mut write = self.begin().await?;
-        let insert = query("INSERT INTO checkpoints VALUES ($1, $2, $3) ON CONFLICT DO NOTHING");
-        insert.bind(signed(height)).bind(i64::from(part)).bind(body).execute(&mut *write).await?;
-        if part == 0 {
-            prune(&mut write, signed(height)).await?;
-        }
-        Ok(write.commit().await?)
+        self.in_time(0, async {
+            let mut write = self.begin().await?;
+            let insert =
+                query("INSERT INTO checkpoints VALUES ($1, $2, $3) ON CONFLICT DO NOTHING");
+            insert
+                .bind(signed(height))
+                .bind(i64::from(part))
+                .bind(body)
+                .execute(&mut *write)
+                .await?;
+            if part == 0 {
+                prune(&mut write, signed(height)).await?;
+            }
+            Ok(write.commit().await?)
+        })
+        .await
     }
 }
 

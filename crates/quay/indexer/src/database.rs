@@ -8,7 +8,11 @@ use sqlx::any::{AnyArguments, AnyConnectOptions, AnyPoolOptions};
 use sqlx::migrate::{Migration, MigrationType, Migrator};
 use sqlx::query::Query;
 use sqlx::sqlite::SqliteConnectOptions;
-use sqlx::{Any, AnyConnection, AssertSqlSafe, ConnectOptions, Executor, SqlSafeStr, Transaction};
+use sqlx::{
+    Any, AnyConnection, AssertSqlSafe, ConnectOptions, Connection, Executor, SqlSafeStr,
+    Transaction,
+};
+use tokio::time::timeout;
 
 use crate::{Error, Index};
 
@@ -20,6 +24,15 @@ const MIGRATIONS: [(&str, &str); 3] = [
 const READERS: u32 = 4;
 /// How long a call waits for a connection.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// How long PostgreSQL has for one read or write, and how much longer for each entry in a write.
+/// A host that loses power closes no connection, so nothing else would end the wait.
+const DEADLINE: Duration = Duration::from_secs(20);
+const DEADLINE_AN_ENTRY: Duration = Duration::from_millis(2);
+/// How long a connection that is given back has to show that it still answers.
+const PING_DEADLINE: Duration = Duration::from_secs(5);
+/// A session that was given up on must not keep the lock on writing.
+const POSTGRES_WRITER: &str =
+    "SET synchronous_commit = on; SET idle_in_transaction_session_timeout = '30s'";
 /// The most rows in one `INSERT` on SQLite, which looks up each parameter by its name among all of
 /// a statement's.
 const SQLITE_ROWS_MAX: usize = 64;
@@ -61,9 +74,17 @@ impl Index {
         let is_sqlite = options.database_url.scheme() == "sqlite";
         let pool = |most| {
             let pool = AnyPoolOptions::new().max_connections(most).acquire_timeout(PATIENCE);
-            pool.test_before_acquire(!is_sqlite)
+            if is_sqlite {
+                return pool.test_before_acquire(false);
+            }
+            pool.after_release(|it, _| {
+                Box::pin(async move {
+                    let answer = timeout(PING_DEADLINE, it.ping()).await;
+                    answer.unwrap_or(Err(sqlx::Error::PoolTimedOut)).map(|()| true)
+                })
+            })
         };
-        let set_up = if is_sqlite { SQLITE_WRITER } else { "SET synchronous_commit = on" };
+        let set_up = if is_sqlite { SQLITE_WRITER } else { POSTGRES_WRITER };
         let writer = pool(1).after_connect(move |it, _| {
             Box::pin(async move { it.execute(set_up).await.map(drop) })
         });
@@ -102,6 +123,20 @@ impl Index {
             self.writer.close().await;
         }
         Ok(())
+    }
+
+    /// Gives up on `work`, which writes so many `entries`, if the database's server stays silent.
+    /// Every write is safe to repeat.
+    pub(crate) async fn in_time<T>(
+        &self,
+        entries: usize,
+        work: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let deadline = match self.log_file {
+            Some(_) => Duration::MAX,
+            None => DEADLINE + DEADLINE_AN_ENTRY * entries as u32,
+        };
+        timeout(deadline, work).await.unwrap_or(Err(Error::Silent))
     }
 
     /// Begins a transaction that holds the one lock on writing. Each writer reads what it builds on

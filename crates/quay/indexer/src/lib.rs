@@ -33,6 +33,8 @@ pub enum Error {
     DamagedEntry(history::Position),
     #[error("the index is damaged in the totals of the period that began at {0} ms")]
     DamagedTotals(i64),
+    #[error("the index's database has not answered in time")]
+    Silent,
     #[error("the index is of another network")]
     OtherNetwork,
     #[error("the index is damaged, or of another fork: its hashes don't lead to Quay's peaks")]

@@ -17,11 +17,15 @@ type Row = (i64, Vec<u8>, Vec<u8>);
 impl Index {
     /// A finished crossing, if the index can prove it.
     pub async fn find(&self, range: &Archive, id: CrossingId) -> Result<Option<Archived>, Error> {
-        let rows = query_as(
-            "SELECT leaf, row_key, row_value FROM crossings WHERE row_key = $1 AND leaf < $2",
-        );
-        let rows = rows.bind(&*id.key()).bind(range.leaves as i64).fetch_all(&self.readers).await?;
-        Ok(self.prove(range, rows).await?.pop())
+        self.in_time(0, async {
+            let rows = query_as(
+                "SELECT leaf, row_key, row_value FROM crossings WHERE row_key = $1 AND leaf < $2",
+            );
+            let rows =
+                rows.bind(&*id.key()).bind(range.leaves as i64).fetch_all(&self.readers).await?;
+            Ok(self.prove(range, rows).await?.pop())
+        })
+        .await
     }
 
     /// Up to `most` of an account's finished crossings of one kind, newest first, starting at `from`.
@@ -32,56 +36,71 @@ impl Index {
         from: Cursor,
         most: usize,
     ) -> Result<Vec<Archived>, Error> {
-        let place = place_of(from);
-        let rows = query_as(
-            "SELECT leaf, row_key, row_value FROM crossings \
+        self.in_time(0, async {
+            let place = place_of(from);
+            let rows = query_as(
+                "SELECT leaf, row_key, row_value FROM crossings \
              WHERE account = $1 AND place BETWEEN $2 AND $3 AND leaf < $4 \
              ORDER BY place DESC LIMIT $5",
-        );
-        let rows = rows.bind(&account.0[..]).bind(&place[..1]).bind(&place[..]);
-        let rows = rows.bind(range.leaves as i64).bind(most as i64).fetch_all(&self.readers);
-        self.prove(range, rows.await?).await
+            );
+            let rows = rows.bind(&account.0[..]).bind(&place[..1]).bind(&place[..]);
+            let rows = rows.bind(range.leaves as i64).bind(most as i64).fetch_all(&self.readers);
+            self.prove(range, rows.await?).await
+        })
+        .await
     }
 
     /// Up to `most` of the first leaves of another indexer's gap, if this one has them.
     pub async fn stretch(&self, gap: Range<u64>, most: usize) -> Result<Option<Stretch>, Error> {
-        let rows = query_as(
-            "SELECT leaf, row_key, row_value FROM crossings WHERE leaf >= $1 AND leaf < $2 \
+        self.in_time(0, async {
+            let rows = query_as(
+                "SELECT leaf, row_key, row_value FROM crossings WHERE leaf >= $1 AND leaf < $2 \
              ORDER BY leaf LIMIT $3",
-        );
-        let rows = rows.bind(gap.start as i64).bind(gap.end as i64).bind(most as i64);
-        let rows: Vec<Row> = rows.fetch_all(&self.readers).await?;
-        let in_order =
-            (gap.start..=u64::MAX).zip(rows).take_while(|(leaf, row)| *leaf == row.0 as u64);
-        let mut entries: Vec<_> = in_order.map(|(_, row)| entry_of(row)).collect();
-        let Some(entry) = entries.pop() else { return Ok(None) };
-        let index = gap.start + entries.len() as u64;
-        let positions = Archive::path_positions(index, gap.end);
-        let path = pick(&nodes(&self.readers, positions.clone()).await?, positions);
-        Ok(path.map(|path| Stretch { entries, last: Archived { index, entry, path } }))
+            );
+            let rows = rows.bind(gap.start as i64).bind(gap.end as i64).bind(most as i64);
+            let rows: Vec<Row> = rows.fetch_all(&self.readers).await?;
+            let in_order =
+                (gap.start..=u64::MAX).zip(rows).take_while(|(leaf, row)| *leaf == row.0 as u64);
+            let mut entries: Vec<_> = in_order.map(|(_, row)| entry_of(row)).collect();
+            let Some(entry) = entries.pop() else { return Ok(None) };
+            let index = gap.start + entries.len() as u64;
+            let positions = Archive::path_positions(index, gap.end);
+            let path = pick(&nodes(&self.readers, positions.clone()).await?, positions);
+            Ok(path.map(|path| Stretch { entries, last: Archived { index, entry, path } }))
+        })
+        .await
     }
 
     /// The range before the oldest leaves that it lacks, and the range with them.
     pub async fn first_gap(&self) -> Result<Option<(Archive, Archive)>, Error> {
-        let gap = query_as("SELECT first_leaf, end_leaf FROM gaps ORDER BY first_leaf LIMIT 1");
-        let gap: Option<(i64, i64)> = gap.fetch_optional(&self.readers).await?;
-        let Some((first, end)) = gap else { return Ok(None) };
-        let peaks = |leaves: i64| peaks_at(&self.readers, leaves as u64);
-        Ok(Some((peaks(first).await?, peaks(end).await?)))
+        self.in_time(0, async {
+            let gap = query_as("SELECT first_leaf, end_leaf FROM gaps ORDER BY first_leaf LIMIT 1");
+            let gap: Option<(i64, i64)> = gap.fetch_optional(&self.readers).await?;
+            let Some((first, end)) = gap else { return Ok(None) };
+            let peaks = |leaves: i64| peaks_at(&self.readers, leaves as u64);
+            Ok(Some((peaks(first).await?, peaks(end).await?)))
+        })
+        .await
     }
 
     /// Whether it has every leaf of `range`.
     pub async fn covers(&self, range: &Archive) -> Result<bool, Error> {
-        let covers = sqlx::query(
-            "SELECT 1 FROM archive WHERE leaves >= $1 AND NOT EXISTS (SELECT 1 FROM gaps)",
-        );
-        Ok(covers.bind(range.leaves as i64).fetch_optional(&self.readers).await?.is_some())
+        self.in_time(0, async {
+            let covers = sqlx::query(
+                "SELECT 1 FROM archive WHERE leaves >= $1 AND NOT EXISTS (SELECT 1 FROM gaps)",
+            );
+            Ok(covers.bind(range.leaves as i64).fetch_optional(&self.readers).await?.is_some())
+        })
+        .await
     }
 
     /// The proofs that [`Index::save_peaks`] has kept, each after its number of leaves. Newest first.
     pub async fn proven_peaks(&self) -> Result<Vec<(i64, Vec<u8>)>, Error> {
-        let saved = query_as("SELECT leaves, body FROM proven_peaks ORDER BY leaves DESC");
-        Ok(saved.fetch_all(&self.readers).await?)
+        self.in_time(0, async {
+            let saved = query_as("SELECT leaves, body FROM proven_peaks ORDER BY leaves DESC");
+            Ok(saved.fetch_all(&self.readers).await?)
+        })
+        .await
     }
 
     /// Adds its Merkle path to each row: to the peaks of `range`, or if that crosses a gap, to the newest

@@ -13,31 +13,40 @@ impl Index {
     /// Stores the leaves that `state` has and the index doesn't. If some have left the state
     /// already, it notes a gap and goes on from the state's peaks.
     pub async fn absorb(&self, state: &State) -> Result<(), Error> {
-        let mut write = self.begin().await?;
-        absorb(&mut write, state).await?;
-        Ok(write.commit().await?)
+        self.in_time(0, async {
+            let mut write = self.begin().await?;
+            absorb(&mut write, state).await?;
+            Ok(write.commit().await?)
+        })
+        .await
     }
 
     /// Saves a proof of `state`'s peaks. If a gap follows, the leaves so far have no path to any later ones.
     pub async fn save_peaks(&self, state: &State, proof: Vec<u8>) -> Result<(), Error> {
-        let (mut write, leaves) = (self.begin().await?, state.archive().leaves as i64);
-        absorb(&mut write, state).await?;
-        let outdated = "DELETE FROM proven_peaks WHERE leaves = $1 \
+        self.in_time(0, async {
+            let (mut write, leaves) = (self.begin().await?, state.archive().leaves as i64);
+            absorb(&mut write, state).await?;
+            let outdated = "DELETE FROM proven_peaks WHERE leaves = $1 \
             OR leaves < $1 AND leaves > (SELECT COALESCE(MAX(first_leaf), 0) FROM gaps)";
-        query(outdated).bind(leaves).execute(&mut *write).await?;
-        let insert = query("INSERT INTO proven_peaks VALUES ($1, $2)").bind(leaves).bind(proof);
-        insert.execute(&mut *write).await?;
-        Ok(write.commit().await?)
+            query(outdated).bind(leaves).execute(&mut *write).await?;
+            let insert = query("INSERT INTO proven_peaks VALUES ($1, $2)").bind(leaves).bind(proof);
+            insert.execute(&mut *write).await?;
+            Ok(write.commit().await?)
+        })
+        .await
     }
 
     /// Stores another indexer's leaves, if they are the first of the first gap.
     pub async fn fill(&self, stretch: Stretch) -> Result<(), Error> {
-        let gap = self.first_gap().await?.filter(|(from, to)| stretch.lies_between(from, to));
-        let (prefix, _) = gap.ok_or(Error::FalseLeaves)?;
-        let mut write = self.begin().await?;
-        let leaves = [stretch.entries, vec![stretch.last.entry]].concat();
-        fill(&mut write, prefix.leaves, &leaves).await?;
-        Ok(write.commit().await?)
+        self.in_time(0, async {
+            let gap = self.first_gap().await?.filter(|(from, to)| stretch.lies_between(from, to));
+            let (prefix, _) = gap.ok_or(Error::FalseLeaves)?;
+            let mut write = self.begin().await?;
+            let leaves = [stretch.entries, vec![stretch.last.entry]].concat();
+            fill(&mut write, prefix.leaves, &leaves).await?;
+            Ok(write.commit().await?)
+        })
+        .await
     }
 }
 

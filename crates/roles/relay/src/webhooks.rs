@@ -234,7 +234,11 @@ async fn replay(
     headers: HeaderMap,
     body: Bytes,
 ) -> Response {
-    let Some(hook) = hooks.get(&name).filter(|it| it.signer.verify(&body, &headers).is_ok()) else {
+    // The library subtracts the timestamp from its clock first, which overflows far below zero.
+    let sent_s =
+        headers.get(HEADER_WEBHOOK_TIMESTAMP).and_then(|it| it.to_str().ok()?.parse::<u32>().ok());
+    let is_signed = |hook: &&Hook| sent_s.is_some() && hook.signer.verify(&body, &headers).is_ok();
+    let Some(hook) = hooks.get(&name).filter(is_signed) else {
         return problem(
             StatusCode::UNAUTHORIZED,
             "rejected",

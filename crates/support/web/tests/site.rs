@@ -182,3 +182,29 @@ async fn a_page_can_choose_among_the_nodes_behind_ferry_web() {
     }
     assert_eq!(heard, ["liar", "honest"]);
 }
+
+#[tokio::test]
+async fn the_vault_is_counted_only_once_the_keelchain_node_has_quays_tip() {
+    let (genesis, folder) = (testkit::world::World::new().genesis, tempfile::tempdir().unwrap());
+    let replica = replica::Replica::open(folder.path(), &genesis, <_>::default()).unwrap();
+    let (tip, node) = (
+        replica.head().state().tip().0,
+        keelchain::Node::start(keelchain::Config::for_tests()).unwrap(),
+    );
+    let controls = keel_client::Controls::new(node.control_url());
+    controls.mine(tip - 1).await.unwrap();
+    let (routes, refreshing) =
+        web::overview::start(replica, &node.rpc_url(), node_runtime::Monitor::new("test"));
+    tokio::spawn(refreshing);
+    let url = serve(routes.into()).await + "/overview.json";
+    let once = async |holds: fn(&Value) -> bool| loop {
+        let overview: Value = http().get(&url).send().await.unwrap().json().await.unwrap();
+        if holds(&overview) {
+            return overview;
+        }
+        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+    };
+    assert_eq!(once(|it| it["sees_keelchain"] == true).await["vault"], json!([]));
+    controls.mine(1).await.unwrap();
+    assert_eq!(once(|it| it["vault"] != json!([])).await["vault"][0]["height"], tip);
+}

@@ -150,6 +150,7 @@ async fn a_crossing_whose_key_collides_with_an_accounts_is_read_without_that_acc
     indexer.served.database.as_ref().unwrap().execute("UPDATE entries SET body = x'ff'").await;
     for (height, id) in (HEIGHT + 1..).zip([bits, bits ^ 1 << 63]) {
         let withdrawal = Withdrawal {
+            request_fee: None,
             id,
             account: indexer.shop,
             address: Address(<_>::default()),

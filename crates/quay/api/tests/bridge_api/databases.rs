@@ -4,10 +4,13 @@ use std::os::unix::fs::{MetadataExt, chown};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use indexer::Index;
 use quay_state::NetworkId;
 use sqlx::{AnyConnection, AssertSqlSafe, Connection, Row};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 /// PostgreSQL refuses to run as root.
 const NOBODY: u32 = 65_534;
@@ -69,6 +72,22 @@ impl Database {
     /// As a crash would.
     pub fn stop(&self) {
         self.run("pg_ctl", &["stop", "--mode=immediate"]);
+    }
+
+    /// PostgreSQL's URL through a proxy. While `loses_a_commit` is set, that drops the next `COMMIT`
+    /// and leaves its sender's connection open, as a host that loses power does.
+    pub async fn behind_a_proxy(&self, loses_a_commit: Arc<AtomicBool>) -> String {
+        let door = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url =
+            format!("postgres://ferry@{}/postgres?sslmode=disable", door.local_addr().unwrap());
+        let socket = self.folder.path().join(".s.PGSQL.5432");
+        tokio::spawn(async move {
+            while let Ok((client, _)) = door.accept().await {
+                let server = tokio::net::UnixStream::connect(&socket).await.unwrap();
+                tokio::spawn(carry(client, server, loses_a_commit.clone()));
+            }
+        });
+        url
     }
 
     pub async fn open(&self, network: NetworkId) -> Index {
@@ -134,6 +153,26 @@ impl Drop for Database {
             _ = self.command("pg_ctl").args(["stop", "--mode=immediate"]).output();
         }
     }
+}
+
+async fn carry(
+    mut client: tokio::net::TcpStream,
+    mut server: tokio::net::UnixStream,
+    loses_a_commit: Arc<AtomicBool>,
+) -> std::io::Result<()> {
+    let (mut up, mut down) = (Vec::new(), Vec::new());
+    while tokio::select! { it = client.read_buf(&mut up) => it?, it = server.read_buf(&mut down) => it? }
+        > 0
+    {
+        if up.windows(6).any(|it| it == b"COMMIT") && loses_a_commit.swap(false, Ordering::Relaxed)
+        {
+            drop(server);
+            return std::future::pending().await;
+        }
+        server.write_all(&std::mem::take(&mut up)).await?;
+        client.write_all(&std::mem::take(&mut down)).await?;
+    }
+    Ok(())
 }
 
 /// Debian keeps the server's programs off the `PATH`.

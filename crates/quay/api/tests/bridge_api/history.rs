@@ -344,3 +344,21 @@ async fn an_exchange_pages_through_its_payments_and_exports_them(engine: Engine)
     );
     assert_eq!(export(&mut story, &format!("&cursor={}", &rows[299][0])).await, rows[300..]);
 }
+
+#[tokio::test]
+async fn an_export_adds_up_to_the_balance_and_no_piece_of_a_memo_is_a_formula() {
+    let mut served = Served::new().indexed(Engine::Sqlite).await;
+    let (world, user) = (&mut served.world, address(By::User));
+    let balance = |world: &World| world.state.accounts.get(&By::User.key().id()).unwrap().balance;
+    let (before, memo) = (balance(world), "a;=1+1;\t@b\r\n-c;\"=d".to_owned());
+    let fee = transfer_fee(world.genesis.network().fee, &memo);
+    world.request(By::User, fee, Action::Transfer { to: SHOP.key().id(), amount: coins(1), memo });
+    world.earn(0, coins(2));
+    let spent = (before - balance(world)).to_sat();
+    let path = format!("/v1/history/account/{user}/csv?kind=transfer,withdrawal");
+    let text = to_bytes(served.call(&path).await.into_body(), usize::MAX).await.unwrap();
+    let rows = Vec::from_iter(csv::Reader::from_reader(&text[..]).records().map(Result::unwrap));
+    let units = rows.iter().flat_map(|row| [&row[7], &row[8]]).map(|it| it.parse::<u64>().unwrap());
+    assert_eq!(units.sum::<u64>(), spent);
+    assert_eq!(&rows[0][10], "a;'=1+1;'\t'@b\r'\n'-c;'\"=d");
+}

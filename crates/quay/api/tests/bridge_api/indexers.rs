@@ -464,3 +464,40 @@ async fn a_node_that_trickles_old_blocks_doesnt_keep_a_gap_open_and_webhooks_wai
     let _relay = rig.start(&[&pruned[..], &slow].concat(), &whole);
     rig.ends_whole().await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replay_with_any_timestamp_is_refused_without_a_panic() {
+    let mut rig = Rig::new(Engine::Sqlite).await;
+    let _relay = rig.start(&[serve(rig.served.router.clone())], &[]);
+    until("the relay", async || rig.get("/health").await.1.is_object()).await;
+    for timestamp in [i64::MIN, -1, 0, i64::MAX] {
+        let url = format!("{}/v1/webhooks/shop/replay", rig.url);
+        let call = tls::client().build().unwrap().post(url).header("webhook-timestamp", timestamp);
+        let call = call.header("webhook-id", "a").header("webhook-signature", "v1,a");
+        assert_eq!(call.send().await.unwrap().status(), 401, "{timestamp}");
+    }
+}
+
+#[tokio::test]
+async fn a_failure_names_its_node_without_the_password_in_its_url() {
+    let down = serve(Router::new().fallback(async || StatusCode::BAD_GATEWAY));
+    let options = quay_client::Options { timeout: Duration::from_secs(2), ..<_>::default() };
+    let (network, url) =
+        (Served::new().replica.network().clone(), down.replace("//", "//shop:hunter2@"));
+    let client = Client::with_options(network, [url], options).unwrap();
+    let reason = client.history_after("0-0".into()).await.unwrap_err().to_string();
+    assert!(reason.contains(&down) && !reason.contains("hunter2"), "{reason}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_commit_that_is_never_answered_is_given_up_and_made_again() {
+    let (served, database) = (Served::new(), Database::new(Engine::Postgres));
+    let loses_a_commit = Arc::<std::sync::atomic::AtomicBool>::default();
+    let url = database.behind_a_proxy(loses_a_commit.clone()).await;
+    let index = indexer::Index::connect(&url, served.replica.network().id).await.unwrap();
+    loses_a_commit.store(true, std::sync::atomic::Ordering::Relaxed);
+    let write = || tokio::time::timeout(Duration::from_secs(60), index.copy(1..=5, Vec::new()));
+    assert!(write().await.expect("it waits for ever").is_err());
+    until("the next write", async || write().await.unwrap().is_ok()).await;
+    assert_eq!(index.coverage().await.unwrap().height, 5);
+}

@@ -26,27 +26,32 @@ impl Index {
         transactions: &[Transaction],
         state: &State,
     ) -> Result<(), Error> {
-        let mut entries = Vec::new();
-        for (number, transaction) in (FIRST_NUMBER..).zip(transactions) {
-            let record = if let Some(claim) = challenged_by(transaction) {
-                self.claim(claim).await?.map(|Claim { operator, lot, .. }| {
-                    let txid = transaction.compute_txid();
-                    Record::Challenge(Challenge { txid, claim, operator, lot, mined_height })
-                })
-            } else if let Some(claim) = false_claim(transaction, state) {
-                self.claim(claim.txid).await?.is_none().then_some(Record::Claim(claim))
-            } else {
-                None
-            };
-            let position = Position::new(burial.position.height(), number);
-            entries.extend(record.map(|record| Entry::new(position, burial.time_ms, None, record)));
-        }
-        if !entries.is_empty() {
-            let mut write = self.begin().await?;
-            insert_entries(&mut write, &entries, Repeats::Skipped).await?;
-            write.commit().await?;
-        }
-        Ok(())
+        self.in_time(transactions.len(), async {
+            let mut entries = Vec::new();
+            for (number, transaction) in (FIRST_NUMBER..).zip(transactions) {
+                let record = if let Some(claim) = challenged_by(transaction) {
+                    self.claim(claim).await?.map(|Claim { operator, lot, .. }| {
+                        let txid = transaction.compute_txid();
+                        Record::Challenge(Challenge { txid, claim, operator, lot, mined_height })
+                    })
+                } else if let Some(claim) = false_claim(transaction, state) {
+                    self.claim(claim.txid).await?.is_none().then_some(Record::Claim(claim))
+                } else {
+                    None
+                };
+                let position = Position::new(burial.position.height(), number);
+                entries.extend(
+                    record.map(|record| Entry::new(position, burial.time_ms, None, record)),
+                );
+            }
+            if !entries.is_empty() {
+                let mut write = self.begin().await?;
+                insert_entries(&mut write, &entries, Repeats::Skipped).await?;
+                write.commit().await?;
+            }
+            Ok(())
+        })
+        .await
     }
 
     async fn claim(&self, txid: Txid) -> Result<Option<Claim>, Error> {

@@ -151,13 +151,16 @@ impl Executed<'_> {
             let is_withdrawal =
                 matches!(request.action, Action::Bridge(BridgeAction::Withdraw { .. }));
             let Outcome::Accepted { number } = outcome else { return None };
-            Some((number.filter(|_| is_withdrawal)?, id))
+            Some((number.filter(|_| is_withdrawal)?, (id, request.fee.to_sat())))
         }));
         ids.into_iter().filter_map(move |id| {
             let (old, mut new) = (withdrawal(before, id), withdrawal(after, id)?);
             match &old {
                 Some(old) => (new != *old).then_some(())?,
-                None => new.request = requests.range(..=id.0).next_back().map(|(_, it)| *it),
+                None => {
+                    new.request = requests.range(..=id.0).next_back().map(|(_, it)| it.0);
+                    new.request_fee = requests.get(&id.0).map(|(_, fee)| *fee);
+                }
             }
             Some((old.map(Record::Withdrawal), Record::Withdrawal(new)))
         })
@@ -382,6 +385,7 @@ fn withdrawal(state: &State, id: WithdrawalId) -> Option<Withdrawal> {
         amount: row.amount.to_sat(),
         fee: row.fee.to_sat(),
         request: None,
+        request_fee: None,
         state: step,
         txid: payout.map(|by| by.txid),
         txid_height: payout.map(|by| by.height.0),

@@ -21,6 +21,7 @@ impl Index {
     /// Checks some entries below `place`, or the newest, and gives them back any terms that they have
     /// lost. Returns where to go on, unless it has reached the oldest.
     pub async fn scrub(&self, place: Option<Position>) -> Result<Option<Position>, Error> {
+        self.in_time(0, async {
         let (below, most) = (place.map_or(i64::MAX, |it| it.0), Next::ENTRIES_MAX);
         let mut read = self.readers.acquire().await?;
         let clause = format!("position < {below} ORDER BY position DESC LIMIT {most}");
@@ -44,6 +45,7 @@ impl Index {
             write.commit().await?;
         }
         Ok(next)
+        }).await
     }
 
     /// The entries that match the SQL `clause`, which must hold nothing of a caller's but numbers.

@@ -36,30 +36,40 @@ pub struct Portion {
 impl Index {
     /// A reader's place, and what follows it. A new reader starts at the beginning.
     pub async fn next_for(&self, reader: &str) -> Result<(Position, Next), Error> {
-        let place = query_scalar("SELECT position FROM readers WHERE name = $1").bind(reader);
-        let place = Position(place.fetch_optional(&self.readers).await?.unwrap_or_default());
-        Ok((place, self.next_after(place).await?.0))
+        self.in_time(0, async {
+            let place = query_scalar("SELECT position FROM readers WHERE name = $1").bind(reader);
+            let place = Position(place.fetch_optional(&self.readers).await?.unwrap_or_default());
+            Ok((place, self.next_after(place).await?.0))
+        })
+        .await
     }
 
     /// Moves a reader on to the entry at `to`, unless it has been moved from `from` meanwhile.
     pub async fn advance(&self, reader: &str, from: Position, to: Position) -> Result<(), Error> {
-        let mut write = self.begin().await?;
-        query(MOVE).bind(reader).bind(to.0).bind(from.0).execute(&mut *write).await?;
-        Ok(write.commit().await?)
+        self.in_time(0, async {
+            let mut write = self.begin().await?;
+            query(MOVE).bind(reader).bind(to.0).bind(from.0).execute(&mut *write).await?;
+            Ok(write.commit().await?)
+        })
+        .await
     }
 
     /// Moves a reader past a gap, if that is still one. It comes back if the gap is ever filled.
     pub async fn step_over(&self, reader: &str, from: Position, gap: Gap) -> Result<(), Error> {
-        let mut write = self.begin().await?;
-        if coverage(&mut write).await?.gaps.contains(&gap) {
-            let end = *Position::of_blocks(gap.first_height..=gap.last_height).end();
-            query(MOVE).bind(reader).bind(end.0).bind(from.0).execute(&mut *write).await?;
-        }
-        Ok(write.commit().await?)
+        self.in_time(0, async {
+            let mut write = self.begin().await?;
+            if coverage(&mut write).await?.gaps.contains(&gap) {
+                let end = *Position::of_blocks(gap.first_height..=gap.last_height).end();
+                query(MOVE).bind(reader).bind(end.0).bind(from.0).execute(&mut *write).await?;
+            }
+            Ok(write.commit().await?)
+        })
+        .await
     }
 
     /// Has a reader go on from just after `place`, or from now if that is still to come.
     pub async fn replay(&self, reader: &str, place: Position) -> Result<(), Error> {
+        self.in_time(0, async {
         let mut write = self.begin().await?;
         let now = *Position::of_blocks(0..=coverage(&mut write).await?.height).end();
         let set = query(
@@ -67,13 +77,17 @@ impl Index {
         );
         set.bind(reader).bind(place.min(now).0).execute(&mut *write).await?;
         Ok(write.commit().await?)
+        }).await
     }
 
     /// The entries that follow `place`, unless it lacks the next block.
     pub async fn portion_after(&self, place: Position) -> Result<Option<Portion>, Error> {
-        let (next, reached) = self.next_after(place).await?;
-        let entries = if let Next::Entries(entries) = next { entries } else { Vec::new() };
-        Ok((reached > place).then_some(Portion { entries, reached }))
+        self.in_time(0, async {
+            let (next, reached) = self.next_after(place).await?;
+            let entries = if let Next::Entries(entries) = next { entries } else { Vec::new() };
+            Ok((reached > place).then_some(Portion { entries, reached }))
+        })
+        .await
     }
 
     /// What follows `place`, and the position up to which it looked.

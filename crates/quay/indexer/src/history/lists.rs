@@ -80,6 +80,7 @@ pub struct Page {
 impl Index {
     /// The things that any of `terms` leads to, in the order in which each came to have its term.
     pub async fn page(&self, terms: &[Term], paging: Paging) -> Result<Page, Error> {
+        self.in_time(0, async {
         let read = &mut *self.readers.acquire().await?;
         let coverage = coverage(read).await?;
         let clause = paging.clause(1..=coverage.height);
@@ -99,18 +100,26 @@ impl Index {
             |it: &&Entry| it.record.terms().iter().flatten().any(|it| terms.contains(it));
         let is_listed = |entry: &Entry, all: &[Entry]| all.iter().find(has_term) == Some(entry);
         paging.page((self, read), coverage, positions, is_listed).await
+        }).await
     }
 
     /// The things that a block of Quay changed.
     pub async fn block_page(&self, height: u64, paging: Paging) -> Result<Page, Error> {
-        let read = &mut *self.readers.acquire().await?;
-        let (coverage, own) = (coverage(read).await?, Position::new(height, 0).0);
-        let clause = paging.clause(height..=height.min(coverage.height));
-        let select = format!("SELECT position FROM entries WHERE position > {own} AND {clause}");
-        let positions = scalars(read, select).await?;
-        let block = entries_at((self, read), [own]).await?;
-        let subject = block.first().map(|entry| Item::of(entry.position, &block));
-        Ok(Page { subject, ..paging.page((self, read), coverage, positions, |_, _| true).await? })
+        self.in_time(0, async {
+            let read = &mut *self.readers.acquire().await?;
+            let (coverage, own) = (coverage(read).await?, Position::new(height, 0).0);
+            let clause = paging.clause(height..=height.min(coverage.height));
+            let select =
+                format!("SELECT position FROM entries WHERE position > {own} AND {clause}");
+            let positions = scalars(read, select).await?;
+            let block = entries_at((self, read), [own]).await?;
+            let subject = block.first().map(|entry| Item::of(entry.position, &block));
+            Ok(Page {
+                subject,
+                ..paging.page((self, read), coverage, positions, |_, _| true).await?
+            })
+        })
+        .await
     }
 
     /// The first thing that `term` leads to.

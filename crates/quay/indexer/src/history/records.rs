@@ -119,6 +119,8 @@ pub struct Withdrawal {
     /// The request that made it.
     #[schema(value_type = Option<Hex32>, required)]
     pub request: Option<RequestId>,
+    /// Quay's fee for that request. Of a request's parts only the first has it.
+    pub request_fee: Option<u64>,
     pub state: WithdrawalStep,
     /// Its payout, while one is mined.
     #[schema(value_type = Option<Hex32>, required)]
@@ -319,10 +321,19 @@ impl Record {
                 it.address.clone_from(&old.address);
             }
             (Self::Withdrawal(it), Self::Withdrawal(old)) => {
-                it.request = it.request.or(old.request)
+                it.request = it.request.or(old.request);
+                it.request_fee = it.request_fee.or(old.request_fee);
             }
             (Self::Claim(it), Self::Claim(old)) => it.value = it.value.or(old.value),
             _ => {}
         }
+    }
+}
+
+impl Withdrawal {
+    /// What its account pays besides its amount. A reclaim gives the operator's fee back.
+    pub fn cost(&self) -> u64 {
+        let operators_fee = if self.state == WithdrawalStep::Reclaimed { 0 } else { self.fee };
+        operators_fee.saturating_add(self.request_fee.unwrap_or(0))
     }
 }

@@ -86,26 +86,30 @@ impl Index {
         until_ms: u64,
         most: usize,
     ) -> Result<Vec<Bucket>, Error> {
-        let rows = query_as(
-            "SELECT start_ms, body FROM stats WHERE period_ms = $1 AND start_ms <= $2 \
+        self.in_time(0, async {
+            let rows = query_as(
+                "SELECT start_ms, body FROM stats WHERE period_ms = $1 AND start_ms <= $2 \
              ORDER BY start_ms DESC LIMIT $3",
-        );
-        let rows = rows.bind(period as i64).bind(signed(until_ms)).bind(most as i64);
-        let bucket = |(start_ms, body): (i64, Vec<u8>)| {
-            let Totals { deposits, withdrawals, transfers, refunds, reclaims } =
-                unseal((period as i64, start_ms), &body).ok_or(Error::DamagedTotals(start_ms))?;
-            let [deposits, withdrawals, transfers] =
-                [deposits, withdrawals, transfers].map(Sums::flow);
-            Ok(Bucket {
-                start_ms: start_ms as u64,
-                deposits,
-                withdrawals,
-                transfers,
-                refunds,
-                reclaims,
-            })
-        };
-        rows.fetch_all(&self.readers).await?.into_iter().rev().map(bucket).collect()
+            );
+            let rows = rows.bind(period as i64).bind(signed(until_ms)).bind(most as i64);
+            let bucket = |(start_ms, body): (i64, Vec<u8>)| {
+                let Totals { deposits, withdrawals, transfers, refunds, reclaims } =
+                    unseal((period as i64, start_ms), &body)
+                        .ok_or(Error::DamagedTotals(start_ms))?;
+                let [deposits, withdrawals, transfers] =
+                    [deposits, withdrawals, transfers].map(Sums::flow);
+                Ok(Bucket {
+                    start_ms: start_ms as u64,
+                    deposits,
+                    withdrawals,
+                    transfers,
+                    refunds,
+                    reclaims,
+                })
+            };
+            rows.fetch_all(&self.readers).await?.into_iter().rev().map(bucket).collect()
+        })
+        .await
     }
 }
 

@@ -14,16 +14,19 @@ use crate::{Error, Index};
 impl Index {
     /// Stores what these blocks did, and the crossings that they finished.
     pub async fn record(&self, batch: Batch) -> Result<(), Error> {
-        self.repair(&batch.entries).await?;
-        let mut write = self.begin().await?;
-        if let Some(body) = batch.body {
-            store_body(&mut write, &batch.heights, body).await?;
-        }
-        if !batch.leaves.is_empty() {
-            store_leaves(&mut write, &batch.before, &batch.leaves, &batch.after).await?;
-        }
-        store_blocks(&mut write, batch.heights, batch.entries).await?;
-        Ok(write.commit().await?)
+        self.in_time(batch.entries.len(), async {
+            self.repair(&batch.entries).await?;
+            let mut write = self.begin().await?;
+            if let Some(body) = batch.body {
+                store_body(&mut write, &batch.heights, body).await?;
+            }
+            if !batch.leaves.is_empty() {
+                store_leaves(&mut write, &batch.before, &batch.leaves, &batch.after).await?;
+            }
+            store_blocks(&mut write, batch.heights, batch.entries).await?;
+            Ok(write.commit().await?)
+        })
+        .await
     }
 
     /// Stores another indexer's entries for these blocks, on its word.
@@ -32,10 +35,13 @@ impl Index {
         heights: RangeInclusive<u64>,
         entries: Vec<Entry>,
     ) -> Result<(), Error> {
-        self.repair(&entries).await?;
-        let mut write = self.begin().await?;
-        store_blocks(&mut write, heights, entries).await?;
-        Ok(write.commit().await?)
+        self.in_time(entries.len(), async {
+            self.repair(&entries).await?;
+            let mut write = self.begin().await?;
+            store_blocks(&mut write, heights, entries).await?;
+            Ok(write.commit().await?)
+        })
+        .await
     }
 
     /// Notes a gap if it lacks blocks up to `height`, since the next that it is given will be above that.
@@ -45,7 +51,7 @@ impl Index {
 
     /// Which blocks it has. What is read afterwards has at least those.
     pub async fn coverage(&self) -> Result<Coverage, Error> {
-        coverage(&mut *self.readers.acquire().await?).await
+        self.in_time(0, async { coverage(&mut *self.readers.acquire().await?).await }).await
     }
 }
 

@@ -47,6 +47,8 @@ struct OverviewCache {
     claims: Claims,
     turns: Turns,
     samples: VecDeque<Sample>,
+    /// A state that waits to be counted until the Keelchain node has its tip.
+    uncounted: Option<State>,
     counted_height: Gauge,
     minted: Gauge,
     buried: Gauge,
@@ -72,6 +74,7 @@ pub fn start(
         claims: Claims::default(),
         turns: Turns::default(),
         samples: VecDeque::new(),
+        uncounted: None,
     };
     let work = async move {
         loop {
@@ -160,8 +163,16 @@ impl OverviewCache {
         }
         let height = state.keelchain().tip.height;
         if self.samples.back().is_none_or(|last| last.height < height) {
-            let sample = Sample::take(state, &self.keelchain).await?;
-            self.counted_height.set(height.0.into());
+            let state = self.uncounted.take().unwrap_or_else(|| state.clone());
+            // A node that is a little late shows the newest lots as not yet buried. Any more than
+            // that, and Quay may have imagined its tip, which the count must show.
+            let late_blocks = state.tip().0.saturating_sub(self.keelchain.tip().await?.height);
+            if (1..u32::from(state.params().burial_blocks)).contains(&late_blocks) {
+                self.uncounted = Some(state);
+                return Ok(());
+            }
+            let sample = Sample::take(&state, &self.keelchain).await?;
+            self.counted_height.set(sample.height.0.into());
             self.minted.set(sample.minted.to_sat().cast_signed());
             self.buried.set(sample.buried.to_sat().cast_signed());
             push_bounded(&mut self.samples, sample, SAMPLES_KEPT);

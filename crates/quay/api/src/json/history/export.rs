@@ -43,7 +43,9 @@ pub(super) struct Export {
 /// An account's history as CSV, oldest first.
 ///
 /// Amounts are in units. `amount` is what `to` gets, and `fee` is what the account pays or is
-/// charged on top. A memo that a spreadsheet would run as a formula has a `'` put before it.
+/// charged on top. For a withdrawal that is Quay's fee and, unless it was reclaimed, its operator's.
+/// A memo that a spreadsheet would run as a formula has a `'` put before it, and so has such a piece
+/// after a semicolon, tab or line break.
 #[utoipa::path(
     get,
     path = "/v1/history/account/{id}/csv",
@@ -122,7 +124,7 @@ fn rows(items: &[Item]) -> csv::Result<Vec<u8>> {
                 it.account,
                 &it.address,
                 it.amount,
-                it.fee,
+                it.cost(),
                 it.txid,
                 none,
             )),
@@ -144,9 +146,12 @@ fn rows(items: &[Item]) -> csv::Result<Vec<u8>> {
     out.into_inner().map_err(|error| error.into_error().into())
 }
 
-/// Escapes a memo, which a stranger chose, so that a spreadsheet won't run it as a formula. One
-/// that begins with `'` gets another, so that dropping the first always restores it.
+/// Escapes a memo, which a stranger chose, so that a spreadsheet won't run it as a formula. Some split
+/// it at semicolons, tabs and line breaks, so each piece is escaped. One that begins with `'` gets
+/// another, so that dropping the first of each piece always restores it.
 fn as_text(memo: &str) -> String {
-    let is_risky = memo.starts_with(|it: char| "=+-@'".contains(it) || it.is_whitespace());
-    if is_risky { format!("'{memo}") } else { memo.to_owned() }
+    let is_risky = |it: char| "=+-@'\"".contains(it) || it.is_whitespace();
+    let escape =
+        |piece: &str| format!("{}{piece}", if piece.starts_with(is_risky) { "'" } else { "" });
+    memo.split_inclusive([';', '\t', '\r', '\n']).map(escape).collect()
 }

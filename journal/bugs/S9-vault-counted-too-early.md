@@ -1,0 +1,23 @@
+# S9: A Keelchain node that is one block late makes a relay report a short vault for a whole block
+
+Status: fixed
+Tests: `the_vault_is_counted_only_once_the_keelchain_node_has_quays_tip`
+
+## How it showed
+
+An independent review held back one block from a relay's Keelchain node. The relay showed the vault 20 coins short, and went on doing so after the block came.
+
+## Cause
+
+The relay counts once for each height, as soon as Quay has it. Lots that Quay had just minted were only 5 deep on the late node, and counted for nothing.
+
+## Fix
+
+The relay keeps that state, and counts it once its node has reached the same height. It doesn't wait for a node that is 6 or more blocks behind, since a Quay that imagines its tip must not be able to put the count off.
+`ferry status` counts afresh each time it is run, and doesn't wait.
+
+## Cost
+
+A count comes as late as the node's block does.
+
+## Review
