@@ -18,6 +18,8 @@ Up to 128 MiB of commits stayed in SQLite's write-ahead log, and a stop didn't c
 The indexer moves the log into the file every second, and closes the database when it stops. A running database can still change under a plain copy, so
 [the guide](../../docs/guides/history.md#backups) now gives `VACUUM INTO`, and says how to restore. A restored index catches up through the fix of [S3](S3-indexer-loses-its-replica.md).
 
+Both reviews' experiments were run again. Every copy had all entries, and the restored indexer listed its payment.
+
 ## Cost
 
 Under load a page is copied once a second, and not once for each 128 MiB. The effect on speed was not measured.

@@ -18,6 +18,8 @@ and the Rust and TypeScript clients check them as they do any header. A finished
 
 Once that header's committee has retired, no proof exists: nobody has the hashes that lead to a newer one. The crossing is then served only without `proof=true`.
 
+The review's experiment was run again, and the indexer still listed its five withdrawals.
+
 ## Cost
 
 One more field in the answer to a search, and at most one small write a second.

@@ -19,6 +19,8 @@ It writes a damaged entry again from the sources that fill a gap, and raises `in
 
 A damaged row of the inverted index is [N13](N13-damaged-term-hides-a-payment.md).
 
+The review's experiment was run again, and the indexer mended the entry and listed the true amount.
+
 ## Cost
 
 Eight bytes a row, a hash for each row that is read, and the constant check. An index of an earlier build must be rebuilt.

@@ -20,6 +20,8 @@ A call first takes one of its caller's 8 places, and keeps its places until the 
 
 The reply to a scan still grows with the outputs that its scripts have. Each of those was paid for on Keelchain.
 
+The review's calls were made again. Each was refused, and the node didn't grow.
+
 ## Cost
 
 A client of `/keelchain` must give parameters by position, and fetch transactions one at a time. Ours did both already.

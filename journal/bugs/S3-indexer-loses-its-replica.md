@@ -22,6 +22,8 @@ The database holds its own copy of Quay: a checkpoint, and each later block, wri
 
 The copy is checked against its certificates as a stranger's would be. If it is damaged too, the indexer falls back on a snapshot.
 
+The review's two outages were run again, on PostgreSQL and on SQLite. Both payments were listed, with no gap.
+
 ## Cost
 
 Each block is written to the database as well as to the replica. So is the state, once for each 32 MiB of blocks or its own size, whichever is more.
