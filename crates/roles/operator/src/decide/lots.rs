@@ -18,6 +18,10 @@ const CLAIM_VBYTES: u64 = 1_500;
 /// A claim ties up all of its receipts until it is buried, so its lot should be worth at least the
 /// credit divided by this.
 const CREDIT_PER_LOT_MAX: u64 = 8;
+/// An operator needs repaying once its wallet is under this many times its credit.
+const WALLET_PER_CREDIT_MIN: u64 = 8;
+/// No merit then puts a lot before one that is over this many times as large.
+const LOT_PER_PREFERRED_LOT_MAX: u64 = 4;
 /// With few coins and nothing better to claim, an operator accepts a lot worth only this many times
 /// its fees.
 const LOT_PER_FEE_IN_NEED: u64 = 100;
@@ -138,7 +142,12 @@ pub(super) fn choose<'a>(turn: &DecisionTurn<'a>, reach: Amount) -> Option<Choic
         })
     };
     let mut choices: Vec<_> = state.lots.iter().filter_map(|(_, lot)| judge(lot)).collect();
-    let best = first_takeable(turn, &mut choices)?;
+    let mut best = first_takeable(turn, &mut choices)?;
+    while needs_repaying(turn)
+        && let Some(larger) = first_much_larger(turn, &choices, best, reach)
+    {
+        best = larger;
+    }
     // While saving up for a large stuck lot, claim smaller stuck lots: they must be claimed too,
     // and crowd out no other claim. Take one at a time, so that the credit comes together again
     // between them.
@@ -147,6 +156,27 @@ pub(super) fn choose<'a>(turn: &DecisionTurn<'a>, reach: Amount) -> Option<Choic
         return first_takeable(turn, &mut choices).or(Some(best));
     }
     Some(best)
+}
+
+fn needs_repaying(turn: &DecisionTurn) -> bool {
+    let receipts = turn.observation.state.receipts_of(turn.keys.id);
+    let credit: Amount = receipts.map(|(_, it)| it.credit).sum();
+    turn.is_short_of_coins() || turn.wallet.balance() / WALLET_PER_CREDIT_MIN < credit
+}
+
+/// The best of the lots that `reach` pays for, and that dwarf `chosen`. A claim ties up its receipts
+/// for as long whatever its lot, and anyone can keep making small lots that are stuck or prompt.
+fn first_much_larger<'a>(
+    turn: &DecisionTurn,
+    choices: &[Choice<'a>],
+    chosen: Choice,
+    reach: Amount,
+) -> Option<Choice<'a>> {
+    let is_larger = |it: &&Choice| {
+        it.cost <= reach
+            && it.lot.output.value / LOT_PER_PREFERRED_LOT_MAX > chosen.lot.output.value
+    };
+    first_takeable(turn, &mut Vec::from_iter(choices.iter().filter(is_larger).copied()))
 }
 
 fn first_takeable<'a>(turn: &DecisionTurn, choices: &mut [Choice<'a>]) -> Option<Choice<'a>> {
