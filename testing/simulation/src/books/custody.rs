@@ -3,7 +3,7 @@
 
 use bitcoin::{Amount, Script, TxOut, Txid};
 use keelchain::Verified;
-use params::{fee_at, scale};
+use params::{KeelHeight, fee_at, scale};
 use quay_state::bridge::Member;
 use tx_graph::{ClaimTag, Claimant, OperatorId, output::anchor};
 
@@ -24,6 +24,14 @@ const BELIEVED_TIMES: u64 = 20;
 const BELIEVED_STEP: u64 = 4;
 /// It bids a tenth more.
 const BID_PERCENT: u64 = 110;
+/// It lets a Payout that blocks keep leaving out pay this, the default ceiling,
+const PAYOUT_FEE_MAX: Amount = Amount::ONE_BTC;
+/// once a withdrawal in it has waited this long,
+const CEILING_AGE_BLOCKS: u32 = 10;
+/// and this many times less for each block before.
+const CLIMB_STEP: u64 = 4;
+/// Its batch must have missed this many blocks.
+const MISSED_BLOCKS_MIN: u32 = 2;
 
 /// Each of a buried Sweep's lots has a valid graph on Quay, which a cheat can't get around.
 pub(super) fn check_lots(stage: &SimulationStage, sweep: Txid) -> Result<(), Violation> {
@@ -116,8 +124,9 @@ fn forced_bump(stage: &SimulationStage, it: &Verified) -> Option<Amount> {
     Some((*lot / BUMP_PART).max(BUMP_MAX))
 }
 
-/// If this is the operator's Payout to users, the most that the market has asked of it. Promise 3
-/// has no price limit, but nothing excuses a multiple of such a rate, or believing it early.
+/// If this is the operator's Payout to users, the most that the market has asked of it, or that its
+/// users' wait allows. Promise 3 has no price limit, but nothing excuses a multiple of such a rate,
+/// or believing it early.
 fn forced_fee(stage: &SimulationStage, id: OperatorId, it: &Verified) -> Option<Amount> {
     let state = stage.quay.state();
     let (batch, payer) = state.batches.iter().find_map(|(number, batch)| {
@@ -130,5 +139,12 @@ fn forced_fee(stage: &SimulationStage, id: OperatorId, it: &Verified) -> Option<
         scale(state.params().normal_fee_rate, percent).min(*going)
     });
     let vbytes = state.attempt_draft(batch, payer).ok()?.vbytes();
-    Some(fee_at(scale(believed.max()?, BID_PERCENT), vbytes))
+    let asked = believed.max().map(|rate| fee_at(scale(rate, BID_PERCENT), vbytes));
+    let bid_at = KeelHeight(stage.keel.tip().0 - 1);
+    let rows = batch.withdrawals.iter().filter_map(|id| state.withdrawals.get(id));
+    let since = rows.map(|it| it.requested).fold(batch.made, KeelHeight::min);
+    let rung =
+        PAYOUT_FEE_MAX / CLIMB_STEP.pow(CEILING_AGE_BLOCKS.saturating_sub(bid_at.since(since)));
+    let climbed = (rung * BID_PERCENT / 100).min(PAYOUT_FEE_MAX);
+    asked.max((bid_at.since(batch.made) >= MISSED_BLOCKS_MIN).then_some(climbed))
 }

@@ -23,6 +23,16 @@ const LADDER: Ladder = Ladder { calm_blocks: 1, step_percent: 200, steps_max: 5 
 /// The ladder's highest usable rung, in percent of the normal rate. It equals the top rung when
 /// fees are ten times normal.
 const CEILING_PERCENT: u64 = 32_000;
+/// A bribe can keep out the ladder's top rung, and shows in no going rate. So a second ladder hangs
+/// from the operator's own ceiling, which it reaches after this many missed blocks. A batch may be
+/// another's for one block first, so that bid is still in time.
+const MISSES_TO_CEILING: u32 = Params::PAYOUT_BLOCKS as u32 - 2;
+/// Each of that ladder's rungs is this many times the last. By default it passes the first ladder
+/// after 6 missed blocks.
+const CLIMB_STEP: u64 = 4;
+/// A batch that has missed this many blocks is being kept out, so it skips to the rung from which it
+/// reaches the ceiling within its users' 2 hours.
+const MISSES_TO_HURRY: u32 = 2;
 /// A batch this old is late, however recently this operator started or a reorg reopened it.
 const LATE_BLOCKS: u32 = Params::PAYOUT_BLOCKS as u32 / 3;
 
@@ -36,6 +46,13 @@ pub(super) struct Contest {
     /// Blocks since this operator first saw the baton unspent. A reorg or a restart sets this back
     /// to 0.
     pub(super) open_blocks: u32,
+    /// The blocks that left the baton unspent, though a good enough spend of it was sent. Blocks in
+    /// which the operator or Quay was away don't count, since a higher fee wouldn't have helped.
+    pub(super) missed_blocks: u32,
+    /// The age of the batch's oldest withdrawal that can still be paid within its 2 hours.
+    pub(super) in_time_age_blocks: Option<u32>,
+    /// The operator's own ceiling, as a rate for this batch's Payout.
+    pub(super) most: FeeRate,
     /// What spends the baton in the mempool.
     pub(super) rival: Option<(Rival, Role)>,
     /// What miners have lately been paid to leave out this operator's Payouts, in percent of the
@@ -83,9 +100,10 @@ impl Contest {
         rival.mining_rate() >= wanted
     }
 
-    /// The bid for a Payout of `vbytes`, which never passes `most`, the operator's own ceiling.
+    /// The bid for a Payout of `vbytes`, which never passes the operator's own ceiling.
     /// `None` if that can't get into the mempool, since an offer would only tie up coins.
-    pub(super) fn bid(&self, vbytes: u64, most: FeeRate) -> Option<Bid> {
+    pub(super) fn bid(&self, vbytes: u64) -> Option<Bid> {
+        let most = self.most;
         let least = match self.rival {
             None => FeeRate::ZERO,
             // Replacing its own Payout. If a bribe makes the miner count that for less than it
@@ -110,11 +128,24 @@ impl Contest {
         scale(self.market.normal, CEILING_PERCENT)
     }
 
-    /// The rate that a Payout must pay now: the highest rung that the batch has reached and that is
+    /// The rate that a Payout must pay now.
+    fn needed(&self) -> FeeRate {
+        self.by_market().max(self.by_misses())
+    }
+
+    /// The rung of the ladder that hangs from the operator's own ceiling.
+    fn by_misses(&self) -> FeeRate {
+        let hurried = self.in_time_age_blocks.filter(|_| self.missed_blocks >= MISSES_TO_HURRY);
+        let rung = self.missed_blocks.max(hurried.unwrap_or(0).saturating_sub(1));
+        let share = CLIMB_STEP.pow(MISSES_TO_CEILING.saturating_sub(rung));
+        FeeRate::from_sat_per_kwu(self.most.to_sat_per_kwu() / share)
+    }
+
+    /// What the market asks: the highest rung that the batch has reached and that is
     /// within the ceiling, or else the going rate. A going rate far above normal comes from
     /// Challenges' stakes and other late Payouts, so multiplying it would feed on itself, and it
     /// already outbids the middle of the next block.
-    fn needed(&self) -> FeeRate {
+    fn by_market(&self) -> FeeRate {
         let top = self.waited_blocks().min(LADDER.calm_blocks + LADDER.steps_max);
         let mut rungs = (0..=top).map(|blocks| LADDER.needed(self.going(), blocks));
         rungs.rfind(|rate| *rate <= self.ceiling()).unwrap_or(self.going())

@@ -14,9 +14,8 @@ enum Answer {
     Pay(Bid),
 }
 
-/// A contest, and the operator's ceiling.
 #[derive(Clone, Copy)]
-struct Case(Contest, FeeRate);
+struct Case(Contest);
 
 fn rate(units: u32) -> FeeRate {
     FeeRate::from_sat_per_vb_u32(units)
@@ -28,7 +27,16 @@ fn pay(least: u32, enough: u32, offer: u32) -> Answer {
 
 fn aged(age_blocks: u32, open_blocks: u32) -> Case {
     let market = Market { normal: rate(10), floor: rate(1), going: rate(100) };
-    Case(Contest { market, age_blocks, open_blocks, rival: None, bribe_percent: 0 }, rate(10_000))
+    Case(Contest {
+        market,
+        age_blocks,
+        open_blocks,
+        missed_blocks: 0,
+        in_time_age_blocks: None,
+        most: rate(10_000),
+        rival: None,
+        bribe_percent: 0,
+    })
 }
 
 fn waited(blocks: u32) -> Case {
@@ -52,25 +60,29 @@ fn own(signed_at: u32, funds_others: bool) -> Role {
 impl Case {
     fn market(self, floor: u32, going: u32) -> Self {
         let market = Market { floor: rate(floor), going: rate(going), ..self.0.market };
-        Self(Contest { market, ..self.0 }, self.1)
+        Self(Contest { market, ..self.0 })
     }
 
     fn against(self, role: Role, rival: Rival) -> Self {
-        Self(Contest { rival: Some((rival, role)), ..self.0 }, self.1)
+        Self(Contest { rival: Some((rival, role)), ..self.0 })
     }
 
     fn bribed(self, bribe_percent: u64) -> Self {
-        Self(Contest { bribe_percent, ..self.0 }, self.1)
+        Self(Contest { bribe_percent, ..self.0 })
     }
 
     fn at_most(self, most: u32) -> Self {
-        Self(self.0, rate(most))
+        Self(Contest { most: rate(most), ..self.0 })
+    }
+
+    fn missed(self, missed_blocks: u32, in_time_age_blocks: Option<u32>) -> Self {
+        Self(Contest { missed_blocks, in_time_age_blocks, ..self.0 }).at_most(102_400)
     }
 
     fn answer(self) -> Answer {
         match self.0.is_attended() {
             true => Answer::Leave,
-            false => self.0.bid(VBYTES, self.1).map_or(Answer::Pass, Answer::Pay),
+            false => self.0.bid(VBYTES).map_or(Answer::Pass, Answer::Pay),
         }
     }
 }
@@ -109,6 +121,13 @@ fn each_contest_gets_the_answer_in_the_table() {
         ("a bribe against its last",       waited(0).bribed(200),                                  pay(0, 300, 310)),
         ("its ceiling holds the ladder",   waited(2).at_most(150),                                 pay(0, 150, 150)),
         ("and a bribe",                    waited(0).bribed(200).at_most(150),                     pay(0, 150, 150)),
+        ("misses cost nothing at first",   waited(5).missed(5, Some(5)),                           pay(0, 1_600, 1_760)),
+        ("then climb past the ladder",     waited(8).missed(8, Some(8)),                           pay(0, 6_400, 7_040)),
+        ("to its ceiling",                 waited(10).missed(10, Some(11)),                        pay(0, 102_400, 102_400)),
+        ("whoever's spend is passed over", waited(8).missed(8, None).against(Other, paying(3_520)), pay(3_522, 6_400, 7_040)),
+        ("a near deadline hurries it",     waited(2).missed(2, Some(11)),                          pay(0, 102_400, 102_400)),
+        ("but not after one miss",         waited(1).missed(1, Some(11)),                          pay(0, 100, 110)),
+        ("nor does an outage",             waited(11).missed(0, Some(11)),                         pay(0, 3_200, 3_520)),
         ("a pin over its ceiling",         waited(0).against(Other, pin).at_most(256),             Pass),
         ("a floor over its ceiling",       waited(0).market(151, 151).at_most(150),                Pass),
     ];
