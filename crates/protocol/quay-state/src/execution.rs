@@ -45,7 +45,7 @@ pub struct Effects {
 pub struct Execution {
     state: State,
     slot: Slot,
-    /// Whether the facts brought a Keelchain block.
+    /// Whether the facts brought a Keelchain block, or the last part of one.
     new_tip: bool,
     fee_account: AccountId,
     room_bytes: usize,

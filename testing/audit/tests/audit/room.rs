@@ -16,7 +16,7 @@ fn no_room() -> Outcome {
 fn crowded() -> Story {
     let mut world = recorded(|settings| settings.batch_max = coins(5));
     let (network, script) = (world.genesis.network(), world.user_script());
-    let requests = [55, 10, 1].map(|amount| {
+    let requests = [25, 10, 1].map(|amount| {
         let (script, nonce) = (script.clone(), Nonce(1_000 + amount));
         let action = BridgeAction::Withdraw { script, amount: coins(amount), fee_max: coins(1) };
         By::User.key().sign(network.id, nonce, network.fee, action.into())

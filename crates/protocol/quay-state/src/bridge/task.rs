@@ -18,4 +18,5 @@ pub enum Task {
     PlanMigrations,
     PlanSweeps,
     ForgetFinished,
+    NotePace,
 }

@@ -122,7 +122,7 @@ fn the_room_that_an_early_batch_left_unused_is_not_promised_to_later_withdrawals
     let mut world = idle();
     trickle(&mut world, 2);
     let (settings, backlog) = (world.state.settings(), world.state.waiting());
-    assert_eq!(backlog.withdrawal_room(settings), settings.batch_max * (6 * ROUND as u64 - 2));
+    assert_eq!(backlog.withdrawal_room(settings), settings.batch_max * (3 * ROUND as u64 - 2));
 }
 
 #[test]

@@ -12,13 +12,13 @@ const QUOTE: &str =
 #[tokio::test]
 async fn a_full_backlog_shows_beforehand_and_so_does_a_bridge_on_which_nobody_pays() {
     let mut served = Served::of(World::with(|settings| settings.batch_max = coins(5)));
-    assert_eq!(served.get("limits").await["withdrawal_room"], coins(60).to_sat());
+    assert_eq!(served.get("limits").await["withdrawal_room"], coins(30).to_sat());
     assert_eq!(served.get(QUOTE).await["operators_paying"], true);
 
-    served.world.withdraw(coins(60));
+    served.world.withdraw(coins(30));
     let limits = served.get("limits").await;
     assert_eq!(limits["withdrawal_room"], 0);
-    assert_eq!(limits["withdrawal_max"], coins(60).to_sat());
+    assert_eq!(limits["withdrawal_max"], coins(30).to_sat());
     let (parts, body) = served.call(QUOTE).await.into_parts();
     let problem = to_bytes(body, usize::MAX).await.unwrap();
     assert_eq!(parts.status, StatusCode::UNPROCESSABLE_ENTITY);
@@ -63,8 +63,8 @@ async fn one_crossing_that_nobody_serves_shows_in_the_quotes_until_the_next_is_s
 async fn a_queue_lengthens_the_expected_wait() {
     let mut served = Served::of(World::with(|settings| settings.batch_max = coins(5)));
     assert_eq!(served.get(QUOTE).await["expected_blocks"], 1);
-    served.world.withdraw(coins(40));
-    assert_eq!(served.get(QUOTE).await["expected_blocks"], 5);
+    served.world.withdraw(coins(20));
+    assert_eq!(served.get(QUOTE).await["expected_blocks"], 3);
 }
 
 #[tokio::test]

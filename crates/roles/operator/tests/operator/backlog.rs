@@ -49,7 +49,7 @@ fn under_thrice_what_the_lanes_carry_all_that_is_confirmed_is_paid_in_time_throu
     crew.world.reorg(Reorg { depth: 5, ..Reorg::default() });
     confirmed.extend(flood(&mut crew, 5, 3 * ROUND));
     let longest = longest_wait(&mut crew, &confirmed);
-    assert!(longest <= 12 && confirmed.len() >= 13 * ROUND, "{longest}, {}", confirmed.len());
+    assert!(longest <= 9 && confirmed.len() >= 12 * ROUND, "{longest}, {}", confirmed.len());
 }
 
 #[test]
@@ -59,6 +59,27 @@ fn with_one_operator_left_quay_confirms_less_and_that_is_paid_in_time() {
     let confirmed = flood(&mut crew, 24, ROUND + 4);
     let longest = longest_wait(&mut crew, &confirmed);
     assert!(longest <= 12 && confirmed.len() >= 12 * ROUND, "{longest}, {}", confirmed.len());
+}
+
+/// The worst order: the last operator must redo five rounds of the others' before it starts on a
+/// full queue. Lanes that are redoing their batches must not pass for lanes that nobody pays.
+#[test]
+fn one_operator_pays_a_full_queue_in_time_behind_five_rounds_that_a_reorg_undid() {
+    for blocks_later in 0..6 {
+        let mut crew = rich();
+        let mut confirmed = flood(&mut crew, 10, 3 * ROUND);
+        confirmed.extend(std::iter::from_fn(|| ask_for(&mut crew, PART).ok()));
+        crew.keep_only(|id| id == 0);
+        crew.run(blocks_later);
+        crew.world.reorg(Reorg { depth: 5, ..Reorg::default() });
+        for _ in 0..8 {
+            confirmed.extend(flood(&mut crew, 1, 3 * ROUND));
+            assert!(crew.world.state.waiting().are_operators_paying());
+        }
+        let longest = longest_wait(&mut crew, &confirmed);
+        assert!(longest <= 12, "{longest}, with the reorg {blocks_later} blocks later");
+        println!("{longest}");
+    }
 }
 
 #[test]
@@ -73,9 +94,9 @@ fn slow_lanes_leave_time_for_a_reorg_too() {
 }
 
 #[test]
-fn a_burst_of_six_rounds_is_taken_and_the_next_withdrawal_costs_nothing_until_it_fits() {
+fn a_burst_of_three_rounds_is_taken_and_the_next_withdrawal_costs_nothing_until_it_fits() {
     let mut crew = rich();
-    let mut all: Vec<_> = (0..6 * ROUND).map(|_| ask_for(&mut crew, PART).unwrap()).collect();
+    let mut all: Vec<_> = (0..3 * ROUND).map(|_| ask_for(&mut crew, PART).unwrap()).collect();
     let balance = crew.world.balance(By::User);
     assert_eq!(room(&crew), Amount::ZERO);
     assert_eq!(ask_for(&mut crew, PART), Err(BridgeRefusal::NoRoom));
@@ -83,7 +104,7 @@ fn a_burst_of_six_rounds_is_taken_and_the_next_withdrawal_costs_nothing_until_it
     all.push(ask_for(&mut crew, coins(1)).expect("the last batch has room for it"));
     crew.run(2);
     all.push(ask_for(&mut crew, PART).unwrap());
-    assert!(longest_wait(&mut crew, &all) <= 7);
+    assert!(longest_wait(&mut crew, &all) <= 4);
 }
 
 #[test]
@@ -96,7 +117,7 @@ fn a_full_burst_behind_tiny_withdrawals_on_a_quiet_bridge_is_paid_in_time_throug
         crew.ticks(2);
     }
     all.extend((0..6 * ROUND).map_while(|_| ask_for(&mut crew, PART).ok()));
-    assert_eq!(all.len(), 40 + 6 * ROUND - ROUND.div_ceil(2));
+    assert_eq!(all.len(), 40 + 3 * ROUND - ROUND.div_ceil(2));
     crew.run(5);
     crew.world.reorg(Reorg { depth: 5, ..Reorg::default() });
     assert!(longest_wait(&mut crew, &all) <= 12);
@@ -117,7 +138,7 @@ fn with_no_operator_a_full_backlog_shuts_nobody_out_of_the_timeout_path() {
     let mut crew = rich();
     crew.keep_only(|_| false);
     let first = flood(&mut crew, 6, 6 * ROUND);
-    assert_eq!(first.len(), 6 * ROUND);
+    assert_eq!(first.len(), 3 * ROUND);
     assert!(!crew.world.state.waiting().are_operators_paying());
 
     // Voids free the lanes, and must not be taken for operators that have come back.
@@ -145,7 +166,7 @@ fn operators_that_return_bring_the_limit_back_and_are_not_blamed_for_their_absen
     (0..4).for_each(|id| crew.restart(id));
     crew.run(1);
     assert_eq!(ask_for(&mut crew, PART), Err(BridgeRefusal::NoRoom));
-    crew.run(3);
+    crew.run(6);
     ask_for(&mut crew, PART).unwrap();
 }
 

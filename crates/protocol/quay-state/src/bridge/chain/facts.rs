@@ -178,10 +178,13 @@ impl State {
 }
 
 impl Step<'_> {
-    /// Applies a block's facts to the state. Returns whether Keelchain's tip changed.
+    /// Applies a block's facts to the state. Returns whether they complete Quay's picture of a new
+    /// tip. Whatever is done once for each Keelchain block waits for that: partial facts leave out
+    /// the newest spends, and cheats can make any block's first facts partial.
     pub(crate) fn learn(&mut self, facts: &Facts) -> bool {
         let new_tip = facts.tip != self.keelchain().tip;
         let is_higher = facts.tip.height > self.tip();
+        let completes_tip = !facts.is_partial && (new_tip || self.has_partial_facts());
         self.read_deposits(facts.tip.height);
         self.keelchain.update(&(), |it| (it.tip, it.buried) = (facts.tip, facts.buried));
         if new_tip {
@@ -190,6 +193,7 @@ impl Step<'_> {
         if is_higher {
             self.set_stake_targets();
             self.age_traffic();
+            self.schedule(Task::NotePace);
         }
         let reached = facts.reached.unwrap_or_default().max(self.keelchain_height());
         match reached > self.tip() {
@@ -220,11 +224,11 @@ impl Step<'_> {
             self.judge(&facts.false_claims);
             facts.double_spenders.iter().for_each(|operator| self.bar(*operator));
         }
-        if is_higher {
+        if completes_tip && self.agenda.remove(&Task::NotePace).is_some() {
             self.note_pace();
             self.note_delays();
         }
-        new_tip
+        completes_tip
     }
 
     fn see_spend(&mut self, outpoint: OutPoint, new: Option<Mined>) {

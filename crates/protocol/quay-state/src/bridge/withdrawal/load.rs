@@ -3,7 +3,7 @@
 use bitcoin::{Amount, Script};
 
 use super::{
-    backlog::{PACE_BLOCKS, clearing_blocks},
+    backlog::{LONE_BLOCKS_A_ROUND, PACE_BLOCKS, clearing_blocks},
     rows::ESCAPE_LANE,
     traffic::BLOCKS_AVERAGED,
 };
@@ -38,12 +38,13 @@ impl State {
     pub(crate) fn count_backlog(&mut self) {
         let round = self.operators_lanes().count();
         let blocks = clearing_blocks(self.params());
-        let ceiling = round * usize::from(blocks);
-        let limit = self.pace.get(&()).unwrap_or(&LanePace::default()).limit(round, blocks.into());
+        let ceiling = round * usize::from(blocks / LONE_BLOCKS_A_ROUND);
+        let cleared =
+            self.pace.get(&()).unwrap_or(&LanePace::default()).cleared(round, blocks.into());
         let cut = self.operators_lanes().flat_map(|lane| &lane.batches);
         let unmined = cut.filter(|id| self.batches.get(id).is_some_and(|it| it.mined.is_none()));
-        let (batches, limit) = (unmined.count(), limit.map(|limit| limit.min(ceiling)));
-        let mut backlog = Backlog { batches, limit, ceiling, ..Backlog::default() };
+        let mut backlog =
+            Backlog { batches: unmined.count(), cleared, ceiling, ..Backlog::default() };
         for withdrawal in self.queued.iter().filter_map(|(id, _)| self.withdrawals.get(id)) {
             if backlog.batches > ceiling {
                 break;
@@ -57,10 +58,13 @@ impl State {
         self.lanes.iter().filter(|(id, _)| **id != ESCAPE_LANE).map(|(_, lane)| lane)
     }
 
-    /// Whether a lane is free, and its last batch was paid. A lane that a Void has freed doesn't
-    /// count, since that doesn't show that operators are paying.
+    /// Whether a lane is free and its last batch was paid, or this block paid one of its batches,
+    /// as when it redoes them after a reorg. A lane that a Void has freed doesn't count, since that
+    /// doesn't show that operators are paying.
     fn keeps_up(&self, lane: &Lane) -> bool {
-        self.is_free(lane) && lane.batches.last().is_none_or(|id| self.mined_payout(*id).is_some())
+        let mut payouts = lane.batches.iter().filter_map(|id| self.mined_payout(*id));
+        let is_paid_up = lane.batches.last().is_none_or(|id| self.mined_payout(*id).is_some());
+        (is_paid_up && self.is_free(lane)) || payouts.any(|by| by.height == self.tip())
     }
 
     /// The withdrawals of recent Keelchain blocks.
