@@ -4,15 +4,15 @@ use std::cmp::Reverse;
 
 use bitcoin::{Amount, FeeRate, OutPoint, Txid};
 use params::{DUST_VALUE, fee_at, scale};
-use quay_state::bridge::{Batch, BatchId, BridgeAction, FUNDING_COINS_MAX, Offer, Payer};
+use quay_state::bridge::{Approval, Batch, BatchId, BridgeAction, FUNDING_COINS_MAX, Offer, Payer};
 use tx_graph::{Coin, OperatorId};
 
 use super::{
-    Duty, Observation, OpenBatch,
+    Duty, Observation, OpenBatch, Spending,
     funds::COIN_VBYTES,
     selection::Need,
     stake_outputs,
-    turn::{DecisionTurn, Outcome},
+    turn::{DecisionTurn, Outcome, report},
 };
 
 /// Before splitting a batch, an operator keeps back the fee for a Payout of this size at
@@ -110,6 +110,7 @@ fn leaves_enough(turn: &DecisionTurn, open: OpenBatch, funding: &[Coin], amount:
 /// or else the oldest.
 pub(super) fn split(turn: &mut DecisionTurn, mut open: Vec<OpenBatch>) {
     let (state, me) = (turn.observation.state, turn.keys.id);
+    open.iter().for_each(|it| report("void", void_to_split(turn, *it)));
     open.retain(|it| state.is_unoffered(it.id, it.batch));
     if open.is_empty() || turn.is_pending(|it| matches!(it, BridgeAction::Split { .. })) {
         return;
@@ -122,6 +123,38 @@ pub(super) fn split(turn: &mut DecisionTurn, mut open: Vec<OpenBatch>) {
     if let Some((batch, _)) = best {
         turn.request(BridgeAction::Split { batch, most });
     }
+}
+
+/// Has a stalled batch voided if this operator can afford only a part of it. It also sends the Void,
+/// as sequencers do, since it is the one that waits for it.
+fn void_to_split(turn: &mut DecisionTurn, open: OpenBatch) -> Outcome {
+    let state = turn.observation.state;
+    let is_stalled = state.is_stalled(open.id, open.batch);
+    if !(is_stalled || state.is_voided_to_split(open.batch)) || best_offer(turn, open).is_some() {
+        return Ok(());
+    }
+    let rows = open.batch.withdrawals.iter().filter_map(|id| state.withdrawals.get(id));
+    let (least, most) = (rows.map(|it| it.amount).min(), affordable(turn, open));
+    if least > Some(most) || open.batch.amount <= most {
+        return Ok(());
+    }
+    if is_stalled {
+        if !turn
+            .is_pending(|it| matches!(it, BridgeAction::Split { batch, .. } if *batch == open.id))
+        {
+            turn.request(BridgeAction::Split { batch: open.id, most });
+        }
+        return Ok(());
+    }
+    let is_unspent = turn.mempool.spendings.get(&open.baton.outpoint) == Some(&Spending::Unspent);
+    let voids = state.attempts_at(open.id).filter(|(_, it)| {
+        is_unspent && matches!(it.payer, Payer::Nobody(_)) && it.payer.baton() == open.baton
+    });
+    let Some((txid, void)) = voids.min_by_key(|(_, it)| it.next_baton.value) else { return Ok(()) };
+    let draft = Box::new(state.attempt_draft(open.batch, &void.payer)?);
+    let approval = Approval::Attempt { batch: open.id, txid };
+    turn.duties.push(Duty::SendSealed { approval, draft, claim: None });
+    Ok(())
 }
 
 /// The largest batch that [`make_offer`] could fund from idle coins.

@@ -176,6 +176,9 @@ impl Step<'_> {
             self.escape_outputs.update(&coin.outpoint, |escape_output| escape_output.batch = None);
         }
         batch.withdrawals.iter().for_each(|id| self.leave_batch(*id));
+        if self.is_voided_to_split(batch) {
+            self.split_by_size(&batch.withdrawals);
+        }
     }
 
     /// Moves on a withdrawal that no payout can pay any more: back to the queue, or where its

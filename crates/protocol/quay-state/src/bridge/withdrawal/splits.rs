@@ -1,8 +1,10 @@
 //! Splitting a batch that no operator can afford, so that a large withdrawal doesn't hold up small
 //! ones. See `journal/splitting-a-batch.md`.
 //!
-//! Only a batch with no approved attempt is split. Nothing that pays it can have been sealed, so its
-//! withdrawals can leave it with no Void.
+//! A batch with no approved attempt is split at once. Nothing that pays it can have been sealed, so
+//! its withdrawals can leave it with no Void. Any other is voided first, and then split by size.
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::Amount;
 use params::{KeelHeight, Params};
@@ -17,6 +19,9 @@ use crate::budget::{READ, WRITE};
 const UNOFFERED_BLOCKS: u32 = Params::PAYOUT_BLOCKS as u32 / 3;
 /// A split looks this far down the queue.
 const QUEUED_MAX: usize = 1_024;
+/// A voided batch is split wherever the sum of its withdrawals, smallest first, passes a power of
+/// this. So an operator can pay at least this share of what it could afford.
+const SIZE_STEP: u64 = 4;
 /// What a split costs at most. Small outputs put half as many again in a batch.
 pub(crate) const SPLIT_COST: usize = 3 * READ * QUEUED_MAX + 8 * WRITE * BATCH_WITHDRAWALS;
 
@@ -27,6 +32,25 @@ impl State {
             && !batch.is_reclaimed
             && self.attempts_at(id).next().is_none()
             && self.baton_for(id).is_some()
+    }
+
+    /// Whether a batch has offers, but has gone unpaid for as long as an unoffered one and past all
+    /// its users' 2 hours. Quay can't tell an offer that will never be sent from an honest one. So
+    /// no operator may have a batch voided sooner: a cheat could make its users late that way.
+    pub fn is_stalled(&self, id: BatchId, batch: &Batch) -> bool {
+        self.tip() >= batch.made + UNOFFERED_BLOCKS
+            && !batch.is_reclaimed
+            && batch.mined.is_none()
+            && batch.withdrawals.len() > 1
+            && self.attempts_at(id).next().is_some()
+            && self.baton_for(id).is_some()
+            && batch.withdrawals.last().is_some_and(|newest| !self.is_in_time(newest))
+    }
+
+    /// Whether a batch is to be voided only so that it can be split.
+    pub fn is_voided_to_split(&self, batch: &Batch) -> bool {
+        let mut rows = batch.withdrawals.iter().filter_map(|id| self.withdrawals.get(id));
+        batch.is_reclaimed && !batch.withdrawals.is_empty() && rows.all(|it| it.reclaim.is_none())
     }
 
     /// Whether a Payout in the next block would keep this withdrawal's 2 hours.
@@ -59,9 +83,12 @@ impl State {
             true => (*amount, *id),
             false => (Amount::MAX, *id),
         });
-        let mut room = most;
+        let (mut room, mut span) = (most, None::<(KeelHeight, KeelHeight)>);
         let affordable = waiting.into_iter().filter_map(|(id, amount)| {
-            room = room.checked_sub(amount)?;
+            let at = self.withdrawals.get(&id)?.requested;
+            let (first, last) = span.map_or((at, at), |it| (it.0.min(at), it.1.max(at)));
+            room = room.checked_sub(amount).filter(|_| last <= self.last_peer(first))?;
+            span = Some((first, last));
             Some(id)
         });
         let mut taken = self.fill(affordable, most, USER_BYTES_MAX);
@@ -73,13 +100,18 @@ impl State {
 impl Step<'_> {
     /// Splits a batch. What the operator can afford goes into a free lane, and the rest stays in
     /// the old one. With no lane free, the operator's part takes the old lane, and the rest goes
-    /// back to the front of the queue.
+    /// back to the front of the queue. A batch that has stalled under offers is only marked for a Void.
     pub(crate) fn split_batch(
         &mut self,
         operator: OperatorId,
         id: BatchId,
         most: Amount,
     ) -> Result<(), BridgeRefusal> {
+        if let Some(batch) = self.batches.get(&id).filter(|it| self.is_stalled(id, it)) {
+            self.may_pay(operator, batch)?;
+            self.batches.update(&id, |batch| batch.is_reclaimed = true);
+            return Ok(());
+        }
         let taken = self.split_of(operator, id, most)?;
         let free = self.free_lanes().first().copied();
         let batch = self.batches.remove(&id).ok_or(BridgeRefusal::Unknown)?;
@@ -98,6 +130,23 @@ impl Step<'_> {
         }
         self.make_late_batch(free.unwrap_or(batch.lane), taken, Some(operator));
         Ok(())
+    }
+
+    /// Puts a voided batch's withdrawals into batches of ever larger ones, in up to half of the free
+    /// lanes. Nobody chooses the parts, or a cheat would choose first. The rest stay queued.
+    pub(super) fn split_by_size(&mut self, withdrawals: &[WithdrawalId]) {
+        let row = |id: &WithdrawalId| Some((self.withdrawals.get(id)?.amount, *id));
+        let (mut rows, mut sum) = (Vec::from_iter(withdrawals.iter().filter_map(row)), 0);
+        rows.sort_unstable();
+        let mut parts = BTreeMap::<_, BTreeSet<_>>::new();
+        for (amount, id) in rows {
+            sum += amount.to_sat();
+            parts.entry(sum.checked_ilog(SIZE_STEP)).or_default().insert(id);
+        }
+        let free = self.free_lanes();
+        for (lane, part) in free.iter().take(free.len().div_ceil(2)).zip(parts.into_values()) {
+            self.make_late_batch(*lane, Vec::from_iter(part), None);
+        }
     }
 
     /// Makes a batch that is backdated, so that any operator may pay it at once, but nobody may

@@ -1,0 +1,37 @@
+# K8: While no honest operator can afford a whole batch, a cheat's unsent offer makes its small withdrawals late
+
+Status: open
+Tests: `nor_from_being_paid_in_time`, `one_unsent_offer_doesnt_keep_a_small_withdrawal_from_being_paid`, `a_cheat_can_have_an_offered_batch_voided_only_once_all_of_its_users_are_late`
+
+## How it showed
+
+In an independent review's test, 0.6 coin shared a batch with 240, and honest operators had 200 each. A cheat offered to pay with a coin that didn't exist.
+The small withdrawal was never paid.
+
+## Cause
+
+A batch with an approved offer can't be split, since the cheat may hold a sealed Payout of it. Only a spend of the baton ends that risk.
+
+## Fix
+
+In part. Once all of a batch's users are past their 2 hours, an operator that can afford some of them has it voided. When the Void is buried, Quay puts them into
+batches by size, so no cheat chooses the parts. The small withdrawal is now paid after 20 blocks, with nothing asked of its user. **That is still late**, and
+`nor_from_being_paid_in_time` shows it. Cheats that fill every lane with such batches can also keep a small withdrawal in the queue, where it can be reclaimed (reasoned).
+
+## Cost
+
+A cheat can have a batch voided that is already late, which delays it by 6 blocks more unless an operator outbids the Void. The baton pays for the Void.
+
+## What failed
+
+These were argued through, and not built.
+
+- **The same Void after 4 blocks.** The small withdrawal would be paid in block 11. But Quay can't tell an honest offer from an unsent one, so a cheat could void
+  any batch that a reorg or a bribe had delayed. Its users would lose 6 blocks, and be late however rich the honest operator was.
+- **The parts next in the lane, behind the Void.** Nobody waits for a burial. But if the operator chooses the parts, a cheat chooses first and offers again.
+  If Quay chooses, there are up to 11, and a cheat could make a rich operator pay them one a block.
+
+What should work is a Payout that pays only some of its batch, as a rival of those that pay all, with the rest payable from its baton. It gives cheats nothing that a
+bribe doesn't. But a batch would no longer be paid as a whole, which Quay's burials, the API, the indexer and all three wallets assume.
+
+## Review
