@@ -1,7 +1,7 @@
 # N30: A single reorg may make a payout miss its 2 hours
 
 Status: open
-Tests: `seed_20042_one_reorg_makes_no_payout_late` (expected to fail)
+Tests: `seed_20044_one_reorg_makes_no_payout_late` (expected to fail)
 
 ## How it showed
 
@@ -12,6 +12,9 @@ Seed 2710324 with `--replacing` is late too, with one reorg of 4 blocks in the n
 ## Cause
 
 Not traced. The reorg is inferred: it is the only removed excuse that fits that run.
+
+The fixes of V3, H5 and H6 shifted the dice, so the late variation is now 20044, and 20042 passes the strict rule. In 20044 the only lane redoes two batches after a reorg of 4.
+The next one then stays unmined for five blocks though the honest operator offers in each, and there is another behind it.
 
 ## Changed tests
 

@@ -9,7 +9,7 @@ use rayon::prelude::*;
 use simulation::{Coverage, Report, Scenario, Violation};
 
 /// Known issues N29 and N30 make a payout late in these. Each has a test that shows it.
-const LATE_SEEDS: [u64; 2] = [174, 20_042];
+const LATE_SEEDS: [u64; 2] = [174, 20_044];
 
 fn run(mut scenario: Scenario) -> Result<Report, Violation> {
     scenario.is_lenient = LATE_SEEDS.contains(&scenario.seed);

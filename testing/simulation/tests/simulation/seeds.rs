@@ -175,8 +175,8 @@ fn seed_174_a_lone_operator_that_holds_a_batchs_worth_pays_it() {
 
 #[test]
 #[should_panic(expected = "and wasn't in 12")] // Known issue N30.
-fn seed_20042_one_reorg_makes_no_payout_late() {
-    let scenario = variations(20041).find(|it| it.seed == 20_042).unwrap();
+fn seed_20044_one_reorg_makes_no_payout_late() {
+    let scenario = variations(20041).find(|it| it.seed == 20_044).unwrap();
     crate::with_sealed_takes(scenario, false)
         .run()
         .unwrap_or_else(|violation| panic!("{violation}"));
