@@ -54,6 +54,7 @@ pub const NUMBERS: &[&str] = &[
     "reclaim_wait_blocks_max",
     "claims_reimbursed",
     "claims_reimbursed_early",
+    "lots_redeemed",
     "reimbursement_wait_blocks_p50",
     "reimbursement_wait_blocks_p99",
     "coins_fronted_mean",

@@ -14,6 +14,8 @@
 //!                  └─▶ next baton
 //! ```
 //!
+//! An operator that can make no Claim on a lot spends it together with its receipts, in a [`Redeem`].
+//!
 //! Build a [`Context`] once for each [`Roster`]. Every transaction is then a [`Draft`], which knows
 //! its id, size and fee, what each key and the seal must sign, and where their signatures go.
 //! [`LotGraph`] gathers the drafts that a lot's [`Covenant`] signs ahead.
@@ -58,6 +60,6 @@ pub use seal::{InputSeal, Seal, SealShare, Sealer};
 pub use stake_tree::StakeTree;
 pub use taproot::{Taproot, commitment};
 pub use transaction::{
-    Bump, Cash, ClaimTag, EscapePayout, Merge, MigratedLots, Payment, Payout, Refund, Release,
-    Sweep, SweepPath, SweptDeposit, Void,
+    Bump, Cash, ClaimTag, EscapePayout, Merge, MigratedLots, Payment, Payout, Redeem, Refund,
+    Release, Sweep, SweepPath, SweptDeposit, Void,
 };

@@ -64,7 +64,9 @@ impl Books<'_> {
         match chain[index].kind {
             Kind::Sweep { ref deposits, lost } => self.mint(index, deposits, lost, found),
             Kind::Payout(_) | Kind::EscapePayout => self.settle_payout(index, found),
-            Kind::Take { operator, lot, value } if self.is_backed(operator, lot, value) => {
+            Kind::Take { operator, value, .. } | Kind::Redeem { operator, value, .. }
+                if self.was_asked_for(&chain[index].kind) =>
+            {
                 let Some(account) = self.creditor(operator) else { return };
                 self.accounts.change(account).due -= signed(value);
                 self.page.redeemed += signed(value);

@@ -28,7 +28,7 @@ pub use rows::{Advance, Landed, Part, Seat, Verdict, Withdrawals};
 use tx_graph::{DepositTerms, OperatorId};
 
 use self::{committee::Committee, tariff::Tariff};
-use crate::chain::{BlockIndex, Chain, TransactionIndex};
+use crate::chain::{BlockIndex, Chain, Kind, TransactionIndex};
 use crate::findings::{Promise, Violations};
 use crate::record::{self, Entry};
 use crate::{founding::Founding, notes::Notes, units::signed};
@@ -93,6 +93,8 @@ pub struct Books<'a> {
     committee: Committee,
     /// The most credit that an operator had at any time when it asked for a lot.
     credit_shown: HashMap<(OperatorId, u64), SignedAmount>,
+    /// The same for its Redeems, by the first receipt that each named.
+    credit_redeemed: HashMap<(OperatorId, OutPoint), SignedAmount>,
     /// The page being written, and its height.
     page: Page,
     height: QuayHeight,
@@ -144,6 +146,7 @@ impl<'a> Books<'a> {
             succession: Succession::new(founding.network.clone()),
             committee: Committee::new(&founding.network.sequencers),
             credit_shown: HashMap::new(),
+            credit_redeemed: HashMap::new(),
             page,
             height: QuayHeight::GENESIS,
             tip: founding.keelchain.tip,
@@ -186,6 +189,18 @@ impl<'a> Books<'a> {
     pub fn is_backed(&self, operator: OperatorId, lot: u64, value: Amount) -> bool {
         self.credit_shown.get(&(operator, lot)).is_some_and(|credit| *credit >= signed(value))
             && self.slashings.get(&operator).is_none_or(|slashing| slashing.lot != lot)
+    }
+
+    /// Whether a Take or a Redeem follows such a request.
+    pub fn was_asked_for(&self, kind: &Kind) -> bool {
+        match *kind {
+            Kind::Take { operator, lot, value } => self.is_backed(operator, lot, value),
+            Kind::Redeem { operator, receipt, value } => {
+                let shown = self.credit_redeemed.get(&(operator, receipt));
+                shown.is_some_and(|credit| *credit >= signed(value))
+            }
+            _ => false,
+        }
     }
 
     fn note_gain(&mut self, account: AccountId, item: &'static str, amount: SignedAmount) {

@@ -154,6 +154,15 @@ impl Books<'_> {
                     *shown = self.accounts.now(creditor).due.max(*shown);
                 }
             }
+            BridgeAction::Redeem { ref redeem, .. } => {
+                if let Some((operator, receipt)) = self.seat_of(from).zip(redeem.receipts.first())
+                    && let Some(creditor) = self.creditor(operator)
+                {
+                    let shown = self.credit_redeemed.entry((operator, receipt.outpoint));
+                    let shown = shown.or_insert(SignedAmount::ZERO);
+                    *shown = self.accounts.now(creditor).due.max(*shown);
+                }
+            }
             BridgeAction::ReportFeeRate(rate) => {
                 let normal = founding.settings.params.normal_fee_rate;
                 let most = normal.checked_mul(FEE_TIMES_MAX).unwrap_or(FeeRate::MAX);

@@ -75,6 +75,12 @@ pub enum Kind {
         lot: u64,
         value: Amount,
     },
+    /// It spends a lot and this operator's receipts, of which `receipt` is the first.
+    Redeem {
+        operator: OperatorId,
+        receipt: OutPoint,
+        value: Amount,
+    },
     Other,
 }
 

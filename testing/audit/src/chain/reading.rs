@@ -29,6 +29,12 @@ struct Reader<'a> {
 /// An input, with the output that it spends.
 type Spent<'a> = (&'a TxIn, Output);
 
+/// What a spend of `lot` is, if this other input of it is a receipt.
+fn redeem((input, output): &Spent, lot: &Output) -> Option<Kind> {
+    let Role::Receipt(operator) = output.role else { return None };
+    Some(Kind::Redeem { operator, receipt: input.previous_output, value: lot.value })
+}
+
 impl Chain {
     pub fn read(folder: &Path, founding: &Founding, notes: &Notes) -> anyhow::Result<Self> {
         let mut reader = Reader::new(founding, notes)?;
@@ -191,7 +197,7 @@ impl<'a> Reader<'a> {
                 Some(&Kind::Claim(ClaimTag { lot: number, claimant: Claimant::Operator(id) })) => {
                     Kind::Take { operator: id, lot: number, value: lot.value }
                 }
-                _ => Kind::Other,
+                _ => spent.iter().find_map(|it| redeem(it, lot)).unwrap_or(Kind::Other),
             };
         }
         if spending(Role::Baton).next().is_some() {

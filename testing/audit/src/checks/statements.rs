@@ -186,7 +186,10 @@ impl<'a> Flows<'a> {
         }
         let upkeep = sum(outputs, is_upkeep);
         let sent = sum(outputs, |it| !is_own(it) && !is_fitting(it)) - upkeep;
-        let repaid = if let Kind::Take { value, .. } = kind { *value } else { Amount::ZERO };
+        let repaid = match kind {
+            Kind::Take { value, .. } | Kind::Redeem { value, .. } => *value,
+            _ => Amount::ZERO,
+        };
         let fee = match () {
             () if spends("staked") && sum(outputs, |it| !is_fitting(it)).to_sat() == 0 => {
                 "stakes_lost"

@@ -26,7 +26,7 @@ pub struct VaultStanding {
 
 pub struct Vault {
     standings: Vec<VaultStanding>,
-    /// The Takes that their operators had not earned.
+    /// The Takes and Redeems that their operators had not earned.
     pub thefts: HashSet<TransactionIndex>,
 }
 
@@ -100,10 +100,15 @@ impl VaultStanding {
                 *self.owed.entry(seat(operator)).or_default() += signed(amount + fees);
                 (Amount::ZERO, String::new())
             }
-            Kind::Take { operator, lot, value } => {
+            ref kind @ (Kind::Take { operator, value, .. }
+            | Kind::Redeem { operator, value, .. }) => {
                 let owed = self.owed.entry(seat(operator)).or_default();
-                let is_earned = *owed >= signed(value) && books.is_backed(operator, lot, value);
-                let why = format!(": operator {} takes lot {lot}, and is owed {owed}", operator.0);
+                let is_earned = *owed >= signed(value) && books.was_asked_for(kind);
+                let deed = match kind {
+                    Kind::Take { lot, .. } => format!("takes lot {lot}"),
+                    _ => "redeems a lot".into(),
+                };
+                let why = format!(": operator {} {deed}, and is owed {owed}", operator.0);
                 let earned = if is_earned { value } else { Amount::ZERO };
                 *owed -= signed(earned);
                 (earned, why)

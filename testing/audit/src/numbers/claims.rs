@@ -41,10 +41,11 @@ impl Numbers {
         self.set("honest_operator_loss_coins", loss.to_btc());
     }
 
-    /// A Take repays its operator's oldest payouts first. Returns each lot's value and when it went.
+    /// A Take or a Redeem repays its operator's oldest payouts first. Returns each lot's value and when it went.
     fn add_takes(&mut self, books: &Books, vault: &Vault) -> HashMap<u64, (Amount, u32)> {
         let mut unrepaid = HashMap::<OperatorId, VecDeque<(u32, Amount)>>::new();
         let (mut taken, mut waits, mut earned, mut stolen) = (HashMap::new(), Vec::new(), 0, 0);
+        let mut redeemed = 0;
         for (height, index) in books.chain.mined() {
             match books.chain[index].kind {
                 Kind::Payout(operator) => {
@@ -52,8 +53,12 @@ impl Numbers {
                     let payout = paid.map(|(amount, fees)| (height, *amount + *fees));
                     unrepaid.entry(operator).or_default().extend(payout);
                 }
-                Kind::Take { operator, lot, mut value } => {
-                    taken.insert(lot, (value, height));
+                Kind::Take { operator, mut value, .. }
+                | Kind::Redeem { operator, mut value, .. } => {
+                    match books.chain[index].kind {
+                        Kind::Take { lot, .. } => _ = taken.insert(lot, (value, height)),
+                        _ => redeemed += 1,
+                    }
                     if vault.thefts.contains(&index) {
                         stolen += 1;
                         continue;
@@ -73,6 +78,7 @@ impl Numbers {
             }
         }
         self.set_count("claims_reimbursed", earned);
+        self.set_count("lots_redeemed", redeemed);
         self.set_count("false_claims_reimbursed", stolen);
         self.set_waits("reimbursement_wait_blocks", waits, &[50, 99]);
         taken

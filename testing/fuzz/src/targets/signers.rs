@@ -57,6 +57,7 @@ fn valid_calls(state: &State, plan: SweepPlanId, signer: &Identity) -> Vec<Call>
         Approval::Sweep { plan },
         Approval::Release { lot, txid },
         Approval::Take { lot },
+        Approval::Redeem { operator: tx_graph::OperatorId(0), txid },
         Approval::Attempt { batch: Default::default(), txid },
     ];
     let mut calls = vec![Call::Heartbeat, Call::Rescue { plan }, Call::EarlyNonces(lot)];

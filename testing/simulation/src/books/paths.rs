@@ -22,6 +22,7 @@ pub(super) fn note_move(stage: &mut SimulationStage, it: &Move) {
         Move::Refill => "buried: refill of a baton",
         Move::Merge => "buried: Merge",
         Move::Cash => "buried: Cash",
+        Move::Redeem => "buried: Redeem",
         Move::Bump => "buried: bump",
         Move::Claim => "buried: claim",
         Move::TakeConnector { tag, end, .. } => match (tag.claimant, end) {

@@ -7,9 +7,9 @@ use quay_state::bridge::{
     Approval, BatchId, BridgeAction, BridgeRefusal, Deposit, LotId, Offer, Payer, SweepPlanId,
     WithdrawalId, WithdrawalStatus,
 };
-use quay_state::{Nonce, Outcome};
+use quay_state::{Forge, Nonce, Outcome};
 use tx_graph::{
-    Cash, ClaimGraph, Claimant, Coin, DepositTerms, Draft, OperatorId, Payment, Release,
+    Cash, ClaimGraph, Claimant, Coin, DepositTerms, Draft, OperatorId, Payment, Redeem, Release,
     output::{DepositOutput, KeyOutput},
 };
 
@@ -239,6 +239,35 @@ impl World {
             self.state.claim_graph(self.state.lots.get(&lot).unwrap(), OperatorId(operator))?;
         let txid = release.draft(self.state.latest_context(), &claim)?.txid();
         let draft = self.sealed(Approval::Release { lot, txid }).remove(0);
+        Ok(self.signed(draft, operator).finish().unwrap())
+    }
+
+    /// Takes away an operator's Claim on a lot, as if it had had no stake output.
+    pub fn leave_out(&mut self, operator: u16, lot: LotId) {
+        let id = OperatorId(operator);
+        self.state
+            .lots
+            .update(&lot, |it| Arc::make_mut(it).stake_outputs.remove(&Claimant::Operator(id)));
+        self.state.graphs.update(&lot, |it| Arc::make_mut(it).claims.remove(&id));
+    }
+
+    /// The terms of a Redeem to the operator's own wallet.
+    pub fn redeem_terms(operator: u16, receipts: &[Coin]) -> Redeem {
+        let operator = OperatorId(operator);
+        Redeem { operator, to: operator, receipts: receipts.to_vec(), fee_rate: RATE }
+    }
+
+    /// An approved, sealed and signed Redeem, not yet sent.
+    pub fn redeem(
+        &mut self,
+        operator: u16,
+        lot: LotId,
+        receipts: &[Coin],
+    ) -> Result<Transaction, BridgeRefusal> {
+        let redeem = Self::redeem_terms(operator, receipts);
+        self.ask(By::Operator(operator), BridgeAction::Redeem { lot, redeem: redeem.clone() })?;
+        let txid = self.state.redeem_draft(self.state.lots.get(&lot).unwrap(), &redeem)?.txid();
+        let draft = self.sealed(Approval::Redeem { operator: redeem.operator, txid }).remove(0);
         Ok(self.signed(draft, operator).finish().unwrap())
     }
 

@@ -49,6 +49,7 @@ impl State {
                 usize::from(is_late) * SPLIT_COST
             }
             Accuse { members } => READ * members.len(),
+            Redeem { redeem, .. } => DERIVE + WRITE * redeem.receipts.len(),
             SetAside(coins) => READ * coins.len(),
             Seat(_) | AddStakeOutputs(_) => DERIVE,
             MakeSealKey(_) | StoreTakeSeal { .. } => DERIVE * self.rules().sequencers.len(),
@@ -62,6 +63,12 @@ impl State {
         let lots =
             plan.lots.len() + plan.migration.as_ref().map_or(0, |migration| migration.lots.len());
         DERIVE + (4 * WRITE + ARCHIVE) * plan.sweep.deposits.len() + lots * self.lot_cost()
+    }
+
+    /// What it costs to forget a lot's Redeems, once the lot is spent.
+    fn redeems_cost(&self, lot: LotId) -> usize {
+        let spends = self.redeems_of(lot).filter_map(|key| self.receipt_spends.get(&key));
+        spends.map(|spend| WRITE * (2 + spend.receipts().len())).sum()
     }
 
     /// What it costs to write a lot: a few rows, and a stake output for each operator.
@@ -90,7 +97,7 @@ impl State {
         match subject {
             Subject::Deposit => end(self.deposits.get(&outpoint).map(|it| &it.plans)),
             Subject::EscapeOutput => end(self.escape_outputs.get(&outpoint).map(|it| &it.plans)),
-            Subject::Lot(lot) => self.lot_cost() + end(migrations(lot)),
+            Subject::Lot(lot) => self.lot_cost() + self.redeems_cost(lot) + end(migrations(lot)),
             Subject::Baton(lane) => {
                 let batches = self.lanes.get(&lane).into_iter().flat_map(|lane| &lane.batches);
                 let settled = batches.filter(|id| self.attempts.contains(&(**id, by.txid)));

@@ -20,6 +20,7 @@ mod forks;
 mod invariants;
 mod migrations;
 mod old_addresses;
+mod redeems;
 mod seats;
 mod splits;
 mod stocks;

@@ -17,6 +17,7 @@ pub use deposit::{DepositOutput, DepositTerms};
 pub use escape_connector::EscapeConnector;
 pub use key::KeyOutput;
 pub use lot::LotOutput;
+pub(crate) use lot::RedeemPaths;
 pub use release_connector::ReleaseConnector;
 pub(crate) use rescue::RescueTree;
 pub use sealed::SealedOutput;

@@ -106,6 +106,9 @@ impl Journal {
                 inputs.own.extend(own);
                 inputs.older.extend(own.filter(|_| !self.made.contains(&outpoint)));
             }
+            if let Some(lot) = inputs.redeemed_by(transaction) {
+                inputs.lot = self.value_of(lot).await?;
+            }
             let posting = rules.post(height, transaction, &inputs);
             if rules.claimed_by(transaction, &inputs).is_some() {
                 let take_connector = TakeConnector {
@@ -145,8 +148,7 @@ impl Journal {
             && !self.take_connectors.contains_key(&lot)
             && !self.made.contains(&lot)
         {
-            let sweep = self.transaction(lot.txid).await?;
-            inputs.lot = sweep.tx_out(lot.vout as usize)?.value;
+            inputs.lot = self.value_of(lot).await?;
         }
         for outpoint in &spent {
             if let Some(take_connector) = self.take_connectors.get_mut(outpoint) {
@@ -190,6 +192,10 @@ impl Journal {
             self.postings.insert(place, rules.post(height, &spend, &inputs));
         }
         Ok(())
+    }
+
+    async fn value_of(&self, lot: OutPoint) -> anyhow::Result<Amount> {
+        Ok(self.transaction(lot.txid).await?.tx_out(lot.vout as usize)?.value)
     }
 
     async fn transaction(&self, txid: bitcoin::Txid) -> anyhow::Result<Transaction> {

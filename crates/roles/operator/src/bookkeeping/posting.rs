@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use anyhow::Context;
-use bitcoin::{Amount, Script, ScriptBuf, Transaction, TxOut, Txid};
+use bitcoin::{
+    Amount, OutPoint, Script, ScriptBuf, Transaction, TxOut, Txid, transaction::Version,
+};
 use books::{Item, units};
 use quay_state::{State, bridge::Settings};
 use tx_graph::{
@@ -69,7 +71,7 @@ pub(super) struct Inputs {
     pub own: Vec<(Item, Amount)>,
     /// The part of those that it had before the books start.
     pub older: Vec<(Item, Amount)>,
-    /// The value of the lot that it spends, if it is a Take.
+    /// The value of the lot that it spends, if it is a Take or a Redeem.
     pub lot: Amount,
 }
 
@@ -193,6 +195,7 @@ impl<'a> Rules<'a> {
         let (sent, lot) = (sum(others) - upkeep, units(inputs.lot));
         let has_others_input = inputs.own.len() < transaction.input.len();
         let (what, fee) = match () {
+            () if lot > 0 && inputs.has(Item::Receipts) => ("Redeem", Item::ClaimFees),
             () if lot > 0 => ("Take", Item::ClaimFees),
             () if inputs.has(Item::Staked) => ("Stake taken back", Item::ClaimFees),
             () if inputs.has(Item::Receipts) && has_others_input => ("Release", Item::ClaimFees),
@@ -210,6 +213,17 @@ impl<'a> Rules<'a> {
 }
 
 impl Inputs {
+    /// The lot that the transaction spends, if it is a Redeem: one other's input, and then only
+    /// receipts. A Release may have that shape too, but is of version 3.
+    pub fn redeemed_by(&self, transaction: &Transaction) -> Option<OutPoint> {
+        let (first, rest) = transaction.input.split_first()?;
+        let is_redeem = transaction.version == Version::TWO
+            && self.has(Item::Receipts)
+            && self.own.len() == rest.len()
+            && self.own.iter().all(|it| it.0 == Item::Receipts);
+        is_redeem.then_some(first.previous_output)
+    }
+
     pub fn has(&self, item: Item) -> bool {
         self.own.iter().any(|it| it.0 == item)
     }

@@ -44,6 +44,8 @@ enum Merit {
     Sound,
     /// Like `Sound`, but only an earlier key of this seat can claim it.
     Inherited,
+    /// Like those, but it can only be redeemed. A claim is the normal way.
+    Redeemable,
     /// A small lot that is better than nothing to an operator that is short of coins, or a stuck
     /// lot that is worth little more than its fees.
     SmallCoin,
@@ -56,6 +58,8 @@ pub(super) struct Choice<'a> {
     pub(super) claimant: OperatorId,
     /// How much of this key's credit it takes. That may be more than there is yet.
     pub(super) cost: Amount,
+    /// Whether the key has no Claim on it, and must redeem it.
+    pub(super) is_redeem: bool,
     merit: Merit,
     is_stuck_lot: bool,
     is_prompt: bool,
@@ -97,6 +101,8 @@ impl Bars {
             (is_stuck_lot && self.can_save).then_some(Merit::DearStuckLot)
         } else if is_stuck_lot {
             Some(Merit::StuckLot)
+        } else if value >= self.sound && kind.is_redeem {
+            Some(Merit::Redeemable)
         } else if value >= self.sound {
             Some(if kind.is_own { Merit::Sound } else { Merit::Inherited })
         } else {
@@ -111,6 +117,7 @@ impl Bars {
 struct Kind {
     is_stuck_lot: bool,
     is_own: bool,
+    is_redeem: bool,
 }
 
 /// The lot that most deserves this key's credit, of which one transaction can spend `reach`.
@@ -120,22 +127,26 @@ pub(super) fn choose<'a>(turn: &DecisionTurn<'a>, reach: Amount) -> Option<Choic
     let (stuck_lots, willing) = (StuckLots::new(state), Willing::new(state));
     let judge = |lot: &'a Lot| {
         let is_stuck_lot = stuck_lots.includes(lot);
-        let terms = |&(claimant, held): &(OperatorId, Amount)| {
+        let terms = |&(claimant, held): &(OperatorId, Amount), is_redeem| {
             let cost = lot.output.value.checked_sub(held).filter(|it| *it > Amount::ZERO)?;
-            let kind = Kind { is_stuck_lot, is_own: claimant == me };
+            let kind = Kind { is_stuck_lot, is_own: claimant == me, is_redeem };
             Some((claimant, cost, bars.merit(lot.output.value, cost, kind)?))
         };
         // Filter by value first: that rules out most of the vault, and is much quicker than reading
         // a lot's stake outputs.
-        keys.iter().find_map(terms)?;
-        let (claimant, cost, merit) =
-            terms(keys.iter().find(|it| lot.is_free_for(Claimant::Operator(it.0)))?)?;
+        keys.iter().find_map(|key| terms(key, false))?;
+        let key = keys.iter().find(|it| state.is_open_to(lot, it.0))?;
+        let is_redeem = !lot.is_free_for(Claimant::Operator(key.0));
+        let (claimant, cost, merit) = terms(key, is_redeem)?;
         // While a signer is away, only the lots that were made without it can be taken early.
-        let is_prompt = lot.signers.operators.contains(&me) && willing.can_repay(lot);
-        (!may_be_migrated_away(state, lot)).then_some(Choice {
+        let is_prompt = !is_redeem && lot.signers.operators.contains(&me) && willing.can_repay(lot);
+        let is_contested = (!is_redeem && may_be_migrated_away(state, lot))
+            || (!is_stuck_lot && may_be_redeemed_away(state, lot));
+        (!is_contested).then_some(Choice {
             lot,
             claimant,
             cost,
+            is_redeem,
             merit,
             is_stuck_lot,
             is_prompt,
@@ -240,15 +251,26 @@ fn may_be_migrated_away(state: &State, lot: &Lot) -> bool {
     mined.any(|mined| state.tip() < mined + MIGRATION_FEE_BLOCKS + state.params().burial_blocks)
 }
 
+/// Whether Quay has approved a Redeem of this lot, which could be mined at any time. Receipts worth
+/// the lot are bound to that, so the other lots cover everyone else's credit. A stuck lot is not
+/// passed over for this, or a cheat could keep it in the vault for good.
+fn may_be_redeemed_away(state: &State, lot: &Lot) -> bool {
+    state.redeems_of(LotId(lot.output.number)).next().is_some()
+}
+
 /// Whether a claim on the lot could succeed: its graph's signatures are valid, and the lot and the
 /// stake output are unspent. The signatures need checking because an operator that was suspended
 /// never saw them. The stake output is checked only for this key, since the wallet knows no
-/// other's.
+/// other's. A Redeem needs only the lot.
 fn can_take(
     turn: &DecisionTurn,
-    &Choice { lot, claimant, .. }: &Choice,
+    &Choice { lot, claimant, is_redeem, .. }: &Choice,
 ) -> Result<bool, tx_graph::Error> {
     let (state, id) = (turn.observation.state, LotId(lot.output.number));
+    let is_unspent = turn.observation.view.spender(&lot.output.outpoint).is_none();
+    if is_redeem {
+        return Ok(is_unspent && state.redeems_of(id).all(|it| it.0 != claimant));
+    }
     let stake_output = state.stake_output_of(lot, Claimant::Operator(claimant))?;
     let is_gone = claimant == turn.keys.id
         && matches!(
@@ -257,5 +279,5 @@ fn can_take(
         );
     let signatures = state.graphs.get(&id).and_then(|it| it.claims.get(&claimant));
     state.claim_graph(lot, claimant)?.verify(signatures.ok_or(tx_graph::Error::OtherGraph)?)?;
-    Ok(!is_gone && turn.observation.view.spender(&lot.output.outpoint).is_none())
+    Ok(!is_gone && is_unspent)
 }

@@ -45,6 +45,7 @@ pub(super) fn log_accepted(action: &BridgeAction) {
             info!(%batch, units_a_vbyte, "offered to pay a batch");
         }
         BridgeAction::Release { lot, .. } => info!(%lot, "claiming a lot"),
+        BridgeAction::Redeem { lot, .. } => info!(%lot, "redeeming a lot"),
         _ => {}
     }
 }

@@ -11,6 +11,7 @@ mod guarding;
 mod migrations;
 mod payouts;
 mod pieces;
+mod redeems;
 mod rotations;
 mod second_graphs;
 mod snapshots;

@@ -31,6 +31,14 @@ pub struct ExitBlockers {
 }
 
 impl State {
+    /// Whether an exiting operator signed the lot or has a Claim on it. A key that has rotated also
+    /// stays for a lot that it could redeem, since its seat's later keys can't.
+    pub(crate) fn is_tied_to(&self, lot: &Lot, id: OperatorId) -> bool {
+        lot.stake_outputs.contains_key(&Claimant::Operator(id))
+            || lot.signers.operators.contains(&id)
+            || (self.rotated_to(id) != id && self.has_redeem_path(lot, id))
+    }
+
     /// The lots that [`ExitBlockers::lots`] counts.
     pub fn lots_tying(&self, id: OperatorId) -> impl Iterator<Item = &Lot> {
         // Nobody can make a claimant finish, so another key's claim blocks the exit only for a
@@ -40,8 +48,7 @@ impl State {
         let is_overdue = vacated_at.is_some_and(|at| self.tip().since(at) > MIGRATING_BLOCKS);
         let is_anothers = move |lot: &Lot| lot.status.operator().is_some_and(|it| it != id);
         self.lots.iter().map(|(_, lot)| &**lot).filter(move |lot| {
-            (lot.stake_outputs.contains_key(&Claimant::Operator(id))
-                || lot.signers.operators.contains(&id))
+            self.is_tied_to(lot, id)
                 && !lot.plan().is_some_and(|plan| self.is_forlorn(plan))
                 && !(is_overdue && is_anothers(lot))
         })

@@ -2,7 +2,7 @@
 //! migration is likely to move, so that they must be claimed.
 
 use params::KeelHeight;
-use tx_graph::{Claimant, OperatorId, RosterId};
+use tx_graph::{OperatorId, RosterId};
 
 use crate::State;
 use crate::bridge::{Lot, Member};
@@ -42,10 +42,7 @@ impl<'a> StuckLots<'a> {
     /// Whether `lot` keeps an earlier seal in use or an exiting operator waiting, and either lacks
     /// a signer for its migration or has not been migrated when it should have been.
     pub fn includes(&self, lot: &Lot) -> bool {
-        let signed = |id: &OperatorId| lot.signers.operators.contains(id);
-        let waiting = (self.exiting_operators.iter()).filter(|(id, _)| {
-            lot.stake_outputs.contains_key(&Claimant::Operator(*id)) || signed(id)
-        });
+        let waiting = self.exiting_operators.iter().filter(|it| self.state.is_tied_to(lot, it.0));
         let is_overdue = waiting.map(|(_, is_overdue)| *is_overdue).max();
         (is_overdue.is_some() || lot.seal_roster() < self.resealed)
             && (is_overdue == Some(true)
@@ -60,9 +57,9 @@ impl<'a> StuckLots<'a> {
             || self.state.has_lost_a_substitute(&lot.signers)
     }
 
-    /// Whether there is a stuck lot that `operator` could claim now.
+    /// Whether there is a stuck lot that `operator` could claim or redeem now.
     pub fn await_claim_by(&self, operator: OperatorId) -> bool {
         let mut lots = self.state.lots.iter();
-        lots.any(|(_, lot)| lot.is_free_for(Claimant::Operator(operator)) && self.includes(lot))
+        lots.any(|(_, lot)| self.state.is_open_to(lot, operator) && self.includes(lot))
     }
 }

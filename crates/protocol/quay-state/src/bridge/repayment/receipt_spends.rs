@@ -97,6 +97,9 @@ impl Step<'_> {
     /// Forgets a spend that can never be mined, which may leave its other receipts free.
     pub(super) fn forget_spend(&mut self, operator: OperatorId, txid: Txid) {
         let spend = self.receipt_spends.remove(&(operator, txid));
+        if let Some(ReceiptSpend::Redeem { lot, .. }) = spend {
+            self.redeems.remove(&(lot, (operator, txid)));
+        }
         for coin in spend.iter().flat_map(ReceiptSpend::receipts) {
             let unlist = |receipt: &mut Receipt| receipt.spends.retain(|it| *it != txid);
             self.receipts.update(&(operator, coin.outpoint), unlist);

@@ -1,0 +1,125 @@
+//! Being repaid from lots on which the operator has no Claim.
+
+use bitcoin::{Amount, FeeRate};
+use crew::Crew;
+use keelchain::Reorg;
+use quay_state::{
+    Forge,
+    bridge::{BridgeAction, LotId, ReceiptSpend},
+};
+use testkit::world::coins;
+use tx_graph::{OperatorId, Redeem};
+
+const LOT: LotId = LotId(0);
+
+/// Only operator 0 runs. It has no Claim on the first lot, and can't pay for the last.
+fn left_out(mut lots: Vec<Amount>) -> Crew {
+    lots.push(coins(500));
+    let mut crew = Crew::new(4, 0, lots, coins(2_000));
+    crew.keep_only(|id| id == 0);
+    crew.world.leave_out(0, LOT);
+    crew
+}
+
+fn redeems(crew: &Crew) -> usize {
+    crew.count(|it| matches!(it, BridgeAction::Redeem { .. }))
+}
+
+#[test]
+fn it_redeems_a_lot_only_once_it_has_none_to_claim() {
+    let mut crew = left_out(vec![coins(100); 2]);
+    let before = crew.balance(0);
+    crew.batch(coins(100));
+    crew.run(60);
+    assert_eq!((redeems(&crew), crew.world.state.lots.contains(&LotId(1))), (0, false));
+    crew.batch(coins(100));
+    crew.run(20);
+    assert_eq!((redeems(&crew), crew.world.state.lots.contains(&LOT)), (1, false));
+    assert!(crew.balance(0) > before - coins(10));
+    crew.assert_in_good_standing();
+}
+
+#[test]
+fn it_sends_its_redeem_again_after_a_reorg_and_a_restart() {
+    let mut crew = left_out(vec![coins(100)]);
+    let outpoint = crew.world.state.lots.get(&LOT).unwrap().output.outpoint;
+    crew.world.earn(0, coins(101));
+    crew.run(3);
+    assert!(crew.mined_spender(outpoint).is_some());
+    crew.world.reorg(Reorg { depth: 3, ..Reorg::default() });
+    crew.world.keelchain.clear_mempool();
+    crew.restart(0);
+    crew.run(8);
+    assert!(!crew.world.state.lots.contains(&LOT) && crew.world.credit(0) < coins(2));
+}
+
+#[test]
+fn it_outbids_a_bribe_on_its_redeem() {
+    let mut crew = left_out(vec![coins(100)]);
+    let outpoint = crew.world.state.lots.get(&LOT).unwrap().output.outpoint;
+    crew.world.earn(0, coins(101));
+    crew.work();
+    let first = crew.waiting_spender(outpoint).unwrap().compute_txid();
+    crew.world.keelchain.prioritise(first, -coins(1).to_signed().unwrap()).unwrap();
+    crew.run(8);
+    assert!(crew.mined_spender(outpoint).is_some_and(|txid| txid != first));
+}
+
+#[test]
+fn it_claims_no_lot_that_a_cheat_could_redeem_from_under_it() {
+    let mut crew = left_out(vec![coins(100); 2]);
+    let cheats = crew.world.earn(1, coins(101));
+    crew.world.leave_out(1, LotId(1));
+    crew.world.redeem(1, LotId(1), &[cheats]).unwrap();
+    crew.world.earn(0, coins(101));
+    crew.run(10);
+    assert_eq!(crew.count(|it| matches!(it, BridgeAction::Release { .. })), 0);
+    assert!(!crew.world.state.lots.contains(&LOT));
+}
+
+#[test]
+fn a_key_that_has_rotated_redeems_into_the_wallet_of_the_next() {
+    let mut crew = left_out(vec![coins(100)]);
+    crew.policy.retired_keys.push(OperatorId(0));
+    let next = crew.world.rotate(0);
+    crew.restart(next);
+    crew.world.earn(next, coins(101));
+    let before = crew.balance(next);
+    crew.run(30);
+    assert!(!crew.world.state.lots.contains(&LOT));
+    assert!(crew.balance(next) > before + coins(90));
+}
+
+/// Captors change an approved Redeem's row, and would seal whatever it then says. Returns whether
+/// the operator signs that.
+fn signs_once_forged(forge: impl Fn(&mut Crew, &mut Redeem)) -> bool {
+    let mut crew = left_out(vec![coins(100)]);
+    let lot = crew.world.state.lots.get(&LOT).unwrap().clone();
+    let receipt = crew.world.earn(0, coins(101));
+    let key = (OperatorId(0), crew.world.redeem(0, LOT, &[receipt]).unwrap().compute_txid());
+    let mut row = Forge::remove(&mut crew.world.state.receipt_spends, &key).unwrap();
+    let ReceiptSpend::Redeem { redeem, .. } = &mut row else { panic!("it is a Redeem") };
+    forge(&mut crew, redeem);
+    let txid = crew.world.state.redeem_draft(&lot, redeem).unwrap().txid();
+    Forge::insert(&mut crew.world.state.receipt_spends, (key.0, txid), row);
+    crew.world.checks_invariants = false;
+    crew.restart(0);
+    crew.work();
+    crew.waiting_spender(lot.output.outpoint).is_some()
+}
+
+#[test]
+fn it_signs_no_redeem_whose_forged_fee_gives_the_lot_to_a_miner() {
+    let at = |rate| signs_once_forged(|_, it| it.fee_rate = FeeRate::from_sat_per_vb_u32(rate));
+    assert!(at(20), "the control");
+    assert!(!at(1_000_000), "it signed away its lot");
+}
+
+#[test]
+fn nor_one_that_pays_a_forged_successor() {
+    assert!(!signs_once_forged(|crew, redeem| {
+        redeem.to = OperatorId(1);
+        let operators = &mut crew.world.state.operators;
+        Forge::update(operators, &OperatorId(0), |it| it.rotated_to = Some(OperatorId(1)));
+    }));
+}
