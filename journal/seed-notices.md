@@ -66,6 +66,8 @@ of each size, so those runs show only that the rule costs nothing while nobody i
 
 ## What remains possible
 
+Since [the Redeem](redeem.md), a lot that leaves an operator out is frozen only with the veto on.
+
 1. **An honest operator that doesn't meet a notice in 18 blocks is left out** of the lots beyond its stock
    (`an_operator_that_does_not_heed_a_notice_is_left_out`). If it is the only honest one, cheats can freeze those lots as before. That takes one of:
    - *Too few coins.* It lets unused seeds of one size tie up a quarter of its coins at most. With 1,200 coins that is nearly 600 large seeds. Beating

@@ -9,13 +9,25 @@ from .terms import sights, swap
 BOUNTIES_PER_BOND = 10
 
 
-def takes(run):
-    """Each transaction that moves a lot to an operator, with its gate and the lot's value."""
-    users = {it["script"] for _, it in run.withdrawals}
+def repayments(run):
+    """Each transaction that moves a lot to an operator, its value, and whether it spends receipts."""
+    users, owners = {it["script"] for _, it in run.withdrawals}, receipts(run)
     for height, transaction, left, _ in run.vault(run.final):
         scripts = {it["script_pubkey"] for it in transaction["outputs"]}
         if left > 0 and users.isdisjoint(scripts):
+            yield height, transaction, left, not owners.keys().isdisjoint(transaction["spends"])
+
+
+def takes(run):
+    """Each Take, with its gate and the lot's value."""
+    for height, transaction, left, is_redeem in repayments(run):
+        if not is_redeem:
             yield height, transaction, transaction["spends"][-1], left
+
+
+def redeems(run):
+    """Each Redeem, with the lot's value."""
+    return [(transaction, left) for _, transaction, left, is_redeem in repayments(run) if is_redeem]
 
 
 def ticket_of(gate):
@@ -40,6 +52,17 @@ def released(run):
         run.expect("released", holds, f"{take['txid']} took a lot with no buried Release")
 
 
+def redeemed(run):
+    """With the veto off, a Redeem spends a lot and one key's receipts, and pays that key's seat."""
+    owners = receipts(run)
+    for redeem, _ in redeems(run):
+        keys = {owners.get(it) for it in redeem["spends"][1:]}
+        payees = [{**run.by_receipt, **run.by_wallet}.get(it["script_pubkey"]) for it in redeem["outputs"]]
+        holds = len(keys) == 1 and len({run.seat(it) for it in (*keys, *payees)}) == 1
+        holds = holds and None not in keys and not run.params["veto_operators"]
+        run.expect("redeemed", holds, f"{redeem['txid']} is no Redeem that Quay may approve")
+
+
 def books(run, buried):
     """What each unspent receipt is worth, by Keelchain up to this height and what users were shown.
 
@@ -50,6 +73,7 @@ def books(run, buried):
     for key, _, row, payout in sights(run, "withdrawal", "paid"):
         earned[payout["txid"]][key] = row["amount"] + row["fee"]
     prices = {ticket_of(gate): value for _, _, gate, value in takes(run)}
+    prices.update({redeem["spends"][0]: value for redeem, value in redeems(run)})
     for lot in run.closing["lot"].values():
         kind, fields = variant(lot["status"])
         if kind == "released":
@@ -107,7 +131,7 @@ def burned(run):
         run.expect("burned", said == due, f"{said} units were burned by {head['height']}, not {due}")
 
 
-CHECKS = (released, credited, conserved, burned)
+CHECKS = (released, redeemed, credited, conserved, burned)
 
 
 def taken_with_no_release(run):
@@ -119,6 +143,11 @@ def taken_before_burial(run):
     for height, _, gate, _ in takes(run) if run.params["sealed_takes"] else ():
         release = run.spender[ticket_of(gate)]["txid"]
         return swap(run.mined, release, height - run.params["burial_blocks"] + 1)
+
+
+def redeemed_to_a_stranger(run):
+    for redeem, _ in redeems(run):
+        return swap(redeem["outputs"][-1], "script_pubkey", "stranger")
 
 
 def credit_outlives_its_receipt(run):
@@ -147,6 +176,7 @@ def fee_not_burned(run):
 SPOILERS = (
     (released, taken_with_no_release),
     (released, taken_before_burial),
+    (redeemed, redeemed_to_a_stranger),
     (credited, credit_outlives_its_receipt),
     (credited, credit_a_unit_more),
     (conserved, cashed_a_unit_short),

@@ -6,7 +6,7 @@ use operator::Breach;
 use params::KeelHeight;
 use quay_state::{
     Event,
-    bridge::{Alarm, BridgeAction, BridgeEvent, LotStatus, WithdrawalId, WithdrawalStatus},
+    bridge::{Alarm, BridgeAction, BridgeEvent, LotId, LotStatus, WithdrawalId, WithdrawalStatus},
 };
 use testkit::world::{By, RATE};
 use tx_graph::{Cash, ClaimTag, Coin, OperatorId};
@@ -44,6 +44,8 @@ pub enum Fault {
     StakeBurnt(Txid),
     #[error("operator {operator} fronted {fronted} and earned {earned}, but was repaid {repaid}")]
     Misrepaid { operator: u16, fronted: Amount, earned: Amount, repaid: Amount },
+    #[error("lot {0} is closed to every honest operator")]
+    Closed(LotId),
     #[error("long after the last move, {0}")]
     Unfinished(String),
     #[error("a panic: {0}")]
@@ -163,6 +165,16 @@ impl Game {
                 stake.map(|take_connector| format!("an honest stake is left in {take_connector}"))
             })
             .or_else(|| receipt.map(|(key, it)| format!("an honest receipt {key:?} is {it:?}")))
+    }
+
+    /// With the veto off, the honest operator that never leaves could be repaid from any free lot.
+    pub(crate) fn check_lots_are_open(&self) -> Result<(), Fault> {
+        let state = &self.world().state;
+        let mut free = state.lots.iter().filter(|(_, lot)| lot.status == LotStatus::Free);
+        match free.find(|(_, lot)| !state.is_open_to(lot, OperatorId(HONEST[0]))) {
+            Some((id, _)) if self.rules.veto_operators == 0 => Err(Fault::Closed(*id)),
+            _ => Ok(()),
+        }
     }
 
     /// Stops the honest operators, and cashes the credit that they had no lot for.

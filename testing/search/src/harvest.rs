@@ -13,6 +13,7 @@ use crate::{
 };
 
 pub(crate) const CLAIM: Kind = "a cheat's approved Claim";
+pub(crate) const REDEEM: Kind = "a cheat's Redeem";
 pub(crate) const RELEASE: Kind = "a cheat's Release";
 pub(crate) const PAYOUT: Kind = "a cheat's Payout";
 pub(crate) const DESTROYED: Kind = "a receipt is destroyed";
@@ -26,8 +27,8 @@ const EARLY_TAKE: Kind = "an early Take";
 const KEY_THEFT: Kind = "a lot whose signers are all cheats is spent";
 pub(crate) const ENDS_A_CHEATS_CLAIM: [Kind; 4] =
     [DESTROYED, CHALLENGED, VETOED, TAKE_CONNECTOR_ALONE];
-pub(crate) const PAYS_A_CHEAT: [Kind; 7] =
-    [PAYOUT, CLAIM, RELEASE, TAKE, UNRELEASED_TAKE, EARLY_TAKE, KEY_THEFT];
+pub(crate) const PAYS_A_CHEAT: [Kind; 8] =
+    [PAYOUT, CLAIM, RELEASE, TAKE, UNRELEASED_TAKE, EARLY_TAKE, KEY_THEFT, REDEEM];
 
 /// Where the cheats send what they take.
 pub(crate) fn loot() -> ScriptBuf {

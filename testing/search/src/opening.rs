@@ -4,6 +4,7 @@ use std::{cell::RefCell, collections::BTreeMap};
 
 use bitcoin::Amount;
 use params::Params;
+use quay_state::bridge::LotId;
 use testkit::{
     Cast,
     world::{Size, World, coins},
@@ -15,6 +16,21 @@ use crate::rules::{CHEATS, HONEST, Rules};
 /// Small enough that a few withdrawals pay for any lot, a migrated one too.
 const LOT_MAX: Amount = coins(40);
 const LOTS: [u64; 12] = [40, 40, 40, 40, 40, 30, 30, 20, 15, 15, 10, 10];
+/// Who has no Claim on each of those, in the games with Redeems.
+const LEFT_OUT: [&[u16]; 12] = [
+    &[],
+    &[0],
+    &[2],
+    &[0, 1],
+    &[2, 3],
+    &[0, 2],
+    &[0, 1, 2, 3],
+    &[1, 3],
+    &[2, 3],
+    &[0, 1],
+    &[0, 1, 2, 3],
+    &[0, 1, 2],
+];
 
 thread_local! {
     /// Founding takes about as long as a game, so each thread does it once for each kind of bridge.
@@ -23,7 +39,14 @@ thread_local! {
 
 pub(crate) fn world(rules: Rules) -> World {
     let kind = (rules.veto_operators, rules.sealed_takes, rules.has_newcomer);
-    FOUNDED.with_borrow_mut(|founded| founded.entry(kind).or_insert_with(|| found(rules)).clone())
+    let mut world = FOUNDED
+        .with_borrow_mut(|founded| founded.entry(kind).or_insert_with(|| found(rules)).clone());
+    if rules.has_redeems {
+        for (lot, left_out) in (0..).zip(LEFT_OUT) {
+            left_out.iter().for_each(|id| world.leave_out(*id, LotId(lot)));
+        }
+    }
+    world
 }
 
 fn found(Rules { veto_operators, sealed_takes, has_newcomer, .. }: Rules) -> World {

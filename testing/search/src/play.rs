@@ -115,6 +115,7 @@ impl Game {
             }
         }
         self.unfinished(last).map_or(Ok(()), |work| Err(Fault::Unfinished(work)))?;
+        self.check_lots_are_open()?;
         self.cash_honest_credit()?;
         self.check_repayment()
     }

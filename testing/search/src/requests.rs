@@ -8,7 +8,7 @@ use tx_graph::{Cash, ClaimTag, Claimant, Coin, Merge, OperatorId, Release, outpu
 
 use crate::{
     game::Game,
-    harvest::{PAYOUT, RELEASE, loot},
+    harvest::{PAYOUT, REDEEM, RELEASE, loot},
     hoard::PLAIN,
     rules::{CHEATS, HONEST},
 };
@@ -72,7 +72,8 @@ impl Game {
         world.ask(by, withdraw).ok()?.map(WithdrawalId)
     }
 
-    /// Reserves a lot, or has another Release approved for one that it has reserved.
+    /// Reserves a lot, or has another Release approved for one that it has reserved. If it can't
+    /// claim the lot that it picks, it has a Redeem approved.
     fn release(&mut self, cheat: u16) -> Option<()> {
         let (state, operator) = (self.world().state.clone(), OperatorId(cheat));
         let receipts = self.some_receipts(cheat);
@@ -85,6 +86,11 @@ impl Game {
             _ => (is_greedy || lot.output.value <= credit).then(|| (*id, receipts.clone())),
         });
         let (lot, receipts) = self.pick(lots)?;
+        if self.rules.has_redeems && state.may_redeem(state.lots.get(&lot)?, operator) {
+            let redeem = self.crew.world.redeem(cheat, lot, &receipts).ok()?;
+            self.hoard.keep(REDEEM, redeem);
+            return Some(());
+        }
         let release = Release { receipts, funding: Vec::new(), fee_rate: self.some_rate() };
         let world = &mut self.crew.world;
         world

@@ -8,6 +8,10 @@ pub(crate) const HONEST: [u16; 2] = [0, 1];
 /// The operators whose keys the adversary has. A newcomer is its too, but only sits.
 pub(crate) const CHEATS: [u16; 2] = [2, 3];
 
+/// From this game on, half of those with the veto off have lots that must be redeemed. The earlier
+/// games stay as they are, since planted bugs are known to show in them.
+pub const FIRST_REDEEM_GAME: u64 = 1_000;
+
 /// How much of Keelchain the adversary owns.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Miners {
@@ -31,6 +35,8 @@ pub struct Rules {
     /// Whether 6 to 8 cheating sequencers keep two forks of Quay. Each side then keeps every rule,
     /// since all of its certificates and seals have an honest signer.
     pub is_forked: bool,
+    /// Whether each operator lacks a Claim on half of the founding lots, and cheats ask for Redeems.
+    pub has_redeems: bool,
 }
 
 impl Rules {
@@ -38,12 +44,14 @@ impl Rules {
     pub fn draw(seed: u64) -> Self {
         let mut dice = Rng::with_seed(!seed);
         let is_forked = dice.u8(..4) == 0;
+        let veto_operators = [0, 0, 1, 2][dice.usize(..4)];
         Self {
-            veto_operators: [0, 0, 1, 2][dice.usize(..4)],
+            veto_operators,
             sealed_takes: is_forked || dice.bool(),
             has_newcomer: dice.bool(),
             miners: if is_forked || dice.u8(..3) > 0 { Miners::Owned } else { Miners::Shared },
             is_forked,
+            has_redeems: veto_operators == 0 && seed >= FIRST_REDEEM_GAME && dice.bool(),
         }
     }
 

@@ -36,6 +36,8 @@ pub enum Violation {
     Unopposed(Txid),
     #[error("promise 3: Quay could claim lot {lot} from block {since}, and its Claim isn't mined")]
     Unclaimed { lot: LotId, since: KeelHeight },
+    #[error("promise 3: lot {0} is closed to every honest operator of its roster")]
+    Closed(LotId),
     #[error("honest operator {operator} {reason}")]
     Wronged { operator: OperatorId, reason: &'static str },
     #[error("{0} used a nonce twice")]

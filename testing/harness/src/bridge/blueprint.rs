@@ -36,6 +36,9 @@ pub struct Blueprint {
     pub quay_fee: Amount,
     /// Each operator's own coins on Keelchain, besides its bond and its stake outputs.
     pub operator_coins: Amount,
+    /// Each operator's unused stake outputs of each size, if it is not to have enough for all the
+    /// deposits.
+    pub stake_outputs: Option<u32>,
     /// Each operator's bond.
     pub bond: Amount,
     /// How many [`Wallets`](super::Wallets) have an opening balance.
@@ -70,6 +73,7 @@ impl Blueprint {
             lanes: 32,
             quay_fee: Amount::from_sat(100),
             operator_coins: Amount::from_int_btc(1_000),
+            stake_outputs: None,
             bond: Amount::from_int_btc(100),
             wallets: 1_000,
             locked: Amount::from_int_btc(2_000),

@@ -82,8 +82,9 @@ fn shares(script: &Script, total: Amount, count: u64) -> Vec<TxOut> {
 fn stake_trees(blueprint: &Blueprint, context: &Context, lots: &[TxOut]) -> Vec<StakeTree> {
     let params = context.params();
     let tree = |owner, stake_size, founding_lots: usize, new_lots: u64| {
-        let count = (founding_lots as u64 + new_lots * STAKE_OUTPUTS_A_LOT + SPARE_STAKE_OUTPUTS)
-            .min(STAKE_OUTPUTS_MAX);
+        let given = blueprint.stake_outputs.filter(|_| owner != Claimant::Quay).map(u64::from);
+        let unused = given.unwrap_or(new_lots * STAKE_OUTPUTS_A_LOT + SPARE_STAKE_OUTPUTS);
+        let count = (founding_lots as u64 + unused).min(STAKE_OUTPUTS_MAX);
         StakeTree { owner, root: OutPoint::null(), stake_size, count: count as u32 }
     };
     let (mut trees, mut least_lot) = (Vec::new(), Amount::ONE_SAT);

@@ -132,6 +132,8 @@ pub struct Nodes {
     pub turn_ms: Option<u64>,
     /// Each operator's own money.
     pub operator_coins: f64,
+    /// Each operator's unused stake outputs of each size. By default, enough for all the deposits.
+    pub stake_outputs: Option<u32>,
     /// The timelocks.
     pub timeouts: Timeouts,
 }
@@ -195,6 +197,7 @@ impl Default for Nodes {
             rules_max: None,
             turn_ms: None,
             operator_coins: 25_000.0,
+            stake_outputs: None,
             timeouts: Timeouts::Test,
         }
     }
@@ -262,6 +265,7 @@ impl Scenario {
         let mut blueprint = Blueprint::new(sequencers, operators, watchers, keelchain.block_ms);
         blueprint.turn_ms = cluster.turn_ms.unwrap_or(blueprint.turn_ms);
         blueprint.rules_max = cluster.rules_max;
+        blueprint.stake_outputs = cluster.stake_outputs;
         blueprint.operator_coins = coins(cluster.operator_coins);
         (blueprint.lenders, blueprint.lender_coins) =
             (cluster.lenders, coins(cluster.lender_coins));

@@ -30,4 +30,16 @@ mod search {
         let missed = Vec::from_iter(PATHS.into_iter().filter(|path| coverage.times(path) == 0));
         assert!(missed.is_empty(), "no game reached {missed:?}:\n{coverage}");
     }
+
+    #[test]
+    fn nor_does_any_order_of_redeems() {
+        let games =
+            (::search::FIRST_REDEEM_GAME..).filter(|it| ::search::Rules::draw(*it).has_redeems);
+        let play =
+            |game| ::search::play(game).unwrap_or_else(|fault| panic!("game {game}: {fault}"));
+        let coverage: simulation::Coverage = games.take(100).map(play).sum();
+        for path in ["a cheat's Redeem", "an honest Redeem", "rules: Quay is forked"] {
+            assert!(coverage.times(path) > 0, "no game reached {path}:\n{coverage}");
+        }
+    }
 }

@@ -80,6 +80,9 @@ impl Books {
                 reason: "is not what its user asked for",
             });
         }
+        if let Some(lot) = super::closed_lots::find(stage) {
+            return Err(Violation::Closed(lot));
+        }
         for operator in self.accounts.operators().filter(|id| stage.is_honest(*id)) {
             let (earned, got) = self.standing(operator);
             let is_real = |outpoint| stage.keel.chain().coin(&outpoint).is_some();

@@ -7,6 +7,7 @@
 mod accounts;
 mod asked;
 mod chain;
+mod closed_lots;
 mod custody;
 mod deadlines;
 mod ending;

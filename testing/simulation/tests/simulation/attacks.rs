@@ -179,6 +179,26 @@ fn a_burst_of_deposits_leaves_the_honest_operator_out_of_no_lot() {
     );
 }
 
+/// The honest operator is away while a burst is swept, and is then the only one that pays.
+#[test]
+fn lots_that_were_made_without_the_honest_operator_repay_it() {
+    let seat = Seat::Member(Member::Operator(OperatorId(0)));
+    let away = |seed| {
+        let mut scenario = staged(seed, all_operators_but_one(), Cheat::NeverPay);
+        scenario.cheats.values_mut().for_each(|it| it.extend([Cheat::ImagineStakeOutputs]));
+        let (lot_max, block) = (scenario.settings.params.lot_max, |nth| nth * TICKS_PER_BLOCK);
+        scenario.settings.stake_stock_min = 4;
+        let deposits =
+            vec![Deposit { user: 0, value: lot_max * 24, pay_tick: block(2), open_tick: block(2) }];
+        let withdraw =
+            |nth| Withdrawal { user: 0, amount: lot_max / 2, tick: block(45 + nth), reclaim: None };
+        let faults = vec![(0, Fault::Node { seat, trouble: Trouble::Paused, ticks: block(35) })];
+        let (withdrawals, wallet) = ((0..36).map(withdraw).collect(), lot_max * 48);
+        Scenario { spare_stake_outputs: 3, wallet, deposits, withdrawals, faults, ..scenario }
+    };
+    assert_reached(&run_both_ways((0..4).map(away)), &["buried: Redeem"]);
+}
+
 /// The honest operator is away for eight reclaims in one lane, and must then pay in time.
 #[test]
 fn a_drained_baton_blocks_no_reclaim_and_is_refilled() {

@@ -1,7 +1,7 @@
 use bitcoin::{Amount, FeeRate};
 use params::DUST_VALUE;
 use tx_graph::{
-    Bump, Cash, ClaimGraph, Claimant, Coin, Draft, Error, Merge, Payout, Release, SweepPath,
+    Bump, Cash, ClaimGraph, Claimant, Coin, Draft, Error, Merge, Payout, Redeem, Release, SweepPath,
 };
 
 use super::props::{self, FEE_RATE, HERO, POCKET, Vault, coin};
@@ -64,6 +64,18 @@ pub(super) fn repaid_early(cast: &Cast, faucet: Faucet<'_>) -> Result<Vec<Step>,
     let (vault, mut steps) = released(cast, faucet)?;
     let take = cast.sign_by_covenant(part(&vault).early_take(&cast.context)?)?;
     steps.push(Step::new("Take, early", take)?);
+    Ok(steps)
+}
+
+/// An operator spends a lot with its receipt, and makes no Claim.
+pub(super) fn redeemed(cast: &Cast, faucet: Faucet<'_>) -> Result<Vec<Step>, Error> {
+    let (context, mut steps) = (&cast.context, vault(cast, faucet)?.steps);
+    let sweep = steps.iter().find(|step| step.name.starts_with("Sweep"));
+    let lot = coin(&sweep.ok_or(Error::Empty("Sweep"))?.draft, 0);
+    let receipts = vec![faucet(context.receipt(HERO)?.holding(POCKET))];
+    let redeem = Redeem { operator: HERO, to: HERO, receipts, fee_rate: FEE_RATE };
+    let redeem = cast.seal(redeem.draft(context, context.covenant(), lot)?)?;
+    steps.push(Step::new("Redeem, 1 receipt", redeem.sign(&cast.operators[0])?)?);
     Ok(steps)
 }
 

@@ -24,6 +24,7 @@ pub fn stories(cast: &Cast) -> Vec<Story> {
         stories.push(claims::vetoed);
     } else {
         stories.extend([timeouts::escaped as Story, timeouts::escape_vetoed, claims::repaid_early]);
+        stories.push(claims::redeemed);
     }
     stories
 }

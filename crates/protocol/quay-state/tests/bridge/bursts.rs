@@ -168,7 +168,8 @@ fn a_deposit_that_needs_more_seeds_than_anyone_has_is_swept() {
     assert_eq!(lots_closed_to_the_honest(&world,), 0);
 }
 
-/// What is left of the finding: Quay can't tell an operator with no coins from one that is stalling.
+/// Quay can't tell an operator with no coins from one that is stalling, so it makes the lots without
+/// it. It can be repaid from them all the same.
 #[test]
 fn an_operator_that_does_not_heed_a_notice_is_left_out() {
     let mut world = with_cheats();
@@ -176,6 +177,16 @@ fn an_operator_that_does_not_heed_a_notice_is_left_out() {
     world.mine(LEAD_BLOCKS);
     world.sweep(burst);
     assert_eq!(lots_closed_to_the_honest(&world,), 2);
+    world.mine(6);
+    let lots = world.state.lots.iter().filter(|(_, lot)| !lot.stake_outputs.contains_key(&HONEST));
+    for id in Vec::from_iter(lots.map(|(id, _)| *id)) {
+        let receipts = [world.earn(0, coins(250)), world.earn(0, coins(250))];
+        let redeem = world.redeem(0, id, &receipts).unwrap();
+        world.send(&redeem);
+        world.mine(6);
+    }
+    assert_eq!(lots_closed_to_the_honest(&world), 0);
+    assert!(world.state.alarms.is_empty());
 }
 
 /// The cause of simulated seed 15118. The spoiled plan takes most of the honest operator's stock.

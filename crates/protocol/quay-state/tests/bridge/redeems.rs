@@ -170,8 +170,10 @@ fn two_sides_of_a_fork_repay_one_receipt_once() {
         world.state = common;
         let redeem = world.redeem(0, LOT, &[receipt]).unwrap();
         bury(&mut world, &redeem);
-        assert!(world.keelchain.submit(rival.last().unwrap().clone()).is_err());
-        assert!(world.keelchain.submit_package(rival).is_err());
+        let txid = rival.last().unwrap().compute_txid();
+        let _its_receipt_is_spent = world.keelchain.submit_package(rival);
+        world.mine(1);
+        assert!(world.keelchain.chain().transaction(&txid).is_none());
     }
 }
 

@@ -3,11 +3,12 @@
 use bitcoin::{Amount, FeeRate};
 use crew::Crew;
 use keelchain::Reorg;
+use operator::Breach;
 use quay_state::{
     Forge,
     bridge::{BridgeAction, LotId, ReceiptSpend},
 };
-use testkit::world::coins;
+use testkit::world::{World, coins};
 use tx_graph::{OperatorId, Redeem};
 
 const LOT: LotId = LotId(0);
@@ -21,6 +22,14 @@ fn left_out(mut lots: Vec<Amount>) -> Crew {
     crew
 }
 
+/// Lets time pass too, so that Quay gives up on the migrations that nobody signs.
+fn run(crew: &mut Crew, blocks: u32) {
+    for _ in 0..blocks {
+        crew.world.time_ms += 600_000;
+        crew.run(1);
+    }
+}
+
 fn redeems(crew: &Crew) -> usize {
     crew.count(|it| matches!(it, BridgeAction::Redeem { .. }))
 }
@@ -30,10 +39,10 @@ fn it_redeems_a_lot_only_once_it_has_none_to_claim() {
     let mut crew = left_out(vec![coins(100); 2]);
     let before = crew.balance(0);
     crew.batch(coins(100));
-    crew.run(60);
+    run(&mut crew, 60);
     assert_eq!((redeems(&crew), crew.world.state.lots.contains(&LotId(1))), (0, false));
     crew.batch(coins(100));
-    crew.run(20);
+    run(&mut crew, 40);
     assert_eq!((redeems(&crew), crew.world.state.lots.contains(&LOT)), (1, false));
     assert!(crew.balance(0) > before - coins(10));
     crew.assert_in_good_standing();
@@ -85,7 +94,7 @@ fn a_key_that_has_rotated_redeems_into_the_wallet_of_the_next() {
     crew.restart(next);
     crew.world.earn(next, coins(101));
     let before = crew.balance(next);
-    crew.run(30);
+    run(&mut crew, 50);
     assert!(!crew.world.state.lots.contains(&LOT));
     assert!(crew.balance(next) > before + coins(90));
 }
@@ -122,4 +131,24 @@ fn nor_one_that_pays_a_forged_successor() {
         let operators = &mut crew.world.state.operators;
         Forge::update(operators, &OperatorId(0), |it| it.rotated_to = Some(OperatorId(1)));
     }));
+}
+
+#[test]
+fn it_stops_fronting_at_a_redeem_that_quay_never_approved() {
+    for is_approved in [true, false] {
+        let mut crew = left_out(vec![coins(100)]);
+        crew.world.leave_out(1, LOT);
+        let (world, lot) = (&mut crew.world, LOT);
+        let receipts = [world.earn(1, coins(101))];
+        if is_approved {
+            world.redeem(1, lot, &receipts).unwrap();
+        }
+        let terms = World::redeem_terms(1, &receipts);
+        let draft = world.state.redeem_draft(world.state.lots.get(&lot).unwrap(), &terms).unwrap();
+        let redeem = world.signed(world.cast.seal(draft).unwrap(), 1).finish().unwrap();
+        world.send(&redeem);
+        crew.run(2);
+        let rogue = Breach::RogueSeal(redeem.compute_txid());
+        assert_eq!(crew.operators[&0].breach(), (!is_approved).then_some(&rogue));
+    }
 }

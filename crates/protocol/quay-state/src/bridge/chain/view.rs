@@ -78,6 +78,12 @@ impl View {
         self.place_of_spend(outpoint).map(|place| self.mined_at(place))
     }
 
+    /// The same, if an input of that transaction takes a script path.
+    pub fn spender_by_script(&self, outpoint: &OutPoint) -> Option<Mined> {
+        let place = self.place_of_spend(outpoint).filter(|place| self.is_by_script(*place));
+        place.map(|place| self.mined_at(place))
+    }
+
     /// Whether these blocks pay `coin` to `key`.
     pub fn pays(&self, key: OutputKey, coin: Coin) -> bool {
         self.blocks.iter().rev().any(|block| block.coins_of(key).any(|paid| paid == coin))

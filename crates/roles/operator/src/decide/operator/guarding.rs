@@ -12,7 +12,7 @@ use super::Operator;
 use crate::decide::{
     Breach, Briefing, Findings, Observation, lanes,
     observation::{REPEAT_MS, has_seen},
-    vetoes,
+    redeems, vetoes,
 };
 
 impl Operator {
@@ -77,10 +77,12 @@ impl Operator {
     }
 }
 
-/// Spends of batons and escape outputs that Quay never approved. Only the seal can spend those. A
-/// stolen lot is not among them: with the lock off, one cheat and the miners can steal one.
+/// Spends of batons and escape outputs that Quay never approved. Only the seal can spend those, or
+/// redeem a lot. Any other stolen lot is not among them: with the lock off, one cheat and the miners
+/// can steal one.
 fn rogue_seals(observation: &Observation) -> impl Iterator<Item = Txid> {
     let strange = lanes::strange_spends(observation.state, observation.view).into_iter();
+    let strange = strange.chain(redeems::strange_spends(observation.state, observation.view));
     let mined = strange.filter(|spend| has_seen(observation.view, observation.state, spend.height));
     let buried = observation.state.alarms.iter().filter_map(|(_, alarm)| match alarm {
         Alarm::RogueSeal { by } => Some(*by),
