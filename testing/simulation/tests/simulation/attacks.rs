@@ -190,8 +190,12 @@ fn lots_that_were_made_without_the_honest_operator_repay_it() {
         scenario.settings.stake_stock_min = 4;
         let deposits =
             vec![Deposit { user: 0, value: lot_max * 24, pay_tick: block(2), open_tick: block(2) }];
-        let withdraw =
-            |nth| Withdrawal { user: 0, amount: lot_max / 2, tick: block(45 + nth), reclaim: None };
+        let withdraw = |nth: u32| Withdrawal {
+            user: 0,
+            amount: lot_max / 2,
+            tick: block(45 + nth),
+            reclaim: None,
+        };
         let faults = vec![(0, Fault::Node { seat, trouble: Trouble::Paused, ticks: block(35) })];
         let (withdrawals, wallet) = ((0..36).map(withdraw).collect(), lot_max * 48);
         Scenario { spare_stake_outputs: 3, wallet, deposits, withdrawals, faults, ..scenario }
