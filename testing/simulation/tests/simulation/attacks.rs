@@ -179,10 +179,9 @@ fn a_burst_of_deposits_leaves_the_honest_operator_out_of_no_lot() {
     );
 }
 
-/// The honest operator is away while a burst is swept, and is then the only one that pays.
+/// The honest operator is away while a burst is swept. The others then stop, so no lot migrates.
 #[test]
 fn lots_that_were_made_without_the_honest_operator_repay_it() {
-    let seat = Seat::Member(Member::Operator(OperatorId(0)));
     let away = |seed| {
         let mut scenario = staged(seed, all_operators_but_one(), Cheat::NeverPay);
         scenario.cheats.values_mut().for_each(|it| it.extend([Cheat::ImagineStakeOutputs]));
@@ -196,7 +195,13 @@ fn lots_that_were_made_without_the_honest_operator_repay_it() {
             tick: block(45 + nth),
             reclaim: None,
         };
-        let faults = vec![(0, Fault::Node { seat, trouble: Trouble::Paused, ticks: block(35) })];
+        let pause = |member, ticks| Fault::Node {
+            seat: Seat::Member(member),
+            trouble: Trouble::Paused,
+            ticks,
+        };
+        let mut faults = vec![(0, pause(Member::Operator(OperatorId(0)), block(35)))];
+        faults.extend(all_operators_but_one().map(|it| (block(34), pause(it, block(66)))));
         let (withdrawals, wallet) = ((0..36).map(withdraw).collect(), lot_max * 48);
         Scenario { spare_stake_outputs: 3, wallet, deposits, withdrawals, faults, ..scenario }
     };

@@ -1,0 +1,45 @@
+# H1: With the veto on, a deposit can still make lots that no honest operator can be repaid from
+
+Status: open
+Tests: `with_the_veto_on_a_large_deposit_closes_no_lot_to_the_honest_operators`, `an_outage_of_three_hours_lets_no_stranger_freeze_other_users_coins`, `a_deposit_just_after_the_honest_operator_rotates_makes_lots_that_it_can_claim`, `so_does_one_that_is_larger_than_it_can_stock_for`, `lots_that_were_made_without_the_honest_operator_repay_it`, `an_operator_that_does_not_heed_a_notice_is_left_out`
+
+It is fixed with the veto off, which is the default. The first test shows what remains, and is expected to fail.
+
+## How it showed
+
+An independent review had a stranger deposit while the only honest operator was short of stake outputs: it was away for 19 blocks, had just rotated its key,
+or couldn't afford enough. The stranger then withdrew from the good lots. The other users were left with lots that only idle cheats could claim, and were never paid.
+
+## Cause
+
+An operator could be repaid from a lot only by a Claim, and that needs a stake output which is named when the lot is made. Quay can't wait for an operator for ever,
+so it made lots without it.
+
+## Fix
+
+[The Redeem](../redeem.md): an operator of the lot's roster that has no Claim spends the lot together with its receipts, under the seal. No deposit waits longer than before.
+
+- `redeems::` in the `bridge` and `operator` tests play the attacks on it.
+- Each simulated run, and each game of the search that isn't forked, now ends by checking that no free lot is closed to the honest operators, if the veto is off.
+- From game 1,000 on, the search has games in which lots must be redeemed, forked ones too.
+- `scripts/bugs/` has `never-redeem`, `redeem-without-credit` and `sign-any-redeem`.
+
+## What remains
+
+With the veto on a lot has no Redeem path, since nobody could veto a Redeem. A deposit that outruns every honest operator's stake outputs still makes lots that only a cheat can claim,
+until a migration that the cheat must sign. Two cures are untried: making no such lot until as many operators have stake outputs as must sign it, and a path for the seal and
+all but k - 1 operators, who would need a way to gather each other's signatures.
+
+An operator that joined after a lot was made is in none of its scripts, whatever the setting. Any path that it could use, the seal could use alone.
+
+## Cost
+
+Every lot's script changes, so a bridge must be founded anew. Quay has one more table and one more request. Nine sequencers and an operator, who could already rob the vault, no longer have to wait for a Take.
+An operator's key that has rotated now also stays for lots that it could only redeem.
+
+## Changed tests
+
+- `closed_to`, in `left_out.rs`, counted the lots in which the operator had no stake output. Such lots are still made. It now has the whole vault withdrawn, and counts those of them that
+  have not reached the operator's wallet on Keelchain. Its callers still demand none.
+- `an_operator_that_does_not_heed_a_notice_is_left_out` keeps its assertion, and goes on to see both lots redeemed.
+- `spend_by_the_covenant`, in `cluster_trust`, tweaked the covenant's key for an empty script tree. It now signs for the lot's real output.
