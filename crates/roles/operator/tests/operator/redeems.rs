@@ -152,3 +152,16 @@ fn it_stops_fronting_at_a_redeem_that_quay_never_approved() {
         assert_eq!(crew.operators[&0].breach(), (!is_approved).then_some(&rogue));
     }
 }
+
+#[test]
+fn in_quarantine_it_signs_no_redeem() {
+    let mut crew = left_out(vec![coins(100)]);
+    let outpoint = crew.world.state.lots.get(&LOT).unwrap().output.outpoint;
+    let receipt = crew.world.earn(0, coins(101));
+    crew.world.redeem(0, LOT, &[receipt]).unwrap();
+    for is_on in [true, false] {
+        crew.operators.values_mut().for_each(|it| it.quarantine(is_on));
+        crew.run(3);
+        assert_eq!(crew.mined_spender(outpoint).is_none(), is_on);
+    }
+}
