@@ -72,6 +72,20 @@ impl Client {
     /// As [`Client::refresh`], but it doesn't wait for nodes to start: it fails at once if each
     /// refuses the connection or gives a false answer.
     pub async fn refresh_if_up(&self) -> Result<QuayHeight, Error> {
+        self.ask_all().await.map(|_| self.floor())
+    }
+
+    /// As [`Client::refresh_if_up`], but it gives the floor only if so many nodes answered that they
+    /// can't all be stale: a quorum, and all of those listed but as many as may cheat.
+    pub async fn refresh_widely(&self) -> Option<QuayHeight> {
+        let core = &self.core;
+        let most = core.transport.nodes().saturating_sub(core.jury.cheats);
+        let needed = most.max(quay_proof::quorum(&core.network));
+        (self.ask_all().await.ok()? >= needed).then(|| self.floor())
+    }
+
+    /// Raises the floor by every node's newest header, and returns how many answered.
+    async fn ask_all(&self) -> Result<usize, Error> {
         let (core, call) =
             (&self.core, &Read { min_height: QuayHeight::GENESIS, keys: Vec::new() });
         let look = async |node| {
@@ -109,7 +123,7 @@ impl Client {
         }
         match answers {
             0 => Err(refusal.map_or(Error::Unavailable("no node is ready".into()), Error::Refused)),
-            _ => Ok(self.floor()),
+            _ => Ok(answers),
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
-use futures::future::BoxFuture;
+use futures::{FutureExt, future::BoxFuture};
 use indexer::Index;
 use node_runtime::{Alarm, Condition, Gauge, Monitor};
 use parking_lot::Mutex;
@@ -14,6 +14,7 @@ use replica::{ConfirmError, Replica, Restore, Snapshot, SnapshotError};
 use tokio::time::Instant;
 
 use crate::feeder::Feeder;
+use crate::freshness::Freshness;
 use crate::upkeep::{expect_blocks, heed_rules};
 
 /// The most runs that are confirmed with one write to the disk.
@@ -91,7 +92,7 @@ impl From<ConfirmError> for Trouble {
 /// rules that the replica doesn't know.
 ///
 /// The call itself adds the condition `quay_caught_up` to `monitor`. It is met once the replica
-/// has what the nodes had when it asked them, and no longer once the follower has stopped.
+/// has a block that was made after the call, and no longer once the follower has stopped.
 pub fn follow(
     replica: Replica,
     client: Client,
@@ -173,14 +174,19 @@ impl Follower {
         if let Some(index) = &self.index {
             crate::copy::restore(&self.replica, index, QuayHeight(u64::MAX)).await;
         }
-        let mut needs_snapshot = false;
+        let (mut needs_snapshot, mut freshness) = (false, Freshness::from_now());
         loop {
-            let spell =
-                if needs_snapshot { self.jump().await } else { self.follow_and_settle().await };
+            let spell = match needs_snapshot {
+                true => self.jump().await,
+                false => self.follow_and_settle(&freshness).await,
+            };
             needs_snapshot = matches!(spell, Err(Trouble::Pruned));
             match spell {
                 Ok(()) => {}
-                Err(Trouble::Pruned) => self.caught_up.set(false),
+                Err(Trouble::Pruned) => {
+                    self.caught_up.set(false);
+                    freshness = Freshness::from_now();
+                }
                 Err(Trouble::Passing(trouble)) => {
                     tracing::warn!(trouble, "can't follow Quay for now");
                     tokio::time::sleep(RETRY_PAUSE).await;
@@ -197,8 +203,11 @@ impl Follower {
         stopped
     }
 
-    async fn follow_and_settle(&self) -> Result<(), Trouble> {
-        tokio::try_join!(self.follow_blocks(), self.keep_settling(), self.keep_checking_roots())
+    async fn follow_and_settle(&self, freshness: &Freshness) -> Result<(), Trouble> {
+        let is_stale = || !freshness.admits(self.replica.head().header());
+        let polling = freshness.poll(&self.client, is_stale).map(Ok);
+        let following = self.follow_blocks(freshness);
+        tokio::try_join!(following, polling, self.keep_settling(), self.keep_checking_roots())
             .map(drop)
     }
 
@@ -224,11 +233,11 @@ impl Follower {
         }
     }
 
-    async fn follow_blocks(&self) -> Result<(), Trouble> {
+    async fn follow_blocks(&self, freshness: &Freshness) -> Result<(), Trouble> {
         let target = self.client.refresh().await?;
         let mut blocks = self.client.blocks(self.replica.head().height());
         loop {
-            self.report(target);
+            self.report(target, freshness);
             let runs = Arc::new(arrived(&mut blocks).await?);
             // Retired keys may have signed these. A snapshot would undo that in the replica, but not in
             // an index, which gets such old blocks only when it mends the gap.
@@ -262,13 +271,14 @@ impl Follower {
         Ok(blocking(move || replica.install(snapshot)).await??)
     }
 
-    fn report(&self, target: QuayHeight) {
+    fn report(&self, target: QuayHeight, freshness: &Freshness) {
         let head = self.replica.head();
         self.monitor.show("height", head.height().0);
         self.monitor.show("leader", head.header().proposer.0);
         self.height.set(head.height().0 as i64);
         self.lag.set(self.client.floor().0.saturating_sub(head.height().0) as i64);
-        if head.height() >= target {
+        // A block that no node had yet is needed too, in case Quay's time is ahead of this clock.
+        if head.height() > target && freshness.admits(head.header()) {
             self.caught_up.set(true);
         }
     }

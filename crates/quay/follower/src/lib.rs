@@ -8,6 +8,7 @@ mod copy;
 mod feeder;
 mod follow;
 mod forward;
+mod freshness;
 mod mending;
 mod opening;
 mod upkeep;

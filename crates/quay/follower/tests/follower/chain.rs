@@ -103,6 +103,14 @@ impl Chain {
         run
     }
 
+    /// As [`Chain::grow`], with a block that is dated `age_ms` ago.
+    pub fn grow_dated(&self, age_ms: i64, requests: Vec<Request>) {
+        let now_ms = std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as i64;
+        let (parent, time_ms) = (self.replica.head().executed, (now_ms - age_ms) as u64);
+        let built = self.replica.build(&parent, time_ms, SequencerIndex(0), None, requests);
+        self.replica.confirm(vec![self.certify(built.unwrap().block)]).unwrap();
+    }
+
     pub fn router(self: &Arc<Self>) -> Router {
         quay_api::router(self.replica.clone(), self.clone(), &Monitor::new("test"))
     }

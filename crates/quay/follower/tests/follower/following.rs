@@ -38,10 +38,13 @@ async fn a_follower_far_behind_syncs_the_state_and_then_follows_blocks() {
     tokio::spawn(following);
 
     reaches(&follower.replica, &leader.replica).await;
-    leader.grow(vec![leader.pay(100, 1)]);
+    // It may take this block for one that was there before it asked.
+    leader.grow(Vec::new());
+    reaches(&follower.replica, &leader.replica).await;
+    leader.grow_dated(-1, vec![leader.pay(100, 1)]);
     reaches(&follower.replica, &leader.replica).await;
     // The replica shows a head a moment before the follower hears of it, but never two.
-    leader.grow(vec![leader.pay(101, 1)]);
+    leader.grow_dated(-1, vec![leader.pay(101, 1)]);
     reaches(&follower.replica, &leader.replica).await;
     assert!(monitor.is_ready());
     assert_eq!(follower.replica.oldest(), QuayHeight(51));

@@ -1,0 +1,64 @@
+//! A follower is ready only with a block that was made after it started.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use node_runtime::Monitor;
+use tokio::time::{sleep, timeout};
+
+use crate::chain::Chain;
+use crate::following::reaches;
+
+const HOUR_MS: i64 = 3_600_000;
+
+/// An empty follower that has all the blocks of `source`, which it lists `times` over.
+async fn follow(source: &Arc<Chain>, times: usize) -> (Arc<Chain>, Monitor) {
+    let (follower, monitor) = (Chain::at_genesis(), Monitor::new("test"));
+    let client = source.client(&Vec::from_iter((0..times).map(|_| source.serve())));
+    tokio::spawn(follower::follow(follower.replica.clone(), client, &monitor));
+    reaches(&follower.replica, &source.replica).await;
+    (follower, monitor)
+}
+
+async fn gets_ready(source: &Chain, age_ms: i64, monitor: &Monitor) -> bool {
+    let growing = async {
+        while !monitor.is_ready() {
+            source.grow_dated(age_ms, Vec::new());
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    timeout(Duration::from_secs(60), growing).await.is_ok()
+}
+
+#[tokio::test]
+async fn a_follower_whose_only_source_is_cut_off_is_not_ready_whatever_the_clocks_say() {
+    for age_ms in [0, -HOUR_MS] {
+        let source = Chain::started();
+        source.grow_dated(age_ms, Vec::new());
+        let (_follower, monitor) = follow(&source, 1).await;
+        sleep(Duration::from_millis(500)).await;
+        assert!(!monitor.is_ready(), "it is ready with no block since its start");
+        assert!(gets_ready(&source, age_ms, &monitor).await);
+    }
+}
+
+#[tokio::test]
+async fn nor_if_its_source_hands_out_old_blocks_one_by_one() {
+    let source = Chain::started();
+    let (follower, monitor) = follow(&source, 1).await;
+    // For longer than it takes to poll the nodes.
+    for _ in 0..70 {
+        source.grow_dated(60_000, Vec::new());
+        reaches(&follower.replica, &source.replica).await;
+        sleep(Duration::from_millis(100)).await;
+        assert!(!monitor.is_ready(), "it is ready with no block since its start");
+    }
+    assert!(gets_ready(&source, 0, &monitor).await);
+}
+
+#[tokio::test]
+async fn a_follower_whose_clock_is_an_hour_fast_goes_by_a_quorum_of_nodes() {
+    let source = Chain::started();
+    let (_follower, monitor) = follow(&source, 3).await;
+    assert!(gets_ready(&source, HOUR_MS, &monitor).await);
+}
