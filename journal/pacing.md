@@ -52,6 +52,7 @@ Among themselves, sequencers with empty disks can't tell their second start from
 first start would stay in someone's configuration, and the age of the genesis says little, since a true start
 may be late. Operators hold certified headers, so a sequencer asks them all before it makes or votes for a
 block 1. One proof is enough to stop it, with the alarm `history_lost`, and no operator can forge one.
+That check [missed too much](bugs/PF1-second-genesis.md), and is now made at every start.
 
 ## Results
 

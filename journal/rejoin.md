@@ -87,6 +87,13 @@ either the network can't move without it or the rollback was by less than two vi
 signers, and 3 cheats and 2 forgetful nodes are only 5. The cost would be a piece of evidence against
 an honest node.
 
+The same goes for the view before *F*, if it was a notarization that led out of it: [its block may be gone](bugs/Q2-private-notarization.md).
+
+## More lost disks than the count allows
+
+The count needs cheats and forgetful nodes together to be fewer than two quorums share: at most 5 of 12, 2 of 7, and 1 of 4. Beyond that only a node that
+still holds the newest block can help, so [every start asks for it](bugs/PF4-old-backups.md).
+
 ## Catching up
 
 A vote for a block needs the state before it, so a node that is behind can't cast one. `/health` and

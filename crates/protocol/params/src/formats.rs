@@ -18,7 +18,7 @@ pub const REPLICA: Format = Format {
 pub const ENGINE: Format = Format {
     name: "the consensus engine's folder",
     version: 1,
-    if_older: "move it away, on at most two sequencers at a time, and it syncs from its peers",
+    if_older: "move it away, on one sequencer at a time, and it syncs from its peers",
 };
 /// A watcher's graphs.
 pub const MIRROR: Format =

@@ -6,7 +6,7 @@ use axum::extract::{Request, State};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use node_runtime::{Caller, Counter, Gauge, Monitor};
-use quay_client::wire::Code;
+use quay_client::wire::{Call, Code, Newest};
 
 use crate::error::ApiError;
 
@@ -41,8 +41,11 @@ pub(crate) async fn check(
         node.held_bytes.set(caller.server_held_bytes() as i64);
         node.refusals.set(caller.server_refusals().cast_signed());
     }
-    // Handovers never go stale, and a sequencer may need them to help Quay start again.
-    let response = if node.monitor.is_ready() || request.uri().path().ends_with("/handovers") {
+    // Handovers never go stale, and a sequencer may need them to help Quay start again. It
+    // needs the newest header too, just when no node can catch up.
+    let path = request.uri().path();
+    let is_exempt = path.ends_with("/handovers") || path == Newest::PATH;
+    let response = if node.monitor.is_ready() || is_exempt {
         next.run(request).await
     } else {
         ApiError::new(Code::Behind, "the node is not caught up: see /health").into_response()

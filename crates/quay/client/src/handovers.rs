@@ -5,6 +5,7 @@ use std::sync::Arc;
 use quay_proof::{CertifiedHeader, Succession};
 use quay_state::QuayHeight;
 
+use crate::wire::Newest;
 use crate::{Client, Error};
 
 impl Client {
@@ -23,6 +24,21 @@ impl Client {
             self.core.heads.recall(floor);
         }
         Ok(())
+    }
+
+    /// The newest header that the first node holds, or `None` if it says that it is at the genesis.
+    /// Even a node that isn't caught up answers this. It is asked once, with no timeout.
+    pub async fn newest_held(&self) -> Result<Option<CertifiedHeader>, Error> {
+        let core = &self.core;
+        let asked = async {
+            let Some(head) = core.transport.call(0, &Newest).await?.only().await? else {
+                return Ok(None);
+            };
+            core.keep_up(0, &head).await?;
+            let evidence = core.evidence_of_any_age(0, &head, QuayHeight::GENESIS)?;
+            Ok(Some(Arc::unwrap_or_clone(evidence.head)))
+        };
+        asked.await.or_else(|failure| Err(Error::Unavailable(core.blame(0, &failure)?)))
     }
 
     /// Asks every node once for newer handovers. Even a node that isn't caught up answers this.

@@ -169,6 +169,15 @@ impl Call for Handovers {
     type Frame = Vec<CertifiedHeader>;
 }
 
+/// Asks for the newest header that a node holds, however stale. At the genesis it holds none.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Newest;
+
+impl Call for Newest {
+    const PATH: &'static str = "/v1/binary/newest";
+    type Frame = Option<CertifiedHeader>;
+}
+
 /// Asks an indexer for finished crossings.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Search {

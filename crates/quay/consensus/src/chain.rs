@@ -28,6 +28,8 @@ pub struct Status {
     /// The view that peers proved the network had reached when this node entered the epoch, once
     /// enough of them have answered.
     pub frontier: Option<u64>,
+    /// Whether a witness has proved a block that no peer has supplied for a long time.
+    pub lacks_history: bool,
     /// The height of the newest block that it knows to be confirmed. It may lack earlier ones.
     pub tip_height: u64,
     /// The epoch and view of that block.

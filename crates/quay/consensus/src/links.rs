@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use commonware_cryptography::ed25519::PublicKey;
-use commonware_p2p::utils::mux::{GlobalSender, MuxHandle, Muxer, SubReceiver, SubSender};
+use commonware_p2p::utils::mux::{GlobalSender, MuxHandle, Muxer, SubSender};
 use commonware_p2p::{Receiver, Recipients, Sender};
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
 
 use crate::{Committee, Epochs, Runtime, Seat};
-use crate::{channel::Channel, meter::Metered};
+use crate::{channel::Channel, meter::Metered, queues::InTurn};
 
 /// Authenticated links to the other sequencers, real or simulated.
 pub struct Links<S, R, P, B> {
@@ -56,7 +56,7 @@ impl<S: Sender<PublicKey = PublicKey>, R, P, B> Links<S, R, P, B> {
 }
 
 /// One epoch's part of a channel.
-pub(crate) type Subchannel<S> = (SubSender<S>, SubReceiver<PublicKey>);
+pub(crate) type Subchannel<S> = (SubSender<S>, InTurn);
 /// Its part of each of [`Channel::BY_EPOCH`].
 pub(crate) type VotingChannels<S> = [Subchannel<S>; 5];
 
@@ -80,10 +80,17 @@ impl<S: Sender<PublicKey = PublicKey>> Switchboard<S> {
         (Self(handles), futures::future::select_all(tasks).map(drop).boxed())
     }
 
-    /// The voting channels of `epoch`, or `None` if the links have closed.
-    pub async fn open(&mut self, epoch: u64) -> Option<VotingChannels<S>> {
+    /// The voting channels of `epoch`, or `None` if the links have closed. The splitter has one
+    /// queue for all peers, so tasks under `context` empty it into a queue for each.
+    pub async fn open(&mut self, context: &impl Runtime, epoch: u64) -> Option<VotingChannels<S>> {
         let opened = self.0.iter_mut().map(|handle| handle.register(epoch));
-        futures::future::try_join_all(opened).await.ok()?.try_into().ok()
+        let opened = futures::future::try_join_all(opened).await.ok()?;
+        let sorted =
+            opened.into_iter().zip(Channel::BY_EPOCH).map(|((sender, shared), channel)| {
+                let sorting = context.child("queues").with_attribute("channel", channel as u8);
+                (sender, InTurn::start(sorting, shared, channel))
+            });
+        Vec::from_iter(sorted).try_into().ok()
     }
 }
 

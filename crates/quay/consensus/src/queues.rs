@@ -66,7 +66,7 @@ impl<P: Clone + Eq> Queues<P> {
 
 impl InTurn {
     /// Starts the task that sorts `receiver`'s messages by peer. `context` must be that of the
-    /// links' thread, so that their queue is emptied as fast as it is filled.
+    /// thread that fills its queue, so that it is emptied as fast as it is filled.
     pub(crate) fn start(
         context: impl Spawner,
         mut receiver: impl Receiver<PublicKey = PublicKey>,

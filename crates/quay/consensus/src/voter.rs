@@ -5,7 +5,6 @@
 
 use std::num::NonZeroU64;
 use std::sync::Arc;
-use std::time::Duration;
 
 use commonware_consensus::Reporters;
 use commonware_consensus::marshal::standard::Inline;
@@ -18,18 +17,20 @@ use commonware_parallel::Sequential;
 use commonware_runtime::Handle;
 use commonware_utils::NonZeroDuration;
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 
 use crate::closing::{Closing, ParentFirst};
 use crate::epoch_context::EpochContext;
 use crate::links::{Subchannel, VotingChannels, by_seat};
 use crate::observer::{Observer, Shared};
 use crate::pace::{EnginePace, Paced, measure_round_trips};
-use crate::rejoin::{Doubt, Exchange, Guard, Primed, RejoinStanding};
+use crate::rejoin::{Doubt, Exchange, Guard, Inquiry, Primed, RejoinStanding, Witnesses};
 use crate::stores::{BUFFER_BYTES, MAILBOX_MESSAGES, Marshal, Stores, VIEWS_KEPT};
 use crate::timing::{FETCH_RETRY, FETCH_TIMEOUT};
 use crate::turns::Turns;
-use crate::{Application, Epochs, Member, Runtime, Scheme, StartError, Status, Timing};
+use crate::{
+    Application, Certificate, Epochs, Member, Runtime, Scheme, StartError, Status, Timing,
+};
 
 pub(crate) struct Voter {
     pub member: Member,
@@ -39,6 +40,7 @@ pub(crate) struct Voter {
     pub base: [u8; 32],
     pub closing: Closing,
     pub application: Arc<dyn Application>,
+    pub witnesses: Option<Witnesses>,
     pub pace: EnginePace,
     pub stores: Stores,
     pub marshal: Marshal,
@@ -58,10 +60,14 @@ impl Voter {
         let epoch = self.member.committee.epoch();
         let standing = standing.with_log(context.child("log"), &self.stores, epoch).await?;
         let standing = Arc::new(Mutex::new(standing));
-        let Some((guard, proven, serving)) = self.rejoin(&mut context, &standing, rejoin).await
-        else {
+        let Some((proven, serving)) = self.rejoin(&mut context, &standing, rejoin).await else {
             return Ok(());
         };
+        let (to_engine, first) = mpsc::unbounded_channel();
+        for certificate in proven.certificates().into_iter().rev() {
+            to_engine.send(certificate).expect("its receiver is right here");
+        }
+        let guard = self.guard(&context, standing.lock().clone(), proven.clone(), to_engine);
         let Self { member, timing, closing, pace, .. } = self;
         let epoch_context = EpochContext { member, timing, closing, guard, pace };
         let EpochContext { member, closing, guard, pace, .. } = epoch_context.clone();
@@ -112,38 +118,66 @@ impl Voter {
             fetch_retry_delay: FETCH_RETRY,
             forward: ForwardPolicy::Disabled,
         };
-        let certificates = (to_peers, Primed::new(&member.key.public_key(), &proven, from_peers));
+        let certificates =
+            (to_peers, Primed { me: member.key.public_key(), first, rest: from_peers });
         let paced = Paced::new(context.child("simplex"), pace);
         let engine = simplex::Engine::new(paced, voting).start(votes, certificates, repair);
         let _first_to_stop = futures::future::select_all([serving, measuring, engine]).await;
         Ok(())
     }
 
-    /// Waits for the peers' answers, and returns the guard on the key and what they proved.
+    /// Waits for the peers' answers, and returns what they proved.
     async fn rejoin(
         &self,
         context: &mut impl Runtime,
         own: &Arc<Mutex<RejoinStanding>>,
         (sender, receiver): Subchannel<impl Sender<PublicKey = PublicKey>>,
-    ) -> Option<(Guard, RejoinStanding, Handle<()>)> {
-        let Self { member, timing, .. } = self;
-        let committee = member.committee.clone();
+    ) -> Option<(RejoinStanding, Handle<()>)> {
+        let committee = self.member.committee.clone();
         let mut exchange = Exchange { committee, own: own.clone(), sender, receiver };
         let proven = exchange.ask(context).await?;
         let serving = context.child("rejoin").spawn(|_| exchange.serve());
 
         let frontier = proven.view();
-        let level = own.lock().is_level_with(&proven);
-        tracing::info!(epoch = member.committee.epoch(), %frontier, level, "peers have answered");
+        tracing::info!(epoch = self.member.committee.epoch(), %frontier, "peers have answered");
         self.status.send_modify(|status| status.frontier = Some(frontier.get()));
-        let guard = Guard::default();
-        guard.set(Doubt::new(frontier, timing.views_a_turn()));
-        let (waiting, wait) =
-            (guard.clone(), if level { Duration::ZERO } else { timing.patience() });
-        context.child("patience").spawn(async move |context| {
-            context.sleep(wait).await;
-            waiting.update(Doubt::trust_log);
+        Some((proven, serving))
+    }
+
+    /// The guard on the key, which a task loosens step by step. `logged` is what the disk showed.
+    fn guard(
+        &self,
+        context: &impl Runtime,
+        logged: RejoinStanding,
+        mut proven: RejoinStanding,
+        engine: mpsc::UnboundedSender<Certificate>,
+    ) -> Guard {
+        let (committee, status) = (self.member.committee.clone(), self.status.clone());
+        let (timing, fetch_round) = (self.timing, Timing::fetch_round(committee.seats().len()));
+        let inquiry = (self.witnesses.clone()).map(|witnesses| Inquiry {
+            committee,
+            witnesses,
+            engine,
+            status,
         });
-        Some((guard, proven, serving))
+        let guard = Guard::default();
+        let loosened = guard.clone();
+        context.child("patience").spawn(async move |mut context| {
+            if let Some(inquiry) = inquiry {
+                inquiry.run(&mut context, &mut proven).await;
+            }
+            loosened.set(Doubt::new(proven.view(), timing.views_a_turn()));
+            let is_level = logged.is_level_with(&proven);
+            tracing::info!(frontier = %proven.view(), is_level, "voting");
+            if !is_level {
+                context.sleep(timing.patience()).await;
+                loosened.update(Doubt::trust_log);
+                // A forgotten run has likely voted to finalize a block that was notarized. If any
+                // peer serves that block, its view ends with no vote from this node.
+                context.sleep(fetch_round).await;
+            }
+            loosened.update(|doubt| doubt.trust_log_from(proven.open_view()));
+        });
+        guard
     }
 }

@@ -64,6 +64,7 @@ impl Setup {
             genesis: blocks::encode(&self.replica.network().genesis_block()),
             disk: disk.to_owned(),
             evidence: EvidenceFile::in_folder(&self.data_dir).load()?,
+            witnesses: None,
         })
     }
 }

@@ -67,13 +67,20 @@ pub(crate) async fn show(
     let handoffs = monitor.metrics().counter("handoffs", "Times that the lead has passed");
     let backoff = monitor.metrics().gauge("backoff", "Times that the timeouts stand doubled");
     let epoch = monitor.metrics().gauge("epoch", "How many sequencers have been replaced");
-    let (mut leader, mut evidence_shown) = (None, 0);
+    let (mut leader, mut evidence_shown, mut lacks_history) = (None, 0, false);
     loop {
         let now = status.borrow_and_update().clone();
         view.set(now.view.cast_signed());
         epoch.set(now.epoch.cast_signed());
         if now.is_replaced {
             monitor.raise(Alarm::Replaced, "this sequencer's seat has gone to another: stop it");
+        }
+        if std::mem::replace(&mut lacks_history, now.lacks_history) != now.lacks_history {
+            let reason = "another node has proved a block that no sequencer within reach holds";
+            match lacks_history {
+                true => monitor.raise(Alarm::HistoryLost, reason),
+                false => monitor.clear(Alarm::HistoryLost),
+            }
         }
         backoff.set(now.backoff.into());
         if std::mem::replace(&mut leader, now.leader) != now.leader {

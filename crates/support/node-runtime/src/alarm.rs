@@ -23,7 +23,7 @@ pub enum Alarm {
     EvidenceNotSaved,
     /// Damage took the graph of a lot that is in the vault, and Quay hasn't given it again.
     GraphLost,
-    /// The sequencers are at the genesis, though Quay has made blocks.
+    /// Another node has proved a block that no sequencer within reach holds.
     HistoryLost,
     /// An indexer lacks some blocks or finished crossings, or can't write its index.
     IndexIncomplete,

@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
+use consensus::Finality;
+use futures::FutureExt;
+use parking_lot::Mutex;
 use quay_state::QuayHeight;
-use sequencer::Founder;
 
 use crate::network::Machine;
-use crate::quay::{Conduct, Disk, LONG_TURN_MS, SHORT_TURN_MS, SimulatedQuay, honest, simulate};
+use crate::quay::{Disk, LONG_TURN_MS, SHORT_TURN_MS, SimulatedQuay, simulate};
 
 /// Sets the disk of `machine` aside, and has it go on voting from another.
 async fn age_disk(quay: &mut SimulatedQuay, machine: Machine) -> Vec<(Machine, Disk)> {
@@ -46,17 +48,104 @@ fn all_twelve_come_back_though_one_disk_is_old_and_one_empty() {
     });
 }
 
+/// Has an operator hold all that `machine` has confirmed so far. Returns what the operator shows.
+async fn witness(quay: &mut SimulatedQuay, machine: Machine) -> Arc<Mutex<Vec<Finality>>> {
+    let chain = &quay.running[&machine].chain;
+    let height = chain.status().borrow().tip_height;
+    let held = Arc::new(Mutex::new(vec![chain.finality(height).await.unwrap()]));
+    let shown = held.clone();
+    quay.witnesses = Some(Arc::new(move || std::future::ready(shown.lock().clone()).boxed()));
+    held
+}
+
+/// Checks that the running machines confirm nothing new, and say why.
+async fn hold_back(quay: &SimulatedQuay) {
+    quay.pass_ms(2_000).await;
+    let heights =
+        || Vec::from_iter(quay.running.values().map(|it| it.setup.replica.head().height()));
+    let before = heights();
+    quay.pass_ms(18_000).await;
+    assert_eq!(heights(), before);
+    for machine in quay.running.values() {
+        let monitor = &machine.setup.monitor;
+        assert!(!monitor.is_ready() && monitor.health().alarms.contains_key("history_lost"));
+    }
+}
+
+async fn go_on(quay: &SimulatedQuay) {
+    quay.progress(20).await;
+    quay.all_ready().await;
+    assert!(quay.running.values().all(|it| it.setup.monitor.health().alarms.is_empty()));
+    quay.settle(&[]).await;
+}
+
+#[test]
+fn sequencers_that_all_come_back_from_backups_drop_no_block_that_an_operator_holds() {
+    simulate(4, SHORT_TURN_MS, async |mut quay| {
+        quay.launch().await;
+        let mut old = Vec::new();
+        for machine in 0..4 {
+            old.extend(age_disk(&mut quay, machine).await);
+        }
+        witness(&mut quay, 0).await;
+        let mut current = quay.kill(0..4).await;
+        quay.restart(old).await;
+        hold_back(&quay).await;
+        // One disk with the blocks is enough.
+        quay.kill([0]).await;
+        quay.restart([current.remove(0)]).await;
+        go_on(&quay).await;
+    });
+}
+
+#[test]
+fn two_empty_disks_of_four_and_one_that_was_down_wait_for_the_fourth() {
+    for turn_ms in [SHORT_TURN_MS, LONG_TURN_MS] {
+        simulate(4, turn_ms, async |mut quay| {
+            quay.launch().await;
+            let behind = quay.kill([3]).await;
+            quay.progress(10).await;
+            let shown = witness(&mut quay, 2).await;
+            // The operator is itself behind, so only the fourth can show the newest blocks.
+            quay.progress(10).await;
+            let witnesses = quay.witnesses.clone();
+            let newest = witness(&mut quay, 2).await.lock().clone();
+            quay.witnesses = witnesses;
+            let late = quay.kill([2, 0, 1]).await.remove(0);
+            quay.restart(behind).await;
+            quay.start(0, None).await;
+            quay.start(1, None).await;
+            hold_back(&quay).await;
+            quay.restart([late]).await;
+            shown.lock().extend(newest);
+            go_on(&quay).await;
+        });
+    }
+}
+
+#[test]
+fn a_witness_that_lies_or_has_nothing_stops_nobody() {
+    simulate(4, SHORT_TURN_MS, async |mut quay| {
+        quay.launch().await;
+        let shown = witness(&mut quay, 0).await;
+        let real = shown.lock().remove(0);
+        let far = Finality { view: real.view + 1_000_000, ..real.clone() };
+        let unsigned = Finality { signatures: Vec::new(), ..far.clone() };
+        for lies in [Vec::new(), vec![far, unsigned, Finality { epoch: 7, ..real }]] {
+            *shown.lock() = lies;
+            let disks = quay.kill(0..4).await;
+            quay.restart(disks).await;
+            quay.progress(20).await;
+        }
+        go_on(&quay).await;
+    });
+}
+
 #[test]
 fn with_every_disk_lost_no_second_chain_begins_and_backups_bring_the_first_back() {
     simulate(4, SHORT_TURN_MS, async |mut quay| {
-        let record = quay.record.clone();
-        let conduct: Conduct = Arc::new(move |node, setup, _| {
-            let record = record.clone();
-            let held_by_operators = async move { QuayHeight(record.height()) };
-            Arc::new(Founder::new(honest(node), setup.monitor.clone(), held_by_operators))
-        });
-        quay.conduct.extend((0..4).map(|machine| (machine, conduct.clone())));
         quay.launch().await;
+        witness(&mut quay, 0).await;
         let backups = quay.kill(0..4).await;
         for machine in 0..4 {
             quay.start(machine, None).await;

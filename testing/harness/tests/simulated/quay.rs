@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use commonware_runtime::deterministic::{self, Context};
-use commonware_runtime::{Clock, Handle, Runner, Spawner, Supervisor};
+use commonware_runtime::{Clock, Handle, Runner, Spawner, Storage, Supervisor};
+use consensus::rejoin::Witnesses;
 use consensus::{Application, Chain, Taps, Timing};
 use node_runtime::{Monitor, Secret};
 use parking_lot::Mutex;
@@ -60,6 +61,8 @@ pub struct SimulatedQuay {
     pub running: BTreeMap<Machine, Running>,
     /// Machines that aren't listed are honest and see no facts.
     pub conduct: BTreeMap<Machine, Conduct>,
+    /// Stands for the operators, to machines that start later.
+    pub witnesses: Option<Witnesses>,
     pub tuning: Tuning,
     sequencers: usize,
     timing: Timing,
@@ -113,6 +116,7 @@ impl SimulatedQuay {
             traffic,
             running: BTreeMap::new(),
             conduct: BTreeMap::new(),
+            witnesses: None,
             tuning: Tuning::default(),
             sequencers,
             timing: Timing::new(Duration::from_millis(turn_ms)),
@@ -149,7 +153,8 @@ impl SimulatedQuay {
         }
         let links = self.network.join(machine, &setup.member().unwrap()).await;
         let (started, handles) = tokio::sync::oneshot::channel();
-        let (own, config) = (setup.clone(), setup.engine(&disk.name).unwrap());
+        let (own, mut config) = (setup.clone(), setup.engine(&disk.name).unwrap());
+        config.witnesses = self.witnesses.clone();
         let (conduct, record) = (self.conduct.get(&machine).cloned(), self.record.clone());
         let context = self.context.child("machine").with_attribute("run", self.runs);
         let task = context.spawn(async move |context| {
@@ -227,6 +232,14 @@ impl SimulatedQuay {
         }
         self.context.sleep(POLL).await;
         disks
+    }
+
+    /// Takes from `disk` the blocks that aren't confirmed, as a loss of power before their flush does.
+    pub async fn lose_unconfirmed_blocks(&self, disk: &Disk) {
+        for part in ["key", "value"] {
+            let partition = format!("{}-cache-0-verified-{part}", disk.name);
+            self.context.remove(&partition, None).await.unwrap();
+        }
     }
 
     pub async fn restart(&mut self, disks: impl IntoIterator<Item = (Machine, Disk)>) {

@@ -13,6 +13,7 @@ use commonware_parallel::Sequential;
 use commonware_runtime::{Clock, IoBuf};
 use parking_lot::Mutex;
 use rand_core::CryptoRng;
+use tokio::sync::mpsc;
 
 use super::RejoinStanding;
 use crate::{Certificate, Committee, Scheme, Timing};
@@ -120,20 +121,13 @@ impl<S: Sender<PublicKey = PublicKey>, R: Receiver<PublicKey = PublicKey>> Excha
     }
 }
 
-/// The engine's certificate channel, which first yields what the peers' answers held. In a halted
-/// network nobody else may send them again.
+/// The engine's certificate channel, which first yields what the peers' answers held, and what
+/// witnesses show. In a halted network nobody else may send them again.
 #[derive(Debug)]
 pub(crate) struct Primed<R> {
-    first: Vec<(PublicKey, IoBuf)>,
-    rest: R,
-}
-
-impl<R> Primed<R> {
-    pub fn new(me: &PublicKey, standing: &RejoinStanding, rest: R) -> Self {
-        let certificates = standing.certificates();
-        let first = certificates.iter().map(|held| (me.clone(), held.encode().into())).collect();
-        Self { first, rest }
-    }
+    pub me: PublicKey,
+    pub first: mpsc::UnboundedReceiver<Certificate>,
+    pub rest: R,
 }
 
 impl<R: Receiver<PublicKey = PublicKey>> Receiver for Primed<R> {
@@ -141,9 +135,10 @@ impl<R: Receiver<PublicKey = PublicKey>> Receiver for Primed<R> {
     type PublicKey = PublicKey;
 
     async fn recv(&mut self) -> Result<(PublicKey, IoBuf), R::Error> {
-        match self.first.pop() {
-            Some(message) => Ok(message),
-            None => self.rest.recv().await,
+        tokio::select! {
+            biased;
+            Some(held) = self.first.recv() => Ok((self.me.clone(), held.encode().into())),
+            message = self.rest.recv() => message,
         }
     }
 

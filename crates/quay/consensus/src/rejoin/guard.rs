@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 pub(crate) struct Doubt {
     frontier: View,
     clear_from: View,
-    may_skip_frontier: bool,
+    skip_from: View,
 }
 
 impl Doubt {
@@ -21,7 +21,7 @@ impl Doubt {
     /// rest of its turn, so the doubt lasts through that turn.
     pub fn new(frontier: View, views_a_turn: TermLength) -> Self {
         let clear_from = frontier.next_term_start(views_a_turn).next_term_start(views_a_turn);
-        Self { frontier, clear_from, may_skip_frontier: false }
+        Self { frontier, clear_from, skip_from: frontier.next() }
     }
 
     /// Whether a vote to notarize or finalize in `view` can contradict nothing.
@@ -33,13 +33,18 @@ impl Doubt {
     /// finalize, which this key can't have cast beyond the frontier: the block's notarization would
     /// have put an answering peer there too.
     pub fn may_skip(&self, view: View) -> bool {
-        view > self.frontier || (view == self.frontier && self.may_skip_frontier)
+        view >= self.skip_from
     }
 
     /// Allows a vote to skip the frontier itself. The engine still refuses if its log shows a vote
     /// to finalize there.
     pub fn trust_log(&mut self) {
-        self.may_skip_frontier = true;
+        self.trust_log_from(self.frontier);
+    }
+
+    /// The same for the views from `view` on.
+    pub fn trust_log_from(&mut self, view: View) {
+        self.skip_from = self.skip_from.min(view);
     }
 
     /// Shortens the doubt, given a block that was confirmed in `view`. One beyond the frontier is

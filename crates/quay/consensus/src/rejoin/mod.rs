@@ -8,6 +8,9 @@
 //! 3. It endorses no block in those views. It may vote to skip them, so that a network which needs
 //!    its vote, as after a restart of every sequencer, moves past them.
 //!
+//! That bound fails if many sequencers have lost their disks together. So a sequencer also asks
+//! its [`Witnesses`], and signs nothing until it holds the newest block that any of them proves.
+//!
 //! `journal/rejoin.md` has the argument, and the one case that it leaves open.
 
 mod exchange;
@@ -15,8 +18,11 @@ mod guard;
 mod standing;
 #[cfg(test)]
 mod tests;
+mod witnesses;
 
 pub use exchange::Message;
 pub(crate) use exchange::{Exchange, Primed};
 pub(crate) use guard::{Doubt, Guard};
 pub(crate) use standing::RejoinStanding;
+pub(crate) use witnesses::Inquiry;
+pub use witnesses::Witnesses;

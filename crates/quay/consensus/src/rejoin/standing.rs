@@ -61,7 +61,8 @@ impl RejoinStanding {
         Ok(self)
     }
 
-    /// Takes in a verified certificate. A notarization counts only once its block is held.
+    /// Takes in a verified certificate. A node's own standing takes a notarization only once its
+    /// block is held. A peer's answer proves no such thing: see [`Self::open_view`].
     pub fn learn(&mut self, certificate: Certificate) {
         if let Certificate::Finalization(finalization) = &certificate
             && self.finalization.as_ref().is_none_or(|held| held.view() < finalization.view())
@@ -76,6 +77,15 @@ impl RejoinStanding {
     /// The furthest view that the certificates lead into.
     pub fn view(&self) -> View {
         self.entry.as_ref().map_or(View::new(1), |certificate| self.entered_by(certificate))
+    }
+
+    /// The earliest view that may never end without this node's vote. A notarization ends its view
+    /// only for those who get its block, which a cheat may keep and a power cut may destroy.
+    pub fn open_view(&self) -> View {
+        match &self.entry {
+            Some(Certificate::Notarization(notarization)) => notarization.view(),
+            _ => self.view(),
+        }
     }
 
     /// Whether this standing had reached the view that the newest certificate of `other` ended.

@@ -44,7 +44,7 @@ pub use config::{Config, Tuning};
 use lateness::Strain;
 
 use crate::block_time::BlockTime;
-use crate::{Extension, Founder, Intake, Node, account_key, blocks, founding};
+use crate::{Extension, Intake, Node, account_key, blocks};
 
 /// The timeout of a call to Keelchain. A healthy node answers in milliseconds, and every call is
 /// retried.
@@ -59,7 +59,6 @@ pub struct Bridge {
     /// Its seat and its Keelchain key.
     pub me: Identity,
     index: SequencerIndex,
-    operator_urls: Vec<String>,
     patience: Duration,
     block_time: BlockTime,
     strain: Mutex<Strain>,
@@ -73,10 +72,6 @@ impl Bridge {
     /// service.
     pub fn extend(&self, node: &Node) -> Extension {
         let proposer = node.sequencer.proposer(Arc::new(self.signer_service.feed.clone()));
-        let network = self.signer_service.replica.network().clone();
-        let certified = founding::certified_height(network, self.operator_urls.clone());
-        let proposer =
-            Arc::new(Founder::new(proposer, self.signer_service.monitor.clone(), certified));
         Extension { proposer, routes: self.routes(node, self.signer_service.clone()) }
     }
 
@@ -127,7 +122,6 @@ impl Bridge {
             peers: Peers::new(me.clone(), config.urls())?,
             me,
             index,
-            operator_urls: config.operator_urls.clone(),
             patience: Duration::from_millis(config.tuning.patience_ms.get()),
             block_time: node.sequencer.block_time.clone(),
             strain: Mutex::default(),

@@ -1,0 +1,129 @@
+//! Asks the other members which blocks they hold, before a sequencer that has started votes.
+//!
+//! Among themselves, sequencers with old or empty disks can't tell that blocks are missing.
+//! Operators follow Quay too, though, and one certified header from anyone proves its block.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use consensus::rejoin::Witnesses;
+use consensus::{Epochs, Finality};
+use futures::{FutureExt, future};
+use quay_client::Client;
+use quay_proof::CertifiedHeader;
+use quay_state::QuayHeight;
+use replica::Replica;
+use tokio::runtime::Handle;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{blocks, bridge, handover_gossip};
+
+/// How long a member may take to answer, and how long a sequencer looks for an operator that does.
+/// After that it goes on, or absent operators could stop Quay.
+const PATIENCE: Duration = Duration::from_secs(5);
+/// How long block 1 waits for the other operators, if only some have said that they hold no block.
+const FOUNDING_PATIENCE: Duration = Duration::from_secs(30);
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+
+#[derive(Clone)]
+struct Members {
+    config: bridge::Config,
+    replica: Replica,
+    epochs: Epochs,
+}
+
+/// The sequencers and operators, which are called from the runtime `calls`.
+pub(crate) fn members(
+    config: &bridge::Config,
+    replica: &Replica,
+    epochs: &Epochs,
+    calls: &Handle,
+) -> Witnesses {
+    let (config, replica, epochs) = (config.clone(), replica.clone(), epochs.clone());
+    let (members, calls) = (Members { config, replica, epochs }, calls.clone());
+    Arc::new(move || {
+        let asking = calls.spawn(members.clone().ask());
+        // Only a runtime that is stopping loses a task, and that must not pass for an answer.
+        async move {
+            let Ok(shown) = asking.await else { return future::pending().await };
+            shown
+        }
+        .boxed()
+    })
+}
+
+impl Members {
+    /// The certificates of their newest blocks, newest first.
+    async fn ask(self) -> Vec<Finality> {
+        let [sequencers, operators] = self.urls().map(|urls| self.clients(urls));
+        let (began, mut has_warned) = (Instant::now(), false);
+        loop {
+            let ask_all = async |clients: &[Client]| {
+                let answers = future::join_all(clients.iter().map(|it| self.ask_one(it))).await;
+                Vec::from_iter(answers.into_iter().flatten())
+            };
+            let (peers, followers) = tokio::join!(ask_all(&sequencers), ask_all(&operators));
+            let mut heads = Vec::from_iter(peers.iter().chain(&followers).flatten());
+            let is_founding = heads.is_empty()
+                && self.replica.head().height() == QuayHeight::GENESIS
+                && self.replica.succession().epoch() == 0;
+            let is_enough = match (is_founding, followers.len()) {
+                (_, answers) if answers == operators.len() => true,
+                // Silence doesn't say that there is no block 1.
+                (true, answers) => answers > 0 && began.elapsed() >= FOUNDING_PATIENCE,
+                (false, answers) => answers > 0 || began.elapsed() >= PATIENCE,
+            };
+            if is_enough {
+                heads.sort_by_key(|head| std::cmp::Reverse(head.header.height));
+                let finality = |head: &CertifiedHeader| {
+                    blocks::finality(head.header.digest(), &head.certificate)
+                };
+                return heads.into_iter().map(finality).collect();
+            }
+            if began.elapsed() >= PATIENCE && !std::mem::replace(&mut has_warned, true) {
+                tracing::warn!("block 1 waits for the operators to say that they hold no blocks");
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// One member's newest header, which it lacks at the genesis. `None` if it gives no true answer.
+    async fn ask_one(&self, client: &Client) -> Option<Option<CertifiedHeader>> {
+        let newest = timeout(PATIENCE, client.newest_held()).await;
+        let (Self { replica, epochs, .. }, shown) = (self.clone(), client.succession());
+        if shown.epoch() > replica.succession().epoch() {
+            // This ends the engine's epoch, and it asks again in the next.
+            let learn = move || {
+                replica.learn(shown.since(0))?;
+                handover_gossip::align(&epochs, &replica)
+            };
+            tokio::task::spawn_blocking(learn).await.ok()?.ok()?;
+        }
+        newest.ok()?.ok()
+    }
+
+    /// The sequencers' APIs and the operators', as configured and as Quay last recorded them.
+    fn urls(&self) -> [BTreeSet<String>; 2] {
+        let mut sequencers = self.config.sequencer_urls.clone();
+        for successor in self.replica.succession().successors() {
+            if let Some(url) = sequencers.get_mut(usize::from(successor.seat.0)) {
+                url.clone_from(&successor.url);
+            }
+        }
+        let head = self.replica.head();
+        let told = head.state().operators.iter().filter_map(|(_, operator)| operator.url.clone());
+        let operators = self.config.operator_urls.iter().cloned().chain(told);
+        [sequencers.into_iter().collect(), operators.collect()]
+    }
+
+    /// A client for each, so that nothing that one member says spoils another's answer.
+    fn clients(&self, urls: BTreeSet<String>) -> Vec<Client> {
+        let client = |url| {
+            let client = Client::new(self.replica.network().clone(), [url]).ok()?;
+            client.resume(self.replica.succession().since(0), QuayHeight::GENESIS).ok()?;
+            Some(client)
+        };
+        urls.into_iter().filter_map(client).collect()
+    }
+}

@@ -1,0 +1,27 @@
+# PF1: Sequencers with empty disks start a second chain if the operators were restarted too
+
+Status: fixed
+Tests: `sequencers_with_no_disks_begin_no_second_chain_while_restarted_operators_are_up`, `with_every_disk_lost_no_second_chain_begins_and_backups_bring_the_first_back`
+
+## How it showed
+
+Two independent reviews (the other's id is Q6) emptied every sequencer's disk and restarted the operators on their own. The sequencers confirmed a new block 1, and were healthy.
+
+## Cause
+
+Before block 1 a sequencer read from each operator, and took a failure to mean that there were no blocks. A restarted operator refuses reads until it has caught up, which it can't without sequencers.
+
+## Fix
+
+[PF4's](PF4-old-backups.md), whose call is answered by a node that isn't ready. And silence no longer counts: with no block known anywhere, a sequencer votes only once every operator has said that it holds none,
+or at least one has and 30 s have passed.
+
+## Cost
+
+A new bridge makes no block until an operator is up, and starts 30 s late if any is missing.
+
+## Changed tests
+
+`with_every_disk_lost_no_second_chain_begins_and_backups_bring_the_first_back` built the wrapper that is gone, and told it a height. It now gives the sequencers a certificate, as an operator would. Its steps, times and assertions are the same.
+
+## Review

@@ -1,0 +1,32 @@
+# PF4: Sequencers that come back from backups drop confirmed blocks that operators hold
+
+Status: fixed
+Tests: `sequencers_that_all_come_back_from_backups_drop_no_block_that_an_operator_holds`, `a_witness_that_lies_or_has_nothing_stops_nobody`
+
+## How it showed
+
+An independent check restored every sequencer from a backup. They went on from there with no alarm, a confirmed payment vanished, and the operators stopped with `quay_forked`.
+
+## Cause
+
+A sequencer learnt how far Quay had come only from the first quorum of its peers to answer. It asked operators only before a block 1.
+
+## Fix
+
+A certified header is a finalization, so it can count just as a peer's answer does. Once its peers have answered, a sequencer asks every sequencer's and operator's API for the newest header that it holds,
+on a route that answers before the node is ready. It hands the newest to its engine, moves its frontier past it, and signs nothing until it holds that block. It keeps asking meanwhile,
+and once more after the block has come, since whoever supplied it may hold later ones. After 10 s without the block it raises `history_lost`. The wrapper that guarded block 1 is gone.
+
+Refusing only the blocks below that height would not have done: the sequencers would still vote to skip views that another had confirmed.
+
+A liar can't stop Quay this way. It can't forge a certificate of the sitting committee, an earlier committee's doesn't count, and honest sequencers have flushed any block that really is confirmed.
+An absent or silent member is waited for 5 s.
+
+## Cost
+
+A sequencer that starts follows at once, but votes one call later. That is 5 s later if a member hangs, or if no operator answers. There is a new binary call, `/v1/binary/newest`.
+
+A block is still dropped if more disks are lost than [the committee allows](../../docs/operating/sequencer.md#lost-disks) and no member that holds it answers. The sequencers can't tell that from a power cut with the operators away,
+after which they must go on. They don't know where relays and lenders are, so those aren't asked.
+
+## Review
