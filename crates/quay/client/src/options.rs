@@ -17,6 +17,9 @@ pub struct Options {
     /// Says that the nodes are the sequencers in the order of their seats. When one is replaced, the
     /// client then calls its successor instead.
     pub follows_seats: bool,
+    /// Says that blocks count as pruned only if most nodes say so, for a caller to whom a snapshot is
+    /// costly. Otherwise one node's word does, once no node has sent them for a whole `timeout`.
+    pub doubts_pruning: bool,
 }
 
 impl Default for Options {
@@ -27,6 +30,7 @@ impl Default for Options {
             timeout: Duration::from_secs(30),
             first_choices: usize::MAX,
             follows_seats: false,
+            doubts_pruning: false,
         }
     }
 }

@@ -78,10 +78,19 @@ impl Replica {
         let may_be_false = log.is_unchecked()? && log.0.is_whole()? && checkpoint.is_whole()?;
         let (mut checkpoints, saved) =
             Checkpoints::open(checkpoint.clone(), &succession, &options, may_be_false)?;
+        if saved.is_none() && log.is_pruned()? {
+            tracing::warn!("the checkpoint is missing, so its state will be fetched again");
+            log.write(&[], QuayHeight(u64::MAX))?;
+        }
         let mut replay = Replay::new(saved.map_or_else(|| first_head(genesis, &network), Ok)?);
         log.scan(|record| replay.add(record))?;
         checkpoints.logged_bytes = replay.replayed_bytes;
         let (head, history) = replay.finish()?;
+        if let Some(certified) = head.certified()
+            && (certified.certificate.epoch > succession.epoch() || succession.lacks(&certified))
+        {
+            return Err(StoreError::damaged("a handover is missing from the log"));
+        }
         if head.certificate.is_some() && head.executed.tree().is_err() {
             if !may_be_false {
                 return Err(StoreError::damaged("replaying the log gives another state root"));

@@ -15,6 +15,9 @@ const SHARED_BLOCKS: u64 = 32;
 /// A pin that nobody reads for this long is dropped: some seconds even at the fastest blocks.
 const IDLE_BLOCKS: u64 = 1024;
 
+/// A pin that was read this lately may be in the middle of a download: 6 s at the fastest blocks.
+const BUSY_BLOCKS: u64 = 128;
+
 struct Pin {
     head: CertifiedHeader,
     state: State,
@@ -27,6 +30,17 @@ struct Pin {
 pub(crate) struct Pins(Vec<Pin>);
 
 impl Pins {
+    /// As [`Pins::pin`], but it cuts no download short. While all pins are busy, it names the newest.
+    pub(crate) fn share(&mut self, head: &Head) -> Option<CertifiedHeader> {
+        let is_busy = |pin: &Pin| pin.used_at.0 + BUSY_BLOCKS > head.height().0;
+        if self.0.len() < MAX_PINS || !self.0.iter().all(is_busy) {
+            return self.pin(head);
+        }
+        let newest = self.0.last_mut()?;
+        newest.used_at = head.height();
+        Some(newest.head.clone())
+    }
+
     /// Holds a state at or just below `head`, and names it.
     pub(crate) fn pin(&mut self, head: &Head) -> Option<CertifiedHeader> {
         let now = head.height();

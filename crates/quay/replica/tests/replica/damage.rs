@@ -66,3 +66,17 @@ fn no_block_is_dropped_for_a_checkpoint_that_is_only_in_memory() {
     drop(follower);
     assert_same_head(&open(), &chain.leader);
 }
+
+#[test]
+fn a_replica_whose_checkpoint_is_missing_starts_and_fetches_what_it_lost() {
+    let (chain, folder) = (Chain::new(10), tempfile::tempdir().unwrap());
+    let open = || Replica::open(folder.path(), &chain.genesis, forgetful()).unwrap();
+    let (follower, runs) = (open(), Vec::from_iter((0..20).map(|_| chain.grow(1, 5))));
+    runs.iter().for_each(|run| follower.confirm(vec![run.clone()]).unwrap());
+    assert!(follower.oldest() > QuayHeight(1));
+    drop(follower);
+    std::fs::remove_file(folder.path().join("checkpoint.v1.redb")).unwrap();
+
+    open().confirm(runs).unwrap();
+    assert_same_head(&open(), &chain.leader);
+}

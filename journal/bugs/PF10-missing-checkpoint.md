@@ -1,0 +1,22 @@
+# PF10: A node whose checkpoint file is missing exits at every start
+
+Status: fixed
+Tests: `a_replica_whose_checkpoint_is_missing_starts_and_fetches_what_it_lost`
+
+## How it showed
+
+An independent check deleted that file on nodes that no longer had block 1. Each said that its files don't fit together.
+
+## Cause
+
+A replica repaired itself only if a file was marked as damaged, and the new, empty checkpoint wasn't.
+
+## Fix
+
+With no checkpoint, blocks that begin after block 1 can't be replayed, so they are dropped. The handovers stay, and the node fetches a state.
+
+## Cost
+
+None.
+
+## Review
