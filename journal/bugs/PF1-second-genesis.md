@@ -24,4 +24,6 @@ A new bridge makes no block until an operator is up, and starts 30 s late if any
 
 `with_every_disk_lost_no_second_chain_begins_and_backups_bring_the_first_back` built the wrapper that is gone, and told it a height. It now gives the sequencers a certificate, as an operator would. Its steps, times and assertions are the same.
 
+`cluster_stalls` and `deep_reorg_stops_the_sealing_of_a_payout_that_quay_approved` found a bridge with no operator running. The harness now tells their sequencers, from the operators' addresses, that there is no block yet.
+
 ## Review

@@ -2,10 +2,7 @@
 
 use bitcoin::{Amount, FeeRate};
 use cosigner::{CallError, Identity, Peers, Refusal, SealError};
-use harness::{
-    bridge::{SEQUENCER, Wallets},
-    cluster::Disk,
-};
+use harness::bridge::{SEQUENCER, Wallets};
 use node_runtime::Monitor;
 use quay_state::bridge::{Approval, BridgeAction, Member, Offer};
 use tx_graph::{Coin, OperatorId};
@@ -17,8 +14,7 @@ async fn deep_reorg_stops_the_sealing_of_a_payout_that_quay_approved() {
     let folder = tempfile::tempdir().unwrap();
     let bridge = found(&folder, 4, 0).await;
     let (cluster, sequencers) = (&bridge.cluster, bridge.cluster.nodes_of(SEQUENCER));
-    cluster.start(&sequencers, Disk::Kept).unwrap();
-    cluster.wait_ready(&sequencers, PATIENCE).await.unwrap();
+    bridge.start_sequencers(PATIENCE).await.unwrap();
     let (replica, secret) =
         (open_replica(&bridge, "copy", &Default::default()), secret(&bridge, GUARD));
     let (genesis, network) = (replica.head().state().clone(), replica.network().clone());

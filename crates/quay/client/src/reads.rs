@@ -75,13 +75,17 @@ impl Client {
         self.ask_all().await.map(|_| self.floor())
     }
 
-    /// As [`Client::refresh_if_up`], but it gives the floor only if so many nodes answered that they
-    /// can't all be stale: a quorum, and all of those listed but as many as may cheat.
-    pub async fn refresh_widely(&self) -> Option<QuayHeight> {
-        let core = &self.core;
-        let most = core.transport.nodes().saturating_sub(core.jury.cheats);
-        let needed = most.max(quay_proof::quorum(&core.network));
-        (self.ask_all().await.ok()? >= needed).then(|| self.floor())
+    /// As [`Client::refresh_if_up`], but it gives a height that can't be stale, if enough nodes answer.
+    /// That is the floor if every sequencer does. It is the next height if a quorum do, and all of
+    /// those listed but as many as may cheat.
+    pub async fn fresh_height(&self) -> Option<QuayHeight> {
+        let (core, answers) = (&self.core, self.ask_all().await.ok()?);
+        let (listed, seats) = (core.transport.nodes(), core.network.sequencers.len());
+        if core.options.follows_seats && listed >= seats && answers == listed {
+            return Some(self.floor());
+        }
+        let needed = listed.saturating_sub(core.jury.cheats).max(quay_proof::quorum(&core.network));
+        (answers >= needed).then(|| self.floor().next())
     }
 
     /// Raises the floor by every node's newest header, and returns how many answered.

@@ -92,7 +92,7 @@ impl From<ConfirmError> for Trouble {
 /// rules that the replica doesn't know.
 ///
 /// The call itself adds the condition `quay_caught_up` to `monitor`. It is met once the replica
-/// has a block that was made after the call, and no longer once the follower has stopped.
+/// provably has every block from before the call, and no longer once the follower has stopped.
 pub fn follow(
     replica: Replica,
     client: Client,
@@ -204,8 +204,7 @@ impl Follower {
     }
 
     async fn follow_and_settle(&self, freshness: &Freshness) -> Result<(), Trouble> {
-        let is_stale = || !freshness.admits(self.replica.head().header());
-        let polling = freshness.poll(&self.client, is_stale).map(Ok);
+        let polling = freshness.poll(&self.client, || self.report(freshness)).map(Ok);
         let following = self.follow_blocks(freshness);
         tokio::try_join!(following, polling, self.keep_settling(), self.keep_checking_roots())
             .map(drop)
@@ -234,10 +233,10 @@ impl Follower {
     }
 
     async fn follow_blocks(&self, freshness: &Freshness) -> Result<(), Trouble> {
-        let target = self.client.refresh().await?;
+        freshness.hear(self.client.refresh().await?);
         let mut blocks = self.client.blocks(self.replica.head().height());
         loop {
-            self.report(target, freshness);
+            self.report(freshness);
             let runs = Arc::new(arrived(&mut blocks).await?);
             // Retired keys may have signed these. A snapshot would undo that in the replica, but not in
             // an index, which gets such old blocks only when it mends the gap.
@@ -271,16 +270,18 @@ impl Follower {
         Ok(blocking(move || replica.install(snapshot)).await??)
     }
 
-    fn report(&self, target: QuayHeight, freshness: &Freshness) {
+    /// Shows the head in `/health`, and returns whether it is fresh.
+    fn report(&self, freshness: &Freshness) -> bool {
         let head = self.replica.head();
         self.monitor.show("height", head.height().0);
         self.monitor.show("leader", head.header().proposer.0);
         self.height.set(head.height().0 as i64);
         self.lag.set(self.client.floor().0.saturating_sub(head.height().0) as i64);
-        // A block that no node had yet is needed too, in case Quay's time is ahead of this clock.
-        if head.height() > target && freshness.admits(head.header()) {
+        let is_fresh = freshness.admits(head.header());
+        if is_fresh {
             self.caught_up.set(true);
         }
+        is_fresh
     }
 }
 

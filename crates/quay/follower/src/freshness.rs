@@ -1,7 +1,7 @@
-//! When a follower has caught up: once it has executed a block that was made after it started.
+//! When a follower has caught up: once it lacks no block that was confirmed before it started.
 //!
 //! No one node's word can say so, since that node may be cut off, or may hand out old blocks one by
-//! one. A block's time is certified, so the follower goes by that.
+//! one. It takes a block whose certified time is later than the start, or the word of most nodes.
 
 use std::time::{Duration, SystemTime};
 
@@ -10,39 +10,47 @@ use quay_client::Client;
 use quay_state::{Header, QuayHeight};
 use tokio::time::{Instant, sleep};
 
-/// How long the clock alone decides, and then the time between polls of the nodes.
-const POLL_GAP: Duration = Duration::from_secs(5);
+const POLL_GAP: Duration = Duration::from_secs(1);
 
-/// The moment from which a follower needs a block.
+/// The moment from which a follower needs a block, and what nodes have said since.
 pub(crate) struct Freshness {
     since: Instant,
-    /// The newest height that most nodes had, at some later time.
+    /// The newest height that any node had.
+    heard: Mutex<Option<QuayHeight>>,
+    /// The lowest [`Client::fresh_height`].
     polled: Mutex<Option<QuayHeight>>,
 }
 
 impl Freshness {
     pub fn from_now() -> Self {
-        Self { since: Instant::now(), polled: Mutex::default() }
+        Self { since: Instant::now(), heard: Mutex::default(), polled: Mutex::default() }
     }
 
-    /// Whether `header` is from after that moment.
+    pub fn hear(&self, newest: QuayHeight) {
+        *self.heard.lock() = Some(newest);
+    }
+
+    /// Whether `header` is new enough.
     pub fn admits(&self, header: &Header) -> bool {
         // The wall clock is read each time, so that setting it right takes effect.
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        Duration::from_millis(header.time_ms) > now.saturating_sub(self.since.elapsed())
-            || self.polled.lock().is_some_and(|polled| header.height > polled)
+        let began = now.saturating_sub(self.since.elapsed());
+        // The date alone would pass an old block, if Quay's time is ahead of this clock.
+        let is_news = self.heard.lock().is_some_and(|heard| header.height > heard);
+        is_news && Duration::from_millis(header.time_ms) > began
+            || self.polled.lock().is_some_and(|polled| header.height >= polled)
     }
 
-    /// Polls the nodes until most answer, or `is_needed` fails. Without this, a node whose clock is
-    /// an hour ahead of Quay's would wait for an hour.
-    pub async fn poll(&self, client: &Client, is_needed: impl Fn() -> bool) {
-        while self.polled.lock().is_none() {
-            sleep(POLL_GAP).await;
-            if !is_needed() {
-                return;
+    /// Polls the nodes until `has_caught_up`. Without this, a node whose clock is an hour ahead of
+    /// Quay's would wait for an hour.
+    pub async fn poll(&self, client: &Client, has_caught_up: impl Fn() -> bool) {
+        while !has_caught_up() {
+            let fresh = client.fresh_height().await;
+            let lowest = self.polled.lock().into_iter().chain(fresh).min();
+            *self.polled.lock() = lowest;
+            if !has_caught_up() {
+                sleep(POLL_GAP).await;
             }
-            let polled = client.refresh_widely().await;
-            *self.polled.lock() = polled;
         }
     }
 }

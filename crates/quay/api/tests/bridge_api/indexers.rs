@@ -80,12 +80,37 @@ impl Rig {
         (replica, [(); 3].map(|()| serve(router.clone())))
     }
 
+    /// Gives `upstream` more blocks, one by one, until the relay answers. Empty ones follow the story's.
+    async fn feed_until_ready(&mut self, upstream: &Replica) {
+        for _ in 0..100 {
+            let (source, height) = (self.served.replica.clone(), upstream.head().height());
+            until("the block", async || self.get("/health").await.1["height"] == height.0).await;
+            if self.get("/health").await.1["ready"] == true {
+                return;
+            }
+            if height == source.head().height() {
+                self.served.world.land(Vec::new());
+                self.served.catch_up().await;
+                self.clean = self.served.database.as_ref().unwrap().rows().await;
+            }
+            upstream.confirm(source.runs_after(height, 1).unwrap()).unwrap();
+            sleep(Duration::from_millis(200)).await;
+        }
+        panic!("the relay never got ready");
+    }
+
     /// Nodes that have the newest state and no blocks, and an indexer that has everything.
     async fn pruned_and_whole(&self) -> ([String; 3], [String; 1]) {
-        let ((replica, pruned), whole) = (self.upstream(), [serve(self.served.router.clone())]);
+        let (replica, pruned) = self.upstream();
+        (pruned, self.copy_state_to(&replica).await)
+    }
+
+    /// Gives `replica` the newest state, and returns the indexer that it came from.
+    async fn copy_state_to(&self, replica: &Replica) -> [String; 1] {
+        let whole = [serve(self.served.router.clone())];
         let client = Client::new(replica.network().clone(), &whole).unwrap();
         replica.install(follower::download(&client).await.unwrap()).unwrap();
-        (pruned, whole)
+        whole
     }
 
     /// Has an indexer in `folder` follow the first half of the story, from a node that then drops those
@@ -289,11 +314,13 @@ async fn while_its_database_refuses_writes_it_takes_no_block(engine: Engine) {
     upstream.confirm(source.runs_after(<_>::default(), 1).unwrap()).unwrap();
     let _relay = rig.start(&url, &[]);
     until("the first block", async || rig.get("/health").await.1["height"] == 1).await;
+    rig.feed_until_ready(&upstream).await;
+    let height = upstream.head().height().0;
     rig.database.execute("ALTER TABLE history_gaps RENAME TO away").await;
     upstream.confirm(source.runs_after(<_>::default(), usize::MAX).unwrap()).unwrap();
     let has_alarm = async || rig.get("/health").await.1["alarms"]["index_incomplete"].is_string();
     until("the alarm", has_alarm).await;
-    assert_eq!(rig.get("/v1/head").await.1["header"]["height"], 1);
+    assert_eq!(rig.get("/v1/head").await.1["header"]["height"], height);
     rig.database.execute("ALTER TABLE away RENAME TO history_gaps").await;
     rig.ends_whole().await;
 }
@@ -425,12 +452,14 @@ async fn a_list_that_a_damaged_term_has_cut_short_is_not_served() {
 
 async fn it_says_what_it_lacks_until_an_indexer_that_it_trusts_has_filled_that(engine: Engine) {
     let mut rig = Rig::new(engine).await;
-    let (url, peer) = rig.pruned_and_whole().await;
+    let (upstream, url) = rig.upstream();
+    let peer = rig.copy_state_to(&upstream).await;
     let mut relay = rig.start(&url, &[]);
     until("word of the gap", async || !rig.taken.lock().unwrap().is_empty()).await;
     let gaps = json!([{ "first_height": 1, "last_height": rig.served.replica.head().height() }]);
     let told = Vec::from_iter(rig.taken.lock().unwrap().values().map(|it| it["data"].clone()));
     assert_eq!(json!(told), gaps);
+    rig.feed_until_ready(&upstream).await;
     let (shop, health) =
         (format!("account/{}", address(SHOP)), rig.get("/health").await.1.to_string());
     assert!(health.contains("index_incomplete") && health.contains(&gaps.to_string()), "{health}");

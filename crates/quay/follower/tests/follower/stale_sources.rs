@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use node_runtime::Monitor;
+use quay_client::{Client, Options};
 use tokio::time::{sleep, timeout};
 
-use crate::chain::Chain;
+use crate::chain::{Chain, serve};
 use crate::following::reaches;
 
 const HOUR_MS: i64 = 3_600_000;
@@ -47,7 +48,7 @@ async fn nor_if_its_source_hands_out_old_blocks_one_by_one() {
     let source = Chain::started();
     let (follower, monitor) = follow(&source, 1).await;
     // For longer than it takes to poll the nodes.
-    for _ in 0..70 {
+    for _ in 0..20 {
         source.grow_dated(60_000, Vec::new());
         reaches(&follower.replica, &source.replica).await;
         sleep(Duration::from_millis(100)).await;
@@ -61,4 +62,24 @@ async fn a_follower_whose_clock_is_an_hour_fast_goes_by_a_quorum_of_nodes() {
     let source = Chain::started();
     let (_follower, monitor) = follow(&source, 3).await;
     assert!(gets_ready(&source, HOUR_MS, &monitor).await);
+}
+
+#[tokio::test]
+async fn an_operator_needs_no_new_block_only_if_every_sequencer_answers() {
+    for (up, is_ready) in [(4, true), (3, false)] {
+        let (source, follower, monitor) =
+            (Chain::started(), Chain::at_genesis(), Monitor::new("test"));
+        let url = |seat| if seat < up { source.serve() } else { serve(axum::Router::new()) };
+        let options = Options { follows_seats: true, ..Options::default() };
+        let network = source.replica.network().clone();
+        let client = Client::with_options(network, (0..4).map(url), options).unwrap();
+        tokio::spawn(follower::follow(follower.replica.clone(), client, &monitor));
+        reaches(&follower.replica, &source.replica).await;
+        for _ in 0..if is_ready { 600 } else { 15 } {
+            if !monitor.is_ready() {
+                sleep(Duration::from_millis(100)).await;
+            }
+        }
+        assert_eq!(monitor.is_ready(), is_ready);
+    }
 }
