@@ -237,7 +237,7 @@ impl SimulatedQuay {
     /// Takes from `disk` the blocks that aren't confirmed, as a loss of power before their flush does.
     pub async fn lose_unconfirmed_blocks(&self, disk: &Disk) {
         for part in ["key", "value"] {
-            let partition = format!("{}-cache-0-verified-{part}", disk.name);
+            let partition = format!("{}-cache-cache-0-verified-{part}", disk.name);
             self.context.remove(&partition, None).await.unwrap();
         }
     }
