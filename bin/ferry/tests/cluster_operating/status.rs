@@ -1,5 +1,5 @@
-use harness::bridge::{Blueprint, GENESIS_FILE, OPERATOR, SEQUENCER};
-use harness::cluster::{Disk, KEY_FILE};
+use harness::bridge::{Blueprint, GENESIS_FILE, OPERATOR};
+use harness::cluster::KEY_FILE;
 use node_runtime::Secret;
 use quay_state::bridge::LotId;
 use serde_json::Value;
@@ -42,9 +42,7 @@ async fn unguarded() -> Site {
     let mut blueprint = Blueprint::new(4, 2, 0, 500);
     blueprint.settings.params.sealed_takes = false;
     let site = Site::found(blueprint).await;
-    let sequencers = site.bridge.cluster.nodes_of(SEQUENCER);
-    site.bridge.cluster.start(&sequencers, Disk::Kept).unwrap();
-    site.bridge.cluster.wait_ready(&sequencers, PATIENCE).await.unwrap();
+    site.bridge.start_sequencers(PATIENCE).await.unwrap();
     site
 }
 
