@@ -1,6 +1,7 @@
 // Checking what a node says of a crossing, by working it out again from the rows that it proved.
 
 import { accountOf } from "./accounts.ts";
+import { isWhole } from "./answers.ts";
 import { demand } from "./errors.ts";
 import { addressOf } from "./keelchain/scripts.ts";
 import * as rows from "./quay/rows.ts";
@@ -20,7 +21,10 @@ function agree<T extends object>(told: T, derived: T): T {
   return derived;
 }
 
-/** `swept` and `refunding` are told apart on the node's word. Neither is final. */
+/**
+ * `swept` and `refunding` are told apart on the node's word. So are `signing` and `expiring` near the
+ * timeout, since a deposit with a signed Sweep is planned for longer. None of them is final.
+ */
 export function checkDeposit(told: Deposit, proven: rows.Rows, published: Public): Deposit {
   const { params } = published.settings;
   // Under a second spelling, one deposit could be passed off as two.
@@ -34,7 +38,9 @@ export function checkDeposit(told: Deposit, proven: rows.Rows, published: Public
     if (spender) return [told.state === "refunding" ? "refunding" : "swept", spender.height];
     if (mined === null) return ["reorged", tip];
     const due = mined + params.refund_blocks - 1;
-    const tooLate = mined + Math.max(0, params.refund_blocks - 2 * params.burial_blocks) + 1;
+    const after = (spare: number) => mined + Math.max(0, params.refund_blocks - spare) + 1;
+    const [unsigned, signed] = [after(2 * params.burial_blocks), after(2)];
+    const tooLate = told.state === "signing" || told.updated_height === signed ? signed : unsigned;
     if (tip >= due) return ["refundable", due];
     if (status.is === "unsweepable") return ["unsweepable", mined];
     return tip >= tooLate ? ["expiring", tooLate] : ["signing", mined];
@@ -65,6 +71,7 @@ export function checkWithdrawal(
   published: Public,
 ): Withdrawal {
   const { params } = published.settings;
+  demand(isWhole(told.id), "an id is no whole number");
   const [row, tip] = [proven.get(rows.withdrawal(told.id)), tipOf(proven)];
   demand(row, `there is no withdrawal ${told.id}`);
   const { status } = row;

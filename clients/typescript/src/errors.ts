@@ -29,12 +29,24 @@ export class MayHaveLandedError extends FerryError {
   /** Call `dismiss` once a person has been told, or the balance has been checked. */
   constructor(
     readonly dismiss: () => void,
-    earlier = "request that a node turned down",
+    earlier = "request to that payee, which a node turned down,",
   ) {
     super(
       `an earlier ${earlier} may have landed after all, so nothing was ` +
         "signed. Check your balance before you try again",
     );
+  }
+}
+
+/**
+ * Nothing was signed, because an earlier payment to that payee is among the wallet's `unanswered`.
+ * `resume` finds out what came of it.
+ */
+export class UnansweredError extends FerryError {
+  override name = "UnansweredError";
+
+  constructor() {
+    super("an earlier payment to that payee may have been made, so nothing was signed");
   }
 }
 

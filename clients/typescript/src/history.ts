@@ -1,6 +1,7 @@
 // An indexer's history. Nothing here is proven but by `prove`: see docs/guides/history.md.
 
 import { keyOf } from "./accounts.ts";
+import { checkHistory, isWhole } from "./answers.ts";
 import { demand, messageOf, RefusedError, RejectedError, UnreachableError } from "./errors.ts";
 import type { Quay } from "./quay/client.ts";
 import { Node } from "./quay/nodes.ts";
@@ -176,6 +177,31 @@ export type WebhookEvent = { timestamp: string } & (
   | { type: "gap"; data: Gap }
 );
 
+function checkPage<T>(page: HistoryPage<T>): void {
+  demand(page.items && page.next_cursor !== undefined, "that is no page");
+}
+
+/** A page, oldest first, that went back or stood still would give a payment twice, or never end. */
+function checkGoesOn(page: HistoryPage<TransferItem>, asked?: string | null): void {
+  checkPage(page);
+  const placeOf = (cursor: string) => {
+    const parts = cursor.split("-").map(Number);
+    demand(
+      /^(0|[1-9]\d*)-(0|[1-9]\d*)$/.test(cursor) && parts.every(isWhole),
+      "a cursor is misspelt",
+    );
+    return parts.map((part) => String(part).padStart(16, "0")).join();
+  };
+  const first = asked ? placeOf(asked) : "";
+  let last = first;
+  for (const { cursor, height } of page.items) {
+    demand(placeOf(cursor) > last && parseInt(cursor) === height, "the page is out of order");
+    last = placeOf(cursor);
+  }
+  const next = page.next_cursor === null ? null : placeOf(page.next_cursor);
+  demand(next === null || (next >= last && next > first), "the next page would repeat this one");
+}
+
 /** Every indexer gives an item the same cursor, so a list can go on at another. */
 export class History {
   readonly #urls: string[];
@@ -190,23 +216,25 @@ export class History {
 
   /** The pages that a txid, outpoint, address, account, request, withdrawal or block has. */
   search(text: string): Promise<Coverage & { matches: { type: PageType; id: string }[] }> {
-    return this.#ask("search", { q: text });
+    return this.#ask("search", { q: text }, (answer) =>
+      demand(answer.matches, "it has no matches"),
+    );
   }
 
   page(type: PageType, id: string | number, listing: Listing = {}): Promise<HistoryPage> {
-    return this.#ask(`${type}/${encodeURIComponent(id)}`, { ...listing });
+    return this.#ask(`${type}/${encodeURIComponent(id)}`, { ...listing }, checkPage);
   }
 
   /** Everything, in the order in which it began. */
   items(listing: Listing = {}): Promise<HistoryPage> {
-    return this.#ask("items", { ...listing });
+    return this.#ask("items", { ...listing }, checkPage);
   }
 
   /** The newest buckets that hold something, oldest first. */
   stats(
     span: { period?: "minute" | "hour" | "day"; limit?: number; until_ms?: number } = {},
   ): Promise<Coverage & { buckets: Bucket[] }> {
-    return this.#ask("stats", span);
+    return this.#ask("stats", span, (answer) => demand(answer.buckets, "it has no buckets"));
   }
 
   /**
@@ -217,7 +245,9 @@ export class History {
     const path = `account/${encodeURIComponent(account)}`;
     do {
       const listing = { kind: "transfer", direction: "in", order: "oldest", limit: 100, cursor };
-      const page = await this.#ask<HistoryPage<TransferItem>>(path, listing);
+      const page = await this.#ask<HistoryPage<TransferItem>>(path, listing, (page) =>
+        checkGoesOn(page, listing.cursor),
+      );
       const since = parseInt(cursor ?? "0");
       const gap = page.gaps.find((gap) => gap.last_height >= since);
       for (const item of page.items) {
@@ -256,13 +286,18 @@ export class History {
   }
 
   /** The first answer with no gaps, or else the first answer. */
-  async #ask<T extends Coverage>(path: string, query: Record<string, unknown>): Promise<T> {
+  async #ask<T extends Coverage>(
+    path: string,
+    query: Record<string, unknown>,
+    check: (answer: T) => void,
+  ): Promise<T> {
     let partial: T | undefined;
     let trouble = "none is known";
     for (const url of this.#urls) {
       try {
         const node = new Node(url, AbortSignal.timeout(PATIENCE_MS));
         const answer: T | null = await node.call(`/v1/history/${path}`, query);
+        if (answer !== null) (checkHistory(answer), check(answer));
         if (answer?.gaps.length === 0) return answer;
         partial ??= answer ?? undefined;
         trouble = "the node is no indexer";

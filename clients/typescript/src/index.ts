@@ -3,6 +3,7 @@
 
 export { accountOf, keyOf } from "./accounts.ts";
 export { formatCoins, parseCoins, UNITS_PER_COIN } from "./amounts.ts";
+export { jsonOf } from "./answers.ts";
 export { Bridge } from "./bridge.ts";
 export type { Options, Paging } from "./reader.ts";
 export {

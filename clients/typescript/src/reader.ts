@@ -1,4 +1,6 @@
+import { hex } from "@scure/base";
 import { accountOf, keyOf } from "./accounts.ts";
+import { depositQuoteIn, limitsIn, withdrawalQuoteIn } from "./answers.ts";
 import {
   checkDeposit,
   checkNoneLeftOut,
@@ -6,13 +8,14 @@ import {
   checkWithdrawal,
   tipOf,
 } from "./crossings.ts";
-import { demand } from "./errors.ts";
+import { demand, FerryError } from "./errors.ts";
 import { AnnouncementReader } from "./keelchain/announcements.ts";
 import { History } from "./history.ts";
 import { Keelchain } from "./keelchain/client.ts";
 import { Quay } from "./quay/client.ts";
 import { Indexers, NoAnswer, type Node } from "./quay/nodes.ts";
 import * as rows from "./quay/rows.ts";
+import { origin, originOf } from "./roster-chain.ts";
 import { Rosters } from "./rosters.ts";
 import { memoryStorage, type Storage } from "./storage.ts";
 import type * as api from "./types.ts";
@@ -72,17 +75,29 @@ export class Reader {
 
   /** On one node's word. */
   limits(): Promise<api.Limits> {
-    return this.#advice("limits", {});
+    return this.#advice("limits", {}, (answer) => limitsIn(answer, this.published));
   }
 
   /** On one node's word. */
   quoteDeposit(amount: number): Promise<api.DepositQuote> {
-    return this.#advice("quotes/deposit", { amount });
+    const check = (answer: unknown) => depositQuoteIn(answer, amount, this.published);
+    return this.#advice("quotes/deposit", { amount }, check);
   }
 
   /** On one node's word. Quay sets the fee by its own rule, so a false quote can't raise it. */
   quoteWithdrawal(amount: number, address: string): Promise<api.WithdrawalQuote> {
-    return this.#advice("quotes/withdrawal", { amount, address });
+    const check = (answer: unknown) => withdrawalQuoteIn(answer, amount, this.published);
+    return this.#advice("quotes/withdrawal", { amount, address }, check);
+  }
+
+  /** Throws unless Quay proves the network file's founders and timeouts, which make every address. */
+  async checkFounders(): Promise<void> {
+    const { roster, settings } = this.published;
+    if ((await this.quay.get(origin)) === hex.encode(originOf(roster, settings.params))) return;
+    throw new FerryError(
+      "the network file has other keys or settings than Quay proves, so it may be forged; " +
+        "don't deposit with it",
+    );
   }
 
   async balance(account: string): Promise<number> {
@@ -120,11 +135,11 @@ export class Reader {
     });
   }
 
-  #advice<T>(path: string, query: Record<string, unknown>): Promise<T> {
+  #advice<T>(path: string, query: Record<string, unknown>, check: (answer: unknown) => T) {
     return this.quay.nodes.ask("read", async (node) => {
       const answer = await node.call(`/v1/bridge/${path}`, query);
       if (answer === null) throw new NoAnswer("it serves no bridge");
-      return answer;
+      return check(answer);
     });
   }
 
@@ -173,7 +188,10 @@ export class Reader {
       const items = check(answer, proven);
       const areOwn = items.every((item) => item.account === owner);
       demand(areOwn, "the page lists another account's crossing");
-      const isFull = Boolean(answer.next_cursor) && items.length >= (limit ?? 1);
+      const isFull =
+        typeof answer.next_cursor === "string" &&
+        answer.next_cursor !== "" &&
+        items.length >= (limit ?? 1);
       demand(isFull || answer.next_cursor === null, "the page is cut short");
       const [height, keelchain_height] = [proven.header.height, tipOf(proven)];
       const has_archive = answer.has_archive === true;

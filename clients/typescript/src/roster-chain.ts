@@ -7,6 +7,7 @@ import { hex } from "@scure/base";
 import { demand } from "./errors.ts";
 import { blob, byte, digest, join, raw32, type Reader, varint } from "./quay/codec.ts";
 import { quorum } from "./quay/committees.ts";
+import { row } from "./quay/rows.ts";
 import type { Hex, Params, Roster } from "./types.ts";
 
 export type Change =
@@ -23,16 +24,26 @@ const PARAMS = [
   "sealed_takes",
 ] as (keyof Params)[];
 
+/** Reads a row of the rosters' table as far as its change. */
+function readOrigin(from: Reader): Hex {
+  const key = () => from.raw32();
+  const byOperator = () => from.list(() => [from.number(), key()]);
+  const skipRoster = () => [byOperator(), from.list(key), from.option(key), from.option(key)];
+  skipRoster();
+  PARAMS.forEach(() => from.bigint());
+  const [origin] = [from.id32(), byOperator(), from.number()];
+  return origin;
+}
+
+/** The digest of the founders and their settings, as Quay has it. */
+export const origin = row(21, [varint(0)], readOrigin);
+
 /** The change in a row of the rosters' table. The rest of the row is only Quay's word. */
 export function decodeChange(from: Reader): Change | null {
   const [key, id] = [() => from.raw32(), () => from.number()];
   const signature = () => hex.encode(from.blob());
   const byOperator = (read: () => Hex) => Object.fromEntries(from.list(() => [id(), read()]));
-  const skipRoster = () => [byOperator(key), from.list(key), from.option(key), from.option(key)];
-  const skipHistory = () => [from.id32(), byOperator(key), from.number()];
-  skipRoster();
-  PARAMS.forEach(() => from.bigint());
-  skipHistory();
+  readOrigin(from);
   return from.option(() =>
     from.variant<Change>(
       () => ({ ejected: from.list(id) }),
@@ -46,7 +57,7 @@ export function decodeChange(from: Reader): Change | null {
 }
 
 /** What operators sign their statements for, so that each is void on any other bridge. */
-function originOf({ operators, sequencers, veto_key, seal_key }: Roster, params: Params) {
+export function originOf({ operators, sequencers, veto_key, seal_key }: Roster, params: Params) {
   const list = (items: Uint8Array[]) => join(varint(items.length), ...items);
   const option = (key: Hex | null) => (key ? join(byte(1), raw32(key)) : byte(0));
   const seated = Object.entries(operators).map(([id, key]) => join(varint(Number(id)), raw32(key)));

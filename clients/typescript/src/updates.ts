@@ -2,6 +2,7 @@
 // when to read again, and a node that rings no bell delays the news by a few seconds at most.
 
 import { createParser } from "eventsource-parser";
+import { textOf } from "./answers.ts";
 import type { Reader } from "./reader.ts";
 import { UnreachableError } from "./errors.ts";
 import type { Deposit, Withdrawal } from "./types.ts";
@@ -28,11 +29,9 @@ function sleep(durationMs: number, ...signals: AbortSignal[]): Promise<void> {
 async function listen(url: () => string, ring: () => void, signal: AbortSignal): Promise<void> {
   while (!signal.aborted) {
     try {
-      const reader = (await fetch(url(), { signal })).body?.getReader();
-      const [parser, decoder] = [createParser({ onEvent: ring }), new TextDecoder()];
-      for (let read; reader && !(read = await reader.read()).done;) {
-        parser.feed(decoder.decode(read.value, { stream: true }));
-      }
+      // A stream that outgrows any one answer is simply opened again.
+      const parser = createParser({ onEvent: ring });
+      for await (const text of textOf(await fetch(url(), { signal }))) parser.feed(text);
     } catch {
       // Reading goes on without the bell.
     }

@@ -3,7 +3,14 @@ import type { Transaction } from "@scure/btc-signer";
 import { accountOf, keyOf } from "./accounts.ts";
 import { checkUnits } from "./amounts.ts";
 import type { Paging, Reader } from "./reader.ts";
-import { demand, FerryError, MayHaveLandedError, RefusedError, RejectedError } from "./errors.ts";
+import {
+  demand,
+  FerryError,
+  MayHaveLandedError,
+  RefusedError,
+  RejectedError,
+  UnansweredError,
+} from "./errors.ts";
 import { withChecksum } from "./keelchain/descriptors.ts";
 import { Deposits, type Payment, type Refund, type UnsignedRefund } from "./keelchain/refunds.ts";
 import {
@@ -53,6 +60,8 @@ export class Wallet {
   /** The user's Quay account, to give to whoever pays it. */
   readonly account: string;
   readonly #pending: Kept<SignedRequest[]>;
+  /** The signatures of the pending requests that a call is waiting for. */
+  readonly #awaited = new Set<Hex>();
   readonly #rejections: Rejections;
   /** By the payee's script, a coin of a Keelchain payment that was sent and not seen to be taken. */
   readonly #inDoubt: Kept<Record<Hex, string | undefined>>;
@@ -94,6 +103,7 @@ export class Wallet {
       this.bridge,
       this.keys,
     ];
+    await this.bridge.checkFounders();
     const { roster, announcement } = await rosters.toPay(quay, announcementReader);
     const fast = choice.fast ?? (await this.#opened(roster))?.fast ?? false;
     const action = { bridge: { open_address: { roster, refund_key: refundKey, fast } } };
@@ -249,44 +259,78 @@ export class Wallet {
 
   /** Sends a request, which stays in storage for {@link resume} until it has an answer. */
   async submit(request: SignedRequest): Promise<Confirmed> {
-    const others = () => this.#pending.get().filter((it) => it.signature !== request.signature);
-    this.#pending.set([...others(), request]);
-    this.#rejections.forget(request.nonce);
+    this.#pending.set([...this.#pendingBut(request), request]);
+    this.#awaited.add(request.signature);
     try {
-      const confirmed = await this.bridge.quay.submit(request);
-      this.#pending.set(others());
+      const confirmed = await this.resend(request);
+      this.dismiss(request);
       return confirmed;
-    } catch (error) {
-      if (error instanceof RejectedError) this.#rejections.note(request);
-      const isAnswer = error instanceof RefusedError || error instanceof RejectedError;
-      if (isAnswer) this.#pending.set(others());
-      throw error;
+    } finally {
+      this.#awaited.delete(request.signature);
     }
   }
 
-  /** The requests that were sent and have no answer yet. */
+  /** The requests that were sent, and whose outcome nobody has been given yet. */
   get pending(): SignedRequest[] {
     return this.#pending.get();
   }
 
-  /** Sends those again, and returns what came of each. */
-  resume(): Promise<(Confirmed | FerryError)[]> {
-    return Promise.all(this.pending.map((request) => this.submit(request).catch((error) => error)));
+  /** Those of them that no call is waiting for. Their payees can't be paid meanwhile. */
+  get unanswered(): SignedRequest[] {
+    return this.pending.filter((it) => !this.#awaited.has(it.signature));
   }
 
-  /** Signs with the nonce of a rejected request, if there is one, so that only one can land. */
-  async #spend(action: Action): Promise<Confirmed> {
-    const nonce = this.#rejections.nonceFor(action);
-    if (nonce !== undefined) {
-      const isSpent = await this.bridge.quay.isSpent(this.keys.accountKey, nonce);
-      // Another call may have taken it meanwhile.
-      if (nonce !== this.#rejections.nonceFor(action)) return this.#spend(action);
-      if (isSpent) {
-        this.#rejections.markSpent(nonce);
-        throw new MayHaveLandedError(() => this.#rejections.forget(nonce));
-      }
+  /** Sends those again, and returns what came of each. */
+  async resume(): Promise<(Confirmed | FerryError)[]> {
+    const requests = this.unanswered;
+    const outcomes = await Promise.all(
+      requests.map((it) => this.resend(it).catch((error) => error)),
+    );
+    requests.forEach((it, nth) => outcomes[nth] instanceof Error || this.dismiss(it));
+    return outcomes;
+  }
+
+  /** Sends one again. If it is confirmed, it stays unanswered until {@link dismiss} is called. */
+  async resend(request: SignedRequest): Promise<Confirmed> {
+    try {
+      const confirmed = await this.bridge.quay.submit(request);
+      this.#rejections.settle(request.nonce);
+      return confirmed;
+    } catch (error) {
+      if (error instanceof RejectedError) this.#rejections.note(request);
+      else if (error instanceof RefusedError) this.#rejections.settle(request.nonce);
+      else throw error;
+      this.dismiss(request);
+      throw error;
     }
-    return this.submit(this.sign(action, nonce));
+  }
+
+  /** Forgets a request, now that whoever asked for it knows its outcome. */
+  dismiss(request: SignedRequest): void {
+    this.#pending.set(this.#pendingBut(request));
+  }
+
+  #pendingBut({ signature }: SignedRequest): SignedRequest[] {
+    return this.pending.filter((it) => it.signature !== signature);
+  }
+
+  /**
+   * Pays nobody whose last payment may have been made unawares. It signs with the nonce of a rejected
+   * request, if there is one, so that only one can land.
+   */
+  async #spend(action: Action): Promise<Confirmed> {
+    const payee = payeeOf(action)!;
+    // Other calls change things while this one waits, so each wait is followed by a new look.
+    for (let unspent: number | undefined; ;) {
+      if (this.unanswered.some((it) => payeeOf(it.action) === payee)) throw new UnansweredError();
+      const earlier = this.#rejections.toReplace(payee, this.pending);
+      if (earlier?.isSpent) throw new MayHaveLandedError(() => this.#rejections.dismiss(earlier));
+      if (!earlier || earlier.nonce === unspent)
+        return this.submit(this.sign(action, earlier?.nonce));
+      const isSpent = await this.bridge.quay.isSpent(this.keys.accountKey, earlier.nonce);
+      if (isSpent) this.#rejections.markSpent(earlier.nonce);
+      else unspent = earlier.nonce;
+    }
   }
 
   #opened(roster: number) {

@@ -53,3 +53,16 @@ export function byTheFounders(network: Hex, header: Header) {
   const signatures = [0, 1, 2, 3].map((seat) => [seat, vote(seat)]);
   return { header, certificate: { epoch: 0, view: 1, parent_view: 0, signatures } };
 }
+
+const FALSE_VALUES = [undefined, null, "words", "7", -1, 0.5, 7, 2 ** 53, true, [], {}];
+
+/** Copies of `json`, each with one field wrong. Of a list, the first entry stands for them all. */
+export function* doctored(json: any, path = ""): Generator<[string, any]> {
+  if (typeof json !== "object" || json === null) return;
+  for (const name of Object.keys(json).slice(0, Array.isArray(json) ? 1 : undefined)) {
+    const put = (value: unknown) => Object.assign(structuredClone(json), { [name]: value });
+    for (const value of FALSE_VALUES)
+      yield [`${path}/${name} = ${JSON.stringify(value)}`, put(value)];
+    for (const [lie, value] of doctored(json[name], `${path}/${name}`)) yield [lie, put(value)];
+  }
+}

@@ -3,6 +3,7 @@
 import { hex } from "@scure/base";
 import type { Transaction } from "@scure/btc-signer";
 import { UNITS_PER_COIN } from "../amounts.ts";
+import { jsonOf } from "../answers.ts";
 import { KeelchainError, messageOf } from "../errors.ts";
 import type { Hex } from "../types.ts";
 import type { Coin } from "./transactions.ts";
@@ -18,6 +19,9 @@ export interface Unspent extends Coin {
 
 /** Strangers choose how many announcements and outputs there are, and a relay takes 256 KiB a call. */
 const ITEMS_A_CALL = 1_000;
+
+/** Room for 400,000 outputs in one scan, so that a flood of them doesn't easily stop a refund. */
+const ANSWER_BYTES_MAX = 128 << 20;
 
 /** A hundred times the normal rate. Above it a wallet would rather wait than take its node's word. */
 const FEE_RATE_MAX = 1_000_000;
@@ -56,12 +60,12 @@ export class Keelchain {
         body: JSON.stringify({ jsonrpc: "2.0", id: 0, method, params }),
         signal: AbortSignal.timeout(this.timeoutMs),
       });
-      answer = await response.json();
+      answer = await jsonOf(response, ANSWER_BYTES_MAX);
     } catch (error) {
       throw new KeelchainError(`Keelchain gave no answer at ${this.#url}: ${messageOf(error)}`);
     }
-    if ("result" in answer && !answer.error) return answer.result;
-    throw new KeelchainError(`Keelchain refused ${method}: ${(answer.error ?? answer).message}`);
+    if (answer?.result !== undefined && !answer.error) return answer.result;
+    throw new KeelchainError(`Keelchain refused ${method}: ${(answer?.error ?? answer)?.message}`);
   }
 
   height(): Promise<number> {
@@ -74,8 +78,9 @@ export class Keelchain {
     return Math.min(units(feerate), FEE_RATE_MAX);
   }
 
-  send(transaction: Transaction): Promise<Hex> {
-    return this.call("sendrawtransaction", [hex.encode(transaction.extract())]);
+  async send(transaction: Transaction): Promise<Hex> {
+    await this.call("sendrawtransaction", [hex.encode(transaction.extract())]);
+    return transaction.id;
   }
 
   /** The mined outputs of these scripts, from `valueMin` up, and a height that the chain had reached. */

@@ -3,7 +3,7 @@
 import { secp256k1 } from "@noble/curves/secp256k1.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
-import { hex } from "@scure/base";
+import { bech32m, hex } from "@scure/base";
 import { Address, OutScript, Script, type ScriptType, TEST_NETWORK } from "@scure/btc-signer";
 import { keyAggExport, keyAggregate, sortKeys } from "@scure/btc-signer/musig2.js";
 import { tapLeafHash } from "@scure/btc-signer/payment.js";
@@ -19,6 +19,9 @@ const EVEN = Uint8Array.of(2);
 const SHALLOW_RESCUERS = 2;
 
 export function addressOf(script: Uint8Array): string {
+  // Quay pays any 32 bytes as taproot, and the library takes only a point.
+  if (script.length === 34 && script[0] === 0x51 && script[1] === 32)
+    return bech32m.encode("bcrt", [1, ...bech32m.toWords(script.slice(2))]);
   return ADDRESSES.encode(OutScript.decode(script));
 }
 

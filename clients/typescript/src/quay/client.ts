@@ -6,7 +6,7 @@ import { Kept, type Storage } from "../storage.ts";
 import type { CertifiedHeader, Header, Hex, Network } from "../types.ts";
 import { raw32, Reader } from "./codec.ts";
 import { Committees, headerDigest, quorum } from "./committees.ts";
-import { NoAnswer, type Node, Nodes } from "./nodes.ts";
+import { NoAnswer, type Node, Nodes, wordsIn } from "./nodes.ts";
 import { requestId, type SignedRequest } from "./requests.ts";
 import * as rows from "./rows.ts";
 import { type Proof, shows } from "./trie.ts";
@@ -135,7 +135,7 @@ export class Quay {
     const isShown = proof && shows(proof, header.outcomes_root, raw32(id), encoded);
     demand(isShown, `the outcome given for request ${id} is not under the outcomes root`);
     const from = new Reader(encoded);
-    if (from.number() !== 0) return new RefusedError(String(status.reason));
+    if (from.number() !== 0) return new RefusedError(wordsIn(status.reason));
     return { id, height: header.height, number: from.option(() => from.number()) };
   }
 

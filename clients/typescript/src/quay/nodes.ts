@@ -1,5 +1,6 @@
 // Asking nodes in turn, until one gives an answer that passes its checks.
 
+import { jsonOf } from "../answers.ts";
 import {
   ForkError,
   messageOf,
@@ -16,6 +17,13 @@ const RETRY_MS = 250;
 
 /** How long an indexer that failed is left alone, so that it doesn't slow every read. */
 const REST_MS = 10_000;
+
+const WORDS_CHARACTERS_MAX = 1_000;
+
+/** A node's own words, which nothing checks. */
+export function wordsIn(field: unknown): string {
+  return typeof field === "string" ? field.slice(0, WORDS_CHARACTERS_MAX) : "it gave no reason";
+}
 
 /** The node is down, busy or behind. It may do better soon. */
 export class NoAnswer extends Error {}
@@ -47,15 +55,16 @@ export class Node {
         signal: this.signal,
       });
       wire = Number.parseInt(response.headers.get(WIRE_HEADER) ?? "");
-      [status, answer] = [response.status, await response.json()];
+      [status, answer] = [response.status, await jsonOf(response)];
     } catch (error) {
-      throw new NoAnswer(messageOf(error));
+      throw error instanceof ProofError ? error : new NoAnswer(messageOf(error));
     }
     if (status === 200) return answer;
     if (wire >= 0 && wire !== WIRE) throw new OtherWire(wire);
     if (status === 404) return null;
-    if ([400, 413, 422].includes(status)) throw new RejectedError(String(answer?.message));
-    throw new NoAnswer(status === 202 ? "the request has not landed yet" : answer?.message);
+    const message = wordsIn(answer?.message);
+    if ([400, 413, 422].includes(status)) throw new RejectedError(message);
+    throw new NoAnswer(status === 202 ? "the request has not landed yet" : message);
   }
 }
 

@@ -6,11 +6,14 @@ import {
   parseCoins,
   ProofError,
   RejectedError,
+  UnansweredError,
   UnreachableError,
   type Wallet,
 } from "../../src/index.ts";
+import { isWhole } from "../../src/answers.ts";
+import { Node } from "../../src/quay/nodes.ts";
 import { depositor, published, stranger, strangersAccount } from "../devnet.ts";
-import { type Answer, type Call, forward, serve } from "../liar.ts";
+import { type Answer, type Call, doctored, forward, serve } from "../liar.ts";
 
 const honest = published.quay_urls[0]!;
 const { wallet: victim } = await depositor(parseCoins("1"));
@@ -92,6 +95,64 @@ test("a request whose answer is lost is kept, and resuming pays it once", async 
   const wallet = bridge.wallet(victim.keys);
   assert.equal((await wallet.resume()).length, 1);
   assert.deepEqual([await bridge.balance(shop), wallet.pending], [7, []]);
+});
+
+test("until then that payee is not paid again, though others are", async (context) => {
+  let isCut = true;
+  const swallower = await serve(context, async (call) => {
+    const answer = await forward(honest, call);
+    return isCut ? null : answer;
+  });
+  const [cut, shop] = [through([swallower], 2_000), strangersAccount()];
+  await assert.rejects(cut.wallet(victim.keys).send(shop, 7), UnreachableError);
+
+  isCut = false;
+  const bridge = new Bridge(published, { storage: cut.storage });
+  const wallet = bridge.wallet(victim.keys);
+  await assert.rejects(wallet.send(shop, 7), UnansweredError);
+  await wallet.send(strangersAccount(), 1);
+  await wallet.resend(wallet.unanswered[0]!);
+  await assert.rejects(wallet.send(shop, 7), UnansweredError, "nobody has been told yet");
+  await wallet.resume();
+  await Promise.all([wallet.send(shop, 1), wallet.send(shop, 1)]);
+  assert.equal(await bridge.balance(shop), 9);
+});
+
+test("a network file with a forger's keys gives no address", async () => {
+  const operators = { ...published.roster.operators, 0: stranger().refundKey };
+  const forged = new Bridge({ ...published, roster: { ...published.roster, operators } });
+  await assert.rejects(forged.wallet(victim.keys).depositAddress(), /may be forged/);
+});
+
+test("a lie in any one field is caught, or changes only what is a node's word", async (context) => {
+  const { id } = (await victim.withdrawals()).items[0]!;
+  const { address } = victim.keys;
+  const questions: [(bridge: Bridge) => Promise<any>, string[]][] = [
+    [(bridge) => bridge.limits(), ["withdrawal_min", "deposit_min", "request_fee"]],
+    [(bridge) => bridge.quoteDeposit(1e8), ["amount", "refund_blocks"]],
+    [(bridge) => bridge.quoteWithdrawal(1e6, address), ["amount", "parts", "reclaim_blocks"]],
+    [(bridge) => bridge.withdrawal(id), ["id", "address", "amount", "fee", "state", "txid"]],
+  ];
+  for (const [ask, settled] of questions) {
+    let json: unknown;
+    const liar = await serve(context, async (call) => {
+      if (!call.url.pathname.startsWith("/v1/bridge")) return forward(honest, call);
+      return { status: 200, json: (json ??= (await forward(honest, call)).json) };
+    });
+    const bridge = through([liar]);
+    const truth = await ask(bridge);
+    // This leaves out the pause after each lie, of which there are hundreds.
+    bridge.quay.nodes.ask = (_, question) => question(new Node(liar, AbortSignal.timeout(60_000)));
+    for (const [lie, told] of doctored(json)) {
+      json = told;
+      const found = await ask(bridge).catch(() => truth);
+      for (const [name, value] of Object.entries(truth)) {
+        if (settled.includes(name)) assert.equal(found[name], value, lie);
+        if (typeof value === "number") assert.ok(isWhole(found[name]), lie);
+        else assert.equal(typeof found[name], typeof value, lie);
+      }
+    }
+  }
 });
 
 /** A wallet whose one node passes every call on, and says "no" to those that `denies` picks. */

@@ -6,6 +6,7 @@ import {
   ProofError,
   RefusedError,
   RejectedError,
+  UnansweredError,
   UnreachableError,
   VersionError,
 } from "@ferrybridge/client";
@@ -33,6 +34,9 @@ export function explain(error: unknown): string {
   }
   if (error instanceof ProofError) {
     return "This node gave an answer that fails its proof, so the answer was thrown away. Use another relay.";
+  }
+  if (error instanceof UnansweredError) {
+    return "Nothing was signed. First read and dismiss what this page says of your earlier request to that payee.";
   }
   if (error instanceof UnreachableError) return "Quay doesn't answer just now.";
   // A node wrote these words, so they must not pass for the app's own advice.

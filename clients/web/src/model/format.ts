@@ -17,7 +17,7 @@ export function coins(units: number): string {
 }
 
 export function count(number: number, noun: string): string {
-  return `${number.toLocaleString("en")} ${noun}${number === 1 ? "" : "s"}`;
+  return `${Number(number).toLocaleString("en")} ${noun}${number === 1 ? "" : "s"}`;
 }
 
 export function shorten(name: string): string {

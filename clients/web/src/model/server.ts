@@ -1,5 +1,7 @@
 // The routes of the app's own server: `crates/support/web/src/overview`, and a devnet's controls.
 
+import { jsonOf } from "@ferrybridge/client";
+
 export interface Overview {
   time_ms: number;
   quay: { height: number; time_ms: number; keelchain_height: number; alarms: string[] };
@@ -58,7 +60,7 @@ export async function ask<T>(path: string, body?: unknown): Promise<T | null> {
     },
   );
   if (answer.status === 404) return null;
-  const json = await answer.json().catch(() => null);
+  const json = await jsonOf(answer).catch(() => null);
   if (!answer.ok || !json) throw new Error(json?.message ?? `the server said ${answer.status}`);
   return json;
 }

@@ -40,8 +40,7 @@ export function useDepositing(account: Account, amount: Input<number>): Directio
     return { gets, warning, wait: about(blocks, blockMs), fees };
   };
   const propose = async (units: number): Promise<Proposal> => {
-    const address = account.address.value;
-    if (address === undefined) throw new Error("there is no deposit address yet");
+    const address = await account.addressToPay();
     checkAffordable(units, account, "Keelchain");
     const quote = isQuayDown ? null : await bridge.quoteDeposit(units);
     const rows: Proposal["rows"] = [
@@ -69,7 +68,7 @@ export function useDepositing(account: Account, amount: Input<number>): Directio
       await keepChoice();
       return payOnKeelchain(
         wallet,
-        address,
+        await account.addressToPay(),
         units,
         `Your deposit of ${coins(units)} is on its way.`,
       );

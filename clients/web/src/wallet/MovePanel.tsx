@@ -49,7 +49,12 @@ export function MovePanel({ account }: { account: Account }) {
     account.refresh();
   };
   return (
-    <Review noun={way.noun} holdsWhile={way.terms} {...{ propose, onDone }} footer={way.footer}>
+    <Review
+      noun={way.noun}
+      holdsWhile={way.terms}
+      {...{ account, propose, onDone }}
+      footer={way.footer}
+    >
       <div class="route">
         <Side end="From" ledger={way.from} account={account}>
           <AmountField label="Amount" input={amount} max={way.max} />

@@ -5,6 +5,7 @@ import { isUnanswered, toBeShown } from "../model/errors.ts";
 import { Form } from "../ui/Form.tsx";
 import { useFocus, useTask } from "../ui/hooks.ts";
 import { Button, Facts, Outcome } from "../ui/parts.tsx";
+import type { Account } from "./account.ts";
 import { SignElsewhere } from "./SignElsewhere.tsx";
 
 /** What the user is about to do, and all that it costs. */
@@ -28,7 +29,11 @@ export async function payOnKeelchain(wallet: Wallet, to: string, units: number, 
   return outcome;
 }
 
+/** It is shown only for as long as it is true. */
+class MayStillLand extends Error {}
+
 interface Props {
+  account: Account;
   /** "deposit", "payment" or "withdrawal". */
   noun: string;
   /** Null if a field has shown its own problem. */
@@ -42,7 +47,7 @@ interface Props {
 }
 
 /** A form whose costs are shown before anything is signed. */
-export function Review({ noun, propose, onDone, holdsWhile, children, footer }: Props) {
+export function Review({ account, noun, propose, onDone, holdsWhile, children, footer }: Props) {
   const [proposal, setProposal] = useState<Proposal | null>(null);
   const [handover, setHandover] = useState<Handover | null>(null);
   const task = useTask();
@@ -68,9 +73,11 @@ export function Review({ noun, propose, onDone, holdsWhile, children, footer }: 
       onDone();
       return outcome;
     } catch (error) {
-      if (!isUnanswered(error)) throw error;
+      if (!isUnanswered(error) || account.wallet.unanswered.length === 0) throw error;
       onDone();
-      throw new Error(`Quay gave no proven answer. Don't repeat the ${noun}: it may still land`);
+      throw new MayStillLand(
+        `Quay gave no proven answer. Don't repeat the ${noun}: it may still land`,
+      );
     } finally {
       setProposal(null);
     }
@@ -80,6 +87,7 @@ export function Review({ noun, propose, onDone, holdsWhile, children, footer }: 
     onDone();
     task.run(async () => outcome);
   };
+  const isOutdated = task.error instanceof MayStillLand && account.resending.waiting.length === 0;
   return (
     <div class="stack review" tabIndex={-1} ref={box}>
       {handover ? (
@@ -116,7 +124,7 @@ export function Review({ noun, propose, onDone, holdsWhile, children, footer }: 
           </div>
         </Form>
       )}
-      <Outcome task={task} />
+      {!isOutdated && <Outcome task={task} />}
       {!isReviewing && footer}
     </div>
   );

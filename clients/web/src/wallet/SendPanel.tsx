@@ -79,7 +79,7 @@ export function SendPanel({ account }: { account: Account }) {
     account.refresh();
   };
   return (
-    <Review noun="payment" propose={propose} onDone={onDone}>
+    <Review account={account} noun="payment" propose={propose} onDone={onDone}>
       <Field
         label="To"
         input={takingUris(recipient, amount)}

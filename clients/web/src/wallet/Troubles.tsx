@@ -1,18 +1,52 @@
+import { accountOf, type Network, type SignedRequest } from "@ferrybridge/client";
 import { explain, isLie } from "../model/errors.ts";
-import { Notice } from "../ui/parts.tsx";
+import { coins, shorten } from "../model/format.ts";
+import { useSite } from "../site.ts";
+import { Button, Notice } from "../ui/parts.tsx";
 import type { Account } from "./account.ts";
 
+const ENDINGS = {
+  made: "was made.",
+  "turned down": "was turned down.",
+  unknown: "may have been made. No node can say, so check your balance.",
+};
+
 export function Troubles({ account }: { account: Account }) {
+  const { network } = useSite().parameters;
+  const { waiting, endings, dismiss } = account.resending;
   return (
     <>
       <Reach account={account} />
-      {account.hasUnanswered && (
-        <Notice tone="attention" title="A request of yours has no answer yet.">
-          This page keeps sending the same one, which can't be carried out twice.
+      {waiting.map((request) => (
+        <Notice
+          key={request.signature}
+          tone="attention"
+          title="A request of yours has no answer yet."
+        >
+          It is your {describe(request, network)}. This page keeps sending the same one, which can't
+          be carried out twice.
         </Notice>
-      )}
+      ))}
+      {endings.map((ending) => (
+        <Notice
+          key={ending.request.signature}
+          tone={ending.outcome === "made" ? "good" : "attention"}
+          title={`Your earlier ${describe(ending.request, network)} ${ENDINGS[ending.outcome]}`}
+        >
+          <Button onClick={() => dismiss(ending)}>Dismiss</Button>
+        </Notice>
+      ))}
     </>
   );
+}
+
+function describe({ action }: SignedRequest, network: Network): string {
+  if ("transfer" in action) {
+    const { amount, to } = action.transfer;
+    return `payment of ${coins(amount)} to ${shorten(accountOf(to, network))}`;
+  }
+  if ("withdraw" in action.bridge) return `withdrawal of ${coins(action.bridge.withdraw.amount)}`;
+  return "request to take a withdrawal back";
 }
 
 /** What is wrong with the ways to the two ledgers, and what still works. */

@@ -8,14 +8,15 @@ import {
   type Payment,
   scriptHexOf,
   scriptOf,
+  UnreachableError,
   type Wallet,
   type Withdrawal,
 } from "@ferrybridge/client";
 import { useEffect, useMemo, useRef } from "preact/hooks";
-import { isUnanswered } from "../model/errors.ts";
 import { followPayments } from "../model/payments.ts";
 import { useSite } from "../site.ts";
 import { type Live, sleep, useLive } from "../ui/hooks.ts";
+import { type Resending, useResending } from "./resending.ts";
 
 const PAGE_SIZE = 20;
 const AWAITED = ["signing", "swept", "unsweepable", "expiring", "queued", "batched"];
@@ -29,12 +30,13 @@ export interface Account {
   keelchain: Live<OnKeelchain>;
   /** The deposit address, once Quay is looking out for it. */
   address: Live<string>;
+  /** The address to pay now. It throws if there is none. */
+  addressToPay: () => Promise<string>;
   /** Whether lenders may advance deposits to it. */
   isFast: Live<boolean>;
   /** Whether Quay has stopped answering, or has stopped following Keelchain. */
   isQuayDown: boolean;
-  /** Whether a signed request is still being sent again. */
-  hasUnanswered: boolean;
+  resending: Resending;
   refresh: () => void;
   showOlder: () => void;
 }
@@ -83,16 +85,12 @@ export function useAccount(keys: Keys): Account {
     [...(quay.value?.deposits ?? []), ...(quay.value?.withdrawals ?? [])].some((it) =>
       AWAITED.includes(it.state),
     );
-  const address = useLive(
-    useMemo(() => addressKeeper(bridge, wallet), [wallet]),
-    4 * pollMs,
-    [wallet],
-  );
+  const keeper = useMemo(() => new AddressKeeper(bridge, wallet), [wallet]);
+  const address = { ...useLive(() => keeper.renew(), 4 * pollMs, [wallet]), value: keeper.address };
   const isFast = useLive(() => wallet.isFast(), 4 * pollMs, [wallet, address.value]);
   // Reads stay with a node for as long as its proofs hold, and an old block's hold for ever.
   useLive(() => bridge.quay.refresh(), 12 * pollMs);
-  const resent = useLive(() => wallet.resume(), 4 * pollMs, [wallet]);
-  const hasUnanswered = (resent.value ?? []).some(isUnanswered) && wallet.pending.length > 0;
+  const resending = useResending(wallet);
 
   const ended = quay.value?.deposits.filter((it) => ["minted", "refunded"].includes(it.state));
   settled.current = new Set(ended?.map((deposit) => deposit.outpoint));
@@ -105,6 +103,11 @@ export function useAccount(keys: Keys): Account {
 
   const lagBlocks = (keelchain.value?.height ?? 0) - (quay.value?.keelchainHeight ?? Infinity);
   const isQuayDown = quay.error !== undefined || lagBlocks >= lateBlocks;
+  const addressToPay = async () => {
+    if (!isQuayDown) await keeper.renew().catch(() => {});
+    if (keeper.address === undefined) throw new Error("there is no deposit address just now");
+    return keeper.address;
+  };
   const showOlder = () => {
     pages.current += 1;
     quay.refresh();
@@ -115,9 +118,10 @@ export function useAccount(keys: Keys): Account {
     quay,
     keelchain,
     address,
+    addressToPay,
     isFast,
     isQuayDown,
-    hasUnanswered,
+    resending,
     refresh,
     showOlder,
   };
@@ -128,13 +132,31 @@ export function balanceOn({ quay, keelchain }: Account, ledger: Ledger): number 
 }
 
 /** Opens the address once, and again whenever the operators change, which changes the address. */
-function addressKeeper(bridge: Bridge, wallet: Wallet): () => Promise<string> {
-  let opened: { roster: number; address: string } | undefined;
-  return async () => {
-    const { roster } = await bridge.rosters.toPay(bridge.quay, bridge.announcementReader);
-    if (opened?.roster !== roster) opened = { roster, address: await wallet.depositAddress() };
-    return opened.address;
-  };
+class AddressKeeper {
+  #opened?: { roster: number; address: string };
+
+  constructor(
+    private readonly bridge: Bridge,
+    private readonly wallet: Wallet,
+  ) {}
+
+  /** It outlasts an outage of Quay, but no other failure: that may be why it is not safe to pay. */
+  get address(): string | undefined {
+    return this.#opened?.address;
+  }
+
+  async renew(): Promise<string> {
+    const { rosters, quay, announcementReader } = this.bridge;
+    const { roster } = await rosters.toPay(quay, announcementReader).catch((error) => {
+      if (!(error instanceof UnreachableError)) this.#opened = undefined;
+      throw error;
+    });
+    if (this.#opened?.roster !== roster) {
+      this.#opened = undefined;
+      this.#opened = { roster, address: await this.wallet.depositAddress() };
+    }
+    return this.#opened.address;
+  }
 }
 
 async function readKeelchain(
@@ -143,6 +165,7 @@ async function readKeelchain(
   settled: Set<string>,
   batched: Withdrawal[],
 ): Promise<OnKeelchain> {
+  batched = batched.filter((it) => isSpendable(it.address));
   const addresses = new Set([wallet.keys.address, ...batched.map((it) => it.address)]);
   const [height, balance, unconfirmed, payments] = await Promise.all([
     bridge.keelchain.height(),
@@ -159,6 +182,15 @@ async function readKeelchain(
     if (coin) payouts.set(id, coin.txid);
   }
   return { height, balance, arriving, payments, payouts };
+}
+
+/** Another wallet with the same keys may have withdrawn to an address that this one would refuse. */
+function isSpendable(address: string): boolean {
+  try {
+    return scriptOf(address).length > 0;
+  } catch {
+    return false;
+  }
 }
 
 async function readQuay(wallet: Wallet, pages: number): Promise<OnQuay> {

@@ -1,0 +1,64 @@
+// Requests that had no answer. Each is sent again until it has one, which is shown until it is read.
+
+import {
+  type Bridge,
+  RefusedError,
+  RejectedError,
+  type SignedRequest,
+  type Wallet,
+} from "@ferrybridge/client";
+import { useState } from "preact/hooks";
+import { useSite } from "../site.ts";
+import { useLive } from "../ui/hooks.ts";
+
+export interface Ending {
+  request: SignedRequest;
+  /** It is `unknown` if its nonce may be spent, and no node shows by which request. */
+  outcome: "made" | "turned down" | "unknown";
+}
+
+export interface Resending {
+  waiting: SignedRequest[];
+  endings: Ending[];
+  /** The user has read it. Until then the payee of one that was made can't be paid again. */
+  dismiss: (ending: Ending) => void;
+}
+
+export function useResending(wallet: Wallet): Resending {
+  const { bridge, pollMs } = useSite();
+  const [ended] = useState(() => new Map<string, Ending>());
+  const [, setDismissed] = useState<Ending>();
+  // A second try with the same terms is the very same request, whose ending is then open again.
+  for (const { signature } of wallet.pending) {
+    if (ended.get(signature)?.outcome !== "made") ended.delete(signature);
+  }
+  const waiting = () => wallet.unanswered.filter((it) => !ended.has(it.signature));
+  const resend = async (request: SignedRequest) => {
+    const outcome = await outcomeOf(bridge, wallet, request);
+    if (outcome) ended.set(request.signature, { request, outcome });
+  };
+  useLive(() => Promise.all(waiting().map(resend)), 4 * pollMs, [wallet]);
+  const dismiss = (ending: Ending) => {
+    if (ending.outcome === "made") wallet.dismiss(ending.request);
+    ended.delete(ending.request.signature);
+    setDismissed(ending);
+  };
+  return { waiting: waiting(), endings: [...ended.values()], dismiss };
+}
+
+async function outcomeOf(
+  { quay }: Bridge,
+  wallet: Wallet,
+  request: SignedRequest,
+): Promise<Ending["outcome"] | null> {
+  try {
+    await wallet.resend(request);
+    return "made";
+  } catch (error) {
+    if (error instanceof RefusedError) return "turned down";
+    if (!(error instanceof RejectedError)) return null;
+    // Nodes also reject a request that landed so long ago that they have forgotten its block.
+    const isSpent = await quay.isSpent(request.account, request.nonce).catch(() => true);
+    return isSpent ? "unknown" : "turned down";
+  }
+}
