@@ -191,6 +191,10 @@ impl Step<'_> {
         let due = deposit.mined.map(|mined| mined + self.settings().history_blocks);
         if let Some(due) = due.filter(|due| *due > self.tip()) {
             self.review_at(due, Record::Unfinished(outpoint));
+        } else if self.spender(&outpoint).is_some() {
+            // Its Refund ends it once that is buried, unless a reorg takes the Refund away.
+            let due = self.tip() + self.params().burial_blocks;
+            self.review_at(due, Record::Unfinished(outpoint));
         } else if deposit.plans.is_empty() {
             self.write_off_advance(&outpoint);
             self.change_deposit(outpoint, |state| state.deposits.remove(&outpoint));
