@@ -243,7 +243,7 @@ impl Devnet {
             json: false,
             yes: true,
             no_wait: false,
-            again: false,
+            again: 0,
             command,
         })
         .await

@@ -98,3 +98,42 @@ async fn an_operator_reads_its_books_takes_profit_and_sees_what_holds_up_its_exi
     let ties = ["Keep its node running", "Lots that ", "Receipts, which its node cashes"];
     assert!(ties.iter().all(|tie| text.contains(tie)), "{text}");
 }
+
+/// Runs a command whose output can't be written, so that it pays and ends before it has said so.
+async fn interrupt(mut command: Command) {
+    let full = std::fs::File::options().write(true).open("/dev/full").unwrap();
+    assert!(!command.stdout(full).status().await.unwrap().success());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn taking_profit_pays_once_if_it_is_interrupted_and_run_again() {
+    let site = Site::found(Blueprint { lenders: 1, ..Blueprint::new(4, 2, 0, 500) }).await;
+    let (bridge, [operator, lender]) = (&site.bridge, [OPERATOR, LENDER].map(first));
+    bridge.start_nodes().await.unwrap();
+    let client = wallet::Bridge::new(bridge.public.clone()).unwrap();
+    let script = KeyOutput::wallet(Wallets::refund_key(0).x_only_public_key().0);
+    let script = script.script_pubkey().to_owned();
+    let address = Address::from_script(&script, keel_client::NETWORK).unwrap();
+    let key_file = bridge.cluster.folder_of(operator).join(harness::cluster::KEY_FILE);
+    let account =
+        operator::account_key(&node_runtime::Secret::unlock(&key_file, true).unwrap()).id();
+    let balance = async || {
+        client.quay.refresh().await.unwrap();
+        client.quay.account(&account).await.unwrap().value.balance
+    };
+
+    let (before, payee) = (balance().await, quay_state::AccountAddress::new(account, true));
+    for (node, line) in [
+        (lender, format!("send 3 {payee}")),
+        (operator, format!("withdraw 1 {address}")),
+        (operator, format!("send 7 {address}")),
+    ] {
+        interrupt(command(&site, node, &line)).await;
+        let (is_sent, text) = run(&mut command(&site, node, &line)).await;
+        assert!(is_sent, "{text}");
+    }
+    assert!(balance().await < before + Amount::from_int_btc(3), "the lender paid twice");
+    assert_eq!(client.withdrawals_of(&account, 9).await.unwrap().len(), 1);
+    let arriving = client.arriving(script).await.unwrap();
+    assert_eq!(arriving.iter().filter(|it| it.1 == Amount::from_int_btc(7)).count(), 1);
+}

@@ -78,9 +78,8 @@ export class Keelchain {
     return Math.min(units(feerate), FEE_RATE_MAX);
   }
 
-  async send(transaction: Transaction): Promise<Hex> {
-    await this.call("sendrawtransaction", [hex.encode(transaction.extract())]);
-    return transaction.id;
+  send(transaction: Transaction): Promise<Hex> {
+    return this.call("sendrawtransaction", [hex.encode(transaction.extract())]);
   }
 
   /** The mined outputs of these scripts, from `valueMin` up, and a height that the chain had reached. */

@@ -63,6 +63,11 @@ impl BridgeSummary {
         Ok(bridge_summary)
     }
 
+    /// Fails unless the network file has the founders and the settings that Quay proves.
+    pub fn check_file(&self, public: &network_file::Public) -> anyhow::Result<()> {
+        public.check(self.state.settings(), self.state.founding_context().roster())
+    }
+
     /// `urls` has the founding sequencers', then the founding operators', then any others. This
     /// gives the operators that serve now in the founders' place, each where it last said it is.
     pub fn with_present_operators(&self, urls: &[String]) -> Vec<String> {

@@ -2,11 +2,12 @@
 
 use std::path::Path;
 
+use anyhow::Context;
 use bitcoin::{Amount, Denomination};
 use books::{Console, Reading};
-use node_runtime::Secret;
+use node_runtime::{Secret, Unreported};
 use params::coins;
-use quay_state::{AccountAddress, AccountKey, Outcome};
+use quay_state::{AccountAddress, AccountKey, Action, Outcome};
 
 use crate::{Config, Lender, account_key};
 
@@ -18,7 +19,7 @@ pub enum Command {
     Read(Reading),
     /// Show the lender's Quay account, which is where to send it coins, and what that holds.
     Balance,
-    /// Take coins out of the lender's account. Each run makes a new payment.
+    /// Take coins out of the lender's account. A run that follows a failed one finishes that payment.
     Send {
         /// How many coins.
         #[arg(value_name = "COINS", value_parser = |text: &str| Amount::from_str_in(text, Denomination::Bitcoin))]
@@ -43,11 +44,16 @@ pub async fn run(config_file: &Path, command: Command) -> anyhow::Result<()> {
     let (key, quay) = open(&config).await?;
     let (own, network) = (key.id(), quay.network().clone());
     if let Command::Send { amount, account } = command {
-        let sent = quay.transfer(&quay.signer(key), account.on(&network)?, amount).await?;
-        if let Outcome::Refused(refusal) = sent.value {
+        let action = Action::transfer(account.on(&network)?, amount);
+        let unreported = Unreported::of(&config.data_dir, &format!("send {amount} {account}"));
+        let fresh = quay.signer(key).sign(network.fee, action);
+        let sent = quay.submit(unreported.read_or_keep(fresh)?).await;
+        if let Outcome::Refused(refusal) = sent.with_context(|| unreported.advice())?.value {
+            unreported.forget()?;
             anyhow::bail!("the payment {refusal}");
         }
         println!("Sent {} to {account}.", coins(amount));
+        unreported.forget()?;
     }
     let balance = quay.account(&own).await?.value.balance;
     println!("{} holds {}.", AccountAddress::new(own, network.devnet), coins(balance));

@@ -51,6 +51,15 @@ impl Bridge {
         &self.public.settings
     }
 
+    /// Fails unless Quay proves the network file's founders and settings, from which every address
+    /// is derived.
+    pub async fn check_network_file(&self) -> anyhow::Result<()> {
+        let (settings, founders) = (keys::settings(&()), keys::rosters(&RosterId(0)));
+        let (settings, founders) =
+            tokio::try_join!(self.row(&settings, "bridge"), self.row(&founders, "bridge"))?;
+        self.public.check(&settings, founders.roster())
+    }
+
     /// Keelchain as Quay sees it, and the fee rate that Quay quotes by.
     pub async fn seen_by_quay(&self) -> Result<Keelchain, Error> {
         self.row(&keys::keelchain(&()), "bridge").await
@@ -103,7 +112,14 @@ impl Bridge {
 
     /// The outputs to `script` that wait in the mempool and that nothing there spends.
     pub async fn arriving(&self, script: ScriptBuf) -> Result<Vec<(OutPoint, Amount)>, Error> {
-        let activity = self.keelchain.activity(&[], &[script], true).await?;
+        self.arriving_at(&[script]).await
+    }
+
+    pub(crate) async fn arriving_at(
+        &self,
+        scripts: &[ScriptBuf],
+    ) -> Result<Vec<(OutPoint, Amount)>, Error> {
+        let activity = self.keelchain.activity(&[], scripts, true).await?;
         let (made, spent): (Vec<_>, Vec<_>) = activity.iter().partition(|it| it.spent_by.is_none());
         let unspent = made.iter().filter(|it| spent.iter().all(|by| by.outpoint != it.outpoint));
         Ok(unspent.map(|it| (it.outpoint, it.output.value)).collect())

@@ -14,6 +14,9 @@ use tx_graph::{Coin, Context, DepositTerms, Refund, RosterId, output::DepositOut
 
 use crate::{Bridge, Error};
 
+/// A relay takes 256 KiB a call.
+pub(crate) const SCRIPTS_A_SCAN: usize = 1_000;
+
 /// Where a user sends coins. It can be paid any number of times.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct DepositAddress {
@@ -155,12 +158,24 @@ impl Bridge {
         address: &DepositAddress,
         fast: bool,
     ) -> Result<(), Error> {
-        let paying = |fee| self.send_opening(signer.sign(fee, address.opening(fast)));
-        match paying(Amount::ZERO).await {
+        if self.set_fast_for_free(signer, address, fast).await? {
+            return Ok(());
+        }
+        self.send_opening(signer.sign(self.quay.network().fee, address.opening(fast))).await
+    }
+
+    /// Makes that change only if it costs nothing, and says whether it did.
+    pub(crate) async fn set_fast_for_free(
+        &self,
+        signer: &Signer,
+        address: &DepositAddress,
+        fast: bool,
+    ) -> Result<bool, Error> {
+        match self.send_opening(signer.sign(Amount::ZERO, address.opening(fast))).await {
             Err(Error::Quay(quay_client::Error::Rejected(Rejection::FeeTooLow { .. }))) => {
-                paying(self.quay.network().fee).await
+                Ok(false)
             }
-            answer => answer,
+            answer => answer.map(|()| true),
         }
     }
 
@@ -189,9 +204,17 @@ impl Bridge {
 
     /// Its unspent deposits, newest first, those in the mempool included.
     pub async fn unspent_deposits(&self, address: &DepositAddress) -> Result<Vec<OutPoint>, Error> {
-        // The mempool is read first, so that a block in between can't hide a payment from both.
-        let arriving = self.arriving(address.script.clone()).await?;
-        let mut mined = self.keelchain.scan(std::slice::from_ref(&address.script)).await?.unspents;
+        self.unspent_at(std::slice::from_ref(&address.script)).await
+    }
+
+    /// The same, for any number of addresses' scripts.
+    pub(crate) async fn unspent_at(&self, scripts: &[ScriptBuf]) -> Result<Vec<OutPoint>, Error> {
+        let (mut arriving, mut mined) = (Vec::new(), Vec::new());
+        for scripts in scripts.chunks(SCRIPTS_A_SCAN) {
+            // The mempool is read first, so that a block in between can't hide a payment from both.
+            arriving.extend(self.arriving_at(scripts).await?);
+            mined.extend(self.keelchain.scan(scripts).await?.unspents);
+        }
         mined.sort_by_key(|it| Reverse(it.height));
         let mut seen = BTreeSet::new();
         let all = arriving.iter().map(|it| it.0).chain(mined.iter().map(|it| it.outpoint));

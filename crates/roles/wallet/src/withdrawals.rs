@@ -147,10 +147,8 @@ impl Bridge {
         withdrawal: &Withdrawal,
     ) -> Result<WithdrawalProgress, Error> {
         let batch = match withdrawal.status {
-            WithdrawalStatus::Paid(by) => return Ok(WithdrawalProgress::Paid { payout: by.txid }),
-            WithdrawalStatus::Reclaimed(_) => return Ok(WithdrawalProgress::Reclaimed),
             WithdrawalStatus::Batched(id) => self.quay.read(&keys::batches(&id)).await?.value,
-            WithdrawalStatus::Queued | WithdrawalStatus::Escaping => None,
+            _ => None,
         };
         if let Some(by) = batch.and_then(|batch| batch.mined)
             && let Some(found) = self.keelchain.transaction(by.txid).await?
@@ -159,16 +157,37 @@ impl Bridge {
         {
             return Ok(WithdrawalProgress::Mined { payout: by.txid, depth: found.confirmations });
         }
+        let progress = self.progress_on_quay(withdrawal).await?;
+        if let WithdrawalProgress::Waiting { .. } = progress
+            && let Some(payout) = self.waiting_payout(withdrawal).await?
+        {
+            return Ok(WithdrawalProgress::Sent { payout });
+        }
+        Ok(progress)
+    }
+
+    /// As [`Bridge::withdrawal_progress`], but by Quay alone if Keelchain is down. A payout is then
+    /// not seen until it is buried.
+    pub(crate) async fn progress_as_far_as_known(
+        &self,
+        withdrawal: &Withdrawal,
+    ) -> Result<WithdrawalProgress, Error> {
+        match self.withdrawal_progress(withdrawal).await {
+            Err(Error::Keelchain(_)) => self.progress_on_quay(withdrawal).await,
+            progress => progress,
+        }
+    }
+
+    async fn progress_on_quay(&self, withdrawal: &Withdrawal) -> Result<WithdrawalProgress, Error> {
         let reclaim_height = withdrawal.requested + self.settings().params.reclaim_blocks;
-        Ok(match withdrawal.reclaim {
-            Some(form) => WithdrawalProgress::Reclaiming { form },
-            None if self.seen_by_quay().await?.tip.height >= reclaim_height => {
+        Ok(match (&withdrawal.status, withdrawal.reclaim) {
+            (WithdrawalStatus::Paid(by), _) => WithdrawalProgress::Paid { payout: by.txid },
+            (WithdrawalStatus::Reclaimed(_), _) => WithdrawalProgress::Reclaimed,
+            (_, Some(form)) => WithdrawalProgress::Reclaiming { form },
+            _ if self.seen_by_quay().await?.tip.height >= reclaim_height => {
                 WithdrawalProgress::Reclaimable
             }
-            None => match self.waiting_payout(withdrawal).await? {
-                Some(payout) => WithdrawalProgress::Sent { payout },
-                None => WithdrawalProgress::Waiting { reclaim_height },
-            },
+            _ => WithdrawalProgress::Waiting { reclaim_height },
         })
     }
 

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::Context;
 use params::formats::{NETWORK_FILE, Stamp};
-use quay_state::{Network, State, bridge::Settings};
+use quay_state::{Digest, Network, State, bridge::Settings};
 use serde::{Deserialize, Serialize};
 use tx_graph::Roster;
 
@@ -52,6 +52,22 @@ impl Public {
             index_urls: Vec::new(),
             keelchain_url,
         }
+    }
+
+    /// What people compare to know that they have the same file. It covers all but the URLs. The
+    /// network's id won't do, since a forger can copy that into a file with other keys.
+    pub fn fingerprint(&self) -> Digest {
+        Digest::of("bridge/network-file", &(&self.network, &self.settings, &self.roster))
+    }
+
+    /// Fails unless these are the file's settings and founders. Pass it what Quay proves.
+    pub fn check(&self, settings: &Settings, founders: &Roster) -> anyhow::Result<()> {
+        anyhow::ensure!(
+            (&self.settings, &self.roster) == (settings, founders),
+            "the network file has other keys or settings than Quay proves, so it may be forged; \
+             don't deposit with it"
+        );
+        Ok(())
     }
 
     /// Reads the JSON file.

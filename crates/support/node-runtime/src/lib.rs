@@ -16,6 +16,7 @@ pub mod retry;
 mod runtime;
 mod secret;
 mod secure;
+mod unreported;
 mod watchdog;
 
 pub use alarm::Alarm;
@@ -31,4 +32,5 @@ pub use monitor::{Condition, Health, Monitor};
 pub use runtime::{Shutdown, panic_text, run, runtime, shutdown_on_signal};
 pub use secret::{Passphrase, Secret, SecretError};
 pub use secure::Certificate;
+pub use unreported::Unreported;
 pub use watchdog::{OUTAGE_MAX, Watchdog};

@@ -77,8 +77,8 @@ impl Peers {
         let is_member = matches!(subject.role, Role::Sequencer | Role::Operator);
         if !strangers.is_empty() {
             let found = format!("these are of another network: {}", strangers.join(", "));
-            let remedy = "Compare the network's id with theirs. One of you has the wrong genesis, \
-                          or you have the wrong URL.";
+            let remedy = "Compare your network file's fingerprint with theirs. One of you has the \
+                          wrong genesis, or you have the wrong URL.";
             // One peer that lies shouldn't keep a node from starting.
             if strangers.len() >= agreeing {
                 Finding::failure(found, remedy)
@@ -138,6 +138,17 @@ pub(super) fn quay(bridge_summary: &anyhow::Result<BridgeSummary>) -> Finding {
             format!("{error:#}"),
             "Check that no proxy between you breaks HTTP/2, and that you run the peers' version.",
         ),
+    }
+}
+
+pub(super) fn network_file(public: &network_file::Public, quay: Option<&BridgeSummary>) -> Finding {
+    let fingerprint = format!("its fingerprint is {}", public.fingerprint());
+    match quay.map(|it| it.check_file(public)) {
+        Some(Err(error)) => Finding::failure(
+            format!("{error}; {fingerprint}"),
+            "Get the file again, and compare its fingerprint with several members'.",
+        ),
+        _ => Finding::fine(fingerprint),
     }
 }
 

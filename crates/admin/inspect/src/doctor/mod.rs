@@ -61,6 +61,9 @@ async fn examine(subject: &Subject, findings: &mut Findings) -> anyhow::Result<(
     findings.add("open_files", machine::open_files(subject));
 
     let bridge_summary = examine_peers(subject, running, &caller, findings).await?;
+    if let Some(public) = &subject.public {
+        findings.add("network_file", ledgers::network_file(public, bridge_summary.as_ref()));
+    }
     // Before a bridge's first block, its genesis is all that there is to go by.
     let state = bridge_summary.map(|it| it.state).or_else(|| subject.genesis.clone());
     if let Some(state) = &state {

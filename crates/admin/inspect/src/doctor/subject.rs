@@ -56,6 +56,8 @@ pub(super) struct Subject {
     pub network: Network,
     /// Quay's first state, if it has a bridge. A watcher has no genesis.
     pub genesis: Option<State>,
+    /// The network file that it has, or that its genesis makes.
+    pub public: Option<Public>,
     pub key_file: Option<PathBuf>,
     pub data_dir: PathBuf,
     /// Where it serves `/health`.
@@ -133,8 +135,10 @@ impl Subject {
 
     fn watcher(arguments: watcher::Arguments) -> anyhow::Result<Self> {
         let it = arguments.into_config()?;
-        let network = Public::load(&it.network_file)?.network;
+        let public = Public::load(&it.network_file)?;
+        let network = public.network.clone();
         Ok(Self {
+            public: Some(public),
             key_file: it.key_file,
             quay_urls: it.quay_urls,
             keelchain_url: Some(it.keelchain_url),
@@ -150,7 +154,9 @@ impl Subject {
     ) -> anyhow::Result<Self> {
         let genesis = follower::read_genesis(genesis_file)?;
         let state = Some(genesis.state()?).filter(State::has_bridge);
-        Ok(Self { genesis: state, ..Self::bare(role, genesis.network(), data_dir, listen) })
+        let describe = |state| Public::new(genesis.network(), state, Vec::new(), String::new());
+        let public = state.as_ref().map(describe);
+        Ok(Self { genesis: state, public, ..Self::bare(role, genesis.network(), data_dir, listen) })
     }
 
     fn bare(role: Role, network: Network, data_dir: PathBuf, listen: SocketAddr) -> Self {
@@ -158,6 +164,7 @@ impl Subject {
             role,
             network,
             genesis: None,
+            public: None,
             key_file: None,
             data_dir,
             listen,

@@ -51,9 +51,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
 async fn gather(public: &Public, arguments: &Arguments) -> anyhow::Result<Report> {
     let quay = bridge_summary::client(&public.network, &public.quay_urls)?;
     let mut report = Report { network: public.network.id.to_string(), ..Report::default() };
+    report.fingerprint = public.fingerprint().to_string();
     let mut urls = public.quay_urls.clone();
     if let Some(bridge_summary) = report.note("can't read Quay", BridgeSummary::take(&quay).await) {
         report.describe(&bridge_summary);
+        report.note("can't trust the file", bridge_summary.check_file(public));
         urls =
             bridge_summary.with_present_operators(&bridge_summary::with_successors(&quay, &urls));
         let agreement =

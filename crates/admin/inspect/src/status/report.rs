@@ -16,6 +16,8 @@ use crate::bridge_summary::{Agreement, BridgeSummary};
 #[derive(Default, Serialize)]
 pub(super) struct Report {
     pub network: String,
+    /// Of the network file.
+    pub fingerprint: String,
     pub quay: Option<Quay>,
     pub rules: Option<Rules>,
     pub keelchain: Option<Agreement>,

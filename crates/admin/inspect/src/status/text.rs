@@ -46,6 +46,7 @@ impl Report {
         });
         let unknown = || "unknown".to_owned();
         writeln!(out, "Network    {}", self.network)?;
+        writeln!(out, "File       fingerprint {}", self.fingerprint)?;
         writeln!(out, "Quay       {}", quay.unwrap_or_else(unknown))?;
         writeln!(out, "Rules      {}", self.rules.as_ref().map_or_else(unknown, rules))?;
         writeln!(out, "Keelchain  {}", keelchain.unwrap_or_else(unknown))?;

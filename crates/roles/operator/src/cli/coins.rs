@@ -2,7 +2,9 @@
 
 use anyhow::{Context, ensure};
 use bitcoin::{Address, Amount, ScriptBuf, address::NetworkUnchecked};
+use node_runtime::Unreported;
 use quay_state::{
+    Outcome,
     bridge::{BridgeAction, Hold, OperatorStatus, Traffic},
     keys,
 };
@@ -25,14 +27,27 @@ impl OperatorClient {
         let fee_rate = self.row(&keys::keelchain(&())).await?.fee_rate;
         let fee_max = self.settings.quote(fee_rate, Traffic::default(), &script, amount);
         let fee_max = fee_max.map_err(|refusal| anyhow::anyhow!("the withdrawal {refusal}"))?;
-        let action = BridgeAction::Withdraw { script, amount, fee_max };
-        let id = self.ask(self.quay.network().fee, action).await?.context("Quay gave no number")?;
+        let unreported =
+            Unreported::of(&self.config.data_dir, &format!("withdraw {amount} {script}"));
+        let (network, action) =
+            (self.quay.network(), BridgeAction::Withdraw { script, amount, fee_max });
+        let fresh = self.signer.sign(network.fee, action.into());
+        // The cap may differ from an earlier run's. Under one nonce, only one of the two can land.
+        let nonce = unreported.read_or_keep(fresh.nonce)?;
+        let sent = self.quay.submit(self.account.sign(network.id, nonce, fresh.fee, fresh.action));
+        let id = match sent.await.with_context(|| unreported.advice())?.value {
+            Outcome::Accepted { number } => number.context("Quay gave no number")?,
+            Outcome::Refused(refusal) => {
+                unreported.forget()?;
+                anyhow::bail!("Quay refused the request: it {refusal}")
+            }
+        };
         println!(
             "Withdrawal {id} pays {}, for a fee of at most {}.",
             coins(amount),
             coins(fee_max)
         );
-        Ok(())
+        unreported.forget()
     }
 
     /// The confirmed coins of one of this key's scripts.

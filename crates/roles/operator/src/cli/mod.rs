@@ -23,7 +23,7 @@ pub enum Command {
     Read(Reading),
     /// Pay coins out of this operator's wallet, such as its profit. It keeps its seat and goes on working.
     Send {
-        /// How many coins. Each run makes a new payment.
+        /// How many coins. A run that follows a failed one finishes that payment.
         #[arg(value_parser = parse_coins)]
         coins: Amount,
         /// Where to.

@@ -3,8 +3,9 @@
 use std::cmp::Reverse;
 
 use anyhow::{Context, bail};
-use bitcoin::{Address, Amount, TxOut, address::NetworkUnchecked};
+use bitcoin::{Address, Amount, Transaction, TxOut, address::NetworkUnchecked};
 use books::Statement;
+use node_runtime::Unreported;
 use quay_state::{bridge::BridgeAction, keys};
 use tx_graph::{Coin, OperatorId, Payment, output::KeyOutput};
 
@@ -41,6 +42,15 @@ impl OperatorClient {
         let ((id, _), own) = (self.seat().await?, KeyOutput::wallet(self.key()));
         let keelchain = keel_client::Client::new(&self.config.keelchain);
         let outputs = vec![TxOut { value: amount, script_pubkey: script_of(address)? }];
+        let name = format!("send {amount} {}", outputs[0].script_pubkey);
+        let unreported = Unreported::of(&self.config.data_dir, &name);
+        if let Some(earlier) = unreported.read::<Transaction>()? {
+            if self.finish_sending(id, &earlier).await.with_context(|| unreported.advice())? {
+                println!("An earlier run sent {} in {}.", coins(amount), earlier.compute_txid());
+                return unreported.forget();
+            }
+            unreported.forget()?;
+        }
         // A tenth over the going rate, or the node would take the payment for stuck and replace it.
         let going = keelchain.fee_rate().await?.to_sat_per_kwu();
         let fee_rate = bitcoin::FeeRate::from_sat_per_kwu(going + going.div_ceil(10));
@@ -56,17 +66,35 @@ impl OperatorClient {
             if self.idle(id, payment.funding.clone()).await? == payment.funding {
                 let draft = payment.draft(&own)?;
                 let (txid, fee) = (draft.txid(), coins(draft.fee()));
-                keelchain.send(&draft.sign(&self.keypair)?.finish()?).await.with_context(|| {
-                    format!(
-                        "Keelchain didn't take {txid}; see that it isn't mined before trying again"
-                    )
-                })?;
+                let signed = draft.sign(&self.keypair)?.finish()?;
+                unreported.keep(&signed)?;
+                keelchain.send(&signed).await.with_context(|| unreported.advice())?;
                 println!("Sent {} in {txid}, for a fee of {fee}.", coins(amount));
                 println!("If fees rise before it is mined, the node takes the coins back.");
-                return Ok(());
+                return unreported.forget();
             }
         }
         bail!("the node used each choice of coins first, and nothing was sent; try again")
+    }
+
+    /// Sends a payment that an earlier run signed, unless Keelchain has it. Returns false if a block
+    /// has spent its coins otherwise, so that it can't be mined.
+    async fn finish_sending(&self, id: OperatorId, payment: &Transaction) -> anyhow::Result<bool> {
+        let keelchain = keel_client::Client::new(&self.config.keelchain);
+        let outpoints = Vec::from_iter(payment.input.iter().map(|it| it.previous_output));
+        match keelchain.spenders(&outpoints).await?.into_iter().flatten().next() {
+            Some(spender) if spender.txid == payment.compute_txid() => return Ok(true),
+            Some(spender) if spender.block.is_some() => return Ok(false),
+            Some(spender) => bail!("{} spends the same coins, so wait a block", spender.txid),
+            None => {}
+        }
+        let aside = self.quay.read(&keys::coins_aside(&id)).await?.value.unwrap_or_default();
+        let coins = outpoints.iter().map(|&outpoint| Coin { outpoint, value: Amount::ZERO });
+        let is_idle = self.idle(id, coins.collect()).await?.len() == outpoints.len();
+        let is_aside = outpoints.iter().all(|it| aside.contains(it));
+        anyhow::ensure!(is_aside && is_idle, "an earlier run's coins are no longer set aside");
+        keelchain.send(payment).await?;
+        Ok(true)
     }
 
     /// Those of `coins` that fund no Payout, and that nothing in the mempool spends.

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{bail, ensure};
-use bitcoin::{Address, Amount, Denomination, address::NetworkUnchecked};
+use bitcoin::{Address, AddressType, Amount, Denomination, address::NetworkUnchecked};
 use clap::{Args, Subcommand};
 use quay_state::AccountAddress;
 
@@ -29,9 +29,10 @@ pub struct Arguments {
     /// Return once the request is made; `status` shows the rest.
     #[arg(long, global = true)]
     pub no_wait: bool,
-    /// Pay even if an earlier run of this command has made the same payment, or may have.
-    #[arg(long, global = true)]
-    pub again: bool,
+    /// Pay even if an earlier run of this command has made the same payment, or may have. If that
+    /// run had --again too, give it once more than that run did.
+    #[arg(long, global = true, action = clap::ArgAction::Count)]
+    pub again: u8,
     /// What to do.
     #[command(subcommand)]
     pub command: Command,
@@ -222,6 +223,9 @@ fn parse_address_or_uri(text: &str) -> Result<(Address, Option<Amount>), &'stati
         let uri = uri.flatten().ok_or(
             "that is not a BIP 21 URI that this wallet can pay; check it for a wrong character",
         )?;
+        if text.split(['?', '&']).filter(|it| it.starts_with("amount=")).count() > 1 {
+            return Err("that URI has two amounts");
+        }
         (uri.address, uri.amount)
     } else if text.parse::<AccountAddress>().is_ok() {
         return Err("that is a Quay account; pay it with `ferry wallet send`");
@@ -230,7 +234,11 @@ fn parse_address_or_uri(text: &str) -> Result<(Address, Option<Amount>), &'stati
         (text.parse().map_err(|_| mistyped)?, None)
     };
     let foreign = "that address is for another chain; Keelchain's begin with bcrt1";
-    Ok((address.require_network(keel_client::NETWORK).map_err(|_| foreign)?, amount))
+    let address = address.require_network(keel_client::NETWORK).map_err(|_| foreign)?;
+    match address.address_type() {
+        None | Some(AddressType::P2a) => Err("anyone could spend what is paid to that address"),
+        Some(_) => Ok((address, amount)),
+    }
 }
 
 #[cfg(test)]
@@ -262,6 +270,8 @@ mod tests {
             (&format!("{asking}&req-payjoin=1"), None),
             (&format!("{bare}?amount=1e3"), None),
             ("bitcoiné:", None),
+            (&format!("{asking}&amount=2"), None),
+            ("1", Some("bcrt1pfeesnyr2tx")),
         ] {
             assert_eq!(resolve(first, to), None, "{first} {to:?}");
         }

@@ -27,31 +27,32 @@ impl Session {
         self.warn(self.bridge.deposit_warnings().await?);
         let Some(size) = asked.amount.filter(|_| !asked.uri) else {
             let invitation = self.invite(&address.address(), asked.amount, fast)?;
-            self.change_speed(&address, was_fast, fast).await?;
+            self.change_speed(&address, was_fast, fast, false).await?;
             return Ok(invitation);
         };
+        let payment = |amount| Payment::Deposit { amount };
+        let size = if asked.psbt { size } else { self.size_to_finish(size, payment) };
         let (output, draft) = self.draft(size, &address.script).await?;
         self.check_deposit(output.value)?;
         if asked.psbt {
             let draft = draft?;
             eprintln!("{}", self.describe_deposit(&draft, fast));
             eprintln!("Check in the other wallet that it pays {}", address.address());
-            self.change_speed(&address, was_fast, fast).await?;
+            self.change_speed(&address, was_fast, fast, false).await?;
             return Ok(self.export(&draft));
         }
-        let (mut versions, mut txid) =
-            match self.resume(Payment::Deposit { amount: output.value })? {
-                Some(Made::OnKeelchain(mut versions)) => {
-                    let txid = self.send_again(&mut versions).await?;
-                    (versions, txid)
-                }
-                _ => {
-                    let signed = draft?.sign(self.keys.keypair()?)?;
-                    self.confirm(&self.describe_deposit(&signed, fast))?;
-                    self.change_speed(&address, was_fast, fast).await?;
-                    self.send_first(signed).await?
-                }
-            };
+        let (mut versions, mut txid) = match self.resume(payment(output.value))? {
+            Some(Made::OnKeelchain(mut versions)) => {
+                let txid = self.send_again(&mut versions).await?;
+                (versions, txid)
+            }
+            _ => {
+                let signed = draft?.sign(self.keys.keypair()?)?;
+                self.confirm(&self.describe_deposit(&signed, fast))?;
+                self.change_speed(&address, was_fast, fast, true).await?;
+                self.send_first(signed).await?
+            }
+        };
         eprintln!("Paid {} to the deposit address {}", coins(output.value), address.address());
         self.say_how_to_leave();
         loop {
@@ -130,13 +131,19 @@ impl Session {
         Report { text, json: json!({ "amount": amount, "advance_fee": fee }) }
     }
 
+    /// If the change costs something, it asks first, unless it `is_agreed` with a deposit.
     async fn change_speed(
         &self,
         address: &DepositAddress,
         was_fast: bool,
         fast: bool,
+        is_agreed: bool,
     ) -> anyhow::Result<()> {
-        if fast != was_fast {
+        if fast != was_fast && !self.bridge.set_fast_for_free(&self.signer, address, fast).await? {
+            if !is_agreed {
+                let fee = coins(self.bridge.quay.network().fee);
+                self.confirm(&format!("Change the address's speed, for a fee of {fee}."))?;
+            }
             let changed = self.bridge.set_fast(&self.signer, address, fast).await;
             changed.context("can't change between fast and slow, which costs Quay's fee")?;
         }
@@ -160,6 +167,8 @@ impl Session {
         let (size, to) = asked.payee.resolve()?;
         let to = to.unwrap_or(self.keys.address());
         let script = to.script_pubkey();
+        let payment = |amount| Payment::Withdrawal { script: script.clone(), amount };
+        let size = if asked.quote { size } else { self.size_to_finish(size, payment) };
         let (amount, fee_of_all) = match size {
             Size::Coins(amount) => (amount, None),
             Size::All => {
@@ -168,7 +177,7 @@ impl Session {
                 (amount, Some(fee))
             }
         };
-        let payment = Payment::Withdrawal { script: script.clone(), amount };
+        let payment = payment(amount);
         let first = match (!asked.quote).then(|| self.resume(payment)).transpose()?.flatten() {
             Some(Made::OnQuay(_, number)) => number,
             _ => {
@@ -223,10 +232,11 @@ impl Session {
         ids: impl IntoIterator<Item = WithdrawalId>,
         is_done: impl Fn(&WithdrawalProgress) -> bool,
     ) -> anyhow::Result<Report> {
-        let mut lines = Vec::new();
+        let (mut lines, waits) = (Vec::new(), self.waits);
         for id in ids {
             let look = async |bridge: &Bridge| match bridge.read_withdrawal(id).await? {
-                Some(row) => bridge.withdrawal_progress(&row).await,
+                Some(row) if waits => bridge.withdrawal_progress(&row).await,
+                Some(row) => bridge.progress_as_far_as_known(&row).await,
                 None => Ok(WithdrawalProgress::Ended),
             };
             let progress = self.follow(&format!("withdrawal {id}"), look, &is_done).await?;

@@ -1,17 +1,22 @@
 //! A wallet on disk. Only the mnemonic and an outside signer's descriptor can't be replaced.
 
-use std::{collections::BTreeMap, fs::File, io::Write, path::Path};
+use std::{
+    collections::BTreeMap,
+    fs::File,
+    io::Write,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, ensure};
 use bip39::Mnemonic;
 use node_runtime::Passphrase;
 use params::formats::{Stamp, WALLET_FILE};
 use quay_proof::CertifiedHeader;
-use quay_state::{NetworkId, QuayHeight, Request, bridge::Change};
+use quay_state::{NetworkId, QuayHeight, Request, RequestId, bridge::Change};
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
-use super::record::Record;
+use super::record::{Asked, Record};
 use crate::{Descriptor, Keys};
 
 /// The file's contents. Only its owner can read it.
@@ -60,6 +65,9 @@ pub(super) struct Memory {
     /// payment reuses so that only one can be confirmed.
     #[serde(default)]
     pub(super) rejections: Vec<Request>,
+    /// How the pending and the rejected payments were asked for.
+    #[serde(default)]
+    pub(super) asked: Vec<(RequestId, Asked)>,
     /// Payments that were made, or may have been, by commands that were interrupted before they
     /// could say so.
     #[serde(default)]
@@ -70,6 +78,13 @@ pub(super) struct Memory {
     /// What made each roster after the founders', so that they are fetched once.
     #[serde(default)]
     pub(super) changes: Vec<Change>,
+}
+
+impl Memory {
+    pub(super) fn asked_for(&self, request: &Request) -> Asked {
+        let id = request.id();
+        self.asked.iter().rfind(|it| it.0 == id).map(|it| it.1).unwrap_or_default()
+    }
 }
 
 impl WalletFile {
@@ -85,6 +100,8 @@ impl WalletFile {
         passphrase: Option<&Passphrase>,
         signer: Option<Descriptor>,
     ) -> anyhow::Result<Keys> {
+        std::fs::create_dir_all(folder_of(path)).with_context(|| unwritable(path))?;
+        let _lock = Self::lock_name(path)?;
         Self::check_absent(path)?;
         let (words, signer) = (Words::new(mnemonic, passphrase), signer.map(|it| it.to_string()));
         let wallet =
@@ -137,6 +154,10 @@ impl WalletFile {
         }
     }
 
+    pub(super) fn is_encrypted(&self) -> bool {
+        matches!(self.words, Words::EncryptedMnemonic(_))
+    }
+
     pub(super) fn set_mnemonic(&mut self, mnemonic: &Mnemonic, passphrase: Option<&Passphrase>) {
         self.words = Words::new(mnemonic, passphrase);
     }
@@ -152,8 +173,11 @@ impl WalletFile {
     /// Keeps other commands from the wallet until the result is dropped. Where no lock can be made,
     /// no wallet can be written either, and `refund` still works.
     pub(super) fn lock(path: &Path) -> anyhow::Result<Option<File>> {
-        let lock = path.exists().then(|| File::create(path.with_added_extension("lock")));
-        let Some(Ok(lock)) = lock else { return Ok(None) };
+        if path.exists() { Self::lock_name(&resolved(path)) } else { Ok(None) }
+    }
+
+    fn lock_name(path: &Path) -> anyhow::Result<Option<File>> {
+        let Ok(lock) = File::create(path.with_added_extension("lock")) else { return Ok(None) };
         if lock.try_lock().is_err() {
             eprintln!("Waiting for another command that is using this wallet.");
             lock.lock()?;
@@ -162,20 +186,36 @@ impl WalletFile {
     }
 
     pub(super) fn save(&self, path: &Path) -> anyhow::Result<()> {
+        let path = &resolved(path);
         self.write_beside(path)?.persist(path)?;
         Ok(File::open(folder_of(path))?.sync_all()?)
     }
 
+    /// Every draft has one name, which the lock guards. So a draft that an interrupted command
+    /// left, with the words in it, is gone after the next save.
     fn write_beside(&self, path: &Path) -> anyhow::Result<NamedTempFile> {
         let write = || {
-            std::fs::create_dir_all(folder_of(path))?;
-            let mut file = NamedTempFile::new_in(folder_of(path))?;
+            let draft = path.with_added_extension("draft");
+            // If it stays, the next line fails: that makes a new file, which only its owner can read.
+            let _is_gone = std::fs::remove_file(&draft);
+            let name = draft.file_name().context("it names no file")?;
+            let mut file =
+                tempfile::Builder::new().prefix(name).rand_bytes(0).tempfile_in(folder_of(path))?;
             file.write_all(&serde_json::to_vec_pretty(self)?)?;
             file.as_file().sync_all()?;
             anyhow::Ok(file)
         };
-        write().with_context(|| format!("can't write the wallet {}", path.display()))
+        write().with_context(|| unwritable(path))
     }
+}
+
+/// The file that a symbolic link names. Saving over the link would leave that file as it was.
+fn resolved(path: &Path) -> PathBuf {
+    path.canonicalize().unwrap_or_else(|_| path.into())
+}
+
+fn unwritable(path: &Path) -> String {
+    format!("can't write the wallet {}", path.display())
 }
 
 fn damaged(path: &Path) -> String {

@@ -41,15 +41,15 @@ async fn perform(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { wallet, network, json, yes, no_wait, again, command } = arguments;
     let report = match command {
         Command::New(making) => {
-            let mnemonic = Keys::new_mnemonic();
-            make(&wallet, &network, &mnemonic, making)?.with_mnemonic(&mnemonic)
+            let (mnemonic, has_signer) = (Keys::new_mnemonic(), making.signer.is_some());
+            make(&wallet, &network, &mnemonic, making)?.with_mnemonic(&mnemonic, has_signer)
         }
         Command::Restore(making) => make(&wallet, &network, &read_words()?, making)?,
         Command::Encrypt => set_passphrase(&wallet, true)?,
         Command::Decrypt => set_passphrase(&wallet, false)?,
         command => {
             let mut session = Session::open(&wallet, network.load()?, !no_wait)?;
-            (session.pays_again, session.asks_first) = (again, !yes);
+            (session.asked.again, session.asks_first) = (again, !yes);
             in_session(&mut session, command).await?.print(json);
             return session.finish();
         }
@@ -105,6 +105,11 @@ fn make(
 fn set_passphrase(path: &Path, is_wanted: bool) -> anyhow::Result<Report> {
     let _lock = WalletFile::lock(path)?;
     let mut file = WalletFile::read(path)?;
+    anyhow::ensure!(
+        !(is_wanted && file.is_encrypted() && Passphrase::is_in_a_file()),
+        "the passphrase is as it was, since FERRY_PASSPHRASE_FILE would give both the old and the \
+         new; unset it, or `decrypt` with the old and then `encrypt` with the new"
+    );
     let mnemonic = file.mnemonic(path)?;
     let choose = || {
         eprintln!("Choose the new passphrase.");

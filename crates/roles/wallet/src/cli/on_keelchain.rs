@@ -20,12 +20,14 @@ impl Session {
         let (size, to) = payee.resolve()?;
         let to = to.context("name the address to pay, after the amount")?;
         let script = to.script_pubkey();
+        let payment = |amount| Payment::OnKeelchain { script: script.clone(), amount };
+        let size = if as_psbt { size } else { self.size_to_finish(size, payment) };
         let (output, draft) = self.draft(size, &script).await?;
         if as_psbt {
             return Ok(self.export(&draft?));
         }
         let amount = output.value;
-        let txid = match self.resume(Payment::OnKeelchain { script, amount })? {
+        let txid = match self.resume(payment(amount))? {
             Some(Made::OnKeelchain(mut versions)) => self.send_again(&mut versions).await?,
             _ => {
                 let signed = draft?.sign(self.keys.keypair()?)?;
@@ -130,7 +132,8 @@ impl Session {
         let (payment, began_ms) = self.payment.clone().zip(self.began_ms).context("it is begun")?;
         let made = Some(Made::OnKeelchain(versions.to_vec()));
         self.memory().unreported.retain(|it| it.began_ms != began_ms);
-        self.memory().unreported.push(Record { payment, made, began_ms });
+        let record = Record { payment, made, began_ms, asked: self.asked };
+        self.memory().unreported.push(record);
         self.save()
     }
 }

@@ -8,7 +8,7 @@ use quay_state::bridge::{Cursor, Finished};
 use serde_json::json;
 
 use super::{Report, Session, coins};
-use crate::DepositProgress;
+use crate::{DepositProgress, Error};
 
 /// How long Quay's nodes may all stay silent before the wallet does without them.
 const QUAY_PATIENCE: Duration = Duration::from_secs(10);
@@ -57,7 +57,10 @@ impl Session {
         self.learn_pace().await;
         let most = if shows_all { usize::MAX } else { CROSSINGS_SHOWN };
         // The state is read first, so that a crossing which leaves it meanwhile is in the archive.
-        let (mut deposits, listed) = self.deposit_lines().await?;
+        let ((mut deposits, listed), keelchain_error) = match self.deposit_lines().await {
+            Err(error @ Error::Keelchain(_)) => (Default::default(), Some(error.to_string())),
+            lines => (lines?, None),
+        };
         let (account, asked) = (self.signer.id(), most.saturating_add(1));
         let mut rows = BTreeMap::from_iter(self.bridge.withdrawals_of(&account, asked).await?);
         let (has_indexer, is_whole, mut finished) = match tokio::join!(
@@ -85,10 +88,14 @@ impl Session {
         }
         let mut withdrawals = Vec::new();
         for (id, row) in rows.iter().rev().take(most) {
-            let progress = self.bridge.withdrawal_progress(row).await?;
+            let progress = self.bridge.progress_as_far_as_known(row).await?;
             withdrawals.push(self.withdrawal_line(*id, Some(row), progress));
         }
-        let mut report = Report::list("deposits", deposits, "No recent deposits.");
+        let if_none = match keelchain_error {
+            Some(_) => "No deposit can be shown.",
+            None => "No recent deposits.",
+        };
+        let mut report = Report::list("deposits", deposits, if_none);
         let mut rest = Report::list("withdrawals", withdrawals, "No recent withdrawals.");
         report.text += &format!("\n{}", rest.text);
         if more_deposits || rows.len() > most {
@@ -101,6 +108,11 @@ impl Session {
                 "\n{why}, so crossings that ended over {blocks} blocks ago may be left out."
             );
         }
+        if let Some(error) = keelchain_error {
+            report.text +=
+                &format!("\nDeposits and payouts that are under way can't be shown: {error}");
+            report.json["keelchain_error"] = json!(error);
+        }
         report.json["withdrawals"] = rest.json["withdrawals"].take();
         report.json["more_withdrawals"] = json!(rows.len() > most);
         report.json["indexer_answered"] = json!(has_indexer);
@@ -109,7 +121,7 @@ impl Session {
     }
 
     /// The deposits that Keelchain or the wallet's addresses on Quay name.
-    async fn deposit_lines(&self) -> anyhow::Result<(Vec<Report>, BTreeSet<OutPoint>)> {
+    async fn deposit_lines(&self) -> Result<(Vec<Report>, BTreeSet<OutPoint>), Error> {
         let (mut lines, mut listed) = (Vec::new(), BTreeSet::new());
         for address in self.addresses().await?.into_iter().rev() {
             let outpoints = self.bridge.deposits_to(&address).await?;
@@ -131,19 +143,22 @@ impl Session {
 
     /// The deposits that are not swept, which are the ones that may need a refund.
     async fn status_without_quay(&self, why: anyhow::Error) -> anyhow::Result<Report> {
+        let (announcements, posted) = self.known_announcements().await;
         let mut deposits = Vec::new();
-        for address in self.addresses().await?.into_iter().rev() {
-            for outpoint in self.bridge.unspent_deposits(&address).await? {
-                let progress = match self.bridge.progress_on_keelchain(outpoint, true).await? {
-                    DepositProgress::Signing { refund_height } => {
-                        DepositProgress::Unswept { refund_height }
-                    }
-                    progress => progress,
-                };
-                deposits.push(self.deposit_line(outpoint, progress));
-            }
+        for outpoint in self.bridge.unspent_at(&Vec::from_iter(announcements.into_keys())).await? {
+            let progress = match self.bridge.progress_on_keelchain(outpoint, true).await? {
+                DepositProgress::Signing { refund_height } => {
+                    DepositProgress::Unswept { refund_height }
+                }
+                progress => progress,
+            };
+            deposits.push(self.deposit_line(outpoint, progress));
         }
         let mut report = Report::list("deposits", deposits, "No deposit is waiting to be swept.");
+        if let Err(error) = posted {
+            report.text += &format!("\nSome may be left out: {error:#}");
+            report.json["keelchain_error"] = json!(format!("{error:#}"));
+        }
         report.text += &format!("\nSwept deposits and withdrawals can't be shown: {why:#}");
         (report.json["withdrawals"], report.json["quay_error"]) =
             (json!(null), json!(format!("{why:#}")));

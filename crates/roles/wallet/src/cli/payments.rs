@@ -2,7 +2,8 @@
 //!
 //! A payment stays in the wallet's file from before it is sent until its result has been printed.
 //! A command that finds its own payment there finishes that one, and makes no other. If it can't tell
-//! that finishing it is what the user means, it fails until it is given `--again`.
+//! that finishing it is what the user means, it fails until it is given `--again`, once more
+//! often than the command that made the payment had it.
 
 use std::time::SystemTime;
 
@@ -18,15 +19,15 @@ use super::{
 use crate::Error;
 
 const RESUMED: &str = "An earlier run of this command made this payment and was interrupted, so no \
-                       other is made. To pay a second time, add --again.";
+                       other is made. To pay another time, add one more --again.";
 const LANDED: &str = "An earlier run of this command was told that this payment was rejected. It has \
                       landed after all, so no other is made.";
 
 const IN_DOUBT: &str = "nothing was sent, because an earlier request for this payment may have landed \
-                        after all; look at `ferry wallet balance` and `status`, and add --again to pay";
+                        after all; look at `ferry wallet balance` and `status`, and add one more --again to pay";
 const LONG_AGO: &str = "nothing was sent, because a run of this command made the same payment over a \
                         day ago and was interrupted; `ferry wallet status` and `balance` show what \
-                        came of it, and --again makes another";
+                        came of it, and one more --again makes another";
 /// After this long, an equal command is as likely to mean a new payment as the old one.
 const RESUMED_WITHIN_MS: u64 = 24 * 60 * 60 * 1000;
 
@@ -43,12 +44,13 @@ impl Session {
     ) -> anyhow::Result<Report> {
         let network = self.bridge.quay.network();
         let (key, fee) = (to.on(network)?, transfer_fee(network.fee, &memo));
-        let amount = match size {
+        let payment = |amount| Payment::Send { to: key, amount, memo: memo.clone() };
+        let amount = match self.size_to_finish(size, payment) {
             Size::Coins(amount) => amount,
             Size::All => self.spendable_on_quay(fee).await?,
         };
         ensure!(amount > Amount::ZERO, "the amount must be more than nothing");
-        let id = match self.resume(Payment::Send { to: key, amount, memo: memo.clone() })? {
+        let id = match self.resume(payment(amount))? {
             Some(Made::OnQuay(id, _)) => id,
             _ => {
                 self.confirm(&format!(
@@ -76,12 +78,29 @@ impl Session {
         })
     }
 
+    /// `size`, unless that is `all` and an interrupted run has put a number to it. `payment` is what
+    /// this command would pay, given an amount.
+    pub(super) fn size_to_finish(
+        &mut self,
+        size: Size,
+        payment: impl Fn(Amount) -> Payment,
+    ) -> Size {
+        self.asked.is_all = size == Size::All;
+        let asked = self.asked;
+        let is_own = |it: &&Record| {
+            asked.is_all
+                && it.asked.is_all
+                && !asked.passes_over(it.asked)
+                && it.payment == payment(it.payment.amount())
+        };
+        let own = self.memory().unreported.iter().find(is_own);
+        own.map_or(size, |it| Size::Coins(it.payment.amount()))
+    }
+
     /// Notes that this command is for `payment`, and returns how an earlier run made it, if one did.
     pub(super) fn resume(&mut self, payment: Payment) -> anyhow::Result<Option<Made>> {
         self.payment = Some(payment.clone());
-        if self.pays_again {
-            self.memory().unreported.retain(|it| it.payment != payment);
-        }
+        self.drop_passed_over();
         let record = self.memory().unreported.iter().find(|it| it.payment == payment).cloned();
         let Some(Record { made, began_ms, .. }) = record else { return Ok(None) };
         ensure!(made.is_some(), IN_DOUBT);
@@ -89,6 +108,18 @@ impl Session {
         eprintln!("{RESUMED}");
         (self.began_ms, self.is_resumed) = (Some(began_ms), true);
         Ok(made)
+    }
+
+    /// Forgets the equal payments that `--again` tells this command to pass over.
+    fn drop_passed_over(&mut self) {
+        let (payment, asked) = (self.payment.clone(), self.asked);
+        let is_equal = |it: &Record| match &payment {
+            Some(payment) if asked.is_all && it.asked.is_all => {
+                payment.with(it.payment.amount()) == it.payment
+            }
+            payment => payment.as_ref() == Some(&it.payment),
+        };
+        self.memory().unreported.retain(|it| !(is_equal(it) && asked.passes_over(it.asked)));
     }
 
     /// Forgets this command's payment. Call it once the user has been told the result.
@@ -104,6 +135,8 @@ impl Session {
         request: Request,
     ) -> anyhow::Result<(RequestId, Option<u64>)> {
         let request = self.in_place_of_rejected(request).await?;
+        let asked = (request.id(), self.asked);
+        self.memory().asked.push(asked);
         let made = (request.id(), self.carry_out(request).await?);
         self.began_ms = Some(self.memory().sent_ms);
         Ok(made)
@@ -129,8 +162,10 @@ impl Session {
             memory.rejections.retain(|it| !is_proven && *it != request);
             memory.rejections.extend((!is_proven).then(|| request.clone()));
             let made = outcome.as_ref().map(|number| Made::OnQuay(request.id(), *number));
-            let record = |made| Record { payment, made: Some(made), began_ms: memory.sent_ms };
+            let (began_ms, asked) = (memory.sent_ms, memory.asked_for(&request));
+            let record = |made| Record { payment, made: Some(made), began_ms, asked };
             memory.unreported.extend(made.ok().map(record));
+            memory.asked.retain(|(id, _)| memory.rejections.iter().any(|it| it.id() == *id));
         }
         self.save()?;
         Ok(outcome?)
@@ -146,10 +181,11 @@ impl Session {
             let network = self.bridge.quay.network().id;
             return Ok(self.keys.account.sign(network, nonce, request.fee, request.action));
         }
-        let began_ms = self.memory().sent_ms;
-        let may_resume = !self.pays_again && now_ms().saturating_sub(began_ms) < RESUMED_WITHIN_MS;
+        let (began_ms, asked) = (self.memory().sent_ms, self.asked);
+        let may_resume = now_ms().saturating_sub(began_ms) < RESUMED_WITHIN_MS;
         for earlier in rejections.iter().filter(|_| may_resume) {
             if Payment::of(&earlier.action) == self.payment
+                && !asked.passes_over(self.memory().asked_for(earlier))
                 && self.bridge.quay.outcome(earlier.id()).await?.is_some()
             {
                 eprintln!("{LANDED}");
@@ -157,18 +193,19 @@ impl Session {
                 return Ok(earlier.clone());
             }
         }
-        let asked_for = self.payment.clone().filter(|_| self.pays_again);
-        let payments = rejections.iter().filter_map(|it| Payment::of(&it.action));
-        let in_doubt = payments.filter(|it| Some(it) != asked_for.as_ref());
-        self.memory().unreported.extend(in_doubt.map(|payment| Record {
-            payment,
-            made: None,
-            began_ms,
-        }));
+        for earlier in &rejections {
+            let asked = self.memory().asked_for(earlier);
+            let record = |payment| Record { payment, made: None, began_ms, asked };
+            self.memory().unreported.extend(Payment::of(&earlier.action).map(record));
+        }
         self.memory().rejections.clear();
+        self.drop_passed_over();
         self.save()?;
+        let payment = self.payment.clone();
+        let mut records = self.memory().unreported.iter();
+        let is_in_doubt = records.any(|it| Some(&it.payment) == payment.as_ref());
         ensure!(
-            self.pays_again,
+            self.asked.again > 0 && !is_in_doubt,
             "nothing was sent, because the request that was last reported as rejected has landed \
              after all; look at `ferry wallet balance` and `status` before you try again"
         );

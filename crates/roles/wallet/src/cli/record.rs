@@ -11,6 +11,24 @@ pub(super) struct Record {
     /// How it was made. It is `None` if its nonce is spent, and no node shows by which request.
     pub(super) made: Option<Made>,
     pub(super) began_ms: u64,
+    #[serde(default)]
+    pub(super) asked: Asked,
+}
+
+/// How a command asked for its payment, so that the same command knows it for its own.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Asked {
+    /// How many times it had `--again`.
+    pub(super) again: u8,
+    /// Whether its amount was `all`, which is another number once the payment is made.
+    pub(super) is_all: bool,
+}
+
+impl Asked {
+    /// Whether this asks for one more payment than `earlier` did. No command passes over its own.
+    pub(super) fn passes_over(self, earlier: Self) -> bool {
+        self.again > earlier.again
+    }
 }
 
 /// What a command pays. Fees are left out, as they may differ from one run to the next.
@@ -35,6 +53,24 @@ pub(super) enum Made {
 }
 
 impl Payment {
+    pub(super) fn amount(&self) -> Amount {
+        let (Self::Deposit { amount }
+        | Self::OnKeelchain { amount, .. }
+        | Self::Send { amount, .. }
+        | Self::Withdrawal { amount, .. }) = self;
+        *amount
+    }
+
+    /// The same payment, but of another amount.
+    pub(super) fn with(&self, amount: Amount) -> Self {
+        match self.clone() {
+            Self::Deposit { .. } => Self::Deposit { amount },
+            Self::OnKeelchain { script, .. } => Self::OnKeelchain { script, amount },
+            Self::Send { to, memo, .. } => Self::Send { to, amount, memo },
+            Self::Withdrawal { script, .. } => Self::Withdrawal { script, amount },
+        }
+    }
+
     pub(super) fn of(action: &Action) -> Option<Self> {
         match action.clone() {
             Action::Transfer { to, amount, memo } => Some(Self::Send { to, amount, memo }),

@@ -20,8 +20,12 @@ impl Report {
         }
     }
 
-    pub(super) fn with_mnemonic(mut self, mnemonic: &Mnemonic) -> Self {
-        self.text += "\n\nWrite these words down. They alone restore the wallet and its refunds:\n";
+    pub(super) fn with_mnemonic(mut self, mnemonic: &Mnemonic, has_signer: bool) -> Self {
+        self.text += "\n\nWrite these words down. ";
+        self.text += match has_signer {
+            true => "With the descriptor they restore the wallet. Refunds need its signer too:\n",
+            false => "They alone restore the wallet and its refunds:\n",
+        };
         self.text += &format!("\n  {mnemonic}");
         self.json["mnemonic"] = mnemonic.to_string().into();
         self

@@ -15,7 +15,7 @@ use super::{
     WalletFile,
     estimates::{BridgePace, Progress, REAL_BLOCK},
     file::Memory,
-    record::Payment,
+    record::{Asked, Payment},
 };
 use crate::{Bridge, DepositAddress, Error, Keys, Public, Warning};
 
@@ -32,8 +32,8 @@ pub(super) struct Session {
     /// When the payment was begun, which tells its record from that of an equal one in another
     /// terminal.
     pub(super) began_ms: Option<u64>,
-    /// Whether the user has asked for it even if it was made before.
-    pub(super) pays_again: bool,
+    /// How the user has asked for it.
+    pub(super) asked: Asked,
     /// Whether an earlier run had made it.
     pub(super) is_resumed: bool,
     /// What the user has been warned of.
@@ -59,7 +59,7 @@ impl Session {
             signer,
             payment: None,
             began_ms: None,
-            pays_again: false,
+            asked: Asked::default(),
             is_resumed: false,
             warnings: Vec::new(),
             waits,
@@ -149,6 +149,7 @@ impl Session {
 
     /// The address to pay. After a change of operators there may be none for some blocks.
     pub(super) async fn open_address(&mut self) -> anyhow::Result<DepositAddress> {
+        self.bridge.check_network_file().await?;
         self.lock = None;
         let mut has_said_why = false;
         loop {
@@ -199,6 +200,11 @@ impl Session {
                 Err(
                     error @ (Error::Keelchain(_) | Error::Quay(quay_client::Error::Unavailable(_))),
                 ) => {
+                    ensure!(
+                        self.waits,
+                        "the {label} is made, but can't be looked at ({error}); run the same \
+                         command again, which won't pay twice"
+                    );
                     format!("still trying ({error})")
                 }
                 Err(error) => return Err(error.into()),

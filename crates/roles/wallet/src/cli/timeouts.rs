@@ -13,12 +13,10 @@ use serde_json::json;
 use tx_graph::{Coin, Refund, RosterAnnouncement, RosterId};
 
 use super::{Report, Session};
-use crate::{DepositProgress, WithdrawalProgress, paying};
+use crate::{DepositProgress, WithdrawalProgress, deposits::SCRIPTS_A_SCAN, paying};
 
 /// A refund asks Quay only for rosters that it may not know, and does without if Quay is down.
 const QUAY_PATIENCE: Duration = Duration::from_secs(3);
-/// A relay takes 256 KiB a call.
-const SCRIPTS_A_SCAN: usize = 1_000;
 /// How far back `reclaim` looks in one run.
 const WITHDRAWALS_SEARCHED: usize = 10_000;
 
@@ -33,7 +31,7 @@ impl Session {
         let keypair = (!as_psbt).then(|| keys.keypair()).transpose()?;
         let (params, terms) = (&self.bridge.settings().params, keys.terms());
         let refund_blocks = params.refund_blocks;
-        let (mut lines, mut next, mut has_failed) = (Vec::new(), None::<KeelHeight>, false);
+        let (mut lines, mut next, mut failed) = (Vec::new(), None::<KeelHeight>, Vec::new());
         for scripts in Vec::from_iter(roster_announcements.keys().cloned()).chunks(SCRIPTS_A_SCAN) {
             let scan = keelchain.scan(scripts).await?;
             for unspent in scan.unspents {
@@ -71,20 +69,25 @@ impl Session {
                         eprintln!(
                             "Can't refund {deposit} just now: {reason}. `--fee-rate` sets another fee."
                         );
-                        has_failed = true;
+                        failed.push(deposit);
                     }
                 }
             }
         }
         if lines.is_empty() {
             posted?;
+            let due = failed.len();
+            anyhow::ensure!(due == 0, "no deposit was refunded, of {due} that have timed out");
         }
         let if_none = match next {
             Some(due) => format!("No deposit has timed out. The first will at block {due}."),
-            None if has_failed => "No deposit was refunded.".into(),
             None => "No deposit is due for a refund: none is waiting to be swept.".into(),
         };
-        Ok(Report::list("refunds", lines, &if_none))
+        let mut report = Report::list("refunds", lines, &if_none);
+        if !failed.is_empty() {
+            report.json["not_refunded"] = json!(failed);
+        }
+        Ok(report)
     }
 
     /// The script of each address that the wallet may have had, and whether the announcements could
@@ -97,6 +100,13 @@ impl Session {
         if !matches!(connected.await, Ok(Ok(()))) {
             eprintln!("Quay doesn't answer; going by the roster announcements on Keelchain.");
         }
+        self.known_announcements().await
+    }
+
+    /// The same, with no call to Quay.
+    pub(super) async fn known_announcements(
+        &self,
+    ) -> (BTreeMap<ScriptBuf, RosterAnnouncement>, anyhow::Result<()>) {
         let (roster_chain, posted) = (self.bridge.roster_chain(), self.bridge.postings().await);
         let known = (0..).map_while(|id| roster_chain.get(RosterId(id)));
         let mut all: BTreeSet<_> =

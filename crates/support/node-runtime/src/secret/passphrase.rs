@@ -43,6 +43,11 @@ impl Passphrase {
         Ok(passphrase)
     }
 
+    /// Whether [`Passphrase::find`] would read a file, and not ask.
+    pub fn is_in_a_file() -> bool {
+        named_file().is_some()
+    }
+
     /// The first line of a file.
     pub fn read(file: &Path) -> Result<Self, SecretError> {
         let text = std::fs::read_to_string(file).map(Zeroizing::new).map_err(|error| {

@@ -1,0 +1,54 @@
+//! What a command has signed and not yet reported, so that running it again pays nothing more.
+
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use serde::{Serialize, de::DeserializeOwned};
+
+/// A note about one payment. Keep it before sending anything, and forget it once the user is told.
+pub struct Unreported(PathBuf);
+
+impl Unreported {
+    /// `payment` names what is paid and to whom, in the same words at each run.
+    pub fn of(data_dir: &Path, payment: &str) -> Self {
+        let digest = blake3::hash(payment.as_bytes()).to_hex();
+        Self(data_dir.join(format!("unreported-{}.json", &digest[..16])))
+    }
+
+    /// What an earlier run kept.
+    pub fn read<T: DeserializeOwned>(&self) -> anyhow::Result<Option<T>> {
+        let read = || match std::fs::read(&self.0) {
+            Err(error) if error.kind() == ErrorKind::NotFound => anyhow::Ok(None),
+            text => Ok(Some(serde_json::from_slice(&text?)?)),
+        };
+        read().with_context(|| format!("can't read {}", self.0.display()))
+    }
+
+    /// It fails if another run has kept something meanwhile.
+    pub fn keep<T: Serialize>(&self, note: &T) -> anyhow::Result<()> {
+        let write = || {
+            self.0.parent().map(std::fs::create_dir_all).transpose()?;
+            anyhow::Ok(crate::create_file(&self.0, &serde_json::to_vec(note)?, 0o600)?)
+        };
+        write().with_context(|| format!("can't write {}", self.0.display()))
+    }
+
+    /// What an earlier run kept, or else `fresh`, which is then kept.
+    pub fn read_or_keep<T: Serialize + DeserializeOwned>(&self, fresh: T) -> anyhow::Result<T> {
+        let Some(earlier) = self.read()? else { return self.keep(&fresh).map(|()| fresh) };
+        eprintln!("An earlier run began this payment. This one finishes it, and makes no other.");
+        Ok(earlier)
+    }
+
+    /// The next run makes a new payment.
+    pub fn forget(&self) -> anyhow::Result<()> {
+        std::fs::remove_file(&self.0).with_context(|| format!("can't remove {}", self.0.display()))
+    }
+
+    /// What to tell a user whose payment has no proven outcome.
+    pub fn advice(&self) -> String {
+        let file = self.0.display();
+        format!("running this again won't pay twice; to make another such payment, delete {file}")
+    }
+}

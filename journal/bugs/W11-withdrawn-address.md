@@ -1,0 +1,22 @@
+# W11: An open page keeps showing a deposit address that is no longer safe
+
+Status: fixed
+Tests: `an open page gives out no address while a new key's roster is not announced`
+
+## How it showed
+
+An independent review rotated an operator's stolen key. The client then gave no address, but a page that was open still showed the old one and offered to pay it.
+
+## Cause
+
+The page kept its last good address through every kind of error.
+
+## Fix
+
+The address now outlasts only an outage of Quay. It is asked for again when a deposit is reviewed, and again when it is confirmed.
+
+## Cost
+
+A read of Quay at each of those steps. There is no address while a node lies.
+
+## Review

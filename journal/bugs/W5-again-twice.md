@@ -1,0 +1,22 @@
+# W5: A command with `--again` pays twice when it is repeated as its error advises
+
+Status: fixed
+Tests: `a_command_with_again_that_is_run_again_as_its_error_says_pays_once`, `a_command_knows_its_own_payment_whether_it_has_again_or_all`
+
+## How it showed
+
+In an independent review `send --again` got no answer, was repeated, and paid twice.
+
+## Cause
+
+`--again` dropped every record of an equal payment, the command's own included.
+
+## Fix
+
+`--again` is now counted, and each record, pending request and rejected request notes the count of the command that made it. A command passes over only payments with a lower count. So no command can pass over its own, whether that is unanswered, rejected, in doubt or old.
+
+## Cost
+
+To pass over an interrupted `--again` takes `--again --again`. The wallet's file has a new field.
+
+## Review

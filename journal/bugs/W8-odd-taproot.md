@@ -1,0 +1,22 @@
+# W8: A withdrawal to a taproot address that is no point makes the account unreadable in TypeScript
+
+Status: fixed
+Tests: `a withdrawal to a taproot address that is no point doesn't break the list`, `a withdrawal to a taproot address that is no point leaves the wallet usable`
+
+## How it showed
+
+An independent review withdrew to such an address from the command line. The account's withdrawals then threw, and the web wallet called the node a liar.
+
+## Cause
+
+Quay pays any 32 bytes as taproot, and the library that wrote the address checks that they are a point.
+
+## Fix
+
+`addressOf` writes a taproot script straight to bech32m, and the web wallet does not look for such a payout in the mempool. The TypeScript client still refuses to pay such an address, and the command line still pays it, as Quay and Keelchain do.
+
+## Cost
+
+None.
+
+## Review
