@@ -14,7 +14,7 @@ The relay counts once for each height, as soon as Quay has it. Lots that Quay ha
 ## Fix
 
 The relay keeps that state, and counts it once its node has reached the same height. It doesn't wait for a node that is 6 or more blocks behind, since a Quay that imagines its tip must not be able to put the count off.
-`ferry status` counts afresh each time it is run, and doesn't wait.
+`ferry status` waits up to 5 seconds in the same way, and then says that the node is behind.
 
 ## Cost
 

@@ -193,6 +193,9 @@ async fn the_vault_is_counted_only_once_the_keelchain_node_has_quays_tip() {
     );
     let controls = keel_client::Controls::new(node.control_url());
     controls.mine(tip - 1).await.unwrap();
+    let (head, client) = (replica.head(), keel_client::Client::new(node.rpc_url()));
+    let once_off = web::overview::Sample::take_within(<_>::default(), head.state(), &client).await;
+    assert_eq!(once_off.unwrap_err().to_string(), "the Keelchain node is behind Quay");
     let (routes, refreshing) =
         web::overview::start(replica, &node.rpc_url(), node_runtime::Monitor::new("test"));
     tokio::spawn(refreshing);

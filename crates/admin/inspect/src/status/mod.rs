@@ -84,5 +84,6 @@ async fn gather(public: &Public, arguments: &Arguments) -> anyhow::Result<Report
 /// state, checks it against a certificate, and asks Keelchain about each lot.
 async fn count_vault(quay: &quay_client::Client, keelchain_url: &str) -> anyhow::Result<Sample> {
     let snapshot = follower::download(quay).await?;
-    Sample::take(snapshot.state(), &keel_client::Client::new(keelchain_url)).await
+    let patience = std::time::Duration::from_secs(5);
+    Sample::take_within(patience, snapshot.state(), &keel_client::Client::new(keelchain_url)).await
 }

@@ -164,10 +164,7 @@ impl OverviewCache {
         let height = state.keelchain().tip.height;
         if self.samples.back().is_none_or(|last| last.height < height) {
             let state = self.uncounted.take().unwrap_or_else(|| state.clone());
-            // A node that is a little late shows the newest lots as not yet buried. Any more than
-            // that, and Quay may have imagined its tip, which the count must show.
-            let late_blocks = state.tip().0.saturating_sub(self.keelchain.tip().await?.height);
-            if (1..u32::from(state.params().burial_blocks)).contains(&late_blocks) {
+            if Sample::is_early(&state, &self.keelchain).await? {
                 self.uncounted = Some(state);
                 return Ok(());
             }

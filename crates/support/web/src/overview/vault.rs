@@ -1,6 +1,8 @@
 //! The promise that Quay's coins are backed, as two numbers: what Quay owes, and what Keelchain
 //! says the vault holds.
 
+use std::time::Duration;
+
 use bitcoin::{Amount, OutPoint};
 use keel_client::{Client, Error};
 use params::KeelHeight;
@@ -20,6 +22,27 @@ pub struct Sample {
 }
 
 impl Sample {
+    /// Whether `keelchain` is a little behind `state`, and would show its newest lots as not yet buried.
+    /// Any further behind, and Quay may have imagined its tip, which a count must show.
+    pub(super) async fn is_early(state: &State, keelchain: &Client) -> Result<bool, Error> {
+        let late_blocks = state.tip().0.saturating_sub(keelchain.tip().await?.height);
+        Ok((1..u32::from(state.params().burial_blocks)).contains(&late_blocks))
+    }
+
+    /// As [`Sample::take`], after waiting up to `patience` for a node that is a little behind `state`.
+    pub async fn take_within(
+        patience: Duration,
+        state: &State,
+        keelchain: &Client,
+    ) -> anyhow::Result<Self> {
+        let began = tokio::time::Instant::now();
+        while Self::is_early(state, keelchain).await? {
+            anyhow::ensure!(began.elapsed() < patience, "the Keelchain node is behind Quay");
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        Self::take(state, keelchain).await
+    }
+
     /// Adds up `state`, and asks `keelchain` about each of its lots.
     pub async fn take(state: &State, keelchain: &Client) -> anyhow::Result<Self> {
         let books = state.clone();
