@@ -6,6 +6,7 @@
 mod books;
 mod changes;
 mod doctor;
+mod ejected;
 mod lending;
 mod monitoring;
 mod site;

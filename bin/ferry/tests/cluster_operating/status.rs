@@ -14,8 +14,9 @@ async fn until_concern(site: &Site, line: &str, words: &str) -> Value {
     report
 }
 
-/// Mines operator 0's Claim on the first lot, of which Quay knows nothing, and returns its Take.
-async fn claim_falsely(site: &Site) -> bitcoin::Transaction {
+/// Mines operator 0's Claim on the first lot, of which Quay knows nothing, and returns its Take,
+/// which has no seal.
+pub async fn claim_falsely(site: &Site) -> tx_graph::Draft {
     let (bridge, cheat) = (&site.bridge, OperatorId(0));
     let state =
         follower::read_genesis(&site.folder.path().join(GENESIS_FILE)).unwrap().state().unwrap();
@@ -34,7 +35,7 @@ async fn claim_falsely(site: &Site) -> bitcoin::Transaction {
     let signatures = &state.graphs.get(&LotId(0)).unwrap().claims[&cheat];
     let wallet = state.latest_context().wallet(cheat).unwrap().script_pubkey();
     let take = graph.take(signatures, wallet, state.params().normal_fee_rate).unwrap();
-    take.sign(&keypair).unwrap().finish().unwrap()
+    take.sign(&keypair).unwrap()
 }
 
 /// No operator runs and Takes need no seal, so nothing else guards the vault.
@@ -52,7 +53,7 @@ async fn a_watcher_with_only_the_network_file_kills_a_false_claim() {
     let (bridge, params) = (&site.bridge, &site.bridge.public.settings.params);
     let listen = bridge.cluster.new_address().unwrap();
     let _watcher = site.ferry(&format!("watcher --listen {listen}")).spawn().unwrap();
-    let take = claim_falsely(&site).await;
+    let take = claim_falsely(&site).await.finish().unwrap();
 
     let status = format!("status --node http://{listen}");
     let report = until_concern(&site, &status, "unanswered claims: 1").await;
@@ -77,7 +78,7 @@ async fn a_watcher_with_only_the_network_file_kills_a_false_claim() {
 async fn with_no_watcher_the_same_claim_takes_the_lot_and_status_finds_the_vault_short() {
     let site = unguarded().await;
     let (bridge, params) = (&site.bridge, &site.bridge.public.settings.params);
-    let take = claim_falsely(&site).await;
+    let take = claim_falsely(&site).await.finish().unwrap();
     bridge.controls.mine(params.take_blocks.into()).await.unwrap();
     bridge.keelchain.send(&take).await.unwrap();
     bridge.controls.mine(params.burial_blocks.into()).await.unwrap();

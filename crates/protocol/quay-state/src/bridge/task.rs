@@ -15,6 +15,7 @@ pub enum Task {
     ReviewPlans,
     RetireExitingOperators,
     OrderResweeps,
+    ExpireMigrationFees,
     PlanMigrations,
     PlanSweeps,
     ForgetFinished,

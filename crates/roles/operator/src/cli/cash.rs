@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use anyhow::Context as _;
 use bitcoin::Amount;
+use params::fee_at;
 use quay_state::{
     bridge::{BridgeAction, Receipt},
     keys,
@@ -12,6 +13,9 @@ use tx_graph::{Cash, Coin, Context, OperatorId, RosterId, output::KeyOutput};
 
 use super::operator_client::{OperatorClient, coins};
 use crate::decide::{RECEIPTS_MAX, is_fee_reserve};
+
+/// More than the size of a Cash of the most receipts.
+const CASH_VBYTES_MAX: u64 = 5_000;
 
 impl OperatorClient {
     /// Cashes all of this key's free receipts. Each Cash is signed only once Quay has confirmed its
@@ -22,10 +26,15 @@ impl OperatorClient {
         let (free, held): (Vec<_>, Vec<_>) =
             self.receipts(id).await?.into_iter().partition(|(_, it)| it.hold.is_none());
         let mut wallet = self.coins_of(&KeyOutput::wallet(self.key())).await?;
+        let fee_rate = keelchain.fee_rate().await?;
+        let fee_reserve_suffices = |coin: &Coin| {
+            is_fee_reserve(&self.settings.params, coin)
+                && coin.value > fee_at(fee_rate, CASH_VBYTES_MAX)
+        };
         // Spending a coin that funds one of its Payouts would get a serving operator barred.
         wallet.retain(|coin| !operator.is_serving() || is_fee_reserve(&self.settings.params, coin));
-        wallet.sort_by_key(|coin| coin.value);
-        let fee_rate = keelchain.fee_rate().await?;
+        // The fee reserve goes first, so that `drain` needn't wait for a large coin's change.
+        wallet.sort_by_key(|coin| (fee_reserve_suffices(coin), coin.value));
         for receipts in free.chunks(RECEIPTS_MAX) {
             let funding = vec![wallet.pop().context(
                 "this key's wallet has no coin for the fee: pay it 0.05 coin, and run this again",

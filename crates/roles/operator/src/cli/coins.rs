@@ -1,8 +1,11 @@
 //! Moving an operator's own coins, on either ledger.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, ensure};
-use bitcoin::{Address, Amount, ScriptBuf, address::NetworkUnchecked};
+use bitcoin::{Address, Amount, ScriptBuf, Txid, address::NetworkUnchecked};
 use node_runtime::Unreported;
+use params::fee_at;
 use quay_state::{
     Outcome,
     bridge::{BridgeAction, Hold, OperatorStatus, Traffic},
@@ -57,30 +60,60 @@ impl OperatorClient {
         Ok(found.iter().map(|it| Coin { outpoint: it.outpoint, value: it.output.value }).collect())
     }
 
-    /// Sends the coins of a key that has given up its seat to `address`. An exiting operator keeps
-    /// its stake outputs, which a claim may still need, and its fee reserve. A receipt that has
-    /// credit is never sent, since that would forfeit the credit.
+    /// The same, each with the transaction in the mempool that spends it, if any.
+    async fn coins_and_spenders(
+        &self,
+        output: &KeyOutput,
+    ) -> anyhow::Result<Vec<(Coin, Option<Txid>)>> {
+        let (keelchain, mut found) = (keel_client::Client::new(&self.config.keelchain), Vec::new());
+        for coins in self.coins_of(output).await?.chunks(INPUTS_MAX) {
+            let outpoints = Vec::from_iter(coins.iter().map(|coin| coin.outpoint));
+            let spenders = keelchain.spenders(&outpoints).await?.into_iter();
+            found.extend(coins.iter().copied().zip(spenders.map(|it| Some(it?.txid))));
+        }
+        Ok(found)
+    }
+
+    /// Sends the coins of a key that has no seat to `address`. An exiting operator keeps its stake
+    /// outputs, which a claim may still need, and its fee reserve. A receipt that has credit is
+    /// never sent, since that would forfeit the credit.
+    ///
+    /// A coin that a waiting transaction spends is left to it, unless that is stuck under the going
+    /// rate. One that spends a receipt, as a Cash does, is never replaced.
     pub(super) async fn drain(&self, address: Address<NetworkUnchecked>) -> anyhow::Result<()> {
         let ((id, operator), key) = (self.seat().await?, self.key());
         ensure!(!operator.is_sitting(), "operator {id} still sits, and needs its coins");
         let mut outputs = vec![KeyOutput::wallet(key)];
+        outputs.extend((!operator.is_serving()).then(|| KeyOutput::stake_output(key)));
+        // An ejected operator may have a receipt whose Payout is yet to be buried and credited.
         if operator.operator_status == OperatorStatus::Gone {
-            outputs.extend([KeyOutput::stake_output(key), KeyOutput::receipt(key)]);
+            outputs.push(KeyOutput::receipt(key));
         }
         let receipts = self.receipts(id).await?;
         let has_fees_to_pay =
             operator.is_serving() || receipts.iter().any(|(_, it)| it.hold != Some(Hold::Frozen));
-        let is_kept = |coin: &Coin| {
+        let is_kept = |output: &KeyOutput, coin: &Coin| {
+            let is_wallet = output.script_pubkey() == KeyOutput::wallet(key).script_pubkey();
             receipts.iter().any(|(receipt, _)| receipt == coin)
-                || (has_fees_to_pay && is_fee_reserve(&self.settings.params, coin))
+                || (has_fees_to_pay && is_wallet && is_fee_reserve(&self.settings.params, coin))
         };
-        let mut inputs = Vec::new();
-        for output in outputs {
-            let found = self.coins_of(&output).await?.into_iter();
-            inputs.extend(found.filter(|coin| !is_kept(coin)).map(|coin| output.spend(coin)));
-        }
         let keelchain = keel_client::Client::new(&self.config.keelchain);
         let (script, fee_rate) = (script_of(address)?, keelchain.fee_rate().await?);
+        let cashes = self.coins_and_spenders(&KeyOutput::receipt(key)).await?;
+        let (mut inputs, mut is_in_use) = (Vec::new(), false);
+        for output in outputs {
+            let mut found = self.coins_and_spenders(&output).await?;
+            found.retain(|(coin, _)| !is_kept(&output, coin));
+            for txid in BTreeSet::from_iter(found.iter().filter_map(|(_, spender)| *spender)) {
+                let entry = keelchain.mempool_entry(txid).await?;
+                let is_stuck = entry.is_some_and(|it| it.fee < fee_at(fee_rate, it.vbytes));
+                if !is_stuck || cashes.iter().any(|(_, spender)| *spender == Some(txid)) {
+                    found.retain(|(_, spender)| *spender != Some(txid));
+                    is_in_use = true;
+                }
+            }
+            inputs.extend(found.into_iter().map(|(coin, _)| output.spend(coin)));
+        }
         let mut sent = Amount::ZERO;
         for inputs in inputs.chunks(INPUTS_MAX) {
             let draft = Draft::emptying(inputs.to_vec(), &script, fee_rate)?;
@@ -92,6 +125,8 @@ impl OperatorClient {
             println!(
                 "Its small coins are kept for fees. Drain it again once its credit is cashed."
             );
+        } else if is_in_use {
+            println!("A waiting transaction spends some coins. Drain it again once that is mined.");
         }
         Ok(())
     }

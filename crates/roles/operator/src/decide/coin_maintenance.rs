@@ -9,9 +9,9 @@ use quay_state::bridge::BridgeAction;
 use tx_graph::{Coin, Payment};
 
 use super::{
-    OpenBatch, Spending,
-    fees::{LEISURELY, replacing},
-    funds::{emergency_reserve_value, fee_reserve_value, is_fee_reserve},
+    OpenBatch, Spending, Wallet,
+    fees::{Climb, LEISURELY, rate_of, replacing},
+    funds::{climb_spend_max, emergency_reserve_value, fee_reserve_value, is_fee_reserve},
     pieces,
     selection::Need,
     stake_outputs,
@@ -40,8 +40,9 @@ const FORGOTTEN_BLOCKS: u32 = 2;
 /// Payments that are not buried yet. Their coins are kept out of Payouts until they are.
 #[derive(Debug, Default)]
 pub(super) struct CoinMaintenance {
-    /// Each with the last block at which it was seen unmined.
-    under_way: Vec<(Payment, KeelHeight)>,
+    under_way: Vec<UnderWay>,
+    /// The outputs that the last pass found no free coin to pay for.
+    unfunded: Vec<TxOut>,
     /// The coin that was last split to fit waiting batches (see `pieces`). That payment and the
     /// other kinds never wait for each other, so withdrawals can't hold up stake outputs, nor the
     /// reverse.
@@ -51,22 +52,62 @@ pub(super) struct CoinMaintenance {
     pub(super) unposted: upkeep::Unposted,
 }
 
+#[derive(Debug)]
+struct UnderWay {
+    payment: Payment,
+    /// The last block at which it was seen unmined.
+    unmined_at: KeelHeight,
+    climb: Climb,
+}
+
 impl CoinMaintenance {
     pub(super) fn hold_coins(&self, turn: &mut DecisionTurn) {
-        self.under_way.iter().for_each(|(payment, _)| turn.funds.take(&payment.funding));
+        self.under_way.iter().for_each(|it| turn.funds.take(&it.payment.funding));
     }
 
-    /// Starts a payment that splits a coin to fit the `open` batches, before Payouts take every
-    /// coin. Returns whether it started one.
-    pub(super) fn cut(&mut self, turn: &mut DecisionTurn, open: &[OpenBatch]) -> bool {
+    /// Starts the payments that must have their coins before Payouts take every one. Returns
+    /// whether it started any.
+    pub(super) fn go_first(&mut self, turn: &mut DecisionTurn, open: &[OpenBatch]) -> bool {
+        self.fund(turn) | self.cut(turn, open)
+    }
+
+    /// Starts the payment that the last pass couldn't fund. Otherwise a stream of withdrawals could
+    /// keep the operator from ever buying stake outputs or refilling its reserves.
+    fn fund(&mut self, turn: &mut DecisionTurn) -> bool {
+        if self.unfunded.is_empty() || self.is_busy(turn) {
+            return false;
+        }
+        let float = Vec::from_iter(turn.funds.to_cut());
+        let Ok(Some(payment)) = plan(turn, self.unfunded.clone(), &float) else { return false };
+        self.unfunded.clear();
+        self.start(turn, payment);
+        true
+    }
+
+    /// Starts a payment that splits a coin to fit the `open` batches.
+    fn cut(&mut self, turn: &mut DecisionTurn, open: &[OpenBatch]) -> bool {
         if self.unmined(turn).any(|it| self.is_cut(it)) {
             return false;
         }
         let Ok(Some(payment)) = pieces::cut(turn, open) else { return false };
-        turn.funds.take(&payment.funding);
         self.cut = payment.funding.first().copied();
-        self.under_way.push((payment, turn.observation.tip()));
+        self.start(turn, payment);
         true
+    }
+
+    fn start(&mut self, turn: &mut DecisionTurn, payment: Payment) {
+        turn.funds.take(&payment.funding);
+        let (unmined_at, climb) = (turn.observation.tip(), Climb::default());
+        self.under_way.push(UnderWay { payment, unmined_at, climb });
+    }
+
+    /// Whether a payment is yet to show in the mempool.
+    pub(super) fn is_missing(&self, wallet: &Wallet) -> bool {
+        self.under_way.iter().any(|it| it.climb.is_missing() && wallet.has(&it.payment.funding))
+    }
+
+    fn is_busy(&self, turn: &DecisionTurn) -> bool {
+        self.unmined(turn).any(|it| !self.is_cut(it))
     }
 
     fn is_cut(&self, payment: &Payment) -> bool {
@@ -74,39 +115,44 @@ impl CoinMaintenance {
     }
 
     fn unmined(&self, turn: &DecisionTurn) -> impl Iterator<Item = &Payment> {
-        self.under_way.iter().map(|(it, _)| it).filter(|it| turn.wallet.has(&it.funding))
+        self.under_way.iter().map(|it| &it.payment).filter(|it| turn.wallet.has(&it.funding))
     }
 
     pub(super) fn run(&mut self, turn: &mut DecisionTurn) -> Outcome {
         let (state, tip) = (turn.observation.state, turn.observation.tip());
         let is_sitting = state.operators.get(&turn.keys.id).is_some_and(|me| me.is_sitting());
         let mut outputs = if is_sitting { stake_outputs::restock(turn)? } else { Vec::new() };
-        let under_way = self.under_way.iter().map(|(payment, _)| payment);
+        let under_way = self.under_way.iter().map(|it| &it.payment);
         outputs.extend(upkeep::due(turn, under_way, &mut self.unposted));
         if self.awaits_forgotten(turn) {
             outputs.clear();
         }
         // Drop a payment whose coin has a funding lock after all. An offer from before a restart
         // may reach Quay late, though not once its coins are set aside.
-        self.under_way.retain(|(it, _)| !it.funding.iter().any(|coin| turn.funds.is_bound(coin)));
-        let is_busy = self.unmined(turn).any(|it| !self.is_cut(it));
-        let payment = if is_busy { None } else { plan(turn, outputs)? };
-        // Keep only a payment that can pay its fee now. Its rate is never lowered, so one that
-        // can't would hold up all others for good.
-        let own = turn.context().wallet(turn.keys.id)?;
-        let payment = payment.or_else(|| free_forgotten(turn)).filter(|it| it.draft(own).is_ok());
-        if let Some(payment) = payment {
-            turn.funds.take(&payment.funding);
-            self.under_way.push((payment, tip));
-        }
-        for (payment, unmined_at) in &mut self.under_way {
-            if turn.wallet.has(&payment.funding) {
-                *unmined_at = tip;
-                keep_up(turn, payment)?;
-                send(turn, payment)?;
+        self.under_way.retain(|it| !it.payment.funding.iter().any(|it| turn.funds.is_bound(it)));
+        let mut payment = None;
+        self.unfunded.clear();
+        if !self.is_busy(turn) {
+            outputs.extend(reserves_lacking(turn)?);
+            let float = turn.funds.idle().filter(|it| !is_fee_reserve(state.params(), it));
+            payment = plan(turn, outputs.clone(), &Vec::from_iter(float))?;
+            if payment.is_none() {
+                self.unfunded = outputs;
             }
         }
-        self.under_way.retain(|(_, at)| tip.since(*at) <= state.params().burial_blocks.into());
+        let own = turn.context().wallet(turn.keys.id)?;
+        let freeing = || free_forgotten(turn).filter(|it| it.draft(own).is_ok());
+        if let Some(payment) = payment.or_else(freeing) {
+            self.start(turn, payment);
+        }
+        for under_way in &mut self.under_way {
+            if turn.wallet.has(&under_way.payment.funding) {
+                under_way.unmined_at = tip;
+                keep_up(turn, under_way)?;
+                send(turn, &under_way.payment)?;
+            }
+        }
+        self.under_way.retain(|it| tip.since(it.unmined_at) <= state.params().burial_blocks.into());
         Ok(())
     }
 
@@ -116,7 +162,7 @@ impl CoinMaintenance {
         let is_forgotten = |coin: Coin| {
             turn.funds.is_aside(&coin)
                 && matches!(turn.mempool.spendings.get(&coin.outpoint), Some(Spending::Waiting(_)))
-                && !self.under_way.iter().any(|(it, _)| it.funding.contains(&coin))
+                && !self.under_way.iter().any(|it| it.payment.funding.contains(&coin))
         };
         let tip = turn.observation.tip();
         let is_waiting = turn.wallet.coins().any(is_forgotten);
@@ -125,11 +171,11 @@ impl CoinMaintenance {
     }
 }
 
-/// Raises a payment's fee to the going rate, if its coins can pay that. It waits out a rate that
-/// would cost more than a full stake.
+/// Raises a payment's fee to the going rate, and beyond if blocks pass it over, as far as its coins
+/// can pay. It waits out a rate that would cost more than a full stake.
 ///
 /// A reorg can leave it in the mempool with children, such as Payouts, whose fees it must replace too.
-fn keep_up(turn: &DecisionTurn, payment: &mut Payment) -> Outcome {
+fn keep_up(turn: &DecisionTurn, UnderWay { payment, climb, .. }: &mut UnderWay) -> Outcome {
     let (going, own) = (turn.leisurely_rate(), turn.context().wallet(turn.keys.id)?);
     let draft = payment.draft(own)?;
     let spending = payment.funding.first().and_then(|it| turn.mempool.spendings.get(&it.outpoint));
@@ -139,10 +185,17 @@ fn keep_up(turn: &DecisionTurn, payment: &mut Payment) -> Outcome {
         }
         _ => FeeRate::ZERO,
     };
-    if payment.fee_rate < going.max(entry_rate) {
-        let fee_rate = LEISURELY.bid(going, 0).max(replacing(payment.fee_rate)).max(entry_rate);
-        let (params, raised) = (turn.context().params(), Payment { fee_rate, ..payment.clone() });
-        let most = params.stake(params.lot_max).max(fee_reserve_value(params));
+    let params = turn.context().params();
+    let most = params.stake(params.lot_max).max(fee_reserve_value(params));
+    let spare = payment.funding.iter().map(|it| it.value).sum::<Amount>()
+        - payment.outputs.iter().map(|it| it.value).sum();
+    let affordable = rate_of(climb_spend_max(params).min(most.min(spare) * 9 / 10), draft.vbytes());
+    climb.look(turn.mempool, &payment.funding);
+    let climbed = climb.needed(turn.offering(), payment.fee_rate, affordable);
+    let needed = entry_rate.max(climbed);
+    if payment.fee_rate < going.max(needed) {
+        let fee_rate = LEISURELY.bid(going, 0).max(replacing(payment.fee_rate)).max(needed);
+        let raised = Payment { fee_rate, ..payment.clone() };
         if raised.draft(own).is_ok_and(|it| it.fee() <= most) {
             *payment = raised;
         }
@@ -181,17 +234,36 @@ fn free_forgotten(turn: &DecisionTurn) -> Option<Payment> {
     (!funding.is_empty()).then_some(Payment { funding, outputs: Vec::new(), fee_rate })
 }
 
-fn plan(turn: &DecisionTurn, mut outputs: Vec<TxOut>) -> Result<Option<Payment>, tx_graph::Error> {
+/// The most that a worn fee-reserve coin holds.
+fn worn_value(turn: &DecisionTurn) -> Amount {
+    fee_reserve_value(turn.observation.state.params()) / FEE_RESERVE_PER_WORN
+}
+
+/// The outputs that would refill the fee reserve and the bump reserve.
+fn reserves_lacking(turn: &DecisionTurn) -> Result<Vec<TxOut>, tx_graph::Error> {
     let (params, own) = (turn.observation.state.params(), turn.context().wallet(turn.keys.id)?);
-    let worn = fee_reserve_value(params) / FEE_RESERVE_PER_WORN;
+    let (worn, mut outputs) = (worn_value(turn), Vec::new());
     let sound_fee_coins =
         turn.wallet.coins().filter(|it| is_fee_reserve(params, it) && it.value > worn);
     if sound_fee_coins.count() <= FEE_RESERVE_COINS / 2 {
         outputs.extend(vec![own.holding(fee_reserve_value(params)); FEE_RESERVE_COINS]);
     }
     outputs.extend(vec![own.holding(emergency_reserve_value(params)); reserve_lacking(turn)]);
-    let (mut fee_reserve, float): (Vec<_>, Vec<_>) =
-        turn.funds.idle().partition(|it| is_fee_reserve(params, it));
+    Ok(outputs)
+}
+
+/// A payment of `outputs` from `float`, which also splits or consolidates coins if that is due.
+///
+/// It plans only one that can pay its fee now. Its rate is never lowered, so one that can't would
+/// hold up all others for good.
+fn plan(
+    turn: &DecisionTurn,
+    mut outputs: Vec<TxOut>,
+    float: &[Coin],
+) -> Result<Option<Payment>, tx_graph::Error> {
+    let (params, own) = (turn.observation.state.params(), turn.context().wallet(turn.keys.id)?);
+    let worn = worn_value(turn);
+    let mut fee_reserve = Vec::from_iter(turn.funds.idle().filter(|it| is_fee_reserve(params, it)));
     let small_coin = turn.observation.state.settings().batch_max / BATCH_PER_SMALL_COIN;
     let wanted = pieces::wanted(turn);
     let small_coins = float.iter().filter(|it| it.value < small_coin && !wanted.contains(it));
@@ -199,7 +271,7 @@ fn plan(turn: &DecisionTurn, mut outputs: Vec<TxOut>) -> Result<Option<Payment>,
     let fee_rate = LEISURELY.bid(turn.patient_rate(0), 0);
     // A fee-reserve coin's worth is left over, for higher fees later.
     let amount = outputs.iter().map(|it| it.value).sum::<Amount>() + fee_reserve_value(params);
-    let mut funding = if let Some((coin, pieces)) = split(turn, &float, amount) {
+    let mut funding = if let Some((coin, pieces)) = split(turn, float, amount) {
         outputs.extend(vec![own.holding((coin.value - amount) / pieces); pieces as usize - 1]);
         vec![coin]
     } else if SMALL_COINS.contains(&small_coins.len())
@@ -209,7 +281,7 @@ fn plan(turn: &DecisionTurn, mut outputs: Vec<TxOut>) -> Result<Option<Payment>,
     } else {
         let vbytes = OUTPUT_VBYTES * outputs.len() as u64;
         let need = Need { amount, vbytes, fee_rate, coins_max: *SMALL_COINS.end() };
-        let Some(funding) = need.select(&float).filter(|_| !outputs.is_empty()) else {
+        let Some(funding) = need.select(float).filter(|_| !outputs.is_empty()) else {
             return Ok(None);
         };
         funding
@@ -217,7 +289,7 @@ fn plan(turn: &DecisionTurn, mut outputs: Vec<TxOut>) -> Result<Option<Payment>,
     fee_reserve.sort_by_key(|coin| Reverse(coin.value));
     let sound = fee_reserve.partition_point(|coin| coin.value > worn).min(FEE_RESERVE_COINS_MAX);
     funding.extend(fee_reserve.drain(sound..).take(*SMALL_COINS.end()));
-    Ok(Some(Payment { funding, outputs, fee_rate }))
+    Ok(Some(Payment { funding, outputs, fee_rate }).filter(|it| it.draft(own).is_ok()))
 }
 
 /// How many coins to add to the bump reserve. It is refilled once half of it is gone.

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use bitcoin::{Amount, FeeRate, OutPoint};
 use params::{KeelHeight, Market, scale};
+use tx_graph::Coin;
 
 use super::{Mempool, Rival, Spending};
 
@@ -51,6 +52,66 @@ impl Ladder {
     /// What to offer after `waited_blocks`.
     pub(super) fn bid(self, going: FeeRate, waited_blocks: u32) -> FeeRate {
         scale(self.needed(going, waited_blocks), MARGIN_PERCENT)
+    }
+}
+
+/// Each block that passes a transaction over, after the calm ones, multiplies its rate by this. So
+/// the fee of a payment for stake outputs nears its limit while they can still be buried in time
+/// for their stake target.
+const CLIMB_PERCENT: u64 = 300;
+
+/// The rate that a transaction with no deadline needs once blocks pass it over although it pays the
+/// going rate, as they do if the miner was bribed against its txid. The node's own view of that
+/// bribe can't be relied on, so this goes by the blocks alone.
+#[derive(Debug, Clone, Copy, Default)]
+pub(super) struct Climb {
+    /// The last tip, if the transaction paid the going rate then.
+    offered_at: Option<KeelHeight>,
+    /// Whether it was in the mempool at the last look.
+    was_seen: bool,
+    missed_blocks: u32,
+    rate: Option<FeeRate>,
+}
+
+impl Climb {
+    /// Looks for the transaction by its `funding`. One that the node has lost with its mempool was
+    /// not passed over. One that never shows may be: a bribe can have the node refuse it.
+    pub(super) fn look(&mut self, mempool: &Mempool, funding: &[Coin]) {
+        let is_seen = mempool.is_spending(funding);
+        if std::mem::replace(&mut self.was_seen, is_seen) && !is_seen {
+            self.excuse();
+        }
+    }
+
+    /// Whether it was offered, and is yet to show.
+    pub(super) fn is_missing(&self) -> bool {
+        self.offered_at.is_some() && !self.was_seen
+    }
+
+    /// Doesn't count the last block.
+    pub(super) fn excuse(&mut self) {
+        self.offered_at = None;
+    }
+
+    /// The rate that a transaction needs, if it `pays` this and is still unmined at `tip`. It rises
+    /// steeply to half of `most`, and then by the least step: a rate that stood still would leave a
+    /// txid that one last bribe could hold up for good.
+    pub(super) fn needed(
+        &mut self,
+        (tip, mempool): (KeelHeight, &Mempool),
+        pays: FeeRate,
+        most: FeeRate,
+    ) -> FeeRate {
+        let pays = self.rate.map_or(pays, |rate| rate.max(pays));
+        if self.offered_at.is_some_and(|at| at < tip) {
+            self.missed_blocks += 1;
+            if self.missed_blocks > LEISURELY.calm_blocks {
+                let steep = scale(pays, CLIMB_PERCENT).min(scale(most, 50));
+                self.rate = Some(steep.max(replacing(pays)).min(most));
+            }
+        }
+        self.offered_at = (pays >= mempool.fee_rate.max(mempool.floor)).then_some(tip);
+        self.rate.unwrap_or(FeeRate::ZERO)
     }
 }
 
@@ -120,6 +181,15 @@ impl Wait {
 
     pub(super) fn blocks(self, tip: KeelHeight) -> u32 {
         tip.since(self.since)
+    }
+}
+
+impl Mempool {
+    /// Whether a waiting transaction spends any of these coins.
+    pub(super) fn is_spending(&self, coins: &[Coin]) -> bool {
+        coins
+            .iter()
+            .any(|it| matches!(self.spendings.get(&it.outpoint), Some(Spending::Waiting(_))))
     }
 }
 

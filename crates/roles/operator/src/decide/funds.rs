@@ -39,6 +39,11 @@ pub(super) fn fee_reserve_spend_max(params: &Params) -> Amount {
     fee_reserve_value(params) / 2
 }
 
+/// What is paid at most to outbid a bribe against a transaction with no deadline: 0.09 coin.
+pub(super) fn climb_spend_max(params: &Params) -> Amount {
+    fee_reserve_value(params) * 9 / 5
+}
+
 /// The value of each coin of the bump reserve. The odd units make it a value that change is
 /// unlikely to have.
 pub(super) fn emergency_reserve_value(params: &Params) -> Amount {
@@ -157,8 +162,9 @@ impl<'a> Funds<'a> {
         sets
     }
 
-    /// The float that may be split: idle coins, and those locked to a race that is over. A cheat
-    /// that outbids every Payout could otherwise keep a whole wallet locked.
+    /// The float that may be split, or spent ahead of Payouts: idle coins, and those locked to a
+    /// race that is over. A cheat that outbids every Payout could otherwise keep a whole wallet
+    /// locked.
     pub(super) fn to_cut(&self) -> impl Iterator<Item = Coin> {
         let state = self.observation.state;
         self.untaken().filter(move |coin| {

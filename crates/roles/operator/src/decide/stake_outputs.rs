@@ -14,9 +14,9 @@ use super::{funds::fee_reserve_value, turn::DecisionTurn};
 /// Unused stake outputs of one size tie up at most the wallet's balance divided by this, so that a
 /// burst of deposits can't leave the operator with nothing to front.
 const BALANCE_PER_STOCK: u64 = 3;
-/// Quay keeps only so many trees in stock, so each should hold at least the stake target divided by
-/// this.
-const WANTED_PER_TREE: u64 = 16;
+/// Quay keeps only so many trees in stock, so each should hold at least the present stock divided by
+/// this. The stake target is no measure: it may be far more than the operator can afford.
+const STOCK_PER_TREE: u64 = 16;
 /// A stake donation to Quay takes at most the wallet's balance divided by this.
 const BALANCE_PER_STAKE_DONATION: u64 = 200;
 /// How many fee-reserve coins' worth is kept back beyond the price of stake trees. A maintenance
@@ -113,7 +113,7 @@ fn choose(trees: &[Priced], (stock, wanted): (u64, u64), balance: Amount) -> Opt
     let is_affordable = |value: Amount| {
         value <= balance && tied_up + value <= (balance - value) / BALANCE_PER_STOCK
     };
-    let useful = trees.iter().filter(|(tree, _)| u64::from(tree.count) >= wanted / WANTED_PER_TREE);
+    let useful = trees.iter().filter(|(tree, _)| u64::from(tree.count) >= stock / STOCK_PER_TREE);
     let mut affordable = useful.filter(|(_, value)| is_affordable(*value));
     let ample = affordable.clone().find(|(tree, _)| u64::from(tree.count) >= wanted);
     let last_resort = Some(smallest).filter(|it| stock < it.0.count.into() && it.1 < balance);

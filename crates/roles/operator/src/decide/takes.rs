@@ -9,8 +9,8 @@ use quay_state::bridge::{Approval, Lot, LotId, LotStatus};
 use tx_graph::{Claimant, Draft};
 
 use super::{
-    fees::{LEISURELY, rate_of},
-    funds::fee_reserve_spend_max,
+    fees::{Climb, LEISURELY, rate_of},
+    funds::{climb_spend_max, fee_reserve_spend_max},
     turn::{DecisionTurn, Outcome, report},
 };
 
@@ -20,10 +20,14 @@ const LOT_PER_FEE: u64 = 100;
 /// The size of a Take, with a seal of 12 sequencers.
 const TAKE_VBYTES: u64 = 456;
 
-/// For each matured Take connector whose Take lacks its seal, the block at which that was first
-/// seen.
 #[derive(Debug, Default)]
-pub(super) struct Takes(BTreeMap<OutPoint, KeelHeight>);
+pub(super) struct Takes {
+    /// For each matured Take connector whose Take lacks its seal, the block at which that was first
+    /// seen.
+    unsealed: BTreeMap<OutPoint, KeelHeight>,
+    /// For each whose Take has been sent, how far its fee has had to climb.
+    climbs: BTreeMap<OutPoint, Climb>,
+}
 
 impl Takes {
     /// Sends each of this operator's Takes that is due. Quay need not be running: the last known
@@ -33,7 +37,8 @@ impl Takes {
         if turn.observation.tip() < state.tip() {
             return;
         }
-        self.0.retain(|take_connector, _| state.watches.contains(take_connector));
+        self.unsealed.retain(|take_connector, _| state.watches.contains(take_connector));
+        self.climbs.retain(|it, _| state.watches.contains(it) && view.spender(it).is_none());
         for lot in state.lots.iter().flat_map(|(_, lot)| state.as_claimed(lot)) {
             let (operator, take_connector) = match &lot.status {
                 // If Takes need no seal, a mined Release is enough: Quay may halt before its burial.
@@ -54,7 +59,7 @@ impl Takes {
 
 fn take(
     turn: &mut DecisionTurn,
-    Takes(unsealed): &mut Takes,
+    Takes { unsealed, climbs }: &mut Takes,
     lot: &Lot,
     take_connector: OutPoint,
 ) -> Outcome {
@@ -76,7 +81,12 @@ fn take(
     let signatures = state.graphs.get(&id).and_then(|it| it.claims.get(&me));
     let wallet = turn.context().wallet(state.rotated_to(me))?.script_pubkey();
     let ceiling = (lot.output.value / LOT_PER_FEE).max(fee_reserve_spend_max(state.params()));
-    let bid = LEISURELY.bid(turn.leisurely_rate(), waited_blocks);
+    let mut bid = LEISURELY.bid(turn.leisurely_rate(), waited_blocks);
+    if lot.take_seal().is_some() || !state.params().sealed_takes {
+        let most = climb_spend_max(state.params()).min(lot.output.value / 2);
+        let climb = climbs.entry(take_connector).or_default();
+        bid = bid.max(climb.needed(turn.offering(), bid, rate_of(most, TAKE_VBYTES)));
+    }
     let rate = bid.min(rate_of(ceiling, TAKE_VBYTES));
     let draft = graph.take(signatures.ok_or(tx_graph::Error::OtherGraph)?, wallet, rate)?;
     match lot.take_seal() {

@@ -1,7 +1,7 @@
 //! What every part of an operator's deciding shares during one step.
 
 use bitcoin::{Amount, FeeRate, Transaction, absolute::LockTime};
-use params::{DUST_VALUE, Market, fee_at};
+use params::{DUST_VALUE, KeelHeight, Market, fee_at};
 use quay_state::bridge::{Approval, BridgeAction};
 use tx_graph::{Bump, Coin, Context, Draft};
 
@@ -65,6 +65,11 @@ impl<'a> DecisionTurn<'a> {
 
     pub(super) fn going_rate(&self) -> FeeRate {
         self.mempool.fee_rate
+    }
+
+    /// The tip and the mempool that a transaction sent now meets.
+    pub(super) fn offering(&self) -> (KeelHeight, &'a Mempool) {
+        (self.observation.tip(), self.mempool)
     }
 
     /// The going rate for what could wait out a spike, and has waited this long.

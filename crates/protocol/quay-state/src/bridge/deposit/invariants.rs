@@ -40,9 +40,23 @@ impl State {
                 agrees(row.plans.contains(&id), Row::EscapeOutput(outpoint))?;
             }
         }
+        self.check_stake_assignments()?;
         self.open_plans
             .iter()
             .try_for_each(|(id, _)| present(self.plans.get(id), Row::Plan(*id)).map(drop))
+    }
+
+    /// Stake outputs are assigned only while a plan's lot has them, so none is stranded.
+    fn check_stake_assignments(&self) -> Checked {
+        let mut planned = BTreeMap::<_, usize>::new();
+        for (_, plan) in self.plans.iter() {
+            *planned.entry(plan.first_deposit()).or_default() += plan.lots.len();
+        }
+        self.stake_assignments.iter().try_for_each(|(&first, all)| {
+            let lots = all.iter().map(|it| it.lots);
+            let is_held = lots.clone().all(|count| count > 0);
+            agrees(is_held && planned.get(&Some(first)) == Some(&lots.sum()), Row::Deposit(first))
+        })
     }
 
     /// Only a deposit whose owner asked is advanced, and lenders' limits are held against true totals.

@@ -268,6 +268,7 @@ impl Step<'_> {
     /// Forgets a plan whose Sweep can never be mined, and frees what else was in it.
     pub(crate) fn discard_plan(&mut self, id: SweepPlanId) {
         let Some(plan) = self.remove_plan(id) else { return };
+        self.unassign_stakes_of(&plan);
         self.free_migrated(id, &plan, true);
         for lot in &plan.lots {
             self.lots.remove(lot);
@@ -286,6 +287,7 @@ impl Step<'_> {
     /// lots gained from deposits.
     pub(super) fn bury_sweep(&mut self, id: SweepPlanId) {
         let Some(plan) = self.remove_plan(id) else { return self.miss(Row::Plan(id)) };
+        self.settle_stakes_of(&plan);
         plan.lots.iter().for_each(|lot| self.admit_lot(*lot));
         plan.sweep
             .escape_outputs
@@ -297,7 +299,6 @@ impl Step<'_> {
             let amount = self.less(Row::Plan(id), deposit.coin.value, plan.fee_each);
             let account = self.assign_mint(deposit, amount);
             let deposit = deposit.coin.outpoint;
-            self.return_stake_assignments(deposit, &plan.lots);
             self.end_deposit(deposit, DepositStatus::Minted { amount, sweep, at });
             self.credit(account, amount);
             self.emit(BridgeEvent::Minted { deposit, account, amount, sweep });

@@ -147,6 +147,11 @@ pub struct SweepPlan {
 }
 
 impl SweepPlan {
+    /// The deposit under which its stake outputs are filed.
+    pub(crate) fn first_deposit(&self) -> Option<OutPoint> {
+        self.sweep.deposits.first().map(|deposit| deposit.coin.outpoint)
+    }
+
     /// Everyone who is asked to sign for its deposits.
     pub fn sweepers(&self) -> impl Iterator<Item = Member> {
         self.signers.members().chain(self.exiting_operators.iter().copied().map(Member::Operator))

@@ -199,7 +199,6 @@ impl Step<'_> {
             self.write_off_advance(&outpoint);
             self.change_deposit(outpoint, |state| state.deposits.remove(&outpoint));
             self.watches.remove(&outpoint);
-            self.return_stake_assignments(outpoint, &[]);
         }
     }
 }

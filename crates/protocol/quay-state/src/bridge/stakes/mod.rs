@@ -6,8 +6,8 @@
 //! ```text
 //! in stock --- a plan takes it ---> assigned --- its Sweep is buried ---> in a lot
 //!    ^                                 |                                    | the lot leaves
-//!    |      the deposit ends without   |                                    | the vault
-//!    +------------ using it -----------+                                    |
+//!    |      every plan that shares it  |                                    | the vault
+//!    +---------- is discarded ---------+                                    |
 //!    +-------------------------- its claimant had no claim approved --------+
 //!                                                         otherwise: used <-+
 //! ```

@@ -34,6 +34,10 @@ pub struct StakeAssignment {
     pub size: Amount,
     /// Each claimant's, if it had one left.
     pub stake_outputs: BTreeMap<Claimant, StakeOutput>,
+    /// How many lots of rival plans share them.
+    pub(crate) lots: usize,
+    /// The number of the stake target that counts them as given.
+    pub(crate) target: u64,
 }
 
 /// What Quay has asked for, of one size of stake output.
@@ -41,6 +45,8 @@ pub struct StakeAssignment {
 pub struct StakeTargets {
     /// One for each recent Keelchain block, oldest first.
     pub(super) recent: VecDeque<StakeTarget>,
+    /// The number of the last of those.
+    pub(super) newest: u64,
     /// What each stake target asks for on top of the needs of waiting deposits. It follows the
     /// busiest recent period, so each burst that uses it up must be twice the last.
     pub(super) reserve: u64,
@@ -53,7 +59,7 @@ pub(super) struct StakeTarget {
     /// How many stake outputs each operator was asked to hold, before any was assigned in this
     /// Keelchain block.
     pub(super) asked: u64,
-    /// How many lots took a stake output in this Keelchain block.
+    /// How many lots took a stake output in this Keelchain block, and have not handed it back.
     pub(super) given: u64,
 }
 

@@ -1,0 +1,70 @@
+//! What the runbook tells the owner of an ejected key to do.
+
+use bitcoin::{Address, Amount};
+use harness::bridge::{Blueprint, OPERATOR, Wallets};
+use harness::cluster::KEY_FILE;
+use node_runtime::Secret;
+use quay_state::{bridge::BridgeAction, keys};
+use tokio::process::Command;
+use tx_graph::{OperatorId, output::KeyOutput};
+
+use crate::site::{FERRY, Site, first, run, until};
+use crate::status::claim_falsely;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_ejected_operator_gets_all_its_coins_out_by_cash_and_drain() {
+    let site = Site::found(Blueprint::new(4, 2, 0, 500)).await;
+    let (bridge, node) = (&site.bridge, first(OPERATOR));
+    let (keelchain, controls) = (&bridge.keelchain, &bridge.controls);
+    bridge.start_nodes().await.unwrap();
+    let public = &bridge.public;
+    let quay = quay_client::Client::new(public.network.clone(), &public.quay_urls).unwrap();
+    let secret = Secret::unlock(&bridge.cluster.folder_of(node).join(KEY_FILE), true).unwrap();
+    let key = cosigner::keypair(&secret).x_only_public_key().0;
+    let operator = async |line: &str| {
+        let mut command = Command::new(FERRY);
+        command.arg("operator").args(line.split(' ')).arg("--config").arg(site.config(node));
+        let (is_success, said) = run(&mut command).await;
+        assert!(is_success, "`{line}`: {said}");
+        said
+    };
+    let held = async |outputs: &[KeyOutput]| {
+        let scripts = Vec::from_iter(outputs.iter().map(|it| it.script_pubkey().into()));
+        let found = keelchain.scan(&scripts).await.unwrap().unspents;
+        found.iter().map(|it| it.output.value).sum::<Amount>()
+    };
+    let safe = [KeyOutput::wallet(Wallets::refund_key(1).x_only_public_key().0)];
+    let address = Address::from_script(safe[0].script_pubkey(), keel_client::NETWORK).unwrap();
+    let own = [KeyOutput::wallet(key), KeyOutput::stake_output(key), KeyOutput::receipt(key)];
+
+    // It pays a withdrawal, so that it has a receipt to cash.
+    bridge.cluster.kill(&bridge.cluster.nodes_of(OPERATOR)[1..]);
+    let payee = KeyOutput::wallet(Wallets::refund_key(0).x_only_public_key().0);
+    let (script, amount) = (payee.script_pubkey().into(), Amount::ONE_BTC / 2);
+    let withdrawal = BridgeAction::Withdraw { script, amount, fee_max: amount / 100 };
+    let request = quay.signer(Wallets::key(0)).sign(bridge.blueprint.quay_fee, withdrawal.into());
+    assert!(quay.submit(request).await.unwrap().value.is_accepted());
+    let mine_and_look = async || {
+        controls.mine(1).await.unwrap();
+        held(&own[2..]).await
+    };
+    until(mine_and_look, |receipts| *receipts > Amount::ZERO).await;
+    bridge.cluster.kill(&[node]);
+
+    claim_falsely(&site).await;
+    controls.mine(public.settings.params.burial_blocks.into()).await.unwrap();
+    let row = keys::operators(&OperatorId(0));
+    let seat = async || quay.read(&row).await.ok().and_then(|it| it.value);
+    until(seat, |it| it.as_ref().is_some_and(|it| it.ejected)).await;
+
+    let had = held(&own).await;
+    assert!(held(&own[1..2]).await > Amount::ONE_BTC);
+    assert!(!operator("cash").await.starts_with("Cashed 0 "));
+    operator(&format!("drain {address}")).await;
+    controls.mine(1).await.unwrap();
+    assert_eq!(held(&own[1..]).await, Amount::ZERO, "left in stake outputs and receipts");
+    operator(&format!("drain {address}")).await;
+    controls.mine(1).await.unwrap();
+    assert_eq!(held(&own).await, Amount::ZERO);
+    assert!(had - held(&safe).await < Amount::ONE_BTC / 100);
+}
