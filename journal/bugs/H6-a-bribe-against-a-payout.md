@@ -28,4 +28,7 @@ A bribe still holds its lane until it is outbid, so bribes against every lane at
 
 The simulation let a Payout cost over 0.1 coin only if the going rate forced it. It now also allows this ladder's rung for the age of the batch's oldest withdrawal, once the batch is two blocks old.
 
+**That check is weaker for batches that are late.** With the planted bug `fee-ladder-without-a-ceiling`, the variations of seed 8691 pay 0.14 to 0.49 coin for batches of 8 to 11 blocks, which the new rule allows.
+That patch now names the table of bids. The simulation would be as strict as before if it counted the blocks that a Payout really missed.
+
 ## Review
