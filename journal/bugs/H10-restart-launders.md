@@ -28,3 +28,4 @@ With the veto on, an operator that was down for longer than Quay keeps blocks st
 
 - The helper `restart` in `going_on.rs` writes `accept-snapshot`, as the runbook now says. What its tests assert is the same.
 - `after_blocks_that_it_missed_a_restart_is_enough` is now `after_blocks_that_it_missed_it_takes_its_owners_consent`. It and `and_after_a_false_fact` first check that a plain restart keeps the alarm.
+- The helper `until_heard_by` panicked if a node that had just started showed no height yet, which failed one run of this bug's test. It now goes on waiting.

@@ -226,7 +226,8 @@ impl Captors {
     pub async fn until_heard_by(&self, node: NodeId) {
         let height = self.replica.head().height().0;
         until("the operator follow", async || {
-            self.bridge.cluster.health(node).await.is_ok_and(|it| it.details["height"] == height)
+            let health = self.bridge.cluster.health(node).await;
+            health.is_ok_and(|it| it.details.get("height").is_some_and(|it| *it == height))
         })
         .await;
     }
