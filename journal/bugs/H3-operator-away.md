@@ -15,7 +15,7 @@ Any snapshot stopped an operator until another vouched for it, and all the other
 
 ## Fix
 
-An operator that has itself been away goes into *quarantine*. It fronts with the coins that it has, raises its alarm, vouches for nobody, and signs no new Claim, Merge or Cash. So a forged snapshot gets no lot through it.
+An operator that has itself been away goes into *quarantine*. It fronts with the coins that it has, raises its alarm, vouches for nobody, and signs no new Claim, Redeem, Merge or Cash. So a forged snapshot gets no lot through it.
 The signing is what stops, and not just the asking, since a forged state can hold a reservation in its name. A vouch or the owner's file ends it. All peers are now asked at once, so a silent one delays nothing.
 
 "Away" rests on signs that no sequencer controls (`process/outages.rs`): a start, a SIGCONT, a gap of 10 s in a thread's heartbeat, or 10 s without its Keelchain node.
