@@ -27,7 +27,7 @@ The signal is what tells a short pause from a busy machine. It counts as back on
   So paying in the open test means paying in `running_operators_front_no_balance_that_a_snapshot_forged`, and any wait that we demanded first, captors could sit out. Only sequencers that keep every block would close it.
 - In quarantine, payouts last only as long as its coins.
 
-The independent check's experiment in which both operators are cut off from Quay alone is of this first kind. A rerun on a loaded machine was stopped after 8 minutes with no verdict read, and it should still fail.
+The independent check's experiment in which both operators are cut off from Quay alone is of this first kind. In a rerun both still stopped, and raised `quay_untrusted`.
 
 ## Cost
 
