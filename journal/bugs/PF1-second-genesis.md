@@ -16,6 +16,8 @@ Before block 1 a sequencer read from each operator, and took a failure to mean t
 [PF4's](PF4-old-backups.md), whose call is answered by a node that isn't ready. And silence no longer counts: with no block known anywhere, a sequencer votes only once every operator has said that it holds none,
 or at least one has and 30 s have passed.
 
+The case that first showed it was repeated on real processes, and nothing was lost.
+
 ## Cost
 
 A new bridge makes no block until an operator is up, and starts 30 s late if any is missing.
@@ -24,6 +26,6 @@ A new bridge makes no block until an operator is up, and starts 30 s late if any
 
 `with_every_disk_lost_no_second_chain_begins_and_backups_bring_the_first_back` built the wrapper that is gone, and told it a height. It now gives the sequencers a certificate, as an operator would. Its steps, times and assertions are the same.
 
-`cluster_stalls` and `deep_reorg_stops_the_sealing_of_a_payout_that_quay_approved` found a bridge with no operator running. The harness now tells their sequencers, from the operators' addresses, that there is no block yet.
+`cluster_stalls`, two of the `status` tests in `cluster_operating`, and `deep_reorg_stops_the_sealing_of_a_payout_that_quay_approved` found a bridge with no operator running. The harness now tells their sequencers, from the operators' addresses, that there is no block yet.
 
 ## Review

@@ -16,6 +16,8 @@ The limit of two holds for 12 sequencers with 3 cheats. Two quorums of a committ
 With [PF4's fix](PF4-old-backups.md) the three hear of the payment's block from an operator, and wait for the fourth.
 The guides and both error messages now say one at a time, and [a table](../../docs/operating/sequencer.md#lost-disks) gives the limit for each size.
 
+The case that first showed it was repeated on real processes, and nothing was lost.
+
 ## Cost
 
 As for PF4.

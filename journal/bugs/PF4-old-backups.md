@@ -22,6 +22,8 @@ Refusing only the blocks below that height would not have done: the sequencers w
 A liar can't stop Quay this way. It can't forge a certificate of the sitting committee, an earlier committee's doesn't count, and honest sequencers have flushed any block that really is confirmed.
 An absent or silent member is waited for 5 s.
 
+The case that first showed it was repeated on real processes, and nothing was lost.
+
 ## Cost
 
 A sequencer that starts follows at once, but votes one call later. That is 5 s later if a member hangs, or if no operator answers. There is a new binary call, `/v1/binary/newest`.

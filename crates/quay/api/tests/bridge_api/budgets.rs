@@ -54,6 +54,7 @@ async fn sample(path: &str, served: &mut Served) -> (String, Option<Vec<u8>>) {
         Follow::PATH => Some(codec::encode(&Follow { after: min_height })),
         Snapshot::PATH => Some(codec::encode(&Snapshot { min_height })),
         Handovers::PATH => Some(codec::encode(&Handovers { from: 0 })),
+        Newest::PATH => Some(codec::encode(&Newest)),
         Search::PATH => Some(codec::encode(&Search::One(CrossingId::Withdrawal(WithdrawalId(0))))),
         FillGap::PATH => Some(codec::encode(&FillGap { first: 0, end: 1 })),
         CopyHistory::PATH => {
