@@ -19,3 +19,7 @@ including the steps that run ahead of Quay or of Keelchain's answers, which a me
 ## Cost
 
 The coins of that payment pay no withdrawal for a block.
+
+## Changed tests
+
+The planted bug `forget-a-signed-chore` was remade for the new lines, and plants the same bug.
