@@ -150,6 +150,7 @@ impl Outlook<'_> {
             ),
             (exit_blockers.receipts, "Receipts, which its node cashes once it has no lot to claim"),
             (exit_blockers.merges, "Merges that would send it credit, until they are buried"),
+            (exit_blockers.stakes, "Stakes of claims that lost their lots, until they are back"),
             (exit_blockers.earlier_keys, "Earlier keys of its seat that are still leaving"),
             (
                 exit_blockers.deposit_blocks as usize,

@@ -28,6 +28,9 @@ impl State {
                 Subject::Receipt(operator) => self.receipts.contains(&(operator, outpoint)),
                 Subject::EscapeOutput => self.escape_outputs.contains(&outpoint),
                 Subject::FalseReleaseConnector(operator) => self.ejections.contains(&operator),
+                Subject::StrandedTakeConnector(operator) => {
+                    self.stakes.contains(&(operator, outpoint))
+                }
             };
             agrees(is_its_own, Row::Watch(outpoint))?;
         }

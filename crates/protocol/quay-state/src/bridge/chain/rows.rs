@@ -62,4 +62,5 @@ pub enum Subject {
     Receipt(OperatorId),
     EscapeOutput,
     FalseReleaseConnector(OperatorId),
+    StrandedTakeConnector(OperatorId),
 }

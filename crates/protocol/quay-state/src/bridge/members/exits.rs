@@ -23,6 +23,8 @@ pub struct ExitBlockers {
     pub receipts: usize,
     /// Approved Merges that would give it a new receipt.
     pub merges: usize,
+    /// Its stakes in the Take connectors of claims whose lots were spent another way.
+    pub stakes: usize,
     /// Its earlier keys that are still exiting, and whose false claims would cost its bond.
     pub earlier_keys: usize,
     /// Blocks until no deposit made before the operator left can still need it. This is zero unless
@@ -69,6 +71,7 @@ impl State {
             payouts: payouts.count(),
             receipts: receipts.count(),
             merges: merges.count(),
+            stakes: self.stakes.iter().filter(|((operator, _), _)| *operator == id).count(),
             earlier_keys: self.earlier_keys(id).count(),
             deposit_blocks: needed_until.map_or(0, |until| until.since(self.tip())),
         }

@@ -16,6 +16,8 @@ pub struct StuckLots<'a> {
     state: &'a State,
     /// The first roster of the sitting committee.
     resealed: RosterId,
+    /// The first roster of the newest committee that began longer ago than migrations take.
+    long_resealed: RosterId,
     /// The exiting operators, and whether each has waited longer than migrations take.
     exiting_operators: Vec<(OperatorId, bool)>,
     /// The operators that can't sign a migration now: gone, ejected or suspended.
@@ -31,9 +33,12 @@ impl<'a> StuckLots<'a> {
             .filter_map(|(id, it)| Some((*id, state.tip().since(it.left_at?) > MIGRATING_BLOCKS)));
         let away = operators()
             .filter(|(id, it)| !it.is_serving() || state.is_suspended(Member::Operator(**id)));
+        let mut replacements = state.tree_rosters.iter().rev().map(|(_, it)| *it);
+        let long_ago = replacements.find(|(_, at)| state.tip().since(*at) > MIGRATING_BLOCKS);
         Self {
             state,
             resealed: state.resealed_roster(),
+            long_resealed: long_ago.map(|(roster, _)| roster).unwrap_or_default(),
             exiting_operators: exiting_operators.collect(),
             away: away.map(|(id, _)| *id).collect(),
         }
@@ -46,6 +51,7 @@ impl<'a> StuckLots<'a> {
         let is_overdue = waiting.map(|(_, is_overdue)| *is_overdue).max();
         (is_overdue.is_some() || lot.seal_roster() < self.resealed)
             && (is_overdue == Some(true)
+                || lot.seal_roster() < self.long_resealed
                 || lot.cooldown_until > KeelHeight::default()
                 || self.lacks_a_signer(lot))
     }

@@ -175,7 +175,7 @@ impl Step<'_> {
         for record in &records {
             match *record {
                 Record::Stake(operator, take_connector) => {
-                    drop(self.stakes.remove(&(operator, take_connector)))
+                    self.forget_stake(operator, take_connector)
                 }
                 Record::Claim(lot, operator) => self.lapse_claim(lot, operator),
                 Record::Unfinished(outpoint) => self.forget_if_abandoned(outpoint),
