@@ -179,12 +179,15 @@ fn a_burst_of_deposits_leaves_the_honest_operator_out_of_no_lot() {
     );
 }
 
-/// The honest operator is away while a burst is swept. The others then stop, so no lot migrates.
+/// The honest operator is away while a burst is swept. The others then stop for a while, and some
+/// never restock, so no lot migrates.
 #[test]
 fn lots_that_were_made_without_the_honest_operator_repay_it() {
     let away = |seed| {
         let mut scenario = staged(seed, all_operators_but_one(), Cheat::NeverPay);
-        scenario.cheats.values_mut().for_each(|it| it.extend([Cheat::ImagineStakeOutputs]));
+        let stocks =
+            [Cheat::ImagineStakeOutputs].into_iter().chain([Cheat::StockNoStakeOutputs; 3]);
+        scenario.cheats.values_mut().zip(stocks).for_each(|(it, stock)| it.extend([stock]));
         let (lot_max, block) = (scenario.settings.params.lot_max, |nth| nth * TICKS_PER_BLOCK);
         scenario.settings.stake_stock_min = 4;
         let deposits =
