@@ -22,13 +22,18 @@ so it made lots without it.
 - `redeems::` in the `bridge` and `operator` tests play the attacks on it.
 - Each simulated run, and each game of the search that isn't forked, now ends by checking that no free lot is closed to the honest operators, if the veto is off.
 - From game 1,000 on, the search has games in which lots must be redeemed, forked ones too.
-- `scripts/bugs/` has `never-redeem`, `redeem-without-credit` and `sign-any-redeem`.
+- `scripts/bugs/` has `never-redeem`, `redeem-without-credit` and `sign-any-redeem`. Each was planted, and its test failed.
+- `scenarios/check/left-out.toml` plays the outage on real processes. In each of two runs all 83 withdrawals were paid within the limit, and 15 lots were redeemed.
+  The second checker passed the first run's record, and the audit agreed with the operator's books in the second.
+- Games 1,300 to 3,299 were clean, with about 1,000 Redeems mined. So were seeds 3,000,000 to 3,000,499, but none of those had a Redeem: drawn seeds seldom leave a lot unmigrated.
 
 ## What remains
 
 With the veto on a lot has no Redeem path, since nobody could veto a Redeem. A deposit that outruns every honest operator's stake outputs still makes lots that only a cheat can claim,
 until a migration that the cheat must sign. Two cures are untried: making no such lot until as many operators have stake outputs as must sign it, and a path for the seal and
 all but k - 1 operators, who would need a way to gather each other's signatures.
+
+Quay approves no Redeem while an operator has an unused Claim, and doesn't watch stake outputs. So an operator that spent its own stake output another way couldn't be repaid from that lot. The simulation's closing check looks for this, and has found no case.
 
 An operator that joined after a lot was made is in none of its scripts, whatever the setting. Any path that it could use, the seal could use alone.
 
