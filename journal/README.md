@@ -1,7 +1,7 @@
 # The journal
 
 One file for each design decision: the problem and how we knew, the options with their numbers, and the wrong guesses.
-Tables of runs by commit are in [runs/](runs/README.md).
+Tables of runs by commit are in [runs/](runs/README.md), and [bugs/](bugs/) has a file for each bug that the reviews of January 2027 found.
 
 | | |
 | --- | --- |

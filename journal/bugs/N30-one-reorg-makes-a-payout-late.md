@@ -1,7 +1,7 @@
 # N30: A single reorg may make a payout miss its 2 hours
 
 Status: open
-Tests: `seed_20044_one_reorg_makes_no_payout_late` (expected to fail)
+Tests: none that still fails. Other fixes shifted its seed, which failed at 51bd7a97
 
 ## How it showed
 
@@ -15,9 +15,5 @@ Not traced. The reorg is inferred: it is the only removed excuse that fits that 
 
 The fixes of V3, H5 and H6 shifted the dice, so the late variation is now 20044, and 20042 passes the strict rule. In 20044 the only lane redoes two batches after a reorg of 4.
 The next one then stays unmined for five blocks though the honest operator offers in each, and there is another behind it.
-
-## Changed tests
-
-The variations of seed 20041 play this one with `is_lenient`, which is the rule for late payouts that every seed had before. Take it out of `LATE_SEEDS` with the fix.
 
 ## Review

@@ -1,7 +1,7 @@
 # N31: An honest operator with ample coins may be left out of a new lot, in a run that replaces sequencers
 
 Status: open
-Tests: `seed_2710335_an_operator_with_ample_coins_is_in_every_lot` (expected to fail)
+Tests: none that still fails. Other fixes shifted its seed, which failed at 51bd7a97
 
 ## How it showed
 

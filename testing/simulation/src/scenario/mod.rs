@@ -54,7 +54,7 @@ pub struct Scenario {
     pub wallet: Amount,
     /// The most that an operator spends on one Payout's fee. The books assume that it is enough.
     pub payout_fee_max: Amount,
-    /// Whether thin wallets and any reorg excuse a late payout. Only for known issues N29 and N30.
+    /// Whether thin wallets and any reorg excuse a late payout. Only for known issue N29.
     pub is_lenient: bool,
     /// How often a healthy node is a tick behind either ledger, or its message a tick late.
     pub lag_percent: u8,

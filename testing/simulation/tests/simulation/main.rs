@@ -8,8 +8,8 @@ mod thefts;
 use rayon::prelude::*;
 use simulation::{Coverage, Report, Scenario, Violation};
 
-/// Known issues N29 and N30 make a payout late in these. Each has a test that shows it.
-const LATE_SEEDS: [u64; 2] = [174, 20_044];
+/// Bug N29 makes a payout late in this one, as a test of its own shows.
+const LATE_SEEDS: [u64; 1] = [174];
 
 fn run(mut scenario: Scenario) -> Result<Report, Violation> {
     scenario.is_lenient = LATE_SEEDS.contains(&scenario.seed);

@@ -174,7 +174,6 @@ fn seed_174_a_lone_operator_that_holds_a_batchs_worth_pays_it() {
 }
 
 #[test]
-#[should_panic(expected = "and wasn't in 12")] // Known issue N30.
 fn seed_20044_one_reorg_makes_no_payout_late() {
     let scenario = variations(20041).find(|it| it.seed == 20_044).unwrap();
     crate::with_sealed_takes(scenario, false)
@@ -183,7 +182,6 @@ fn seed_20044_one_reorg_makes_no_payout_late() {
 }
 
 #[test]
-#[should_panic(expected = "was left out of a lot")] // Known issue N31.
 fn seed_2710335_an_operator_with_ample_coins_is_in_every_lot() {
     Scenario::draw_replacing(2_710_335).run().unwrap_or_else(|violation| panic!("{violation}"));
 }

@@ -1,0 +1,16 @@
+# K46: Nine sequencers and one operator can rob the vault, though the brief promises safety from one honest operator
+
+Status: open
+Tests: none yet
+
+## How it shows
+
+The trust tests show the robbery. With the veto on it fails, but one cheat can then freeze the vault.
+
+## Cause
+
+Keelchain takes the seal's word for who is owed.
+
+## What to try
+
+A proof system, in which a challenger learns a preimage only from a false proof, would cure it with Keelchain's scripts. That is months of work, and is not built.

@@ -1,0 +1,16 @@
+# K67: The first trust row asks more of its honest operator than the brief does
+
+Status: open
+Tests: none yet
+
+## How it shows
+
+It must be one of each lot's own operators.
+
+## Cause
+
+See K3.
+
+## What to try
+
+Restore the brief's words as far as H1 and K3 allow.

@@ -1,0 +1,16 @@
+# S13: Two documented deployments don't work as written
+
+Status: open
+Tests: none yet
+
+## How it shows
+
+`doctor` refuses the compose file's relay, and (reasoned) the systemd units can't read TLS keys or bind port 443.
+
+## Cause
+
+The role is guessed from a key that compose gives in the environment, and the units pass in no credentials.
+
+## What to try
+
+Put the key in the file, and add credentials and the capability.
