@@ -38,7 +38,7 @@ fn can_repay(
     if !state.serving_operators().any(|id| id == operator) {
         return Ok(false);
     }
-    if lot.is_free_for(claimant) {
+    if state.may_claim(lot, operator) {
         let (tree, index) = state.stake_output_of(lot, claimant)?;
         let branches = tree.branches(state.latest_context(), index)?;
         let nodes = branches.iter().map(|it| it.unsigned().input[0].previous_output);

@@ -1,15 +1,21 @@
 //! A Redeem takes a lot only for receipts that are worth it, whatever else is mined.
 
+use std::sync::Arc;
+
 use bitcoin::{Amount, FeeRate, Transaction};
 use keelchain::Reorg;
-use quay_state::bridge::{
-    Approval, BridgeAction, BridgeRefusal, LotId, OperatorStatus, REDEEMS_MAX,
+use quay_state::{
+    Forge,
+    bridge::{
+        Approval, BridgeAction, BridgeRefusal, Lot, LotId, LotStatus::Free, OperatorStatus,
+        REDEEMS_MAX,
+    },
 };
 use testkit::{
     Cast,
     world::{By, World, coins},
 };
-use tx_graph::{Coin, Draft, OperatorId, Redeem};
+use tx_graph::{ClaimGraph, Coin, Draft, OperatorId, Redeem};
 
 const LOT: LotId = LotId(0);
 const OTHER_LOT: LotId = LotId(1);
@@ -57,6 +63,18 @@ fn a_redeem_pays_its_operator_the_lot_and_costs_as_much_credit() {
         bury(&mut world, &redeem);
         assert!(!world.state.lots.contains(&LOT) && world.state.redeems.is_empty());
         assert_eq!((world.credit(0), world.margin()), (credit - LOT_VALUE, margin));
+    }
+}
+
+#[test]
+fn each_of_forty_operators_has_a_path_of_its_own() {
+    let world = of(Cast::new(40, 12, 0).unwrap());
+    for operator in 0..40 {
+        let mut world = world.clone();
+        let receipt = world.earn(operator, coins(11));
+        world.leave_out(operator, LOT);
+        let redeem = world.redeem(operator, LOT, &[receipt]).unwrap();
+        world.send(&redeem);
     }
 }
 
@@ -206,13 +224,35 @@ fn a_reorg_that_swaps_rival_redeems_charges_only_the_one_that_is_buried() {
 }
 
 #[test]
-fn a_claim_that_a_withheld_redeem_beats_is_repaid_on_quay() {
+fn a_lot_with_an_approved_redeem_is_open_to_redeems_and_to_no_claim() {
     let (mut world, receipt) = left_out(world());
     let honest = world.earn(1, coins(11));
-    let withheld = world.redeem(0, LOT, &[receipt]).unwrap();
-    let (_, claim) = world.claim(1, LOT);
-    let release = world.release(1, LOT, &[honest]).unwrap();
+    world.redeem(0, LOT, &[receipt]).unwrap();
+    assert_eq!(world.release(1, LOT, &[honest]), Err(BridgeRefusal::LotUnavailable));
+    world.clone().redeem(1, LOT, &[honest]).unwrap();
+    world.cash_all(0);
+    assert_eq!(world.redeem(1, LOT, &[honest]), Err(BridgeRefusal::LotUnavailable));
+    world.release(1, LOT, &[honest]).unwrap();
+}
+
+/// Operator 1's released claim on the first lot has lapsed. No other claim can stand beside a Redeem.
+fn lapsed_claim(world: &mut World) -> ClaimGraph {
+    let receipt = world.earn(1, coins(11));
+    let (graph, claim) = world.claim(1, LOT);
+    let release = world.release(1, LOT, &[receipt]).unwrap();
     world.keelchain.submit_package(vec![claim, release]).unwrap();
+    world.mine(36);
+    let free = |lot: &mut _| std::mem::replace(&mut Arc::<Lot>::make_mut(lot).status, Free);
+    let claim = Forge::update(&mut world.state.lots, &LOT, free).unwrap();
+    Forge::insert(&mut world.state.lapsed_claims, (LOT, OperatorId(1)), claim);
+    graph
+}
+
+#[test]
+fn a_claim_that_a_withheld_redeem_beats_is_repaid_on_quay() {
+    let (mut world, receipt) = left_out(world());
+    lapsed_claim(&mut world);
+    let withheld = world.redeem(0, LOT, &[receipt]).unwrap();
     world.mine(10);
     let (balance, credit) = (world.balance(By::Operator(1)), world.credit(0));
     bury(&mut world, &withheld);
@@ -223,9 +263,10 @@ fn a_claim_that_a_withheld_redeem_beats_is_repaid_on_quay() {
 #[test]
 fn a_redeem_that_a_take_or_a_migration_beats_costs_no_credit() {
     let (mut world, receipt) = left_out(world());
-    let (anothers, credit) = (world.earn(1, coins(11)), world.credit(0));
+    let (graph, credit) = (lapsed_claim(&mut world), world.credit(0));
     world.redeem(0, LOT, &[receipt]).unwrap();
-    world.claim_and_take(1, LOT, anothers);
+    world.take(LOT, &graph);
+    world.mine(6);
     world.redeem(0, OTHER_LOT, &[receipt]).unwrap();
     let (_, migration) = world.signed_migration(1);
     bury(&mut world, &migration);
@@ -254,8 +295,8 @@ fn a_key_that_has_rotated_stays_for_a_lot_that_only_it_can_redeem() {
     let lots = Vec::from_iter(world.state.lots.iter().map(|(id, _)| *id));
     for lot in lots {
         world.leave_out(0, lot);
-        quay_state::Forge::update(&mut world.state.lots, &lot, |it| {
-            std::sync::Arc::make_mut(it).signers.operators.remove(0)
+        Forge::update(&mut world.state.lots, &lot, |it| {
+            Arc::make_mut(it).signers.operators.remove(0)
         });
     }
     world.rotate(0);

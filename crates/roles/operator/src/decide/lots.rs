@@ -58,7 +58,7 @@ pub(super) struct Choice<'a> {
     pub(super) claimant: OperatorId,
     /// How much of this key's credit it takes. That may be more than there is yet.
     pub(super) cost: Amount,
-    /// Whether the key has no Claim on it, and must redeem it.
+    /// Whether the key can't claim it, and must redeem it.
     pub(super) is_redeem: bool,
     merit: Merit,
     is_stuck_lot: bool,
@@ -136,7 +136,7 @@ pub(super) fn choose<'a>(turn: &DecisionTurn<'a>, reach: Amount) -> Option<Choic
         // a lot's stake outputs.
         keys.iter().find_map(|key| terms(key, false))?;
         let key = keys.iter().find(|it| state.is_open_to(lot, it.0))?;
-        let is_redeem = !lot.is_free_for(Claimant::Operator(key.0));
+        let is_redeem = !state.may_claim(lot, key.0);
         let (claimant, cost, merit) = terms(key, is_redeem)?;
         // While a signer is away, only the lots that were made without it can be taken early.
         let is_prompt = !is_redeem && lot.signers.operators.contains(&me) && willing.can_repay(lot);
@@ -253,7 +253,7 @@ fn may_be_migrated_away(state: &State, lot: &Lot) -> bool {
 
 /// Whether Quay has approved a Redeem of this lot, which could be mined at any time. Receipts worth
 /// the lot are bound to that, so the other lots cover everyone else's credit. A stuck lot is not
-/// passed over for this, or a cheat could keep it in the vault for good.
+/// passed over for this but redeemed, or a cheat could keep it in the vault for good.
 fn may_be_redeemed_away(state: &State, lot: &Lot) -> bool {
     state.redeems_of(LotId(lot.output.number)).next().is_some()
 }

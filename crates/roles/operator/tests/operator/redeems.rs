@@ -1,14 +1,16 @@
 //! Being repaid from lots on which the operator has no Claim.
 
-use bitcoin::{Amount, FeeRate};
+use std::{collections::BTreeSet, sync::Arc};
+
+use bitcoin::{Amount, FeeRate, Transaction};
 use crew::Crew;
 use keelchain::Reorg;
 use operator::Breach;
 use quay_state::{
     Forge,
-    bridge::{BridgeAction, LotId, ReceiptSpend},
+    bridge::{BridgeAction, LotId, ReceiptSpend, StuckLots},
 };
-use testkit::world::{World, coins};
+use testkit::world::{By, World, coins};
 use tx_graph::{OperatorId, Redeem};
 
 const LOT: LotId = LotId(0);
@@ -72,6 +74,86 @@ fn it_outbids_a_bribe_on_its_redeem() {
     crew.world.keelchain.prioritise(first, -coins(1).to_signed().unwrap()).unwrap();
     crew.run(8);
     assert!(crew.mined_spender(outpoint).is_some_and(|txid| txid != first));
+}
+
+/// Each version is seen in the mempool, and a miner is then paid up to its fee to leave it out.
+#[test]
+fn small_bribes_against_its_redeem_freeze_no_credit() {
+    let mut crew = left_out(vec![coins(100)]);
+    let outpoint = crew.world.state.lots.get(&LOT).unwrap().output.outpoint;
+    crew.world.earn(0, coins(101));
+    let mut bribed = BTreeSet::new();
+    for _ in 0..30 {
+        crew.work();
+        let waiting = crew.waiting_spender(outpoint).map(|it| it.compute_txid());
+        if let Some(txid) = waiting.filter(|txid| bribed.insert(*txid)) {
+            let fee = crew.world.keelchain.mempool().get(&txid).unwrap().transaction.fee;
+            let bribe = fee.min(coins(1) / 100).to_signed().unwrap();
+            crew.world.keelchain.prioritise(txid, -bribe).unwrap();
+        }
+        crew.world.mine(1);
+    }
+    assert!(!crew.world.state.lots.contains(&LOT), "a hundredth of a coin holds up its Redeem");
+}
+
+#[test]
+fn its_redeem_does_not_climb_while_quay_is_halted() {
+    let mut crew = left_out(vec![coins(100)]);
+    let outpoint = crew.world.state.lots.get(&LOT).unwrap().output.outpoint;
+    crew.world.earn(0, coins(101));
+    crew.is_sealing = false;
+    crew.work();
+    crew.takes_requests = false;
+    for _ in 0..20 {
+        crew.world.keelchain.mine(crew.world.time_ms);
+        crew.world.follow();
+        crew.work();
+    }
+    crew.world.learn();
+    (crew.is_sealing, crew.takes_requests) = (true, true);
+    crew.run(8);
+    let redeem = crew.world.keelchain.chain().spender(&outpoint).unwrap();
+    assert!(redeem.transaction.fee < coins(1) / 1_000, "it pays {}", redeem.transaction.fee);
+}
+
+/// Lets the operator work, sends a cheat's Redeem, and checks that the operator still ends up with
+/// coins. A balance on Quay would take its own coins to pay out.
+fn assert_is_repaid_despite(crew: &mut Crew, withheld: Transaction) {
+    let (wallet, on_quay) = (crew.balance(0), crew.world.balance(By::Operator(0)));
+    run(crew, 15);
+    let _may_be_too_late = crew.world.keelchain.submit(withheld);
+    run(crew, 60);
+    let turned = crew.world.balance(By::Operator(0)) > on_quay + coins(90);
+    assert!(!turned, "its claim was turned into a balance");
+    assert!(crew.balance(0) > wallet + coins(90));
+}
+
+/// A cheat that orders Quay's requests puts its Redeem just before the operator's first Release.
+#[test]
+fn a_redeem_that_is_slipped_in_before_its_release_costs_it_no_coins() {
+    let (mut crew, lot) = (left_out(vec![coins(100); 3]), LotId(1));
+    let (cheats, own) = (crew.world.earn(1, coins(101)), crew.world.earn(0, coins(101)));
+    crew.world.leave_out(1, lot);
+    let withheld = crew.world.redeem(1, lot, &[cheats]).unwrap();
+    let _asked_a_moment_too_late = crew.world.release(0, lot, &[own]);
+    assert_is_repaid_despite(&mut crew, withheld);
+}
+
+/// Such a lot can't be passed over, so the cheat needs no luck with the order.
+#[test]
+fn nor_does_one_that_lies_in_wait_on_a_stuck_lot() {
+    let (mut crew, lot) = (left_out(vec![coins(100); 2]), LotId(1));
+    let cheats = crew.world.earn(1, coins(101));
+    crew.world.leave_out(1, lot);
+    let withheld = crew.world.redeem(1, lot, &[cheats]).unwrap();
+    crew.world.earn(0, coins(101));
+    crew.world.leave(1).unwrap();
+    let tried = crew.world.state.tip();
+    Forge::update(&mut crew.world.state.lots, &lot, |it| Arc::make_mut(it).cooldown_until = tried);
+    let state = &crew.world.state;
+    assert!(StuckLots::new(state).includes(state.lots.get(&lot).unwrap()));
+    assert_is_repaid_despite(&mut crew, withheld);
+    assert!(!crew.world.state.lots.contains(&lot));
 }
 
 #[test]

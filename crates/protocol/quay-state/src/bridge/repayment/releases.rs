@@ -23,7 +23,7 @@ impl Step<'_> {
         let own = self.claims_on(&lot).find(|it| it.operator() == Some(operator)).cloned();
         let held = match &own {
             Some(LotStatus::Reserved(held)) => Some(held),
-            _ if lot.is_free_for(Claimant::Operator(operator)) => None,
+            _ if self.may_claim(&lot, operator) => None,
             _ => return Err(BridgeRefusal::LotUnavailable),
         };
         let claim = self.claim_graph(&lot, operator)?;
