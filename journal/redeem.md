@@ -23,15 +23,16 @@ receipts together. [Repaying operators](../docs/concepts/repayment.md#the-redeem
 - **A leaf for each operator**, and not one that lists them all, is 1,100 bytes less of witness at 40 operators (derived). It also ties the signature to the operator whose receipts are spent.
 - **The seal is in script**, like a Release's, so it is gathered in one round and needs no FROST key.
 - **No leaf with the veto on.** Quay would approve no Redeem there, and a path that nothing uses is only a risk.
-- **Nothing is reserved.** A hold with no deadline would let a cheat keep a lot under an old seal for good. Claimants pass over a lot that has an approved Redeem,
+- **Nothing is reserved.** A hold with no deadline would let a cheat keep a lot under an old seal for good. Operators pass over a lot that has an approved Redeem,
   unless it is stuck. They can afford to: receipts worth that lot back nothing else, so the other lots cover everyone else.
+- **Such a lot can be redeemed by anyone of its roster, and claimed by nobody** ([N52](bugs/N52-withheld-redeem.md)).
 - **A key that has rotated stays** for the lots that it could redeem, since the seat's new key is in none of their scripts.
 
 ## Under each row of the trust table
 
 | who cheats | what the leaf gives them |
 | --- | --- |
-| Operators alone, with Takes sealed or not | Nothing: it needs the seal, and Quay seals only a transaction that spends receipts worth the lot. A withheld Redeem can beat an honest claim on a stuck lot, as a withheld migration can. That claimant is repaid on Quay, and waits a day for its stake. |
+| Operators alone, with Takes sealed or not | Nothing: it needs the seal, and Quay seals only a transaction that spends receipts worth the lot. A cheat's Redeem can beat an honest Redeem, whose receipts are then free again once it is buried. It can beat no claim but a lapsed one. |
 | 4 sequencers | They stop Redeems, as they stop Releases. |
 | 6 to 8, with operators | Each side seals only what its own rules approve, and Keelchain spends a receipt once. Receipts that come after a rogue seal are frozen. |
 | 9, with no operator | They need an operator's signature. It signs only what it derives from a state whose facts it has checked, to its own wallet or that of a key that it signed a rotation to, and under its fee ceiling. |

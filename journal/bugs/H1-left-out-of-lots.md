@@ -48,3 +48,18 @@ An operator's key that has rotated now also stays for lots that it could only re
   have not reached the operator's wallet on Keelchain. Its callers still demand none.
 - `an_operator_that_does_not_heed_a_notice_is_left_out` keeps its assertion, and goes on to see both lots redeemed.
 - `spend_by_the_covenant`, in `cluster_trust`, tweaked the covenant's key for an empty script tree. It now signs for the lot's real output.
+
+## Review
+
+An independent review read the Redeem against each row of the trust table, and found no way to steal, mint or be repaid twice. These held, by reading alone:
+
+- No Merge, Cash, Release or Payout can have a Redeem's txid, so the two sides of a fork can't settle one transaction in two ways.
+- Credit leaves a receipt only when its spend is buried, so no exit or ejection frees what a signed Redeem spends.
+- The seal and the operator sign every input and output, and the operator signs only from its checked state, outside quarantine.
+- No approved spend of a lot looks to an operator like a rogue Redeem.
+
+It added `each_of_forty_operators_has_a_path_of_its_own`, which passed. Two things broke, and are fixed: [N52](N52-withheld-redeem.md) and [N53](N53-bribed-redeem.md).
+It ran no Redeem under a replaced sequencer's seal. With `sealed_takes` off an operator doesn't stop at a Redeem that Quay never approved, but that takes a fork or a capture.
+
+Of the changed tests, `closed_to` does see the coins reach the wallet. But `control_a_deposit_12_blocks_after_a_rotation` had become weaker, since a Redeem could pass it. It again demands a Claim on every lot.
+The other changes are as strict as before.

@@ -29,3 +29,9 @@ As for [H1](H1-left-out-of-lots.md#cost).
 ## Changed tests
 
 `takes_its_lot_under_a_bribe_of` asked only that the lot's row be gone. It now also demands that the lot reached the operator's wallet on Keelchain.
+
+## Review
+
+An independent review moved the bribe to the Redeem, which a hundredth of a coin then held for good: see [N53](N53-bribed-redeem.md). [H1](H1-left-out-of-lots.md#review) has the rest.
+
+`control_a_release_outbids_a_bribe_of_a_tenth_of_a_coin` had become weaker: a challenged claim and a Redeem would have passed it. It now also demands that no Redeem is asked for.

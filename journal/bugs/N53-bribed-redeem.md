@@ -1,0 +1,21 @@
+# N53: A few small bribes hold up a Redeem, and its credit, for good
+
+Status: fixed
+Tests: `small_bribes_against_its_redeem_freeze_no_credit`, `its_redeem_does_not_climb_while_quay_is_halted`
+
+## How it showed
+
+An independent review paid the miner each Redeem's own fee to leave it out. The operator stopped raising that fee, and sent the same transaction for ever.
+
+## Cause
+
+A Redeem's fee stopped at about four times the going rate. It lacked the climb that [O5](O5-small-bribes.md) gave to other transactions with no deadline.
+
+## Fix
+
+It climbs as they do. Blocks don't count while Quay is over one block behind, since the Redeem may then lack its seal.
+
+## Cost
+
+A briber can make an operator pay up to 0.09 coin for a Redeem. So can a seal that is missing for some blocks while Quay runs.
+Each step takes one of a Redeem's 16 approvals, so the fee stops near 0.045 coin, and whoever bribes more than that still holds it up.
