@@ -29,3 +29,7 @@ A new bridge makes no block until an operator is up, and starts 30 s late if any
 `cluster_stalls`, two of the `status` tests in `cluster_operating`, and `deep_reorg_stops_the_sealing_of_a_payout_that_quay_approved` found a bridge with no operator running. The harness now tells their sequencers, from the operators' addresses, that there is no block yet.
 
 ## Review
+
+An independent review found no way to a second chain while an operator that holds blocks answers in time. By reading, one still begins if every sequencer's disk is lost, an empty or lying operator answers, and no other does for 30 s.
+
+The changed tests are as strict as before. The simulated one keeps its steps, times and assertions, and `Bridge::start_sequencers` waits for the same readiness within the same time.

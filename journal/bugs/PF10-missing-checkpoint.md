@@ -20,3 +20,5 @@ With no checkpoint, blocks that begin after block 1 can't be replayed, so they a
 None.
 
 ## Review
+
+An independent review read the fix. A whole log that begins at block 1 is still replayed, and any other was of no use without its checkpoint. It found nothing.

@@ -23,3 +23,5 @@ The case that first showed it was repeated on real processes, and nothing was lo
 As for PF4.
 
 ## Review
+
+An independent review checked the table against the count of shared signers, and attacked the fix with [PF4's](PF4-old-backups.md). It held.

@@ -20,3 +20,5 @@ Followers check their head's state root at random moments. The genesis' header h
 None.
 
 ## Review
+
+An independent review read the fix. Only the genesis has no certificate, so no false root passes. It found nothing.

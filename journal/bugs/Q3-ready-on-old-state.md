@@ -16,7 +16,7 @@ A follower was ready at the greatest height that it heard of at its start, and o
 Operators, relays, indexers, lenders and candidates share the follower, and answer, sign and lend only while it is ready. It now needs a block that is both above that height, and dated after its start.
 The first holds whatever the clocks say, against a source that is cut off. The second holds against one that hands out old blocks one by one. The same goes after a snapshot.
 
-A fast clock would put readiness off by as much as it is fast. So the date isn't needed for a block above the heights that a quorum gave, if all listed nodes answered but as many as may cheat.
+A fast clock would put readiness off by as much as it is fast. So the date isn't needed for a block above the heights that a quorum gave, if all listed nodes answered. A list of the sequencers may lack as many as may cheat.
 
 One case needs no new block: a node that lists the sequencers by seat, as an operator does, has heard from every one of them and has the newest block of any. An operator then takes up its duties against a Quay that answers and makes no blocks.
 
@@ -33,3 +33,10 @@ One whose clock is fast, and that can't reach so many nodes, waits until its clo
 The first then expects the relay to stay at that height, where it expected block 1.
 
 ## Review
+
+An independent review made a follower ready on an old state, through the count of answers: [N50](N50-liars-make-a-quorum.md), now fixed.
+
+By reading, the rest held. An operator that hears from every sequencer hears from the honest one that is furthest on. One that restarts while Quay is halted still sends its Takes and Challenges.
+A cheating source gains the error of a slow clock, and the 2 s by which a leader may date a block ahead, and only while no honest node answers in time.
+
+The three changed tests are as strict as before. They assert the same, and differ only in the blocks that they first supply.

@@ -21,3 +21,5 @@ Operators still need most sequencers to agree, since a snapshot costs them their
 With that many nodes down, the snapshot begins 30 s late.
 
 ## Review
+
+An independent review read the fix. A liar can send a relay or lender to a snapshot only while no node sends blocks for 30 s, and that state is checked like any other. It found nothing.

@@ -14,10 +14,12 @@ A node holds four states for downloads, and dropped one for any caller that aske
 ## Fix
 
 A call to the API takes the place of no state that was read in the last 128 blocks. It gets the newest of the four instead, from which the kept blocks still lead to the head.
-A sequencer needs a recent state, so its question, which comes over the sequencers' own links, still makes room.
+That protection [has an end](N48-old-state-on-offer.md), and sequencers, which need recent states, [have places of their own](N49-cheat-cuts-downloads.md).
 
 ## Cost
 
-A stranger can have followers start from an older state, and so execute more blocks. A sequencer that cheats can still cut downloads short.
+A stranger can have followers start from an older state, and so execute more blocks.
 
 ## Review
+
+An independent review broke the first fix in two ways, both now fixed. It let a stranger keep an old state on offer (N48), and a cheating sequencer could still cut downloads short (N49).

@@ -20,3 +20,5 @@ A head that is beyond the known handovers counts as damage. The replica goes bac
 None.
 
 ## Review
+
+An independent review read the fix. Handovers are saved before their blocks and before a snapshot, so no crash leaves whole files that the new check refuses. It found nothing.

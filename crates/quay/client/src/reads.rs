@@ -77,14 +77,16 @@ impl Client {
 
     /// As [`Client::refresh_if_up`], but it gives a height that can't be stale, if enough nodes answer.
     /// That is the floor if every sequencer does. It is the next height if a quorum do, and all of
-    /// those listed but as many as may cheat.
+    /// those listed. Only a list of the sequencers may lack as many as may cheat: in any other, the
+    /// silent node may be the only honest one.
     pub async fn fresh_height(&self) -> Option<QuayHeight> {
         let (core, answers) = (&self.core, self.ask_all().await.ok()?);
         let (listed, seats) = (core.transport.nodes(), core.network.sequencers.len());
         if core.options.follows_seats && listed >= seats && answers == listed {
             return Some(self.floor());
         }
-        let needed = listed.saturating_sub(core.jury.cheats).max(quay_proof::quorum(&core.network));
+        let spared = if core.options.follows_seats { core.jury.cheats } else { 0 };
+        let needed = listed.saturating_sub(spared).max(quay_proof::quorum(&core.network));
         (answers >= needed).then(|| self.floor().next())
     }
 

@@ -52,7 +52,7 @@ pub(crate) async fn serve(
 fn hear(handover_gossip: &HandoverGossip, asked: &Asked, peer: Seat, message: &[u8]) {
     match codec::decode(message) {
         Ok(Message::Question(number, question)) => {
-            let reply = Message::Answer(number, answer(&handover_gossip.replica, question));
+            let reply = Message::Answer(number, answer(&handover_gossip.replica, peer, question));
             handover_gossip.outbox.send(peer, codec::encode(&reply).into());
         }
         Ok(Message::Answer(number, answer)) => {
@@ -66,9 +66,11 @@ fn hear(handover_gossip: &HandoverGossip, asked: &Asked, peer: Seat, message: &[
     }
 }
 
-fn answer(replica: &Replica, question: Question) -> Answer {
+fn answer(replica: &Replica, peer: Seat, question: Question) -> Answer {
     let answer = match question {
-        Question::Offer => replica.snapshot().map(Box::new).map(Answer::Offer),
+        Question::Offer => {
+            replica.snapshot_for(blocks::index(peer)).map(Box::new).map(Answer::Offer)
+        }
         Question::Chunk { height, after } => {
             replica.snapshot_chunk(height, after.as_deref()).ok().map(Answer::Chunk)
         }

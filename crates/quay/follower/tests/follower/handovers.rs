@@ -269,3 +269,24 @@ async fn a_floor_that_retired_keys_raised_falls_when_the_client_hears_that_they_
     client.resume(&[], false_floor).unwrap();
     assert_eq!(client.refresh().await.unwrap(), real.replica.head().height());
 }
+
+/// It keeps four downloads going, across four handovers and then two minutes of an idle Quay.
+#[tokio::test]
+async fn a_stranger_keeps_no_old_state_on_offer() {
+    let chain = Chain::started();
+    let ask = |_| {
+        (0..32).for_each(|_| chain.grow_dated(120_000, Vec::new()));
+        chain.replica.shared_snapshot().unwrap().header.height
+    };
+    let held = [(); 4].map(ask);
+    let read_on =
+        || held.iter().for_each(|height| drop(chain.replica.snapshot_chunk(*height, None)));
+    read_on();
+    chain.turn_over();
+    for age_s in (0..120).rev() {
+        read_on();
+        chain.grow_dated(age_s * 1_000, Vec::new());
+    }
+    let snapshot = follower::download(&chain.client(&[chain.serve()])).await.unwrap();
+    assert_eq!(snapshot.header(), chain.replica.head().header());
+}

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::{extract::Request, middleware::Next};
 use node_runtime::Monitor;
 use quay_client::{Client, Options};
 use tokio::time::{sleep, timeout};
@@ -81,5 +82,29 @@ async fn an_operator_needs_no_new_block_only_if_every_sequencer_answers() {
             }
         }
         assert_eq!(monitor.is_ready(), is_ready);
+    }
+}
+
+/// Three relays of the four that it lists lie. The honest one is a second away, or down.
+#[tokio::test]
+async fn liars_that_answer_first_do_not_outvote_one_honest_node() {
+    let honest = Chain::started();
+    (0..100).for_each(|_| honest.grow_dated(60_000, Vec::new()));
+    let far = axum::middleware::from_fn(async |call: Request, next: Next| {
+        sleep(Duration::from_secs(1)).await;
+        next.run(call).await
+    });
+    for fourth in [honest.router().layer(far), axum::Router::new()] {
+        let (liar, follower, monitor) =
+            (Chain::started(), Chain::at_genesis(), Monitor::new("test"));
+        let client = honest.client(&[liar.serve(), liar.serve(), liar.serve(), serve(fourth)]);
+        tokio::spawn(follower::follow(follower.replica.clone(), client, &monitor));
+        for _ in 0..25 {
+            let old = honest.replica.runs_after(liar.replica.head().height(), 1).unwrap();
+            liar.replica.confirm(old).unwrap();
+            sleep(Duration::from_millis(100)).await;
+            let (is_ready, height) = (monitor.is_ready(), follower.replica.head().height());
+            assert!(!is_ready || height.0 == 101, "it is ready at block {height} of 101");
+        }
     }
 }

@@ -106,3 +106,26 @@ fn greedy_peers_hold_few_snapshots_and_do_not_displace_one_in_use() {
     chain.grow(1_100, 0);
     assert!(!heights.into_iter().any(is_held));
 }
+
+/// Between two chunks of each honest download, three cheats ask for new states and read their old ones.
+#[test]
+fn sequencers_that_cheat_cut_no_download_short_and_hold_one_state_each() {
+    let chain = Chain::new(10);
+    let is_held = |height: &QuayHeight| chain.leader.snapshot_chunk(*height, None).is_ok();
+    let offer = |seat| chain.leader.snapshot_for(SequencerIndex(seat)).unwrap().header.height;
+    chain.grow(1, 0);
+    let followers = chain.leader.shared_snapshot().unwrap().header.height;
+    chain.grow(40, 0);
+    let (sequencers, mut cheats) = (offer(0), Vec::new());
+    for seat in [1, 2, 3].repeat(3) {
+        chain.grow(40, 0);
+        cheats.retain(is_held);
+        cheats.push(offer(seat));
+        assert_eq!(cheats.last(), Some(&chain.leader.head().height()));
+        assert!(is_held(&followers) && is_held(&sequencers), "a download was cut short");
+    }
+    cheats.retain(is_held);
+    assert_eq!(cheats.len(), 3);
+    chain.grow(1_100, 0);
+    assert!(!cheats.iter().any(is_held));
+}
