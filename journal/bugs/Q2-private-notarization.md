@@ -27,3 +27,8 @@ If the block is gone and the quorum needs a sequencer with an old or empty disk,
 within the same bound on lost disks. Each vote passes through one more task on the engine's thread, which wasn't measured.
 
 ## Review
+
+An independent review found no fork or halt in [72 random runs](PF4-old-backups.md#review) of power cuts. In two, a sequencer with an empty disk skipped a view that it had voted to finalize.
+No running sequencer had voted to finalize there, so both look like the vote that was [already left open](../rejoin.md#the-one-vote-that-is-left-open).
+
+By reading, the wider skip needs as many forgetful signers for a fork as the old one: 3 beside 3 cheats. A backup that was taken within the notarized view counts as level, so it may cast that vote with no wait.
