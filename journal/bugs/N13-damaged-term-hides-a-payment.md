@@ -1,7 +1,7 @@
-# N13: A flipped bit in an indexer's inverted index hides a payment from a list until the indexer's own check comes round to it
+# N13: A flipped bit in the key of an indexer's row can hide a payment from its lists
 
 Status: open
-Tests: `a_list_that_a_damaged_term_has_cut_short_is_not_served`
+Tests: `a_list_that_a_damaged_term_has_cut_short_is_not_served`, `a_list_that_a_damaged_position_has_cut_short_is_not_served`
 
 ## How it showed
 
@@ -17,3 +17,6 @@ In part. The indexer's check of 1,024 entries a second puts such a row back, whi
 the payment meanwhile misses it. A whole cure needs checksums on the database's pages: PostgreSQL has them with `initdb --data-checksums`, and the SQLite that we bundle has none.
 
 ## Review
+
+An independent review showed the same for an entry's own position. Lists leave that entry out, and a webhook that has yet to reach it may too.
+By reading, the indexer's check raises `index_incomplete` when it comes to the row, but can't mend it. The keys of archived crossings and the bounds of gaps have no checksums either.

@@ -25,3 +25,6 @@ Both reviews' experiments were run again. Every copy had all entries, and the re
 Under load a page is copied once a second, and not once for each 128 MiB. The effect on speed was not measured.
 
 ## Review
+
+An independent review read the order of a start and of a stop, and found no fault. The gap behind a restored index is noted before any checkpoint can drop the copy that fills it.
+A restore could still fail through [N45](N45-one-failed-read-keeps-a-gap.md), which is fixed.

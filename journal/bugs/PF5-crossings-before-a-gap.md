@@ -29,3 +29,5 @@ One more field in the answer to a search, and at most one small write a second.
 Two tests that write a `ProvenFinished` by hand, in `bridge_api/archive.rs` and `follower/handovers.rs`, give the new field, empty.
 
 ## Review
+
+An independent review read how the earlier peaks are kept and served, and found no fault. It ran no new experiment. The two changed tests only gain an empty field.

@@ -26,3 +26,6 @@ The review's experiment was run again, and the indexer mended the entry and list
 Eight bytes a row, a hash for each row that is read, and the constant check. An index of an earlier build must be rebuilt.
 
 ## Review
+
+An independent review found that the index's counters had no checksums ([N44](N44-flipped-counters.md)), and that a damaged Challenge was never mended ([N47](N47-damaged-challenge.md)). Both are fixed.
+It also showed that an entry whose position has changed is left out of lists, which is now part of [N13](N13-damaged-term-hides-a-payment.md). By reading, damaged totals fail their readers and keep no block out.

@@ -40,3 +40,10 @@ A node serves 256 streams of block updates and of crossings together, where bloc
 - `an_address_that_fills_the_nodes_memory_with_idle_streams_keeps_no_other_out` holds streams of an account. Those of blocks now run out of places before they fill the memory.
 
 ## Review
+
+An independent review undid the fix and ran the changed tests. The two attacks then failed, with 11,881 pieces against a limit of 300 and 9,361 against 100, and so did the two tests of the cause.
+The controls passed, with 0 and 2. The limit of 256 streams alone would pass the test of block updates, but `a_party_with_many_slow_streams_takes_turns_with_the_others` holds the rest.
+The test of idle streams still fills the memory, and now checks that it got past 1,000. All are as strict as before.
+
+By reading, followers can't be starved through the new limits. `follow` takes no stream's place, and no node uses block updates. A place for blocks is held for one read,
+and never while a follower waits for a block or leaves its answer unread.

@@ -20,3 +20,5 @@ It names the scheme, host and port alone.
 None.
 
 ## Review
+
+An independent review read the fix, and found no fault.

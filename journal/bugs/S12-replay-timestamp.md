@@ -20,3 +20,5 @@ A timestamp that is no unsigned 32-bit number is refused first.
 None.
 
 ## Review
+
+An independent review read the fix, and found no fault.

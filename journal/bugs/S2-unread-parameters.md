@@ -27,3 +27,6 @@ The review's calls were made again. Each was refused, and the node didn't grow.
 A client of `/keelchain` must give parameters by position, and fetch transactions one at a time. Ours did both already.
 
 ## Review
+
+An independent review compared each call in the Rust, TypeScript and web wallets with the parsers, and each fits. Other spellings of one script get through, but the node counts a script once.
+A scan of a script with very many outputs is as unbounded in the node as is said above, and four can run at once. That was not measured.

@@ -17,7 +17,7 @@ jumped to a snapshot, and could fill the gap only from block 1.
 
 The database holds its own copy of Quay: a checkpoint, and each later block, written in the transaction that records that block.
 
-- A replica that is behind the index starts from that copy, so no gap opens.
+- A replica that is behind the index, and can't get its next block, starts from that copy, so no gap opens.
 - If the index is behind, as after a restore, or it jumped because old signers had retired, the gap is replayed from the copy before it. That copy is kept until the gap is filled.
 
 The copy is checked against its certificates as a stranger's would be. If it is damaged too, the indexer falls back on a snapshot.
@@ -30,3 +30,9 @@ Each block is written to the database as well as to the replica. So is the state
 The database grows by up to three times the state's size, or 32 MiB and the state, and by as much for each lasting gap. The effect on speed was not measured.
 
 ## Review
+
+An independent review proved two bugs that this fix caused, [N45](N45-one-failed-read-keeps-a-gap.md) and [N46](N46-kill-drops-old-blocks.md). Both are fixed.
+
+By reading only: a kill in the middle of a checkpoint leaves parts that nothing loads and the next checkpoint drops, and the older one stays until then.
+Two indexers on one database skip each other's blocks. If their checkpoints overlap, the later one can drop parts of the earlier, which matters only to a gap that opens between the two.
+Damage to the copy is found only when the copy is needed.

@@ -21,3 +21,5 @@ The server ends a session that is idle in a transaction for 30, so one that was 
 A database that is slower than that fails calls where it used to answer late.
 
 ## Review
+
+An independent review read the fix, and found no call to the index without a deadline once it is open.

@@ -21,3 +21,5 @@ The relay keeps that state, and counts it once its node has reached the same hei
 A count comes as late as the node's block does.
 
 ## Review
+
+An independent review read the fix, and found no fault. A Keelchain node that stops for good, one to five blocks short of a state, leaves the count at its last height.

@@ -49,13 +49,21 @@ pub(crate) async fn save_peaks(
 }
 
 /// Brings `replica` as near to the block before `below` as the index's copy reaches. The copy is
-/// checked as any node's answer is, so damage to it only ends this early.
-pub(crate) async fn restore(replica: &Replica, index: &Index, below: QuayHeight) {
+/// checked as any node's answer is, so damage to it only ends this early. It fails if the database does,
+/// since that says nothing of how far the copy reaches.
+pub(crate) async fn restore(
+    replica: &Replica,
+    index: &Index,
+    below: QuayHeight,
+) -> anyhow::Result<()> {
     let (replica, index, runtime) = (replica.clone(), index.clone(), Handle::current());
     let restoring = spawn_blocking(move || runtime.block_on(load(&replica, &index, below)));
-    if let Ok(Err(error)) = restoring.await {
-        tracing::warn!(%error, "the index's copy of Quay goes no further");
+    match restoring.await? {
+        Err(error) if error.is::<indexer::Error>() => return Err(error),
+        Err(error) => tracing::warn!(%error, "the index's copy of Quay goes no further"),
+        Ok(()) => {}
     }
+    Ok(())
 }
 
 async fn load(replica: &Replica, index: &Index, below: QuayHeight) -> anyhow::Result<()> {

@@ -102,7 +102,7 @@ pub fn follow(
 }
 
 /// As [`follow`], and gives `index` each block before the replica has it. While the index can't be
-/// written, the replica waits. A replica that is behind the index starts from the index's copy of Quay.
+/// written, the replica waits. Where it would need a snapshot, it first tries the index's copy of Quay.
 pub fn follow_into(
     replica: Replica,
     index: Option<Index>,
@@ -171,9 +171,6 @@ struct Follower {
 
 impl Follower {
     async fn run(&self) -> Stopped {
-        if let Some(index) = &self.index {
-            crate::copy::restore(&self.replica, index, QuayHeight(u64::MAX)).await;
-        }
         let (mut needs_snapshot, mut freshness) = (false, Freshness::from_now());
         loop {
             let spell = match needs_snapshot {
@@ -253,8 +250,17 @@ impl Follower {
         }
     }
 
-    /// Replaces the replica's state with a newer one from a single node.
+    /// Replaces the replica's state with a newer one: the index's if it has one, or else a single node's.
+    /// Either makes the replica forget its blocks.
     async fn jump(&self) -> Result<(), Trouble> {
+        if let Some(index) = &self.index {
+            let before = self.replica.head().height();
+            let restored = crate::copy::restore(&self.replica, index, QuayHeight(u64::MAX)).await;
+            restored.map_err(|error| Trouble::Passing(error.to_string()))?;
+            if self.replica.head().height() > before {
+                return Ok(());
+            }
+        }
         let download = self.client.snapshot(self.replica.head().height().next()).await?;
         let height = download.evidence().head.header.height;
         tracing::info!(%height, "too far behind for blocks: syncing the state");

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, ensure};
 use futures::future::join_all;
 use indexer::Index;
-use indexer::history::{Gap, Portion, Position};
+use indexer::history::{Gap, Origin, Portion, Position};
 use node_runtime::{Alarm, Monitor, OUTAGE_MAX};
 use quay_client::wire::Code;
 use quay_client::{Blocks, Client};
@@ -98,16 +98,26 @@ impl Mender {
                 trouble = trouble.and(self.fetch(gap).await.with_context(lack));
             }
         }
-        while let Some(height) = self.index.damaged_block() {
-            let damage = || format!("the index is damaged in block {height}");
-            let fetched = self.fetch(Gap { first_height: height, last_height: height }).await;
-            if self.index.damaged_block() == Some(height) {
-                let why = fetched.err().unwrap_or_else(|| anyhow!("the block has no such entry"));
-                trouble = trouble.and(Err(why.context(damage())));
-                break;
-            }
+        for origin in [Origin::Quay, Origin::Keelchain] {
+            trouble = trouble.and(self.mend_damage(origin).await);
         }
         self.gaps().await.and(trouble)
+    }
+
+    /// No block of Quay has what only Keelchain shows. The relay scans for that again by itself.
+    async fn mend_damage(&mut self, origin: Origin) -> anyhow::Result<()> {
+        while let Some(height) = self.index.damaged_block(origin) {
+            let block = Gap { first_height: height, last_height: height };
+            let fetched = match origin {
+                Origin::Quay => self.fetch(block).await,
+                Origin::Keelchain => self.copy(block).await,
+            };
+            if self.index.damaged_block(origin) == Some(height) {
+                let why = fetched.err().unwrap_or_else(|| anyhow!("the block has no such entry"));
+                return Err(why.context(format!("the index is damaged in block {height}")));
+            }
+        }
+        Ok(())
     }
 
     /// Gives the index these blocks from the first source that has them.
@@ -142,7 +152,7 @@ impl Mender {
             with_block_after(hoped, urls, &mut self.pruned, &network).await.context(GONE)?;
         let options = replica::Options { flush: Flush::Lazily, history_bytes: 0, ..<_>::default() };
         let scratch = Replica::open(folder, genesis, options)?;
-        copy::restore(&scratch, &self.index, first).await;
+        copy::restore(&scratch, &self.index, first).await?;
         let start = scratch.head().height();
         if self.reached.insert(first.0, start) != Some(start) {
             nodes =

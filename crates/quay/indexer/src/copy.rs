@@ -29,11 +29,12 @@ impl Index {
         .await
     }
 
-    /// One part of the checkpoint at `height`.
+    /// One part of the checkpoint at `height`. It is empty if it is missing.
     pub async fn checkpoint_part(&self, height: u64, part: u32) -> Result<Vec<u8>, Error> {
         self.in_time(0, async {
             let body = query_scalar("SELECT body FROM checkpoints WHERE height = $1 AND part = $2");
-            Ok(body.bind(signed(height)).bind(i64::from(part)).fetch_one(&self.readers).await?)
+            let body = body.bind(signed(height)).bind(i64::from(part));
+            Ok(body.fetch_optional(&self.readers).await?.unwrap_or_default())
         })
         .await
     }

@@ -14,12 +14,14 @@ use sqlx::{
 };
 use tokio::time::timeout;
 
+use crate::counters::Counter;
 use crate::{Error, Index};
 
-const MIGRATIONS: [(&str, &str); 3] = [
+const MIGRATIONS: [(&str, &str); 4] = [
     ("archive", include_str!("../migrations/1_archive.sql")),
     ("history", include_str!("../migrations/2_history.sql")),
     ("copy", include_str!("../migrations/3_copy.sql")),
+    ("counters", include_str!("../migrations/4_counters.sql")),
 ];
 const READERS: u32 = 4;
 /// How long a call waits for a connection.
@@ -90,9 +92,10 @@ impl Index {
         });
         let writer = writer.connect_with(options.clone()).await?;
         migrator(is_sqlite).run(&writer).await?;
-        let first = "INSERT INTO archive (network, leaves) \
-            SELECT $1, 0 WHERE NOT EXISTS (SELECT 1 FROM archive)";
-        sqlx::query(first).bind(network.0.to_vec()).execute(&writer).await?;
+        let first = "INSERT INTO archive (network, leaves, sealed_leaves, sealed_height) \
+            SELECT $1, 0, $2, $3 WHERE NOT EXISTS (SELECT 1 FROM archive)";
+        let first = sqlx::query(first).bind(network.0.to_vec()).bind(Counter::Leaves.sealed(0));
+        first.bind(Counter::Height.sealed(0)).execute(&writer).await?;
         let owner = sqlx::query_scalar::<_, Vec<u8>>("SELECT network FROM archive");
         if owner.fetch_one(&writer).await? != network.0 {
             return Err(Error::OtherNetwork);

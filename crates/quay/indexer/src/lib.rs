@@ -5,7 +5,9 @@
 //! - The [`history`] of what each block did, with times. It has no proofs, only checksums.
 //! - A copy of Quay as of its newest block, from which it goes on whatever becomes of its replica.
 
+mod checksum;
 mod copy;
+mod counters;
 mod database;
 pub mod history;
 mod reading;

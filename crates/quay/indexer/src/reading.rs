@@ -8,6 +8,7 @@ use quay_state::bridge::{Archive, Archived, CrossingId, Cursor, Stretch};
 use quay_state::{AccountId, Digest, Entry};
 use sqlx::{Any, AssertSqlSafe, Executor, query_as};
 
+use crate::counters::Counter;
 use crate::database::numbers;
 use crate::{Error, Index, place_of};
 
@@ -86,10 +87,11 @@ impl Index {
     /// Whether it has every leaf of `range`.
     pub async fn covers(&self, range: &Archive) -> Result<bool, Error> {
         self.in_time(0, async {
-            let covers = sqlx::query(
-                "SELECT 1 FROM archive WHERE leaves >= $1 AND NOT EXISTS (SELECT 1 FROM gaps)",
-            );
-            Ok(covers.bind(range.leaves as i64).fetch_optional(&self.readers).await?.is_some())
+            // A gap is only ever made above the count, so the count is read first.
+            let read = &mut *self.readers.acquire().await?;
+            let held = Counter::Leaves.get(read).await?;
+            let gap = sqlx::query("SELECT 1 FROM gaps LIMIT 1").fetch_optional(read).await?;
+            Ok(held >= range.leaves as i64 && gap.is_none())
         })
         .await
     }

@@ -3,8 +3,9 @@
 
 use quay_state::bridge::{Archive, ArchiveNode, Finished, Stretch};
 use quay_state::{Entry, State};
-use sqlx::{AnyConnection, query, query_as, query_scalar};
+use sqlx::{AnyConnection, query, query_as};
 
+use crate::counters::Counter;
 use crate::database::{Repeats, insert};
 use crate::reading::peaks_at;
 use crate::{Error, Index, place_of};
@@ -68,8 +69,7 @@ pub(crate) async fn store_leaves(
 /// Stores the leaves that `state` has and the index lacks. Returns how many leaves the archive has
 /// had, as far as the index now knows.
 async fn absorb(write: &mut AnyConnection, state: &State) -> Result<u64, Error> {
-    let held: i64 = query_scalar("SELECT leaves FROM archive").fetch_one(&mut *write).await?;
-    let (held, target) = (held as u64, state.archive());
+    let (held, target) = (Counter::Leaves.get(write).await? as u64, state.archive());
     if target.leaves <= held {
         return Ok(held);
     }
@@ -145,6 +145,5 @@ async fn insert_gap(write: &mut AnyConnection, first: u64, end: u64) -> Result<(
 }
 
 async fn set_count(write: &mut AnyConnection, range: &Archive) -> Result<(), Error> {
-    query("UPDATE archive SET leaves = $1").bind(range.leaves as i64).execute(write).await?;
-    Ok(())
+    Counter::Leaves.set(write, range.leaves as i64).await
 }

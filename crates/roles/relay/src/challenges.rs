@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use indexer::Index;
-use indexer::history::{KeelchainBlock, KeelchainBlockStep, Next, Record};
+use indexer::history::{Entry, KeelchainBlock, KeelchainBlockStep, Next, Record};
+use quay_state::State;
 use replica::Replica;
 
 const READER: &str = "keelchain";
@@ -13,6 +14,9 @@ const PAUSE: Duration = Duration::from_secs(1);
 
 pub(crate) async fn keep_scanning(index: Index, replica: Replica, keelchain: keel_client::Client) {
     loop {
+        if let Err(error) = scan_again(&index, &replica, &keelchain).await {
+            tracing::debug!(%error, "can't mend a damaged Challenge for now");
+        }
         match scan_some(&index, &replica, &keelchain).await {
             Ok(true) => continue,
             Ok(false) => {}
@@ -37,20 +41,39 @@ async fn scan_some(
     let mut reached = None;
     // The index is ahead of the replica, which may not have a claim's lot yet.
     for entry in entries.iter().take_while(|it| it.position.height() <= head.height().0) {
-        if let Record::KeelchainBlock(KeelchainBlock { keelchain_height, hash, state }) =
-            entry.record
-            && state == KeelchainBlockStep::Buried
-        {
-            let block = keelchain.block(hash).await?;
-            ensure!(
-                block.block_hash() == hash && block.check_merkle_root(),
-                "block {hash} is false"
-            );
-            index.scan((entry, keelchain_height), &block.txdata, head.state()).await?;
-        }
+        scan_if_burial(index, entry, head.state(), keelchain).await?;
         reached = Some(entry.position);
     }
     let Some(reached) = reached else { return Ok(false) };
     index.advance(READER, place, reached).await?;
     Ok(entries.len() == Next::ENTRIES_MAX)
+}
+
+async fn scan_again(
+    index: &Index,
+    replica: &Replica,
+    keelchain: &keel_client::Client,
+) -> anyhow::Result<()> {
+    let mut trouble = Ok(());
+    for burial in index.burials_to_scan_again().await? {
+        let scanned = scan_if_burial(index, &burial, replica.head().state(), keelchain).await;
+        trouble = trouble.and(scanned);
+    }
+    trouble
+}
+
+async fn scan_if_burial(
+    index: &Index,
+    entry: &Entry,
+    quay: &State,
+    keelchain: &keel_client::Client,
+) -> anyhow::Result<()> {
+    if let Record::KeelchainBlock(KeelchainBlock { keelchain_height, hash, state }) = entry.record
+        && state == KeelchainBlockStep::Buried
+    {
+        let block = keelchain.block(hash).await?;
+        ensure!(block.block_hash() == hash && block.check_merkle_root(), "block {hash} is false");
+        index.scan((entry, keelchain_height), &block.txdata, quay).await?;
+    }
+    Ok(())
 }

@@ -32,6 +32,7 @@ on_both!(
     with_its_replica_lost_it_goes_on_from_its_database,
     with_its_database_behind_its_replica_it_fetches_the_blocks_between,
     a_damaged_row_is_never_served_and_is_written_again,
+    a_damaged_challenge_is_written_again_from_keelchain,
     it_says_what_it_lacks_until_an_indexer_that_it_trusts_has_filled_that,
 );
 
@@ -42,6 +43,9 @@ const AS_RELAY: &str =
     "indexers::killed_at_random_it_has_a_clean_runs_rows_and_loses_no_webhook::sqlite";
 /// The shop's invoices, and its one payment back.
 const EVENTS: usize = INVOICES + 1;
+/// Cuts the first byte off each Challenge, and off each false claim that Quay never saw.
+const DAMAGE_WHAT_KEELCHAIN_SHOWED: &str =
+    "UPDATE entries SET body = substr(body, 2) WHERE position & 8388608 <> 0";
 
 /// The events that a receiver has taken, by id.
 type Taken = Arc<Mutex<BTreeMap<String, Value>>>;
@@ -396,6 +400,92 @@ async fn a_damaged_row_is_never_served_and_is_written_again(engine: Engine) {
     rig.ends_whole().await;
 }
 
+async fn a_damaged_challenge_is_written_again_from_keelchain(engine: Engine) {
+    let mut rig = Rig::new(engine).await;
+    let upstream = [serve(rig.served.router.clone())];
+    let mut relay = rig.start(&upstream, &[]);
+    rig.ends_whole().await;
+    relay.kill().await.unwrap();
+
+    rig.database.execute(DAMAGE_WHAT_KEELCHAIN_SHOWED).await;
+    assert!(rig.database.rows().await != rig.clean);
+    let _relay = rig.start(&upstream, &[]);
+    rig.ends_whole().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn with_keelchain_down_a_damaged_challenge_comes_from_a_trusted_indexer() {
+    let mut rig = Rig::new(Engine::Sqlite).await;
+    let whole = [serve(rig.served.router.clone())];
+    let mut relay = rig.start(&whole, &[]);
+    rig.ends_whole().await;
+    relay.kill().await.unwrap();
+
+    rig.database.execute(DAMAGE_WHAT_KEELCHAIN_SHOWED).await;
+    rig.keelchain_url = serve(Router::new());
+    let _relay = rig.start(&whole, &whole);
+    rig.ends_whole().await;
+}
+
+/// Stops an indexer halfway through the story, and starts it again after `damage`.
+async fn it_ends_whole_after(damage: &'static str) {
+    let mut rig = Rig::new(Engine::Sqlite).await;
+    let upstream = rig.half_followed("data").await;
+    let index = rig.database.open(rig.served.replica.network().id).await;
+    index.replay("webhook shop", Position::default()).await.unwrap();
+    rig.database.execute(damage).await;
+    let _relay = rig.start(&upstream, &[]);
+    rig.ends_whole().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_flipped_bit_in_a_webhooks_cursor_loses_no_event() {
+    it_ends_whole_after("UPDATE readers SET position = position | (1 << 40)").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_flipped_bit_in_the_indexs_height_loses_no_block() {
+    it_ends_whole_after("UPDATE archive SET height = height | (1 << 20)").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_flipped_bit_in_the_count_of_leaves_loses_no_crossing() {
+    it_ends_whole_after("UPDATE archive SET leaves = leaves | (1 << 20)").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_gap_is_filled_although_the_database_failed_at_the_first_try() {
+    let mut rig = Rig::new(Engine::Sqlite).await;
+    let upstream = rig.half_followed("earlier").await;
+    rig.fill_replica();
+    rig.database.execute("ALTER TABLE checkpoints RENAME TO away").await;
+    let _relay = rig.start(&upstream, &[]);
+    let has_alarm = async || rig.get("/health").await.1["alarms"]["index_incomplete"].is_string();
+    until("the alarm", has_alarm).await;
+    rig.database.execute("ALTER TABLE away RENAME TO checkpoints").await;
+    rig.ends_whole().await;
+}
+
+/// A kill takes the blocks that a replica hasn't flushed, and the index's checkpoint may be among them.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replica_just_behind_the_indexs_checkpoint_keeps_its_old_blocks() {
+    let rig = Rig::new(Engine::Sqlite).await;
+    rig.half_followed("earlier").await;
+    let (source, genesis) = (&rig.served.replica, &rig.served.world.genesis);
+    let index = rig.database.open(source.network().id).await;
+    let saved = index.checkpoint_below(u64::MAX).await.unwrap();
+    let own = Replica::open(&rig.folder.path().join("data"), genesis, <_>::default()).unwrap();
+    let mut runs = source.runs_after(<_>::default(), usize::MAX).unwrap();
+    runs.retain(|run| run.blocks.last().unwrap().header.height.0 < saved);
+    own.confirm(runs).unwrap();
+    let client = Client::new(source.network().clone(), &[serve(rig.served.router.clone())]);
+    let following =
+        follower::follow_into(own.clone(), Some(index), client.unwrap(), &Monitor::new("test"));
+    let caught_up = until("the blocks", async || own.head().height() == source.head().height());
+    tokio::select! { stopped = following => panic!("{stopped}"), () = caught_up => {} }
+    assert_eq!(own.oldest(), source.oldest());
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_copy_of_the_indexs_one_file_has_everything_after_a_stop() {
     let rig = Rig::new(Engine::Sqlite).await;
@@ -446,6 +536,19 @@ async fn a_list_that_a_damaged_term_has_cut_short_is_not_served() {
         .unwrap()
         .execute("UPDATE terms SET term = term - 1 WHERE term < 0")
         .await;
+    let is_refused = served.call(&shop).await.status() == 500;
+    assert!(is_refused || served.get(&shop).await["items"] == payments, "a payment is left out");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a payment is left out")] // Known issue N13.
+async fn a_list_that_a_damaged_position_has_cut_short_is_not_served() {
+    let mut served = Story::told(Engine::Sqlite).await.served;
+    let shop = format!("/v1/history/account/{}?kind=transfer&direction=out", address(SHOP));
+    let payments = served.get(&shop).await["items"].clone();
+    assert_ne!(payments, json!([]));
+    let flip = "UPDATE entries SET position = position | (1 << 40)";
+    served.database.as_ref().unwrap().execute(flip).await;
     let is_refused = served.call(&shop).await.status() == 500;
     assert!(is_refused || served.get(&shop).await["items"] == payments, "a payment is left out");
 }

@@ -5,18 +5,15 @@ use quay_state::State;
 use quay_state::bridge::LotId;
 use tx_graph::{ClaimTag, Claimant};
 
-use super::{Challenge, Claim, Entry, Position, Record, Term};
-use super::{entry::NUMBER_BITS, store::insert_entries};
-use crate::database::Repeats;
+use super::{Challenge, Claim, Entry, Origin, Position, Record, Term};
+use super::{entry::FIRST_SCANNED_NUMBER, store::insert_entries};
+use crate::database::{Repeats, numbers};
 use crate::{Error, Index};
-
-/// The entries of this module are numbered from here in the Quay block that buried them, above all
-/// of that block's own entries.
-const FIRST_NUMBER: u32 = 1 << (NUMBER_BITS - 1);
 
 impl Index {
     /// Records the claims and Challenges among the transactions of the block at `mined_height`, whose
-    /// burial is the entry `burial`. Blocks must come in order. Giving one twice changes nothing.
+    /// burial is the entry `burial`. Blocks must come in order. Giving one twice changes nothing
+    /// but its damaged entries.
     ///
     /// Anyone can make a transaction look like a Claim, so one that Quay never saw is recorded only if
     /// `state` still has the lot to derive it from.
@@ -28,28 +25,50 @@ impl Index {
     ) -> Result<(), Error> {
         self.in_time(transactions.len(), async {
             let mut entries = Vec::new();
-            for (number, transaction) in (FIRST_NUMBER..).zip(transactions) {
+            for (number, transaction) in (FIRST_SCANNED_NUMBER..).zip(transactions) {
+                let position = Position::new(burial.position.height(), number);
                 let record = if let Some(claim) = challenged_by(transaction) {
                     self.claim(claim).await?.map(|Claim { operator, lot, .. }| {
                         let txid = transaction.compute_txid();
                         Record::Challenge(Challenge { txid, claim, operator, lot, mined_height })
                     })
                 } else if let Some(claim) = false_claim(transaction, state) {
-                    self.claim(claim.txid).await?.is_none().then_some(Record::Claim(claim))
+                    let known = match self.claim(claim.txid).await {
+                        Err(Error::DamagedEntry(at)) if at == position => None,
+                        known => known?,
+                    };
+                    known.is_none().then_some(Record::Claim(claim))
                 } else {
                     None
                 };
-                let position = Position::new(burial.position.height(), number);
                 entries.extend(
                     record.map(|record| Entry::new(position, burial.time_ms, None, record)),
                 );
             }
             if !entries.is_empty() {
+                self.repair(&entries).await?;
                 let mut write = self.begin().await?;
                 insert_entries(&mut write, &entries, Repeats::Skipped).await?;
                 write.commit().await?;
             }
             Ok(())
+        })
+        .await
+    }
+
+    /// The burials of the Keelchain blocks that have to be scanned again for damaged entries. They are
+    /// oldest first, since a Challenge is known by its claim's entry.
+    pub async fn burials_to_scan_again(&self) -> Result<Vec<Entry>, Error> {
+        let mut damaged = self.damaged.lock().clone();
+        damaged.retain(|position| Origin::of(*position) == Origin::Keelchain);
+        if damaged.is_empty() {
+            return Ok(Vec::new());
+        }
+        // A burial comes straight after its Quay block's own entry.
+        let burials = numbers(damaged.iter().map(|it| Position::new(it.height(), 1).0));
+        self.in_time(0, async {
+            let clause = format!("position IN ({burials}) ORDER BY position");
+            self.entries_where(&mut *self.readers.acquire().await?, clause).await
         })
         .await
     }

@@ -6,16 +6,33 @@ use std::collections::BTreeSet;
 
 use sqlx::{AnyConnection, AssertSqlSafe, query, query_as};
 
-use super::checksum::{seal, unseal};
+use super::entry::FIRST_SCANNED_NUMBER;
 use super::store::{insert_entries, terms_of};
 use super::{Entry, Next, Position};
+use crate::checksum::{seal, unseal};
 use crate::database::{Repeats, numbers};
 use crate::{Error, Index};
 
+/// What an entry is worked out from.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Origin {
+    /// Executing its block of Quay.
+    Quay,
+    /// Scanning the Keelchain block that its block of Quay buried.
+    Keelchain,
+}
+
+impl Origin {
+    pub(super) fn of(position: Position) -> Self {
+        let is_scanned = position >= Position::new(position.height(), FIRST_SCANNED_NUMBER);
+        if is_scanned { Self::Keelchain } else { Self::Quay }
+    }
+}
+
 impl Index {
-    /// The newest block that has an entry which is known to be damaged.
-    pub fn damaged_block(&self) -> Option<u64> {
-        self.damaged.lock().last().map(|position| position.height())
+    /// The newest block that has an entry of this origin which is known to be damaged.
+    pub fn damaged_block(&self, origin: Origin) -> Option<u64> {
+        self.damaged.lock().iter().rfind(|it| Origin::of(**it) == origin).map(|it| it.height())
     }
 
     /// Checks some entries below `place`, or the newest, and gives them back any terms that they have

@@ -13,6 +13,9 @@ use super::{
 
 /// The bits of a position that number the entries in a block. No block can make more.
 pub(super) const NUMBER_BITS: u32 = 24;
+/// What only Keelchain shows is numbered from here in the Quay block that buried it, above all of that
+/// block's own entries.
+pub(super) const FIRST_SCANNED_NUMBER: u32 = 1 << (NUMBER_BITS - 1);
 /// The greatest height that fits in a position, which a database stores as a signed integer.
 const HEIGHT_MAX: u64 = i64::MAX as u64 >> NUMBER_BITS;
 

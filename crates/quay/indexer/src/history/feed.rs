@@ -2,14 +2,12 @@
 //! and for other indexers.
 
 use serde::{Deserialize, Serialize};
-use sqlx::{query, query_scalar};
+use sqlx::AnyConnection;
 
 use super::store::coverage;
 use super::{Entry, Gap, Position};
+use crate::counters::Counter;
 use crate::{Error, Index};
-
-const MOVE: &str = "INSERT INTO readers VALUES ($1, $2) \
-    ON CONFLICT (name) DO UPDATE SET position = $2 WHERE readers.position = $3";
 
 /// What comes after a reader's place.
 pub enum Next {
@@ -37,8 +35,8 @@ impl Index {
     /// A reader's place, and what follows it. A new reader starts at the beginning.
     pub async fn next_for(&self, reader: &str) -> Result<(Position, Next), Error> {
         self.in_time(0, async {
-            let place = query_scalar("SELECT position FROM readers WHERE name = $1").bind(reader);
-            let place = Position(place.fetch_optional(&self.readers).await?.unwrap_or_default());
+            let place = Counter::Reader(reader).get(&mut *self.readers.acquire().await?).await?;
+            let place = Position(place);
             Ok((place, self.next_after(place).await?.0))
         })
         .await
@@ -48,7 +46,7 @@ impl Index {
     pub async fn advance(&self, reader: &str, from: Position, to: Position) -> Result<(), Error> {
         self.in_time(0, async {
             let mut write = self.begin().await?;
-            query(MOVE).bind(reader).bind(to.0).bind(from.0).execute(&mut *write).await?;
+            shift(&mut write, reader, from, to).await?;
             Ok(write.commit().await?)
         })
         .await
@@ -60,7 +58,7 @@ impl Index {
             let mut write = self.begin().await?;
             if coverage(&mut write).await?.gaps.contains(&gap) {
                 let end = *Position::of_blocks(gap.first_height..=gap.last_height).end();
-                query(MOVE).bind(reader).bind(end.0).bind(from.0).execute(&mut *write).await?;
+                shift(&mut write, reader, from, end).await?;
             }
             Ok(write.commit().await?)
         })
@@ -70,14 +68,12 @@ impl Index {
     /// Has a reader go on from just after `place`, or from now if that is still to come.
     pub async fn replay(&self, reader: &str, place: Position) -> Result<(), Error> {
         self.in_time(0, async {
-        let mut write = self.begin().await?;
-        let now = *Position::of_blocks(0..=coverage(&mut write).await?.height).end();
-        let set = query(
-            "INSERT INTO readers VALUES ($1, $2) ON CONFLICT (name) DO UPDATE SET position = $2",
-        );
-        set.bind(reader).bind(place.min(now).0).execute(&mut *write).await?;
-        Ok(write.commit().await?)
-        }).await
+            let mut write = self.begin().await?;
+            let now = *Position::of_blocks(0..=coverage(&mut write).await?.height).end();
+            Counter::Reader(reader).set(&mut write, place.min(now).0).await?;
+            Ok(write.commit().await?)
+        })
+        .await
     }
 
     /// The entries that follow `place`, unless it lacks the next block.
@@ -105,4 +101,16 @@ impl Index {
         let reached = entries.get(most - 1).map_or(end, |it| it.position);
         Ok((gap.filter(|_| entries.is_empty()).map_or(Next::Entries(entries), Next::Gap), reached))
     }
+}
+
+async fn shift(
+    write: &mut AnyConnection,
+    reader: &str,
+    from: Position,
+    to: Position,
+) -> Result<(), Error> {
+    if Counter::Reader(reader).get(write).await? == from.0 {
+        Counter::Reader(reader).set(write, to.0).await?;
+    }
+    Ok(())
 }

@@ -7,7 +7,6 @@
 
 mod challenges;
 mod changes;
-mod checksum;
 mod damage;
 mod entry;
 mod feed;
@@ -18,6 +17,7 @@ mod store;
 mod terms;
 
 pub use changes::{Batch, Executed};
+pub use damage::Origin;
 pub use entry::{Coverage, Entry, Gap, Position, date_of};
 pub use feed::{Next, Portion};
 pub use lists::{Item, Order, Page, Paging, Step};

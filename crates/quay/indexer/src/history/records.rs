@@ -120,6 +120,7 @@ pub struct Withdrawal {
     #[schema(value_type = Option<Hex32>, required)]
     pub request: Option<RequestId>,
     /// Quay's fee for that request. Of a request's parts only the first has it.
+    #[schema(required)]
     pub request_fee: Option<u64>,
     pub state: WithdrawalStep,
     /// Its payout, while one is mined.

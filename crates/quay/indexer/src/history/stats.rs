@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use sqlx::{AnyConnection, query, query_as, query_scalar};
 use utoipa::ToSchema;
 
-use super::checksum::{seal, unseal};
 use super::{DepositStep, Entry, Record, WithdrawalStep};
+use crate::checksum::{seal, unseal};
 use crate::{Error, Index};
 
 /// The length of a bucket.

@@ -4,9 +4,10 @@ use std::ops::RangeInclusive;
 
 use sqlx::{AnyConnection, query, query_as, query_scalar};
 
-use super::checksum::seal;
 use super::{Batch, Coverage, Entry, Gap, Position, stats};
+use crate::checksum::seal;
 use crate::copy::store_body;
+use crate::counters::Counter;
 use crate::database::{Repeats, insert};
 use crate::writing::store_leaves;
 use crate::{Error, Index};
@@ -58,7 +59,7 @@ impl Index {
 /// Which blocks the history has. A gap is only ever made above the height, so the height is read
 /// first.
 pub(super) async fn coverage(from: &mut AnyConnection) -> Result<Coverage, Error> {
-    let height: i64 = query_scalar("SELECT height FROM archive").fetch_one(&mut *from).await?;
+    let height = Counter::Height.get(from).await?;
     let gaps = query_as(
         "SELECT first_height, last_height FROM history_gaps WHERE first_height <= $1 ORDER BY 1",
     );
@@ -78,14 +79,18 @@ async fn store_blocks(
     if let Some(gap) = gaps.first() {
         // Readers that have stepped over the gap go back for what was in it.
         let before = Position::new(gap.first_height.max(first), 0).0 - 1;
-        let rewind = query("UPDATE readers SET position = $1 WHERE position > $1");
-        rewind.bind(before).execute(&mut *write).await?;
+        let names = query_scalar::<_, String>("SELECT name FROM readers");
+        for name in names.fetch_all(&mut *write).await? {
+            if Counter::Reader(&name).get(write).await? > before {
+                Counter::Reader(&name).set(write, before).await?;
+            }
+        }
         let fill = query("DELETE FROM history_gaps WHERE first_height <= $1 AND last_height >= $2");
         fill.bind(last as i64).bind(first as i64).execute(&mut *write).await?;
     }
     if last > height {
         gaps.push(Gap { first_height: height + 1, last_height: last });
-        query("UPDATE archive SET height = $1").bind(last as i64).execute(&mut *write).await?;
+        Counter::Height.set(write, last as i64).await?;
     }
     let left =
         gaps.iter().flat_map(|it| [(it.first_height, first - 1), (last + 1, it.last_height)]);

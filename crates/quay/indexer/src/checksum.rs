@@ -1,4 +1,4 @@
-//! The checksum that ends the body of each entry and each total.
+//! The checksum that ends the body of each entry, total and counter.
 
 use quay_state::{Blob, Digest, codec};
 use serde::{Serialize, de::DeserializeOwned};
@@ -6,13 +6,13 @@ use serde::{Serialize, de::DeserializeOwned};
 const CHECKSUM_BYTES: usize = 8;
 
 /// A row's body: `value`, and a checksum of that and the row's key.
-pub(super) fn seal(key: impl Serialize, value: &impl Serialize) -> Vec<u8> {
+pub(crate) fn seal(key: impl Serialize, value: &impl Serialize) -> Vec<u8> {
     let body = codec::encode(value);
     [&body, &checksum(key, &body)[..CHECKSUM_BYTES]].concat()
 }
 
 /// The value in a body, if that is as it was sealed.
-pub(super) fn unseal<T: DeserializeOwned>(key: impl Serialize, sealed: &[u8]) -> Option<T> {
+pub(crate) fn unseal<T: DeserializeOwned>(key: impl Serialize, sealed: &[u8]) -> Option<T> {
     let (body, sum) = sealed.split_last_chunk::<CHECKSUM_BYTES>()?;
     checksum(key, body).starts_with(sum).then(|| codec::decode(body).ok())?
 }
