@@ -20,3 +20,6 @@ Each piece of a memo after a semicolon, tab or line break is escaped as its star
 To get a memo back from the CSV, drop a leading `'` from each such piece. A withdrawal's entry has a new field, so an index of an earlier build must be rebuilt.
 
 ## Review
+
+The first review's experiment then reported wrong memos, because it dropped a `'` only at a memo's start. An independent review had it drop one from each piece, as the API says,
+and ran it again: 800 memos came back exactly, no cell was a formula, and the rows added up to the balance. It also made `request_fee` required in the schema, and wrote the API's examples afresh.
