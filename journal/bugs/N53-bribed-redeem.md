@@ -1,7 +1,7 @@
 # N53: A few small bribes hold up a Redeem, and its credit, for good
 
 Status: fixed
-Tests: `small_bribes_against_its_redeem_freeze_no_credit`, `its_redeem_does_not_climb_while_quay_is_halted`
+Tests: `small_bribes_against_its_redeem_freeze_no_credit`, `nor_does_a_bribe_against_each_that_quay_will_approve`, `its_redeem_does_not_climb_while_quay_is_halted`
 
 ## How it showed
 
@@ -14,8 +14,9 @@ A Redeem's fee stopped at about four times the going rate. It lacked the climb t
 ## Fix
 
 It climbs as they do. Blocks don't count while Quay is over one block behind, since the Redeem may then lack its seal.
+Each step takes one of a Redeem's 16 approvals. When they are used up, the operator merges the receipts, and starts again with the merged one.
 
 ## Cost
 
 A briber can make an operator pay up to 0.09 coin for a Redeem. So can a seal that is missing for some blocks while Quay runs.
-Each step takes one of a Redeem's 16 approvals, so the fee stops near 0.045 coin, and whoever bribes more than that still holds it up.
+Whoever keeps paying new bribes of about 0.05 coin still holds it up, for as long as they pay.

@@ -8,7 +8,7 @@ use keelchain::Reorg;
 use operator::Breach;
 use quay_state::{
     Forge,
-    bridge::{BridgeAction, LotId, ReceiptSpend, StuckLots},
+    bridge::{BridgeAction, LotId, REDEEMS_MAX, ReceiptSpend, StuckLots},
 };
 use testkit::world::{By, World, coins};
 use tx_graph::{OperatorId, Redeem};
@@ -76,24 +76,35 @@ fn it_outbids_a_bribe_on_its_redeem() {
     assert!(crew.mined_spender(outpoint).is_some_and(|txid| txid != first));
 }
 
-/// Each version is seen in the mempool, and a miner is then paid up to its fee to leave it out.
-#[test]
-fn small_bribes_against_its_redeem_freeze_no_credit() {
+/// Each version is seen in the mempool, and a miner is then paid its fee, or `most`, to leave it
+/// out. Returns whether the operator gets its lot, once `bribes` have been paid at most.
+fn redeems_despite(bribes: usize, most: Amount) -> bool {
     let mut crew = left_out(vec![coins(100)]);
     let outpoint = crew.world.state.lots.get(&LOT).unwrap().output.outpoint;
     crew.world.earn(0, coins(101));
     let mut bribed = BTreeSet::new();
-    for _ in 0..30 {
+    for _ in 0..80 {
         crew.work();
         let waiting = crew.waiting_spender(outpoint).map(|it| it.compute_txid());
-        if let Some(txid) = waiting.filter(|txid| bribed.insert(*txid)) {
+        if let Some(txid) = waiting.filter(|txid| bribed.len() < bribes && bribed.insert(*txid)) {
             let fee = crew.world.keelchain.mempool().get(&txid).unwrap().transaction.fee;
-            let bribe = fee.min(coins(1) / 100).to_signed().unwrap();
+            let bribe = fee.min(most).to_signed().unwrap();
             crew.world.keelchain.prioritise(txid, -bribe).unwrap();
         }
+        crew.world.time_ms += 600_000;
         crew.world.mine(1);
     }
-    assert!(!crew.world.state.lots.contains(&LOT), "a hundredth of a coin holds up its Redeem");
+    !crew.world.state.lots.contains(&LOT) && crew.world.credit(0) < coins(2)
+}
+
+#[test]
+fn small_bribes_against_its_redeem_freeze_no_credit() {
+    assert!(redeems_despite(usize::MAX, coins(1) / 100), "a hundredth of a coin holds it up");
+}
+
+#[test]
+fn nor_does_a_bribe_against_each_that_quay_will_approve() {
+    assert!(redeems_despite(REDEEMS_MAX, coins(1)), "its last Redeem is held up for good");
 }
 
 #[test]
