@@ -648,7 +648,7 @@ Those facts are now partial, as they are with too many spends, and the next ones
 Ordering the list by value would have shown the lender its loss, but left the spoilt Sweeps.
 
 **A deposit that a reorg keeps out for two days pays its depositor twice (low, open).** Quay may by then have written the advance off and forgotten the row:
-`a_deposit_that_is_mined_again_after_quay_forgot_it_is_minted_to_its_depositor`. The vault is whole, and the lender loses what a double spend would have cost it. Its guide promised repayment, and now says this.
+`a_deposit_that_is_mined_again_after_quay_forgot_it_is_minted_to_its_depositor`. The vault is whole, and the lender loses what a double spend would have cost it. This was [fixed later](bugs/K25-forgotten-advance.md).
 
 **What held, by reading alone.** A held or replayed offer lands only on the tip, Sweep and limit that it names. A lender's own advances on unburied blocks add up to no more than its limits whenever it lends.
 A reopened address doesn't find a minted deposit again. No new way was found to overcharge a depositor.

@@ -1,16 +1,26 @@
-# K25: A deposit that a reorg keeps out for two days pays its depositor twice, at its lender's cost
+# K25: A deposit that a reorg keeps out for days pays its depositor twice, at its lender's cost
 
-Status: open
-Tests: none yet
+Status: fixed
+Tests: `a_deposit_that_is_mined_again_after_its_history_has_ended_repays_its_lender`
 
-## How it shows
+## How it showed
 
-The depositor keeps the advance, and is minted again when the deposit returns.
+A deposit was advanced, removed by a reorg, and mined again after `history_blocks`. Its depositor kept the advance and was minted too.
 
 ## Cause
 
-`forget_if_abandoned` drops the row with its advance.
+Once a neighbour's Sweep had ended its plans, `forget_if_abandoned` dropped the row, and with it the lender's claim to the mint.
 
-## What to try
+## Fix
 
-Never forget a row that has an advance.
+A row that has an advance stays until a spend of the deposit is buried.
+
+## Cost
+
+The row of an advanced deposit that was double-spent stays for good, and its lender's books show it as missing and not as written off.
+That was already so whenever its plan survived. Each such row costs a reorg, and stops its lender.
+
+## Changed tests
+
+The test above asserted the double payment, under another name, and now asserts the repayment. `a_loss_stops_it_even_after_quay_has_forgotten_the_deposit`
+required the row to be gone in both of its cases. It now requires that after a Refund, and the opposite after a reorg. Its check of the lender is the same.

@@ -1,11 +1,11 @@
 # K3: A newcomer can be repaid from an older lot only after a migration, which any of the lot's signers can refuse
 
 Status: open
-Tests: none yet
+Tests: `a_newcomer_that_is_the_only_honest_operator_is_repaid_from_older_lots`
 
 ## How it shows
 
-Reasoned. If the only honest operator joined later, the older lots are frozen.
+If the only honest operator joined later, the older lots are frozen.
 
 ## Cause
 

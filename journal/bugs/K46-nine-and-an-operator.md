@@ -1,7 +1,7 @@
 # K46: Nine sequencers and one operator can rob the vault, though the brief promises safety from one honest operator
 
 Status: open
-Tests: none yet
+Tests: `quay_captured_with_one_operator_the_vault_is_robbed_past_all_the_honest_ones`
 
 ## How it shows
 

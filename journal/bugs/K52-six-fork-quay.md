@@ -1,7 +1,7 @@
 # K52: Six dishonest sequencers can fork Quay, have one balance paid twice, and stop payouts for good
 
 Status: open
-Tests: none yet
+Tests: `quay_forked_a_balance_is_withdrawn_twice_and_then_operators_stop_fronting`
 
 ## How it shows
 

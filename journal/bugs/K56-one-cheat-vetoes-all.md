@@ -1,7 +1,7 @@
 # K56: With the veto at 1, one dishonest operator can freeze the vault
 
 Status: open
-Tests: none yet
+Tests: `veto_on_one_cheat_freezes_the_vault`
 
 ## How it shows
 

@@ -1,7 +1,7 @@
 # K64: A lender loses an advance whose deposit is double-spent
 
 Status: open
-Tests: none yet
+Tests: `a_double_spend_costs_the_lender_nothing`
 
 ## How it shows
 

@@ -5,7 +5,8 @@ Tests: none yet
 
 ## How it shows
 
-They assert the thefts and freezes of K25, K46, K51, K52, K54, K56 and K63.
+Those on real processes, and a few in memory, still assert the thefts of K46 and K54. One test each of K46, K51, K52, K56 and K63 has been turned round: it checks
+the same steps, ends by asserting what should hold, and is expected to fail there.
 
 ## Cause
 

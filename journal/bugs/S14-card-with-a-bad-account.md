@@ -1,16 +1,21 @@
 # S14: One founder's bad card can waste the organiser's 8 coins on a bridge that can't start
 
-Status: open
-Tests: none yet
+Status: fixed
+Tests: `a_signed_card_whose_account_is_no_key_is_refused`
 
-## How it shows
+## How it showed
 
-A card whose Quay account is no ed25519 key passed `found` and `accept`, and the sequencers then refused the genesis.
+A card whose Quay account was no point on the curve passed `found`, which paid, and `accept`. The sequencers then refused the genesis.
 
 ## Cause
 
-Only a card's Keelchain key is checked.
+`MemberKeys::verify` checked only the Keelchain key.
 
-## What to try
+## Fix
 
-Have the account sign the card too.
+It also requires an account that is a point, and not one of small order. Every step of the ceremony verifies the cards first.
+A founder can still name a valid key that it doesn't hold, which is no worse than staying away.
+
+## Cost
+
+None.

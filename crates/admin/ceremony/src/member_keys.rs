@@ -67,7 +67,7 @@ impl MemberKeys {
 
     /// Refuses a card that its key didn't sign, or that no node could use.
     pub fn verify(&self) -> anyhow::Result<()> {
-        let Party { name, key, .. } = &self.party;
+        let Party { name, key, account, .. } = &self.party;
         // Names are shown to people who decide by them, so one must not pass for another.
         let is_plain =
             name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-._".contains(&byte));
@@ -75,6 +75,7 @@ impl MemberKeys {
             is_plain && (1..=NAME_BYTES_MAX).contains(&name.len()),
             "{name:?} is no name: use up to {NAME_BYTES_MAX} letters, digits, dots, dashes and underscores"
         );
+        ensure!(account.has_an_owner(), "the Quay account of {name} is no ed25519 key");
         self.party.port()?;
         SECP.verify_schnorr(&self.signature, &self.party.message(), key)
             .ok()
@@ -101,5 +102,28 @@ impl Party {
 
     fn message(&self) -> bitcoin::secp256k1::Message {
         bitcoin::secp256k1::Message::from_digest(Digest::of("ceremony/card", self).0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn card_with(account: AccountId) -> MemberKeys {
+        let keypair = cosigner::keypair(&Secret::from_bytes([1; 32]));
+        let (name, url) = ("ada".into(), "http://127.0.0.1:7800".into());
+        let (seat, key) = (Seat::Operator { veto_key: None }, keypair.x_only_public_key().0);
+        let party = Party { name, seat, url, account, key };
+        MemberKeys { signature: SECP.sign_schnorr(&party.message(), &keypair), party }
+    }
+
+    #[test]
+    fn a_signed_card_whose_account_is_no_key_is_refused() {
+        let mut off_the_curve = [0; 32];
+        off_the_curve[0] = 2;
+        assert!(card_with(quay_state::AccountKey::from_seed([1; 32]).id()).verify().is_ok());
+        for account in [off_the_curve, [0; 32]] {
+            assert!(card_with(AccountId(account)).verify().is_err());
+        }
     }
 }

@@ -32,6 +32,11 @@ impl AccountId {
         y[31] &= 0x7f;
         SMALL_ORDER_YS.contains(&y)
     }
+
+    /// Whether one secret key, and no other, signs for it.
+    pub fn has_an_owner(self) -> bool {
+        ed25519_zebra::VerificationKey::try_from(self.0).is_ok() && !self.is_anyones()
+    }
 }
 
 /// An account's secret key.

@@ -171,7 +171,8 @@ fn a_loss_stops_it_even_after_quay_has_forgotten_the_deposit() {
             world.sweep(neighbour);
         }
         world.mine(60);
-        assert!(!world.state.deposits.contains(&deposit.outpoint));
+        // Only a Refund ends the row: a deposit that a reorg took may yet repay its lender.
+        assert_eq!(world.state.deposits.contains(&deposit.outpoint), !is_refunded);
         assert_eq!(lender(OWN).position(&world.state).lost_at, Some(at));
     }
 }

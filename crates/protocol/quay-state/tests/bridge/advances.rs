@@ -231,6 +231,15 @@ fn a_double_spend_costs_the_lender_alone_though_the_coins_were_withdrawn_at_once
 }
 
 #[test]
+#[should_panic(expected = "the lender is never repaid")] // Known issue K64.
+fn a_double_spend_costs_the_lender_nothing() {
+    let (mut world, deposit) = advanced();
+    double_spend(&mut world, deposit, 1);
+    world.mine(60);
+    assert!(world.balance(LENDER) > FLOAT - coins(1), "the lender is never repaid");
+}
+
+#[test]
 fn an_offer_that_a_leader_holds_until_after_a_reorg_is_refused() {
     let (mut world, deposit) = ready();
     let held = world.advance_offer(&[deposit]);
@@ -280,9 +289,8 @@ fn offers_are_charged_to_the_blocks_budget_even_if_they_are_refused() {
     assert_eq!(error, Some(quay_state::InvalidBody::OverBudget));
 }
 
-/// Its lender has by then lost what a double spend would have cost it, and no more.
 #[test]
-fn a_deposit_that_is_mined_again_after_quay_forgot_it_is_minted_to_its_depositor() {
+fn a_deposit_that_is_mined_again_after_its_history_has_ended_repays_its_lender() {
     let mut world = World::with(|settings| settings.history_blocks = 49);
     world.open_fast(FLOAT);
     let [deposit, neighbour] = world.deposit([coins(2), coins(1)]);
@@ -299,7 +307,7 @@ fn a_deposit_that_is_mined_again_after_quay_forgot_it_is_minted_to_its_depositor
     world.mine(1);
     world.sweep(deposit);
     world.mine(6);
-    assert_eq!(balances(&world), [user + minted(&world, deposit), lender]);
+    assert_eq!(balances(&world), [user, lender + minted(&world, deposit)]);
     assert_eq!(world.margin(), Some(Amount::ZERO));
 }
 

@@ -233,10 +233,12 @@ async fn a_graph_that_damage_takes_raises_an_alarm_until_quay_gives_it_again() {
 
 /// The hole that remains: only the operator's disk knew of the first graph.
 #[test]
+#[should_panic(expected = "it signs a second graph")] // Known issue K51.
 fn with_an_empty_disk_it_does_sign_a_second_graph_for_a_sweep_that_is_held_back() {
     let it = Captured::new();
     assert_eq!(it.ask(&tempdir().unwrap(), &it.world.state, &it.world.view), Ok(()));
-    assert_eq!(it.ask(&tempdir().unwrap(), &it.forged, &it.world.view), Ok(()));
+    let second = it.ask(&tempdir().unwrap(), &it.forged, &it.world.view);
+    assert!(second.is_err(), "it signs a second graph");
 }
 
 /// As after a founding with the veto on, which buys Quay no stake outputs.

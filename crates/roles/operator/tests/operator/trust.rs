@@ -68,13 +68,14 @@ fn mine_without_quay(crew: &mut Crew, guard: &mut Guard) {
     guard.due().iter().for_each(|challenge| world.send(challenge));
 }
 
-fn assert_robbed(crew: &mut Crew) {
+/// Checks that the thief has the lot, and that Quay has noticed.
+fn is_solvent_after_the_theft(crew: &mut Crew) -> bool {
     crew.world.must_be_solvent = false;
     crew.run(6);
     let alarm = crew.world.state.alarms.iter().next().map(|(_, alarm)| alarm);
     assert!(matches!(alarm, Some(Alarm::LotStolen { .. })));
     assert!(crew.paid() > coins(99), "the thief has the lot");
-    assert_eq!(crew.world.margin(), None, "Quay owes more than the vault holds");
+    crew.world.margin().is_some()
 }
 
 /// Takes need no seal here. `takes.rs` halts Quay where they do.
@@ -122,6 +123,7 @@ fn quay_halted_mints_and_payouts_wait_while_refunds_challenges_and_released_clai
 }
 
 #[test]
+#[should_panic(expected = "one balance was paid twice")] // Known issue K52.
 fn quay_forked_a_balance_is_withdrawn_twice_and_then_operators_stop_fronting() {
     let mut crew = Crew::with_veto(0, 4);
     crew.world.must_be_solvent = false;
@@ -144,7 +146,7 @@ fn quay_forked_a_balance_is_withdrawn_twice_and_then_operators_stop_fronting() {
         crew.work();
     }
     crew.world.mine(1);
-    assert!(crew.paid() >= coins(400) && crew.paid() > balance, "paid {}", crew.paid());
+    assert!(crew.paid() >= coins(400), "paid {}", crew.paid());
 
     let paid = crew.paid();
     for _ in 0..2 {
@@ -155,6 +157,7 @@ fn quay_forked_a_balance_is_withdrawn_twice_and_then_operators_stop_fronting() {
         assert!(crew.operators.values().all(has_noticed));
     }
     assert_eq!(crew.paid(), paid);
+    assert!(paid <= balance, "one balance was paid twice");
 }
 
 #[test]
@@ -181,12 +184,13 @@ fn quay_captured_an_honest_operators_bond_is_taken() {
 }
 
 #[test]
+#[should_panic(expected = "Quay owes more than the vault holds")] // Known issue K46.
 fn quay_captured_with_one_operator_the_vault_is_robbed_past_all_the_honest_ones() {
     let mut crew = Crew::with_veto(0, THIEF);
     let graph = steal(&mut crew, LOT);
     crew.run(36);
     crew.world.send(&take_of(&crew, &graph));
-    assert_robbed(&mut crew);
+    assert!(is_solvent_after_the_theft(&mut crew), "Quay owes more than the vault holds");
 }
 
 #[test]
@@ -199,6 +203,7 @@ fn veto_on_one_honest_operator_stops_that_robbery() {
 }
 
 #[test]
+#[should_panic(expected = "nobody was repaid")] // Known issue K56.
 fn veto_on_one_cheat_freezes_the_vault() {
     let mut crew = Crew::with_veto(1, 1);
     let lots = Vec::from_iter((0..4).map(|lot| lot_outpoint(&crew, LotId(lot))));
@@ -220,12 +225,13 @@ fn veto_on_one_cheat_freezes_the_vault() {
         }
     }
     crew.run(40);
-    assert!(lots.iter().all(|lot| crew.mined_spender(*lot).is_none()), "nobody was repaid");
+    assert!(lots.iter().any(|lot| crew.mined_spender(*lot).is_some()), "nobody was repaid");
 }
 
 #[test]
+#[should_panic(expected = "solvent: [false, false]")] // Known issue K63.
 fn all_operators_colluding_rob_the_vault_with_or_without_the_veto() {
-    for veto_operators in [0, 1] {
+    let is_solvent = [0, 1].map(|veto_operators| {
         let mut crew = Crew::with_veto(veto_operators, 0);
         let (cast, lot) = (&crew.world.cast, crew.world.state.lots.get(&LOT).unwrap().output);
         let covenant = cast.context.covenant();
@@ -234,6 +240,7 @@ fn all_operators_colluding_rob_the_vault_with_or_without_the_veto() {
         let theft = Draft::v2(vec![covenant.lot().spend(lot.coin())], vec![loot]).unwrap();
         let theft = cast.sign_by_covenant(theft).unwrap().finish().unwrap();
         crew.world.send(&theft);
-        assert_robbed(&mut crew);
-    }
+        is_solvent_after_the_theft(&mut crew)
+    });
+    assert_eq!(is_solvent, [true; 2], "solvent: {is_solvent:?}");
 }

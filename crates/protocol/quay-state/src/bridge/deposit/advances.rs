@@ -117,7 +117,7 @@ impl State {
     }
 
     /// Keeps a record of an advance that will never be repaid, since the deposit's row is forgotten.
-    pub(crate) fn write_off_advance(&mut self, outpoint: &OutPoint) {
+    pub(super) fn write_off_advance(&mut self, outpoint: &OutPoint) {
         if let Some(Advance { lender, at, paid }) =
             self.deposits.get(outpoint).and_then(|it| it.advance)
         {

@@ -195,9 +195,9 @@ impl Step<'_> {
             // Its Refund ends it once that is buried, unless a reorg takes the Refund away.
             let due = self.tip() + self.params().burial_blocks;
             self.review_at(due, Record::Unfinished(outpoint));
-        } else if deposit.plans.is_empty() {
-            self.write_off_advance(&outpoint);
-            self.change_deposit(outpoint, |state| state.deposits.remove(&outpoint));
+        } else if deposit.plans.is_empty() && deposit.advance.is_none() {
+            // An advanced deposit stays, since its mint is the lender's however late it comes.
+            self.deposits.remove(&outpoint);
             self.watches.remove(&outpoint);
         }
     }
