@@ -1,7 +1,7 @@
 # H10: A restart makes an operator trust a state that it had raised an alarm about
 
 Status: fixed
-Tests: `a_restart_makes_no_operator_front_a_forged_balance`, `a_lie_that_was_told_while_it_was_down_is_caught`, `and_after_a_false_fact`, `after_blocks_that_it_missed_it_takes_its_owners_consent`
+Tests: `a_restart_makes_no_operator_front_a_forged_balance`, `a_lie_that_was_told_while_it_was_down_is_caught`, `and_after_a_false_fact`, `after_blocks_that_it_missed_it_takes_its_owners_consent`, `damage_to_one_file_ends_no_breach`
 
 An empty disk is [K45](K45-empty-disk-trusts.md).
 
@@ -29,3 +29,15 @@ With the veto on, an operator that was down for longer than Quay keeps blocks st
 - The helper `restart` in `going_on.rs` writes `accept-snapshot`, as the runbook now says. What its tests assert is the same.
 - `after_blocks_that_it_missed_a_restart_is_enough` is now `after_blocks_that_it_missed_it_takes_its_owners_consent`. It and `and_after_a_false_fact` first check that a plain restart keeps the alarm.
 - The helper `until_heard_by` panicked if a node that had just started showed no height yet, which failed one run of this bug's test. It now goes on waiting.
+
+## Review
+
+An independent review found no way to a lot through a restart with the veto off, short of an empty disk. It found four faults, and mended each:
+
+- With the veto on, a restart still laundered forged approvals: [N40](N40-restart-spares-forged-claims.md).
+- The fix gave an honest operator two false alarms that last: [N41](N41-log-outruns-landmark.md) and [N43](N43-old-ejection-looks-false.md).
+- By reading, damage to the standing's one row was taken for a new disk, and so ended a breach unnoticed. It is now written to two files, which doubles its writes.
+
+Reasoned, and not tried: facts from an absence are checked against the newest state, which lacks lots that are gone and shows graphs that came late. So a hidden input or a withheld graph from that time can pass. Either matters only with the veto on and an accomplice.
+
+The changed tests are as strict as before. `restart` consents even where no breach was saved, but the runbook's cases with a breach first check that a plain restart keeps it. `until_heard_by` waits for the same height, with the same limit.

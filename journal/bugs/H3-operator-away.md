@@ -43,3 +43,17 @@ Each operator has one more thread, and asks Keelchain for its tip once more a se
 ## What failed
 
 The first draft of `one_that_was_down_is_vouched_for_by_one_that_has_restarted` killed the voucher just after Quay had pruned. That most likely cost it its unflushed blocks, and so put it in quarantine too. It now restarts earlier.
+
+## Review
+
+An independent review read every path by which an operator signs. In quarantine it found none to a Claim, Redeem, Merge or Cash, and a Take, early or not, needs a Claim that it signed. It did find [N42](N42-quarantine-fronts-a-second-snapshot.md).
+
+**Quarantine is a real cure for an operator that was down, but counting a SIGCONT is shaped to the test.** A real pause that outlasts Quay's history takes minutes, which the heartbeat sees, as `so_does_one_that_was_paused_for_longer` shows.
+The signal decides only pauses of under 10 s, in which no real Quay prunes. The first test's pause stood for any loss of contact, so its passing doesn't show this bug cured, and the status is rightly open.
+
+"Just back" also lasts longer than it sounds: until Quay brings a new Keelchain block, which is ten minutes on average, and which captors can put off while only `quay_behind` rises.
+
+No small cure for the rest keeps H10, since no sign tells the two snapshots apart. The operator must get the blocks. Sequencers could keep them on disk, up to a cap of days, back to the oldest height that a seated operator has reported,
+and an operator could also ask any relay that keeps more. It executes what it gets, so it needn't trust the source. That is untried.
+
+Of the changed tests, the two renamed ones assert the new rule and keep their controls. `assert_goes_on` became weaker: its callers now front in quarantine, so none showed that a vouch restarts an operator that had stopped. N42's test now asserts that of the fact checker. No test of whole processes does.

@@ -29,3 +29,7 @@ A watcher that is no operator still takes the founders from Quay, on its first s
 ## Changed tests
 
 `a_claim_whose_graph_panics_shields_no_other` got its panic from a state with no rosters, which is now a plain error. Its state now lacks the settings instead, and panics as the Veto is made. What it asserts is the same.
+
+## Review
+
+An independent review read the fix, and found no way around it. It ran no new attack. In the changed test the claim is derived, and `Objection::new` then reads the missing settings inside the same guard, so it is as strict.

@@ -1,11 +1,11 @@
 # K45: With the veto off, 9 sequencers can drain the vault through an operator that starts with an empty disk
 
 Status: open
-Tests: `one_that_starts_with_an_empty_disk_neither_vouches_for_a_snapshot_nor_trusts_it` (expected to fail)
+Tests: `one_that_starts_with_an_empty_disk_neither_vouches_for_a_snapshot_nor_trusts_it` (expected to fail), `one_with_an_empty_disk_vouches_by_no_landmark_from_before_its_snapshot`
 
 ## How it showed
 
-It is what [H10](H10-restart-launders.md)'s fix leaves. An operator that has no standing, as after a lost or damaged disk, on joining, with a rotated key's new folder or after its owner's consent, believes the first state that it is shown, until its first landmark.
+It is what [H10](H10-restart-launders.md)'s fix leaves. An operator that has no standing, as after a lost disk or damage to both of its files, on joining, with a rotated key's new folder or after its owner's consent, believes the first state that it is shown, until its first landmark.
 
 ## Cause
 
@@ -19,3 +19,10 @@ It could start in quarantine, until any operator in good standing vouches or its
 ## Changed tests
 
 `one_that_starts_from_the_snapshot_fronts_it_but_cant_vouch_for_it` has its new name, keeps its assertions, and ends with the one that fails.
+
+## Review
+
+An independent review showed that the deception did spread. Captors kept a true fact in doubt, so that the newcomer's first landmark waited, and sent their snapshot meanwhile. The landmark was then saved, and the newcomer vouched for the forged state from a block that others had executed.
+A snapshot now drops the landmarks that wait, and the second test shows it.
+
+Captors choose when Quay brings a Keelchain block, so they can put the first landmark off. The changed test is as strict: its earlier assertions fail with other words than the expected ones.

@@ -22,3 +22,8 @@ An operator that copies the example hashes every block's changes. An owner who c
 ## Changed tests
 
 `a_false_root_proves_nothing_stops_it_and_never_keeps_it_from_starting` asserted that the folder won't open under another setting. It now asserts that it opens, proves nothing and stops.
+
+## Review
+
+An independent review read the fix, and found no fault. The changed test asserts the opposite on opening, which is the fix, and still demands that the false root proves nothing and stops the replica.
+The harness still runs operators with `rarely`, so most tests of whole processes don't use the example's setting.

@@ -18,3 +18,7 @@ The operator leaves those outputs out of a scan until they are mature.
 ## Cost
 
 It finds them only at a later scan, after a reorg or a restart.
+
+## Review
+
+An independent review read the other way into the wallet. The view leaves out every coinbase, so the scan was the only gap.

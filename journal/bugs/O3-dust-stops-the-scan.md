@@ -19,3 +19,7 @@ It runs in the background, so facts are still checked and the vetoer is still br
 ## Cost
 
 Dust still makes each scan longer, and its answer is held in memory whole. The operator spends nothing meanwhile.
+
+## Review
+
+An independent review read the fix, and found no fault. Reasoned: a node whose scan keeps it from answering for its tip for 10 s counts as an [outage](H3-operator-away.md) of the operator, and a stranger can make scans long.

@@ -19,3 +19,7 @@ The first, hopeful reading of 128 filtered blocks keeps its deadline, which boun
 ## Cost
 
 After repeated failures a dead connection is noticed later. A start that takes over 30 s to read its blocks raises `keelchain_lost` until it has.
+
+## Review
+
+An independent review read the fix, and found no fault: each failure halves the reading down to one block, and the patience is bounded. It ran no new attack.

@@ -18,3 +18,7 @@ Each signer refuses it too, in `EarlyTake::new`.
 ## Cost
 
 None. A session that was opened before the rotation may still finish, as an honest coordinator's would.
+
+## Review
+
+An independent review read the fix, and found no fault. The rotation is read from Quay's rows, so a captured Quay can hide it, which pays only the seat's old wallet.

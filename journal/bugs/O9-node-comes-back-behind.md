@@ -18,3 +18,7 @@ It starts again from the node's chain, as the operator's other two followers do.
 ## Cost
 
 It reads its window again.
+
+## Review
+
+An independent review read the fix, and found no fault. It ran no new attack.

@@ -156,6 +156,38 @@ async fn veto_on_a_claim_that_was_approved_before_the_crash_stands() {
     assert!(captors.bridge.keelchain.spenders(&[take_connector]).await.unwrap()[0].is_none());
 }
 
+/// One claim was approved in a state that it had checked, and the other only in the snapshot.
+#[tokio::test(flavor = "multi_thread")]
+async fn veto_on_a_restart_spares_no_claim_that_only_a_snapshot_approved() {
+    let (mut captors, approved) = (Captors::start(1).await, LotId(1));
+    let release = |id| {
+        let (operator, take_connector) = (ACCOMPLICE, OutPoint::null());
+        let released = LotStatus::Released { operator, take_connector, seal: None };
+        move |state: &mut State| {
+            _ = state.lots.update(&id, |it| Arc::make_mut(it).status = released)
+        }
+    };
+    push_forged(&mut captors, release(approved));
+    captors.start_guard().await;
+    push_forged(&mut captors, release(LOT));
+    captors.until_alarm("quay_untrusted", "skipped blocks").await;
+    restart(&captors);
+    captors.until_heard().await;
+
+    let honest = mine_sealed_claim(&captors, approved).await.take_connector().outpoint;
+    let forged = mine_sealed_claim(&captors, LOT).await.take_connector().outpoint;
+    let (bridge, params) = (&captors.bridge, captors.genesis.params());
+    let is_spent = async |it| bridge.keelchain.spenders(&[it]).await.unwrap()[0].is_some();
+    let mut blocks_left = params.take_blocks - params.release_blocks - 1;
+    while blocks_left > 0 && !is_spent(forged).await {
+        bridge.controls.mine(1).await.unwrap();
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        blocks_left -= 1;
+    }
+    until("a Veto", async || is_spent(forged).await).await;
+    assert!(!is_spent(honest).await);
+}
+
 /// With a Veto by several it reads the others' addresses, and this one parses but takes no path.
 #[tokio::test(flavor = "multi_thread")]
 async fn an_operator_outlives_an_address_that_cant_be_called() {

@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use bitcoin::{Amount, ScriptBuf, WPubkeyHash, hashes::Hash};
+use bitcoin::{Amount, BlockHash, ScriptBuf, WPubkeyHash, hashes::Hash};
 use futures::TryFutureExt;
 use harness::{
     bridge::OPERATOR,
@@ -15,7 +15,7 @@ use harness::{
 };
 use quay_state::{
     Account, AccountKey, Action, Forge, Nonce, Request,
-    bridge::{BridgeAction, Facts},
+    bridge::{BridgeAction, Facts, Mined, Spend},
 };
 
 use crate::{
@@ -263,4 +263,47 @@ async fn one_that_was_down_is_vouched_for_by_one_that_has_restarted() {
     captors.until_alarm(UNTRUSTED, "quarantine").await;
     captors.bridge.cluster.resume(&[OTHER]).unwrap();
     assert_goes_on(&mut captors).await;
+}
+
+/// Captors run ahead of Keelchain, so that a true fact is in doubt until after their snapshot. The
+/// landmark that waited for it would tie the forged state to a block that others executed.
+#[tokio::test(flavor = "multi_thread")]
+async fn one_with_an_empty_disk_vouches_by_no_landmark_from_before_its_snapshot() {
+    let mut captors = captors().await;
+    let (keelchain, controls) = (captors.bridge.keelchain.clone(), captors.bridge.controls.clone());
+    let coin = captors.genesis.founding_context().receipt(tx_graph::OperatorId(0)).unwrap();
+    let txid = controls.fund(&[coin.holding(Amount::ONE_BTC)]).await.unwrap()[0].txid;
+    let mut facts = captors.mine_and_look().await;
+    let input = keelchain.transaction(txid).await.unwrap().unwrap().transaction.input.remove(0);
+    let by: Mined = captors.view.spender(&input.previous_output).unwrap();
+    while facts.buried.height < by.height {
+        captors.certify(Some(&facts), 0);
+        facts = captors.mine_and_look().await;
+    }
+    let run_ahead = |captors: &Captors, facts: &mut Facts| {
+        (facts.tip.height, facts.tip.hash) = (facts.tip.height + 1u32, BlockHash::all_zeros());
+        facts.buried = captors.view.block_id(facts.buried.height + 1u32).unwrap();
+        captors.certify(Some(facts), 0);
+    };
+    captors.certify(Some(&facts), 0);
+    while let Some(news) = captors.news() {
+        captors.certify(Some(&news), 0);
+        facts = news;
+    }
+    run_ahead(&captors, &mut facts);
+    start(&captors, GUARD).await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let spend = Spend { by, outpoints: vec![input.previous_output], by_script: false };
+    captors.tell(&Facts { spends: vec![spend], ..facts.clone() }).await;
+    run_ahead(&captors, &mut facts);
+    let landmark = captors.replica.head().height();
+    captors.until_heard().await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    forge_a_balance(&mut captors);
+    captors.until_heard().await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    controls.mine(2).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    let url = format!("{}/v1/vouch/{landmark}", captors.bridge.cluster.url(GUARD));
+    assert!(!reqwest::get(url).await.unwrap().status().is_success(), "it vouches for the forgery");
 }

@@ -17,9 +17,9 @@ mod process;
 pub use bookkeeping::Bookkeeper;
 pub use config::{Config, KEY_PURPOSE, account_key};
 pub use decide::{
-    Breach, Briefing, Duty, FactChecker, Findings, Keys, Mempool, Mirrored, OBJECTIONS_MAX,
-    Observation, OpenBatch, Operator, Rival, Spending, StakeOutputStatus, VetoShare, Vetoer,
-    Wallet, open_batches,
+    Approvals, Breach, Briefing, Duty, FactChecker, Findings, Keys, Mempool, Mirrored,
+    OBJECTIONS_MAX, Observation, OpenBatch, Operator, Rival, Spending, StakeOutputStatus,
+    VetoShare, Vetoer, Wallet, open_batches,
 };
 pub use policy::Policy;
 pub use process::{Conduct, Honest, Node, SigningLog, StakeOutputCount, main, run};

@@ -1,9 +1,13 @@
 //! What passes between an operator and its vetoer. Neither waits for the other.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bitcoin::{Amount, Transaction, Txid};
-use quay_state::{State, bridge::Mined};
+use quay_state::{
+    State,
+    bridge::{LotId, LotStatus, Mined},
+};
+use serde::{Deserialize, Serialize};
 use tx_graph::{ClaimTag, Claimant, OperatorId};
 
 /// What an operator tells its vetoer. If the operator hangs, the vetoer goes on with the last one.
@@ -12,6 +16,9 @@ pub struct Briefing {
     /// The newest Quay state whose facts have all been checked against Keelchain. Only an approval
     /// in this state spares a claim from a Veto.
     pub checked: State,
+    /// The approvals that an earlier run checked, while `checked` is only the state that this run
+    /// found. Any other approval then spares a claim for just a few blocks.
+    pub borne_out: Option<Approvals>,
     /// Open claims of Quay's that may be older than the vetoer's view.
     pub older: Vec<(ClaimTag, Mined)>,
     /// Operators whose claims are never vetoed. An honest operator has none.
@@ -21,7 +28,26 @@ pub struct Briefing {
 impl Briefing {
     /// The approvals of `checked`, and nothing else.
     pub fn of(checked: &State) -> Self {
-        Self { checked: checked.clone(), older: Vec::new(), spared: Vec::new() }
+        Self { checked: checked.clone(), borne_out: None, older: Vec::new(), spared: Vec::new() }
+    }
+}
+
+/// The operators' claims that a state approves.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Approvals(Arc<BTreeMap<LotId, Vec<LotStatus>>>);
+
+impl Approvals {
+    /// Those of `state`.
+    pub fn of(state: &State) -> Self {
+        let lots = state.lots.iter().filter_map(|(id, lot)| {
+            let claims = state.claims_on(lot).filter(|it| it.operator().is_some());
+            Some((*id, Vec::from_iter(claims.cloned()))).filter(|(_, claims)| !claims.is_empty())
+        });
+        Self(Arc::new(lots.collect()))
+    }
+
+    pub(super) fn on(&self, lot: LotId) -> impl Iterator<Item = &LotStatus> {
+        self.0.get(&lot).into_iter().flatten()
     }
 }
 

@@ -60,6 +60,8 @@ pub struct FactChecker {
     unchecked: VecDeque<(KeelBlockId, Vec<Spend>, Vec<FalseClaim>)>,
     /// What Keelchain says spent the outputs that are asked about in [`FactChecker::questions`].
     answers: HashMap<OutPoint, Option<Txid>>,
+    /// What it says of the claims in [`FactChecker::old_claims`].
+    claims_mined: HashMap<Txid, bool>,
     /// Claims that were due a Veto while Quay had published no graph to make one from.
     unvetoable: HashSet<Txid>,
     /// The Sweeps that would fund those claims' lots. Quay's taking one as buried is a breach.
@@ -74,11 +76,12 @@ pub struct FactChecker {
 impl FactChecker {
     /// Starts from a state that is taken on trust, as a snapshot is.
     pub fn new(state: State) -> Self {
-        let (unchecked, answers, unvetoable, unguarded) = Default::default();
+        let (unchecked, answers, claims_mined, unvetoable, unguarded) = Default::default();
         Self {
             checked: state,
             unchecked,
             answers,
+            claims_mined,
             unvetoable,
             unguarded,
             breach: None,
@@ -114,8 +117,8 @@ impl FactChecker {
     fn note_gap(&mut self, gap: Breach) {
         if self.checked.params().veto_is_on() {
             self.breach.get_or_insert(Breach::Skipped);
-        } else {
-            self.gap.get_or_insert(gap);
+        } else if self.gap != Some(Breach::Unvouched) {
+            self.gap = Some(gap);
         }
     }
 
@@ -167,6 +170,20 @@ impl FactChecker {
             .filter(|it| !self.answers.contains_key(it))
             .take(QUESTIONS_MAX)
             .collect()
+    }
+
+    /// False claims that Quay says were mined before the view begins, on lots that the checked state
+    /// lacks. They stay in doubt until [`FactChecker::answer_claim`].
+    pub fn old_claims(&self, view: &View) -> Vec<Txid> {
+        let claims = self.unchecked.iter().flat_map(|(_, _, claims)| claims);
+        let old = claims.filter(|it| self.breach.is_none() && it.height < view.first());
+        let txids = old.filter(|it| self.stake_output_of(it).is_none()).map(|it| it.txid);
+        txids.filter(|it| !self.claims_mined.contains_key(it)).collect()
+    }
+
+    /// Records whether Keelchain has mined one of [`FactChecker::old_claims`].
+    pub fn answer_claim(&mut self, claim: Txid, is_mined: bool) {
+        self.claims_mined.insert(claim, is_mined);
     }
 
     /// The outputs that a fact makes a statement about, each with whether the transaction is said
@@ -240,6 +257,7 @@ impl FactChecker {
         if self.breach.is_none() && self.unchecked.is_empty() {
             self.checked = state.clone();
             self.answers.clear();
+            self.claims_mined.clear();
         }
     }
 
@@ -277,6 +295,7 @@ impl FactChecker {
         let by = Mined { txid: claim.txid, height: claim.height };
         match self.stake_output_of(claim) {
             Some(stake_output) => self.is_spent_by(view, stake_output, by),
+            None if by.height < view.first() => self.claims_mined.get(&claim.txid).copied(),
             None => Some(view.claims().any(|(_, mined)| mined == by)),
         }
     }

@@ -9,6 +9,7 @@ use std::{
 };
 
 use bitcoin::{Transaction, Txid, XOnlyPublicKey};
+use params::KeelHeight;
 use quay_state::{
     State,
     bridge::{Lot, LotId, LotStatus, Mined, View},
@@ -49,8 +50,8 @@ struct OpenClaims {
     /// All the claims that it condemns. With a limit, decoys that can't be vetoed could fill it.
     objections: BTreeMap<Txid, Objection>,
     impostors: HashMap<LotId, Impostors>,
-    /// Since when each claim has been overdue for an approval.
-    doubted_since_ms: HashMap<Txid, u64>,
+    /// Since what time and block each claim has been overdue for an approval.
+    doubted_since: HashMap<Txid, (u64, KeelHeight)>,
 }
 
 /// Transactions that only carry the tag of a Claim on one lot, or that claim it while its graph is false.
@@ -179,7 +180,7 @@ impl Vetoer {
     fn judge(
         &mut self,
         last: &OpenClaims,
-        (view, Briefing { checked, spared, .. }): (&View, &Briefing),
+        (view, Briefing { checked, borne_out, spared, .. }): (&View, &Briefing),
         (tag, claim): (ClaimTag, Mined),
         now_ms: u64,
     ) -> Verdict {
@@ -189,17 +190,19 @@ impl Vetoer {
         let (params, tip) = (checked.params(), view.tip().map(|it| it.height).unwrap_or_default());
         let release = view.spender(&ClaimTag::release_connector_of(claim.txid));
         let row = checked.lots.get(&LotId(tag.lot));
-        if row
-            .is_some_and(|lot| checked.claims_on(lot).any(|it| is_approved(it, operator, release)))
-        {
+        let approves = |claim: &LotStatus| is_approved(claim, operator, release);
+        let is_shown = row.is_some_and(|lot| checked.claims_on(lot).any(approves));
+        if is_shown && borne_out.as_ref().is_none_or(|it| it.on(LotId(tag.lot)).any(approves)) {
             return Verdict::default();
         }
-        let is_certain = has_seen(view, checked, release.unwrap_or(claim).height);
+        let is_certain = !is_shown && has_seen(view, checked, release.unwrap_or(claim).height);
         let mut is_unheard = false;
         if params.veto_is_on() && claim.height.depth_at(tip) >= params.release_blocks.into() {
-            let since_ms = last.doubted_since_ms.get(&claim.txid).copied().unwrap_or(now_ms);
-            self.open.doubted_since_ms.insert(claim.txid, since_ms);
-            is_unheard = now_ms - since_ms >= self.policy.doubt_ms;
+            let (since_ms, since) = *last.doubted_since.get(&claim.txid).unwrap_or(&(now_ms, tip));
+            self.open.doubted_since.insert(claim.txid, (since_ms, since));
+            // An operator that has just started needs time to check an approval.
+            is_unheard = now_ms - since_ms >= self.policy.doubt_ms
+                && (!is_shown || tip.since(since) >= params.burial_blocks.into());
         }
         Verdict {
             is_condemned: params.veto_is_on()

@@ -23,7 +23,8 @@ impl Node {
         open_claims: watch::Receiver<Arc<[OpenClaim]>>,
     ) -> anyhow::Result<()> {
         let first = Briefing::of(self.replica.head().state());
-        let (briefings, briefed) = watch::channel(Briefing { spared: conduct.spared(), ..first });
+        let (borne_out, spared) = (self.standing.approvals(), conduct.spared());
+        let (briefings, briefed) = watch::channel(Briefing { borne_out, spared, ..first });
         let mut findings = vetoer::start(self, briefed).context("can't start the vetoer")?;
         let vetoer = (briefings, findings.clone());
         let drive = async {

@@ -387,6 +387,9 @@ fn check_facts(world: &mut World, fact_checker: &mut FactChecker) {
         let spender = world.keelchain.chain().spender(&outpoint);
         fact_checker.answer(outpoint, spender.map(|it| it.transaction.txid));
     }
+    for claim in fact_checker.old_claims(&world.view) {
+        fact_checker.answer_claim(claim, world.keelchain.chain().transaction(&claim).is_some());
+    }
     fact_checker.check(&world.view, &world.state);
 }
 
@@ -441,6 +444,30 @@ fn a_true_ejection_is_no_breach_however_late_it_is_checked() {
         check_facts(world, &mut fact_checker);
         assert_eq!(fact_checker.breach(), None);
         assert_eq!(fact_checker.checked().proven_ejections().count(), 1);
+    }
+}
+
+/// An operator that starts checks the facts of its absence against the newest state.
+#[test]
+fn nor_when_its_lot_is_gone_and_its_claim_is_older_than_the_view() {
+    for is_true in [true, false] {
+        let world = &mut Crew::with_veto(1, 0).world;
+        world.played = Some(Vec::new());
+        let (graph, claim) = world.claim(0, LOT);
+        if is_true {
+            world.mine_alone(&claim);
+        } else {
+            slander(world, graph.claim().txid(), world.state.keelchain().buried.height).unwrap();
+        }
+        world.mine(20);
+        let receipt = world.earn(1, coins(100));
+        world.claim_and_take(1, LOT, receipt);
+        world.mine(60);
+        assert!(!world.state.lots.contains(&LOT));
+        let mut fact_checker = FactChecker::new(world.state.clone());
+        check_facts(world, &mut fact_checker);
+        let breach = (!is_true).then_some(Breach::FalseEjection(OperatorId(0)));
+        assert_eq!((fact_checker.breach(), fact_checker.is_level()), (breach.as_ref(), is_true));
     }
 }
 

@@ -149,6 +149,17 @@ fn veto_off_a_forged_balance_that_is_fronted_in_quarantine_takes_no_lot() {
     assert!(has_lost_a_lot(&crew), "the control");
 }
 
+/// Quarantine may last for days, and captors could choose any moment in it.
+#[test]
+fn in_quarantine_it_stops_at_a_snapshot_that_no_outage_explains() {
+    let mut fact_checker = FactChecker::new(World::new().state);
+    fact_checker.miss_blocks_while_away();
+    fact_checker.miss_blocks();
+    assert!(fact_checker.is_betrayed(), "it goes on fronting");
+    fact_checker.hear_vouched();
+    assert!(!fact_checker.is_betrayed() && !fact_checker.is_unvouched());
+}
+
 /// A forged state could hold the same reservation.
 #[test]
 fn in_quarantine_it_signs_no_claim_for_a_lot_that_is_reserved_for_it() {

@@ -1,0 +1,20 @@
+# N42: An operator in quarantine fronts a forged snapshot that captors send whenever they like
+
+Status: fixed
+Tests: `in_quarantine_it_stops_at_a_snapshot_that_no_outage_explains`
+
+## How it showed
+
+By reading, in an independent review of [H3](H3-operator-away.md), and then in a test of the fact checker alone.
+
+## Cause
+
+The first gap's kind was kept. So after one honest outage, a later snapshot that no outage explained left the operator fronting, for as long as its quarantine lasted.
+
+## Fix
+
+Such a snapshot now stops it, as it stops any running operator. Nothing but a vouch or its owner's consent takes it back.
+
+## Cost
+
+One in quarantine that is then cut off from the sequencers alone stops too.
