@@ -23,7 +23,7 @@ In both tests in memory the user is minted in 6 blocks, as with no attack. The f
 ## Cost
 
 A deposit to an old address whose first Sweep fails may wait for its next plan: up to 18 blocks by itself, and longer while an attacker
-keeps that half of the window full. It can then be left to its Refund, which [K23](K23-deposit-delayed.md) lists.
+keeps that half of the window full. It can then be left to its Refund, which [N60](N60-old-address-waits-behind-bait.md) describes.
 
 ## What was weighed
 
@@ -32,3 +32,11 @@ and the test on real processes waits for those plans.
 
 A pause alone leaves about ten plans for each pool, and an attacker can start several pools a block. Keeping old addresses out of
 other deposits' pools would give each its own lot, and so use up stake outputs.
+
+## Review
+
+An independent review paid an address that can't be sealed in every block, 0.001 coin or 2, pooled with the user's deposit. A deposit to a present address was still minted in 6 blocks.
+One to an old address took 292 ([N60](N60-old-address-waits-behind-bait.md)), and the new rule could make slow blocks ([N62](N62-giving-way-is-slow.md)).
+
+By reading: a fee at an old address pays for no migration, and migrations are planned once a Keelchain block, so they can fill the window only until their deadlines.
+A shared pool gets three plans before it is split, which raises what its honest deposits pay to four times the going rate.

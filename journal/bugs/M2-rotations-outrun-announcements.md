@@ -1,7 +1,9 @@
-# M2: Cheats that rotate their keys keep every wallet from giving out a deposit address
+# M2: Cheats that rotate their keys one after another can keep wallets from giving out a new deposit address for five days a month
 
-Status: fixed
-Tests: `m2_cheats_that_rotate_cant_keep_wallets_from_having_a_deposit_address`, `m2_a_rotation_keeps_addresses_from_wallets_for_twelve_blocks_at_most`
+Status: open
+Tests: `m2_rotations_one_after_another_keep_addresses_from_wallets_for_under_a_day`, `m2_cheats_that_rotate_cant_keep_wallets_from_having_a_deposit_address`, `m2_a_rotation_keeps_addresses_from_wallets_for_twelve_blocks_at_most`
+
+They no longer can for good. The first test shows what remains, and is expected to fail.
 
 ## How it showed
 
@@ -23,8 +25,17 @@ in 4,302 blocks, and one rotation costs 9.
 If the operator whose turn it is stays idle, each of the others burns 0.001 coin for that roster.
 
 Each new key still pauses new addresses for about 9 blocks. Cheats that spread their 78 rotations and 30 joins a month can so take
-nearly a quarter of the time, in pauses of an hour and a half (derived). Addresses that were given out earlier work throughout.
+nearly a quarter of the time (derived). Addresses that were given out earlier work throughout.
 
 ## What was weighed
 
 Wallets could go on giving the older roster's address for a day. But the new key may be the only honest one, and those coins could then be stolen.
+
+## Review
+
+An independent review found that the pauses can be joined up. With each rotation made just before the last announcement was buried, 16 of them left wallets
+with no address for a whole day, so 78 give five days (derived). No operator can post fast enough, since burial alone takes 6 blocks.
+Quay could seat new keys only at set heights, say in one block of every 36 (not tried).
+
+By reading: a reorged announcement is lacking again and is posted again, and an operator's other payment holds one up only until that is mined.
+The test's cheats now each rotate twice at most, which changes nothing in the earlier tests.

@@ -18,3 +18,7 @@ The same. Each assignment is freed with the last plan that has it, so the small 
 ## Cost
 
 None beyond V1's.
+
+## Review
+
+An independent review read it with [V1](V1-spoiled-plans.md#review), and found no way to strand a large stake output by a small deposit.

@@ -18,3 +18,7 @@ Quay records when each sequencer was replaced. A lot that is still under the ear
 ## Cost
 
 A height in each row of `tree_rosters`: a change of the state's format.
+
+## Review
+
+An independent review read the rule, and found no fault: a later replacement doesn't restart an earlier seal's week.

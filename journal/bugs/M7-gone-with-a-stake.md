@@ -18,3 +18,8 @@ Quay goes on watching it, and forgets the row of `stakes` when its spend is buri
 ## Cost
 
 Such a leaver's bond waits for the stake. If the Claim was never mined, it waits until the row expires, 576 blocks later.
+
+## Review
+
+An independent review read the new watch against reorgs, and against spends that are buried in the same block as the lot's, and found no fault.
+A stranded Claim that was never mined could still cost its stake ([N63](N63-stranded-claim-mined-late.md)).

@@ -23,3 +23,8 @@ The coins of that payment pay no withdrawal for a block.
 ## Changed tests
 
 The planted bug `forget-a-signed-chore` was remade for the new lines, and plants the same bug.
+
+## Review
+
+An independent review read the fix and found no fault. The payment is still all or nothing, so bribes that keep most of an operator's coins in waiting Payouts at every moment could starve it (reasoned).
+`forget-a-signed-chore` was planted, and its test failed as expected.

@@ -29,3 +29,7 @@ A first limit of a full stake broke the simulation's bound on an honest fee (see
 Payments and Merges, as reported, are fixed. A Claim climbs only while it shows in the mempool. Letting it climb regardless was tried, and made an operator overpay whenever its Release had merely lacked a seal
 (`no_claim_is_sent_without_its_sealed_release`). So a bribe of over four times the fee, which has the operator's own node refuse the Claim, still holds it up.
 The cure is to tell the operator's decisions that Keelchain refused a sealed Release (not tried).
+
+## Review
+
+An independent review read the climb, and found no way past the stated limits. While a bribe holds up a payment, the operator starts no other, so its announcements and migration fees wait too.

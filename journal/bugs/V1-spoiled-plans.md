@@ -29,3 +29,11 @@ Two numbers more in each assignment, and one in each size's stake targets: a cha
 `seeds_that_were_only_set_aside_for_a_deposit_hold_up_no_replacement` read the assignment of a deposit with no plan, to see that Quay's lost stake output was gone from it.
 There is no such row now. It asserts that, and that the lost stake output is not among the returned ones either.
 The planted bugs `mint-the-fee-too` and `mint-twice-after-a-handoff` have new lines of context, and plant the same bugs.
+
+## Review
+
+An independent review read for a stake output in two lots that can both be buried, and for one that is returned twice or never, and found none.
+A stored plan's pool changes its first deposit only when that is spent or reorged, or in the three plans before it is split by roster. So cheats that can spend an old address alone
+hold up to about seven sets for one pool, each until their spend is buried (reasoned). A split also makes a lot for each roster, which the limit on small pools doesn't count (reasoned).
+
+The changed test fails if lost stake outputs stay among the returned ones. It no longer reaches the write-off from an assignment, which now needs a stored plan with no Escape and a discarded rival with one.

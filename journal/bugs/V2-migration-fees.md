@@ -28,3 +28,8 @@ One more task. While an operator lacks stake outputs, waiting fees add one migra
 
 `two_coins_of_migration_fees_make_no_slow_block` and its control allowed each block a second of CPU. They now count the lots that the search traces as it looks at them, and allow 25,000.
 The review's 7.4 s were about 3 million (derived), so that is under a tenth of a second. The workload is the same.
+
+## Review
+
+An independent review put the earlier search back, with the same traces. Both changed tests failed, with 2.9 million and 93,138 lots in a block, so they are stricter than the second that they allowed.
+They see only what is traced. Deposits could raise the target as fees had ([N61](N61-waiting-deposits-ask-one-each.md)).

@@ -19,3 +19,8 @@ and says when to run it again. `cash` pays from the fee reserve if it can, so th
 ## Cost
 
 None.
+
+## Review
+
+An independent review read the commands, and found no way for `drain` to spend a receipt that has credit, or to replace a Cash. It ran no devnet.
+`claim_falsely` now returns the Take unfinished, and both of its earlier callers finish it, so they check what they did.

@@ -3,10 +3,11 @@
 
 use std::{num::NonZero, sync::Arc};
 
+use bitcoin::SignedAmount;
 use crew::Crew;
 use quay_state::{Forge, bridge::LotStatus};
 use testkit::world::{By, World, coins};
-use tx_graph::OperatorId;
+use tx_graph::{Claimant, OperatorId};
 use watcher::Mirror;
 
 #[test]
@@ -66,5 +67,47 @@ fn a_roll_that_beats_an_honest_claim_costs_it_neither_credit_nor_stake() {
         assert_eq!(&recovery.transaction.body.output[0].script_pubkey, wallet);
         crew.world.mine(96);
         assert!(crew.world.state.stakes.is_empty());
+    }
+}
+
+/// A bribe keeps the Claim out of blocks until the migration is buried and the receipts are merged.
+#[test]
+fn a_claim_that_a_migration_beat_cant_be_mined_later_to_burn_its_stake() {
+    for veto_operators in [0, 1] {
+        let mut crew = Crew::with_veto(veto_operators, 1);
+        crew.world.join();
+        let (_, migration) = crew.world.signed_migration(3);
+        crew.world.time_ms += 60_000;
+        crew.world.mine(48);
+        let receipt = crew.world.earn(0, coins(110));
+        let (state, me) = (&crew.world.state, OperatorId(0));
+        let lots = state.lots.iter().filter(|(_, lot)| lot.plan().is_none());
+        let stake_outputs = Vec::from_iter(
+            lots.map(|(_, lot)| state.stake_output_outpoint(lot, Claimant::Operator(me)).unwrap()),
+        );
+        let mut claims = (0..60).filter_map(|_| {
+            crew.world.time_ms += 60_000;
+            crew.world.mine(1);
+            crew.work();
+            stake_outputs.iter().find_map(|it| crew.waiting_spender(*it))
+        });
+        let claim = claims.next().unwrap();
+        let bribe = SignedAmount::from_sat(10_000_000);
+        crew.world.keelchain.prioritise(claim.compute_txid(), -bribe).unwrap();
+        crew.world.send(&migration);
+        crew.run(20);
+        assert!(
+            crew.mined_spender(receipt.outpoint).is_some() && crew.world.state.stakes.len() == 1
+        );
+
+        assert_ne!(crew.mined_spender(claim.input[0].previous_output), Some(claim.compute_txid()));
+        crew.world.keelchain.prioritise(claim.compute_txid(), bribe * 2).unwrap();
+        let _may_conflict = crew.world.keelchain.submit(claim.clone());
+        crew.run(20);
+        let spender = crew.world.keelchain.chain().spender(&claim.input[0].previous_output);
+        let wallet = crew.world.cast.context.wallet(me).unwrap().script_pubkey();
+        let paid = &spender.unwrap().transaction.body.output[0].script_pubkey;
+        assert_eq!(paid, wallet, "the Claim was mined with no Release");
+        crew.assert_in_good_standing();
     }
 }

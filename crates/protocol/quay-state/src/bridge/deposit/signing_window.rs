@@ -4,12 +4,14 @@
 //! before its end, and is signed again. Deposits wait instead: a few in Quay's state, and the rest on
 //! Keelchain, where they cost no node anything. See `journal/no-cliff.md`.
 
+use std::collections::BTreeMap;
+
 use params::KeelHeight;
 use tx_graph::SweptDeposit;
 
 use super::pooling::Pool;
 use crate::State;
-use crate::bridge::Step;
+use crate::bridge::{Step, SweepPlanId};
 
 /// While the window is full, Quay reads no more deposits once it has this many Sweeps' worth waiting.
 const QUEUED_SWEEPS: usize = 4;
@@ -18,6 +20,9 @@ const QUEUED_SWEEPS: usize = 4;
 const PROMPT_PLANS: usize = 4;
 /// The longest pause between such a pool's later plans is a deposit's timeout divided by this.
 const PAUSES_PER_TIMEOUT: u32 = 16;
+/// The most failed plans that such a pool's value can excuse: three that it shares with a cheat's
+/// deposit before it is split, and one for each cheating coordinator.
+const EXCUSED_PLANS_MAX: u64 = 6;
 
 impl State {
     fn signing_window(&self) -> usize {
@@ -46,7 +51,13 @@ impl State {
     /// An old address may be under cheats' keys alone, or under a seal that one absent sequencer
     /// denies. Its plans can then use all of their time with nobody to blame, and the oldest deposits
     /// are served first. So such pools share half of the window, and pause twice as long each time.
-    pub(super) fn must_give_way(&self, pool: &Pool) -> bool {
+    ///
+    /// `are_old` remembers, for one block, which plans are of such pools.
+    pub(super) fn must_give_way(
+        &self,
+        pool: &Pool,
+        are_old: &mut BTreeMap<SweepPlanId, bool>,
+    ) -> bool {
         let Some(first) = pool.deposits.first().filter(|_| self.are_all_old(&pool.deposits)) else {
             return false;
         };
@@ -55,13 +66,28 @@ impl State {
         let pause_max = u32::from(self.params().refund_blocks) / PAUSES_PER_TIMEOUT;
         let doublings = earlier.len().checked_sub(PROMPT_PLANS);
         let pause = doublings.map_or(0, |it| 2u32.saturating_pow(it as u32).min(pause_max));
-        let signing = self.signing_plans().filter_map(|id| self.plans.get(&id));
-        let old = signing.filter(|plan| self.are_all_old(&plan.sweep.deposits)).count();
-        self.tip() < last.ordered + pause || old >= (self.signing_window() / 2).max(1)
+        let old = self.signing_plans().filter(|id| {
+            let is_old =
+                || self.plans.get(id).is_some_and(|it| self.are_all_old(&it.sweep.deposits));
+            *are_old.entry(*id).or_insert_with(is_old)
+        });
+        self.tip() < last.ordered + pause
+            || (earlier.len() as u64 > self.excused_plans(pool)
+                && old.count() >= (self.signing_window() / 2).max(1))
+    }
+
+    /// After how many failed plans a pool may still have any place in the window. A stream of least
+    /// deposits can keep the shared half full, so a pool earns one for each half of a full Sweep of
+    /// those that it is worth. Such Sweeps, which never give way, would cost an attacker no more.
+    fn excused_plans(&self, pool: &Pool) -> u64 {
+        let settings = self.settings();
+        let leasts = pool.value.to_sat() / settings.deposit_min.to_sat().max(1);
+        (leasts / u64::from(settings.deposits_per_sweep).div_ceil(2)).min(EXCUSED_PLANS_MAX)
     }
 
     /// Whether none of these deposits is at an address that all the present members guard.
     fn are_all_old(&self, deposits: &[SweptDeposit]) -> bool {
+        tracing::trace!(deposits = deposits.len(), "looking for a present address");
         !deposits.iter().any(|it| self.needs_every_member(it.roster, self.roster_id()))
     }
 

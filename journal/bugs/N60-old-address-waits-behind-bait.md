@@ -1,0 +1,31 @@
+# N60: A stream of least deposits can keep a deposit of under 0.75 coin to an old address waiting until its timeout
+
+Status: open
+Tests: `n60_nor_a_small_deposit_there`, `n60_nor_a_users_coin_at_an_old_address_that_can_be_swept`, `m1_a_stream_of_them_holds_up_no_deposit_to_a_present_address`
+
+It is fixed for larger deposits. The first test shows what remains, and is expected to fail.
+
+## How it showed
+
+In a review of the fix of [M1](M1-old-addresses-hold-the-window.md), a stranger paid 0.001 coin in every block to an address that can't be sealed.
+A user's 50 coins, at an address from just before an operator joined, were minted after 292 blocks instead of 6.
+
+## Cause
+
+The user's deposit shares its first plan with the stranger's, so that plan fails. It must then give way, and the shared half of the window
+goes to the oldest pools first. All of the stranger's earlier ones come before it.
+
+## Fix
+
+A pool's value excuses its first failed plans from that share: one for each 0.25 coin, and six at most. Three are needed before a pool is split by roster.
+It still pauses. A deposit of 1 coin is now minted in 6 blocks, whether the stranger pays 0.001 coin a block or 2.
+
+## Cost
+
+An attacker's coins buy plans at the same rate, which is no cheaper in coins than full Sweeps of least deposits are, but takes fewer outputs.
+With 78 rosters that can't be sealed and the window at its floor, 1.5 coins under each would hold up other deposits for some 12 blocks (derived).
+
+## What remains
+
+A deposit of 0.1 coin still takes 292 blocks. Excusing every pool's first plans would let one pool, split among many rosters, stop all deposits again.
+A pool that failed only because of another roster's deposit could be served first, if Quay knew whose deposit was at fault (not tried).
