@@ -23,3 +23,6 @@ A forger that also replaces the sequencers, and runs a Quay of its own, is found
 One or two more reads of Quay for each address that is asked for.
 
 ## Review
+
+An independent review read what the TypeScript check covers, and found every key and setting that goes into an address there. A file with a forged `fee` or `batch_max` passes it, and the fingerprint shows both.
+A forged `keelchain_url` shows in neither. That node can't change a payee, but can lie about what is mined, so the guides' advice to use one's own stands. No existing test was changed.

@@ -23,3 +23,6 @@ The names and values of the other constants that count blocks were read through 
 An abandoned deposit stays in the state for 576 blocks, not 289.
 
 ## Review
+
+An independent review read the fix, with a reorg that takes the Refund away, and found no row that is kept for good or dropped under a mined Refund.
+A Refund that is sent after Quay has forgotten the deposit leaves it `forgotten` in an indexer's history. The guide for integrators now says so. The tests' helper gained a delay, which is 0 for the older tests, so they are as strict as before.

@@ -23,3 +23,6 @@ The list no longer drops its oldest entries. A payee with an unanswered request 
 One more class of error. A payee that shared the nonce and was not paid must be dismissed too. The list grows by one entry for each payee that is rejected, until the nonce lands.
 
 ## Review
+
+An independent review broke it for payments to one payee that are under way together: see [N66](N66-one-payee-two-payments.md).
+After that fix it ran 4,000 random schedules against a stand-in for Quay, with two wallets on one storage, lost answers, false rejections and kept copies. None paid twice, and 147 did without the fix. Two real browser tabs were not run. No existing test was changed.

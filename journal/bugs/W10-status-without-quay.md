@@ -20,3 +20,5 @@ It uses the announcements on Keelchain too, as `refund` does, and says so if it 
 One more scan of Keelchain while Quay is down.
 
 ## Review
+
+An independent review read `status` and `refund` side by side. They now look at the same addresses. No existing test was changed.

@@ -20,3 +20,6 @@ The address now outlasts only an outage of Quay. It is asked for again when a de
 A read of Quay at each of those steps. There is no address while a node lies.
 
 ## Review
+
+An independent review read the fix, and ran nothing new. The page no longer shows a withdrawn address. It is not asked for again when a signed PSBT comes back, or after the command line's prompt.
+Also, a deposit that failed is tied to its address, so a second try after the address has changed is not stopped, and both can reach the user's own account. No existing test was changed.

@@ -26,3 +26,5 @@ They are unrelated slips.
 A script that changes speed for a fee needs `--yes`.
 
 ## Review
+
+An independent review read the seven changes and broke none. No existing test was changed.

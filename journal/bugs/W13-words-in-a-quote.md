@@ -20,3 +20,5 @@ That of [W2](W2-quoted-amount.md). The function that writes a count also no long
 None.
 
 ## Review
+
+An independent review looked for other words of a node's on the wallet's page. It found only a rejection's reason, which is cut short and marked as the node's. A crossing's `reason` is not shown. No existing test was changed.

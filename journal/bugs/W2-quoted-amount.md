@@ -22,3 +22,6 @@ An indexer's history had the same gap. The fields that it sends are checked for 
 A field that is added to a quote must be added to `answers.ts` too. A history item that lacks a field is not caught, and the web app's overview of the bridge is bounded in size but not checked for type. Neither is proven, or leads to a signature.
 
 ## Review
+
+An independent review read the checks of quotes, limits and histories against the types that the nodes send. It found no honest answer that they refuse, and no way from a quote to an amount or a payee.
+A stranger's indexer can still list one transfer under two cursors, so each `request` must be credited once, as [the guide](../../docs/guides/history.md) says. A withdrawal's `request_fee` in a history is not checked for type. No existing test was changed.

@@ -20,3 +20,5 @@ Every body goes through `textOf` in `answers.ts`, which counts it as it is unpac
 A stream of events is opened again after each 4 MiB. A scan of Keelchain that finds over about 400,000 outputs fails.
 
 ## Review
+
+An independent review found no reader that skips the limit. An answer within it could still cost many seconds of CPU: see [N67](N67-padded-proof.md). The memory that 39 full answers take at once was not measured. No existing test was changed.

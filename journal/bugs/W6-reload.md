@@ -21,3 +21,6 @@ The page lists each unanswered request straight from storage, and then says whet
 One more press before paying that payee again.
 
 ## Review
+
+An independent review got the same silence by going to another of the app's pages: see [N64](N64-another-page.md). Switching between the wallet's own tabs is safe, as they stay mounted.
+By reading, a second browser tab can't pay that payee meanwhile, but may be the only one to show that a request was turned down. No existing test was changed.

@@ -20,3 +20,5 @@ The client accepts either limit. Before the shorter and after the longer, the st
 For ten blocks `signing` or `expiring` is a node's word. Neither is final.
 
 ## Review
+
+An independent review compared each branch of `checkDeposit` with the node's, by reading, and found no other state on which they differ. No existing test was changed.

@@ -20,3 +20,5 @@ Quay pays any 32 bytes as taproot, and the library that wrote the address checks
 None.
 
 ## Review
+
+An independent review read the fix and found no other script that Quay pays and the client can't write. It left the command line as it is: the payee chose that address, and the tests make their withdrawal with it. No existing test was changed.

@@ -20,3 +20,6 @@ A save and the lock resolve the path first. Every draft has the one name `FILE.d
 `new` and `restore` leave an empty `FILE.lock`, as other commands did. A copy or a hard link that the user made is as it was, which `encrypt` says.
 
 ## Review
+
+An independent review read every path that saves the file, including those that let go of the lock while `encrypt` runs. Each reads the file again before it saves, so none writes the clear words back.
+Hidden drafts that were left before this fix are not removed. No existing test was changed.

@@ -21,6 +21,9 @@ import { memoryStorage, type Storage } from "./storage.ts";
 import type * as api from "./types.ts";
 import { checkNetworkFile, checkStorage } from "./versions.ts";
 
+/** A full page, and the crossing after it. Each may need an earlier header, which is dear to check. */
+const LEAVES_MAX = 101;
+
 export interface Options {
   /** Whether to call a replaced sequencer's successor at the URL that it announced. By default it does. */
   followsSeats?: boolean;
@@ -151,12 +154,15 @@ export class Reader {
       proof: true,
     });
     if (answer === null) return null;
+    const [leaves, reads] = [answer.proof.archived, answer.proof.earlier ?? []];
+    const isPadded = [leaves, reads].some((it) => !Array.isArray(it) || it.length > LEAVES_MAX);
+    demand(!isPadded, "the proof has more than a page needs");
     const proven = await this.quay.check(node, floor, answer.proof.keys, answer.proof);
     const earlier = [];
-    for (const read of answer.proof.earlier ?? []) {
+    for (const read of reads) {
       earlier.push(await this.quay.check(node, 0, [rows.archive.key], read));
     }
-    proven.addArchived(answer.proof.archived, earlier);
+    proven.addArchived(leaves, earlier);
     return { answer, proven };
   }
 

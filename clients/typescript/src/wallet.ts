@@ -68,6 +68,7 @@ export class Wallet {
   /** Deriving one takes a while, and anyone can post announcements. */
   readonly #outputs = new WeakMap<RosterAnnouncement, DepositOutput>();
   #nextNonce = firstNonce();
+  #isAbandoned = false;
 
   constructor(
     private readonly bridge: Reader,
@@ -307,7 +308,15 @@ export class Wallet {
 
   /** Forgets a request, now that whoever asked for it knows its outcome. */
   dismiss(request: SignedRequest): void {
-    this.#pending.set(this.#pendingBut(request));
+    if (!this.#isAbandoned) this.#pending.set(this.#pendingBut(request));
+  }
+
+  /**
+   * Call this when nobody will read the results of the calls that are under way. Their requests stay
+   * in storage however they end, so the next wallet for these keys finds them `unanswered`.
+   */
+  abandon(): void {
+    this.#isAbandoned = true;
   }
 
   #pendingBut({ signature }: SignedRequest): SignedRequest[] {
@@ -323,7 +332,7 @@ export class Wallet {
     // Other calls change things while this one waits, so each wait is followed by a new look.
     for (let unspent: number | undefined; ;) {
       if (this.unanswered.some((it) => payeeOf(it.action) === payee)) throw new UnansweredError();
-      const earlier = this.#rejections.toReplace(payee, this.pending);
+      const earlier = this.#rejections.toReplace(action, this.pending);
       if (earlier?.isSpent) throw new MayHaveLandedError(() => this.#rejections.dismiss(earlier));
       if (!earlier || earlier.nonce === unspent)
         return this.submit(this.sign(action, earlier?.nonce));

@@ -1,7 +1,7 @@
 //! The books on the command line, and taking profit.
 
 use ::books::{Item, Statement};
-use bitcoin::{Address, Amount};
+use bitcoin::{Address, Amount, TxOut};
 use harness::bridge::{Blueprint, LENDER, OPERATOR, Wallets};
 use harness::cluster::NodeId;
 use quay_state::{bridge::BridgeAction, keys};
@@ -136,4 +136,85 @@ async fn taking_profit_pays_once_if_it_is_interrupted_and_run_again() {
     assert_eq!(client.withdrawals_of(&account, 9).await.unwrap().len(), 1);
     let arriving = client.arriving(script).await.unwrap();
     assert_eq!(arriving.iter().filter(|it| it.1 == Amount::from_int_btc(7)).count(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn profit_is_sent_anew_only_once_a_rival_spend_of_its_coins_is_buried() {
+    let site = Site::found(Blueprint::new(4, 2, 0, 500)).await;
+    let (bridge, operator) = (&site.bridge, first(OPERATOR));
+    let (keelchain, controls) = (&bridge.keelchain, &bridge.controls);
+    bridge.start_nodes().await.unwrap();
+    let client = wallet::Bridge::new(bridge.public.clone()).unwrap();
+    let key_file = bridge.cluster.folder_of(operator).join(harness::cluster::KEY_FILE);
+    let keypair = cosigner::keypair(&node_runtime::Secret::unlock(&key_file, true).unwrap());
+    let own = KeyOutput::wallet(keypair.x_only_public_key().0);
+    let script = KeyOutput::wallet(Wallets::refund_key(0).x_only_public_key().0);
+    let script = script.script_pubkey().to_owned();
+    let line = format!("send 7 {}", Address::from_script(&script, keel_client::NETWORK).unwrap());
+    // The node would race the command for the coins that it sets aside.
+    bridge.cluster.kill(&[operator]);
+    let float = TxOut { value: Amount::from_int_btc(8), script_pubkey: own.script_pubkey().into() };
+    controls.fund(&vec![float; 8]).await.unwrap();
+    let send = async || run(&mut command(&site, operator, &line)).await;
+    let mine_instead = async |depth, transaction| {
+        let conflicts = vec![transaction];
+        controls.reorg(&keel_client::Reorg { depth, conflicts, ..<_>::default() }).await.unwrap();
+    };
+    // As the node does when fees rise, though into pieces that the next payment won't choose.
+    let interrupt_and_take_back = async || {
+        interrupt(command(&site, operator, &line)).await;
+        let sent = client.arriving(script.clone()).await.unwrap()[0].0.txid;
+        let sent = keelchain.transaction(sent).await.unwrap().unwrap().transaction;
+        let outpoint = sent.input[0].previous_output;
+        let parent = keelchain.transaction(outpoint.txid).await.unwrap().unwrap().transaction;
+        let coin = tx_graph::Coin { outpoint, value: parent.output[outpoint.vout as usize].value };
+        let fee_rate = keelchain.fee_rate().await.unwrap();
+        let half = TxOut { value: coin.value / 2, script_pubkey: own.script_pubkey().into() };
+        let back = tx_graph::Payment { funding: vec![coin], outputs: vec![half], fee_rate };
+        controls.mine(1).await.unwrap();
+        mine_instead(1, back.draft(&own).unwrap().sign(&keypair).unwrap().finish().unwrap()).await;
+        sent
+    };
+    let payments = async || {
+        controls.mine(1).await.unwrap();
+        keelchain.scan(std::slice::from_ref(&script)).await.unwrap().unspents.len()
+    };
+
+    let earlier = interrupt_and_take_back().await;
+    let (_, text) = send().await;
+    mine_instead(2, earlier).await;
+    assert_eq!(payments().await, 1, "it was paid twice");
+    assert!(text.contains("spends the same coins"), "{text}");
+    let (is_sent, text) = send().await;
+    assert!(is_sent && text.contains("An earlier run sent"), "{text}");
+
+    interrupt_and_take_back().await;
+    controls.mine(4).await.unwrap();
+    let (is_sent, text) = send().await;
+    assert!(is_sent, "{text}");
+    assert_eq!(payments().await, 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_interrupted_withdrawal_of_profit_is_reported_though_fees_have_changed() {
+    let site = Site::found(Blueprint { lenders: 1, ..Blueprint::new(4, 2, 0, 500) }).await;
+    let (bridge, [operator, lender]) = (&site.bridge, [OPERATOR, LENDER].map(first));
+    bridge.start_nodes().await.unwrap();
+    let client = wallet::Bridge::new(bridge.public.clone()).unwrap();
+    let key_file = bridge.cluster.folder_of(operator).join(harness::cluster::KEY_FILE);
+    let account =
+        operator::account_key(&node_runtime::Secret::unlock(&key_file, true).unwrap()).id();
+    let payee = quay_state::AccountAddress::new(account, true);
+    assert!(run(&mut command(&site, lender, &format!("send 3 {payee}"))).await.0);
+
+    let before = client.seen_by_quay().await.unwrap().fee_rate;
+    interrupt(command(&site, operator, "withdraw 1")).await;
+    bridge.controls.set_strangers(2.0, 5.0).await.unwrap();
+    let mine_and_read = async || {
+        bridge.controls.mine(1).await.unwrap();
+        client.seen_by_quay().await.unwrap().fee_rate
+    };
+    until(mine_and_read, |rate| *rate != before).await;
+    let (is_sent, text) = run(&mut command(&site, operator, "withdraw 1")).await;
+    assert!(is_sent && text.contains("Withdrawal 0 pays"), "{text}");
 }

@@ -21,6 +21,7 @@ export interface Archived {
 export function holds({ leaves, peaks }: Peaks, { index, entry, path }: Archived): boolean {
   if (!Number.isSafeInteger(index) || index < 0 || index >= leaves) return false;
   const height = (BigInt(index) ^ BigInt(leaves)).toString(2).length - 1;
+  if (path.length !== height) return false;
   const larger = (BigInt(leaves) >> BigInt(height + 1)).toString(2).replaceAll("0", "").length;
   let node = digest("archive/leaf", blob(hex.decode(entry.key)), blob(hex.decode(entry.value)));
   for (const [level, sibling] of path.entries()) {
@@ -28,5 +29,5 @@ export function holds({ leaves, peaks }: Peaks, { index, entry, path }: Archived
     const isRight = (BigInt(index) >> BigInt(level)) & 1n;
     node = digest("archive/node", ...(isRight ? pair.reverse() : pair));
   }
-  return path.length === height && hex.encode(node) === peaks[larger];
+  return hex.encode(node) === peaks[larger];
 }

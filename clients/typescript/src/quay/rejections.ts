@@ -3,13 +3,20 @@
 
 import { Kept, type Storage } from "../storage.ts";
 import type { Hex } from "../types.ts";
-import { payeeOf, type SignedRequest } from "./requests.ts";
+import { type Action, payeeOf, type SignedRequest } from "./requests.ts";
 
-/** A signed payment that could still land, or that may have. Several payees may share a nonce. */
+/** A signed payment that could still land, or that may have. Several may share a nonce. */
 interface Rejection {
   nonce: number;
   payee: Hex;
+  terms: string;
   isSpent?: true;
+}
+
+/** What tells one payment to a payee from another. Fees may differ from one try to the next. */
+function termsOf(action: Action): string {
+  if ("transfer" in action) return `${action.transfer.amount} ${action.transfer.memo ?? ""}`;
+  return "withdraw" in action.bridge ? `${action.bridge.withdraw.amount}` : "";
 }
 
 /** Each is kept until its nonce has a proven outcome, or until it is dismissed by name. */
@@ -21,8 +28,11 @@ export class Rejections {
   }
 
   note({ nonce, action }: SignedRequest): void {
-    const payee = payeeOf(action);
-    if (payee !== null) this.#kept.set([...this.#without(nonce, payee), { nonce, payee }]);
+    const [payee, terms, kept] = [payeeOf(action), termsOf(action), this.#kept.get()];
+    const isKept = kept.some(
+      (it) => it.nonce === nonce && it.payee === payee && it.terms === terms,
+    );
+    if (payee !== null && !isKept) this.#kept.set([...kept, { nonce, payee, terms }]);
   }
 
   /** A request with this nonce has a proven outcome, so no other with it can have landed. */
@@ -31,7 +41,7 @@ export class Rejections {
   }
 
   dismiss({ nonce, payee }: Rejection): void {
-    this.#kept.set(this.#without(nonce, payee));
+    this.#kept.set(this.#kept.get().filter((it) => it.nonce !== nonce || it.payee !== payee));
   }
 
   /** From now on it stands in the way of payments to its own payees, and of no others. */
@@ -42,21 +52,20 @@ export class Rejections {
   }
 
   /**
-   * The one whose nonce a payment takes over: one to the same payee, or else the oldest that may be
-   * unspent. A payment among the `pending` may have taken it already.
+   * The one whose nonce a payment takes over: an equal one, or else one to the same payee, or else
+   * the oldest that may be unspent. A payment among the `pending` may have taken it already.
    */
-  toReplace(payee: Hex, pending: SignedRequest[]): Rejection | undefined {
-    const kept = this.#kept.get();
+  toReplace(action: Action, pending: SignedRequest[]): Rejection | undefined {
+    const [payee, terms, kept] = [payeeOf(action), termsOf(action), this.#kept.get()];
     const takers = (it: Rejection) => pending.filter(({ nonce }) => nonce === it.nonce);
     const same = kept.filter((it) => it.payee === payee);
+    const isToPayee = (it: SignedRequest) => payeeOf(it.action) === payee;
+    const isEqual = (it: SignedRequest) => isToPayee(it) && termsOf(it.action) === terms;
     return (
       same.find((it) => it.isSpent) ??
-      same.find((it) => takers(it).every(({ action }) => payeeOf(action) !== payee)) ??
+      same.find((it) => it.terms === terms && !takers(it).some(isEqual)) ??
+      same.find((it) => !takers(it).some(isToPayee)) ??
       kept.find((it) => !it.isSpent && takers(it).length === 0)
     );
-  }
-
-  #without(nonce: number, payee: Hex) {
-    return this.#kept.get().filter((it) => it.nonce !== nonce || it.payee !== payee);
   }
 }

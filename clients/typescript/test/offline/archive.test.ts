@@ -46,6 +46,23 @@ test("a crossing from before an indexer's gap is proven under an earlier header"
   await assert.rejects(ask(), ProofError);
 });
 
+test("true proofs that no page needs are not checked, since that could take long", async (context) => {
+  const padded = (pad: (proof: any) => void) => {
+    const told = structuredClone(vectors.archive.before_a_gap);
+    pad(told.proof);
+    return saying(context, told).then((url) => through(url).withdrawal(0));
+  };
+  const headers = padded(({ earlier, earlier: [read] }) => {
+    for (let nth = 1; nth <= 200; nth++) {
+      const header = { ...read.head.header, height: 1_000 + 2 * nth };
+      earlier.push({ ...read, head: byTheFounders(parameters.network.id, header) });
+    }
+  });
+  await assert.rejects(headers, /more than a page needs/);
+  const leaves = padded(({ archived }) => archived.push(...Array(200).fill(archived[0])));
+  await assert.rejects(leaves, /more than a page needs/);
+});
+
 const leaf = (json: any) => json.proof.archived[0];
 const lies: [string, (json: any) => unknown][] = [
   ["another row", (json) => (leaf(json).entry.value += "00")],

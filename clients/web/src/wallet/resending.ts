@@ -7,7 +7,7 @@ import {
   type SignedRequest,
   type Wallet,
 } from "@ferrybridge/client";
-import { useState } from "preact/hooks";
+import { useLayoutEffect, useState } from "preact/hooks";
 import { useSite } from "../site.ts";
 import { useLive } from "../ui/hooks.ts";
 
@@ -28,6 +28,8 @@ export function useResending(wallet: Wallet): Resending {
   const { bridge, pollMs } = useSite();
   const [ended] = useState(() => new Map<string, Ending>());
   const [, setDismissed] = useState<Ending>();
+  // Locking the wallet, or going to another page, takes away the form that would show an outcome.
+  useLayoutEffect(() => () => wallet.abandon(), [wallet]);
   // A second try with the same terms is the very same request, whose ending is then open again.
   for (const { signature } of wallet.pending) {
     if (ended.get(signature)?.outcome !== "made") ended.delete(signature);

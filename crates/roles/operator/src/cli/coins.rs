@@ -28,17 +28,21 @@ impl OperatorClient {
         let own = KeyOutput::wallet(self.key());
         let script = address.map_or_else(|| Ok(own.script_pubkey().into()), script_of)?;
         let fee_rate = self.row(&keys::keelchain(&())).await?.fee_rate;
-        let fee_max = self.settings.quote(fee_rate, Traffic::default(), &script, amount);
-        let fee_max = fee_max.map_err(|refusal| anyhow::anyhow!("the withdrawal {refusal}"))?;
+        let cap = self.settings.quote(fee_rate, Traffic::default(), &script, amount);
+        let cap = cap.map_err(|refusal| anyhow::anyhow!("the withdrawal {refusal}"))?;
         let unreported =
             Unreported::of(&self.config.data_dir, &format!("withdraw {amount} {script}"));
         let (network, action) =
-            (self.quay.network(), BridgeAction::Withdraw { script, amount, fee_max });
+            (self.quay.network(), BridgeAction::Withdraw { script, amount, fee_max: cap });
         let fresh = self.signer.sign(network.fee, action.into());
-        // The cap may differ from an earlier run's. Under one nonce, only one of the two can land.
-        let nonce = unreported.read_or_keep(fresh.nonce)?;
-        let sent = self.quay.submit(self.account.sign(network.id, nonce, fresh.fee, fresh.action));
-        let id = match sent.await.with_context(|| unreported.advice())?.value {
+        let (first, mut fee_max) = unreported.read_or_keep((fresh.clone(), cap))?;
+        let mut sent = self.quay.submit(first.clone()).await;
+        if matches!(sent, Err(quay_client::Error::Rejected(_))) && fee_max != cap {
+            // An earlier run's cap may be too low by now. Under one nonce, only one of the two can land.
+            let second = self.account.sign(network.id, first.nonce, fresh.fee, fresh.action);
+            (sent, fee_max) = (self.quay.submit(second).await, cap);
+        }
+        let id = match sent.with_context(|| unreported.advice())?.value {
             Outcome::Accepted { number } => number.context("Quay gave no number")?,
             Outcome::Refused(refusal) => {
                 unreported.forget()?;

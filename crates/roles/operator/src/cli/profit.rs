@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use bitcoin::{Address, Amount, Transaction, TxOut, address::NetworkUnchecked};
 use books::Statement;
 use node_runtime::Unreported;
@@ -77,22 +77,28 @@ impl OperatorClient {
         bail!("the node used each choice of coins first, and nothing was sent; try again")
     }
 
-    /// Sends a payment that an earlier run signed, unless Keelchain has it. Returns false if a block
-    /// has spent its coins otherwise, so that it can't be mined.
+    /// Sends a payment that an earlier run signed, unless Keelchain has it. Returns false if
+    /// another spend of its coins is buried, so that not even a reorg can mine it.
     async fn finish_sending(&self, id: OperatorId, payment: &Transaction) -> anyhow::Result<bool> {
         let keelchain = keel_client::Client::new(&self.config.keelchain);
         let outpoints = Vec::from_iter(payment.input.iter().map(|it| it.previous_output));
-        match keelchain.spenders(&outpoints).await?.into_iter().flatten().next() {
-            Some(spender) if spender.txid == payment.compute_txid() => return Ok(true),
-            Some(spender) if spender.block.is_some() => return Ok(false),
-            Some(spender) => bail!("{} spends the same coins, so wait a block", spender.txid),
-            None => {}
+        if let Some(spender) = keelchain.spenders(&outpoints).await?.into_iter().flatten().next() {
+            let (txid, burial_blocks) = (spender.txid, self.settings.params.burial_blocks.into());
+            if txid == payment.compute_txid() {
+                return Ok(true);
+            }
+            let depth = keelchain.transaction(txid).await?.map_or(0, |it| it.confirmations);
+            ensure!(
+                depth >= burial_blocks,
+                "{txid} spends the same coins, so wait until that is {burial_blocks} deep"
+            );
+            return Ok(false);
         }
         let aside = self.quay.read(&keys::coins_aside(&id)).await?.value.unwrap_or_default();
         let coins = outpoints.iter().map(|&outpoint| Coin { outpoint, value: Amount::ZERO });
         let is_idle = self.idle(id, coins.collect()).await?.len() == outpoints.len();
         let is_aside = outpoints.iter().all(|it| aside.contains(it));
-        anyhow::ensure!(is_aside && is_idle, "an earlier run's coins are no longer set aside");
+        ensure!(is_aside && is_idle, "an earlier run's coins are no longer set aside");
         keelchain.send(payment).await?;
         Ok(true)
     }

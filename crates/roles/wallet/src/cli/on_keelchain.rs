@@ -2,7 +2,7 @@
 
 use anyhow::{Context, bail};
 use bitcoin::{Script, Transaction, TxOut, Txid};
-use keel_client::Refusal;
+use keel_client::{Located, Refusal};
 use serde_json::json;
 use tx_graph::Draft;
 
@@ -91,23 +91,25 @@ impl Session {
         }
         let coins = Vec::from_iter(versions[0].input.iter().map(|input| input.previous_output));
         let spenders = Vec::from_iter(keelchain.spenders(&coins).await?.into_iter().flatten());
+        let burial_blocks = u32::from(self.bridge.settings().params.burial_blocks);
         let mut held = None;
         for spender in spenders {
-            let pays = |it: keel_client::Located| {
-                it.transaction.output.first() == versions[0].output.first()
-            };
+            let found = keelchain.transaction(spender.txid).await?;
+            let pays = |it: &Located| it.transaction.output.first() == versions[0].output.first();
             let is_own = versions.iter().any(|it| it.compute_txid() == spender.txid)
-                || keelchain.transaction(spender.txid).await?.is_some_and(pays);
+                || found.as_ref().is_some_and(pays);
             match (is_own, spender.block) {
                 (true, Some(_)) => return Ok(spender.txid),
                 (true, None) => held = Some(spender.txid),
-                (false, Some(_)) => {
+                (false, _) if found.is_some_and(|it| it.confirmations >= burial_blocks) => {
                     self.finish()?;
                     bail!("nothing was paid: {} has spent the same coins", spender.txid)
                 }
-                (false, None) => {
-                    bail!("{} spends the same coins; run this again after a block", spender.txid)
-                }
+                // Until then a reorg could mine this payment in its place.
+                (false, _) => bail!(
+                    "{} spends the same coins; run this again once that is {burial_blocks} deep",
+                    spender.txid
+                ),
             }
         }
         let last = versions.last().context("a payment has a version")?;

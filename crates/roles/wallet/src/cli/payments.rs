@@ -113,13 +113,9 @@ impl Session {
     /// Forgets the equal payments that `--again` tells this command to pass over.
     fn drop_passed_over(&mut self) {
         let (payment, asked) = (self.payment.clone(), self.asked);
-        let is_equal = |it: &Record| match &payment {
-            Some(payment) if asked.is_all && it.asked.is_all => {
-                payment.with(it.payment.amount()) == it.payment
-            }
-            payment => payment.as_ref() == Some(&it.payment),
-        };
-        self.memory().unreported.retain(|it| !(is_equal(it) && asked.passes_over(it.asked)));
+        let is_passed_over =
+            |it: &Record| it.is_for(payment.as_ref(), asked) && asked.passes_over(it.asked);
+        self.memory().unreported.retain(|it| !is_passed_over(it));
     }
 
     /// Forgets this command's payment. Call it once the user has been told the result.
@@ -203,7 +199,7 @@ impl Session {
         self.save()?;
         let payment = self.payment.clone();
         let mut records = self.memory().unreported.iter();
-        let is_in_doubt = records.any(|it| Some(&it.payment) == payment.as_ref());
+        let is_in_doubt = records.any(|it| it.is_for(payment.as_ref(), asked));
         ensure!(
             self.asked.again > 0 && !is_in_doubt,
             "nothing was sent, because the request that was last reported as rejected has landed \

@@ -15,6 +15,16 @@ pub(super) struct Record {
     pub(super) asked: Asked,
 }
 
+impl Record {
+    /// Whether a command that `asked` for `payment` means this one. `all` may come to any amount.
+    pub(super) fn is_for(&self, payment: Option<&Payment>, asked: Asked) -> bool {
+        payment.is_some_and(|payment| match asked.is_all && self.asked.is_all {
+            true => payment.with(self.payment.amount()) == self.payment,
+            false => *payment == self.payment,
+        })
+    }
+}
+
 /// How a command asked for its payment, so that the same command knows it for its own.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(super) struct Asked {

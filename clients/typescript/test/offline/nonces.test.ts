@@ -1,0 +1,63 @@
+// Payments to one payee that are under way together, on a Quay whose nodes keep what they reject.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Bridge, Keys, newMnemonic, RejectedError, type SignedRequest } from "../../src/index.ts";
+import { vectors } from "../vectors.ts";
+
+/** It rejects a transfer of more than `most`. `landAll` then lands whichever of those it still can. */
+function keeper() {
+  const bridge = new Bridge({ ...vectors.parameters, quay_urls: [], keelchain_url: "" });
+  const [landed, kept] = [new Map<number, string>(), [] as SignedRequest[]];
+  const termsOf = ({ action }: SignedRequest) =>
+    "transfer" in action ? action.transfer : assert.fail();
+  const land = (request: SignedRequest) => {
+    const { amount, memo } = termsOf(request);
+    if (!landed.has(request.nonce)) landed.set(request.nonce, `${amount}${memo}`);
+  };
+  const quay = { most: 0, landAll: () => (kept.forEach(land), [...landed.values()].sort()) };
+  bridge.quay.isSpent = async (_, nonce) => landed.has(nonce);
+  bridge.quay.submit = async (request) => {
+    await new Promise(setImmediate);
+    if (termsOf(request).amount > quay.most || landed.has(request.nonce)) {
+      kept.push(request);
+      throw new RejectedError("no");
+    }
+    land(request);
+    return { id: "", height: 1, number: null };
+  };
+  const wallet = bridge.wallet(Keys.fromMnemonic(newMnemonic()));
+  const send = (amount: number, memo = "") =>
+    wallet.send(wallet.account, amount, memo).then(Boolean, () => false);
+  return { quay, send };
+}
+
+test("of two rejected payments to one payee, each is tried again under its own nonce", async () => {
+  const byAmount = keeper();
+  await Promise.all([byAmount.send(5), byAmount.send(7)]);
+  byAmount.quay.most = 7;
+  assert.ok(await byAmount.send(7));
+  assert.deepEqual(byAmount.quay.landAll(), ["5", "7"]);
+
+  const byMemo = keeper();
+  await Promise.all([byMemo.send(5, "a"), byMemo.send(5, "b")]);
+  byMemo.quay.most = 5;
+  assert.ok(await byMemo.send(5, "b"));
+  assert.deepEqual(byMemo.quay.landAll(), ["5a", "5b"]);
+});
+
+test("a second try keeps its nonce though another payment to that payee has taken it too", async () => {
+  const { quay, send } = keeper();
+  await send(5);
+  quay.most = 5;
+  assert.deepEqual(await Promise.all([send(7), send(5)]), [false, true]);
+  assert.deepEqual(quay.landAll(), ["5"]);
+});
+
+test("a payment whose amount was mended still takes the rejected one's nonce", async () => {
+  const { quay, send } = keeper();
+  await send(7);
+  quay.most = 5;
+  assert.ok(await send(5));
+  assert.deepEqual(quay.landAll(), ["5"]);
+});
