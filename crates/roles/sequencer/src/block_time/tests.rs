@@ -117,3 +117,21 @@ fn leaders_that_date_as_late_as_a_quorum_allows_cannot_push_the_clocks_ahead() {
     assert_eq!(quay.run(720, late), 0);
     assert!(quay.ahead_ms() <= 3_100);
 }
+
+#[test]
+#[should_panic(expected = "a step after a fast start raises no alarm")] // Known issue N33.
+fn a_step_raises_the_alarm_on_a_sequencer_that_was_started_with_a_fast_clock_too() {
+    let alarms_after_a_step = |start_error_ms| {
+        let mut wall_errors_ms = [0; 12];
+        wall_errors_ms[0] = start_error_ms;
+        let mut quay = Quay::start(wall_errors_ms);
+        quay.run(10, honestly);
+        quay.wall_errors_ms[0] = 0;
+        quay.run(10, honestly);
+        quay.wall_errors_ms[0] = 5_000;
+        quay.run(720, honestly);
+        quay.alarms()
+    };
+    assert_eq!(alarms_after_a_step(0), 1);
+    assert_eq!(alarms_after_a_step(HOUR_MS), 1, "a step after a fast start raises no alarm");
+}

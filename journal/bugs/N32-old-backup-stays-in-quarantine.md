@@ -1,0 +1,22 @@
+# N32: An operator that is restored from an old backup stays in quarantine if the others have lost their disks since
+
+Status: open
+Tests: none yet
+
+## How it showed
+
+In seed 103 of [the check of the promises](../runs/promise-check-2027-01.md), on three of five operators, with the veto off. Each came back from a backup after the sequencers had dropped the blocks since.
+The other operators were healthy, but had all started from empty disks after that backup was made. It raised `quay_untrusted` for up to seven minutes, through restarts, and stopped only when a later fault emptied its own disk.
+
+So an old `data_dir` is worse than none, though [the guide](../../docs/guides/running-a-node.md#backups) says that it does no harm. The operator is not repaid until its owner consents. No coin was lost.
+
+## Cause
+
+It is a cost of [H10](H10-restart-launders.md)'s fix. An operator asks for a vouch from its last landmark, and `Vouching::vouch` answers only if it has that landmark itself.
+An empty disk or an owner's consent drops an operator's landmarks, and each is dropped after four weeks. So a backup of that age should do the same with no other fault, which was not run.
+
+## Fix
+
+None yet. Taking a vouch from an operator that lacks the landmark would let captors spread a forged state through one that has just started: see [K45](K45-empty-disk-trusts.md).
+
+## Review
