@@ -26,7 +26,7 @@ The case that first showed it was repeated on real processes, and nothing was lo
 
 ## Cost
 
-A sequencer that starts follows at once, but votes one call later. That is 5 s later if a member hangs, or if no operator answers. There is a new binary call, `/v1/binary/newest`.
+A sequencer that starts follows at once, but votes and is ready one call later. That is 5 s later if a member hangs, or if no operator answers. There is a new binary call, `/v1/binary/newest`.
 
 A block is still dropped if more disks are lost than [the committee allows](../../docs/operating/sequencer.md#lost-disks) and no member that holds it answers. The sequencers can't tell that from a power cut with the operators away,
 after which they must go on. They don't know where relays and lenders are, so those aren't asked.
@@ -36,7 +36,7 @@ after which they must go on. They don't know where relays and lenders are, so th
 An independent review noted that most simulated tests run with no witnesses, and ran them all once with an operator that shows the newest confirmed block. Only two changed their outcome, and both rest on a node being told nothing.
 It then made 72 random runs of 4 and 7 sequencers, each with five power cuts, one-way cuts, empty disks and a bare quorum, and an operator that answered after 0, 0.7 or 5 s. There was no fork, halt or lost block, and no sequencer was ready too soon.
 
-By reading:
+It did make sequencers ready on an old state while they were still asking: [N51](N51-ready-before-the-witnesses.md), now fixed. By reading:
 
 - With more lost disks than the committee allows, one empty or lying operator's answer ends the wait for operators that refuse connections, such as those that are still starting.
-- An operator that hangs keeps a restarted sequencer from voting for 5 s, or for up to three rounds of that if it lacks blocks. Its `/health` may be 200 meanwhile.
+- An operator that hangs keeps a restarted sequencer from voting for 5 s, or for up to three rounds of that if it lacks blocks.

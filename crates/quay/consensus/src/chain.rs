@@ -25,8 +25,8 @@ pub struct Status {
     pub leader: Option<Seat>,
     /// Whose turn comes after that leader's.
     pub next_leader: Option<Seat>,
-    /// The view that peers proved the network had reached when this node entered the epoch, once
-    /// enough of them have answered.
+    /// The view that peers and witnesses proved the network had reached when this node entered the
+    /// epoch, once they have answered.
     pub frontier: Option<u64>,
     /// Whether a witness has proved a block that no peer has supplied for a long time.
     pub lacks_history: bool,

@@ -140,7 +140,6 @@ impl Voter {
 
         let frontier = proven.view();
         tracing::info!(epoch = self.member.committee.epoch(), %frontier, "peers have answered");
-        self.status.send_modify(|status| status.frontier = Some(frontier.get()));
         Some((proven, serving))
     }
 
@@ -158,7 +157,7 @@ impl Voter {
             committee,
             witnesses,
             engine,
-            status,
+            status: status.clone(),
         });
         let guard = Guard::default();
         let loosened = guard.clone();
@@ -166,6 +165,8 @@ impl Voter {
             if let Some(inquiry) = inquiry {
                 inquiry.run(&mut context, &mut proven).await;
             }
+            // Only now can a block beyond the frontier show that this node has caught up.
+            status.send_modify(|status| status.frontier = Some(proven.view().get()));
             loosened.set(Doubt::new(proven.view(), timing.views_a_turn()));
             let is_level = logged.is_level_with(&proven);
             tracing::info!(frontier = %proven.view(), is_level, "voting");

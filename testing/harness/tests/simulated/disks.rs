@@ -1,7 +1,9 @@
 //! Machines that come back with an old disk or an empty one.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use commonware_runtime::{Clock, Supervisor};
 use consensus::Finality;
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -92,6 +94,32 @@ fn sequencers_that_all_come_back_from_backups_drop_no_block_that_an_operator_hol
         quay.restart(old).await;
         hold_back(&quay).await;
         // One disk with the blocks is enough.
+        quay.kill([0]).await;
+        quay.restart([current.remove(0)]).await;
+        go_on(&quay).await;
+    });
+}
+
+/// The newest backup starts last, and its blocks are beyond the others' frontier.
+#[test]
+fn backups_of_mixed_ages_are_not_ready_while_a_member_is_slow_to_answer() {
+    simulate(4, SHORT_TURN_MS, async |mut quay| {
+        quay.launch().await;
+        let mut old = Vec::new();
+        for machine in 0..4 {
+            old.extend(age_disk(&mut quay, machine).await);
+        }
+        let (shown, clock) = (witness(&mut quay, 0).await, quay.context.child("operator"));
+        quay.witnesses = Some(Arc::new(move || {
+            let shown = shown.lock().clone();
+            clock.sleep(Duration::from_secs(4)).map(|()| shown).boxed()
+        }));
+        let mut current = quay.kill(0..4).await;
+        let newest = old.pop();
+        quay.restart(old).await;
+        quay.pass_ms(500).await;
+        quay.restart(newest).await;
+        hold_back(&quay).await;
         quay.kill([0]).await;
         quay.restart([current.remove(0)]).await;
         go_on(&quay).await;

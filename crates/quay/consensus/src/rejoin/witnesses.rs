@@ -73,11 +73,6 @@ impl Inquiry {
             && certificate.verify(random, &Scheme::verifier(&self.committee), &Sequential)
         {
             proven.learn(certificate.clone());
-            self.status.send_modify(|status| {
-                if !status.has_rejoined() {
-                    status.frontier = Some(proven.view().get());
-                }
-            });
             let _engine_may_have_stopped = self.engine.send(certificate);
         }
     }
