@@ -41,10 +41,16 @@ These named the old limit. Each now names the new one.
 - `control_with_no_reorg_the_last_is_paid_in_the_twelfth_block` is now `..._sixth_block`, and expects 93 confirmed. It recorded the bug's own numbers.
 - `a_burst_of_six_rounds_is_taken_...` is now `..._three_rounds_...`, and allows a wait of 4 blocks in place of 7.
 - `under_thrice_what_the_lanes_carry_...` wants 12 rounds confirmed in place of 13, and allows a wait of 9 blocks in place of 12.
-- `operators_that_return_bring_the_limit_back_...` gives them three more blocks to make room.
+- `operators_that_return_bring_the_limit_back_...` has a smaller flood, to fit the smaller queue.
 - Three rounds in place of six: `a_full_burst_behind_tiny_withdrawals_...`, `with_no_operator_a_full_backlog_...` and `the_room_that_an_early_batch_left_unused_...`.
 - Smaller amounts, so as to fill the smaller queue in the same way: the audit's `room::crowded`, and the API's `a_full_backlog_shows_beforehand_...` and `a_queue_lengthens_the_expected_wait`.
 
 The least limit is still a round and a half, so the audit's and the second checker's rules on refusals are unchanged.
 
 ## Review
+
+An independent review made a full queue late only with bribes (N56). It checked each changed test.
+
+- `operators_that_return_...` had been given three more blocks, and then passed even with the fresh record of pace removed. It has its old timing again, and fails with that removed.
+- The floor of 12 rounds and the wait of 9 blocks are exactly what that test now gets. The queue holds three rounds fewer and the floor fell by one, so it asks more of the lanes than before.
+- The others name the new limit and are as strict. The control in `lone_burst` still pins exact numbers.

@@ -16,19 +16,21 @@ The bid was a multiple of the going rate, 35 at most, and a bribe shows in no go
 ## Fix
 
 A second ladder hangs from `payout_fee_max_units`. The operator bids all of that after 10 missed blocks, and a quarter as much for each one fewer.
-A block is missed only if a good enough spend of the baton was sent or seen before it, so an outage of the operator or of Quay raises no bid.
+A block is missed only if a good enough spend of the baton was sealed and sent, or seen, before it, so an outage of the operator or of Quay raises no bid.
 After two misses the ladder skips to the rung that reaches the ceiling in a withdrawal's last block, since a queue or a reorg may have used up the others.
 
 ## Cost
 
-Whatever keeps a Payout out for 10 blocks, or for two just before a deadline, costs its operator up to a coin. That includes sequencers that approve offers and give no seal.
-A bribe still holds its lane until it is outbid, so bribes against every lane at once delay the queue behind them. No operator can beat a bribe over its ceiling.
+Whatever keeps a Payout out for 10 blocks, or for two just before a deadline, costs its operator up to a coin.
+A bribe still holds its lane until it is outbid, so bribes against every lane at once delay the queue behind them (N56). No operator can beat a bribe over its ceiling.
 
 ## Changed tests
 
-The simulation let a Payout cost over 0.1 coin only if the going rate forced it. It now also allows this ladder's rung for the age of the batch's oldest withdrawal, once the batch is two blocks old.
-
-**That check is weaker for batches that are late.** With the planted bug `fee-ladder-without-a-ceiling`, the variations of seed 8691 pay 0.14 to 0.49 coin for batches of 8 to 11 blocks, which the new rule allows.
-That patch now names the table of bids. The simulation would be as strict as before if it counted the blocks that a Payout really missed.
+The simulation let a Payout cost over 0.1 coin only if the going rate forced it. It now also allows this ladder's rung, for the blocks that the books themselves saw a spend of the baton miss.
 
 ## Review
+
+An independent review found three ways round it, each with a test. Blocks with no seal counted as missed, which cost 0.48 coin (N57, fixed). Empty batches had no second ladder (N59, fixed). Bribes against every lane make a long queue late (N56, open).
+
+The first change to the simulation's check went by a batch's age, and so was weaker: it missed the planted bug `fee-ladder-without-a-ceiling`. The check now counts missed blocks, and catches that bug again in seed 8691's variations.
+The patch names a direct test, `a_batch_that_waited_for_its_operators_does_not_multiply_a_spike`, which also catches it.

@@ -20,3 +20,5 @@ Both use `last_peer`. A split passes over a withdrawal that would spread its par
 A poor operator may need two splits where it needed one.
 
 ## Review
+
+An independent review read the fix and found no way round it. The parts of a batch that is split by size come from one batch, so their ages are close too.

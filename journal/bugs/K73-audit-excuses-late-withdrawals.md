@@ -32,3 +32,5 @@ None to a bridge. A scenario's limit is written for its own load, so `--load` ma
 The audit and the verdict of `ferry bench` only became stricter. No existing limit of a scenario changed.
 
 ## Review
+
+An independent review compared the old rules with the new by reading, and found nothing that failed before and passes now. It did not measure the scenarios' limits.

@@ -30,3 +30,5 @@ The check of promise 4 reads the chain once more for each reorg.
 `never_lost`, `balances` and `earned` only became stricter.
 
 ## Review
+
+An independent review compared the old rules with the new by reading, and found nothing that failed before and passes now.

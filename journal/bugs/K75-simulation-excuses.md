@@ -36,3 +36,5 @@ None to a bridge.
 The books only became stricter.
 
 ## Review
+
+An independent review compared the old rules with the new by reading, and found nothing that failed before and passes now. Two seeds were still played by the old rule. That switch is gone: see N29 and N30.

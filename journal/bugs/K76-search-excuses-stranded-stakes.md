@@ -24,3 +24,5 @@ None.
 The search only became stricter.
 
 ## Review
+
+An independent review compared the old rules with the new by reading, and found nothing that failed before and passes now.

@@ -35,3 +35,6 @@ What should work is a Payout that pays only some of its batch, as a rival of tho
 bribe doesn't. But a batch would no longer be paid as a whole, which Quay's burials, the API, the indexer and all three wallets assume.
 
 ## Review
+
+An independent review kept the small withdrawal unpaid by having the cheat reclaim one of its own (N58, fixed). It also read the split that runs while a block's facts are applied: spends that are yet to be applied can only
+make a lane look busy, or do what a reorg could, and a batch still leaves its lane only by a buried spend.

@@ -1,19 +1,21 @@
-# N29: A lone honest operator with little more than a batch's worth of coins may leave a withdrawal unpaid for over 2 hours
+# N29: An operator doesn't front its fee reserve, so it leaves unpaid a withdrawal that is within half a coin of all that it holds
 
 Status: open
-Tests: `seed_174_a_lone_operator_that_holds_a_batchs_worth_pays_it` (expected to fail)
+Tests: `an_operator_that_holds_more_than_a_withdrawal_pays_it` (expected to fail)
 
 ## How it showed
 
-The simulation's books stopped excusing thin wallets (K75). In seed 174 the only honest operator starts with 8 coins and fronts about 5.7. A batch of 1.85 coins then gets no accepted offer and no split,
-though for 12 calm blocks the wallet holds more than the 2 coins of a full batch. `cargo run --release -p simulation -- --trace --seeds 174` shows it.
+The simulation's books stopped excusing thin wallets (K75). In seed 174 the only honest operator held 2.12 coins for 12 calm blocks, and made no offer for a batch of 1.85.
 
 ## Cause
 
-Not traced. It may be that the operator keeps some coins back.
+Only 1.58 of those were float. The rest was its fee reserve, which pays for Releases and for bumping Challenges, and never funds a Payout. The books count the whole wallet, as a user would.
+
+Fronting the reserve would leave the operator unable to claim what it had fronted, or to bump a Challenge. Coins come before time, so that was not tried. K27 is the same choice for stake outputs.
 
 ## Changed tests
 
-The slices of seeds play seed 174 with `is_lenient`, which is the rule for late payouts that every seed had before. Take it out of `LATE_SEEDS` with the fix.
+Seed 174 was played with no check of late payouts. It is now checked, with the fee reserve left out of the wallet. Every other seed still counts the whole wallet.
+The direct test replaces the one that expected that seed to fail, since seeds shift.
 
 ## Review

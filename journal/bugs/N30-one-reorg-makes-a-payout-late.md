@@ -1,19 +1,28 @@
-# N30: A single reorg may make a payout miss its 2 hours
+# N30: Voids that a cheat holds back close every lane for so long that one reorg makes a payout late
 
-Status: open
-Tests: none that still fails. Other fixes shifted its seed, which failed at 51bd7a97
+Status: fixed
+Tests: `voids_that_are_held_back_dont_hold_up_the_queue_behind_them`, `seed_20044_one_reorg_makes_no_payout_late`
 
 ## How it showed
 
-The simulation's books stopped restarting the 12 blocks at one reorg (K75). A variation of seed 20041, with ample wallets, then left a withdrawal unpaid for 12 blocks.
-
-Seed 2710324 with `--replacing` is late too, with one reorg of 4 blocks in the ninth of its 12.
+The simulation's books stopped restarting the 12 blocks at one reorg (K75). At 51bd7a97, variation 20042 of seed 20041 and seed 2710324 with `--replacing` then left a withdrawal unpaid for 12 blocks.
+Other fixes shifted both seeds, but the direct test still waited 13 blocks.
 
 ## Cause
 
-Not traced. The reorg is inferred: it is the only removed excuse that fits that run.
+In both runs every lane held a batch that was due for a Void: one that its user had reclaimed, or the empty ones that follow a sequencer's replacement.
+Each block's new Void displaced the honest Payout, and the operator left the batch to it. A cheat then paid the miner to leave that Void out. That held the lanes for 5 blocks in one run and 10 in the other, and reorgs took the rest.
 
-The fixes of V3, H5 and H6 shifted the dice, so the late variation is now 20044, and 20042 passes the strict rule. In 20044 the only lane redoes two batches after a reorg of 4.
-The next one then stays unmined for five blocks though the honest operator offers in each, and there is another behind it.
+## Fix
+
+While a withdrawal has found no free lane for a block, an operator outbids such a Void, as it already did one that a user doesn't want.
+
+## Cost
+
+It then pays for moving a baton, or pays users who had reclaimed, at up to about 320 times the normal rate. A cheat can still bribe against the Payouts themselves (N56).
+
+## Changed tests
+
+No seed is excused for a reorg any more. The planted bug `leave-users-to-a-void` was remade for the new lines, and plants the same bug.
 
 ## Review

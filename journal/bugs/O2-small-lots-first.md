@@ -21,3 +21,5 @@ or its credit is over an eighth of its wallet. The second condition acts while t
 Such an operator claims small stuck lots only with credit that no much larger lot can use, so a leaver may wait longer for its bond. That was not measured.
 
 ## Review
+
+An independent review read the fix. The search for a larger lot ends, and picks only lots that the credit pays for. While every operator needs repaying and lots of many sizes are free, small stuck ones may wait for long. That is reasoned, and delays only a leaver.

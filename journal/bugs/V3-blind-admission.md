@@ -25,3 +25,5 @@ batches, Voids and plans. A lane also counts if the block holds one of its Payou
 When facts come in parts, that work starts with the last part and not the first. Quay's agenda has one more kind of task.
 
 ## Review
+
+An independent review read the fix and found no way to make Quay measure on partial facts, or never finish them. Bribes against every lane for 6 blocks still make Quay conclude that nobody pays (N56, with a test).

@@ -22,3 +22,5 @@ Voids that are approved later already leave something for the batches behind the
 A lane whose Void was bid that high takes no batch until the race is buried, which is 5 blocks more. Other lanes are not affected.
 
 ## Review
+
+An independent review traced by hand Voids that are approved before and after a lane takes its next batch, those of K8 and of moving batons, and splits. It found no order that leaves a batch without its Void. It wrote no new test.

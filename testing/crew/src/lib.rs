@@ -74,6 +74,7 @@ pub struct Crew {
     pub is_caught_up: bool,
     answers: BTreeMap<u16, Mempool>,
     decided: Vec<(u16, Duty)>,
+    sealed: Vec<Txid>,
     now_ms: u64,
 }
 
@@ -123,6 +124,7 @@ impl Crew {
             is_caught_up: true,
             answers: BTreeMap::new(),
             decided: Vec::new(),
+            sealed: Vec::new(),
             now_ms: 0,
         }
     }
@@ -184,6 +186,7 @@ impl Crew {
             view,
             open_claims: &self.open_claims,
             pending: &[],
+            sealed: &self.sealed,
             is_caught_up: self.is_caught_up,
             is_betrayed: false,
             now_ms: self.now_ms,
@@ -235,6 +238,9 @@ impl Crew {
                 assert_eq!(approved[0].seal_sighashes(), draft.seal_sighashes());
                 if !self.is_sealing {
                     return;
+                }
+                if !self.sealed.contains(&draft.txid()) {
+                    self.sealed.push(draft.txid());
                 }
                 let sealed = self.world.cast.seal(*draft).unwrap().finish().unwrap();
                 claim.into_iter().chain([sealed]).collect()

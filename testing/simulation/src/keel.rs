@@ -1,6 +1,6 @@
 //! Keelchain, the transactions on their way to it, and what nodes ask of it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{Amount, Block, FeeRate, OutPoint, SignedAmount, Transaction, Txid};
 use crew::probe;
@@ -36,6 +36,8 @@ pub(crate) struct Keel {
     pub(crate) steady_since: KeelHeight,
     /// The highest going rate that an operator was told at each tip.
     pub(crate) quoted: BTreeMap<KeelHeight, FeeRate>,
+    /// The tips at which a node sent a spend of each output, or an operator saw one in the mempool.
+    tried: BTreeMap<OutPoint, BTreeSet<KeelHeight>>,
     /// The Challenges that a cheat has bid against with the second lock off, each with its lot's value.
     pub(crate) outbid: BTreeMap<Txid, Amount>,
     /// Each with the tick at which it arrives.
@@ -47,7 +49,7 @@ pub(crate) struct Keel {
 impl Keel {
     pub(crate) fn new(ledger: Ledger) -> Self {
         let calm_since = KeelHeight(ledger.chain().tip().height);
-        let (quoted, outbid, in_flight, heard) = Default::default();
+        let (quoted, tried, outbid, in_flight, heard) = Default::default();
         Self {
             ledger,
             crowded_until: 0,
@@ -55,6 +57,7 @@ impl Keel {
             calm_since,
             steady_since: calm_since,
             quoted,
+            tried,
             outbid,
             in_flight,
             heard,
@@ -108,7 +111,19 @@ impl Keel {
         let answer = probe::mempool(&self.ledger, questions);
         let highest = self.quoted.entry(self.tip()).or_insert(answer.fee_rate);
         *highest = answer.fee_rate.max(*highest);
+        let waiting = answer.spendings.iter().filter(|(_, it)| matches!(it, Spending::Waiting(_)));
+        waiting.for_each(|(outpoint, _)| self.note_try(*outpoint));
         answer
+    }
+
+    fn note_try(&mut self, outpoint: OutPoint) {
+        let tip = self.tip();
+        self.tried.entry(outpoint).or_default().insert(tip);
+    }
+
+    /// How many blocks up to `tip` came after a try at spending `outpoint`.
+    pub(crate) fn missed_blocks(&self, outpoint: &OutPoint, tip: KeelHeight) -> u32 {
+        self.tried.get(outpoint).map_or(0, |tips| tips.range(..tip).count() as u32)
     }
 
     pub(crate) fn spending(&self, outpoint: &OutPoint) -> Spending {
@@ -116,6 +131,8 @@ impl Keel {
     }
 
     pub(crate) fn post(&mut self, arrival_tick: u32, parcel: Parcel) {
+        let (Parcel::Each(all) | Parcel::Package(all)) = &parcel;
+        all.iter().flat_map(|it| &it.input).for_each(|it| self.note_try(it.previous_output));
         self.in_flight.push((arrival_tick, parcel));
     }
 

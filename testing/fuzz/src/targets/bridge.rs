@@ -115,6 +115,7 @@ fn operate(state: &State, History { view, world, .. }: &History) {
         view,
         open_claims: &[],
         pending: &[],
+        sealed: &[],
         is_caught_up: true,
         is_betrayed: false,
         now_ms: 0,

@@ -3,9 +3,9 @@
 
 use bitcoin::{Amount, Script, TxOut, Txid};
 use keelchain::Verified;
-use params::{KeelHeight, fee_at, scale};
-use quay_state::bridge::Member;
-use tx_graph::{ClaimTag, Claimant, OperatorId, output::anchor};
+use params::{KeelHeight, Params, fee_at, scale};
+use quay_state::bridge::{Batch, Member};
+use tx_graph::{ClaimTag, Claimant, Coin, OperatorId, output::anchor};
 
 use super::chain::Reading;
 use crate::{Violation, stage::SimulationStage};
@@ -26,12 +26,12 @@ const BELIEVED_STEP: u64 = 4;
 const BID_PERCENT: u64 = 110;
 /// It lets a Payout that blocks keep leaving out pay this, the default ceiling,
 const PAYOUT_FEE_MAX: Amount = Amount::ONE_BTC;
-/// once a withdrawal in it has waited this long,
-const CEILING_AGE_BLOCKS: u32 = 10;
-/// and this many times less for each block before.
+/// once it has missed this many blocks,
+const MISSES_TO_CEILING: u32 = 10;
+/// and this many times less for each one fewer.
 const CLIMB_STEP: u64 = 4;
-/// Its batch must have missed this many blocks.
-const MISSED_BLOCKS_MIN: u32 = 2;
+/// After this many it may skip ahead, to reach the ceiling in a withdrawal's last block.
+const MISSES_TO_HURRY: u32 = 2;
 
 /// Each of a buried Sweep's lots has a valid graph on Quay, which a cheat can't get around.
 pub(super) fn check_lots(stage: &SimulationStage, sweep: Txid) -> Result<(), Violation> {
@@ -124,27 +124,36 @@ fn forced_bump(stage: &SimulationStage, it: &Verified) -> Option<Amount> {
     Some((*lot / BUMP_PART).max(BUMP_MAX))
 }
 
-/// If this is the operator's Payout to users, the most that the market has asked of it, or that its
-/// users' wait allows. Promise 3 has no price limit, but nothing excuses a multiple of such a rate,
+/// If this is the operator's Payout, the most that the market has asked of it for its users, or that the
+/// blocks it missed allow. Promise 3 has no price limit, but nothing excuses a multiple of such a rate,
 /// or believing it early.
 fn forced_fee(stage: &SimulationStage, id: OperatorId, it: &Verified) -> Option<Amount> {
     let state = stage.quay.state();
     let (batch, payer) = state.batches.iter().find_map(|(number, batch)| {
         Some((batch, &state.attempts.get(&(*number, it.txid))?.payer))
     })?;
-    payer.offer_by(id).filter(|_| !batch.withdrawals.is_empty())?;
+    payer.offer_by(id)?;
     let believed = stage.keel.quoted.range(batch.made..).map(|(tip, going)| {
         let times = BELIEVED_STEP.saturating_pow(tip.since(batch.made));
         let percent = times.saturating_mul(BELIEVED_TIMES * 100);
         scale(state.params().normal_fee_rate, percent).min(*going)
     });
     let vbytes = state.attempt_draft(batch, payer).ok()?.vbytes();
-    let asked = believed.max().map(|rate| fee_at(scale(rate, BID_PERCENT), vbytes));
-    let bid_at = KeelHeight(stage.keel.tip().0 - 1);
+    let believed = believed.max().filter(|_| !batch.withdrawals.is_empty());
+    let asked = believed.map(|rate| fee_at(scale(rate, BID_PERCENT), vbytes));
+    let bids = batch.made.0..stage.keel.tip().0;
+    let rung = bids.map(|tip| rung_at(stage, batch, payer.baton(), KeelHeight(tip))).max();
+    let share = CLIMB_STEP.pow(MISSES_TO_CEILING.saturating_sub(rung.unwrap_or(0)));
+    asked.max(Some((PAYOUT_FEE_MAX / share * BID_PERCENT / 100).min(PAYOUT_FEE_MAX)))
+}
+
+/// How far a bid at `tip` may have climbed. Waiting counts only if blocks have really been missed, and
+/// only for a withdrawal that can still be paid in time.
+fn rung_at(stage: &SimulationStage, batch: &Batch, baton: Coin, tip: KeelHeight) -> u32 {
+    let (state, missed) = (stage.quay.state(), stage.keel.missed_blocks(&baton.outpoint, tip));
     let rows = batch.withdrawals.iter().filter_map(|id| state.withdrawals.get(id));
-    let since = rows.map(|it| it.requested).fold(batch.made, KeelHeight::min);
-    let rung =
-        PAYOUT_FEE_MAX / CLIMB_STEP.pow(CEILING_AGE_BLOCKS.saturating_sub(bid_at.since(since)));
-    let climbed = (rung * BID_PERCENT / 100).min(PAYOUT_FEE_MAX);
-    asked.max((bid_at.since(batch.made) >= MISSED_BLOCKS_MIN).then_some(climbed))
+    let ages = rows.map(|it| tip.since(it.requested));
+    let hurried =
+        ages.filter(|age| missed >= MISSES_TO_HURRY && *age < Params::PAYOUT_BLOCKS.into());
+    hurried.map(|age| age.saturating_sub(1)).fold(missed, u32::max)
 }

@@ -54,7 +54,7 @@ pub(super) struct Deadlines {
     /// Only a squeeze keeps a deposit waiting for so long.
     is_squeezed: bool,
     is_liquid: bool,
-    is_lenient: bool,
+    uncounted_coin_max: Amount,
     /// Only these are sure to sit, and to be named in every lot's vetoes.
     stayers: BTreeSet<OperatorId>,
 }
@@ -75,7 +75,7 @@ impl Deadlines {
             outlived_keys,
             is_squeezed: scenario.is_squeezed(),
             is_liquid: scenario.is_liquid(),
-            is_lenient: scenario.is_lenient,
+            uncounted_coin_max: scenario.uncounted_coin_max,
             stayers: scenario.stayers(),
         }
     }
@@ -103,9 +103,6 @@ impl Deadlines {
         if !stage.quay.state().sitting_operators().any(|id| self.can_pay(stage, id)) {
             self.unserved = tip;
         }
-        if self.is_lenient {
-            self.unserved = if self.is_liquid { operator } else { tip };
-        }
         self.check_payouts(stage, books, self.unserved.max(quay).max(stage.keel.steady_since))
     }
 
@@ -115,10 +112,11 @@ impl Deadlines {
         let state = stage.quay.state();
         let wallet = state.latest_context().wallet(id);
         let coins = wallet.iter().flat_map(|it| stage.keel.chain().coins_of(it.script_pubkey()));
+        let values = coins.map(|(_, it, _)| it.value).filter(|it| *it > self.uncounted_coin_max);
         stage.is_honest(id)
             && stage.node(Member::Operator(id)).calm_since < stage.keel.tip()
             && (self.is_liquid && self.stayers.contains(&id)
-                || coins.map(|(_, it, _)| it.value).sum::<Amount>() > state.settings().batch_max)
+                || values.sum::<Amount>() > state.settings().batch_max)
     }
 
     /// A deposit need not be minted, but one that is left to its Refund for no reason is a jam.

@@ -172,6 +172,7 @@ impl OperatorRole {
             view: &feed.view(),
             open_claims: &self.watch.open,
             pending: &self.requests.pending(),
+            sealed: &Vec::from_iter(self.sealed.keys().copied()),
             is_caught_up: self.heard.is_some(),
             is_betrayed: self.fact_checker.breach().is_some(),
             now_ms: stage.now_ms(),

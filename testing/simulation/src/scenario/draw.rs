@@ -112,7 +112,7 @@ impl Scenario {
             turn_ticks: dice.u32(1..=4),
             wallet: lot_max * pick(dice, &[2, AMPLE_LOTS, AMPLE_LOTS, AMPLE_LOTS]),
             payout_fee_max: operator::Policy::default().payout_fee_max,
-            is_lenient: false,
+            uncounted_coin_max: Amount::ZERO,
             lag_percent: pick(dice, &[0, 20, 50]),
             cheats: BTreeMap::new(),
             faults: Vec::new(),

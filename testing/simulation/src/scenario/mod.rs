@@ -54,8 +54,8 @@ pub struct Scenario {
     pub wallet: Amount,
     /// The most that an operator spends on one Payout's fee. The books assume that it is enough.
     pub payout_fee_max: Amount,
-    /// Whether thin wallets and any reorg excuse a late payout. Only for known issue N29.
-    pub is_lenient: bool,
+    /// The books count no coin up to this as one that can fund a Payout. Zero, but for known issue N29.
+    pub uncounted_coin_max: Amount,
     /// How often a healthy node is a tick behind either ledger, or its message a tick late.
     pub lag_percent: u8,
     /// How far apart Keelchain's blocks are.

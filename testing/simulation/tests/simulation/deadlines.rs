@@ -1,4 +1,4 @@
-//! The books must find a late payout. Here operators will spend nothing on fees, so they pay nobody.
+//! The books must find a late payout, or too dear a one. Operators that will spend nothing on fees pay nobody.
 
 use bitcoin::Amount;
 use quay_state::bridge::Member;
@@ -57,4 +57,20 @@ fn operators_that_pause_in_turn_excuse_no_late_payout() {
 #[should_panic(expected = "the 12 blocks were restarted")] // Known issue K75.
 fn one_lost_mempool_excuses_no_late_payout() {
     assert_late(unpaid(24, |block| vec![(12 * block, Fault::Amnesia { ticks: block })]));
+}
+
+/// The batch is 10 blocks old when operators first see it, but no block has left a Payout out. So the
+/// books allow no more than the going rate.
+#[test]
+fn a_batch_that_waited_for_its_operators_does_not_multiply_a_spike() {
+    let pause = |id, block| {
+        let seat = Seat::Member(Member::Operator(OperatorId(id)));
+        (4 * block, Fault::Node { seat, trouble: Trouble::Paused, ticks: 12 * block })
+    };
+    let operators = Scenario::draw(1).operators;
+    let scenario = unpaid(24, |block| {
+        let spike = (10 * block, Fault::Fees { times: 250, ticks: 10 * block });
+        (0..operators).map(|id| pause(id, block)).chain([spike]).collect()
+    });
+    crate::run_all([Scenario { payout_fee_max: Amount::ONE_BTC, ..scenario }].into_iter());
 }

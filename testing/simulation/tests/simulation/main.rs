@@ -5,14 +5,18 @@ mod deadlines;
 mod seeds;
 mod thefts;
 
+use bitcoin::Amount;
 use rayon::prelude::*;
 use simulation::{Coverage, Report, Scenario, Violation};
 
-/// Bug N29 makes a payout late in this one, as a test of its own shows.
-const LATE_SEEDS: [u64; 1] = [174];
+/// In this one an operator could pay a batch only with its fee reserve, which is bug N29.
+const THIN_SEED: u64 = 174;
+const FEE_RESERVE_COIN_MAX: Amount = Amount::from_sat(10_000_000);
 
 fn run(mut scenario: Scenario) -> Result<Report, Violation> {
-    scenario.is_lenient = LATE_SEEDS.contains(&scenario.seed);
+    if scenario.seed == THIN_SEED {
+        scenario.uncounted_coin_max = FEE_RESERVE_COIN_MAX;
+    }
     scenario.run().inspect_err(|violation| println!("seed {}: {violation}", scenario.seed))
 }
 

@@ -168,12 +168,6 @@ fn seed_1336_a_challenge_that_is_seen_on_both_its_inputs_is_not_yet_buried() {
 }
 
 #[test]
-#[should_panic(expected = "and wasn't in 12")] // Known issue N29.
-fn seed_174_a_lone_operator_that_holds_a_batchs_worth_pays_it() {
-    Scenario::draw(174).run().unwrap_or_else(|violation| panic!("{violation}"));
-}
-
-#[test]
 fn seed_20044_one_reorg_makes_no_payout_late() {
     let scenario = variations(20041).find(|it| it.seed == 20_044).unwrap();
     crate::with_sealed_takes(scenario, false)

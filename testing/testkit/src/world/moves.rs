@@ -301,7 +301,7 @@ impl World {
         draft.sign(&self.cast.operators[usize::from(operator)]).unwrap()
     }
 
-    pub(super) fn sealed(&self, approval: Approval) -> Vec<Draft> {
+    pub fn sealed(&self, approval: Approval) -> Vec<Draft> {
         self.state
             .approved(approval)
             .unwrap()

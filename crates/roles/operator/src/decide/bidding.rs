@@ -47,7 +47,7 @@ pub(super) struct Contest {
     /// to 0.
     pub(super) open_blocks: u32,
     /// The blocks that left the baton unspent, though a good enough spend of it was sent. Blocks in
-    /// which the operator or Quay was away don't count, since a higher fee wouldn't have helped.
+    /// which the operator was away or had no seal don't count, since a higher fee wouldn't have helped.
     pub(super) missed_blocks: u32,
     /// The age of the batch's oldest withdrawal that can still be paid within its 2 hours.
     pub(super) in_time_age_blocks: Option<u32>,
@@ -66,9 +66,10 @@ pub(super) enum Role {
     /// Its own Payout, signed at `fee_rate`. Replacing it evicts any others that its change funds.
     Own { fee_rate: FeeRate, funds_others: bool },
     /// A Void, though some of the batch's users still want to be paid. They would wait for its
-    /// burial before they were even queued again.
+    /// burial before they were even queued again. Or one that the queue waits behind: a bribe just
+    /// before each block could hold it back after it has displaced the Payout.
     UnwantedVoid,
-    /// Another's Payout, or a Void that every user has asked for.
+    /// Another's Payout, or a Void that every user has asked for and nobody waits behind.
     Other,
 }
 

@@ -43,6 +43,8 @@ pub struct Observation<'a> {
     /// The operator's requests that `state` may not show yet. A refused one should stay here for a
     /// moment, or it may be made again at once.
     pub pending: &'a [BridgeAction],
+    /// The transactions that it has lately got a seal for, and so could send.
+    pub sealed: &'a [Txid],
     /// Whether `state` has caught up with Quay since the operator started.
     pub is_caught_up: bool,
     /// Whether Quay has certified an invalid block, a fork or false facts.

@@ -76,7 +76,12 @@ impl Performer {
         self.0.pending.lock().clone()
     }
 
-    /// Waits for a request to leave that list.
+    /// The transactions whose seals it has kept.
+    pub(super) fn sealed(&self) -> Vec<Txid> {
+        self.0.sealed.lock().iter().map(|(txid, _)| *txid).collect()
+    }
+
+    /// Waits for a request to leave [`Self::pending`].
     pub(super) async fn answered(&self) {
         self.0.answered.notified().await;
     }

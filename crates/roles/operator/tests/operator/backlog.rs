@@ -78,7 +78,6 @@ fn one_operator_pays_a_full_queue_in_time_behind_five_rounds_that_a_reorg_undid(
         }
         let longest = longest_wait(&mut crew, &confirmed);
         assert!(longest <= 12, "{longest}, with the reorg {blocks_later} blocks later");
-        println!("{longest}");
     }
 }
 
@@ -162,11 +161,11 @@ fn with_no_operator_a_full_backlog_shuts_nobody_out_of_the_timeout_path() {
 fn operators_that_return_bring_the_limit_back_and_are_not_blamed_for_their_absence() {
     let mut crew = rich();
     crew.keep_only(|_| false);
-    flood(&mut crew, 14, ROUND / 2 + 2);
+    flood(&mut crew, 14, ROUND / 2);
     (0..4).for_each(|id| crew.restart(id));
     crew.run(1);
     assert_eq!(ask_for(&mut crew, PART), Err(BridgeRefusal::NoRoom));
-    crew.run(6);
+    crew.run(3);
     ask_for(&mut crew, PART).unwrap();
 }
 

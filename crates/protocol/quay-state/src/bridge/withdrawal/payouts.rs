@@ -177,6 +177,8 @@ impl Step<'_> {
             return self.raise(baton, Alarm::RogueSeal { by: by.txid });
         };
         self.lanes.update(&lane, |lane| lane.baton = winner.next_baton);
+        let was_offered =
+            self.attempts_at(id).any(|(_, it)| matches!(it.payer, Payer::Operator(..)));
         self.drop_attempts(id, |_| true);
         if self.batches.get(&id).is_some_and(Batch::awaits_announcement) {
             return self.fund_escape_batch(id);
@@ -184,7 +186,7 @@ impl Step<'_> {
         self.lanes.update(&lane, |lane| lane.batches.remove(0));
         let Some(batch) = self.batches.remove(&id) else { return self.miss(Row::Batch(id)) };
         match winner.payer {
-            Payer::Nobody(_) => return self.void_batch(&batch),
+            Payer::Nobody(_) => return self.void_batch(&batch, was_offered),
             Payer::Operator(..) if batch.withdrawals.is_empty() => {}
             Payer::EscapeOutput(..) => self.settle_escape_batch(&batch, by.txid),
             Payer::Operator(operator, offer) => {

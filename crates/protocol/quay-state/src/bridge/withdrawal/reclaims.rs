@@ -171,12 +171,14 @@ impl Step<'_> {
         }
     }
 
-    pub(super) fn void_batch(&mut self, batch: &Batch) {
+    /// If offers held the batch until it timed out, those who still want to be paid are split by
+    /// size. It makes no difference whether some have reclaimed, since a cheat can be among them.
+    pub(super) fn void_batch(&mut self, batch: &Batch, was_offered: bool) {
         for coin in &batch.escape_outputs {
             self.escape_outputs.update(&coin.outpoint, |escape_output| escape_output.batch = None);
         }
         batch.withdrawals.iter().for_each(|id| self.leave_batch(*id));
-        if self.is_voided_to_split(batch) {
+        if batch.is_reclaimed && was_offered {
             self.split_by_size(&batch.withdrawals);
         }
     }

@@ -132,11 +132,12 @@ impl Step<'_> {
         Ok(())
     }
 
-    /// Puts a voided batch's withdrawals into batches of ever larger ones, in up to half of the free
-    /// lanes. Nobody chooses the parts, or a cheat would choose first. The rest stay queued.
+    /// Puts a voided batch's queued withdrawals into batches of ever larger ones, in up to half of the
+    /// free lanes. Nobody chooses the parts, or a cheat would choose first. The rest stay queued.
     pub(super) fn split_by_size(&mut self, withdrawals: &[WithdrawalId]) {
         let row = |id: &WithdrawalId| Some((self.withdrawals.get(id)?.amount, *id));
-        let (mut rows, mut sum) = (Vec::from_iter(withdrawals.iter().filter_map(row)), 0);
+        let queued = withdrawals.iter().filter(|id| self.queued.contains(id));
+        let (mut rows, mut sum) = (Vec::from_iter(queued.filter_map(row)), 0);
         rows.sort_unstable();
         let mut parts = BTreeMap::<_, BTreeSet<_>>::new();
         for (amount, id) in rows {
