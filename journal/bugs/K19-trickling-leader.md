@@ -1,11 +1,11 @@
 # K19: A leader that takes only a trickle of requests keeps its whole turn
 
 Status: open
-Tests: none yet
+Tests: `a_block_that_takes_one_of_a_hundred_overdue_requests_has_passed_over_the_rest`
 
 ## How it shows
 
-Reasoned. Three such turns in a row delay a request for 90 seconds.
+In the test, voters accept a block that takes one of a hundred overdue requests. By reasoning, three such turns in a row delay a request for 90 seconds.
 
 ## Cause
 

@@ -1,11 +1,12 @@
 # K20: A list of a user's finished crossings can lack some without saying so
 
 Status: open
-Tests: none yet
+Tests: `a_client_notices_that_an_indexer_has_left_a_crossing_out`
 
 ## How it shows
 
-Reasoned. Two hours after a crossing ends only indexers have it, and both clients take the first indexer's list.
+In the test, an indexer leaves out one of five withdrawals, and the Rust client takes the list as whole.
+Two hours after a crossing ends only indexers have it, and both clients take the first indexer's list.
 
 ## Cause
 

@@ -1,11 +1,11 @@
 # K36: Hundreds of addresses, or several sequencers, can slow a node or grow it past 256 MiB
 
 Status: open
-Tests: none yet
+Tests: `an_operator_gets_room_for_a_block_however_many_addresses_share_the_budget`
 
 ## How it shows
 
-Reasoned.
+In the test, 512 addresses hold 256 KiB each, and an operator that has proved itself gets no room for 1 MiB. The growth is reasoned.
 
 ## Cause
 

@@ -1,11 +1,12 @@
 # K44: Eight small faults of lenders, signals and clocks
 
 Status: open
-Tests: none yet
+Tests: `a_node_whose_fast_clock_was_corrected_refuses_blocks_that_are_as_far_ahead`
 
 ## How it shows
 
-Reasoned. A lender may advance from a stale tip, pay for refused offers, or overcharge a Sweep's fee; names are looked up on shared threads; a signal can be replayed; a cancelled claim's Claim costs no bond; a clock once ahead stays trusted; and a starved sequencer's restart stalls Quay for seconds.
+The test shows one: ten hours after their fast clocks were corrected, sequencers still allow a block that is an hour ahead. The others are reasoned.
+A lender may advance from a stale tip, pay for refused offers, or overcharge a Sweep's fee; names are looked up on shared threads; a signal can be replayed; a cancelled claim's Claim costs no bond; a clock once ahead stays trusted; and a starved sequencer's restart stalls Quay for seconds.
 
 ## What to try
 

@@ -1,11 +1,11 @@
 # K60: Nine keys of a past committee can stop or deceive a new client, or have a relay execute a made-up past
 
 Status: open
-Tests: none yet
+Tests: `a_follower_that_knows_of_the_handovers_takes_no_block_on_the_word_of_retired_keys`
 
 ## How it shows
 
-Reasoned.
+In the test, a follower with no index has heard of four handovers, and still executes a payment that the retired founders made up. The rest is reasoned.
 
 ## Cause
 

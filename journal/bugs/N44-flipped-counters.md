@@ -22,3 +22,6 @@ Damage to both copies of one number is not caught.
 Three columns, and one more query when a cursor moves.
 
 ## Review
+
+An independent review read the fix, and ran nothing. A cursor is now read and then written, which is safe since each write begins by taking the database's one lock.
+Each seal covers its counter's name, so one can't pass for another. The bounds of gaps still have no checksum: by reasoning, a flipped bit there can make a gap look smaller than it is.

@@ -22,3 +22,5 @@ Loading the copy fails if the database does, and nothing is remembered of that t
 None.
 
 ## Review
+
+An independent review read the fix, ran nothing, and found no fault. A missing part of a checkpoint reads as empty, so it ends the copy and is not taken for a failure of the database.

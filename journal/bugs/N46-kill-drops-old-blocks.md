@@ -22,3 +22,5 @@ The replica uses the index's copy only where it would otherwise download a snaps
 An indexer that has lost its replica executes again whatever its upstream still has from block 1 on, as it did before it had a copy.
 
 ## Review
+
+An independent review read the fix, ran nothing, and found no fault. If the copy doesn't raise the replica's height a snapshot is still fetched, and a failure of the database is tried again.

@@ -22,3 +22,5 @@ A false claim that Quay never saw, and whose lot has left the vault, can come on
 None.
 
 ## Review
+
+An independent review read the fix, ran nothing, and found no fault. Blocks are scanned again oldest first, so a damaged claim is mended before its Challenge needs it, and one block's failure doesn't stop the others.

@@ -26,3 +26,11 @@ An operator whose Redeem loses waits for the winner's burial, 6 blocks, before i
 - `a_claim_that_a_withheld_redeem_beats_is_repaid_on_quay` and `a_redeem_that_a_take_or_a_migration_beats_costs_no_credit` reserved a lot after its Redeem was approved, which Quay now refuses.
   They use a lapsed claim, the only kind that can still meet a Redeem, and assert what they did.
 - The simulation's check for closed lots asks `may_claim`, so it doesn't count a Claim that Quay would refuse.
+
+## Review
+
+An independent review read the fix, ran nothing, and found no way round it. It tried both orders of a Redeem and a reservation, a higher fee for an old Redeem,
+and cashing the receipts to lift the bar: a Redeem is forgotten only with its receipt spend. A lapsed claim can still be turned into a balance, as the changed test says.
+
+The changed tests are as strict. Both keep every assertion, and the lapse that they forge makes the same two writes as `lapse_claim`. In the second, the Redeem of the other lot is approved only if the Take has freed the receipt.
+Where a Redeem is approved, the simulation's check now demands a Redeem path to a lot that is on Keelchain, in place of a Claim that Quay would refuse.

@@ -20,3 +20,8 @@ Each step takes one of a Redeem's 16 approvals. When they are used up, the opera
 
 A briber can make an operator pay up to 0.09 coin for a Redeem. So can a seal that is missing for some blocks while Quay runs.
 Whoever keeps paying new bribes of about 0.05 coin still holds it up, for as long as they pay.
+
+## Review
+
+An independent review read the fix, ran nothing, and found no fault beyond the cost above.
+The second commit gave `small_bribes_against_its_redeem_freeze_no_credit`, which the first had added, 80 blocks in place of 30, and also has it check the credit. So it shows that the Redeem gets through, but no longer that it does in 30 blocks.

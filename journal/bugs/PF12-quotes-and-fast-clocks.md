@@ -1,11 +1,11 @@
 # PF12: Quotes hide an outage of Keelchain while Quay's block time is ahead
 
 Status: open
-Tests: none yet
+Tests: `and_they_do_while_quays_time_is_an_hour_ahead`
 
 ## How it shows
 
-With block time an hour ahead, `following_keelchain` stayed true 26 blocks behind.
+With block time an hour ahead, `following_keelchain` stayed true 26 blocks behind. In the test it does after nine missed blocks.
 
 ## Cause
 

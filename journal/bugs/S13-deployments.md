@@ -1,11 +1,11 @@
 # S13: Two documented deployments don't work as written
 
 Status: open
-Tests: none yet
+Tests: `it_knows_the_role_of_composes_relay`
 
 ## How it shows
 
-`doctor` refuses the compose file's relay, and (reasoned) the systemd units can't read TLS keys or bind port 443.
+`doctor` refuses the compose file's relay, as the test shows, and (reasoned) the systemd units can't read TLS keys or bind port 443.
 
 ## Cause
 

@@ -254,3 +254,41 @@ fn busy(reason: Unpooled) -> TurnedAway {
 /// A block with this many requests shows that Quay is busy, and the next one gathers for longer:
 /// every node pays for a block's votes, flushes and copying however little it holds.
 pub(crate) const BUSY_REQUESTS: usize = 64;
+
+#[cfg(test)]
+mod tests {
+    use quay_state::{AccountKey, Action, Amount, Genesis, Nonce, Rules};
+
+    use super::*;
+
+    /// What an overloaded sequencer, whose clock stands still, says to an honest transfer that comes
+    /// after a call with this many forged ones.
+    fn answer_after(forgeries: u64) -> Result<(), TurnedAway> {
+        let (key, fee, now) =
+            (AccountKey::from_seed([1; 32]), Amount::ONE_SAT, SystemTime::UNIX_EPOCH);
+        let rules = Rules { sequencers: vec![key.id()], turn_ms: 100, fee, devnet: true };
+        let genesis = Genesis::funded(rules, [(key.id(), Amount::ONE_BTC)]);
+        let folder = tempfile::tempdir().unwrap();
+        let replica = Replica::open(folder.path(), &genesis, <_>::default()).unwrap();
+        let honest = key.sign(replica.network().id, Nonce(0), fee, Action::transfer(key.id(), fee));
+        let forged = |nonce| Request { nonce: Nonce(nonce), ..honest.clone() };
+        let (mut pool, head) = (Pool::new(Seat(0), 16 << 20), replica.head());
+        // A pool leaves signatures to its caller.
+        for nonce in 1_000..6_000 {
+            pool.insert((Seat(0), now), forged(nonce), head.state()).unwrap();
+        }
+        let ((_sender, status), monitor) =
+            (watch::channel(Status::default()), node_runtime::Monitor::new("test"));
+        let intake = Intake::new((Seat(0), replica, status), pool, move || now, monitor.metrics());
+        let answers = intake.take((1..=forgeries).map(forged).collect());
+        assert!(answers.iter().all(|it| *it == Err(TurnedAway::Rejected(Rejection::BadSignature))));
+        intake.take(vec![honest]).remove(0)
+    }
+
+    #[test]
+    #[should_panic(expected = "a forgery has taken its place")] // Known issue K34.
+    fn in_an_overload_a_forged_request_takes_no_honest_ones_place() {
+        assert_eq!(answer_after(0), Ok(()), "a few get in at any load");
+        assert_eq!(answer_after(1), Ok(()), "a forgery has taken its place");
+    }
+}

@@ -219,3 +219,25 @@ fn and_for_a_read_that_hangs_while_other_reads_go_on() {
         assert!(is_read && has_waited);
     });
 }
+
+/// Byte 9 of redb's header says which of its two commits is the newer.
+#[test]
+#[should_panic(expected = "a commit is undone unnoticed")] // Known issue K31.
+fn nor_does_a_bit_that_flips_in_the_header_after_a_crash_undo_a_commit() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("store.redb");
+    let store = Store::open(&path).unwrap().irreplaceable();
+    (0..3).for_each(|key| store.write(|it| it.insert(TABLE, &[key], &value(key))).unwrap());
+    let left_by_a_crash = |name: &str| {
+        let left = folder.path().join(name);
+        std::fs::copy(&path, &left).unwrap();
+        left
+    };
+    let undamaged = Store::open(&left_by_a_crash("undamaged.redb")).unwrap();
+    assert_eq!(undamaged.rows(TABLE, &[]).count(), 3, "a crash alone loses nothing");
+    let left = left_by_a_crash("left.redb");
+    flip(&left, 9, 0);
+    let store = Store::open(&left).unwrap();
+    let rows = store.rows(TABLE, &[]).count();
+    assert!(rows == 3 || !store.is_whole().unwrap(), "a commit is undone unnoticed");
+}

@@ -127,3 +127,59 @@ fn judge_health(health: &Health) -> Finding {
     };
     Finding::failure(format!("it {}", problems.join("; it ")), remedy)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+
+    use clap::{Args, FromArgMatches};
+    use quay_state::{AccountKey, Amount, Genesis, Rules};
+
+    use super::*;
+
+    /// Loads `config` from a folder that has nothing else but a genesis.
+    fn load(config: &str, folder: &Path) -> anyhow::Result<Subject> {
+        let sequencers = vec![AccountKey::from_seed([0; 32]).id()];
+        let rules = Rules { sequencers, turn_ms: 100, fee: Amount::ONE_SAT, devnet: true };
+        let file = folder.join("relay.toml");
+        std::fs::write(folder.join("genesis"), Genesis::funded(rules, []).to_file()).unwrap();
+        std::fs::write(&file, config).unwrap();
+        let command = watcher::Arguments::augment_args(clap::Command::new("doctor"));
+        let matches = command.try_get_matches_from(["doctor", "--config", file.to_str().unwrap()]);
+        Subject::load(watcher::Arguments::from_arg_matches(&matches.unwrap()).unwrap())
+    }
+
+    const RELAY: &str = "genesis_file = 'genesis'\ndata_dir = 'data'\napi_listen = '127.0.0.1:0'\n\
+                         upstream = ['http://127.0.0.1:1']\n";
+
+    #[tokio::test]
+    #[should_panic(expected = "nothing is said of its certificate")] // Known issue S7.
+    async fn it_reports_a_relays_missing_certificate() {
+        let folder = tempfile::tempdir().unwrap();
+        load(RELAY, folder.path()).unwrap();
+        let config =
+            format!("{RELAY}[tls]\ncertificate_file = 'fullchain.pem'\nkey_file = 'key.pem'");
+        let told = match load(&config, folder.path()) {
+            Ok(subject) => {
+                let mut findings = Findings::default();
+                examine(&subject, &mut findings).await.unwrap();
+                findings.to_string()
+            }
+            Err(error) => format!("{error:#}"),
+        };
+        let is_told = told.contains("fullchain.pem") || told.contains("certificate");
+        assert!(is_told, "nothing is said of its certificate");
+    }
+
+    /// Compose gives `upstream` in the environment. Whatever else is lacking here, the role is plain.
+    #[test]
+    #[should_panic(expected = "it is taken for no relay's")] // Known issue S13.
+    fn it_knows_the_role_of_composes_relay() {
+        let folder = tempfile::tempdir().unwrap();
+        assert_eq!(load(RELAY, folder.path()).unwrap().role, Role::Relay);
+        let file = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../deploy/compose/relay.toml");
+        let error = load(&std::fs::read_to_string(file).unwrap(), folder.path()).err();
+        let is_unknown = error.is_some_and(|it| it.to_string().contains("is no sequencer's"));
+        assert!(!is_unknown, "it is taken for no relay's");
+    }
+}

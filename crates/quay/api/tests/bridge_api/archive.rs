@@ -267,3 +267,23 @@ async fn a_client_takes_no_forged_crossing_and_none_that_it_did_not_ask_for(engi
         assert_eq!(client(&served, &[node]).finished(&Search::One(id(0))).await.is_ok(), is_taken);
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a list that lacks a crossing passes for whole")] // Known issue K20.
+async fn a_client_notices_that_an_indexer_has_left_a_crossing_out() {
+    let served = busy(Engine::Sqlite).await;
+    let (head, account) = (served.replica.head(), By::User.key().id());
+    let (index, from) = (served.index.as_ref().unwrap(), Cursor::WITHDRAWALS);
+    let all = index.list(head.state().archive(), account, from, 100).await.unwrap();
+    let passes_for_whole = async |leaves| {
+        let peaks = head.read(&[quay_state::keys::archive(&()).bytes().clone()]).unwrap();
+        let frames =
+            wire::frames(&[ProvenFinished { peaks, earlier: Vec::new(), leaves, is_whole: true }]);
+        let node = serve(axum::Router::new().route(Search::PATH, post(async || frames)));
+        let client = Client::new(served.replica.network().clone(), &[node]).unwrap();
+        client.finished(&Search::OfAccount { account, from }).await.is_ok_and(|it| it.is_whole)
+    };
+    assert!(all.len() == 5 && passes_for_whole(all.clone()).await, "the true list is taken");
+    let cut = [&all[..2], &all[3..]].concat();
+    assert!(!passes_for_whole(cut).await, "a list that lacks a crossing passes for whole");
+}

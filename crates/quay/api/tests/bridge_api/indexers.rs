@@ -16,6 +16,7 @@ use quay_state::Blob;
 use replica::Replica;
 use serde_json::{Value, json};
 use standardwebhooks::Webhook;
+use testkit::world::By;
 use tokio::process::{Child, Command};
 use tokio::time::sleep;
 
@@ -59,6 +60,8 @@ struct Rig {
     folder: tempfile::TempDir,
     keelchain_url: String,
     receiver_url: String,
+    /// Whose events the webhook is told of.
+    watched: By,
     url: String,
 }
 
@@ -73,7 +76,8 @@ impl Rig {
         let (keelchain_url, receiver_url) =
             (serve(keelchain(&served)), serve(receiver(taken.clone())));
         let (database, url) = (Database::new(engine), String::new());
-        Self { served, clean, database, taken, folder, keelchain_url, receiver_url, url }
+        let watched = SHOP;
+        Self { served, clean, database, taken, folder, keelchain_url, receiver_url, watched, url }
     }
 
     /// An empty replica, and three addresses that serve it.
@@ -170,7 +174,7 @@ impl Rig {
              keelchain_url = '{keelchain_url}'\nindex_url = '{url}'\ntrusted_indexers = {trusted:?}\n\
              replica.flush = 'lazily'\n\
              [[webhooks]]\nname = 'shop'\nurl = '{receiver_url}'\nsecret_file = 'secret'\naccounts = ['{}']",
-            address(SHOP),
+            address(self.watched),
         );
         let file = self.folder.path().join("relay.toml");
         std::fs::write(&file, config).unwrap();
@@ -632,4 +636,29 @@ async fn a_commit_that_is_never_answered_is_given_up_and_made_again() {
     assert!(write().await.expect("it waits for ever").is_err());
     until("the next write", async || write().await.unwrap().is_ok()).await;
     assert_eq!(index.coverage().await.unwrap().height, 5);
+}
+
+/// An owner names another account, and replays. A receiver drops an event whose id it has seen.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "it has the id of the shop's event")] // Known issue K43.
+async fn a_transfer_is_a_new_event_for_the_second_of_its_accounts() {
+    let mut rig = Rig::new(Engine::Sqlite).await;
+    let upstream = [serve(rig.served.router.clone())];
+    let mut relay = rig.start(&upstream, &[]);
+    rig.ends_whole().await;
+    relay.kill().await.unwrap();
+    let seen = rig.taken.lock().unwrap().clone();
+
+    let index = rig.database.open(rig.served.replica.network().id).await;
+    index.replay("webhook shop", Position::default()).await.unwrap();
+    (rig.watched, rig.taken) = (By::User, Taken::default());
+    rig.receiver_url = serve(receiver(rig.taken.clone()));
+    let _relay = rig.start(&upstream, &[]);
+    let with_the_shop = || {
+        let is_shared = |event: &Value| seen.values().any(|it| it["data"] == event["data"]);
+        rig.taken.lock().unwrap().clone().into_iter().find(|(_, event)| is_shared(event))
+    };
+    until("a transfer between the two", async || with_the_shop().is_some()).await;
+    let (id, _) = with_the_shop().unwrap();
+    assert!(!seen.contains_key(&id), "it has the id of the shop's event");
 }

@@ -82,3 +82,23 @@ async fn quotes_say_when_quay_has_stopped_following_keelchain() {
         assert_eq!(served.get(DEPOSIT_QUOTE).await["following_keelchain"], is_following);
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "the outage is hidden")] // Known issue PF12.
+async fn and_they_do_while_quays_time_is_an_hour_ahead() {
+    const BLOCK_MS: u64 = 600_000;
+    let quay_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 + 6 * BLOCK_MS;
+    let is_following = async |blocks_missed: u64| {
+        let mut served = Served::of(World::new());
+        for blocks_ago in (blocks_missed..blocks_missed + 4).rev() {
+            served.world.time_ms = quay_ms - blocks_ago * BLOCK_MS;
+            served.world.mine(1);
+            served.catch_up().await;
+        }
+        served.world.time_ms = quay_ms;
+        served.world.land(Vec::new());
+        served.get(QUOTE).await["following_keelchain"].clone()
+    };
+    assert_eq!(is_following(3).await, true, "three missed blocks are no outage");
+    assert_eq!(is_following(9).await, false, "the outage is hidden");
+}

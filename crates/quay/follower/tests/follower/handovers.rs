@@ -290,3 +290,48 @@ async fn a_stranger_keeps_no_old_state_on_offer() {
     let snapshot = follower::download(&chain.client(&[chain.serve()])).await.unwrap();
     assert_eq!(snapshot.header(), chain.replica.head().header());
 }
+
+/// A folder in the way of the log's new file keeps the log in memory, while checkpoints are saved.
+#[test]
+#[should_panic(expected = "it refuses to start")] // Known issue K32.
+fn a_replica_starts_after_a_crash_that_came_while_a_handover_was_logged_only_in_memory() {
+    let (chain, folder) = (Chain::started(), tempfile::tempdir().unwrap());
+    chain.turn_over();
+    let obstacle = folder.path().join("blocks.v1.new");
+    std::fs::create_dir(&obstacle).unwrap();
+    let options = replica::Options {
+        checkpoint_bytes: 2_000,
+        background_checkpoints: false,
+        ..<_>::default()
+    };
+    let open = || replica::Replica::open(folder.path(), &chain.genesis, options.clone());
+    let own = open().unwrap();
+    while own.head().height() < chain.replica.head().height() {
+        own.confirm(chain.replica.runs_after(own.head().height(), 1).unwrap()).unwrap();
+    }
+    assert!(own.succession().epoch() == 4 && own.check_saved().is_err());
+    drop(own);
+    std::fs::remove_dir(obstacle).unwrap();
+    assert_eq!(open().err().map(|it| it.to_string()), None, "it refuses to start");
+}
+
+/// Its one node tells it of every handover, and then gives it blocks that the founders have signed since.
+#[tokio::test]
+#[should_panic(expected = "it has executed a made-up past")] // Known issue K60.
+async fn a_follower_that_knows_of_the_handovers_takes_no_block_on_the_word_of_retired_keys() {
+    let (real, forged, own) = (Chain::started(), Chain::at_genesis(), Chain::at_genesis());
+    real.turn_over();
+    forged.grow(vec![forged.pay(0, 99_000_000)]);
+    let blocks = axum::routing::any_service(forged.router());
+    let two_faced = Router::new().route(wire::Follow::PATH, blocks);
+    let client = real.client(&[serve(two_faced.fallback_service(real.router()))]);
+    client.refresh().await.unwrap();
+    assert_eq!(client.succession().epoch(), 4, "it has heard of every handover");
+    let mut head = own.replica.watch();
+    tokio::select! {
+        stopped = follower::follow(own.replica.clone(), client, &Monitor::new("test")) => panic!("{stopped}"),
+        _ = head.wait_for(|it| it.height() > QuayHeight::GENESIS) => {}
+    }
+    let paid = own.replica.head().state().balance(&SHOP);
+    assert!(paid <= Amount::from_sat(40), "it has executed a made-up past");
+}

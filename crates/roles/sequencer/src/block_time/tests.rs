@@ -135,3 +135,15 @@ fn a_step_raises_the_alarm_on_a_sequencer_that_was_started_with_a_fast_clock_too
     assert_eq!(alarms_after_a_step(0), 1);
     assert_eq!(alarms_after_a_step(HOUR_MS), 1, "a step after a fast start raises no alarm");
 }
+
+#[test]
+#[should_panic(expected = "nodes that allow a block an hour ahead")] // Known issue K44.
+fn a_node_whose_fast_clock_was_corrected_refuses_blocks_that_are_as_far_ahead() {
+    let mut quay = Quay::start([HOUR_MS; 12]);
+    quay.run(10, honestly);
+    quay.wall_errors_ms.fill(0);
+    assert_eq!((quay.run(37_000, honestly), quay.alarms(), quay.ahead_ms()), (0, 0, 0));
+    let ahead_ms = quay.time_ms.saturating_add_signed(HOUR_MS);
+    let allowing = quay.nodes.iter().filter(|node| node.check(ahead_ms).is_ok());
+    assert_eq!(allowing.count(), 0, "nodes that allow a block an hour ahead");
+}

@@ -5,8 +5,9 @@ use consensus::Seat;
 use quay_client::wire::Urgency;
 use quay_state::{
     AccountKey, Action, Amount, Body, Execution, Forge, Genesis, NetworkId, Nonce, QuayHeight,
-    Request, Rules, SequencerIndex, Slot, State,
+    Request, Rules, SequencerIndex, Slot, State, bridge::LotId,
 };
+use testkit::world::{By, World};
 
 use super::pace::WAIT;
 use super::{
@@ -445,4 +446,44 @@ fn a_light_load_is_never_turned_away_however_slow_quay_is() {
         door.confirm(Duration::from_secs(seconds));
     }
     assert!(door.turned_away.is_empty());
+}
+
+/// The state after a block that holds just `requests`.
+fn after_a_block_of(requests: &[Request], parent: &State) -> State {
+    let slot = Slot { height: QuayHeight(1), time_ms: 0, proposer: SequencerIndex(0) };
+    let mut execution = Execution::begin(parent, slot, None).unwrap();
+    requests.iter().for_each(|request| execution.apply(request).unwrap());
+    execution.finish().state
+}
+
+#[test]
+#[should_panic(expected = "its leader keeps its turn")] // Known issue K19.
+fn a_block_that_takes_one_of_a_hundred_overdue_requests_has_passed_over_the_rest() {
+    let (mut pool, state) = (pool_of(100), rich());
+    let requests = Vec::from_iter((0..100).map(|nonce| transfer(1, nonce, 1)));
+    for request in &requests {
+        pool.insert((Seat(0), NOW), request.clone(), &state).unwrap();
+    }
+    let is_refused =
+        |taken| pool.has_passed_over(&after_a_block_of(&requests[..taken], &state), NOW);
+    assert!(is_refused(0) && !is_refused(100), "an empty block is refused, and a whole one is not");
+    assert!(is_refused(1), "its leader keeps its turn");
+}
+
+#[test]
+#[should_panic(expected = "a block carries it for nothing")] // Known issue K38.
+fn a_graph_for_a_lot_that_does_not_exist_gets_no_free_place_in_a_block() {
+    let world = World::new();
+    let (state, (_, graph)) = (&world.state, world.state.graphs.iter().next().unwrap());
+    let action = BridgeAction::StoreGraph { lot: LotId(u64::MAX), signatures: graph.clone() };
+    let (key, network) = (By::Sequencer(0).key(), NetworkId([0; 32]));
+    let request = key.sign(network, Nonce(1 << 40), Amount::ZERO, action.into());
+    let mut pool = Pool::new(Seat(0), 16 << 20);
+    if state.screen(&request).is_ok() {
+        let _may_refuse = pool.insert((Seat(0), NOW), request, state);
+    }
+    let block = pool.select(state, Budget { requests: 4_096, bytes: 1 << 20 });
+    let slot = Slot { height: QuayHeight(1), time_ms: 0, proposer: SequencerIndex(0) };
+    let mut execution = Execution::begin(state, slot, None).unwrap();
+    assert!(block.iter().all(|it| execution.apply(it).is_err()), "a block carries it for nothing");
 }

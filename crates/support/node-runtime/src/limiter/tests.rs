@@ -96,3 +96,22 @@ async fn a_party_whose_jobs_have_all_of_its_places_holds_up_only_itself() {
     let jobs = Vec::from_iter(std::iter::from_fn(|| place(&greedy)).take(100));
     assert!(jobs.len() == 8 && place(&other).is_some());
 }
+
+#[test]
+#[should_panic(expected = "hundreds of addresses crowd it out")] // Known issue K36.
+fn an_operator_gets_room_for_a_block_however_many_addresses_share_the_budget() {
+    let gets_room_beside = |addresses: usize| {
+        let limiter = Limiter::new();
+        let sit = |host: usize| {
+            let caller = limiter.admit([10, 1, (host >> 8) as u8, host as u8].into(), 1_000);
+            (caller.reserve(BUDGET_BYTES / addresses).unwrap(), caller)
+        };
+        let _sitters = Vec::from_iter((0..addresses).map(sit));
+        (0..SAMPLES_REMEMBERED).for_each(|_| limiter.sample());
+        let operator = limiter.admit(MEMBER.into(), 1_000);
+        operator.vouch("operator 7", 1);
+        operator.reserve(1 << 20).is_some()
+    };
+    assert!(gets_room_beside(16), "a few greedy addresses give way");
+    assert!(gets_room_beside(512), "hundreds of addresses crowd it out");
+}
