@@ -37,3 +37,4 @@ A stored plan's pool changes its first deposit only when that is spent or reorge
 hold up to about seven sets for one pool, each until their spend is buried (reasoned). A split also makes a lot for each roster, which the limit on small pools doesn't count (reasoned).
 
 The changed test fails if lost stake outputs stay among the returned ones. It no longer reaches the write-off from an assignment, which now needs a stored plan with no Escape and a discarded rival with one.
+The two remade planted bugs were each planted, and failed their test for the stated reason. So did `batch-on-a-drained-baton`.
