@@ -1,11 +1,12 @@
 # K21: An honest stake is lost if its Claim is mined alone and its Release is kept out, or forgotten while Quay is down
 
 Status: open
-Tests: none yet
+Tests: `a_floor_between_the_releases_rate_and_the_challenges_costs_no_honest_stake`
 
 ## How it shows
 
-Reasoned. A fee floor between the Release's rate and the Challenge's does it, and so does a restart of the operator and of Keelchain's node during a halt.
+An honest Claim on 80 coins is mined alone, and traffic fills the blocks at 70% of the Challenge's rate. The Challenge is mined, and the Release isn't. At 5% the Release wins, as it did at 70% for a lot of 10 coins.
+A restart of the operator and of Keelchain's node during a halt does it too (reasoned).
 
 ## Cause
 

@@ -24,3 +24,11 @@ That was already so whenever its plan survived. Each such row costs a reorg, and
 
 The test above asserted the double payment, under another name, and now asserts the repayment. `a_loss_stops_it_even_after_quay_has_forgotten_the_deposit`
 required the row to be gone in both of its cases. It now requires that after a Refund, and the opposite after a reorg. Its check of the lender is the same.
+
+## Review
+
+An independent review could not break it. It brought the deposit back after its history had ended and the roster had changed, left it unswept past another history, and refunded it.
+The advance is written off then and not before, and the row goes: `an_advanced_deposit_that_comes_back_late_and_is_refunded_is_written_off_and_leaves_no_row`.
+By reading, the removal that no longer goes through `change_deposit` is of rows with no advance, so the lenders' totals can't drift.
+
+Both changed tests are as strict as before: the first still compares both balances exactly, and the second still requires the lender to stop.

@@ -1,11 +1,12 @@
 # K27: A poor operator keeps 7 coins from withdrawals, and one cheat can make it skip the oldest batch
 
 Status: open
-Tests: none yet
+Tests: `a_poor_operator_with_just_enough_stake_outputs_fronts_what_it_has`
 
 ## How it shows
 
-Reasoned.
+A lone operator with 10 coins, and as many stake outputs as Quay asks for, leaves a withdrawal of 6 unpaid for 2 hours. With ample stake outputs it pays.
+The skipped batch is reasoned.
 
 ## Cause
 

@@ -1,11 +1,12 @@
 # K28: Each cheating operator can hold a lot for a week, and with it a leaver's bond or a replacement
 
 Status: open
-Tests: none yet
+Tests: `a_second_cheat_does_not_hold_the_lot_for_a_second_week`
 
 ## How it shows
 
-Reasoned. Failed migrations can also leave little time for claims.
+One cheat's claim lapses after a week, a second cheat reserves the lot at once, and the next replacement is refused again. With one cheat it goes through.
+Failed migrations can also leave little time for claims (reasoned).
 
 ## Cause
 

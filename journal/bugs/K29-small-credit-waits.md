@@ -1,11 +1,11 @@
 # K29: An operator with few coins is never repaid credit that adds up to no lot, unless its owner cashes it
 
 Status: open
-Tests: none yet
+Tests: `an_operator_with_700_coins_is_repaid_a_credit_of_one`
 
 ## How it shows
 
-Reasoned. It keeps such credit while it has under 750 coins, or 500 on Quay.
+An operator with 700 coins fronts one, and a week later still holds only the receipt. It keeps such credit while it has under 750 coins, or 500 on Quay.
 
 ## Cause
 

@@ -1,11 +1,12 @@
 # K39: Quay's state, and indexers' tables, grow for good
 
 Status: open
-Tests: none yet
+Tests: `a_double_spent_deposit_leaves_no_rows_behind`
 
 ## How it shows
 
-Accounts, rosters, stake trees, orphaned plans and dust are never removed. A GiB costs a leader about 2 coins (derived).
+Two weeks after a deposit with a signed Sweep was double-spent, Quay still keeps rows for it. That is the only growth that a test shows.
+Accounts, rosters, stake trees and dust are never removed either. A GiB costs a leader about 2 coins (derived).
 
 ## Cause
 

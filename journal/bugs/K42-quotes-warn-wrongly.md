@@ -1,11 +1,12 @@
 # K42: A quote's warning that nobody pays can be missing or false
 
 Status: open
-Tests: none yet
+Tests: `a_quote_warns_the_first_user_of_a_bridge_whose_operators_are_gone`, `a_quote_stops_warning_once_the_operators_are_back`
 
 ## How it shows
 
-Reasoned. The first user of an idle, dead bridge gets none, the first after its return gets a false one, and one cheat can hide it.
+A day after the operators of an idle bridge have gone, there is no warning. After an outage it still stands 36 blocks after they are back, though the next withdrawal is paid at once.
+One cheat can also hide it (reasoned).
 
 ## Cause
 

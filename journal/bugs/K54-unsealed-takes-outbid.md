@@ -1,11 +1,12 @@
 # K54: With sealed Takes off, bribed miners can steal lots, and small lots at a profit
 
 Status: open
-Tests: none yet
+Tests: `a_bribe_over_the_bumps_steals_no_lot_whose_take_needs_no_seal`
 
 ## How it shows
 
-A bribe or a fee floor above the operators' bumps keeps Challenges out. For lots under about 10 coins it pays.
+A bribe of 20 coins against its Challenge steals a lot of 100, past three honest operators and a watcher. A bribe of one coin doesn't.
+A fee floor above the operators' bumps does the same, and for lots under about 10 coins that pays (derived).
 
 ## Cause
 

@@ -1,11 +1,12 @@
 # K57: With the veto on, an operator that starts with an empty disk can veto honest claims, and absent operators hold up deposits
 
 Status: open
-Tests: none yet
+Tests: `an_absent_operator_holds_up_no_deposit_with_the_veto_on`
 
 ## How it shows
 
-Reasoned.
+With the veto at 1, and one operator accused by every sequencer, a deposit has no plan without that operator after 12 blocks. With the veto off it has one.
+The Veto from an empty disk is reasoned, and no test shows it.
 
 ## Cause
 

@@ -1,11 +1,12 @@
 # K61: Cheats can halt Quay at an upgrade that three honest sequencers ignore, or use up its countdown after a halt
 
 Status: open
-Tests: none yet
+Tests: `a_leader_that_hides_how_long_quay_was_down_does_not_use_up_an_upgrades_notice`
 
 ## How it shows
 
-Reasoned.
+After a halt a leader brings the missed blocks one at a time, and never says how far Keelchain has got. Honest voters agree, and the new rules start with no time passed.
+The halt at an upgrade that honest sequencers ignore is reasoned.
 
 ## Cause
 

@@ -1,16 +1,12 @@
 # K65: On real Bitcoin, a coinbase paid to a deposit address would hold up its pool for 100 blocks
 
-Status: open
-Tests: none yet
+Status: not a bug
+Tests: `a_coinbase_that_pays_a_deposit_address_joins_no_pool`
 
 ## How it shows
 
-Reasoned. Keelchain's miner can't do this.
+It doesn't. In the test a coinbase and an ordinary payment reach one address in one block. Quay sees only the payment, and mints it.
 
 ## Cause
 
-Planning doesn't know that an output is a coinbase.
-
-## What to try
-
-Plan one only when it is mature.
+The finding was out of date: `View::connect` leaves out a coinbase, so no plan can hold one. Such a payment is never minted, and its owner takes it back by a Refund.

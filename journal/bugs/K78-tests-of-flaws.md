@@ -15,3 +15,10 @@ They were written to show the trust table's rows.
 ## What to try
 
 Turn each round with its fix.
+
+## Review
+
+An independent review compared the five tests with their earlier forms. Each keeps its steps, and fails at its last assertion exactly when the old one passed.
+
+One mark was too loose. K46's expected the words with which `World` itself panics at any insolvent block, so a panic in the setup would have passed, with the theft unchecked. It now has words of its own.
+The tests of K46 and K63 require the theft before they ask about solvency, so a fix must drop those two assertions as well as the mark.

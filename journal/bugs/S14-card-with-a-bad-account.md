@@ -19,3 +19,8 @@ A founder can still name a valid key that it doesn't hold, which is no worse tha
 ## Cost
 
 None.
+
+## Review
+
+An independent review read the fix, and ran its test. It did not rerun the ceremony on real processes. A card is verified when it is read, and again by `GenesisSpec::context`,
+which also refuses two cards with one account. It found no other account that passes the ceremony and stops a sequencer.

@@ -332,3 +332,27 @@ fn a_deposit_that_is_mined_again_late_is_not_forgotten_by_the_date_of_its_first_
     world.mine(6);
     assert!(minted(&world, deposit) > Amount::ZERO);
 }
+
+#[test]
+fn an_advanced_deposit_that_comes_back_late_and_is_refunded_is_written_off_and_leaves_no_row() {
+    let mut world = World::with(|settings| settings.history_blocks = 49);
+    world.open_fast(FLOAT);
+    let [deposit, neighbour] = world.deposit([coins(2), coins(1)]);
+    let _spoilt = world.sign_plan(world.plan_of(deposit));
+    world.advance(&[deposit]).unwrap();
+    let (txid, bribe) = (deposit.outpoint.txid, coins(1).to_signed().unwrap());
+    world.keelchain.prioritise(txid, -bribe).unwrap();
+    world.reorg(Reorg { depth: 1, ..Reorg::default() });
+    world.mine(2);
+    world.sweep(neighbour);
+    world.mine(49);
+    world.join();
+    world.keelchain.prioritise(txid, bribe).unwrap();
+    world.mine(120);
+    assert!(world.row(deposit).mined.is_some() && world.state.lender_losses.is_empty());
+    crate::deposits::refund(&mut world, deposit);
+    world.mine(6);
+    assert!(world.state.advanced.is_empty() && !world.state.lender_losses.is_empty());
+    world.mine(300);
+    assert!(!world.state.deposits.contains(&deposit.outpoint));
+}

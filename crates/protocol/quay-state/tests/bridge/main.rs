@@ -18,6 +18,7 @@ mod escape_outputs;
 mod facts;
 mod forks;
 mod invariants;
+mod known;
 mod migrations;
 mod old_addresses;
 mod redeems;

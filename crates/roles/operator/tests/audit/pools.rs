@@ -117,3 +117,34 @@ fn a_deposit_that_cheats_can_spend_holds_up_no_other() {
     assert!(is_minted_in(&mut world, deposit, 24));
     assert!(world.keelchain.chain().spender(&poison.outpoint).is_none());
 }
+
+/// The same attack, when the honest deposit is to a founders' address too.
+#[test]
+#[should_panic(expected = "it stays pooled with the cheats' deposit")] // Known issue K23.
+fn a_deposit_that_cheats_can_spend_holds_up_no_other_of_its_own_roster() {
+    let mut world = production_world(vec![coins(100)]);
+    world.open().unwrap();
+    let (founders, terms) = (world.state.founding_context().clone(), world.terms());
+    let theirs = DepositTerms { account: By::Stranger.key().id().0, ..terms };
+    let (roster, refund_key) = (RosterId(0), terms.refund_key);
+    world.ask(By::Stranger, BridgeAction::OpenAddress { roster, refund_key, fast: false }).unwrap();
+    world.join();
+    world.mine(20);
+    let [cheats, honest] = [theirs, terms].map(|it| DepositOutput::new(&founders, &it));
+    let payments = [cheats.holding(coins(1) / 100), honest.holding(coins(2))];
+    let outpoints = world.keelchain.faucet(&payments).unwrap();
+    let [poison, deposit] =
+        [0, 1].map(|at| Coin { outpoint: outpoints[at], value: payments[at].value });
+    world.mine(1);
+    assert_eq!(world.plan_of(poison), world.plan_of(deposit));
+
+    world.keelchain.set_strangers(Strangers::new(1.2, 2.0).unwrap());
+    report_fees(&mut world, 22);
+    assert!(is_minted_in(&mut world.clone(), deposit, 24), "it is minted if nothing is parked");
+    let outputs = vec![anchor(poison.value - units(100_000)), padding(9_000)];
+    let pin = Draft::v3(vec![cheats.spend_by_covenant(poison)], outputs).unwrap();
+    let key = founders.covenant().key();
+    let signatures = world.cast.session(founders.covenant(), pin.messages(&key)).unwrap();
+    world.send(&pin.attach(&key, &signatures).unwrap().finish().unwrap());
+    assert!(is_minted_in(&mut world, deposit, 24), "it stays pooled with the cheats' deposit");
+}

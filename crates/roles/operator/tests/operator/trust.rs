@@ -184,13 +184,13 @@ fn quay_captured_an_honest_operators_bond_is_taken() {
 }
 
 #[test]
-#[should_panic(expected = "Quay owes more than the vault holds")] // Known issue K46.
+#[should_panic(expected = "the theft left Quay insolvent")] // Known issue K46.
 fn quay_captured_with_one_operator_the_vault_is_robbed_past_all_the_honest_ones() {
     let mut crew = Crew::with_veto(0, THIEF);
     let graph = steal(&mut crew, LOT);
     crew.run(36);
     crew.world.send(&take_of(&crew, &graph));
-    assert!(is_solvent_after_the_theft(&mut crew), "Quay owes more than the vault holds");
+    assert!(is_solvent_after_the_theft(&mut crew), "the theft left Quay insolvent");
 }
 
 #[test]
