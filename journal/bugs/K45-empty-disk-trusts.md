@@ -26,3 +26,5 @@ An independent review showed that the deception did spread. Captors kept a true 
 A snapshot now drops the landmarks that wait, and the second test shows it.
 
 Captors choose when Quay brings a Keelchain block, so they can put the first landmark off. The changed test is as strict: its earlier assertions fail with other words than the expected ones.
+
+A second review read that mend and the standing's second file, and found no leak. Reasoned, and not tried: the first file wins if both have a record, so if only its writes fail, a restart goes back to an older standing.

@@ -26,3 +26,5 @@ An independent review made `operator send` pay twice through a reorg: see [N65](
 
 It also found that `operator withdraw` could not finish a payment once fees had changed. The note held only the nonce, so the next run signed another cap, and was told for ever that the nonce was spent, with advice on deleting the note.
 The note now holds the request, which is sent first. Only if that is rejected is the new cap signed, under the same nonce. If that run is interrupted too and fees change again, the command still fails, and pays nothing more. No existing test was changed.
+
+A second review read that mend, and found no way to pay twice: both requests have one nonce, and the second is signed only after a rejection.

@@ -19,3 +19,7 @@ It goes on from a *foothold*: the last landmark, or a later checked block that i
 ## Cost
 
 One more write of the standing for each 16 MiB of blocks.
+
+## Review
+
+An independent review read the fix, and found no fault. A foothold is saved only once the earlier facts are borne out, none is noted during a breach, and a gap drops those that wait.

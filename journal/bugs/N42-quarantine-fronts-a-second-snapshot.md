@@ -18,3 +18,7 @@ Such a snapshot now stops it, as it stops any running operator. Nothing but a vo
 ## Cost
 
 One in quarantine that is then cut off from the sequencers alone stops too.
+
+## Review
+
+An independent review read the fix, and found no fault. Neither a later outage nor a restart turns the stop back into quarantine, and a plain restart in quarantine counts as an outage, so it causes no stop.

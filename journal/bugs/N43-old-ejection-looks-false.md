@@ -22,3 +22,8 @@ One call for each such ejection.
 ## Changed tests
 
 The helper `check_facts` in `guarding.rs` answers the new question too, as the driver does. No assertion changed.
+
+## Review
+
+An independent review read the fix, and found no fault. A failed call leaves the fact in doubt, and a Claim that is only in the mempool counts as not mined.
+`check_facts` is as strict as before. It answers from mined transactions alone, as the driver does, and its earlier callers still demand the same breach, or none.

@@ -22,3 +22,5 @@ A state is protected only for twice the time that a follower gives a download, c
 A stranger can still keep the state on offer that old: 10 s, and 2 s for each MiB. It can cut short a download that takes longer.
 
 ## Review
+
+An independent review read the change once, and found no fault. It ran nothing against it.

@@ -20,3 +20,5 @@ Each seat has a place of its own, which only its next question takes.
 A node may hold one more past state for each sequencer that has asked in the last 1,024 blocks, or goes on reading. Each shares its rows with the head until they change. The memory wasn't measured.
 
 ## Review
+
+An independent review read the change once, and found no fault. It ran nothing against it.

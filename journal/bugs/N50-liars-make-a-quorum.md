@@ -21,3 +21,5 @@ A relay or lender whose clock is fast waits for as long as it is fast, if any no
 One case can't be told from a fast clock: every listed node answers, they are as many as a quorum, some lie, and all the honest ones are cut off from Quay.
 
 ## Review
+
+An independent review read the change once, and found no fault. It ran nothing against it.

@@ -23,3 +23,5 @@ The frontier counts only once the members have answered, and their newest block 
 A sequencer is ready only when it can vote: 5 s later than before if a member hangs, or if no operator answers.
 
 ## Review
+
+An independent review read the change once, and found no fault. It ran nothing against it.

@@ -23,3 +23,5 @@ It counts only if the operator holds that Payout's seal, or saw a good enough sp
 An operator that can't reach the sealers doesn't outbid a bribe that keeps the sequencers' copy of its Payout out of the mempool.
 
 ## Review
+
+An independent review read the change once, and found no fault. It ran nothing against it.

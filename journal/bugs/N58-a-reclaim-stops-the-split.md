@@ -20,3 +20,5 @@ Those who remain are split by size whenever the batch had timed out under an ope
 Such a batch's remaining users take several lanes in place of one. A batch that nobody offered to pay is queued again as before.
 
 ## Review
+
+An independent review read the change once, and found no fault. It ran nothing against it.

@@ -25,3 +25,6 @@ An empty batch can then cost its operator up to its ceiling, and earns no fee. A
 The simulation let no empty batch cost over 0.1 coin. It now allows the rung for the blocks that were really missed, so that limit stands until the ninth.
 
 ## Review
+
+An independent review read the change once, and found no fault in the fix. It ran nothing against it.
+The changed check allows more than the fix needs: it lets an empty batch climb with its missed blocks even when no withdrawal waits.

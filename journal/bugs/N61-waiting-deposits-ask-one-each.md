@@ -19,3 +19,7 @@ A pool that still has room asks only while that block's target is at most twice 
 ## Cost
 
 Such a pool may ask a block later, when it has merged with the others.
+
+## Review
+
+An independent review read the change once, and found no fault. It ran nothing against it.

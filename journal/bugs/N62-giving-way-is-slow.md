@@ -19,3 +19,7 @@ A block looks at each plan once. The same block took 8 ms.
 ## Cost
 
 None.
+
+## Review
+
+An independent review read the change once, and found no fault. It ran nothing against it.

@@ -19,3 +19,7 @@ The operator spends that stake output to its wallet, once the lot's spend is bur
 ## Cost
 
 One small fee. Whoever also bribes against that spend can still have the Claim mined: see [K21](K21-stake-lost-with-its-release.md).
+
+## Review
+
+An independent review read the change once, and found no fault. It ran nothing against it.

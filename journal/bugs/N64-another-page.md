@@ -20,3 +20,5 @@ When the wallet's page goes, it calls the new `Wallet.abandon`. That wallet then
 A request that was rejected meanwhile is sent once more on the user's return, and may then land. The page says which.
 
 ## Review
+
+An independent review read the fix, and found no fault. Each visit to the page makes a new wallet, and both wallets read their requests from storage at each use, so neither overwrites the other's.

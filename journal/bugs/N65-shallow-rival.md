@@ -21,3 +21,5 @@ Both keep their record, and fail with the rival's txid, until the rival is 6 dee
 That payment waits about an hour, not one block. The same holds when an operator's own node wins the race for a coin that `send` has set aside. `--again`, or deleting the operator's note, pays at once at the payer's own risk.
 
 ## Review
+
+An independent review read the fix, and found no fault. A rival that the node can't find counts as unburied, and a failed call keeps the record.

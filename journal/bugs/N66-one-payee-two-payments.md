@@ -22,3 +22,6 @@ Two payments that are under way may now share a nonce. One of them then fails, a
 If several payments to one payee were rejected under different nonces, and one is tried again with a new amount, nothing says which it replaces. It takes the oldest nonce.
 
 ## Review
+
+An independent review traced equal, unequal and mended payments through the fix by reading, and found no new way to pay twice.
+In the last case under Cost, the first try of the mended payment can still land beside it, until another payment takes that nonce.

@@ -21,3 +21,5 @@ More than 101 headers or leaves, which is what a full page can need, is a lie. A
 None for an honest node. With 100 of each, a liar still took 1 second of CPU with 4 sequencers.
 
 ## Review
+
+An independent review read the fix against the server. A page has at most 100 crossings and asks the archive for one more, so the limit refuses no honest page.

@@ -23,3 +23,5 @@ To pass over an interrupted `--again` takes `--again --again`. The wallet's file
 
 An independent review found one command that passed over its own payment: `send all --again`, when its rejected request had landed and `all` had since come to another amount. The check for a payment in doubt compared amounts.
 It now uses the same test of equality as `--again` does, and the third test fails without that. The review also found [N65](N65-shallow-rival.md) in these commands. No existing test was changed.
+
+A second review read that mend, and found no fault.

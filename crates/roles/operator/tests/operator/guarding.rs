@@ -3,7 +3,7 @@ use std::sync::Arc;
 use bitcoin::{Amount, OutPoint, Txid, hashes::Hash};
 use crew::Crew;
 use keelchain::Strangers;
-use operator::{Breach, FactChecker, Operator};
+use operator::{Approvals, Breach, Briefing, FactChecker, Operator};
 use params::{DUST_VALUE, KeelHeight};
 use quay_state::{
     Body, Execution, InvalidBody, SequencerIndex, Slot,
@@ -167,6 +167,47 @@ fn an_honest_claim_is_not_vetoed() {
     crew.run(56);
     assert_eq!(crew.world.state.lots.len(), 3);
     crew.assert_in_good_standing();
+}
+
+/// Quay approves an honest claim while operator 0 is down. Returns whether that vetoes it within
+/// `blocks` of its return, briefed as its driver would: from Quay's newest state if it `has_caught_up`,
+/// and else from the one that it left.
+fn vetoes_after_an_outage(has_caught_up: bool, has_consent: bool, blocks: u16) -> bool {
+    let mut crew = Crew::with_veto(1, 1);
+    let (left, world) = (crew.world.state.clone(), &mut crew.world);
+    let receipts = [world.earn(1, coins(100))];
+    let (graph, claim) = world.claim(1, LOT);
+    let release = world.release(1, LOT, &receipts).unwrap();
+    world.keelchain.submit_package(vec![claim, release]).unwrap();
+    world.mine(left.params().release_blocks);
+
+    crew.restart(0);
+    let found = if has_caught_up { &crew.world.state } else { &left };
+    let borne_out = (!has_consent).then(|| Approvals::of(&left));
+    let briefing = Briefing { borne_out, ..Briefing::of(found) };
+    let vetoer = &mut crew.operators.get_mut(&0).unwrap().vetoer;
+    vetoer.review(&crew.world.view, &briefing, |_| None, 60_000);
+    crew.world.mine(blocks);
+    let vetoes = vetoer.review(&crew.world.view, &briefing, |_| None, 120_000);
+    vetoes.iter().any(|it| it.input[0].previous_output == graph.take_connector().outpoint)
+}
+
+#[test]
+fn an_operator_that_is_sent_to_a_snapshot_waits_six_blocks_for_its_owner() {
+    assert!(!vetoes_after_an_outage(true, false, 5));
+    assert!(!vetoes_after_an_outage(true, true, 6));
+}
+
+#[test]
+#[should_panic(expected = "it vetoes an honest claim")] // Known issue N68.
+fn an_operator_that_is_sent_to_a_snapshot_vetoes_no_honest_claim() {
+    assert!(!vetoes_after_an_outage(true, false, 6), "it vetoes an honest claim");
+}
+
+#[test]
+#[should_panic(expected = "it vetoes an honest claim")] // Known issue N69.
+fn an_operator_that_takes_a_minute_to_catch_up_vetoes_no_honest_claim() {
+    assert!(!vetoes_after_an_outage(false, false, 0), "it vetoes an honest claim");
 }
 
 #[test]
