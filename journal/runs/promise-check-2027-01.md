@@ -3,14 +3,14 @@
 A reviewer who wrote none of the code ran *the outside checker*: clients, a fault injector and a checker that share no code with the project. Every node was a process of its own, in a bridge that the ceremony had founded.
 The checker recorded each call and answer of 130 wallets, and judged them against Keelchain's raw blocks and a list of 71 promises, drawn from the documents of `776e2693`. It isn't in this repository.
 
-**No run lost a user's coin, or gave a wrong balance, outcome or history.** Eight rows are still broken: P2, P3, P9, P18, P44, P62, P63 and P68. Six were not checked. Two bugs are new, and both are open:
-[N32](../bugs/N32-old-backup-stays-in-quarantine.md) and [N33](../bugs/N33-no-alarm-after-a-fast-start.md). Fixes were landing throughout, so **no run was of the final commit**.
+**No run lost a user's coin, or gave a wrong balance, outcome or history.** Ten rows are broken: P2, P3, P9, P18, P38, P40, P44, P62, P63 and P68. Five were not checked. Three bugs are new, and open:
+[N32](../bugs/N32-old-backup-stays-in-quarantine.md), [N33](../bugs/N33-no-alarm-after-a-fast-start.md) and [N34](../bugs/N34-stopped-operators-veto-honest-claims.md). Fixes were landing throughout, so **no run was of the final commit**.
 
 ## The seeded runs
 
 Each had 4 or 5 operators, two indexers with webhooks, a relay, two watchers and a lender. Clients made 2 deposits, 4 withdrawals and 15 transfers a second, and Keelchain a block every 2 seconds.
 The faults were kills, pauses, cuts, loss of power, disks that were empty, old, full or damaged, stepped clocks, and reorgs of up to 5 blocks with double-spent deposits. No member cheated.
-The machine's 32 cores were shared, at a load average of 30 to 200, and yet no limit on time was missed for that reason.
+The machine's 32 cores were shared, at a load average of 30 to 200, and no failure is put down to that.
 
 | seed | commit | sequencers | minutes | also | what failed |
 | --- | --- | ---: | ---: | --- | --- |
@@ -18,9 +18,11 @@ The machine's 32 cores were shared, at a load average of 30 to 200, and yet no l
 | 102 | `f6a656f4` | 7 | 8 | Half-restored indexers, a lasting gap | A sequencer with a damaged store exited (PF10, fixed later). The CSV's new escaping. |
 | 103 | `d34de654` | 7 | 28 | A halt, an upgrade, every operator's disk lost | **N32**, after 5 of 23 episodes. **N33**, once. |
 | 104 | `d34de654` | 12 | 15 | Turns of 30 s, one operator left alone, new members, dear blocks, the Escape | One quote, and the checker's count of a Redeem. |
-| 105 | `d34de654` | 7 | 9 | The veto at 2 | An operator that was cut off while the sequencers dropped blocks stayed stopped through two restarts, as [H10](../bugs/H10-restart-launders.md) warns. **Stopped early to free the machine, so its record was never judged.** |
+| 105 | `d34de654` | 7 | 9 | The veto at 2 | An operator that was cut off while the sequencers dropped blocks stayed stopped through two restarts, as in N34. **Stopped early to free the machine, so its record was never judged.** |
+| 106 | `cb8b7241` | 7 | 9 | The veto at 2, wrong clocks at the start, Keelchain out of sight | **N34**: two operators stopped, and six honest claims were vetoed. The checker reported the lost stakes but didn't fail them; they were traced by hand. **PF12**, in 68 quotes. |
+| 107 | `5d3e5710` | 4 | 5 | Blackouts, lost disks, indexers | Nothing. |
 
-The records of seeds 101 to 104 were then spoilt in 18 ways each, and the checker caught every one.
+Each judged record was then spoilt in 18 ways, and the checker caught all but one: a row left out of a CSV in seed 102, while that check was failing already over the new escaping.
 
 ### Failures that were the checker's
 
@@ -45,7 +47,7 @@ Most replay the case that first showed a bug. They ran at `d34de654` unless it s
 | **Broken**, at `f6a656f4` | Both operators were cut off while the sequencers dropped blocks, and then paid nothing ([H3](../bugs/H3-operator-away.md)). The rerun was stopped early. |
 | **Broken** | Both were *down* for as long. They paid in time and a deposit was minted, but both stayed in quarantine. The experiment's last step left out the restart that consent needs, so it shows nothing about consent. |
 | **Broken** | `doctor` passes an expired certificate and a relay that can't start ([S7](../bugs/S7-all-is-well.md)), and fails a sound configuration ([S13](../bugs/S13-deployments.md)). It was stopped before its later steps. |
-| **Broken** | A founder's bad card passed the ceremony (S14, fixed later). |
+| **Broken**, and held at `5d3e5710` | A founder's bad card passed the ceremony (S14). |
 
 Some new experiments failed at first by their own mistakes. The proxy didn't speak HTTP/2. The false claim's script expected the wrong name for its state.
 The lone operator was asked for 40,000 coins faster than Takes could return its capital, and paid 27,250 before the fixes and 24,250 after. Two experiments with PostgreSQL were stopped early, and run again.
@@ -65,7 +67,7 @@ Counts are of seeds 103 and 104. *Held* means under crash faults, with no cheat 
 | P6 | Signing keeps up with 40 operators | not checked | |
 | P7 | Challenges land in a storm of claims | not checked | |
 | P8 | A reorg at a handoff mints nothing wrongly | held | 26 reorgs, 163 double-spent deposits |
-| P9 | Every node mends unaided | **broken** | N32, H3, and operators that were all down; with the veto on, any one that missed blocks |
+| P9 | Every node mends unaided | **broken** | N32, N34, H3, and operators that were all down |
 | P10 | A node catches up before it answers | held | 94,047 answers after restarts; no equivocation; PF4's and PF6's cases |
 | P11 | Saved data is never lost | held | 4,680 closing balances; the cases of PF1 to PF5 |
 | P12 | A request lands once | held | 44,927 nonces, 10,993 repeats |
@@ -94,9 +96,9 @@ Counts are of seeds 103 and 104. *Held* means under crash faults, with no cheat 
 | P35 | A Payout outlives its operator | held | As P3, through kills |
 | P36 | The usual waits | held | Medians of 7 blocks and 1; 2 in seed 104, with its long outages |
 | P37 | A false claim takes nothing | held | One claim, which was challenged, and its operator ejected |
-| P38 | An honest operator keeps its standing | held | 11 operators |
+| P38 | An honest operator keeps its standing | **broken** | N34 costs stakes. With the veto off it held for 11 operators |
 | P39 | Credit is exact | held | 11 operators, to the unit |
-| P40 | The veto | not checked | No captured Quay was played |
+| P40 | The veto | **broken** | N34. No captured Quay was played |
 | P41 | Harm beyond the first trust row is bounded | held | Only a reorg of 8 was tried |
 | P42 | Operators join and leave | held | One join, one departure; no rotation |
 | P43 | A sequencer is replaced | held | Once, with a loss of power |
@@ -118,7 +120,7 @@ Counts are of seeds 103 and 104. *Held* means under crash faults, with no cheat 
 | P59 | Indexers declare and mend gaps | held | One lasting gap; S3's case on both databases |
 | P60 | A relay that is cut off says so | held | One long cut; PF6's case; no fork was tried |
 | P61 | Streams reach the newest state | held | 1,921 balances |
-| P62 | Quotes | **broken** | PF12 is open. 8,830 of 8,831 quotes were near their fee |
+| P62 | Quotes | **broken** | [PF12](../bugs/PF12-quotes-and-fast-clocks.md), in seed 106. Here 8,830 of 8,831 quotes were near their fee |
 | P63 | `/health`, `status` and `doctor` | **broken** | S7 and N33. No false accusation in 48,338 readings |
 | P64 | Statuses and errors | held | No unlisted status; schemas were not checked |
 | P65 | Clients accept no lie | held | The command line only, through 64 altered answers; not the TypeScript client or the web app |
