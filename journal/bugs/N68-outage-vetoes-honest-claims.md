@@ -8,6 +8,9 @@ Tests: `an_operator_that_is_sent_to_a_snapshot_vetoes_no_honest_claim` (expected
 An independent review of [N40](N40-restart-spares-forged-claims.md) briefed a vetoer as the driver does after such an outage. Quay was honest, and so was the claim. It was vetoed 6 blocks later.
 So a crash alone breaks two promises: that no honest claim is vetoed, and that a node comes back unaided. Each claimant loses its stake and that lot, and keeps its credit. At k = 1 nobody is repaid meanwhile.
 
+[The check of the promises](../runs/promise-check-2027-01.md) met it under load, in seed 106, with the veto at 2. Sequencers lost their disks in pairs, and the power failed everywhere after each pair.
+Two operators with `flush = "rarely"` came back behind the oldest block that any sequencer had. In the 75 seconds before their owners consented, six honest claims were vetoed, and 0.067 coins of stakes were lost.
+
 ## Cause
 
 An honest snapshot and a forged one look alike, and with the veto on nobody can vouch. A restart used to take the snapshot on trust.

@@ -3,8 +3,8 @@
 A reviewer who wrote none of the code ran *the outside checker*: clients, a fault injector and a checker that share no code with the project. Every node was a process of its own, in a bridge that the ceremony had founded.
 The checker recorded each call and answer of 130 wallets, and judged them against Keelchain's raw blocks and a list of 71 promises, drawn from the documents of `776e2693`. It isn't in this repository.
 
-**No run lost a user's coin, or gave a wrong balance, outcome or history.** Ten rows are broken: P2, P3, P9, P18, P38, P40, P44, P62, P63 and P68. Five were not checked. Three bugs are new, and open:
-[N32](../bugs/N32-old-backup-stays-in-quarantine.md), [N33](../bugs/N33-no-alarm-after-a-fast-start.md) and [N34](../bugs/N34-stopped-operators-veto-honest-claims.md). Fixes were landing throughout, so **no run was of the final commit**.
+**No run lost a user's coin, or gave a wrong balance, outcome or history.** Ten rows are broken: P2, P3, P9, P18, P38, P40, P44, P62, P63 and P68. Five were not checked. Three bugs are new, and open, of which a review also found the last:
+[N32](../bugs/N32-old-backup-stays-in-quarantine.md), [N33](../bugs/N33-no-alarm-after-a-fast-start.md) and [N68](../bugs/N68-outage-vetoes-honest-claims.md). Fixes were landing throughout, so **no run was of the final commit**.
 
 ## The seeded runs
 
@@ -18,8 +18,8 @@ The machine's 32 cores were shared, at a load average of 30 to 200, and no failu
 | 102 | `f6a656f4` | 7 | 8 | Half-restored indexers, a lasting gap | A sequencer with a damaged store exited (PF10, fixed later). The CSV's new escaping. |
 | 103 | `d34de654` | 7 | 28 | A halt, an upgrade, every operator's disk lost | **N32**, after 5 of 23 episodes. **N33**, once. |
 | 104 | `d34de654` | 12 | 15 | Turns of 30 s, one operator left alone, new members, dear blocks, the Escape | One quote, and the checker's count of a Redeem. |
-| 105 | `d34de654` | 7 | 9 | The veto at 2 | An operator that was cut off while the sequencers dropped blocks stayed stopped through two restarts, as in N34. **Stopped early to free the machine, so its record was never judged.** |
-| 106 | `cb8b7241` | 7 | 9 | The veto at 2, wrong clocks at the start, Keelchain out of sight | **N34**: two operators stopped, and six honest claims were vetoed. The checker reported the lost stakes but didn't fail them; they were traced by hand. **PF12**, in 68 quotes. |
+| 105 | `d34de654` | 7 | 9 | The veto at 2 | An operator that was cut off while the sequencers dropped blocks stayed stopped through two restarts, as in N68. **Stopped early to free the machine, so its record was never judged.** |
+| 106 | `cb8b7241` | 7 | 9 | The veto at 2, wrong clocks at the start, Keelchain out of sight | **N68**: two operators stopped, and six honest claims were vetoed. The checker reported the lost stakes but didn't fail them; they were traced by hand. **PF12**, in 68 quotes. |
 | 107 | `5d3e5710` | 4 | 5 | Blackouts, lost disks, indexers | Nothing. |
 
 Each judged record was then spoilt in 18 ways, and the checker caught all but one: a row left out of a CSV in seed 102, while that check was failing already over the new escaping.
@@ -67,7 +67,7 @@ Counts are of seeds 103 and 104. *Held* means under crash faults, with no cheat 
 | P6 | Signing keeps up with 40 operators | not checked | |
 | P7 | Challenges land in a storm of claims | not checked | |
 | P8 | A reorg at a handoff mints nothing wrongly | held | 26 reorgs, 163 double-spent deposits |
-| P9 | Every node mends unaided | **broken** | N32, N34, H3, and operators that were all down |
+| P9 | Every node mends unaided | **broken** | N32, N68, H3, and operators that were all down |
 | P10 | A node catches up before it answers | held | 94,047 answers after restarts; no equivocation; PF4's and PF6's cases |
 | P11 | Saved data is never lost | held | 4,680 closing balances; the cases of PF1 to PF5 |
 | P12 | A request lands once | held | 44,927 nonces, 10,993 repeats |
@@ -96,9 +96,9 @@ Counts are of seeds 103 and 104. *Held* means under crash faults, with no cheat 
 | P35 | A Payout outlives its operator | held | As P3, through kills |
 | P36 | The usual waits | held | Medians of 7 blocks and 1; 2 in seed 104, with its long outages |
 | P37 | A false claim takes nothing | held | One claim, which was challenged, and its operator ejected |
-| P38 | An honest operator keeps its standing | **broken** | N34 costs stakes. With the veto off it held for 11 operators |
+| P38 | An honest operator keeps its standing | **broken** | N68 costs stakes. With the veto off it held for 11 operators |
 | P39 | Credit is exact | held | 11 operators, to the unit |
-| P40 | The veto | **broken** | N34. No captured Quay was played |
+| P40 | The veto | **broken** | N68. No captured Quay was played |
 | P41 | Harm beyond the first trust row is bounded | held | Only a reorg of 8 was tried |
 | P42 | Operators join and leave | held | One join, one departure; no rotation |
 | P43 | A sequencer is replaced | held | Once, with a loss of power |
