@@ -1,11 +1,11 @@
 # Q10: At a handover, a small network with two faults can halt for want of blocks that its running nodes hold
 
 Status: open
-Tests: none yet
+Tests: `three_of_four_go_on_though_only_a_replica_and_the_replaced_have_the_epochs_last_blocks`
 
 ## How it shows
 
-One random run of four sequencers confirmed nothing for 200 seconds.
+One random run of four sequencers confirmed nothing for 200 seconds. The test does the same faults in the simulator: the three halt if one of them missed the epoch's last blocks, and go on if it didn't.
 
 ## Cause
 

@@ -6,6 +6,7 @@ Tests: none yet
 ## How it shows
 
 Two of 34 such copies ended with an error from the engine's archive. The message names the remedy.
+In the simulator, putting back copies of an archive's files that were some blocks older did not show it: the node started each time.
 
 ## Cause
 

@@ -260,3 +260,21 @@ fn the_same_leader_is_caught_equivocating_if_the_rejoin_rule_is_blinded() {
     let (equivocators, leader) = wipe_a_leader_mid_view(true);
     assert_eq!(equivocators, [leader]);
 }
+
+/// An operator holds a replica with every block, and nothing of the engine. Each sequencer is given such a one.
+#[test]
+#[should_panic(expected = "Quay halts beside its blocks")] // Known issue K59.
+fn with_every_disk_lost_copies_of_a_replica_bring_the_chain_back() {
+    simulate(4, SHORT_TURN_MS, async |mut quay| {
+        quay.launch().await;
+        quay.partition(&[0, 1], &[2, 3]);
+        quay.halts().await;
+        quay.running.values().for_each(|it| it.setup.replica.settle().unwrap());
+        let disks = quay.kill(0..4).await;
+        quay.heal();
+        quay.restart(disks.into_iter().map(|(it, disk)| (it, disk.without_its_engine()))).await;
+        let heights = quay.running.values().map(|it| it.setup.replica.head().height().0);
+        assert_eq!(heights.max(), Some(quay.record.height()));
+        assert!(quay.goes_on().await, "Quay halts beside its blocks");
+    });
+}

@@ -309,3 +309,30 @@ fn replacements_amid_kills_cuts_and_lost_disks() {
         quay.settle(&[]).await;
     });
 }
+
+/// Machine 3 is replaced, and stays up. Machine 1 then dies, and machine 2 keeps only its replica.
+fn goes_on_after_two_faults_at_a_handover(is_machine_0_behind: bool) -> bool {
+    simulate(4, SHORT_TURN_MS, async |mut quay| {
+        quay.launch().await;
+        if is_machine_0_behind {
+            quay.partition(&[0], &[1, 2, 3]);
+        }
+        quay.elect(3, NEWCOMER);
+        quay.handed_over(0).await;
+        quay.pass_ms(1_000).await;
+        quay.running[&2].setup.replica.settle().unwrap();
+        let (_, disk) = quay.kill([2, 1]).await.remove(0);
+        quay.start(2, Some(disk.without_its_engine())).await;
+        assert_eq!(quay.running[&2].setup.replica.head().height().0, quay.record.height());
+        quay.heal();
+        quay.start(NEWCOMER, None).await;
+        quay.goes_on().await
+    })
+}
+
+#[test]
+#[should_panic(expected = "it halts for want of the last blocks")] // Known issue Q10.
+fn three_of_four_go_on_though_only_a_replica_and_the_replaced_have_the_epochs_last_blocks() {
+    assert!(goes_on_after_two_faults_at_a_handover(false), "they go on if one engine has them");
+    assert!(goes_on_after_two_faults_at_a_handover(true), "it halts for want of the last blocks");
+}

@@ -46,6 +46,13 @@ pub struct Disk {
     folder: TempDir,
 }
 
+impl Disk {
+    /// The same replica, beside an engine that has no files.
+    pub fn without_its_engine(self) -> Self {
+        Self { name: format!("{}again", self.name), ..self }
+    }
+}
+
 pub struct Running {
     pub setup: Setup,
     pub chain: Chain,
@@ -282,6 +289,15 @@ impl SimulatedQuay {
     pub async fn progress(&self, blocks: u64) {
         let height = self.record.height() + blocks;
         self.until("blocks", |quay| quay.record.height() >= height).await;
+    }
+
+    /// Whether ten more blocks are confirmed within a minute.
+    pub async fn goes_on(&self) -> bool {
+        let (height, deadline) = (self.record.height() + 10, self.now() + 2 * DEADLINE);
+        while self.record.height() < height && self.now() < deadline {
+            self.pass_ms(100).await;
+        }
+        self.record.height() >= height
     }
 
     /// Checks that no block is confirmed for some seconds, once those in flight have been.
