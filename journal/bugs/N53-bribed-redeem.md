@@ -23,5 +23,5 @@ Whoever keeps paying new bribes of about 0.05 coin still holds it up, for as lon
 
 ## Review
 
-An independent review read the fix, ran nothing, and found no fault beyond the cost above.
-The second commit gave `small_bribes_against_its_redeem_freeze_no_credit`, which the first had added, 80 blocks in place of 30, and also has it check the credit. So it shows that the Redeem gets through, but no longer that it does in 30 blocks.
+An independent review read the fix, and found no fault beyond the cost above.
+The second commit gave `small_bribes_against_its_redeem_freeze_no_credit`, which the first had added, 80 blocks in place of 30, and also has it check the credit. The review put the 30 back, and the test passes.

@@ -77,13 +77,13 @@ fn it_outbids_a_bribe_on_its_redeem() {
 }
 
 /// Each version is seen in the mempool, and a miner is then paid its fee, or `most`, to leave it
-/// out. Returns whether the operator gets its lot, once `bribes` have been paid at most.
-fn redeems_despite(bribes: usize, most: Amount) -> bool {
+/// out. Returns whether the operator gets its lot in `blocks`, with `bribes` paid at most.
+fn redeems_despite(bribes: usize, most: Amount, blocks: u32) -> bool {
     let mut crew = left_out(vec![coins(100)]);
     let outpoint = crew.world.state.lots.get(&LOT).unwrap().output.outpoint;
     crew.world.earn(0, coins(101));
     let mut bribed = BTreeSet::new();
-    for _ in 0..80 {
+    for _ in 0..blocks {
         crew.work();
         let waiting = crew.waiting_spender(outpoint).map(|it| it.compute_txid());
         if let Some(txid) = waiting.filter(|txid| bribed.len() < bribes && bribed.insert(*txid)) {
@@ -99,12 +99,12 @@ fn redeems_despite(bribes: usize, most: Amount) -> bool {
 
 #[test]
 fn small_bribes_against_its_redeem_freeze_no_credit() {
-    assert!(redeems_despite(usize::MAX, coins(1) / 100), "a hundredth of a coin holds it up");
+    assert!(redeems_despite(usize::MAX, coins(1) / 100, 30), "a hundredth of a coin holds it up");
 }
 
 #[test]
 fn nor_does_a_bribe_against_each_that_quay_will_approve() {
-    assert!(redeems_despite(REDEEMS_MAX, coins(1)), "its last Redeem is held up for good");
+    assert!(redeems_despite(REDEEMS_MAX, coins(1), 80), "its last Redeem is held up for good");
 }
 
 #[test]
