@@ -54,3 +54,5 @@ An independent review made a full queue late only with bribes (N56). It checked 
 - `operators_that_return_...` had been given three more blocks, and then passed even with the fresh record of pace removed. It has its old timing again, and fails with that removed.
 - The floor of 12 rounds and the wait of 9 blocks are exactly what that test now gets. The queue holds three rounds fewer and the floor fell by one, so it asks more of the lanes than before.
 - The others name the new limit and are as strict. The control in `lone_burst` still pins exact numbers.
+
+A second review read `operators_that_return_...` against 776e2693, and found it as strict. Only the flood differs: 70 batches, which is 37 over the new limit, where 98 were 32 over the old. The room must return in the same four blocks.

@@ -34,3 +34,7 @@ An independent review found three ways round it, each with a test. Blocks with n
 
 The first change to the simulation's check went by a batch's age, and so was weaker: it missed the planted bug `fee-ladder-without-a-ceiling`. The check now counts missed blocks, and catches that bug again in seed 8691's variations.
 The patch names a direct test, `a_batch_that_waited_for_its_operators_does_not_multiply_a_spike`, which also catches it.
+
+A second review read the check as it now stands, against that of 776e2693, and ran nothing. The old limit holds up to the eighth rung. The ninth allows 0.275 coin and the tenth a whole one, which the fix needs.
+**It is looser than the fix needs** in what it takes for a missed block. The books count any spend of the baton that anyone posted, however cheap, and even if it never reached the mempool.
+They also count blocks in which the operator was down, and keep the count through its restart. The operator counts only a good enough spend, while it runs. So some bids that climb too early would pass (K77).

@@ -7,6 +7,9 @@ Tests: none yet
 
 [Changed tests](../changed-tests.md) lists them.
 
+The simulation's fee check is also looser than its fixes need: it takes any posted spend of a baton for a missed block, even a cheap one or while the operator was down ([H6](H6-a-bribe-against-a-payout.md)),
+and it lets an empty batch climb though no withdrawal waits ([N59](N59-a-bribe-against-an-empty-batch.md)).
+
 ## Cause
 
 Each followed a failure.

@@ -39,3 +39,5 @@ Quay could seat new keys only at set heights, say in one block of every 36 (not 
 
 By reading: a reorged announcement is lacking again and is posted again, and an operator's other payment holds one up only until that is mined.
 The test's cheats now each rotate twice at most, which changes nothing in the earlier tests.
+
+A second review read that change to `blocks_with_an_address`, and found it as strict. In each earlier test the same cheats rotate in the same order, none more than twice.

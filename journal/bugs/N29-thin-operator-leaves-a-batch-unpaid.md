@@ -19,3 +19,7 @@ Seed 174 was played with no check of late payouts. It is now checked, with the f
 The direct test replaces the one that expected that seed to fail, since seeds shift.
 
 ## Review
+
+An independent review read the changed check, and ran nothing. It leaves out coins of 0.1 or less, which is the operator's own rule for its fee reserve.
+That is stricter than at 776e2693, where a scenario with thin wallets had no check of late payouts. In one with ample wallets it excuses no founder that stays.
+It goes by the seed's number, so the shifting and replacing scenarios of seed 174 get it too.

@@ -26,3 +26,10 @@ It then pays for moving a baton, or pays users who had reclaimed, at up to about
 No seed is excused for a reorg any more. The planted bug `leave-users-to-a-void` was remade for the new lines, and plants the same bug.
 
 ## Review
+
+An independent review read the fix, and ran nothing. It found no fault in the case that the fix is for, and two ways round it (both reasoned).
+
+- The operator must see the Void before the block. A cheat that sends the Void and its bribe together, at the last moment, still costs the lane that block. Such blocks count as missed, so this is a bribe like those of N56.
+- A Void that pays 320 times the normal rate is still left alone, until about the eighth missed block. A Void reaches 80 times the going rate after six doublings, so this needs fees of four times normal.
+
+Only the direct test shows the fix, and only with empty batches. Seed 20044 passed before it, and no direct test has reclaimed batches in every lane.

@@ -17,3 +17,8 @@ The replacement of sequencers played no part.
 That of O1, which lets upkeep go first and use a coin whose race is over. The direct test fails at 51bd7a97 and passes now.
 
 ## Review
+
+An independent review read the fix, ran nothing, and found no fault. Upkeep may use the coin as soon as Quay sees its race end, which is no later than another Payout may, and each step tries upkeep first.
+A restart forgets what was unfunded, until the next pass.
+
+A race that bribes keep open still binds the only coin for that long (reasoned, as in O1). The direct test asks only that stake outputs are bought, and the seed checks the lots.

@@ -25,3 +25,6 @@ Whoever keeps paying new bribes of about 0.05 coin still holds it up, for as lon
 
 An independent review read the fix, and found no fault beyond the cost above.
 The second commit gave `small_bribes_against_its_redeem_freeze_no_credit`, which the first had added, 80 blocks in place of 30, and also has it check the credit. The review put the 30 back, and the test passes.
+
+A second review read that test as it now stands. It has its first limit and bribes, and also checks the credit, so it is as strict. Its clock now moves ten minutes with each block, which the first form's loop didn't do.
+The 80 blocks remain only in the later test, which had them from the start.

@@ -25,3 +25,5 @@ An operator that can't reach the sealers doesn't outbid a bribe that keeps the s
 ## Review
 
 An independent review read the change once, and found no fault. It ran nothing against it.
+
+A second review read the simulation's fee check. A block in which nobody sent a spend of the baton doesn't count as missed there. One in which anybody sent any spend does, which is looser than this fix (see H6).

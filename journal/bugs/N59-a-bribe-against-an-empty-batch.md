@@ -28,3 +28,5 @@ The simulation let no empty batch cost over 0.1 coin. It now allows the rung for
 
 An independent review read the change once, and found no fault in the fix. It ran nothing against it.
 The changed check allows more than the fix needs: it lets an empty batch climb with its missed blocks even when no withdrawal waits.
+
+A second review, by reading, agrees. At 776e2693 no empty batch could cost over 0.1 coin, and one that nobody waits behind still shouldn't (K77).

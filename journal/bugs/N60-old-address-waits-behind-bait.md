@@ -1,4 +1,4 @@
-# N60: A stream of least deposits can keep a deposit of under 0.75 coin to an old address waiting until its timeout
+# N60: A stream of least deposits can keep a small deposit to an old address waiting until its timeout
 
 Status: open
 Tests: `n60_nor_a_small_deposit_there`, `n60_nor_a_users_coin_at_an_old_address_that_can_be_swept`, `m1_a_stream_of_them_holds_up_no_deposit_to_a_present_address`
@@ -29,3 +29,14 @@ With 78 rosters that can't be sealed and the window at its floor, 1.5 coins unde
 
 A deposit of 0.1 coin still takes 292 blocks. Excusing every pool's first plans would let one pool, split among many rosters, stop all deposits again.
 A pool that failed only because of another roster's deposit could be served first, if Quay knew whose deposit was at fault (not tried).
+
+## Review
+
+An independent review read the partial fix, and ran nothing. **With cheating coordinators a deposit needs 1.5 coins, not 0.75** (reasoned).
+
+A deposit of 0.75 coin has three excuses, and the plans that it shares with the stranger use them all. If a cheating coordinator then stores its fourth plan and doesn't send the Sweep, it gives way behind the stream as before.
+Each further 0.25 coin survives one more such plan. No test has one fail after the split.
+
+Even six excuses can run out. A pool is split only after a plan that offered twice the going rate, so fees that keep rising keep it with the stranger's deposit for longer (reasoned).
+
+The attack under Cost can be repeated with fresh coins, and its coins are refunded.

@@ -23,3 +23,5 @@ None.
 ## Review
 
 An independent review read the change once, and found no fault. It ran nothing against it.
+
+A second review read the change to `Looks`, which V2's tests share, and found them as strict. This test's floor of 10,000 makes it fail if deposits are no longer traced.

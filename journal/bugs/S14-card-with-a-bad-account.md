@@ -16,6 +16,8 @@ A card whose Quay account was no point on the curve passed `found`, which paid, 
 It also requires an account that is a point, and not one of small order. Every step of the ceremony verifies the cards first.
 A founder can still name a valid key that it doesn't hold, which is no worse than staying away.
 
+With the card that first showed it, `found` now refuses before it pays.
+
 ## Cost
 
 None.

@@ -33,3 +33,6 @@ The review's 7.4 s were about 3 million (derived), so that is under a tenth of a
 
 An independent review put the earlier search back, with the same traces. Both changed tests failed, with 2.9 million and 93,138 lots in a block, so they are stricter than the second that they allowed.
 They see only what is traced. Deposits could raise the target as fees had ([N61](N61-waiting-deposits-ask-one-each.md)).
+
+A second review read `Looks` as it was changed for N62. It now adds deposits to the lots, so the limit of 25,000 can only be harder to meet.
+Deposits also count towards the floor that shows that the search is traced, but the control has too few to reach it. The tests are as strict.
