@@ -1,0 +1,18 @@
+# The peak, before and after the fixes of January 2027
+
+Every run that was made, each on seed 1 and 32 cores: `cargo run --release -- bench scenarios/peak.toml --out out/peak`.
+None broke a promise or refused a request.
+
+| scenario | commit | machine | withdrawals' wait in blocks: mean, most | deposits' wait, p99 | confirmation, p99 | most coins fronted | result |
+| --- | --- | --- | --- | ---: | ---: | ---: | --- |
+| `peak` | `776e2693`, before | alone | 1.38, 2 | 7 | 432 ms | 10,590 | passed |
+| `peak` | `0cebe214`, after | alone | 1.39, 3 | 7 | 421 ms | 13,099 | passed |
+| `peak` | `617bddf2`, after | shared | 1.62, 3 | 9 | 1,046 ms | 12,491 | **failed** its limits of 8 blocks and 1,000 ms |
+| `thin-capital` | `617bddf2`, after | shared | 1.58, 3 | 9 | 1,013 ms | 14,418 | passed |
+
+The two shared runs were made at once, beside the clients' tests, at a load average of about 90. The nodes' code is the same in both later commits.
+
+Operators had about a quarter more coins fronted after the fixes. That is one run each, and the cause is not traced.
+`five-times-peak`, the overload scenarios, and `thin-capital` before the fixes were not run.
+
+`scripts/test` passed at `4825c512` (1,599 Rust tests, 51 minutes on a shared machine) and at `0cebe214` (1,702, 42 minutes, from an empty build folder).
