@@ -318,3 +318,16 @@ An independent review found both as strict. The indexer is still stopped at each
 
 The planted bug `claim-late` named a cluster test, whose drain caught it only by chance. It was first moved to a test that allows 56 blocks for a whole repayment, and an independent reading judged that **looser**.
 It asked for two tests, and both are in. The patch now names `a_reserved_lot_is_claimed_within_four_blocks`, with the drain's own bound. The audit's `honest` tests require that a lot which is reserved and never claimed counts as unfinished.
+
+## January 2027
+
+**Eighteen scenarios became stricter.** Each gained one limit, on `withdrawals_late_excused`, and a comment with its reason ([K73](bugs/K73-audit-excuses-late-withdrawals.md)).
+That number had no limit before, and now must be 0 in every other scenario. No line was removed or altered, so their workloads, faults, timing, seeds and other limits are as they were.
+Someone other than their author read the changes. The limits are calculated, and only the first two files have been played with them.
+
+They are `scenarios/lights-out.toml`, `bin/ferry/tests/cluster_machines/load.toml`, `scenarios/captured-quay-at-peak.toml`, and in `scenarios/check/`: `bank-run`, `batons-drained`,
+`bribes-false-seals-and-a-halt`, `json-under-faults`, `keelchain-far-and-gone`, `last-watcher`, `lenders-in-the-dark`, `lone-operator`, `long-halt`, `peak-blackout`,
+`peak-halt-and-thieves`, `replaced-in-the-dark`, `slow-watcher`, `thin-operators` and `veto-one-halt`.
+
+Tests that a fix changed are described in that bug's file in [bugs/](bugs/), with a reviewer's verdict. **One check is looser, and not restored:** the simulation's limit on a late batch's fee
+allows more than its fixes need ([K77](bugs/K77-loosened-tests.md)).
