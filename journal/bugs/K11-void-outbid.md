@@ -1,16 +1,23 @@
-# K11: Above about 45 times normal fees, a reclaim waits until fees fall
+# K11: Above about 45 times normal fees, a reclaim waited until fees fell
 
-Status: open
-Tests: `a_reclaim_ends_at_seventyfold_fees`, `a_void_outbids_a_parked_payout_at_sixty_times_normal_fees`
+Status: fixed
+Tests: `a_reclaim_ends_at_seventyfold_fees`, `a_void_outbids_a_parked_payout_at_sixty_times_normal_fees`, `a_user_who_names_a_fee_rate_takes_either_timeout_path_at_any_fees`
 
-## How it shows
+## How it showed
 
-A cheating operator parks a Payout that the Void can't outbid.
+The first reviews had a cheating operator park a Payout that the Void couldn't outbid.
 
 ## Cause
 
-A Void's fee comes from the baton alone.
+A Void's fee came from the baton alone, and nobody could add to it.
 
-## What to try
+## Fix
 
-Let whoever reclaims add a coin of their own.
+A Void that takes a third of its baton or more has an anchor. Cheaper ones have none, so a stranger can't make Quay's own raises dearer. `ferry wallet reclaim --fee-rate` adds a child,
+in the way that [K12](K12-escape-needs-a-bump.md) describes. If a rival is in the mempool, the child also pays for the 11,000 vbytes that it may have to replace.
+
+The first two tests now have their user add that child. As they were written, with a user who pays nothing, they can pass only by a larger baton, which moves the line and leaves it there.
+
+## Cost
+
+Such a Void is 13 vbytes larger. A user with no Keelchain coins still waits for fees to fall, since any sum that is paid ahead is outbid at some rate (`held_such_a_withdrawal_ends_once_fees_fall`).

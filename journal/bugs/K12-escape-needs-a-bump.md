@@ -1,16 +1,22 @@
-# K12: Above 40 times normal fees no Escape starts, since no command bumps its transactions
+# K12: Above 40 times normal fees no Escape started, since no command bumped its transactions
 
-Status: open
-Tests: none yet
+Status: fixed
+Tests: `a_user_who_names_a_fee_rate_takes_either_timeout_path_at_any_fees`
 
-## How it shows
+## How it showed
 
-A bump by hand gets it through.
+The first reviews found it by reasoning, and got an Escape through with a bump by hand.
 
 ## Cause
 
-Quay's stake branches and its Claim have fixed fees.
+Quay's stake branches, its claim and the Escape have fixed fees. They have anchors, but only members can gather a seal, so a user had no parent to bump if the mempool refused it.
 
-## What to try
+## Fix
 
-Have `wallet reclaim --from-vault` bump them.
+Each sequencer lists what it last sealed and sent, at `/v1/binary/sealed`. `ferry wallet reclaim --fee-rate` asks them all after each block, and sends the next transaction with a child, as a package.
+It pays only for a txid that a proven row names, or an ancestor of one, and only for as many lots as its own withdrawals need. A relay passes on `submitpackage` for two transactions.
+
+## Cost
+
+The command must keep running, or be run again for each transaction. It needs the wallet's own Keelchain key and a sequencer in the network file. The TypeScript client and the web wallet can't bump.
+The escape payout has no anchor: it is paid from its users' fees ([H11](H11-lone-small-escape.md)).

@@ -27,6 +27,7 @@ mod options;
 mod patience;
 mod race;
 mod reads;
+mod sealed;
 mod shared;
 mod snapshot;
 mod submit;

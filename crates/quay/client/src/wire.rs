@@ -7,7 +7,7 @@ use std::fmt::Display;
 
 use bytes::Bytes;
 use quay_proof::{CertifiedHeader, ProvenOutcomes, ProvenRead, Run, SnapshotChunk};
-use quay_state::bridge::{Archived, CrossingId, Cursor, Finished, Stretch};
+use quay_state::bridge::{Approval, Archived, CrossingId, Cursor, Finished, Stretch};
 use quay_state::{AccountId, Action, Blob, QuayHeight, Rejection, Request, RequestId, codec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -242,6 +242,29 @@ pub struct FillGap {
 impl Call for FillGap {
     const PATH: &'static str = "/v1/binary/fill-gap";
     type Frame = Stretch;
+}
+
+/// Asks a sequencer for the transactions of Quay's own that it last sent. Nothing proves them.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ListSealed;
+
+/// The sealed transactions of one approval.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Sealed {
+    /// What Quay approved.
+    pub approval: Approval,
+    /// In Keelchain's encoding, parents first.
+    pub transactions: Vec<Vec<u8>>,
+}
+
+impl Sealed {
+    /// The most in one answer.
+    pub const LISTED_MAX: usize = 96;
+}
+
+impl Call for ListSealed {
+    const PATH: &'static str = "/v1/binary/sealed";
+    type Frame = Vec<Sealed>;
 }
 
 /// Asks an indexer for the entries of its history that follow a cursor. Nothing proves them.

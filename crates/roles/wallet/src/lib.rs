@@ -6,6 +6,7 @@
 
 mod archive;
 mod bridge;
+mod bumps;
 pub mod cli;
 mod deposits;
 mod descriptor;

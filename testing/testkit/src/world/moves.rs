@@ -297,6 +297,40 @@ impl World {
         }
     }
 
+    /// The same, while the user spends `coin`, if it has one, on a child of the first of those that
+    /// has an anchor. The child pays enough to replace a Payout that is parked at `fee_times` normal.
+    pub fn mine_with_bumps(&mut self, blocks: u16, mut coin: Option<Coin>, fee_times: u32) {
+        let own = tx_graph::output::KeyOutput::wallet(self.terms().refund_key);
+        let fee_rate = FeeRate::from_sat_per_vb_u32(400 * fee_times);
+        for _ in 0..blocks {
+            for draft in self
+                .state
+                .own_approvals()
+                .into_iter()
+                .flat_map(|it| self.sealed(it))
+                .collect::<Vec<_>>()
+            {
+                let (parent_fee, parent) = (draft.fee(), draft.finish().unwrap());
+                let funding = Vec::from_iter(coin);
+                let bump = tx_graph::Bump { parent: &parent, parent_fee, funding, fee_rate };
+                if let Ok(child) = bump.draft(&own) {
+                    let child = child.sign(&self.cast.user).unwrap().finish().unwrap();
+                    self.keelchain.submit_package(vec![parent, child]).unwrap();
+                    coin = None;
+                }
+            }
+            self.mine_with_sequencers(1);
+        }
+    }
+
+    /// Someone gives Quay at least `count` stake outputs, as operators would, and that is buried.
+    pub fn donate(&mut self, count: u32) {
+        let mut trees = self.state.donated_trees().into_iter();
+        let (_, price) = trees.find(|(tree, _)| tree.count >= count).unwrap();
+        self.fund(self.state.latest_context().stake_script(Claimant::Quay).unwrap().into(), price);
+        self.mine(6);
+    }
+
     pub fn signed(&self, draft: Draft, operator: u16) -> Draft {
         draft.sign(&self.cast.operators[usize::from(operator)]).unwrap()
     }

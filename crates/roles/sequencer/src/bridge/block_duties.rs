@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use futures::future::join_all;
+use quay_client::wire::{self, Sealed};
 use quay_state::bridge::{Approval, BridgeAction};
 use replica::Head;
 use tx_graph::Draft;
@@ -27,8 +28,13 @@ pub(super) async fn run(bridge: Arc<Bridge>) {
         let own =
             duties::own_to_send(head.state(), &bridge.signer_service.feed.view(), bridge.index);
         let sending = async {
+            let mut listed = Vec::new();
             for approvals in own.chunks(SEALS_AT_ONCE) {
-                join_all(approvals.iter().map(|it| send_own(&bridge, &head, *it))).await;
+                let sent = join_all(approvals.iter().map(|it| send_own(&bridge, &head, *it))).await;
+                listed.extend(sent.into_iter().flatten().take(Sealed::LISTED_MAX - listed.len()));
+            }
+            if !listed.is_empty() {
+                *bridge.sealed.lock() = wire::frames(&[listed]);
             }
         };
         tokio::join!(report_fee_rate(&bridge, &head), make_seal_key(&bridge, &head), sending);
@@ -58,14 +64,20 @@ async fn report_fee_rate(bridge: &Bridge, head: &Head) {
 
 /// Gets one of Quay's own approvals sealed, and sends its transactions. Refusals are usual: of an
 /// Escape's transactions, some are mined already and some are too early.
-async fn send_own(bridge: &Bridge, head: &Head, approval: Approval) {
+///
+/// It returns them for users to fetch, since only a child can carry one that pays too little.
+async fn send_own(bridge: &Bridge, head: &Head, approval: Approval) -> Option<Sealed> {
+    let mut sealed = None;
     let send = async {
-        let sealed = bridge.peers.seal(head, approval).await?;
-        let transactions = sealed.into_iter().map(Draft::finish).collect::<Result<Vec<_>, _>>()?;
+        let drafts = bridge.peers.seal(head, approval).await?;
+        let transactions = drafts.into_iter().map(Draft::finish).collect::<Result<Vec<_>, _>>()?;
+        let encoded = transactions.iter().map(bitcoin::consensus::serialize).collect();
+        sealed = Some(Sealed { approval, transactions: encoded });
         anyhow::Ok(bridge.signer_service.keelchain.send_all(&transactions).await?)
     };
     match send.await {
         Ok(verdicts) => tracing::debug!(?approval, ?verdicts, "sent transactions of Quay's own"),
         Err(error) => tracing::info!(?approval, %error, "a transaction of Quay's own wasn't sent"),
     }
+    sealed
 }

@@ -31,11 +31,12 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::ensure;
-use axum::Router;
+use axum::{Router, body::Bytes, routing::post};
 use cosigner::{
     Cosigner, Feed, Identity, Peers, Respond, SignerService, Workers, attendance, duties,
 };
 use parking_lot::Mutex;
+use quay_client::wire::{self, Call, ListSealed, Sealed};
 use quay_state::bridge::{BridgeAction, Member};
 use quay_state::{Action, Amount, Request, SequencerIndex, Signer};
 use tokio::sync::watch;
@@ -65,6 +66,8 @@ pub struct Bridge {
     status: watch::Receiver<consensus::Status>,
     signer: Signer,
     intake: Intake,
+    /// The answer to [`ListSealed`].
+    sealed: Arc<Mutex<Bytes>>,
 }
 
 impl Bridge {
@@ -75,9 +78,12 @@ impl Bridge {
         Extension { proposer, routes: self.routes(node, self.signer_service.clone()) }
     }
 
-    /// Quay's API, and the signer's route with `responder` behind it.
+    /// Quay's API, what this sequencer last sealed and sent, and the signer's route with `responder`
+    /// behind it.
     pub fn routes(&self, node: &Node, responder: Arc<dyn Respond>) -> Router {
-        node.routes().merge(cosigner::routes(
+        let sealed = self.sealed.clone();
+        let list_sealed = post(async move || sealed.lock().clone());
+        node.routes().route(ListSealed::PATH, list_sealed).merge(cosigner::routes(
             self.me.clone(),
             self.signer_service.replica.clone(),
             responder,
@@ -128,6 +134,7 @@ impl Bridge {
             status: node.sequencer.chain.status(),
             signer: Signer::new(account_key(secret), network, now_micros),
             intake: node.sequencer.intake.clone(),
+            sealed: Arc::new(Mutex::new(wire::frames(&[Vec::<Sealed>::new()]))),
         })
     }
 

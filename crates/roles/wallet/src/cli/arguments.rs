@@ -96,6 +96,11 @@ pub enum Command {
         /// Have them paid on Keelchain out of the vault, instead of back on Quay. It takes longer.
         #[arg(long)]
         from_vault: bool,
+        /// Units to pay for each vbyte, from this wallet's Keelchain coins, wherever Quay's own fee
+        /// is less. Use it if a reclaim is stuck at high fees, and leave the command running. To
+        /// replace a stuck Payout, it pays for up to 11,000 vbytes more.
+        #[arg(long)]
+        fee_rate: Option<u32>,
     },
     /// Show descriptors with which another wallet can watch this one's coins and deposits.
     Descriptors,

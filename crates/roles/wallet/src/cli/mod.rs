@@ -73,7 +73,9 @@ async fn in_session(session: &mut Session, command: Command) -> anyhow::Result<R
         Command::Pay { payee, psbt } => session.pay(payee, psbt).await,
         Command::Status { all } => session.status(all).await,
         Command::Refund { fee_rate, psbt } => session.refund(fee_rate, psbt).await,
-        Command::Reclaim { from_vault } => session.online().await?.reclaim(from_vault).await,
+        Command::Reclaim { from_vault, fee_rate } => {
+            session.online().await?.reclaim(from_vault, fee_rate).await
+        }
         Command::Descriptors => session.descriptors().await,
         Command::Broadcast { psbt } => session.broadcast(&psbt).await,
     }?;

@@ -2,23 +2,29 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
     time::Duration,
 };
 
 use anyhow::Context;
 use bitcoin::{FeeRate, ScriptBuf};
+use keel_client::Client;
 use params::KeelHeight;
 use quay_state::bridge::ReclaimForm;
 use serde_json::json;
 use tx_graph::{Coin, Refund, RosterAnnouncement, RosterId};
 
 use super::{Report, Session};
-use crate::{DepositProgress, WithdrawalProgress, deposits::SCRIPTS_A_SCAN, paying};
+use crate::{
+    DepositProgress, Keys, WithdrawalProgress, bumps::Bumper, deposits::SCRIPTS_A_SCAN, paying,
+};
 
 /// A refund asks Quay only for rosters that it may not know, and does without if Quay is down.
 const QUAY_PATIENCE: Duration = Duration::from_secs(3);
 /// How far back `reclaim` looks in one run.
 const WITHDRAWALS_SEARCHED: usize = 10_000;
+/// How often `reclaim --fee-rate` looks for a new block.
+const BUMP_INTERVAL: Duration = Duration::from_millis(250);
 
 impl Session {
     pub(super) async fn refund(
@@ -119,7 +125,11 @@ impl Session {
         (by_script, posted.map(drop).context(unread))
     }
 
-    pub(super) async fn reclaim(&mut self, from_vault: bool) -> anyhow::Result<Report> {
+    pub(super) async fn reclaim(
+        &mut self,
+        from_vault: bool,
+        units_a_vbyte: Option<u32>,
+    ) -> anyhow::Result<Report> {
         use WithdrawalProgress::*;
         let form = if from_vault { ReclaimForm::FromVault } else { ReclaimForm::OnQuay };
         let mut ids = Vec::new();
@@ -134,9 +144,44 @@ impl Session {
             }
             ids.push(id);
         }
-        self.follow_withdrawals(ids, |it| {
-            matches!(it, Mined { .. } | Paid { .. } | Reclaimed | Ended)
-        })
-        .await
+        let is_done = |it: &_| matches!(it, Mined { .. } | Paid { .. } | Reclaimed | Ended);
+        let Some(fee_rate) = units_a_vbyte.map(FeeRate::from_sat_per_vb_u32) else {
+            return self.follow_withdrawals(ids, is_done).await;
+        };
+        self.keys.keypair()?;
+        let (keys, keelchain) = (self.keys.clone(), self.bridge.keelchain.clone());
+        let mut bumper = Bumper::new(self.bridge.clone(), ids.clone(), fee_rate);
+        if !self.waits {
+            bump(&mut bumper, &keys).await.iter().for_each(|line| eprintln!("{line}"));
+        }
+        tokio::select! {
+            report = self.follow_withdrawals(ids, is_done) => report,
+            never = keep_bumping(bumper, &keys, &keelchain) => match never {},
+        }
     }
+}
+
+/// Bumps after each Keelchain block, and then ever more rarely: sequencers take a moment to seal.
+async fn keep_bumping(mut bumper: Bumper, keys: &Keys, keelchain: &Client) -> Infallible {
+    let (mut tip, mut ticks, mut shown) = (None, 0u64, BTreeSet::new());
+    loop {
+        tokio::time::sleep(BUMP_INTERVAL).await;
+        let seen = keelchain.tip().await.ok().map(|it| it.hash);
+        (tip, ticks) = (seen, if seen == tip { ticks + 1 } else { 1 });
+        if !ticks.is_power_of_two() {
+            continue;
+        }
+        let lines = bump(&mut bumper, keys).await;
+        lines.into_iter().filter(|it| shown.insert(it.clone())).for_each(|it| eprintln!("{it}"));
+    }
+}
+
+/// Bumps once, and returns what to tell the user.
+async fn bump(bumper: &mut Bumper, keys: &Keys) -> Vec<String> {
+    let outcomes = bumper.bump(keys).await.unwrap_or_else(|reason| vec![Err(reason)]);
+    let line = |outcome| match outcome {
+        Ok(txid) => format!("Added to the fee of {txid}."),
+        Err(reason) => format!("Can't add to the fee just now: {reason}."),
+    };
+    outcomes.into_iter().map(line).collect()
 }

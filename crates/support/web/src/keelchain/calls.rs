@@ -112,6 +112,7 @@ fn parameters_of(method: &str) -> anyhow::Result<&'static [Parse]> {
         "gettxspendingprevout" => &[parse::<Vec<Prevout>>],
         SCAN => &[parse::<ScanAction>, parse::<BTreeSet<Descriptor>>],
         "sendrawtransaction" => &[parse::<String>, parse::<serde_json::Number>],
+        "submitpackage" => &[parse::<[String; 2]>, parse::<serde_json::Number>],
         _ => bail!("only the calls that a wallet needs are passed on"),
     })
 }

@@ -8,7 +8,7 @@
 //! | --- | --- | --- |
 //! | `Queued` | a batch is cut | `Batched` |
 //! | `Batched` | the batch's payout is buried | `Paid` |
-//! | `Batched` | its Void is buried | `Queued`, or where a reclaim asked |
+//! | `Batched` | its Void is buried, or it is reclaimed and no Payout of it can be mined | `Queued`, or where a reclaim asked |
 //! | `Batched` | a split leaves it no lane | `Queued` |
 //! | `Queued`, `Escaping` | it is reclaimed on Quay | `Reclaimed` |
 //! | `Queued` | it is reclaimed out of the vault | `Escaping` |
@@ -49,8 +49,8 @@
 //!
 //! Kept by the transitions:
 //! - A batch is settled once on any branch of Keelchain, since its attempts conflict.
-//! - Once a batch has an attempt, a withdrawal leaves it only by a buried spend of the baton. So none
-//!   is both paid and reclaimed.
+//! - Once a batch has an attempt, a withdrawal leaves it only by a buried spend of one of its
+//!   lane's batons, which rules out all of its payouts. So none is both paid and reclaimed.
 
 mod backlog;
 mod escape_fees;

@@ -185,6 +185,7 @@ impl Step<'_> {
         }
         self.lanes.update(&lane, |lane| lane.batches.remove(0));
         let Some(batch) = self.batches.remove(&id) else { return self.miss(Row::Batch(id)) };
+        self.empty_unpayable_batches(lane);
         match winner.payer {
             Payer::Nobody(_) => return self.void_batch(&batch, was_offered),
             Payer::Operator(..) if batch.withdrawals.is_empty() => {}

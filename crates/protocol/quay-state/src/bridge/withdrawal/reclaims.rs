@@ -1,7 +1,10 @@
 //! The timeout path. It needs no operator, and none of the user's coins.
 //!
 //! A withdrawal in a batch leaves it only through a buried Void, which conflicts with every payout
-//! of that batch. So it is never both paid and reclaimed.
+//! of that batch, or once a buried spend earlier in its lane has left no approved payout of it that
+//! could be mined. So it is never both paid and reclaimed.
+
+use std::collections::BTreeSet;
 
 use bitcoin::{Amount, FeeRate};
 use params::{DUST_VALUE, scale};
@@ -9,8 +12,8 @@ use tx_graph::{Coin, Void};
 
 use super::{lanes::Unmined, rows::ESCAPE_LANE};
 use crate::bridge::{
-    Batch, BatchId, BridgeEvent, BridgeRefusal, Lane, Payer, ReclaimForm, Row, Step, WithdrawalId,
-    WithdrawalStatus,
+    Batch, BatchId, BridgeEvent, BridgeRefusal, Lane, LaneId, Payer, ReclaimForm, Row, Step,
+    WithdrawalId, WithdrawalStatus,
 };
 use crate::{AccountId, State};
 
@@ -180,6 +183,30 @@ impl Step<'_> {
         batch.withdrawals.iter().for_each(|id| self.leave_batch(*id));
         if batch.is_reclaimed && was_offered {
             self.split_by_size(&batch.withdrawals);
+        }
+    }
+
+    /// Lets the users out of each reclaimed batch in a lane that no approved Payout can pay any more,
+    /// now that an earlier batch is settled. They need not then wait for each Void ahead of theirs.
+    /// The empty batch keeps its place, since a Void of it may be sealed or mined.
+    pub(super) fn empty_unpayable_batches(&mut self, lane: LaneId) {
+        let Some(Lane { baton, mut batches, .. }) = self.lanes.get(&lane).cloned() else { return };
+        let is_due = |it: &Batch| it.is_reclaimed && !it.withdrawals.is_empty();
+        while batches.pop_if(|id| !self.batches.get(id).is_some_and(is_due)).is_some() {}
+        let mut batons = BTreeSet::from([baton.outpoint]);
+        for id in batches.into_iter().filter(|_| lane != ESCAPE_LANE) {
+            let attempts = self.attempts_at(id).map(|(_, attempt)| attempt);
+            let live =
+                Vec::from_iter(attempts.filter(|it| batons.contains(&it.payer.baton().outpoint)));
+            let is_payable = live.iter().any(|it| !matches!(it.payer, Payer::Nobody(_)));
+            batons = live.iter().map(|it| it.next_baton.outpoint).collect();
+            let batch = self.batches.get(&id).filter(|it| is_due(it) && !is_payable);
+            let Some(withdrawals) = batch.map(|it| it.withdrawals.clone()) else { continue };
+            self.drop_attempts(id, |payer| !matches!(payer, Payer::Nobody(_)));
+            self.batches.update(&id, |batch| {
+                (batch.amount, batch.fees, batch.withdrawals) = Default::default();
+            });
+            withdrawals.iter().for_each(|id| self.leave_batch(*id));
         }
     }
 
