@@ -1,16 +1,21 @@
-# H11: After an Escape, a lone small withdrawal can wait for ever for others to share its fee
+# H11: After an Escape, a lone small withdrawal could wait for ever for others to share its fee
 
-Status: open
-Tests: `so_is_one_of_a_hundredth`
+Status: fixed
+Tests: `so_is_one_of_a_hundredth`, `the_least_withdrawal_pays_for_its_own_batch_once_the_reserve_is_used_up`
 
-## How it shows
+## How it showed
 
-A withdrawal of 0.01 coin was still escaping two weeks later. Its user can take the coins back on Quay.
+The first reviews found a withdrawal of 0.01 coin still escaping two weeks later, once earlier users had used up the escape lane's reserve.
 
 ## Cause
 
-The tariff charges for a share of an operator's batch, which is less than a payout from the vault costs.
+While no operator paid, the tariff charged for the 500 vbytes of an operator's Payout. An announcement and a payout from the vault take 1,137 or more.
 
-## What to try
+## Fix
 
-Quote the cost of a whole escape batch while nobody pays.
+While no operator pays, the tariff charges 3,800 vbytes, which covers a lone batch with 8 inputs under a seal of 12. The audit's tariff does the same.
+
+## Cost
+
+After 12 blocks in which withdrawals waited and none was paid, a withdrawal costs 47,500 units for its batch at the normal rate, and not 6,250, until a Payout is buried. A reclaim on Quay returns it.
+One that was quoted earlier, or at lower fees, may have to be reclaimed on Quay and made again.

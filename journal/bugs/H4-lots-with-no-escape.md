@@ -1,16 +1,40 @@
-# H4: Some lots have no Escape, so their coins can't leave the vault once every operator has gone
+# H4: A lot whose Escape was vetoed has no other until it is migrated, which takes all of its signers
 
 Status: open
-Tests: `a_lot_whose_escape_was_once_vetoed_can_still_escape_later`, `every_full_lot_of_a_large_deposit_has_an_escape`, `so_do_deposits_of_a_little_less`, `vetoed_escapes_of_the_least_amount_dont_close_the_vault_for_good`
+Tests: `vetoed_escapes_of_the_least_amount_dont_close_the_vault_for_good` is expected to fail. For what is fixed: `a_lot_whose_escape_was_once_vetoed_can_still_escape_later`, `every_full_lot_of_a_large_deposit_has_an_escape`, `so_do_deposits_of_a_little_less`, `a_stranger_that_uses_up_quays_stake_outputs_stops_no_deposit`
 
-## How it shows
+## How it showed
 
-A lot gets no Escape if it is under about 2 coins, or if Quay has run out of its own stake outputs when the lot is planned. A lot whose Escape was vetoed once never gets another. Users keep their balances on Quay, but can't be paid from such lots.
+The first reviews found three kinds of lot whose coins couldn't leave the vault once every operator had gone: those under about 2 coins, those planned while Quay had no stake outputs of its own,
+and those whose Escape was once vetoed. The first two are fixed. So is the third, whenever the lot's signers sign a migration before they go.
 
 ## Cause
 
-Planning goes on without a stake output of Quay's, and a used Escape doesn't make a lot due for migration.
+Planning went on without a stake output of Quay's, and a used Escape didn't make a lot due for migration.
 
-## What to try
+## Fix
 
-Hold a pool until Quay has a stake output for each lot, have donors stock for what waits, and migrate a lot whose Escape is spent. A dishonest operator that vetoes every Escape can't be told from an honest one.
+- With the veto off, no pool is planned until Quay has a stake output for each of its lots (`has_escapes_for`). Small deposits leave the reserve of 8 alone, so they can't stop large deposits or migrations.
+- Deposits then depend on one donor, who can be anyone. Operators keep Quay above its reserve even once it has had its share, and stock for the deposits that it holds back.
+  While any is held back, each has a turn every 8 blocks and gives up to an eighth of its wallet. A donation that is too small for what waits doesn't put off another.
+- A lot whose Escape is used is due for migration.
+- The simulation and the search end each run by checking that every lot has an Escape's graph. `scripts/bugs/` has `plan-without-an-escape`.
+
+## Cost
+
+- A deposit that finds Quay short waits about 15 blocks if only one operator is honest, and 7 if all are (derived). If nobody at all can spare 0.08 coin, it is refunded.
+- A small lot takes a stake output of about 0.007 coin, which returns to Quay's stock when the lot is gathered or claimed. A stranger who makes small lots, with a cheat that signs no migration,
+  can so cost an operator one tree of 12 in 8 blocks: about 1.5 coins a day (derived). Refusing to pay would let that stranger stop small deposits.
+- Each vetoed Escape costs a migration.
+
+## What is left, and why we see no fix
+
+If an operator vetoes an Escape and the lot's signers never all sign again, the lot has none. Its users keep their coins on Quay.
+
+A lot must not move on the seal alone, so its Escape carries the covenant's signature. That signature names the connector that a Veto spends, or a Veto would stop nothing. So each Veto uses up
+one signature, and a graph holds only so many. More of them would only raise the number of Vetoes that it takes. Renewing a lot on the seal and one operator would let a fork of Quay move it away
+from the honest operator, and in the test no operator takes part at all. Nobody has yet tried to refute this.
+
+## What we tried that failed
+
+Letting a small deposit use the reserve once it is 12 blocks old. An address can be opened late, so age bounds nothing, and the reserve that migrations need would be drained.

@@ -36,6 +36,7 @@ import { Rejections } from "./quay/rejections.ts";
 import {
   type Action,
   firstNonce,
+  newSalt,
   payeeOf,
   type SignedRequest,
   signRequest,
@@ -67,6 +68,7 @@ export class Wallet {
   readonly #inDoubt: Kept<Record<Hex, string | undefined>>;
   /** Deriving one takes a while, and anyone can post announcements. */
   readonly #outputs = new WeakMap<RosterAnnouncement, DepositOutput>();
+  readonly #salt = newSalt();
   #nextNonce = firstNonce();
   #isAbandoned = false;
 
@@ -109,13 +111,13 @@ export class Wallet {
     const fast = choice.fast ?? (await this.#opened(roster))?.fast ?? false;
     const action = { bridge: { open_address: { roster, refund_key: refundKey, fast } } };
     try {
-      await quay.submit(this.sign(action));
+      await this.#toQuay(this.sign(action));
     } catch (error) {
       const opened = error instanceof RejectedError ? await this.#opened(roster) : null;
       if (!opened) throw error;
       if (choice.fast !== undefined && opened.fast !== fast) {
         const paid = { nonce: this.#nextNonce++, fee: network.fee, action };
-        await quay.submit(signRequest(this.keys, network.id, paid));
+        await this.#toQuay(signRequest(this.keys, network.id, paid));
       }
     }
     return depositOutput(announcement, this.bridge.params, this.keys).address;
@@ -245,13 +247,17 @@ export class Wallet {
     return this.#refunds((deposits) => deposits.refundPsbts(this.keys, unitsAVbyte));
   }
 
-  /** Two requests with one nonce can't both land. Each gets a new one unless it is given. */
-  sign(action: Action, nonce = this.#nextNonce++): SignedRequest {
+  /**
+   * Two requests with one nonce can't both land. Each gets a new one and this wallet's salt, unless
+   * a nonce is given: any wallet then signs the very same request.
+   */
+  sign(action: Action, nonce?: number, salt = nonce === undefined ? this.#salt : 0): SignedRequest {
+    nonce ??= this.#nextNonce++;
     const isFree = payeeOf(action) === null;
     const { id } = this.bridge.network;
     const memo = "transfer" in action ? action.transfer.memo : "";
     const fee = transferFee(this.bridge.network.fee, memo);
-    return signRequest(this.keys, id, { nonce, fee: isFree ? 0 : fee, action });
+    return signRequest(this.keys, id, { nonce, fee: isFree ? 0 : fee, action, salt });
   }
 
   signWithdrawal(withdrawing: Withdrawing, nonce?: number): SignedRequest {
@@ -294,7 +300,7 @@ export class Wallet {
   /** Sends one again. If it is confirmed, it stays unanswered until {@link dismiss} is called. */
   async resend(request: SignedRequest): Promise<Confirmed> {
     try {
-      const confirmed = await this.bridge.quay.submit(request);
+      const confirmed = await this.#toQuay(request);
       this.#rejections.settle(request.nonce);
       return confirmed;
     } catch (error) {
@@ -319,6 +325,16 @@ export class Wallet {
     this.#isAbandoned = true;
   }
 
+  /** Other programs with this key may have spent the nonces ahead, so a "no" moves the count on. */
+  async #toQuay(request: SignedRequest): Promise<Confirmed> {
+    try {
+      return await this.bridge.quay.submit(request);
+    } catch (error) {
+      if (error instanceof RejectedError) this.#nextNonce = Math.max(this.#nextNonce, firstNonce());
+      throw error;
+    }
+  }
+
   #pendingBut({ signature }: SignedRequest): SignedRequest[] {
     return this.pending.filter((it) => it.signature !== signature);
   }
@@ -335,7 +351,7 @@ export class Wallet {
       const earlier = this.#rejections.toReplace(action, this.pending);
       if (earlier?.isSpent) throw new MayHaveLandedError(() => this.#rejections.dismiss(earlier));
       if (!earlier || earlier.nonce === unspent)
-        return this.submit(this.sign(action, earlier?.nonce));
+        return this.submit(this.sign(action, earlier?.nonce, this.#salt));
       const isSpent = await this.bridge.quay.isSpent(this.keys.accountKey, earlier.nonce);
       if (isSpent) this.#rejections.markSpent(earlier.nonce);
       else unspent = earlier.nonce;

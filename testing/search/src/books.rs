@@ -46,6 +46,8 @@ pub enum Fault {
     Misrepaid { operator: u16, fronted: Amount, earned: Amount, repaid: Amount },
     #[error("lot {0} is closed to every honest operator")]
     Closed(LotId),
+    #[error("lot {0} has no Escape")]
+    NoEscape(LotId),
     #[error("long after the last move, {0}")]
     Unfinished(String),
     #[error("a panic: {0}")]
@@ -167,9 +169,14 @@ impl Game {
             .or_else(|| receipt.map(|(key, it)| format!("an honest receipt {key:?} is {it:?}")))
     }
 
-    /// With the veto off, the honest operator that never leaves could be repaid from any free lot.
+    /// With the veto off, the honest operator that never leaves could be repaid from any free lot,
+    /// and every lot has an Escape.
     pub(crate) fn check_lots_are_open(&self) -> Result<(), Fault> {
         let state = &self.world().state;
+        let mut lots = state.lots.iter().filter(|_| self.rules.veto_operators == 0);
+        if let Some((id, _)) = lots.find(|(_, lot)| state.escape_graph(lot).is_err()) {
+            return Err(Fault::NoEscape(*id));
+        }
         let mut free = state.lots.iter().filter(|(_, lot)| lot.status == LotStatus::Free);
         match free.find(|(_, lot)| !state.is_open_to(lot, OperatorId(HONEST[0]))) {
             Some((id, _)) if self.rules.veto_operators == 0 => Err(Fault::Closed(*id)),

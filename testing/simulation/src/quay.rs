@@ -74,7 +74,7 @@ impl Quay {
         let nonce = self.nonces.entry(account).or_default();
         (*nonce, self.posted) = (*nonce + 1, self.posted + 1);
         let (nonce, signature) = (Nonce(*nonce), Signature([0; 64]));
-        let request = Request { account, nonce, fee, action, signature };
+        let request = Request { account, nonce, fee, action, salt: 0, signature };
         self.pool.insert((arrival_tick, RequestNumber(self.posted)), request);
         RequestNumber(self.posted)
     }

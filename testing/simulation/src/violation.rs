@@ -38,6 +38,8 @@ pub enum Violation {
     Unclaimed { lot: LotId, since: KeelHeight },
     #[error("promise 3: lot {0} is closed to every honest operator of its roster")]
     Closed(LotId),
+    #[error("promise 3: lot {0} has no Escape")]
+    NoEscape(LotId),
     #[error("honest operator {operator} {reason}")]
     Wronged { operator: OperatorId, reason: &'static str },
     #[error("{0} used a nonce twice")]

@@ -18,6 +18,8 @@ export interface SignedRequest {
   nonce: number;
   fee: number;
   action: Action;
+  /** Tells equal requests of two programs apart, if they pick the same nonce. 0 is none. */
+  salt?: number;
   signature: Hex;
 }
 
@@ -49,15 +51,17 @@ function encode(action: Action): Uint8Array {
   return join(byte(1), byte(2), varint(withdrawal), byte(["on_quay", "from_vault"].indexOf(form)));
 }
 
-export function requestId({ account, nonce, fee, action }: Omit<SignedRequest, "signature">): Hex {
+export function requestId(request: Omit<SignedRequest, "signature">): Hex {
+  const { account, nonce, fee, action, salt } = request;
   const fields = [id32(account), varint(nonce), varint(fee), encode(action)];
+  if (salt) fields.push(varint(salt));
   return hex.encode(digest("quay/request", ...fields));
 }
 
 export function signRequest(
   keys: Keys,
   network: Hex,
-  terms: { nonce: number; fee: number; action: Action },
+  terms: { nonce: number; fee: number; action: Action; salt?: number },
 ): SignedRequest {
   const request = { account: keys.accountKey, ...terms };
   const namespace = utf8ToBytes("ferrybridge/quay/request");
@@ -67,8 +71,12 @@ export function signRequest(
 
 /**
  * The time in microseconds, which no earlier run can have counted up to. The clock shows only
- * milliseconds, so chance picks the rest, and two programs that start together seldom collide.
+ * milliseconds, so chance picks the rest. A program that is still running may count up to it later.
  */
 export function firstNonce(): number {
   return Date.now() * 1000 + (new DataView(randomBytes(2).buffer).getUint16(0) % 1000);
+}
+
+export function newSalt(): number {
+  return new DataView(randomBytes(4).buffer).getUint32(0) || 1;
 }

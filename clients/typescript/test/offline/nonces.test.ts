@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Bridge, Keys, newMnemonic, RejectedError, type SignedRequest } from "../../src/index.ts";
+import { Bridge, Keys, MayHaveLandedError, newMnemonic, RejectedError, requestId, type SignedRequest } from "../../src/index.ts";
 import { vectors } from "../vectors.ts";
 
 /** It rejects a transfer of more than `most`. `landAll` then lands whichever of those it still can. */
@@ -60,4 +60,55 @@ test("a payment whose amount was mended still takes the rejected one's nonce", a
   quay.most = 5;
   assert.ok(await send(5));
   assert.deepEqual(quay.landAll(), ["5"]);
+});
+
+/** A Quay that gives a request its first outcome again, and has spent all nonces under `closed`. */
+function sharedAccount() {
+  const [landed, keys] = [new Map<number, string>(), Keys.fromMnemonic(newMnemonic())];
+  const quay = { landed, closed: 0 };
+  const wallet = () => {
+    const bridge = new Bridge({ ...vectors.parameters, quay_urls: [], keelchain_url: "" });
+    bridge.quay.isSpent = async (_, nonce) => landed.has(nonce) || nonce < quay.closed;
+    bridge.quay.submit = async (request) => {
+      const [id, { nonce }] = [requestId(request), request];
+      if (nonce < quay.closed || (landed.get(nonce) ?? id) !== id) throw new RejectedError("spent");
+      landed.set(nonce, id);
+      return { id, height: 1, number: null };
+    };
+    return bridge.wallet(keys);
+  };
+  return { quay, wallet };
+}
+
+/** Whether a payment was confirmed. Its owner has looked at the balance, if asked to. */
+function pays(wallet: ReturnType<Bridge["wallet"]>): Promise<boolean> {
+  return wallet.send(wallet.account, 1).then(Boolean, (error) => {
+    if (error instanceof MayHaveLandedError) error.dismiss();
+    return false;
+  });
+}
+
+test("two wallets that start together are told of no payment that wasn't made", async (t) => {
+  t.mock.timers.enable({ apis: ["Date"], now: 1_800_000_000_000 });
+  const { quay, wallet } = sharedAccount();
+  const both = [wallet(), wallet()];
+  let confirmed = 0;
+  for (let round = 0; round < 1_001; round++) {
+    for (const each of both) {
+      t.mock.timers.tick(2);
+      confirmed += Number(await pays(each));
+    }
+  }
+  assert.equal(confirmed, quay.landed.size);
+  assert.ok(confirmed > 1_990, `${confirmed}`);
+});
+
+test("a kept wallet pays again after other programs have closed its gap", async (t) => {
+  t.mock.timers.enable({ apis: ["Date"], now: 1_800_000_000_000 });
+  const { quay, wallet } = sharedAccount();
+  const kept = wallet();
+  assert.ok(await pays(kept));
+  t.mock.timers.tick(60_000);
+  quay.closed = Date.now() * 1000;
+  assert.ok([await pays(kept), await pays(kept), await pays(kept)].includes(true));
 });

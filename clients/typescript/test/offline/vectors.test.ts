@@ -22,7 +22,8 @@ test("a mnemonic gives the same keys", () => {
 
 test("each action gives the same id and signature", () => {
   for (const { request, id } of vectors.requests) {
-    assert.deepEqual(bridgeAt("").wallet(keys).sign(request.action, request.nonce), request);
+    const { action, nonce, salt } = request;
+    assert.deepEqual(bridgeAt("").wallet(keys).sign(action, nonce, salt), request);
     assert.equal(requestId(request), id);
   }
 });

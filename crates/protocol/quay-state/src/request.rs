@@ -67,6 +67,10 @@ pub struct Request {
     pub fee: Amount,
     /// What to do.
     pub action: Action,
+    /// A signer's own random number, or 0. Two programs that share a key can pick the same nonce
+    /// for equal payments. Without this those would be one request, and each be told that it landed.
+    #[serde(default)]
+    pub salt: u32,
     /// Over the network's id and the request's.
     pub signature: Signature,
 }
@@ -75,8 +79,12 @@ impl Request {
     /// The request's name. It leaves the signature out, so having checked one request with this id
     /// says nothing about another's signature.
     pub fn id(&self) -> RequestId {
-        let Self { account, nonce, fee, action, signature: _ } = self;
-        RequestId(Digest::of("quay/request", &(account, nonce, fee, action)).0)
+        let Self { account, nonce, fee, action, salt, signature: _ } = self;
+        let terms = (account, nonce, fee, action);
+        RequestId(match salt {
+            0 => Digest::of("quay/request", &terms).0,
+            _ => Digest::of("quay/request", &(terms, salt)).0,
+        })
     }
 
     /// Whether it is a free request that anyone may send. That spends no nonce, so it neither

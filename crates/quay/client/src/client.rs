@@ -70,9 +70,14 @@ impl Client {
     }
 
     /// A signer that picks fresh nonces for `key`, with any number of requests in flight. Keep it:
-    /// each new one leaves a gap in the account's nonces.
+    /// each new one leaves a gap in the account's nonces. Once this client is told that a nonce is
+    /// spent, the signer goes on from the clock.
     pub fn signer(&self, key: AccountKey) -> Signer {
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        Signer::new(key, self.core.network.id, now.as_micros() as u64)
+        Signer::new(key, self.core.network.id, now_micros())
+            .among_others(fastrand::u32(1..), self.core.least_nonce.clone())
     }
+}
+
+pub(crate) fn now_micros() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
 }

@@ -1,9 +1,12 @@
 //! Sending requests, and asking what came of them.
 
+use std::sync::atomic::Ordering;
+
 use quay_state::{
     AccountId, Action, Amount, MAX_REQUEST_BYTES, Outcome, Rejection, Request, RequestId, Signer,
 };
 
+use crate::client::now_micros;
 use crate::error::Failure;
 use crate::shared::Core;
 use crate::submitter::{Answer, Pending};
@@ -26,7 +29,11 @@ impl Client {
         }
         let (pending, answer) = Pending::new(request);
         self.outbox.send(pending).await.map_err(|_| Error::stopped())?;
-        answer.await.map_err(|_| Error::stopped())?
+        let answer = answer.await.map_err(|_| Error::stopped())?;
+        if matches!(answer, Err(Error::Rejected(Rejection::NonceSpent { .. }))) {
+            self.core.least_nonce.fetch_max(now_micros(), Ordering::Relaxed);
+        }
+        answer
     }
 
     /// The outcome of an earlier request, or `None` if most nodes know of none: it hasn't landed,

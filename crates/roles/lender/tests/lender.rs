@@ -186,6 +186,7 @@ fn the_example_configuration_loads() {
 #[test]
 fn reorgs_that_keep_its_deposits_shallow_cannot_pile_up_more_than_all_its_limits() {
     let mut world = with_float(100);
+    world.donate(12);
     let mut deposits = Vec::from(swept(&mut world, [8]));
     for _ in 0..8 {
         deposits.extend(swept(&mut world, [3]));

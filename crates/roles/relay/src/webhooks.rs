@@ -68,6 +68,9 @@ struct Hook {
     monitor: Monitor,
     failure: Mutex<Option<String>>,
     replayed: Notify,
+    /// How many replays there have been. A delivery that began before one must not move the cursor,
+    /// though the replay may have put that just where the delivery found it.
+    replays: tokio::sync::Mutex<u64>,
 }
 
 type Hooks = Arc<HashMap<String, Hook>>;
@@ -125,6 +128,7 @@ impl Hook {
             monitor,
             failure: Mutex::default(),
             replayed: Notify::new(),
+            replays: tokio::sync::Mutex::default(),
         })
     }
 
@@ -154,9 +158,10 @@ impl Hook {
 
     /// Returns whether more is waiting.
     async fn deliver_some(&self) -> anyhow::Result<bool> {
+        let replays = *self.replays.lock().await;
         let (place, entries) = match self.index.next_for(&self.reader).await? {
             (place, Next::Entries(entries)) => (place, entries),
-            (place, Next::Gap(gap)) => return self.report(place, gap).await,
+            (place, Next::Gap(gap)) => return self.report(replays, place, gap).await,
         };
         let (mut reached, mut outcome) = (place, Ok(entries.len() == Next::ENTRIES_MAX));
         let start = Instant::now();
@@ -174,20 +179,29 @@ impl Hook {
             }
         }
         if reached != place {
-            self.index.advance(&self.reader, place, reached).await?;
+            self.unless_replayed(replays, self.index.advance(&self.reader, place, reached)).await?;
         }
         outcome
     }
 
+    async fn unless_replayed(
+        &self,
+        replays: u64,
+        moving: impl Future<Output = Result<(), indexer::Error>>,
+    ) -> Result<(), indexer::Error> {
+        let count = self.replays.lock().await;
+        if *count == replays { moving.await } else { Ok(()) }
+    }
+
     /// Handles a gap in the history, and returns whether it moved past it. Events wait while the
     /// gap is being filled. If it can't be, the receiver is told.
-    async fn report(&self, place: Position, gap: Gap) -> anyhow::Result<bool> {
+    async fn report(&self, replays: u64, place: Position, gap: Gap) -> anyhow::Result<bool> {
         let is_lasting = self.monitor.is_raised(Alarm::IndexIncomplete);
         if is_lasting {
             let now = date_of(SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64);
             let id = format!("gap-{}-{}", gap.first_height, gap.last_height);
             self.post(&id, json!({ "type": "gap", "timestamp": now, "data": gap })).await?;
-            self.index.step_over(&self.reader, place, gap).await?;
+            self.unless_replayed(replays, self.index.step_over(&self.reader, place, gap)).await?;
         }
         Ok(is_lasting)
     }
@@ -249,6 +263,8 @@ async fn replay(
     let Some(place) = place else {
         return problem(StatusCode::BAD_REQUEST, "malformed", r#"send {"after": an event's id}"#);
     };
+    let mut replays = hook.replays.lock().await;
+    *replays += 1;
     match hook.index.replay(&hook.reader, place).await {
         Ok(()) => {
             hook.replayed.notify_one();

@@ -8,8 +8,10 @@ const PAYOUT_VBYTES: u64 = 500;
 const PAYOUTS_A_BLOCK: u64 = 6;
 /// A usual block is the mean of about this many.
 const BLOCKS_AVERAGED: u64 = 8;
-/// After this many blocks with no Payout buried, nothing is shared.
+/// After this many blocks with no Payout buried, each withdrawal pays for a whole escape batch.
 const UNPAID_BLOCKS_MAX: u64 = 12;
+/// What such a batch has beside its users.
+const ESCAPE_VBYTES: u64 = 3_800;
 
 /// The withdrawals that the fee depends on, counted in parts.
 #[derive(Default)]
@@ -32,13 +34,16 @@ impl Tariff {
     /// The fee for one output's bytes, where operators have this many lanes.
     pub fn fee(&self, rate: FeeRate, output_vbytes: u64, lanes: u64) -> Amount {
         let shared = (PAYOUT_VBYTES * PAYOUTS_A_BLOCK * BLOCKS_AVERAGED)
-            .div_ceil(if self.unpaid_blocks > UNPAID_BLOCKS_MAX { 1 } else { self.recent.max(1) })
+            .div_ceil(self.recent.max(1))
             .max(PAYOUT_VBYTES.div_ceil(BATCH_WITHDRAWALS));
         let half_a_round = lanes * BATCH_WITHDRAWALS / 2;
         let load = self.so_far.max(self.recent.div_ceil(BLOCKS_AVERAGED));
         let crowded = PAYOUT_VBYTES * load.saturating_sub(half_a_round) / half_a_round;
         let rate = FeeRate::from_sat_per_kwu(rate.to_sat_per_kwu() * 5 / 4);
-        let vbytes = output_vbytes + shared.max(crowded).min(PAYOUT_VBYTES);
+        let is_unpaid = self.unpaid_blocks > UNPAID_BLOCKS_MAX;
+        let overhead =
+            if is_unpaid { ESCAPE_VBYTES } else { shared.max(crowded).min(PAYOUT_VBYTES) };
+        let vbytes = output_vbytes + overhead;
         rate.fee_vb(vbytes).unwrap_or(Amount::MAX_MONEY)
     }
 }

@@ -1,4 +1,4 @@
-//! Checks that every lot could still repay an honest operator.
+//! Checks that every lot could still repay an honest operator, and has an Escape.
 
 use bitcoin::FeeRate;
 use quay_state::{
@@ -25,6 +25,13 @@ pub(super) fn find(stage: &SimulationStage) -> Option<LotId> {
     let mut free = state.lots.iter().filter(|(_, lot)| lot.status == LotStatus::Free);
     let (id, _) = free.find(|(_, lot)| !state.params().veto_is_on() && is_closed(lot))?;
     Some(*id)
+}
+
+/// A lot that has no Escape, with the veto off.
+pub(super) fn find_without_escape(stage: &SimulationStage) -> Option<LotId> {
+    let state = stage.quay.state();
+    let mut lots = state.lots.iter().filter(|_| !state.params().veto_is_on());
+    lots.find(|(_, lot)| state.escape_graph(lot).is_err()).map(|(id, _)| *id)
 }
 
 /// Whether Quay would let this key have the lot, and Keelchain has the outputs that that takes.

@@ -83,6 +83,9 @@ impl Books {
         if let Some(lot) = super::closed_lots::find(stage) {
             return Err(Violation::Closed(lot));
         }
+        if let Some(lot) = super::closed_lots::find_without_escape(stage) {
+            return Err(Violation::NoEscape(lot));
+        }
         for operator in self.accounts.operators().filter(|id| stage.is_honest(*id)) {
             let (earned, got) = self.standing(operator);
             let is_real = |outpoint| stage.keel.chain().coin(&outpoint).is_some();

@@ -71,7 +71,7 @@ impl State {
         let operators = self.sitting_operators().collect();
         let signers = Signers { roster, operators, substitutes: Vec::new() };
         for coin in founding.lots {
-            let stake_outputs = self.assign_stakes(coin.value, true, &mut Vec::new());
+            let stake_outputs = self.assign_stakes(coin.value, &mut Vec::new());
             let lot = self.make_lot((coin, stake_outputs), &signers, LotStatus::Free);
             self.admit_lot(lot);
         }

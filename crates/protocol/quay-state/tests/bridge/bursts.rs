@@ -56,6 +56,7 @@ fn sweep_when_planned(world: &mut World, deposit: tx_graph::Coin) -> u32 {
 /// Operators 1 and 3 never restock, and operator 2 has stake outputs without end.
 fn with_cheats() -> World {
     let mut world = World::new();
+    world.donate(768);
     world.open().unwrap();
     add_large_stake_outputs(&mut world, 2, 1_000);
     world.mine(LEAD_BLOCKS);
@@ -116,6 +117,7 @@ fn no_deposit_waits_for_seeds_at_the_peak_though_two_operators_have_none() {
     let mut world = World::with(|settings| {
         settings.stake_stock_min = Settings::new(settings.params.clone()).stake_stock_min;
     });
+    world.donate(192);
     world.open().unwrap();
     add_large_stake_outputs(&mut world, 2, 1_000);
     heed_the_stake_targets(&mut world);
@@ -162,6 +164,7 @@ fn a_second_burst_of_the_same_size_does_not_wait() {
 #[test]
 fn a_deposit_that_needs_more_seeds_than_anyone_has_is_swept() {
     let mut world = World::new();
+    world.donate(12);
     world.open().unwrap();
     let [burst] = world.deposit([coins(500 * (STOCK + 2))]);
     sweep_when_planned(&mut world, burst);

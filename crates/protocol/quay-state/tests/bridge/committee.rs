@@ -344,14 +344,13 @@ fn a_withheld_roll_whose_fare_a_reorg_took_never_outlives_its_seal() {
     world.replace(0).unwrap();
     give_quay_stake_outputs(&mut world);
     world.migration(0);
-    while world.state.fresh_quay_stake_outputs(1) > 0 {
-        mint(&mut world, coins(63));
-    }
-    world.rotate(3);
-    (0..3).for_each(|_| mint(&mut world, coins(1)));
+    (0..2).for_each(|_| mint(&mut world, coins(1)));
     world.rotate(2);
     let (migration_fee, migration) = world.signed_migration(1);
     assert_eq!(migration.input.len(), 4);
+    // Quay gives a migration only fresh stake outputs. With an old one, it alone needs the old seal.
+    let made = *world.state.lots.iter().next_back().unwrap().0;
+    world.state.lots.update(&made, |lot| std::sync::Arc::make_mut(lot).stake_roster = RosterId(0));
     let chain = world.keelchain.chain();
     let payment = chain.transaction(&migration_fee.outpoint.txid).unwrap().transaction.body.clone();
     world.reorg(keelchain::Reorg { depth: 1, ..Default::default() });
@@ -367,7 +366,7 @@ fn a_withheld_roll_whose_fare_a_reorg_took_never_outlives_its_seal() {
 
     // It holds up the replacement only until one of its lots has gone another way.
     assert!(matches!(replaced, Err(CommitteeRefusal::WouldStrand { .. })));
-    let spent = *world.state.lots.iter().find(|(_, lot)| !lot.migrations.is_empty()).unwrap().0;
+    let spent = *world.state.lots.iter().rfind(|(_, lot)| !lot.migrations.is_empty()).unwrap().0;
     redeem(&mut world, spent);
     assert_eq!(world.replace(1), Ok(()));
 }

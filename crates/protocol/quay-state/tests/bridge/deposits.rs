@@ -364,6 +364,7 @@ fn nothing_is_planned_without_an_operator_or_without_enough_stand_ins() {
 /// Eight deposits, a Sweep each, that queued while every operator was suspended; then one returned.
 fn after_a_standstill() -> World {
     let mut world = World::with(|settings| settings.deposits_per_sweep = 1);
+    world.donate(12);
     world.open().unwrap();
     for accuser in 0..2 {
         let members = (0..4).map(|id| Member::Operator(OperatorId(id))).collect();
@@ -397,6 +398,7 @@ fn a_coordinator_that_sits_on_that_first_plan_holds_up_the_others_for_one_block(
 #[test]
 fn plans_that_lapse_are_replaced_a_few_at_a_time_until_signing_is_prompt_again() {
     let mut world = World::with(|settings| settings.deposits_per_sweep = 1);
+    world.donate(12);
     world.open().unwrap();
     world.deposit([coins(1); 7]);
     let signing = |world: &World| {

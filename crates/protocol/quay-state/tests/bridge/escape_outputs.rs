@@ -3,7 +3,7 @@
 use bitcoin::{Amount, FeeRate, Transaction};
 use keelchain::{Reorg, Strangers};
 use quay_state::{
-    NetworkId, Nonce, Request,
+    Forge, NetworkId, Nonce, Request,
     bridge::{Approval, BridgeAction, LaneId, ReclaimForm, WithdrawalId, WithdrawalStatus},
 };
 use testkit::{
@@ -28,7 +28,14 @@ fn ask_for_the_vault(world: &mut World, withdrawal: WithdrawalId) {
     world.ask(By::User, BridgeAction::Reclaim { withdrawal, form }).unwrap();
 }
 
+/// The next withdrawals are quoted as if operators were paying, which is too little for an Escape.
+fn quote_low(world: &mut World) {
+    let at_first = *world.genesis.state().unwrap().traffic.get(&()).unwrap();
+    world.state.traffic.insert((), at_first);
+}
+
 fn leave(world: &mut World, amounts: &[Amount]) -> Vec<WithdrawalId> {
+    quote_low(world);
     let ids = Vec::from_iter(amounts.iter().map(|amount| world.withdraw(*amount)));
     world.mine_with_sequencers(18);
     ids.iter().for_each(|id| ask_for_the_vault(world, *id));
@@ -160,6 +167,7 @@ fn a_batch_that_fees_have_priced_out_holds_up_no_later_one_that_can_pay() {
         world.mine_with_sequencers(55);
         drain(&mut world);
         set_fee_rate(&mut world, 1);
+        quote_low(&mut world);
         let [small, large] = [LEAST, coins(90)].map(|amount| world.withdraw(amount));
         let cheap = leave(&mut world, &[LEAST; 150])[0];
         while !world.state.batches.iter().any(|(_, it)| it.awaits_announcement()) {
@@ -329,4 +337,15 @@ fn a_reorg_that_shrinks_the_baton_leaves_no_batch_too_cheap_to_relay() {
     let honest = leave(&mut world, &[coins(5)])[0];
     world.mine_with_sequencers(60);
     assert!(is_paid(&world, honest), "it is {:?}", world.status(honest));
+}
+
+#[test]
+fn the_least_withdrawal_pays_for_its_own_batch_once_the_reserve_is_used_up() {
+    let mut world = deserted();
+    drain(&mut world);
+    let lone = world.withdraw(LEAST);
+    world.mine_with_sequencers(18);
+    ask_for_the_vault(&mut world, lone);
+    world.mine_with_sequencers(22);
+    assert!(is_paid(&world, lone), "it is {:?}", world.status(lone));
 }

@@ -10,6 +10,7 @@ fn swamped() -> (World, [Coin; 6]) {
     let mut world = World::with(|it| {
         (it.deposits_per_sweep, it.signing_plans_max, it.signing_ms) = (1, 1, u64::MAX / 64);
     });
+    world.donate(48);
     world.open().unwrap();
     let queue = world.deposit([coins(1); 6]);
     (world, queue)
@@ -111,6 +112,7 @@ fn a_deposit_whose_address_is_opened_while_its_block_is_unread_is_found() {
 #[test]
 fn quay_orders_one_plan_a_block_while_it_is_behind_keelchain() {
     let mut world = World::with(|it| it.deposits_per_sweep = 1);
+    world.donate(12);
     world.open().unwrap();
     let deposit = DepositOutput::new(&world.cast.context, &world.terms()).holding(coins(1));
     world.keelchain.faucet(&vec![deposit; 6]).unwrap();

@@ -183,7 +183,7 @@ fn withdrawals_lower_no_fee_once_nobody_has_paid_for_2_hours() {
         world.withdraw_together(&[LEAST; 100]);
         world.mine(1);
     }
-    assert_eq!(quote(&world, LEAST), WHOLE_FEE);
+    assert_eq!(quote(&world, LEAST), WHOLE_FEE + Amount::from_sat(41_250), "3,300 vbytes more");
     world.earn(0, coins(1));
     assert!(quote(&world, LEAST) < WHOLE_FEE / 2);
 }

@@ -131,7 +131,7 @@ struct BlockUpdate<'a> {
 /// What each block did, pushed as it is confirmed.
 ///
 /// These are server-sent events named `block`, with no proofs. The stream ends if its reader falls
-/// far behind; `/v1/blocks` fills the gap.
+/// far behind, or the node skips blocks; `/v1/blocks` fills the gap.
 #[utoipa::path(
     get,
     path = "/v1/blocks/updates",
@@ -146,20 +146,19 @@ pub(super) async fn updates(
     caller: Option<Extension<Caller>>,
 ) -> Result<Sse<impl Stream<Item = Result<sse::Event, axum::Error>>>, ApiError> {
     let place = service.history_worker.open_stream(caller.as_deref()).await?;
-    let events =
-        stream::unfold((service.replica.subscribe(), place), async |(mut confirmed, place)| {
-            let applied = confirmed.recv().await.ok()?;
-            let (height, digest) = (applied.block.header.height, applied.block.digest());
-            let update = BlockUpdate {
-                height,
-                digest,
-                outcomes: &applied.outcomes,
-                events: &applied.events,
-            };
-            Some((
-                sse::Event::default().event("block").id(height.to_string()).json_data(update),
-                (confirmed, place),
-            ))
-        });
+    let start = (service.replica.subscribe(), place, service.replica.head().height());
+    let events = stream::unfold(start, async |(mut confirmed, place, last)| {
+        let applied = confirmed.recv().await.ok()?;
+        let (height, digest) = (applied.block.header.height, applied.block.digest());
+        if height.0 > last.0 + 1 {
+            return None;
+        }
+        let update =
+            BlockUpdate { height, digest, outcomes: &applied.outcomes, events: &applied.events };
+        Some((
+            sse::Event::default().event("block").id(height.to_string()).json_data(update),
+            (confirmed, place, height.max(last)),
+        ))
+    });
     Ok(Sse::new(events).keep_alive(KeepAlive::default()))
 }

@@ -36,6 +36,9 @@ pub(super) struct SignedRequest {
     /// What to do.
     #[schema(value_type = schema::Action)]
     action: Action,
+    /// A random number of the signer's, so that equal requests from two programs differ. 0 is none.
+    #[serde(default)]
+    salt: u32,
     /// Over the byte 24, `ferrybridge/quay/request`, the network's id and the request's id.
     #[schema(value_type = Hex64)]
     signature: Signature,
@@ -116,8 +119,8 @@ pub(super) async fn submit(
     Query(floor): Query<Floor>,
     Body(signed): Body<SignedRequest>,
 ) -> Result<Response, ApiError> {
-    let SignedRequest { account, nonce, fee, action, signature } = signed;
-    let request = Request { account, nonce, fee, action, signature };
+    let SignedRequest { account, nonce, fee, action, salt, signature } = signed;
+    let request = Request { account, nonce, fee, action, salt, signature };
     let id = request.id();
     let call = Submit::new(floor.min_height, vec![request]);
     let mut submission = Submission::start(service.0, call).await?;

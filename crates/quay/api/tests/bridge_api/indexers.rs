@@ -359,6 +359,36 @@ async fn with_a_new_database_it_rebuilds_from_the_blocks(engine: Engine) {
     );
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replay_to_where_an_open_delivery_began_is_not_undone_by_it() {
+    let mut rig = Rig::new(Engine::Sqlite).await;
+    let answers = Arc::new(tokio::sync::RwLock::new(()));
+    let held_back = answers.clone().write_owned().await;
+    let hold = axum::middleware::map_response(move |answer: axum::response::Response| {
+        let answers = answers.clone();
+        async move {
+            if answer.status().is_success() {
+                drop(answers.read().await);
+            }
+            answer
+        }
+    });
+    rig.receiver_url = serve(receiver(rig.taken.clone()).layer(hold));
+    let (upstream, url) = rig.upstream();
+    upstream.confirm(rig.served.replica.runs_after(<_>::default(), usize::MAX).unwrap()).unwrap();
+    let _relay = rig.start(&url, &[]);
+    rig.feed_until_ready(&upstream).await;
+    until("a delivery", async || !rig.taken.lock().unwrap().is_empty()).await;
+
+    let index = rig.database.open(rig.served.replica.network().id).await;
+    let place = index.next_for("webhook shop").await.unwrap().0;
+    assert_eq!(rig.replay(SECRET, &place.to_string()).await, 204);
+    let forgotten = std::mem::take(&mut *rig.taken.lock().unwrap());
+    drop(held_back);
+    let is_sent = |id| rig.taken.lock().unwrap().contains_key(id);
+    until("the replay", async || forgotten.keys().all(is_sent)).await;
+}
+
 async fn with_its_replica_lost_it_goes_on_from_its_database(engine: Engine) {
     let mut rig = Rig::new(engine).await;
     let upstream = rig.half_followed("lost").await;

@@ -70,8 +70,15 @@ fn requests(keys: &Keys, network: &Network) -> Vec<Value> {
     let with_memo = (fee, Action::Transfer { to: network.sequencers[0], amount, memo });
     let actions = paid.map(|action| (network.fee, action)).into_iter().chain([with_memo]);
     let actions = actions.chain(free.map(|action| (Amount::ZERO, action.into())));
-    let sign = |(fee, action)| keys.account.sign(network.id, Nonce(1 << 52), fee, action);
-    actions.map(sign).map(|request| json!({ "id": request.id(), "request": request })).collect()
+    let sign = |(fee, action): (Amount, Action)| {
+        let salted = |salt| (Nonce(1 << 52), salt);
+        [0, u32::MAX]
+            .map(|it| keys.account.sign_salted(network.id, salted(it), fee, action.clone()))
+    };
+    actions
+        .flat_map(sign)
+        .map(|request| json!({ "id": request.id(), "request": request }))
+        .collect()
 }
 
 /// Each first byte, before a small number, a large one, one too large, and none.

@@ -89,6 +89,25 @@ async fn blocks_and_accounts_are_pushed_as_they_change() {
 }
 
 #[tokio::test]
+async fn a_stream_of_blocks_ends_where_its_node_skips_to_a_snapshot() {
+    let (chain, behind) = (Chain::at_genesis(), Chain::at_genesis());
+    behind.replica.confirm(vec![chain.grow(Vec::new())]).unwrap();
+    let url = format!("{}/v1/blocks/updates", behind.serve());
+    let mut stream = http().get(url).send().await.unwrap();
+    chain.grow(vec![chain.pay(1, 50)]);
+    let head = chain.replica.snapshot().unwrap();
+    let height = head.header.height;
+    let mut restore = replica::Restore::new(&*chain.replica.succession(), head).unwrap();
+    while !restore.is_complete() {
+        restore.add(chain.replica.snapshot_chunk(height, restore.cursor()).unwrap()).unwrap();
+    }
+    behind.replica.install(restore.finish().unwrap()).unwrap();
+    behind.replica.confirm(vec![chain.grow(vec![chain.pay(2, 70)])]).unwrap();
+
+    assert_eq!(stream.chunk().await.unwrap(), None);
+}
+
+#[tokio::test]
 async fn the_openapi_document_names_routes_that_exist_and_schemas_that_it_has() {
     let chain = Chain::started();
     let url = chain.serve();

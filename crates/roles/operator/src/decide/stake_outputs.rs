@@ -19,6 +19,11 @@ const BALANCE_PER_STOCK: u64 = 3;
 const STOCK_PER_TREE: u64 = 16;
 /// A stake donation to Quay takes at most the wallet's balance divided by this.
 const BALANCE_PER_STAKE_DONATION: u64 = 200;
+/// The same, while deposits wait for one.
+const BALANCE_PER_URGENT_DONATION: u64 = 8;
+/// While deposits wait for a stake donation, each operator's turn comes at least this often. One
+/// honest operator among forty must give long before they are refunded.
+const URGENT_TURN_BLOCKS: usize = 8;
 /// How many fee-reserve coins' worth is kept back beyond the price of stake trees. A maintenance
 /// payment must leave one over, and a coin worth up to two counts as fee reserve and can't fund it.
 const FEE_RESERVE_KEPT_BACK: u64 = 3;
@@ -63,39 +68,51 @@ pub(super) fn kept_back(turn: &DecisionTurn) -> Amount {
 }
 
 /// The value of a stake tree to donate to Quay, if Quay is short and this block is this operator's
-/// turn. A lot with no stake output of Quay's has no Escape. Nothing repays a donation, but unused
-/// stake outputs return to Quay's stock, so only a growing vault needs one.
+/// turn. Quay makes no lot without a stake output of its own for the Escape. Nothing repays a
+/// donation, but unused stake outputs return to Quay's stock, so only a growing vault needs one.
 fn stake_donation(turn: &DecisionTurn) -> Option<Amount> {
     let (state, tip) = (turn.observation.state, turn.observation.tip());
     let params = state.params();
-    let wanted =
-        params.stake_sizes().into_iter().map(|size| state.stake_outputs_wanted(size)).max()?;
-    let whose = (tip.0 as usize).checked_rem(state.sitting_operators().count())?;
-    if params.veto_is_on() || state.sitting_operators().nth(whose) != Some(turn.keys.id) {
+    let place = state.sitting_operators().position(|id| id == turn.keys.id)?;
+    let is_turn = |period: usize| tip.0 as usize % period == place % period;
+    let seats = state.sitting_operators().count();
+    if params.veto_is_on() || !(is_turn(seats) || is_turn(seats.min(URGENT_TURN_BLOCKS))) {
         return None;
     }
-    // Quay's reserved stake outputs are refilled even once it has had its share, since only large
-    // lots and migrations draw on them.
-    let wanted =
-        if has_had_its_share(state) { QUAY_STAKE_OUTPUTS_RESERVED.div_ceil(2) } else { wanted };
+    let held_back = state.lots_held_back();
+    let needed = QUAY_STAKE_OUTPUTS_RESERVED + held_back.max(1);
+    let is_urgent = held_back > 0 && state.fresh_quay_stake_outputs(needed) < needed;
+    if !is_urgent && !is_turn(seats) {
+        return None;
+    }
+    let (wanted, ample_count) = if has_had_its_share(state) {
+        (needed, needed)
+    } else {
+        let targets = params.stake_sizes().into_iter().map(|size| state.stake_outputs_wanted(size));
+        let wanted = targets.fold(needed, u64::max);
+        (wanted, 2 * wanted)
+    };
     if state.fresh_quay_stake_outputs(wanted) >= wanted {
         return None;
     }
     let (key, unburied) =
         (state.stake_donation_key()?, state.keelchain().buried.height.0 + 1..=tip.0);
-    let mut paid =
-        unburied.flat_map(|height| turn.observation.view.payments(KeelHeight(height), key));
-    let budget = turn.wallet.balance() / BALANCE_PER_STAKE_DONATION;
+    let paid = unburied.flat_map(|height| turn.observation.view.payments(KeelHeight(height), key));
+    let budget = turn.wallet.balance()
+        / if is_urgent { BALANCE_PER_URGENT_DONATION } else { BALANCE_PER_STAKE_DONATION };
     let trees = state.donated_trees();
     let mut affordable = trees.iter().filter(|(_, value)| *value <= budget);
-    let ample = affordable.clone().find(|(tree, _)| u64::from(tree.count) >= 2 * wanted);
-    let (_, value) = ample.or(affordable.next_back())?;
-    paid.all(|coin| state.stake_donation_at(coin).is_none()).then_some(*value)
+    let ample = affordable.clone().find(|(tree, _)| u64::from(tree.count) >= ample_count);
+    let (tree, value) = ample.or(affordable.next_back())?;
+    // A donation that is too small for what waits must not hold this one back, or a cheat could
+    // starve large deposits with a trickle of them.
+    let enough = needed.min(tree.count.into());
+    let mut coming = paid.filter_map(|coin| state.stake_donation_at(coin));
+    coming.all(|it| u64::from(it.count) < enough).then_some(*value)
 }
 
-/// Whether Quay has been given enough stake outputs for the value in its vault. Without this limit,
-/// cheats could make small lots for next to nothing, and have operators pay for their stake
-/// outputs.
+/// Whether Quay has been given enough stake outputs for the value in its vault. From then on it is
+/// given only what the next deposits need, since cheats can make small lots for next to nothing.
 fn has_had_its_share(state: &State) -> bool {
     let fresh = state.stake_trees.range(state.first_fresh_tree()..);
     let trees = fresh.filter(|(_, tree)| tree.owner == Claimant::Quay);

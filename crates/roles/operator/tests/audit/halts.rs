@@ -21,6 +21,7 @@ use crate::{
 #[test]
 fn a_stranger_cant_halt_quay_with_fares_that_are_too_small_for_their_roll() {
     let mut crew = Crew::of(cast_of(40, 0), vec![coins(500); 4_000], coins(2_850));
+    crew.world.donate(192);
 
     // Sixteen tiny lots make an honest operator open its address for migration fees.
     make_tiny_lots(&mut crew.world, "bait", 16);

@@ -214,6 +214,7 @@ fn operators_with_thin_capital_keep_paying_and_seldom_pick_the_same_lot() {
 #[test]
 fn seeds_are_topped_up_before_they_run_out_even_across_restarts() {
     let mut crew = Crew::small();
+    crew.world.donate(48);
     crew.world.open().unwrap();
     let size = crew.world.state.params().stake_size_for(coins(1)).unwrap();
     for block in 0..40 {

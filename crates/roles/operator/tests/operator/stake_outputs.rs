@@ -71,10 +71,17 @@ fn tiny_lots_do_not_make_operators_give_without_end() {
     let mut crew = Crew::small();
     crew.world.open().unwrap();
     for _ in 0..250 {
-        let [deposit] = crew.world.deposit([coins(1) / 100]);
-        crew.world.sweep(deposit);
+        crew.world.deposit([coins(1) / 100]);
+        while let Some(plan) = { crew.world.state.signing_plans().next() } {
+            let coordinator = crew.world.state.plans.get(&plan).unwrap().coordinator;
+            let sweep = crew.world.sign_plan(plan);
+            crew.world.send(&sweep);
+            let sent = quay_state::bridge::BridgeAction::SweepSent { plan };
+            crew.world.ask(crew.world.holder(coordinator), sent).unwrap();
+        }
         crew.work();
     }
+    assert!(crew.world.state.next_numbers().lots > 200, "the deposits were held back");
     let trees = crew.world.state.stake_trees.iter().filter(|(_, it)| it.owner == Claimant::Quay);
     let stake_outputs: u32 = trees.map(|(_, tree)| tree.count).sum();
     assert!(stake_outputs < 160, "Quay has had {stake_outputs} stake outputs");

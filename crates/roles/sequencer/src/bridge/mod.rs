@@ -139,6 +139,10 @@ impl Bridge {
     }
 
     fn request(&self, action: BridgeAction) -> Request {
+        let head = self.signer_service.replica.head();
+        if let Some(account) = head.state().accounts.get(&self.signer.id()) {
+            self.signer.skip_spent(&account.nonces);
+        }
         self.signer.sign(Amount::ZERO, Action::Bridge(action))
     }
 

@@ -172,10 +172,15 @@ impl Session {
     /// payment has landed after all, its request is returned, which gives its outcome again.
     async fn in_place_of_rejected(&mut self, request: Request) -> anyhow::Result<Request> {
         let rejections = self.memory().rejections.clone();
-        let Some(nonce) = rejections.last().map(|it| it.nonce) else { return Ok(request) };
+        let Some(&Request { nonce, salt, .. }) = rejections.last() else { return Ok(request) };
         if !self.bridge.quay.account(&self.signer.id()).await?.value.nonces.is_spent(nonce) {
             let network = self.bridge.quay.network().id;
-            return Ok(self.keys.account.sign(network, nonce, request.fee, request.action));
+            return Ok(self.keys.account.sign_salted(
+                network,
+                (nonce, salt),
+                request.fee,
+                request.action,
+            ));
         }
         let (began_ms, asked) = (self.memory().sent_ms, self.asked);
         let may_resume = now_ms().saturating_sub(began_ms) < RESUMED_WITHIN_MS;

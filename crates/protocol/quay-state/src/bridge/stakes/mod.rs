@@ -19,6 +19,7 @@
 //! No check of the state covers these. The transitions keep them:
 //! - Two lots hold a stake output at once only if their Sweeps conflict, so one at most is mined.
 //! - One whose claim Quay approved is never handed out again.
+//! - With the veto off, every planned lot has one of Quay's, and so an Escape.
 //! - A new lot leaves out a seated operator only if that was asked for the stake output in good time.
 
 mod rows;
