@@ -14,6 +14,9 @@ use crate::{Head, Options, Restore, StoreError, snapshot::next_chunk};
 
 /// Row zero is the certified header, and the rest are the state's chunks in order.
 const PARTS: Table = Table(1);
+/// One row: the handovers that its certificate is checked by. The log has them too, but a failing
+/// disk may save one file and not the other.
+const HANDOVERS: Table = Table(2);
 
 pub(crate) struct Checkpoints {
     store: Arc<Store>,
@@ -64,7 +67,12 @@ impl Checkpoints {
     }
 
     /// Replaces the checkpoint with `head`, which must not be the genesis.
-    pub(crate) fn save(&mut self, head: &Head, in_background: bool) -> Result<(), StoreError> {
+    pub(crate) fn save(
+        &mut self,
+        head: &Head,
+        succession: Arc<Succession>,
+        in_background: bool,
+    ) -> Result<(), StoreError> {
         self.wait()?;
         self.logged_bytes = 0;
         let certified = head.certified().expect("every head after the genesis has a certificate");
@@ -72,7 +80,7 @@ impl Checkpoints {
         let inspect = self.inspect.clone();
         let task = move || {
             inspect(&state);
-            write(&store, &certified, &state)
+            write(&store, &certified, &state, &succession)
         };
         if in_background {
             let thread = thread::Builder::new().name("checkpoint".into()).spawn(task);
@@ -103,12 +111,27 @@ impl Drop for Checkpoints {
 }
 
 pub(crate) fn discard(store: &Store) -> Result<(), StoreError> {
-    Ok(store.write(|batch| batch.clear(PARTS).and_then(|()| batch.mark_whole()))?)
+    Ok(store.write(|batch| {
+        batch.clear(PARTS)?;
+        batch.clear(HANDOVERS)?;
+        batch.mark_whole()
+    })?)
 }
 
-fn write(store: &Store, head: &CertifiedHeader, state: &State) -> Result<QuayHeight, StoreError> {
+/// The handovers that were known when the checkpoint was saved.
+pub(crate) fn handovers(store: &Store) -> Result<Vec<CertifiedHeader>, StoreError> {
+    Ok(store.get(HANDOVERS, &[])?.map_or(Ok(Vec::new()), |row| codec::decode(&row))?)
+}
+
+fn write(
+    store: &Store,
+    head: &CertifiedHeader,
+    state: &State,
+    succession: &Succession,
+) -> Result<QuayHeight, StoreError> {
     store.write(|batch| {
         batch.clear(PARTS)?;
+        batch.insert(HANDOVERS, &[], &codec::encode(&succession.since(0)))?;
         batch.insert(PARTS, &0u64.to_be_bytes(), &codec::encode(head))?;
         let mut entries = state.entries().peekable();
         for part in 1u64.. {

@@ -121,10 +121,10 @@ impl Log {
         Ok(Some((bytes, certificate)))
     }
 
-    /// Whether it has blocks, and they begin after block 1.
-    pub(crate) fn is_pruned(&self) -> Result<bool, StoreError> {
+    /// Whether it has blocks, and they begin above `height`.
+    pub(crate) fn begins_above(&self, height: QuayHeight) -> Result<bool, StoreError> {
         let first = self.0.rows(BLOCKS, &[]).next().transpose()?;
-        Ok(first.is_some_and(|(height, _)| height[..] != 1u64.to_be_bytes()))
+        Ok(first.is_some_and(|(first, _)| first[..] > height.0.to_be_bytes()[..]))
     }
 
     /// Visits every record, oldest first.

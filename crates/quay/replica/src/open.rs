@@ -69,7 +69,12 @@ impl Replica {
         let logged_rules = log.rules()?;
         Upgrades::at(logged_rules).check_known(options.known_rules())?;
         let network = genesis.network();
-        let succession = log.succession(network.clone())?;
+        let mut succession = log.succession(network.clone())?;
+        let logged_epoch = succession.epoch();
+        for handover in checkpoints::handovers(&checkpoint)? {
+            succession.learn(&handover).map_err(StoreError::damaged)?;
+        }
+        log.write_handovers(succession.since(logged_epoch))?;
         // A replica that flushes rarely saves roots unchecked. If its files are whole, a false one is
         // Quay's lie, and a captured Quay must not be able to keep an operator from starting.
         if options.flush == Flush::Rarely && !log.is_unchecked()? {
@@ -78,11 +83,12 @@ impl Replica {
         let may_be_false = log.is_unchecked()? && log.0.is_whole()? && checkpoint.is_whole()?;
         let (mut checkpoints, saved) =
             Checkpoints::open(checkpoint.clone(), &succession, &options, may_be_false)?;
-        if saved.is_none() && log.is_pruned()? {
-            tracing::warn!("the checkpoint is missing, so its state will be fetched again");
+        let base = saved.map_or_else(|| first_head(genesis, &network), Ok)?;
+        if log.begins_above(base.height().next())? {
+            tracing::warn!("the checkpoint is missing or old, so the state will be fetched again");
             log.write(&[], QuayHeight(u64::MAX))?;
         }
-        let mut replay = Replay::new(saved.map_or_else(|| first_head(genesis, &network), Ok)?);
+        let mut replay = Replay::new(base);
         log.scan(|record| replay.add(record))?;
         checkpoints.logged_bytes = replay.replayed_bytes;
         let (head, history) = replay.finish()?;

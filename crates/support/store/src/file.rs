@@ -34,6 +34,23 @@ pub(crate) fn is_misuse(fault: &Fault) -> bool {
     }
 }
 
+/// A copy of the file that lacks only what is lost for good: what can't be read twice, though the file's
+/// first chunk can, and the disk takes a write in between. Any other failure may pass, so it is an error.
+pub(crate) fn copy_patiently(path: &Path, file: &File) -> Result<Memory, Fault> {
+    let (bytes, unread) = Memory::copy_of(file)?;
+    if unread.is_empty() {
+        return Ok(bytes);
+    }
+    let draft = path.with_extension("new");
+    let written = std::fs::write(&draft, [1]).and_then(|()| File::open(&draft)?.sync_all());
+    let _may_not_exist = std::fs::remove_file(&draft);
+    let (bytes, unread_again) = Memory::copy_of(file)?;
+    if unread_again.is_empty() || written.is_ok() && unread_again == unread && unread[0] > 0 {
+        return Ok(bytes);
+    }
+    Err(io::Error::other("the disk fails to read it, so it is left as it is").into())
+}
+
 /// Makes `bytes` the file at `path`, whole or not at all. A damaged one is kept beside it.
 pub(crate) fn replace(path: &Path, bytes: &Memory, is_damaged: bool) -> Result<File, Fault> {
     let folder = path.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(Path::new("."));

@@ -3,11 +3,13 @@
 //!
 //! - **A read or write that fails** moves the database into memory, where it is tried again and work
 //!   goes on. [`Store::save_back`] returns it to the disk.
-//! - **Damage** is found by redb's checksums on opening, and by a row's own on every read. The rows
+//! - **Damage** is found by redb's checksums on opening, and by a page's and a row's on every read. The rows
 //!   that are intact go into a new file, and the owner fetches the rest: see [`Store::is_whole`].
 
 mod file;
+mod header;
 mod memory;
+mod pages;
 mod reads;
 mod rows;
 mod store;

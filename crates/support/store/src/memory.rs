@@ -21,16 +21,18 @@ fn chunks(length: u64) -> impl Iterator<Item = (u64, Vec<u8>)> {
 }
 
 impl Memory {
-    /// What can't be read stays zero, and so shows as damage.
-    pub fn copy_of(file: &File) -> Result<Self, Fault> {
-        let (memory, length) = (Self::default(), file.metadata()?.len());
+    /// The copy, and the offsets of the chunks that can't be read. Those stay zero, and so show as
+    /// damage.
+    pub fn copy_of(file: &File) -> Result<(Self, Vec<u64>), Fault> {
+        let (memory, length, mut unread) = (Self::default(), file.metadata()?.len(), Vec::new());
         memory.set_len(length)?;
         for (offset, mut chunk) in chunks(length) {
-            if file.read_exact_at(&mut chunk, offset).is_ok() {
-                memory.write(offset, &chunk)?;
+            match file.read_exact_at(&mut chunk, offset) {
+                Ok(()) => memory.write(offset, &chunk)?,
+                Err(_) => unread.push(offset),
             }
         }
-        Ok(memory)
+        Ok((memory, unread))
     }
 
     /// Leaves holes for zeroes, as redb's own files have.

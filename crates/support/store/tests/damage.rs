@@ -222,7 +222,6 @@ fn and_for_a_read_that_hangs_while_other_reads_go_on() {
 
 /// Byte 9 of redb's header says which of its two commits is the newer.
 #[test]
-#[should_panic(expected = "a commit is undone unnoticed")] // Known issue K31.
 fn nor_does_a_bit_that_flips_in_the_header_after_a_crash_undo_a_commit() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("store.redb");
@@ -240,4 +239,67 @@ fn nor_does_a_bit_that_flips_in_the_header_after_a_crash_undo_a_commit() {
     let store = Store::open(&left).unwrap();
     let rows = store.rows(TABLE, &[]).count();
     assert!(rows == 3 || !store.is_whole().unwrap(), "a commit is undone unnoticed");
+}
+
+#[test]
+fn nor_does_any_other_bit_of_the_header_whichever_commit_is_the_newer() {
+    for commits in [2, 3] {
+        let folder = tempfile::tempdir().unwrap();
+        let [path, left] = ["store.redb", "left.redb"].map(|name| folder.path().join(name));
+        let store = Store::open(&path).unwrap().irreplaceable();
+        (0..commits).for_each(|key| store.write(|it| it.insert(TABLE, &[key], &[])).unwrap());
+        let flags = (0..8).map(|bit| (9, bit));
+        let numbers = [168, 296].into_iter().flat_map(|at| (0..4).map(move |bit| (at, bit)));
+        let rest = (0..320).step_by(16).map(|at| (at + 1, 0));
+        for (offset, bit) in flags.chain(numbers).chain(rest) {
+            std::fs::copy(&path, &left).unwrap();
+            flip(&left, offset, bit);
+            let store = Store::open(&left).unwrap();
+            let has_all = store.rows(TABLE, &[]).count() == commits.into();
+            assert!(has_all || offset != 9 && !store.is_whole().unwrap(), "bit {bit} of {offset}");
+        }
+    }
+}
+
+/// An abort would end this test's process.
+#[test]
+fn no_flip_in_the_head_of_a_page_under_an_open_store_ends_the_process() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("store.redb");
+    drop(filled(&path));
+    let bytes = std::fs::read(&path).unwrap();
+    let used = bytes.chunks(4096).enumerate().filter(|(_, page)| page.iter().any(|it| *it != 0));
+    let heads = used.skip(1).flat_map(|(page, _)| [0, 2, 3, 5, 9, 40].map(|at| page * 4096 + at));
+    for (trial, offset) in heads.flat_map(|it| [it; 2]).enumerate() {
+        std::fs::write(&path, &bytes).unwrap();
+        let store = Store::open(&path).unwrap();
+        let store = if trial % 2 == 0 { store } else { store.irreplaceable() };
+        flip(&path, offset, trial / 2 % 8);
+        let rewrite = |batch: &mut store::Batch| {
+            batch.remove_below(TABLE, &[ROWS / 2])?;
+            (0..ROWS).try_for_each(|key| batch.insert(TABLE, &[key], &value(key)))
+        };
+        store.write(rewrite).unwrap();
+        survivors(&store);
+    }
+}
+
+/// The signing log asks this before it lets a graph be signed.
+#[test]
+fn a_row_that_a_changed_page_hides_is_never_taken_for_one_that_was_not_there() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("store.redb");
+    let store = reopened(&path);
+    (0..40).for_each(|key| store.write(|it| it.insert(Table(3), &[key], &[0; 1 << 18])).unwrap());
+    assert_eq!(store.rows(Table(3), &[]).count(), 40);
+    let mut bytes = std::fs::read(&path).unwrap();
+    let page = bytes.windows(303).position(|it| it == value(77)).unwrap() / 4096 * 4096;
+    // A page that is sound in itself, with other rows: as after a write that went astray.
+    let other = bytes.windows(303).position(|it| it == value(150)).unwrap() / 4096 * 4096;
+    bytes.copy_within(other..other + 4096, page);
+    std::fs::write(&path, bytes).unwrap();
+    let is_new =
+        |batch: &mut store::Batch| Ok(batch.get(TABLE, &[77])?.is_none() && batch.is_whole()?);
+    assert!(!store.write(is_new).unwrap());
+    survivors(&store);
 }

@@ -293,7 +293,6 @@ async fn a_stranger_keeps_no_old_state_on_offer() {
 
 /// A folder in the way of the log's new file keeps the log in memory, while checkpoints are saved.
 #[test]
-#[should_panic(expected = "it refuses to start")] // Known issue K32.
 fn a_replica_starts_after_a_crash_that_came_while_a_handover_was_logged_only_in_memory() {
     let (chain, folder) = (Chain::started(), tempfile::tempdir().unwrap());
     chain.turn_over();
@@ -313,6 +312,7 @@ fn a_replica_starts_after_a_crash_that_came_while_a_handover_was_logged_only_in_
     drop(own);
     std::fs::remove_dir(obstacle).unwrap();
     assert_eq!(open().err().map(|it| it.to_string()), None, "it refuses to start");
+    assert!(open().unwrap().head().height() > QuayHeight::GENESIS, "it has dropped its state");
 }
 
 /// Its one node tells it of every handover, and then gives it blocks that the founders have signed since.

@@ -80,3 +80,25 @@ fn a_replica_whose_checkpoint_is_missing_starts_and_fetches_what_it_lost() {
     open().confirm(runs).unwrap();
     assert_same_head(&open(), &chain.leader);
 }
+
+/// As after a crash that came while a snapshot's checkpoint was only in memory.
+#[test]
+fn a_replica_whose_checkpoint_is_older_than_its_blocks_starts_from_that() {
+    let (chain, folder) = (Chain::new(10), tempfile::tempdir().unwrap());
+    let open = || Replica::open(folder.path(), &chain.genesis, forgetful()).unwrap();
+    let runs = Vec::from_iter((0..40).map(|_| chain.grow(1, 5)));
+    let confirm = |runs: &[Run]| {
+        let follower = open();
+        runs.iter().for_each(|run| follower.confirm(vec![run.clone()]).unwrap());
+        follower.oldest()
+    };
+    let path = folder.path().join("checkpoint.v1.redb");
+    confirm(&runs[..15]);
+    let old = std::fs::read(&path).unwrap();
+    assert!(confirm(&runs[15..]) > QuayHeight(16));
+    std::fs::write(&path, old).unwrap();
+
+    assert!(open().head().height() > QuayHeight::GENESIS);
+    confirm(&runs);
+    assert_same_head(&open(), &chain.leader);
+}

@@ -1,19 +1,21 @@
 //! Keeping the mirror up to date. This waits for Quay; challenging never does.
 
+mod stand_ins;
 #[cfg(test)]
 mod tests;
 
 use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
 use anyhow::Context;
-use quay_state::{Blob, Entry, Key, State, bridge::LotId, codec, keys};
+use quay_state::{
+    Blob, Entry, Key, State,
+    bridge::{Counters, LotId},
+    codec, keys,
+};
 use serde::de::DeserializeOwned;
 use tx_graph::RosterId;
 
-use crate::{
-    Mirror,
-    mirror::{Graph, Listed},
-};
+use crate::{Mirror, found::Graph, mirror::Listed};
 
 /// How many lots are read in one call. It leaves room for graphs of 160 operators with Vetoes.
 const LOTS_PER_READ: usize = 32;
@@ -61,6 +63,30 @@ impl Source {
             }
             Self::Chosen(choose) => choose().first_lots(range, is_kept),
         }
+    }
+
+    /// How many things Quay has numbered, and its newest roster.
+    async fn counts(&self) -> anyhow::Result<(Counters, RosterId)> {
+        let asked = vec![keys::counters(&()).bytes().clone(), keys::roster_id(&()).bytes().clone()];
+        let rows = self.rows(asked).await?;
+        // There is no such row until something has been numbered.
+        let counters: Counters = decode(&rows[0])?.unwrap_or_default();
+        let roster: RosterId = decode(&rows[1])?.context("Quay has no bridge")?;
+        Ok((counters, roster))
+    }
+
+    async fn entries(&self, keys: Vec<Blob>) -> anyhow::Result<Vec<Entry>> {
+        let values = self.rows(keys.clone()).await?;
+        let entry =
+            |(key, value): (&Blob, Option<Blob>)| Some(Entry { key: key.clone(), value: value? });
+        let entries: Option<Vec<_>> = keys.iter().zip(values).map(entry).collect();
+        entries.context("Quay lacks a row that it has counted")
+    }
+
+    /// Each lot's row, and then that of its signatures.
+    async fn graph_rows(&self, ids: &[LotId]) -> anyhow::Result<Vec<Option<Blob>>> {
+        let both = |id| [keys::lots(id).bytes().clone(), keys::graphs(id).bytes().clone()];
+        self.rows(ids.iter().flat_map(both).collect()).await
     }
 
     pub(crate) async fn read<V: DeserializeOwned>(
@@ -202,28 +228,18 @@ impl Copier {
     /// Copies new rosters and trees, and returns the number of the next lot. Every earlier lot
     /// needs only rows that the mirror then has.
     async fn copy_rows(&self) -> anyhow::Result<LotId> {
-        let asked = vec![keys::counters(&()).bytes().clone(), keys::roster_id(&()).bytes().clone()];
-        let rows = self.source.rows(asked).await?;
-        // There is no such row until something has been numbered.
-        let counters: quay_state::bridge::Counters = decode(&rows[0])?.unwrap_or_default();
-        let roster: RosterId = decode(&rows[1])?.context("Quay has no bridge")?;
+        let (counters, roster) = self.source.counts().await?;
         let mut lacking = self.mirror.lacking_rows(roster, counters.trees).peekable();
         while lacking.peek().is_some() {
             let keys = Vec::from_iter(lacking.by_ref().take(ROWS_PER_READ));
-            let values = self.source.rows(keys.clone()).await?;
-            let entry = |(key, value): (&Blob, Option<Blob>)| {
-                Some(Entry { key: key.clone(), value: value? })
-            };
-            let entries: Option<Vec<_>> = keys.iter().zip(values).map(entry).collect();
-            let entries = entries.context("Quay lacks a row that it has counted")?;
+            let entries = self.source.entries(keys).await?;
             self.on_disk(move |mirror| mirror.add_rows(&entries)).await?;
         }
         Ok(LotId(counters.lots))
     }
 
     async fn fetch(&mut self, ids: &[LotId]) -> anyhow::Result<Vec<Graph>> {
-        let both = |id| [keys::lots(id).bytes().clone(), keys::graphs(id).bytes().clone()];
-        let rows = self.source.rows(ids.iter().flat_map(both).collect()).await?;
+        let rows = self.source.graph_rows(ids).await?;
         let mut graphs = Vec::new();
         for (id, row) in ids.iter().zip(rows.chunks_exact(2)) {
             match (decode(&row[0])?, decode(&row[1])?) {

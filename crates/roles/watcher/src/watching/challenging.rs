@@ -16,7 +16,7 @@ use tokio::sync::mpsc;
 use tx_graph::{Claimant, OperatorId};
 
 use super::{Findings, IDLE, Outputs, RETRY, Watcher};
-use crate::{Guard, Mirror, challenge, waves::Waves};
+use crate::{Found, Guard, Mirror, challenge, waves::Waves};
 
 const EVENTS_MAX: usize = 128;
 
@@ -37,7 +37,7 @@ impl Watcher {
     }
 
     fn known_operators(&self) -> Option<OperatorId> {
-        let state = self.mirror.state();
+        let state = self.mirror.newest_state();
         state.has_bridge().then(|| state.latest_roster_version().next_operator())
     }
 
@@ -89,7 +89,7 @@ impl Watcher {
     /// Starts far enough back to see every claim that could still mature, so a restart needs no
     /// memory of its own.
     async fn begin(&self) -> anyhow::Result<(Guard, Follower)> {
-        let state = self.mirror.state();
+        let state = self.mirror.newest_state();
         anyhow::ensure!(state.has_bridge(), "the mirror is still empty");
         let (guard, context) = (Guard::new(state.params().clone()), state.latest_context());
         let operators = state.latest_roster_version().operators_so_far();
@@ -182,21 +182,20 @@ fn without(mut due: Vec<Arc<Transaction>>, tried: &[Arc<Transaction>]) -> Vec<Ar
 }
 
 /// Builds the Challenges that the mirror has graphs for, and returns the lots that it lacks.
-fn arm(guard: &mut Guard, mirror: &Mirror) -> Vec<LotId> {
+pub(super) fn arm(guard: &mut Guard, mirror: &Mirror) -> Vec<LotId> {
     let (mut lacking, mut graphs) = (BTreeSet::new(), HashMap::new());
     guard.arm(|claim| {
-        let graph =
-            graphs.entry(claim.lot).or_insert_with(|| mirror.graph(claim.lot).ok().flatten());
-        let Some((lot, signatures)) = graph else {
-            lacking.insert(claim.lot);
-            return None;
-        };
-        // Read after the graph: the rows that a graph needs are stored before it.
-        let state = mirror.state();
-        // A captured Quay can add a lot with any row at all. A panic on that one must not stop the
-        // other Challenges.
-        let build = AssertUnwindSafe(|| challenge(&state, (lot, signatures), claim));
-        Some(catch_unwind(build).unwrap_or(None))
+        let found = graphs.entry(claim.lot).or_insert_with(|| mirror.find(claim.lot));
+        let built =
+            found.as_ref().and_then(|Found { state, graph: (lot, signatures), is_kept }| {
+                // A captured Quay can add a lot with any row at all. A panic on that one must not stop
+                // the other Challenges.
+                let build = AssertUnwindSafe(|| challenge(state, (lot, signatures), claim));
+                // Only the node's own copy may dismiss a claim.
+                Some(catch_unwind(build).unwrap_or(None)).filter(|it| *is_kept || it.is_some())
+            });
+        lacking.extend(built.is_none().then_some(claim.lot));
+        built
     });
     lacking.into_iter().collect()
 }

@@ -3,6 +3,8 @@
 
 mod challenging;
 mod quay_lag;
+#[cfg(test)]
+mod tests;
 
 use std::{sync::Arc, time::Duration};
 
@@ -23,6 +25,8 @@ use crate::{Mirror, OpenClaim, Source, copying::Copier, gauges::Gauges};
 const RETRY: Duration = Duration::from_millis(250);
 /// How often to look at Quay when Keelchain is quiet.
 const IDLE: Duration = Duration::from_secs(5);
+/// How often to fetch the graphs that a failing disk doesn't give.
+const STAND_IN_GAP: Duration = Duration::from_secs(1);
 const PRUNE_EVERY_BLOCKS: u32 = 16;
 
 /// A watcher's parts.
@@ -80,6 +84,7 @@ impl Watcher {
                 stopped = self.challenge(&outputs) => stopped,
                 stopped = self.copy(outputs.findings.subscribe(), &outputs.monitor) => stopped,
                 stopped = self.check_quay(outputs.findings.subscribe(), &outputs.monitor) => stopped,
+                stopped = self.stand_in_for_the_disk(&outputs.monitor) => stopped,
                 stopped = self.report(outputs.findings.subscribe()) => stopped,
             }
         };
@@ -132,6 +137,21 @@ impl Watcher {
                 pruned_at = tip;
             }
             let _ = tokio::time::timeout(IDLE, findings.changed()).await;
+        }
+    }
+
+    /// An operator's own copy of Quay stops with its disk, so other nodes are asked too.
+    async fn stand_in_for_the_disk(&self, monitor: &Monitor) -> anyhow::Result<()> {
+        let mut sources = vec![self.source.clone()];
+        if !matches!(self.source, Source::Proven(_)) {
+            sources.push(Source::Proven(self.quay.clone()));
+        }
+        loop {
+            tokio::time::sleep(STAND_IN_GAP).await;
+            match monitor.is_raised(Alarm::DiskFailed) {
+                true => self.mirror.fetch_stand_ins(&sources).await,
+                false => *self.mirror.stand_ins.lock() = Default::default(),
+            }
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, atomic::Ordering::SeqCst};
 
 use params::formats::Format;
 use parking_lot::RwLock;
@@ -9,9 +10,10 @@ use redb::backends::FileBackend;
 use redb::{Builder, Database, StorageBackend};
 
 use crate::memory::Memory;
+use crate::pages::{Damage, Watched};
 use crate::reads::Reads;
 use crate::rows::{self, LOSS};
-use crate::{Batch, Error, Fault, Row, Table, contain, file};
+use crate::{Batch, Error, Fault, Row, Table, contain, file, header};
 
 /// Rows are written once and rarely read, so the kernel's cache serves better than redb's.
 const CACHE_BYTES: usize = 2 << 20;
@@ -34,7 +36,7 @@ struct Open {
 
 enum Place {
     /// The handle is kept, so that copying the file doesn't depend on being able to open another.
-    Disk(File),
+    Disk(File, Arc<Damage>),
     Memory {
         bytes: Memory,
         reason: String,
@@ -50,12 +52,12 @@ fn open_on(backend: impl StorageBackend, checks_pages: bool) -> Result<Database,
     contain(|| rows::prepare(builder.create_with_backend(backend)?))
 }
 
-fn open_file(file: &File, checks_pages: bool) -> Result<Database, Fault> {
+fn open_file(file: &File, damage: &Arc<Damage>) -> Result<Database, Fault> {
     // redb would take it for a new database.
     if file.metadata()?.len() == 0 {
         return Err(Fault::Corrupted("the file is empty".to_owned()));
     }
-    open_on(FileBackend::new(file.try_clone()?), checks_pages)
+    open_on(Watched::new(FileBackend::new(file.try_clone()?), damage.clone()), true)
 }
 
 /// Closing a database commits, and on damaged pages that can panic twice, which aborts the process.
@@ -86,6 +88,7 @@ impl Store {
 
     /// For rows that can't be fetched again, at the price of a second sync in each commit. Without
     /// it, damage that is found after a crash undoes the last commit unnoticed, or costs every row.
+    /// While its disk fails reads, such a store fails too. Any other goes on without those rows.
     pub fn irreplaceable(self) -> Self {
         Self { is_irreplaceable: true, ..self }
     }
@@ -137,7 +140,7 @@ impl Store {
     pub fn check_saved(&self) -> Result<(), Error> {
         match &self.open.read().place {
             Place::Memory { reason, .. } => Err(error(&self.path, reason)),
-            Place::Disk(file) => {
+            Place::Disk(file, _) => {
                 file::check_is_at(&self.path, file).map_err(|it| error(&self.path, it))
             }
             Place::Given => Ok(()),
@@ -171,7 +174,8 @@ impl Store {
             drop(open);
             let mut open = self.open.write();
             if open.moves == moves {
-                open.recover(&self.path, fault).map_err(|fault| error(&self.path, fault))?;
+                let recovered = open.recover(&self.path, fault, self.is_irreplaceable);
+                recovered.map_err(|fault| error(&self.path, fault))?;
             }
             moves_left -= 1;
         }
@@ -191,20 +195,37 @@ impl Open {
             let mut open = Self { database, place, moves: 0 };
             return open.save_back(path).err().filter(file::is_misuse).map_or(Ok(open), Err);
         };
-        let (opened, place) = (open_file(&file, true), Place::Disk(file));
+        // Opening overwrites the other commit, so this comes first.
+        let (newer, damage) = (header::with_newer_commit(&file), Arc::default());
+        let (opened, place) = (open_file(&file, &damage), Place::Disk(file, damage));
         let mut open = Self { database: None, place, moves: 0 };
-        match opened {
-            Ok(database) => open.database = Some(database),
-            Err(fault) if file::is_misuse(&fault) => return Err(fault),
-            Err(fault) => open.recover(path, fault)?,
+        let newer = newer.and_then(|bytes| Some((open_on(bytes.clone(), true).ok()?, bytes)));
+        match (opened, newer) {
+            (Err(fault), _) if file::is_misuse(&fault) => return Err(fault),
+            (older, Some((database, bytes))) => {
+                // Then it may be the numbers that are wrong, and not the bit.
+                let is_file_damaged = older.is_err();
+                abandon(older.ok());
+                if is_file_damaged {
+                    rows::write(&database, false, |batch| batch.mark_lost())?;
+                }
+                let reason = "its header named an older commit".to_owned();
+                open.database = Some(database);
+                open.place = Place::Memory { bytes, reason, is_file_damaged };
+                let _check_saved_tells = open.save_back(path);
+            }
+            (Ok(database), None) => open.database = Some(database),
+            (Err(fault), None) => open.recover(path, fault, true)?,
         }
         Ok(open)
     }
 
-    /// Moves into memory: all of the database if it is intact, and otherwise the rows that are.
-    fn recover(&mut self, path: &Path, fault: Fault) -> Result<(), Fault> {
+    /// Moves into memory: all of the database if it is intact, and otherwise the rows that are. If it
+    /// `is_patient`, it fails rather than give up rows that the disk may yet return.
+    fn recover(&mut self, path: &Path, fault: Fault, is_patient: bool) -> Result<(), Fault> {
         let copy = || match &self.place {
-            Place::Disk(file) => Memory::copy_of(file),
+            Place::Disk(file, _) if is_patient => file::copy_patiently(path, file),
+            Place::Disk(file, _) => Ok(Memory::copy_of(file)?.0),
             Place::Memory { bytes, .. } => Ok(bytes.clone()),
             Place::Given => unreachable!("its faults are passed on"),
         };
@@ -213,12 +234,22 @@ impl Open {
         }
         self.moves += 1;
         let (file, reason) = (path.display(), fault.to_string());
+        if is_patient && self.database.is_some() && matches!(fault, Fault::Corrupted(_)) {
+            // Salvage would stop at the first page that can't be read.
+            copy()?;
+        }
         let mut damaged = self.database.take();
+        let mut has_changed = false;
+        if let Place::Disk(_, damage) = &self.place {
+            damage.is_salvaging.store(true, SeqCst);
+            has_changed = damage.has_failed.load(SeqCst);
+        }
         // After an I/O error redb refuses every call, reads too, until it is opened again.
-        if damaged.is_none() || !matches!(fault, Fault::Corrupted(_)) {
+        if damaged.is_none() || has_changed || !matches!(fault, Fault::Corrupted(_)) {
             abandon(damaged);
             let bytes = copy()?;
-            if let Some(Ok(database)) = (bytes.len()? > 0).then(|| open_on(bytes.clone(), true)) {
+            let may_be_intact = bytes.len()? > 0 && !has_changed;
+            if let Some(Ok(database)) = may_be_intact.then(|| open_on(bytes.clone(), true)) {
                 tracing::warn!(%file, reason, "the disk has failed: going on from memory");
                 self.database = Some(database);
                 self.place = Place::Memory { bytes, reason, is_file_damaged: false };
@@ -239,10 +270,10 @@ impl Open {
     }
 
     fn save_back(&mut self, path: &Path) -> Result<(), Fault> {
-        if let Place::Disk(file) = &self.place
+        if let Place::Disk(file, _) = &self.place
             && let Err(gone) = file::check_is_at(path, file)
         {
-            self.recover(path, gone.into())?;
+            self.recover(path, gone.into(), true)?;
         }
         let Place::Memory { bytes, reason, is_file_damaged } = &mut self.place else {
             return Ok(());
@@ -251,9 +282,10 @@ impl Open {
         // Closed first, so that the copy needs no repair.
         drop(self.database.take());
         let saved = file::replace(path, bytes, *is_file_damaged);
-        match saved.and_then(|file| Ok((open_file(&file, false)?, file))) {
+        let damage = Arc::default();
+        match saved.and_then(|file| Ok((open_file(&file, &damage)?, file))) {
             Ok((database, file)) => {
-                (self.database, self.place) = (Some(database), Place::Disk(file));
+                (self.database, self.place) = (Some(database), Place::Disk(file, damage));
                 Ok(())
             }
             Err(fault) => {
@@ -264,3 +296,6 @@ impl Open {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

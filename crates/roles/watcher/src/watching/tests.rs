@@ -1,0 +1,171 @@
+//! A guard whose disk hangs, or has lost a file.
+
+use std::{num::NonZeroU32, sync::Arc, time::Duration};
+
+use bitcoin::Amount;
+use node_runtime::{Alarm, Monitor};
+use parking_lot::RwLock;
+use quay_state::{Forge, State, bridge::LotId};
+use redb::{BackendError, StorageBackend, backends::InMemoryBackend};
+use store::{Store, Table};
+use testkit::world::World;
+
+use super::{Watcher, challenging::arm};
+use crate::{Guard, Mirror, Source, copying::Copier};
+
+const NOBODY: &str = "http://127.0.0.1:1";
+
+/// A disk that answers nothing while the test holds its lock.
+#[derive(Debug)]
+struct Disk(InMemoryBackend, Arc<RwLock<()>>);
+
+impl Disk {
+    fn when_it_answers(&self) -> &InMemoryBackend {
+        drop(self.1.read());
+        &self.0
+    }
+}
+
+impl StorageBackend for Disk {
+    fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
+        self.when_it_answers().read(offset, out)
+    }
+
+    fn len(&self) -> Result<u64, BackendError> {
+        self.when_it_answers().len()
+    }
+
+    fn set_len(&self, len: u64) -> Result<(), BackendError> {
+        self.when_it_answers().set_len(len)
+    }
+
+    fn sync_data(&self) -> Result<(), BackendError> {
+        self.when_it_answers().sync_data()
+    }
+
+    fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
+        self.when_it_answers().write(offset, data)
+    }
+}
+
+fn source(state: &State) -> Source {
+    let state = Arc::new(state.clone());
+    Source::Own(Arc::new(move || state.clone()))
+}
+
+fn new_lot(world: &mut World) -> LotId {
+    let [deposit] = world.deposit([Amount::from_int_btc(2)]);
+    let lot = world.state.plans.get(&world.plan_of(deposit)).unwrap().lots[0];
+    world.sweep(deposit);
+    lot
+}
+
+fn world_with_a_lot() -> (World, LotId) {
+    let mut world = World::new();
+    world.open().unwrap();
+    let lot = new_lot(&mut world);
+    (world, lot)
+}
+
+async fn copy(state: &State, mirror: &Mirror) {
+    assert!(Copier::new(source(state), mirror.clone()).await.unwrap().step(&[]).await.unwrap());
+}
+
+/// A mirror of `state`, none of whose graphs is in a cache, and the lock that hangs its disk.
+async fn mirror_of(state: &State) -> (Mirror, Arc<RwLock<()>>) {
+    let hang = Arc::new(RwLock::new(()));
+    let [store, listing] = [(); 2].map(|()| Store::on(Disk(InMemoryBackend::new(), hang.clone())));
+    let mirror = Mirror::on(store.unwrap(), listing.unwrap(), NonZeroU32::MIN).unwrap();
+    copy(state, &mirror).await;
+    let fill =
+        |key: u16| mirror.store.write(|it| it.insert(Table(99), &key.to_be_bytes(), &[1; 9_000]));
+    (0..1_000).try_for_each(fill).unwrap();
+    assert_eq!(mirror.store.rows(Table(99), &[]).count(), 1_000);
+    (mirror, hang)
+}
+
+fn guard_of_claims(world: &mut World, lots: &[LotId]) -> Guard {
+    let claims = Vec::from_iter(lots.iter().map(|lot| world.claim(1, *lot).1));
+    let mut guard = Guard::new(world.state.params().clone());
+    guard.connect(world.view.tip().unwrap().height, &claims);
+    for connector in guard.release_connectors_to_check() {
+        guard.saw(connector, None, guard.tip());
+    }
+    guard
+}
+
+/// Runs passes of the challenging loop until it lacks no graph, and says how many Challenges it has.
+/// The time limits only keep a failure from being a hang.
+async fn armed(mut guard: Guard, mirror: &Mirror) -> usize {
+    for _ in 0..600 {
+        let mirror = mirror.clone();
+        let pass =
+            tokio::task::spawn_blocking(move || (arm(&mut guard, &mirror).is_empty(), guard));
+        let passed = tokio::time::timeout(Duration::from_secs(60), pass).await;
+        let is_done;
+        (is_done, guard) = passed.expect("challenging hangs with the disk").unwrap();
+        if is_done {
+            break;
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    guard.open().iter().filter(|claim| claim.challenge.is_some()).count()
+}
+
+#[tokio::test]
+#[expect(clippy::await_holding_lock, reason = "holding it is the fault")]
+async fn while_its_disk_hangs_it_challenges_claims_on_old_lots_and_on_new_ones() {
+    let (mut world, old) = world_with_a_lot();
+    let (mirror, hang) = mirror_of(&world.state).await;
+    let new = new_lot(&mut world);
+    let guard = guard_of_claims(&mut world, &[old, new]);
+    let network = quay_state::Genesis::funded(world.state.rules().clone(), []).network();
+    let watcher = Watcher {
+        keelchain: keel_client::Client::new(NOBODY),
+        source: source(&world.state),
+        mirror: mirror.clone(),
+        quay: quay_client::Client::new(network, [NOBODY]).unwrap(),
+        reporter: None,
+    };
+    let (monitor, _hung) = (Monitor::new("watcher"), hang.write());
+    monitor.raise(Alarm::DiskFailed, "the disk doesn't answer");
+    tokio::select! {
+        stopped = watcher.start(&monitor).0 => panic!("{stopped:?}"),
+        challenges = armed(guard, &mirror) => assert_eq!(challenges, 2),
+    }
+    assert_eq!(mirror.lots_from(old, usize::MAX).unwrap()[0].0, old, "as the vetoer asks");
+}
+
+#[tokio::test]
+#[expect(clippy::await_holding_lock, reason = "holding it is the fault")]
+async fn a_false_graph_that_quay_gives_meanwhile_dismisses_no_claim() {
+    let (mut world, lot) = world_with_a_lot();
+    let (mirror, hang) = mirror_of(&world.state).await;
+    let (mut guard, mut forged) = (guard_of_claims(&mut world, &[lot]), world.state.clone());
+    forged.graphs.update(&lot, |it| Arc::make_mut(it).claims.clear());
+
+    let hung = hang.write();
+    assert_eq!(arm(&mut guard, &mirror), [lot]);
+    mirror.fetch_stand_ins(&[source(&forged)]).await;
+    assert!(!mirror.find(lot).unwrap().is_kept);
+    assert_eq!(arm(&mut guard, &mirror), [lot]);
+    drop(hung);
+    assert_eq!(armed(guard, &mirror).await, 1);
+}
+
+#[tokio::test]
+async fn a_graph_that_is_lost_with_its_listing_is_missed() {
+    for is_deleted in [false, true] {
+        let ((world, lot), folder) = (world_with_a_lot(), tempfile::tempdir().unwrap());
+        let open = || Mirror::open(folder.path(), NonZeroU32::MIN).unwrap();
+        copy(&world.state, &open()).await;
+        let path = folder.path().join("mirror.v1.redb");
+        if is_deleted { std::fs::remove_file(path) } else { std::fs::write(path, []) }.unwrap();
+
+        let mirror = open();
+        assert!(mirror.take_loss().unwrap());
+        assert!(mirror.lost().unwrap().iter().any(|(id, _)| *id == lot), "it is lost unnoticed");
+        copy(&world.state, &mirror).await;
+        assert_eq!(mirror.lost().unwrap(), []);
+    }
+}
