@@ -32,7 +32,7 @@ checkpoint, or at the start goes back to its last. Nothing can make up for a log
 The first salvage closed the damaged database when it was done, and a test that flips bits in each page's head aborted the process: closing commits, the commit
 panicked, and so did a destructor behind it. The database is now dropped while the thread unwinds, when redb writes nothing.
 
-The consensus engine's files are not repaired. They hold votes, and a bug that made all sequencers drop theirs at once could fork Quay. commonware panics on them,
+The consensus engine's files of blocks are [set aside](bugs/Q9-backup-of-a-running-sequencer.md) if they don't open. Its logs of votes are not, since a bug that made all sequencers drop theirs at once could fork Quay. commonware panics on them,
 often without the cause, so the sequencer catches that, tries a write to tell a full disk from damage, and names the folder and the remedy.
 
 ## On disks that were really full
@@ -67,5 +67,4 @@ unwinding, but a view that hasn't begun to unwind does the same. A rival block n
 ## What is left
 
 - A replica's file that is damaged *and* was not closed cleanly can't be salvaged, since redb won't open it. It starts empty, as a lost disk does. The logbook and the mirror [pay a second sync](reviews-of-the-cures.md#failing-disks) to avoid that.
-- A bit that flips in a page's head under a running node can still abort it in that way. The file is repaired when it starts again.
-- A disk that hangs, and returns no error, holds up whatever waits for it. A write that hangs raises `disk_failed`, but a read doesn't.
+- Disks that hang, and rarer kinds of damage, came later: [K30](bugs/K30-hung-disk.md), [K31](bugs/K31-unnoticed-damage.md), [K32](bugs/K32-damage-ends-a-node.md).

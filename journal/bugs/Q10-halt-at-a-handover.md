@@ -1,16 +1,21 @@
 # Q10: At a handover, a small network with two faults can halt for want of blocks that its running nodes hold
 
-Status: open
-Tests: `three_of_four_go_on_though_only_a_replica_and_the_replaced_have_the_epochs_last_blocks`
+Status: fixed
+Tests: `three_of_four_go_on_though_only_a_replica_and_the_replaced_have_the_epochs_last_blocks`, `and_though_only_the_replaced_has_them`
 
-## How it shows
+## How it showed
 
-One random run of four sequencers confirmed nothing for 200 seconds. The test does the same faults in the simulator: the three halt if one of them missed the epoch's last blocks, and go on if it didn't.
+In one random run of the first reviews, four sequencers confirmed nothing for 200 seconds. One had missed the epoch's last blocks, one died, and one lost its engine's files but kept its replica.
 
 ## Cause
 
-Peers drop the replaced sequencer as soon as they hear of the handover, and the engine never reads the replica's blocks.
+The engine never read the replica's blocks, and peers drop the replaced sequencer as soon as they hear of the handover.
 
-## What to try
+## Fix
 
-Keep the last committee's links until the handover's block has come.
+An engine that is behind its replica [is handed the replica's newest block](K59-all-disks-lost.md).
+And a sequencer that still lacks the handover's block after 3 s links to the replaced one again, until it has it. That one's answers don't count toward rejoining.
+
+## Cost
+
+Room for one more peer in the links' queues.

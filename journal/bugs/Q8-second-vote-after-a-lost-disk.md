@@ -5,12 +5,32 @@ Tests: `a_sequencer_with_no_disk_does_not_skip_a_view_that_it_voted_to_finalize`
 
 ## How it shows
 
-Nothing forks, but the two votes look like equivocation by an honest node. Random crashes showed it in 2 of about 690 runs.
+The first reviews found it. Nothing forks, but the two votes look like equivocation by an honest node. Random crashes showed it in 2 of about 690 runs.
 
 ## Cause
 
 It can't know its last vote, and Quay may need its vote to skip.
 
-## What to try
+## Why no rule for rejoining can fix it
 
-[The journal](../rejoin.md) argues that no cure keeps Quay live. That argument has yet to be attacked.
+Nobody has yet tried to refute this. Take 12 sequencers: R, which comes back with no disk, 8 honest ones that are up, and 3 cheats, one of which leads the view. The leader shows block X to five of the 8, and Y to the other three.
+The cheats then fall silent, and all 8 vote to skip.
+
+- In one world the cheats also showed X to R and gave it their three votes. That made nine, so R voted to finalize. It crashed before any of its messages reached the 8.
+- In the other, R crashed before it heard anything.
+
+R and the 8 are in the same state in both, so R does the same in both. In the second, nine honest sequencers are up and must go on. Neither block can get nine votes unless honest ones vote for both,
+so the view ends only by a skip, which needs R. So R skips in the first world too.
+
+## What was considered
+
+| idea | why not |
+| --- | --- |
+| Ask peers for R's old votes, or whether they voted for a block | They answer the same in both worlds. |
+| Vote for the block again instead of skipping | That would pass the test, where there is one block. Above, X reaches six votes. |
+| Wait longer | The cheats never speak again. |
+| Send the notarization before the vote to finalize | It does. Sent is not received. |
+| Vote to finalize only once a quorum has said that it saved the notarization | This does tell the worlds apart. It is a third round of votes in every block, and so a consensus protocol of our own in place of commonware's. |
+| Keep the last vote off the disk, as a remote signer does | It moves the question to that device's disk. |
+
+So the claim is for Simplex's two rounds, and a node that has lost all its memory.

@@ -1,17 +1,21 @@
 # Q9: A backup that was copied from a running sequencer may not start
 
-Status: open
-Tests: none yet
+Status: fixed
+Tests: `a_sequencer_starts_from_a_backup_whose_files_were_copied_at_different_moments`
 
-## How it shows
+## How it showed
 
-Two of 34 such copies ended with an error from the engine's archive. The message names the remedy.
-In the simulator, putting back copies of an archive's files that were some blocks older did not show it: the node started each time.
+The first reviews copied a running sequencer file by file. Two of 34 such copies ended with an error from the engine's archive.
 
 ## Cause
 
-The engine's files were copied at different moments.
+An archive's files were copied at different moments, so one spoke of entries that another lacked.
 
-## What to try
+## Fix
 
-Start as with an empty engine when its files don't open.
+A sequencer first tries to open the engine's blocks and certificates. If that fails while the disk takes writes, it moves them to `damaged-blocks/` and fetches them again.
+Its votes stay, so it forgets nothing that it signed.
+
+## Cost
+
+Those files are opened twice at each start. A confirmed block that only they held, and not yet the replica, must come from a peer.

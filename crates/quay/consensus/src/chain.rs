@@ -6,6 +6,7 @@ use commonware_actor::Feedback;
 use commonware_consensus::Reporter;
 use commonware_consensus::marshal::Update;
 use commonware_consensus::types::Height;
+use commonware_cryptography::Digested;
 use commonware_utils::Acknowledgement;
 use tokio::sync::watch;
 
@@ -109,8 +110,16 @@ impl Chain {
 
     /// Stops fetching the blocks before a confirmed one, whose state came in a snapshot. The caller
     /// must have checked `finality`, and added the handovers before it.
-    pub fn skip_to(&self, finality: &Finality) {
-        self.marshal.set_floor(self.epochs.import(finality));
+    /// The engine goes on only once it has that block, and asks its peers unless it is `held` here.
+    pub async fn skip_to(&self, finality: &Finality, held: Option<Block>) {
+        let finalization = self.epochs.import(finality);
+        let round = finalization.round();
+        self.marshal.set_floor(finalization);
+        if let Some(block) = held {
+            let digest = block.id.digest.into();
+            let _is_saved =
+                self.marshal.verified(round, Digested::precomputed(block, digest)).await;
+        }
     }
 
     /// Deletes the blocks below `height`, a file at a time.

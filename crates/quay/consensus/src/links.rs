@@ -18,16 +18,18 @@ pub struct Links<S, R, P, B> {
     channels: Vec<Option<(S, R)>>,
     pub(crate) peers: P,
     pub(crate) blocker: B,
-    pub(crate) admit: Box<dyn FnMut(&Committee) + Send + Sync>,
+    pub(crate) admit: Admit,
 }
+
+type Admit = Box<dyn FnMut(&[&Committee]) + Send + Sync>;
 
 impl<S, R, P, B> Links<S, R, P, B> {
     /// Opens every channel with `open`. `blocker` cuts off a peer that breaks the protocol.
-    /// `admit` is given each committee in turn, and must link this node to its members.
+    /// `admit` must link this node to the members of the committees that it was last given, and no others.
     pub async fn open<F: Future<Output = (S, R)>>(
         peers: P,
         blocker: B,
-        admit: impl FnMut(&Committee) + Send + Sync + 'static,
+        admit: impl FnMut(&[&Committee]) + Send + Sync + 'static,
         mut open: impl FnMut(Channel) -> F,
     ) -> Self {
         let mut channels = Vec::new();

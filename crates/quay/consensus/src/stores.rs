@@ -58,7 +58,12 @@ impl Stores {
 
     /// Where the engine saves each vote before sending it.
     pub fn vote_log(&self, epoch: u64) -> String {
-        format!("{}-votes-{epoch}", self.prefix)
+        format!("{}{epoch}", Self::vote_logs(&self.prefix))
+    }
+
+    /// What the names of those logs begin with.
+    pub fn vote_logs(prefix: &str) -> String {
+        format!("{prefix}-votes-")
     }
 
     /// Deletes the votes of the epochs before `epoch`. No voter may be running.

@@ -137,7 +137,8 @@ pub fn start(
                 Cups::<_, ChaCha20Poly1305>::new(handshake, cups::Version::V1),
                 &links_namespace(committee),
                 addresses.listen,
-                NonZeroUsize::new(sequencers).expect("a member's committee is not empty"),
+                // One more, for a sequencer that has just been replaced.
+                NonZeroUsize::MIN.saturating_add(sequencers),
                 commonware_p2p::max_message_size(&[message_bytes_max]),
                 QUEUED_FOR_A_PEER,
             )
@@ -146,13 +147,16 @@ pub fn start(
         let queues = aside.child("queues");
         let (mut network, peers) = Network::new(aside, links);
         let (mut tracker, me) = (peers.clone(), config.member.seat);
-        let admit = move |committee: &Committee| {
-            let listed = committee.seats().filter_map(|seat| {
+        let mut changes = 0;
+        let admit = move |committees: &[&Committee]| {
+            let seats = committees.iter().flat_map(|it| it.seats().map(move |seat| (it, seat)));
+            let listed = seats.filter_map(|(committee, seat)| {
                 let theirs = || dialled(committee.announced(seat).or(addresses.peers.get(&seat))?);
                 let address = (seat == me).then_some(addresses.listen.into()).or_else(theirs)?;
                 Some((committee.key(seat)?.clone(), address))
             });
-            tracker.track(committee.epoch(), Map::from_iter_dedup(listed));
+            tracker.track(changes, Map::from_iter_dedup(listed));
+            changes += 1;
         };
         let links = Links::open(peers.clone(), peers, admit, |channel| {
             let (sender, receiver) = network.register(channel as u64, channel.quota());

@@ -29,7 +29,7 @@ use crate::stores::{BUFFER_BYTES, MAILBOX_MESSAGES, Marshal, Stores, VIEWS_KEPT}
 use crate::timing::{FETCH_RETRY, FETCH_TIMEOUT};
 use crate::turns::Turns;
 use crate::{
-    Application, Certificate, Epochs, Member, Runtime, Scheme, StartError, Status, Timing,
+    Application, Certificate, Epochs, Finality, Member, Runtime, Scheme, StartError, Status, Timing,
 };
 
 pub(crate) struct Voter {
@@ -38,6 +38,8 @@ pub(crate) struct Voter {
     pub timing: Timing,
     /// The digest of the block that the epoch builds on.
     pub base: [u8; 32],
+    /// What the application had confirmed in this epoch. The engine's own files may be older.
+    pub confirmed: Option<Finality>,
     pub closing: Closing,
     pub application: Arc<dyn Application>,
     pub witnesses: Option<Witnesses>,
@@ -58,7 +60,11 @@ impl Voter {
         let [votes, (to_peers, from_peers), repair, rejoin, echoes] = channels;
         let standing = RejoinStanding::genesis(self.timing.views_a_turn());
         let epoch = self.member.committee.epoch();
-        let standing = standing.with_log(context.child("log"), &self.stores, epoch).await?;
+        let logged = standing.with_log(context.child("log"), &self.stores, epoch).await?;
+        let mut standing = logged.clone();
+        if let Some(confirmed) = &self.confirmed {
+            standing.learn(Certificate::Finalization(self.epochs.import(confirmed)));
+        }
         let standing = Arc::new(Mutex::new(standing));
         let Some((proven, serving)) = self.rejoin(&mut context, &standing, rejoin).await else {
             return Ok(());
@@ -67,7 +73,7 @@ impl Voter {
         for certificate in proven.certificates().into_iter().rev() {
             to_engine.send(certificate).expect("its receiver is right here");
         }
-        let guard = self.guard(&context, standing.lock().clone(), proven.clone(), to_engine);
+        let guard = self.guard(&context, logged, proven.clone(), to_engine);
         let Self { member, timing, closing, pace, .. } = self;
         let epoch_context = EpochContext { member, timing, closing, guard, pace };
         let EpochContext { member, closing, guard, pace, .. } = epoch_context.clone();

@@ -55,13 +55,14 @@ impl Setup {
         if let Some(timeout_ms) = self.tuning.leader_timeout_ms {
             timing.leader_timeout = Duration::from_millis(timeout_ms.get());
         }
-        let epochs = self.epochs()?;
+        let (head, epochs) = (self.replica.head().certified(), self.epochs()?);
         Ok(consensus::Config {
             member: epochs.member(self.secret.derive(KEY_PURPOSE))?,
             epochs,
             timing,
             format: blocks::FORMAT,
             genesis: blocks::encode(&self.replica.network().genesis_block()),
+            confirmed: head.map(|it| blocks::finality(it.header.digest(), &it.certificate)),
             disk: disk.to_owned(),
             evidence: EvidenceFile::in_folder(&self.data_dir).load()?,
             witnesses: None,

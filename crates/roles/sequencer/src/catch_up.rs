@@ -94,7 +94,7 @@ pub(crate) struct CatchUp<E> {
 
 impl<E: Runtime> CatchUp<E> {
     pub async fn run(mut self) {
-        self.finish_interrupted_install().await;
+        self.bring_engine_to_replica().await;
         let (me, status) = (self.member.seat, self.chain.status());
         let seats: Vec<_> = self.member.committee.seats().collect();
         let peers = seats.iter().copied().cycle().skip(me.0.into());
@@ -119,9 +119,9 @@ impl<E: Runtime> CatchUp<E> {
         }
     }
 
-    /// Moves the engine up to the replica's head, if a crash just after a snapshot was installed
-    /// left it behind. It would otherwise still look for the blocks before the snapshot.
-    async fn finish_interrupted_install(&self) {
+    /// Moves the engine up to the replica's head, if it is behind: after a crash just after a snapshot
+    /// was installed, or if its files are lost. No other engine may have that block any more.
+    async fn bring_engine_to_replica(&self) {
         let Some(head) = self.replica.head().certified() else { return };
         if self.handover_gossip.proclaim().is_err() {
             return;
@@ -129,7 +129,12 @@ impl<E: Runtime> CatchUp<E> {
         let height = head.header.height.0;
         if self.chain.stored_height().await < height && self.chain.finality(height).await.is_none()
         {
-            self.chain.skip_to(&blocks::finality(head.header.digest(), &head.certificate));
+            let replica = self.replica.clone();
+            let read = move || replica.runs_after(QuayHeight(height - 1), 1).ok()?.pop();
+            let run = offload(&self.context, read).await;
+            let held = run.and_then(|run| run.blocks.first().map(blocks::encode));
+            let finality = blocks::finality(head.header.digest(), &head.certificate);
+            self.chain.skip_to(&finality, held).await;
         }
     }
 
@@ -156,7 +161,8 @@ impl<E: Runtime> CatchUp<E> {
         let replica = self.replica.clone();
         offload(&self.context, move || anyhow::Ok(replica.install(restore.finish()?)?)).await?;
         self.handover_gossip.proclaim()?;
-        self.chain.skip_to(&blocks::finality(offer.header.digest(), &offer.certificate));
+        let finality = blocks::finality(offer.header.digest(), &offer.certificate);
+        self.chain.skip_to(&finality, None).await;
         self.installed.inc();
         Ok(height)
     }

@@ -263,7 +263,6 @@ fn the_same_leader_is_caught_equivocating_if_the_rejoin_rule_is_blinded() {
 
 /// An operator holds a replica with every block, and nothing of the engine. Each sequencer is given such a one.
 #[test]
-#[should_panic(expected = "Quay halts beside its blocks")] // Known issue K59.
 fn with_every_disk_lost_copies_of_a_replica_bring_the_chain_back() {
     simulate(4, SHORT_TURN_MS, async |mut quay| {
         quay.launch().await;

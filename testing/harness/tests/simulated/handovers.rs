@@ -331,8 +331,30 @@ fn goes_on_after_two_faults_at_a_handover(is_machine_0_behind: bool) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "it halts for want of the last blocks")] // Known issue Q10.
 fn three_of_four_go_on_though_only_a_replica_and_the_replaced_have_the_epochs_last_blocks() {
     assert!(goes_on_after_two_faults_at_a_handover(false), "they go on if one engine has them");
     assert!(goes_on_after_two_faults_at_a_handover(true), "it halts for want of the last blocks");
+}
+
+#[test]
+fn and_though_only_the_replaced_has_them() {
+    simulate(4, SHORT_TURN_MS, async |mut quay| {
+        quay.launch().await;
+        quay.partition(&[0], &[1, 2, 3]);
+        quay.elect(3, NEWCOMER);
+        quay.handed_over(0).await;
+        quay.pass_ms(1_000).await;
+        // The newcomer has heard of the handover, and tells the others before they have its block.
+        let handovers = quay.running[&3].setup.replica.succession();
+        quay.kill([2, 1]).await;
+        quay.start(2, None).await;
+        quay.start(NEWCOMER, None).await;
+        for machine in [0, 2] {
+            quay.running[&machine].setup.replica.learn(handovers.since(0)).unwrap();
+            let disk = quay.kill([machine]).await;
+            quay.restart(disk).await;
+        }
+        quay.heal();
+        assert!(quay.goes_on().await, "it halts for want of the last blocks");
+    });
 }

@@ -84,10 +84,14 @@ impl Network {
         let (key, wires) = (member.committee.key(seat).unwrap(), self.wires.clone());
         let peers = Peers::default();
         let tracked = peers.clone();
-        let admit = move |committee: &Committee| {
-            let keys = committee.seats().filter_map(|seat| committee.key(seat).cloned());
-            let keys: Vec<_> = keys.collect();
-            tracked.track(committee.epoch(), Set::from_iter_dedup(keys.clone()));
+        let mut changes = 0;
+        let admit = move |committees: &[&Committee]| {
+            let mut keys = Vec::new();
+            for key in committees.iter().flat_map(|it| it.seats().filter_map(|seat| it.key(seat))) {
+                keys.extend((!keys.contains(key)).then(|| key.clone()));
+            }
+            tracked.track(changes, Set::from_iter_dedup(keys.clone()));
+            changes += 1;
             wires.lock().admitted.insert(machine, keys);
         };
         Links::open(peers, Forgiving::default(), admit, |channel| {

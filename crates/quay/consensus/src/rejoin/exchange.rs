@@ -84,7 +84,8 @@ impl<S: Sender<PublicKey = PublicKey>, R: Receiver<PublicKey = PublicKey>> Excha
                 }
                 answer = self.next_answer() => answer?,
             };
-            if answer.nonce != nonce || answered.contains(&peer) {
+            let is_seated = self.committee.seat(&peer).is_some();
+            if !is_seated || answer.nonce != nonce || answered.contains(&peer) {
                 continue;
             }
             let certificates = answer.certificates.unwrap_or_default();

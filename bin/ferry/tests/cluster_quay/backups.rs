@@ -1,0 +1,76 @@
+//! Sequencers come back from copies that no crash could have left.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use harness::bridge::{Blueprint, Bridge, OPERATOR, SEQUENCER};
+use harness::cluster::{Cluster, DATA_FOLDER, Disk};
+use harness::quay::TestbedPlan;
+use quay_client::Client;
+use quay_state::QuayHeight;
+use tokio::time::{sleep, timeout};
+
+use crate::setup::{Quay, plan};
+
+const PATIENCE: Duration = Duration::from_secs(90);
+
+fn entries(folder: &Path) -> Vec<PathBuf> {
+    std::fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()).collect()
+}
+
+/// Each store of blocks has a mark of how much its other files hold. Here those were copied first,
+/// when they held nothing, and the marks last.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_sequencer_starts_from_a_backup_whose_files_were_copied_at_different_moments() {
+    let (quay, traffic) = Quay::under_load(TestbedPlan { sequencers: 4, ..plan() }).await;
+    let [restored, other] = [0, 1].map(|index| quay.all()[index]);
+    let engine = quay.cluster.folder_of(restored).join(DATA_FOLDER).join("engine.v1");
+    // The first are opened before the engine runs, and the others after.
+    for ending in ["-keys", "-key"] {
+        quay.cluster.kill(&[restored]);
+        let stores =
+            entries(&engine).into_iter().filter(|it| it.to_str().unwrap().ends_with(ending));
+        stores.flat_map(|it| entries(&it)).for_each(|it| std::fs::write(it, []).unwrap());
+        quay.restart(&[restored], Disk::Kept).await.unwrap();
+        quay.works().await;
+    }
+    quay.cluster.kill(&[other]);
+    quay.works().await;
+    quay.restart(&[other], Disk::Kept).await.unwrap();
+    quay.passes_audit(traffic).await;
+}
+
+/// The steps are the runbook's, under `history_lost`.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn sequencers_that_have_all_lost_their_disks_go_on_from_the_operators_copies() {
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = Cluster::new(env!("CARGO_BIN_EXE_ferry"), folder.path()).unwrap();
+    let (bridge, _) = Bridge::found(cluster, Blueprint::new(4, 2, 0, 2_000), &[]).await.unwrap();
+    bridge.start_nodes().await.unwrap();
+    let cluster = &bridge.cluster;
+    let [sequencers, operators] = [SEQUENCER, OPERATOR].map(|role| cluster.nodes_of(role));
+    let block_1 = async || {
+        let urls = sequencers.iter().map(|&id| cluster.url(id));
+        let client = Client::new(bridge.public.network.clone(), urls).unwrap();
+        client.blocks(QuayHeight::GENESIS).next().await.unwrap().value.blocks[0].digest()
+    };
+    let first = block_1().await;
+    cluster.kill(&sequencers);
+    // Long enough for the operators to have flushed their last blocks.
+    sleep(Duration::from_secs(12)).await;
+    cluster.kill(&operators);
+
+    let data = |id| cluster.folder_of(id).join(DATA_FOLDER);
+    sequencers.iter().for_each(|&id| std::fs::remove_dir_all(data(id)).unwrap());
+    for (&operator, &sequencer) in operators.iter().zip(&sequencers) {
+        let replica = data(sequencer).join("replica");
+        std::fs::create_dir_all(&replica).unwrap();
+        for file in ["blocks.v1.redb", "checkpoint.v1.redb"] {
+            std::fs::copy(data(operator).join(file), replica.join(file)).unwrap();
+        }
+    }
+    let all = [&operators[..], &sequencers[..]].concat();
+    cluster.start(&all, Disk::Kept).unwrap();
+    cluster.wait_ready(&all, PATIENCE).await.unwrap();
+    assert_eq!(timeout(PATIENCE, block_1()).await.unwrap(), first);
+}
