@@ -16,9 +16,17 @@ pub struct Options {
     pub first_choices: usize,
     /// Says that the nodes are the sequencers in the order of their seats. When one is replaced, the
     /// client then calls its successor instead.
+    ///
+    /// The client then outlives its list of URLs, a gain that wasn't measured. It is off by default
+    /// because a list may name any nodes, in any order. Turn it on for a list of the sequencers by
+    /// seat. See `journal/replacing-a-sequencer.md`.
     pub follows_seats: bool,
     /// Says that blocks count as pruned only if most nodes say so, for a caller to whom a snapshot is
     /// costly. Otherwise one node's word does, once no node has sent them for a whole `timeout`.
+    ///
+    /// One liar then can't send the caller to a snapshot, a gain that has no figure. It is off by
+    /// default because the caller stays behind while many nodes are down. Operators turn it on. See
+    /// `journal/bugs/Q4-no-snapshot-with-nodes-down.md`.
     pub doubts_pruning: bool,
 }
 

@@ -12,11 +12,18 @@ pub enum Flush {
     EveryBlock,
     /// In groups. A crash loses those above [`crate::Replica::durable_height`], so this is for a
     /// node that can get them again: from its consensus engine's store, or from the sequencers.
+    ///
+    /// A block of one transfer then takes 315 µs of CPU in place of 490. It is not the default
+    /// because of that loss, so choose it for such a node alone. See `journal/state-store.md`.
     Lazily,
     /// In groups of some seconds, for a follower that is seldom asked for proofs. Every block is
     /// executed and its signatures and outcomes are checked, but it keeps the state's trie only for
     /// [`crate::TRIE_KEPT_BLOCKS`] after a proof. It checks the root before a proof, at a restart and in
     /// [`crate::Replica::check_root`]. So a false root that a later block corrects can pass unseen.
+    ///
+    /// The trie fell from 15% of an operator's CPU at 2.5 times the peak to 0.2% at five times. It
+    /// is not the default because a false root can go unseen for an hour. Choose it for a lender,
+    /// or for benchmarks that are short of CPU. See `journal/no-trie.md`.
     Rarely,
 }
 
@@ -35,6 +42,10 @@ pub struct Options {
     /// Whether checkpoints are written on a thread of their own. A simulator has no threads.
     pub background_checkpoints: bool,
     /// The newest version of Quay's rules to execute and to signal, if not this release's newest.
+    ///
+    /// It lets an owner install a release without voting for its rules, a gain that has no figure.
+    /// It is unset by default because the node stops if a quorum goes ahead. Set it only while
+    /// holding back from an upgrade. See `journal/upgrades.md`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub rules_max: Option<NonZeroU32>,
 }

@@ -30,6 +30,11 @@ pub struct Config {
     /// Where `/health` and `/metrics` are served.
     pub listen: SocketAddr,
     /// Where it serves its books to whoever has its token. With none, it has no console.
+    ///
+    /// The owner can then read the books in a browser, a gain that has no figure. Reading all 40
+    /// operators' consoles in every block raised the CPU a crossing by 3% at most. It is off by
+    /// default because it opens another port, with no TLS. Turn it on, on loopback, for a node
+    /// whose books someone reads. See `journal/books.md`.
     #[serde(default)]
     pub console_listen: Option<SocketAddr>,
     /// Its own Keelchain node.

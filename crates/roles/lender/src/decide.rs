@@ -16,6 +16,10 @@ pub struct Policy {
     /// confirmation, its second, and so on. The last holds until the block is buried.
     pub limits_coins: Vec<u32>,
     /// It goes on lending in spite of losses on advances made up to this Keelchain block.
+    ///
+    /// The lender then earns fees again, a gain that wasn't measured. It is 0 by default so that
+    /// whoever caused one loss can't repeat it. Set it to the block that the alarm names, once the
+    /// loss is understood. See `journal/advances.md`.
     pub losses_accepted_until: KeelHeight,
 }
 

@@ -35,9 +35,19 @@ pub struct Config {
     /// Where it serves Quay's API, signs, and reports its health.
     pub api_listen: SocketAddr,
     /// With a certificate, the API is served over `https://`.
+    ///
+    /// Nobody on the link can then read or change calls. Its speed wasn't measured; a connection is
+    /// charged 72 KiB in place of 24. It is off by default because the certificate must come from
+    /// outside. Turn it on wherever callers cross a network that others share. See
+    /// `journal/tls.md`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tls: Option<tls::Config>,
     /// Where it serves its books to whoever has its token. With none, it has no console.
+    ///
+    /// The owner can then read the books in a browser, a gain that has no figure. Reading all 40
+    /// operators' consoles in every block raised the CPU a crossing by 3% at most. It is off by
+    /// default because it opens another port, with no TLS. Turn it on, on loopback, for a node
+    /// whose books someone reads. See `journal/books.md`.
     #[serde(default)]
     pub console_listen: Option<SocketAddr>,
     /// Its Keelchain node's RPC URL.
@@ -46,6 +56,12 @@ pub struct Config {
     pub sequencers: Vec<String>,
     /// Each founding operator's API URL, by id. Needed where a Veto takes several. With the veto off,
     /// an operator that lists them shares the checking of requests' signatures with them.
+    ///
+    /// That took ed25519 from about 11% of an operator's CPU (derived) to 0.2%, at five times the
+    /// peak. It is empty by default because only a deployment knows the URLs, and an operator that
+    /// checks alone takes no other's word. List them for a Veto that takes several, or if Quay's
+    /// blocks often have 64 requests or more; the ceremony always does. See
+    /// `journal/attestations.md`.
     #[serde(default)]
     pub operators: Vec<String>,
     /// Threads that serve calls, and as many again that sign.

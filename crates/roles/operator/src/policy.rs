@@ -44,9 +44,17 @@ pub struct Policy {
     pub unsealed_blocks: u32,
     /// This seat's earlier keys that nobody else holds. Only these are sent credit for the lots that
     /// they alone can claim, since whoever holds such a key can keep what it claims.
+    ///
+    /// Listing one keeps its lots claimable, a gain that wasn't measured. It is empty by default
+    /// because a stolen key would be paid too. List a key after a rotation, if it is surely yours
+    /// alone. See `journal/lots-that-never-roll.md`.
     pub retired_keys: Vec<OperatorId>,
     /// Transactions whose seal Quay never approved, and in spite of which the operator goes on
     /// fronting. Its owner lists one once the keys that made the seal have been dealt with.
+    ///
+    /// The operator then pays withdrawals again, a gain that has no figure. It is empty by default
+    /// because such a seal means that Quay was captured, and fronted coins may never be repaid. See
+    /// `journal/what-stops-an-operator.md`.
     pub resume_after: Vec<Txid>,
 }
 

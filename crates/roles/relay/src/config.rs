@@ -18,24 +18,55 @@ pub struct Config {
     /// Where the API is served.
     pub api_listen: SocketAddr,
     /// With a certificate, the API is served over `https://`.
+    ///
+    /// Nobody on the link can then read or change calls. Its speed wasn't measured; a connection is
+    /// charged 72 KiB in place of 24. It is off by default because the certificate must come from
+    /// outside. Turn it on wherever callers cross a network that others share, and always to serve
+    /// the web app. See `journal/tls.md`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tls: Option<tls::Config>,
     /// The URLs of the sequencers, or of other relays.
     pub upstream: Vec<String>,
     /// A Keelchain node. With one, the relay also serves the web app.
+    ///
+    /// Users then need only a browser, a gain that has no figure. It is unset by default because
+    /// strangers' calls then reach that node, and users must trust this site for the app's code.
+    /// Set it, with `tls`, on a relay that is meant for them. See `journal/web-app.md`.
     pub keelchain_url: Option<String>,
     /// Whether it keeps the history, and every finished crossing with its proof.
+    ///
+    /// Users can then look up what Quay has forgotten: an old withdrawal took 2.4 ms, with its
+    /// proof. It is off by default because it takes about 2 KB of disk a crossing, and slows
+    /// catching up from 14.5 times the peak to 6.7. Turn it on for at least one relay of a bridge,
+    /// and wherever the history or webhooks are wanted. See `journal/history.md` and
+    /// `journal/archive.md`.
     #[serde(default)]
     pub index: bool,
     /// A PostgreSQL database for that, in place of an SQLite file in `data_dir`.
+    ///
+    /// It brings PostgreSQL's tools for backups and replicas, a gain that wasn't measured, and no
+    /// speed: both followed at 6.7 times the peak. It is unset by default because it needs a
+    /// server. Set it where one is already looked after. See `journal/history.md`.
     pub index_url: Option<String>,
     /// Other indexers, for the crossings that this one missed. None of them is trusted.
+    ///
+    /// They close the gaps that an outage leaves, a gain that wasn't measured. It is empty by
+    /// default because only a deployment knows their URLs. List any that exist. See
+    /// `journal/archive.md`.
     #[serde(default)]
     pub other_indexers: Vec<String>,
     /// Indexers that it trusts for the dated history that it missed, which has no proofs.
+    ///
+    /// They fill gaps whose blocks no node keeps, a gain that wasn't measured. It is empty by
+    /// default because one that lies can make up payments. List only your own. See
+    /// `journal/history.md`.
     #[serde(default)]
     pub trusted_indexers: Vec<String>,
     /// The webhooks that it calls when something happens to some accounts.
+    ///
+    /// A receiver then needn't poll, a gain that wasn't measured. It is empty by default because
+    /// only the owner may choose which URLs the relay calls. Add one, beside `index`, for a service
+    /// of your own, since an event has no proof. See `journal/history.md`.
     #[serde(default)]
     pub webhooks: Vec<crate::webhooks::Config>,
     /// Threads that serve calls.

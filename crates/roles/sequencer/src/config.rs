@@ -33,6 +33,11 @@ pub struct Config {
     /// Where clients and followers reach it.
     pub api_listen: SocketAddr,
     /// With a certificate, the API is served over `https://`.
+    ///
+    /// Nobody on the link can then read or change calls. Its speed wasn't measured; a connection is
+    /// charged 72 KiB in place of 24. It is off by default because the certificate must come from
+    /// outside. Turn it on wherever callers cross a network that others share. See
+    /// `journal/tls.md`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tls: Option<tls::Config>,
     /// Where other sequencers reach it.
@@ -76,6 +81,10 @@ pub struct Tuning {
     /// this behind fetches a snapshot.
     pub history_blocks: u64,
     /// The newest version of Quay's rules to execute and to signal, if not this release's newest.
+    ///
+    /// It lets an owner install a release without voting for its rules, a gain that has no figure.
+    /// It is unset by default because the node stops if a quorum goes ahead. Set it only while
+    /// holding back from an upgrade. See `journal/upgrades.md`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub rules_max: Option<NonZeroU32>,
 }

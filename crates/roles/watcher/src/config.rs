@@ -17,6 +17,9 @@ use serde::{Deserialize, Serialize};
 #[serde(deny_unknown_fields)]
 pub struct Config {
     /// The secret behind the account that bounties are paid to. With none, it leaves them to others.
+    ///
+    /// What bounties a watcher earns wasn't measured. There is none by default so that anyone can
+    /// watch with no secret to keep. Give one to collect them. See `journal/running-a-node.md`.
     pub key_file: Option<PathBuf>,
     /// The bridge's public network file, the same as a wallet's.
     pub network_file: PathBuf,
@@ -30,6 +33,10 @@ pub struct Config {
     pub quay_urls: Vec<String>,
     /// Keep only one in this many graphs, and fetch the rest when they are claimed. Above 1, the
     /// watcher guards the whole vault only while Quay can be read.
+    ///
+    /// The mirror, about 8 kB a lot, then shrinks by that factor (derived). It is 1 by default so
+    /// that a watcher needs no Quay to challenge. Raise it only where many watchers share a disk,
+    /// as 948 did at 40 in `journal/runs/performance.md`.
     #[serde(default = "Config::every_graph")]
     pub mirror_one_in: NonZeroU32,
     /// The logs' level and form.

@@ -13,6 +13,10 @@ pub struct LogConfig {
     /// A level, or levels by module: `"warn,relay=debug"`.
     pub level: String,
     /// One JSON object a line, for collectors, in place of text for people.
+    ///
+    /// A collector can then search by field, a gain that wasn't measured. It is off by default
+    /// because it is hard to read at a terminal. Turn it on where logs are shipped. No journal
+    /// entry is about it.
     pub json: bool,
 }
 

@@ -43,6 +43,10 @@ pub struct Scenario {
     /// The longest wait for the work to finish after that.
     pub drain_blocks: u32,
     /// Allows more cheating sequencers than Quay is built to bear.
+    ///
+    /// A scenario can then play a captured Quay, a gain that has no figure. It is off by default so
+    /// that a slip in a file isn't taken for a broken promise. Turn it on to test the lower rows of
+    /// the trust table. See `journal/captured-quay.md`.
     pub beyond_assumptions: bool,
     /// What the file's rates have been multiplied by.
     #[serde(skip)]
@@ -85,6 +89,10 @@ pub struct Keelchain {
     /// The rules of its floor.
     pub floor: Floor,
     /// Whether a swamped node serves requests that bring fees first.
+    ///
+    /// In one claim storm on 4 cores it left Challenges 2 blocks of slack in place of none. It is
+    /// off by default because a real node has no such line. Turn it on only to measure what it
+    /// would give. See `journal/swamped-node.md`.
     pub favours_payers: bool,
 }
 

@@ -26,10 +26,18 @@ pub struct Config {
     /// The most that the mempool holds.
     pub mempool_vbytes: u64,
     /// The rules of its floor.
+    ///
+    /// [`Floor::Hostile`] shows what still gets through a floor that anyone can raise, a gain that
+    /// has no figure. It is not the default because no real node is that bad. Choose it to test
+    /// Challenges, Vetoes and bumps. See `journal/late-challenges.md`.
     pub floor: Floor,
     /// The going fee rate while blocks have room, in units per vbyte.
     pub normal_feerate: u32,
     /// The share of each block that strangers ask for.
+    ///
+    /// Their transactions make a fee market, a gain that has no figure. It is 0 by default so that
+    /// blocks hold only what a test sent. Raise it to test bidding; scenarios use 0.2. See
+    /// `journal/keelchain-fee-market.md`.
     pub background_fill: f64,
     /// How long their transactions wait before they give up.
     pub background_blocks: u32,
