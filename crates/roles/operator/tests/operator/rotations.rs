@@ -134,6 +134,21 @@ fn an_operator_saves_up_for_a_large_lot_that_holds_a_leavers_bond() {
     assert_eq!(crew.world.seat(2).operator_status, OperatorStatus::Gone);
 }
 
+/// Shared evenly between the two that sit, these withdrawals would earn neither of them a lot.
+#[test]
+fn light_traffic_worth_one_stuck_lot_gets_it_claimed() {
+    let mut crew = after_an_ejection(vec![coins(500); 3]);
+    crew.keep_only(|id| id < 2);
+    crew.world.leave(2).unwrap();
+    for _ in 0..12 {
+        crew.batch(coins(50));
+        crew.run(1);
+    }
+    crew.run(REPAID_BLOCKS);
+    assert_eq!(crew.paid(), coins(600));
+    assert_eq!(crew.world.state.lots.len(), 2, "no lot was claimed");
+}
+
 #[test]
 fn a_small_straggler_is_claimed_while_a_large_one_is_saved_for() {
     let mut crew = after_an_ejection(vec![coins(200), Amount::from_sat(500_000)]);

@@ -8,7 +8,9 @@ use bitcoin::Amount;
 use tx_graph::OperatorId;
 
 use crate::State;
-use crate::bridge::{BatchId, BridgeRefusal, LotStatus, Member, PayerTurn, Step, WithdrawalId};
+use crate::bridge::{
+    BatchId, BridgeRefusal, LotStatus, Member, PayerTurn, Step, StuckLots, WithdrawalId,
+};
 
 /// Enough small lots for every operator's leftover credit. More would only tie up stake outputs.
 const SMALL_LOTS_WANTED: usize = 40;
@@ -29,6 +31,17 @@ impl State {
     fn open_turn(&self) -> Option<PayerTurn> {
         let turn = self.turn.get(&()).copied();
         turn.filter(|it| self.tip() <= it.until && it.given < self.params().lot_max)
+    }
+
+    /// The last turn, for one more block, if it is short of a lot while a stuck lot awaits its
+    /// operator. Operators save their credit for stuck lots, so with short turns none would be
+    /// repaid until light traffic had brought nearly a lot to every one of them.
+    fn prolonged_turn(&self) -> Option<PayerTurn> {
+        let last = *self.turn.get(&())?;
+        let is_saving = last.given < self.params().lot_max
+            && self.likely_payers().any(|id| id == last.operator)
+            && StuckLots::new(self).await_claim_by(last.operator);
+        is_saving.then_some(PayerTurn { until: self.tip(), ..last })
     }
 
     /// The next operator's turn. It may last into the next Keelchain block, if traffic is heavy
@@ -52,19 +65,23 @@ impl State {
 
     /// The next operator after `after` that is likely to pay.
     fn next_payer(&self, after: Option<OperatorId>) -> Option<OperatorId> {
-        let able = self.sitting_operators().filter(|id| {
+        self.likely_payers().min_by_key(|id| (Some(*id) <= after, *id))
+    }
+
+    fn likely_payers(&self) -> impl Iterator<Item = OperatorId> {
+        self.sitting_operators().filter(|id| {
             !self.is_suspended(Member::Operator(*id))
                 && self.operators.get(id).is_some_and(|it| {
                     it.barred_until <= self.tip() && it.bond >= self.settings().bond
                 })
-        });
-        able.min_by_key(|id| (Some(*id) <= after, *id))
+        })
     }
 }
 
 impl Step<'_> {
     pub(super) fn assign(&mut self, amount: Amount) -> Option<OperatorId> {
-        let turn = self.open_turn().or_else(|| self.next_turn())?;
+        let turn = self.open_turn().or_else(|| self.prolonged_turn());
+        let turn = turn.or_else(|| self.next_turn())?;
         self.turn.insert((), PayerTurn { given: turn.given + amount, ..turn });
         Some(turn.operator)
     }
