@@ -26,7 +26,7 @@ Only the last was built. The others were ruled out on paper, and their figures a
 An account keeps its spent nonces as sorted runs, such as 100–250 and 252–900. Any nonce outside them is usable, in any
 order. When a late request fills a gap, two runs become one, so the record follows the number of *missing* requests and
 not the number sent. Past 2,048 runs the lowest gap is closed. Nonces only ever go from free to spent, which is the whole
-argument for safety; the limit can only cost a very old request its chance.
+argument for safety; the limit can cost a very old request its chance, and [a kept signer its next nonces](bugs/N92-kept-signer-loses-its-nonces.md).
 
 `Signer` starts counting at the clock in microseconds. One signature takes longer than that, so an earlier life of the
 program can't have reached the new starting point. No disk and no read are needed, and the old life's requests stay valid. If

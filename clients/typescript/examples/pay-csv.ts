@@ -114,8 +114,11 @@ class Payer {
       const outcome = await quay.outcome(requestId(request));
       if (outcome) return endingOf(outcome);
     }
+    const guess = (await quay.mayHaveLapsed(newest.account, newest.nonce))
+      ? "may have lapsed unpaid"
+      : "was most likely paid";
     throw new Error(
-      "its nonce is spent, but no node still has its outcome. It was most likely paid, and won't " +
+      `its nonce is spent, but no node still has its outcome. It ${guess}, and won't ` +
         "be sent again: see whether its address was paid, since a list of withdrawals can lack it",
     );
   }

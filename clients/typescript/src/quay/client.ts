@@ -103,6 +103,15 @@ export class Quay {
     return spent.some(({ first, last }) => first <= nonce && nonce <= last);
   }
 
+  /**
+   * Whether a spent nonce may be one that nobody used. An account that has 2,048 runs of nonces
+   * closes its lowest gap. Late requests can join many runs since, so half as many are enough.
+   */
+  async mayHaveLapsed(account: Hex, nonce: number): Promise<boolean> {
+    const spent = (await this.get(rows.account(account)))?.spentNonces ?? [];
+    return spent.length >= 1_024 && nonce <= spent[0]!.last;
+  }
+
   /** Sends a request until a block holds it. Sending it again gives its first outcome. */
   async submit(request: SignedRequest): Promise<Confirmed> {
     const id = requestId(request);

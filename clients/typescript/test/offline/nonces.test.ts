@@ -2,7 +2,15 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Bridge, Keys, MayHaveLandedError, newMnemonic, RejectedError, requestId, type SignedRequest } from "../../src/index.ts";
+import {
+  Bridge,
+  Keys,
+  MayHaveLandedError,
+  newMnemonic,
+  RejectedError,
+  requestId,
+  type SignedRequest,
+} from "../../src/index.ts";
 import { vectors } from "../vectors.ts";
 
 /** It rejects a transfer of more than `most`. `landAll` then lands whichever of those it still can. */
@@ -101,6 +109,17 @@ test("two wallets that start together are told of no payment that wasn't made", 
   }
   assert.equal(confirmed, quay.landed.size);
   assert.ok(confirmed > 1_990, `${confirmed}`);
+});
+
+test("only a nonce in the lowest of very many runs may have lapsed", async () => {
+  const { quay } = new Bridge({ ...vectors.parameters, quay_urls: [], keelchain_url: "" });
+  const lapsed = (runs: number, nonce: number) => {
+    const run = (_: unknown, nth: number) => ({ first: nth * 10, last: nth * 10 + 5 });
+    quay.get = async () => ({ spentNonces: Array.from({ length: runs }, run) }) as never;
+    return quay.mayHaveLapsed("00".repeat(32), nonce);
+  };
+  assert.ok(await lapsed(2_048, 3));
+  assert.ok(!(await lapsed(2_048, 13)) && !(await lapsed(3, 3)));
 });
 
 test("a kept wallet pays again after other programs have closed its gap", async (t) => {

@@ -1,0 +1,23 @@
+# N93: Two programs that share a key are both told that a payment landed, and one is made
+
+Status: fixed
+Tests: `equal_payments_under_one_nonce_from_two_signers_are_not_both_confirmed`, "two wallets that start together are told of no payment that wasn't made"
+
+## How it showed
+
+An independent tester found it. Two TypeScript wallets for one account, made together, each sent a shop the same amount 1,500 times. All 3,000 calls were confirmed, and the shop had 1,695.
+
+## Cause
+
+Each counts up from the clock at its start, so the older reaches the younger's numbers. An equal payment under an equal nonce was the same request, and nodes gave its first outcome again.
+
+## Fix
+
+A request has a `salt` that its id covers, and each wallet and client's signer draws its own. The second payment is then rejected for its nonce, and its signer [moves on](N92-kept-signer-loses-its-nonces.md).
+A salt of 0 leaves the id as it was, so a program that picks its own nonces still signs the same request twice.
+
+Random starting points were rejected. Nonces must grow with time, or a new signer would start in a closed gap, and TypeScript's 53 bits then leave too few for chance.
+
+## Cost
+
+It changes the format of requests and blocks: 1 byte more for each request, or 5 with a salt. Wallets that collide still get one rejection. Two signers draw the same salt once in 2³² pairs.
