@@ -345,3 +345,10 @@ of its own, which is the fix. Their limits and assertions are as they were, and 
 
 **The fee while nobody pays is higher ([H11](bugs/H11-lone-small-escape.md)).** `withdrawals_lower_no_fee_once_nobody_has_paid_for_2_hours` asserts the new figure. The withdrawals of `escape_outputs::` are quoted as if operators
 still paid, so that they underpay as before and those attacks lose no force.
+**The tests of [H7](bugs/H7-vanished-sweep-blocks-replacement.md) and [M4](bugs/M4-old-address-blocks-replacement.md) sign for the honest operator.** They run no operator, so each block now calls `store_unsweeps`. No assertion or limit changed.
+Two helpers in the operator's `guarding.rs`, and the simulation, now give the fact checker a spend's height with its txid.
+
+**Two tests held that a Sweep is minted for however late it is mined**, which [the Unsweep](unsweep.md) ends on purpose. Nobody else has checked these changes yet.
+
+- `a_signed_sweep_whose_deposit_a_reorg_took_is_minted_however_late_it_comes_back` keeps its steps, and then sends the Unsweep and sweeps its output. It still demands the mint, now of a stated amount and after the old seal has gone.
+- `in_any_order_the_books_balance_and_every_crossing_ends_once` has the same seeds and moves. It works out from Keelchain alone whether a Sweep was overdue, and then demands no mint and a payment back to each deposit's address. Every other Sweep must be minted for, as before.

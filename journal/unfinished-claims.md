@@ -34,10 +34,9 @@ Nothing can beat the Sweep of a deposit that is not on the chain, and Quay can't
 | Sign only for buried deposits | Every deposit would take 6 blocks longer. |
 | Stop counting it, and mint if it comes back | Quay would owe coins that nobody can claim from the vault. Its maker could withdraw them from other lots, for nothing. |
 | Stop counting it after a week, and don't mint once its seal has gone | Built in `38d6c44`, and taken out. A depositor whose payment stayed unmined for a week could lose it, after as few as one replacement, and a review found a way to make Quay insolvent with it. |
-| **Go on counting it** | Chosen. It can cost time, but no coins. |
+| **Go on counting it** | Chosen at first. It can cost time, but no coins. [The Unsweep](unsweep.md) has since replaced it. |
 
 ## What is left
 
-- **A signed Sweep whose deposit is gone for good holds up the fourth replacement for good.** Watching the deposit's inputs would end most such cases, and is not built.
 - Each operator can claim a lot once, so 39 cheats that win every race for it can hold it for 39 weeks.
 - The audit's books don't know of lapsed claims. No scenario runs for a week of blocks.

@@ -14,4 +14,5 @@ Sealed Releases are only in memory, and a Release is not sent with its child as 
 
 ## What to try
 
-Save them, and send packages. Fees above the stake's worth can't be helped.
+Save them, and send packages. Neither has been tried, and neither would pass the test. A Challenge pays the whole stake for 139 vbytes, and a Release has 245 to 411 before its funding.
+To meet 70% of that rate it would pay 1.2 to 2.1 stakes or more (derived), so the operator loses less by letting the Challenge win. Only a smaller Release could help there.

@@ -1,16 +1,22 @@
 # K9: A deposit that is double-spent after its graphs are stored ties up every operator's stake outputs for good
 
-Status: open
+Status: fixed
 Tests: `stake_outputs_come_back_once_a_deposits_double_spend_is_buried`
 
-## How it shows
+It is fixed under the default settings. [N78](N78-no-unsweep-under-other-settings.md) is the same bug with the veto on or sealed Takes off.
 
-A deposit of 5,000 coins that a reorg removed kept 5 coins of each operator's.
+## How it showed
+
+In the first reviews, a deposit of 5,000 coins that a reorg removed kept 5 coins of each operator's.
 
 ## Cause
 
-Quay keeps a stored plan until a spend of its deposit is buried, and a deposit that has vanished has none.
+Quay kept a stored plan until a spend of its deposit was buried, and a deposit that has vanished has none.
 
-## What to try
+## Fix
 
-The cure of H7 ends these plans too.
+The plan is discarded once its Sweep is [a week overdue](../unsweep.md), which returns its stake outputs. That needs no operator.
+
+## Cost
+
+See [the design](../unsweep.md#what-it-costs).

@@ -1,16 +1,26 @@
 # M4: A least deposit to an old address that only cheats can sweep blocks the fourth replacement of a sequencer
 
-Status: open
+Status: fixed
 Tests: `m4_the_least_deposit_to_an_old_address_blocks_no_replacement`
 
-## How it shows
+It is fixed under the default settings. [N78](N78-no-unsweep-under-other-settings.md) is the same bug with the veto on or sealed Takes off.
 
-A week after the whole vault had moved, the vote was refused with `WouldStrand`. No reorg is needed.
+## How it showed
+
+In the first reviews the vote was refused with `WouldStrand`, a week after the whole vault had moved. No reorg was needed.
 
 ## Cause
 
-The deposit's stored plan keeps the old seal in use, and only operators of the address's roster can sweep it again.
+The deposit's stored plan kept the old seal in use, and only operators of the address's roster can sweep it again.
 
-## What to try
+## Fix
 
-The cure of H7, or to stop counting a plan whose deposit has long been refundable.
+[The Unsweep](../unsweep.md) spends the plan's lots, which are under the roster of the plan and not of the address. So the honest operator can sign it, though it could not sweep the deposit.
+
+## Cost
+
+See [the design](../unsweep.md#what-it-costs).
+
+## Changed tests
+
+The test has no operator at work, so it now stores the honest operator's Unsweeps in each block. Its steps and assertions are otherwise as they were.

@@ -1,17 +1,21 @@
 # PF9: An operator's migration fee that times out is neither minted nor refunded
 
-Status: open
+Status: fixed
 Tests: `an_operator_takes_back_a_migration_fee_that_has_timed_out`
 
-## How it shows
+## How it showed
 
-After an outage longer than a deposit's timeout, fees of 0.0016 coin stayed refundable, even once their operator had left and drained its wallet.
-In the test a running operator leaves its fee unspent for three times the timeout.
+An independent tester found that after an outage longer than a deposit's timeout, fees of 0.0016 coin stayed refundable, even once their operator had left and drained its wallet.
 
 ## Cause
 
-No code makes a Refund with an operator's key.
+No code made a Refund with an operator's key.
 
-## What to try
+## Fix
 
-Have the operator and `drain` refund their own deposits.
+A running operator refunds, to its wallet, each of its own deposits that Quay shows as waiting past the timeout. Quay forgets a deposit after twice that, so `drain` doesn't ask it:
+it scans Keelchain for the key's address under every roster.
+
+## Cost
+
+An operator's books show the Refund as coins paid in, and keep the fee under upkeep. A fee that Quay forgot while its operator was down waits for `drain`, which reads one row for each roster.

@@ -19,7 +19,9 @@ use operator::{Duty, Keys, Mempool, Mirrored, Observation, Operator, Policy, Vet
 use params::KeelHeight;
 use quay_state::{
     State,
-    bridge::{BridgeAction, BridgeRefusal, LotId, Member, WithdrawalId, WithdrawalStatus},
+    bridge::{
+        Approval, BridgeAction, BridgeRefusal, LotId, Member, WithdrawalId, WithdrawalStatus,
+    },
 };
 use testkit::{
     Cast,
@@ -233,6 +235,15 @@ impl Crew {
                     .for_each(|it| drop(self.world.keelchain.submit(it)));
             }
             Duty::SendPackage(package) => package.to_vec(),
+            Duty::StoreUnsweep { unsweep, operator, draft } => {
+                let state = &self.world.state;
+                let approved = state.approved(Approval::Unsweep { unsweep, operator });
+                let (Ok(approved), true) = (approved, self.is_sealing) else { return };
+                assert_eq!(approved[0].seal_sighashes(), draft.seal_sighashes());
+                let sealed = self.world.cast.seal(*draft).unwrap();
+                let action = state.store_unsweep_request((unsweep, operator), &sealed).unwrap();
+                return self.perform(id, Duty::Request(action));
+            }
             Duty::SendSealed { approval, draft, claim } => {
                 let Ok(approved) = self.world.state.approved(approval) else { return };
                 assert_eq!(approved[0].seal_sighashes(), draft.seal_sighashes());

@@ -5,6 +5,7 @@ use keel_client::Spender;
 use keelchain::{Ledger, mempool::Bid};
 use operator::{Mempool, Rival, Spending, Wallet};
 use params::KeelHeight;
+use quay_state::bridge::Mined;
 
 /// The answer to [`operator::Operator::questions`].
 pub fn mempool(keelchain: &Ledger, questions: &[OutPoint]) -> Mempool {
@@ -44,4 +45,10 @@ pub fn scan(keelchain: &Ledger, wallet: &Wallet) -> Vec<(OutPoint, TxOut, KeelHe
     let scripts = wallet.scripts();
     let found = scripts.iter().flat_map(|script| keelchain.chain().coins_of(script));
     found.map(|(at, output, mined)| (at, output.clone(), KeelHeight(mined.height))).collect()
+}
+
+/// The answer to one of [`operator::FactChecker::questions`].
+pub fn mined_spender(keelchain: &Ledger, outpoint: &OutPoint) -> Option<Mined> {
+    let by = keelchain.chain().spender(outpoint)?;
+    Some(Mined { txid: by.transaction.txid, height: KeelHeight(by.height) })
 }

@@ -174,6 +174,27 @@ impl Draft {
         Ok(self)
     }
 
+    /// The seals attached to its sealed inputs, in order.
+    pub fn input_seals(&self) -> Vec<InputSeal> {
+        self.gathered.iter().filter_map(|gathered| gathered.seal.clone()).collect()
+    }
+
+    /// Attaches another draft's [`Draft::input_seals`], unchecked.
+    pub fn attach_input_seals(mut self, seals: &[InputSeal]) -> Result<Self, Error> {
+        let inputs = self.inputs.iter().zip(&mut self.gathered);
+        let sealed = inputs.filter_map(|(input, gathered)| Some((input.sealer()?, gathered)));
+        for ((sealer, gathered), seal) in sealed.zip(seals) {
+            sealer.check_fits(gathered.seal.insert(seal.clone()))?;
+        }
+        Ok(self)
+    }
+
+    /// The signatures that `key` has attached, in the order of [`Draft::messages`].
+    pub fn signatures_of(&self, key: &XOnlyPublicKey) -> Vec<Signature> {
+        let all = self.gathered.iter().flat_map(|gathered| &gathered.signatures);
+        all.filter(|(signer, _)| signer == key).map(|(_, signature)| *signature).collect()
+    }
+
     /// The transaction as a PSBT (BIP 174 and 371), with each input's coin and leaf. Whoever knows
     /// where the keys come from adds that.
     pub fn psbt(&self) -> Psbt {

@@ -15,6 +15,7 @@
 //! ```
 //!
 //! An operator that can make no Claim on a lot spends it together with its receipts, in a [`Redeem`].
+//! A Sweep that is mined a week late is undone by an [`Unsweep`].
 //!
 //! Build a [`Context`] once for each [`Roster`]. Every transaction is then a [`Draft`], which knows
 //! its id, size and fee, what each key and the seal must sign, and where their signatures go.
@@ -61,5 +62,5 @@ pub use stake_tree::StakeTree;
 pub use taproot::{Taproot, commitment};
 pub use transaction::{
     Bump, Cash, ClaimTag, EscapePayout, Merge, MigratedLots, Payment, Payout, Redeem, Refund,
-    Release, Sweep, SweepPath, SweptDeposit, Void,
+    Release, Sweep, SweepPath, SweptDeposit, Unsweep, Void,
 };

@@ -87,6 +87,7 @@ fn sweep(tape: &mut Tape, context: &Context, terms: DepositTerms) {
     let path = *tape.pick(&[SweepPath::Covenant, SweepPath::Rescue(OPERATOR)]);
     let sweep = Sweep {
         plan: 0,
+        day: 0,
         roster: ROSTER,
         deposits: vec![SweptDeposit { roster: ROSTER, terms, coin: coin(7), path }],
         escape_outputs: vec![(ROSTER, coin(4))],

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use bitcoin::{Transaction, Txid};
+use bitcoin::{OutPoint, Transaction, Txid};
 use crew::probe;
 use operator::{Duty, FactChecker, Keys, Observation, Operator, Policy, VetoShare, Vetoer};
+use params::KeelHeight;
 use quay_state::{
     State,
-    bridge::{Approval, Member},
+    bridge::{Approval, Member, Mined},
 };
 use tx_graph::{Draft, OperatorId};
 
@@ -121,8 +122,7 @@ impl OperatorRole {
         let old_spends = self.fact_checker.questions(&stage.node(self.me).feed.view());
         for outpoint in old_spends {
             if stage.reaches_keelchain(self.me) {
-                let spender = stage.keel.chain().spender(&outpoint);
-                self.fact_checker.answer(outpoint, spender.map(|by| by.transaction.txid));
+                self.fact_checker.answer(outpoint, mined_spender(stage, &outpoint));
             }
         }
         let (node, state) = (stage.node(self.me), stage.state_of(self.me));
@@ -146,8 +146,7 @@ impl OperatorRole {
         self.heard = Some(node.height);
         if !node.has(Trouble::OffKeelchain) {
             for outpoint in self.fact_checker.questions(&node.feed.view()) {
-                let spend = stage.keel.chain().spender(&outpoint);
-                self.fact_checker.answer(outpoint, spend.map(|it| it.transaction.txid));
+                self.fact_checker.answer(outpoint, mined_spender(stage, &outpoint));
             }
         }
         self.fact_checker.check(&node.feed.view(), &state);
@@ -201,6 +200,15 @@ impl OperatorRole {
             Duty::Request(action) => return self.requests.add(action),
             Duty::Send(transactions) => Parcel::Each(transactions),
             Duty::SendPackage(package) => Parcel::Package(package.to_vec()),
+            Duty::StoreUnsweep { unsweep, operator, draft } => {
+                let approval = Approval::Unsweep { unsweep, operator };
+                let sealed =
+                    stage.seal(self.me, approval, vec![*draft]).and_then(|mut it| it.pop());
+                let state = self.fact_checker.checked();
+                let action =
+                    sealed.and_then(|it| state.store_unsweep_request((unsweep, operator), &it));
+                return action.into_iter().for_each(|it| self.requests.add(it));
+            }
             Duty::SendSealed { approval, draft, claim } => {
                 let Some(sealed) = self.seal(stage, approval, *draft) else { return };
                 match claim {
@@ -226,4 +234,9 @@ impl OperatorRole {
         }
         self.sealed.get(&txid).cloned()
     }
+}
+
+fn mined_spender(stage: &SimulationStage, outpoint: &OutPoint) -> Option<Mined> {
+    let by = stage.keel.chain().spender(outpoint)?;
+    Some(Mined { txid: by.transaction.txid, height: KeelHeight(by.height) })
 }

@@ -42,7 +42,7 @@ pub fn first_sweep(
 ) -> Sweep {
     let roster = RosterId(0);
     let escape_outputs = escape_outputs.iter().map(|coin| (roster, *coin)).collect();
-    Sweep { plan: 0, roster, deposits, escape_outputs, lots, migrated: None }
+    Sweep { plan: 0, day: 0, roster, deposits, escape_outputs, lots, migrated: None }
 }
 
 /// Sweeps into `lots` equal lots, at the normal fee rate, and signs by whichever paths it takes.

@@ -1,13 +1,13 @@
-//! Sealing Takes, and what a claimant does when Quay won't seal one.
+//! Sealing Takes and Unsweeps, and what a claimant does when Quay won't seal one.
 
 use bitcoin::Transaction;
 use quay_state::{
     SequencerIndex,
     bridge::{Approval, BridgeAction, LotId},
 };
-use tx_graph::{ClaimGraph, Draft};
+use tx_graph::{ClaimGraph, Draft, OperatorId};
 
-use super::{RATE, World};
+use super::{By, RATE, World};
 use crate::forge_seal;
 
 impl World {
@@ -29,6 +29,17 @@ impl World {
             forge_seal(&self.cast.context, take, &[], &self.cast.operators[usize::from(operator)])
         };
         self.signed(sealed.unwrap(), operator).finish().unwrap()
+    }
+
+    /// Has `operator` sign and store every Unsweep that Quay lacks and it can sign.
+    pub fn store_unsweeps(&mut self, operator: u16) {
+        let id = OperatorId(operator);
+        for unsweep in Vec::from_iter(self.state.unsweeps_for(id).map(|(unsweep, _)| *unsweep)) {
+            let sealed = self.sealed(Approval::Unsweep { unsweep, operator: id }).remove(0);
+            let store =
+                self.state.store_unsweep_request((unsweep, id), &self.signed(sealed, operator));
+            self.ask(By::Operator(operator), store.unwrap()).unwrap();
+        }
     }
 
     /// Has a sequencer store every seal that Quay lacks.

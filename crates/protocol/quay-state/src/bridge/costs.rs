@@ -50,6 +50,11 @@ impl State {
             }
             Accuse { members } => READ * members.len(),
             Redeem { redeem, .. } => DERIVE + WRITE * redeem.receipts.len(),
+            StoreUnsweep { unsweep, signatures } => {
+                let outputs = self.unsweeps.get(unsweep).map(|it| it.unsweep.sweep.deposits.len());
+                let seals = self.rules().sequencers.len() * signatures.seals.len();
+                outputs.map_or(0, |outputs| DERIVE * (outputs + seals))
+            }
             SetAside(coins) => READ * coins.len(),
             Seat(_) | AddStakeOutputs(_) => DERIVE,
             MakeSealKey(_) | StoreTakeSeal { .. } => DERIVE * self.rules().sequencers.len(),
@@ -84,6 +89,8 @@ impl State {
         by: Mined,
         ended: &mut BTreeSet<SweepPlanId>,
     ) -> usize {
+        let overdue = self.overdue_plans_of(outpoint).filter(|id| ended.insert(*id));
+        let overdue: usize = overdue.map(|id| self.overdue_cost(id)).sum();
         let mut end = |plans: Option<&Vec<SweepPlanId>>| -> usize {
             let new = plans.into_iter().flatten().filter(|id| ended.insert(**id));
             let cost = |(id, plan): (SweepPlanId, &SweepPlan)| {
@@ -95,7 +102,7 @@ impl State {
         };
         let migrations = |id: LotId| self.lots.get(&id).map(|lot| &lot.migrations);
         match subject {
-            Subject::Deposit => end(self.deposits.get(&outpoint).map(|it| &it.plans)),
+            Subject::Deposit => overdue + end(self.deposits.get(&outpoint).map(|it| &it.plans)),
             Subject::EscapeOutput => end(self.escape_outputs.get(&outpoint).map(|it| &it.plans)),
             Subject::Lot(lot) => self.lot_cost() + self.redeems_cost(lot) + end(migrations(lot)),
             Subject::Baton(lane) => {

@@ -20,4 +20,5 @@ pub enum Task {
     PlanSweeps,
     ForgetFinished,
     NotePace,
+    WriteOffOverduePlans,
 }

@@ -327,7 +327,17 @@ fn a_signed_sweep_whose_deposit_a_reorg_took_is_minted_however_late_it_comes_bac
     let conflicts = vec![payment, sweep];
     world.reorg(keelchain::Reorg { depth: 1, conflicts, ..Default::default() });
     world.mine(6);
-    assert!(world.balance(By::User) > had && world.state.plans.is_empty());
+    world.store_unsweeps(0);
+    let unsweep =
+        world.state.signed_unsweep(world.state.unsweeps.iter().next().unwrap().1).unwrap();
+    assert_eq!(world.replace(1), Ok(()));
+    world.send(&unsweep);
+    world.mine(1);
+    let outpoint = bitcoin::OutPoint::new(unsweep.compute_txid(), 0);
+    world.sweep(Coin { outpoint, value: unsweep.output[0].value });
+    world.mine(6);
+    assert!(world.balance(By::User) > had + coins(2) - coins(1) / 1_000);
+    assert!(world.state.plans.is_empty() && world.state.unsweeps.is_empty());
 }
 
 /// With no fresh stake output left, the migration's new lot gets one of Quay's that is older than

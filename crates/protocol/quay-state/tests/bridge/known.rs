@@ -47,7 +47,6 @@ fn control_a_receipt_with_one_approval_left_is_cashed() {
 }
 
 #[test]
-#[should_panic(expected = "the receipt is stuck: Err(TooMany)")] // Known issue K22.
 fn a_receipt_is_cashed_though_all_of_its_approved_spends_have_lost_their_funding() {
     let answer = cash_after_losing(APPROVALS_MAX);
     assert!(answer.is_ok(), "the receipt is stuck: {answer:?}");

@@ -21,6 +21,7 @@ mod release;
 mod stamp;
 mod sweep;
 pub(crate) mod take;
+mod unsweep;
 pub(crate) mod veto;
 mod void;
 
@@ -36,4 +37,5 @@ pub use redeem::Redeem;
 pub use refund::Refund;
 pub use release::Release;
 pub use sweep::{MigratedLots, Sweep, SweepPath, SweptDeposit};
+pub use unsweep::Unsweep;
 pub use void::Void;

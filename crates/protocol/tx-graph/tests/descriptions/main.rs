@@ -176,6 +176,7 @@ fn a_sweep_takes_deposits_of_a_roster_that_has_since_lost_a_member() {
     let deposits = paths.into_iter().zip(coins([50_000; 3])).map(deposit).collect();
     let sweep = Sweep {
         plan: 7,
+        day: 0,
         migrated: None,
         roster: RosterId(1),
         deposits,
@@ -246,6 +247,7 @@ fn no_fee_but_the_users_own_comes_out_of_the_harbour() {
     }];
     let sweep = Sweep {
         plan: 7,
+        day: 0,
         migrated: None,
         roster: RosterId(0),
         deposits,

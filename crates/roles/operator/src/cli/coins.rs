@@ -1,17 +1,20 @@
 //! Moving an operator's own coins, on either ledger.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, ensure};
 use bitcoin::{Address, Amount, ScriptBuf, Txid, address::NetworkUnchecked};
 use node_runtime::Unreported;
-use params::fee_at;
+use params::{KeelHeight, fee_at};
 use quay_state::{
-    Outcome,
+    AccountId, Outcome,
     bridge::{BridgeAction, Hold, OperatorStatus, Traffic},
     keys,
 };
-use tx_graph::{Coin, Draft, output::KeyOutput};
+use tx_graph::{
+    Coin, DepositTerms, Draft, Input, RosterId,
+    output::{DepositOutput, KeyOutput},
+};
 
 use super::operator_client::{OperatorClient, coins};
 use crate::decide::is_fee_reserve;
@@ -78,6 +81,38 @@ impl OperatorClient {
         Ok(found)
     }
 
+    /// The Refunds' inputs for this key's migration fees that have timed out, and whether it has
+    /// others. It scans Keelchain, since Quay forgets a deposit that is long overdue.
+    async fn migration_fees(&self, account: AccountId) -> anyhow::Result<(Vec<Input>, bool)> {
+        let terms = DepositTerms { account: account.0, refund_key: self.key() };
+        let RosterId(newest) = self.row(&keys::roster_id(&())).await?;
+        let mut contexts = BTreeMap::<ScriptBuf, _>::new();
+        for id in (0..=newest).map(RosterId) {
+            if let Ok(context) = self.row(&keys::rosters(&id)).await?.context() {
+                let script = DepositOutput::new(context, &terms).script_pubkey().into();
+                contexts.insert(script, context.clone());
+            }
+        }
+        let keelchain = keel_client::Client::new(&self.config.keelchain);
+        let scan = keelchain.scan(&Vec::from_iter(contexts.keys().cloned())).await?;
+        let (mut inputs, mut has_others) = (Vec::new(), false);
+        let fees = scan.unspents.iter().filter(|it| it.output.value >= self.settings.deposit_min);
+        for fees in Vec::from_iter(fees).chunks(INPUTS_MAX) {
+            let outpoints = Vec::from_iter(fees.iter().map(|it| it.outpoint));
+            for (fee, spender) in fees.iter().zip(keelchain.spenders(&outpoints).await?) {
+                let depth = KeelHeight(fee.height).depth_at(KeelHeight(scan.tip.height));
+                let is_free =
+                    spender.is_none() && depth >= self.settings.params.refund_blocks.into();
+                let context = contexts.get(&fee.output.script_pubkey).filter(|_| is_free);
+                let coin = Coin { outpoint: fee.outpoint, value: fee.output.value };
+                inputs
+                    .extend(context.map(|it| DepositOutput::new(it, &terms).spend_by_refund(coin)));
+                has_others |= !is_free;
+            }
+        }
+        Ok((inputs, has_others))
+    }
+
     /// Sends the coins of a key that has no seat to `address`. An exiting operator keeps its stake
     /// outputs, which a claim may still need, and its fee reserve. A receipt that has credit is
     /// never sent, since that would forfeit the credit.
@@ -118,6 +153,8 @@ impl OperatorClient {
             }
             inputs.extend(found.into_iter().map(|(coin, _)| output.spend(coin)));
         }
+        let (refunds, has_young_fees) = self.migration_fees(operator.account).await?;
+        inputs.extend(refunds);
         let mut sent = Amount::ZERO;
         for inputs in inputs.chunks(INPUTS_MAX) {
             let draft = Draft::emptying(inputs.to_vec(), &script, fee_rate)?;
@@ -131,6 +168,11 @@ impl OperatorClient {
             );
         } else if is_in_use {
             println!("A waiting transaction spends some coins. Drain it again once that is mined.");
+        }
+        if has_young_fees {
+            println!(
+                "A migration fee is neither swept nor timed out. Drain it again if it times out."
+            );
         }
         Ok(())
     }

@@ -59,7 +59,7 @@ pub struct FactChecker {
     checked: State,
     unchecked: VecDeque<(KeelBlockId, Vec<Spend>, Vec<FalseClaim>)>,
     /// What Keelchain says spent the outputs that are asked about in [`FactChecker::questions`].
-    answers: HashMap<OutPoint, Option<Txid>>,
+    answers: HashMap<OutPoint, Option<Mined>>,
     /// What it says of the claims in [`FactChecker::old_claims`].
     claims_mined: HashMap<Txid, bool>,
     /// Claims that were due a Veto while Quay had published no graph to make one from.
@@ -214,7 +214,7 @@ impl FactChecker {
 
     /// Records Keelchain's answer about `outpoint`: its spender, if that was mined before the view
     /// begins.
-    pub fn answer(&mut self, outpoint: OutPoint, spender: Option<Txid>) {
+    pub fn answer(&mut self, outpoint: OutPoint, spender: Option<Mined>) {
         self.answers.insert(outpoint, spender);
     }
 
@@ -302,9 +302,7 @@ impl FactChecker {
 
     fn is_spent_by(&self, view: &View, outpoint: OutPoint, by: Mined) -> Option<bool> {
         match view.spender(&outpoint) {
-            None if by.height < view.first() => {
-                Some(*self.answers.get(&outpoint)? == Some(by.txid))
-            }
+            None if by.height < view.first() => Some(*self.answers.get(&outpoint)? == Some(by)),
             seen => Some(seen == Some(by)),
         }
     }

@@ -16,7 +16,9 @@ use quay_state::{
 };
 use tx_graph::{Coin, OperatorId};
 
-use super::{Mempool, Observation, Spending, Wallet, merge_terms::Terms};
+use super::{
+    Mempool, Observation, Spending, Wallet, merge_terms::Terms, observation::exposed_stakes,
+};
 
 /// What one more of the wallet's coins adds to a transaction.
 pub(super) const COIN_VBYTES: u64 = 58;
@@ -79,6 +81,9 @@ impl<'a> Funds<'a> {
             {
                 held.releases.iter().for_each(|(_, release)| funds.take(&release.funding));
             }
+        }
+        for (_, held) in exposed_stakes(observation, operator) {
+            held.releases.iter().for_each(|(_, release)| funds.take(&release.funding));
         }
         let spends = observation.state.receipt_spends_of(operator);
         spends.filter_map(Terms::of).for_each(|terms| funds.take(terms.funding));

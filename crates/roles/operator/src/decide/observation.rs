@@ -6,7 +6,9 @@ use bitcoin::{Amount, FeeRate, OutPoint, Transaction, Txid};
 use params::KeelHeight;
 use quay_state::{
     State,
-    bridge::{Approval, Batch, BridgeAction, KeelBlockId, View},
+    bridge::{
+        Approval, Batch, BridgeAction, KeelBlockId, Lot, LotStatus, Reservation, UnsweepId, View,
+    },
 };
 use signing::Keypair;
 use tx_graph::{Claimant, Draft, OperatorId};
@@ -81,6 +83,24 @@ impl Observation<'_> {
     pub(super) fn moment(&self) -> Done {
         Done::at(self.view, self.checked, self.now_ms)
     }
+}
+
+/// An operator's claims whose lots were spent another way, whose Claims are mined, and that only a
+/// Release can keep from a Challenge. Their receipts and fee coins must be left to it.
+pub(super) fn exposed_stakes<'a>(
+    observation: &Observation<'a>,
+    me: OperatorId,
+) -> impl Iterator<Item = (&'a Lot, &'a Reservation)> + use<'a> {
+    let Observation { state, view, .. } = *observation;
+    let own = state.stakes.iter().filter(move |((operator, _), _)| *operator == me);
+    own.filter_map(move |(_, lot)| {
+        let LotStatus::Reserved(held) = &lot.status else { return None };
+        let stake_output = state.stake_output_outpoint(lot, Claimant::Operator(me)).ok()?;
+        let is_exposed = view.spender(&stake_output)?.txid == held.take_connector.txid
+            && view.spender(&held.release_connector).is_none()
+            && view.spender(&held.take_connector).is_none();
+        is_exposed.then_some((&**lot, held))
+    })
 }
 
 /// Whether `state` has seen `view`'s branch up to `height`. Whatever Quay approved for a
@@ -163,5 +183,14 @@ pub enum Duty {
         draft: Box<Draft>,
         /// The Claim to send with a Release. It must not be sent if there is no seal.
         claim: Option<Transaction>,
+    },
+    /// Gather the seal for an Unsweep, and have Quay store the signatures.
+    StoreUnsweep {
+        /// Which one.
+        unsweep: UnsweepId,
+        /// This operator.
+        operator: OperatorId,
+        /// The Unsweep, which lacks only the seal.
+        draft: Box<Draft>,
     },
 }

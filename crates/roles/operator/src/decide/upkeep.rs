@@ -1,15 +1,20 @@
 //! What operators take turns to pay for: the fees of migrations, and the announcements of new
 //! rosters.
 
-use bitcoin::TxOut;
+use bitcoin::{OutPoint, TxOut};
 use params::{KeelHeight, fee_at};
 use quay_state::{
     State,
-    bridge::{AddressId, BridgeAction, Member},
+    bridge::{AddressId, BridgeAction, Deposit, DepositStatus, Member},
 };
-use tx_graph::{DepositTerms, Payment, RosterAnnouncement, output::DepositOutput};
+use tx_graph::{Coin, DepositTerms, Payment, Refund, RosterAnnouncement, output::DepositOutput};
 
-use super::turn::DecisionTurn;
+use super::{
+    Observation,
+    fees::{LEISURELY, rate_of},
+    funds::fee_reserve_spend_max,
+    turn::{DecisionTurn, Outcome, report},
+};
 
 /// How long each operator's turn lasts: enough to open an address, set coins aside and get a
 /// payment mined.
@@ -20,6 +25,8 @@ const MIGRATION_FEES_MAX: usize = 4;
 /// The size that a migration fee pays for: the largest migration, with room for its fee to be
 /// raised.
 const MIGRATION_FEE_VBYTES: u64 = 16_000;
+/// An upper bound on the size of a Refund.
+const REFUND_VBYTES: u64 = 200;
 
 /// The roster announcements that Keelchain lacks.
 #[derive(Debug, Default)]
@@ -62,6 +69,40 @@ pub(super) fn due<'a>(
     let posting = postings.find(|[_, roster_announcement]| !is_paying(roster_announcement));
     let migration_fees = migration_fees.into_iter().filter(|it| !is_paying(it));
     migration_fees.chain(posting.into_iter().flatten()).collect()
+}
+
+/// Takes back this operator's migration fees that have timed out.
+pub(super) fn refund(turn: &mut DecisionTurn) {
+    let (Observation { state, view, .. }, tip) = (*turn.observation, turn.observation.tip());
+    let Some(me) = state.operators.get(&turn.keys.id) else { return };
+    let refund_key = turn.keys.keypair.x_only_public_key().0;
+    for (outpoint, deposit) in state.deposits.iter().filter(|(_, it)| it.account() == me.account) {
+        let depth = deposit.mined.map_or(0, |mined| mined.depth_at(tip));
+        if let Some(waited_blocks) = depth.checked_sub(state.params().refund_blocks.into())
+            && deposit.status == DepositStatus::Waiting
+            && deposit.terms.refund_key == refund_key
+            && view.spender(outpoint).is_none()
+        {
+            report("refund", send_refund(turn, (*outpoint, deposit), waited_blocks));
+        }
+    }
+}
+
+fn send_refund(
+    turn: &mut DecisionTurn,
+    (outpoint, deposit): (OutPoint, &Deposit),
+    waited_blocks: u32,
+) -> Outcome {
+    let context = turn.observation.state.context(deposit.roster)?;
+    let most = fee_reserve_spend_max(context.params()).min(deposit.value / 2);
+    let fee_rate = LEISURELY.bid(turn.leisurely_rate(), waited_blocks);
+    let refund = Refund {
+        deposit: Coin { outpoint, value: deposit.value },
+        terms: deposit.terms,
+        destination: turn.context().wallet(turn.keys.id)?.script_pubkey().into(),
+        fee_rate: fee_rate.min(rate_of(most, REFUND_VBYTES)),
+    };
+    turn.send(refund.draft(context)?)
 }
 
 /// Whether it is this operator's turn to pay. An exiting operator takes turns too, since its bond

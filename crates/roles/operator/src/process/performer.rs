@@ -14,11 +14,11 @@ use node_runtime::{Counter, retry};
 use parking_lot::Mutex;
 use quay_state::{
     Outcome, Signer,
-    bridge::{Approval, BridgeAction},
+    bridge::{Approval, BridgeAction, UnsweepId},
 };
 use replica::{Head, Replica};
 use tokio::sync::{Notify, Semaphore};
-use tx_graph::Draft;
+use tx_graph::{Draft, OperatorId};
 
 use super::{Node, accounting};
 use crate::Duty;
@@ -104,6 +104,12 @@ impl Performer {
                 let head = head.clone();
                 self.spawn(async move { shared.send_sealed(&head, approval, *draft, claim).await });
             }
+            Duty::StoreUnsweep { unsweep, operator, draft } => {
+                let head = head.clone();
+                self.spawn(async move {
+                    shared.store_unsweep(&head, (unsweep, operator), *draft).await
+                });
+            }
         }
     }
 
@@ -182,6 +188,26 @@ impl Shared {
             None => _ = self.keelchain.send(&sealed).await?,
         }
         tracing::debug!(?approval, "sent");
+        Ok(())
+    }
+
+    async fn store_unsweep(
+        &self,
+        head: &Head,
+        (unsweep, operator): (UnsweepId, OperatorId),
+        draft: Draft,
+    ) -> anyhow::Result<()> {
+        let (approval, txid) = (Approval::Unsweep { unsweep, operator }, draft.txid());
+        if !self.sealing.lock().insert(txid) {
+            return Ok(());
+        }
+        let sealed = self.sequencers.seal_drafts(head, approval, vec![draft]).await;
+        self.sealing.lock().remove(&txid);
+        let draft = sealed?.pop().context("no draft came back")?;
+        let action = head.state().store_unsweep_request((unsweep, operator), &draft);
+        let action = action.context("Quay has no key for this operator")?;
+        self.pending.lock().push(action.clone());
+        self.request(action).await;
         Ok(())
     }
 

@@ -1,6 +1,6 @@
 //! A deposit that is planned again must not pass its Sweep's conflicts on to other deposits.
 
-use bitcoin::XOnlyPublicKey;
+use bitcoin::{Amount, XOnlyPublicKey};
 use keelchain::Strangers;
 use quay_state::bridge::{BridgeAction, DepositStatus};
 use testkit::world::{By, Size, World, coins};
@@ -120,8 +120,17 @@ fn a_deposit_that_cheats_can_spend_holds_up_no_other() {
 
 /// The same attack, when the honest deposit is to a founders' address too.
 #[test]
-#[should_panic(expected = "it stays pooled with the cheats' deposit")] // Known issue K23.
 fn a_deposit_that_cheats_can_spend_holds_up_no_other_of_its_own_roster() {
+    is_minted_beside_a_parked_deposit_of_its_roster(coins(2));
+}
+
+#[test]
+#[should_panic(expected = "it stays pooled with the cheats' deposit")] // Known issue K23.
+fn nor_a_small_one_of_its_own_roster() {
+    is_minted_beside_a_parked_deposit_of_its_roster(coins(1) / 10);
+}
+
+fn is_minted_beside_a_parked_deposit_of_its_roster(value: Amount) {
     let mut world = production_world(vec![coins(100)]);
     world.open().unwrap();
     let (founders, terms) = (world.state.founding_context().clone(), world.terms());
@@ -131,7 +140,7 @@ fn a_deposit_that_cheats_can_spend_holds_up_no_other_of_its_own_roster() {
     world.join();
     world.mine(20);
     let [cheats, honest] = [theirs, terms].map(|it| DepositOutput::new(&founders, &it));
-    let payments = [cheats.holding(coins(1) / 100), honest.holding(coins(2))];
+    let payments = [cheats.holding(coins(1) / 100), honest.holding(value)];
     let outpoints = world.keelchain.faucet(&payments).unwrap();
     let [poison, deposit] =
         [0, 1].map(|at| Coin { outpoint: outpoints[at], value: payments[at].value });

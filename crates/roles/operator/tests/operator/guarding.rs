@@ -389,8 +389,8 @@ fn a_captured_quay_cant_repay_a_claim_twice_by_naming_one_input_of_its_take() {
             }
             fact_checker.hear(facts);
             for outpoint in fact_checker.questions(&world.view) {
-                let spender = world.keelchain.chain().spender(&outpoint);
-                fact_checker.answer(outpoint, spender.map(|it| it.transaction.txid));
+                fact_checker
+                    .answer(outpoint, crew::probe::mined_spender(&world.keelchain, &outpoint));
             }
             fact_checker.check(&world.view, &world.state);
             let repaid = fact_checker.checked().balance(&By::Operator(3).key().id());
@@ -425,8 +425,7 @@ fn check_facts(world: &mut World, fact_checker: &mut FactChecker) {
         .filter_map(|it| it.body.facts)
         .for_each(|it| fact_checker.hear(codec::decode(&it).unwrap()));
     for outpoint in fact_checker.questions(&world.view) {
-        let spender = world.keelchain.chain().spender(&outpoint);
-        fact_checker.answer(outpoint, spender.map(|it| it.transaction.txid));
+        fact_checker.answer(outpoint, crew::probe::mined_spender(&world.keelchain, &outpoint));
     }
     for claim in fact_checker.old_claims(&world.view) {
         fact_checker.answer_claim(claim, world.keelchain.chain().transaction(&claim).is_some());

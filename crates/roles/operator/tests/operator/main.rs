@@ -19,3 +19,4 @@ mod splits;
 mod stake_outputs;
 mod takes;
 mod trust;
+mod unsweeps;

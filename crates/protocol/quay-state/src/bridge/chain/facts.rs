@@ -259,6 +259,7 @@ impl Step<'_> {
             Subject::Baton(lane) => self.bury_baton_spend(lane, outpoint, by),
             Subject::Receipt(operator) => self.bury_receipt_spend(operator, outpoint, by),
             Subject::EscapeOutput => self.bury_escape_output_spend(outpoint, by),
+            Subject::OverdueLot(id) => _ = self.unsweeps.remove(&id),
             Subject::StrandedTakeConnector(operator) => self.forget_stake(operator, outpoint),
             Subject::FalseReleaseConnector(operator) => {
                 self.bury_false_release_connector_spend(operator, by)

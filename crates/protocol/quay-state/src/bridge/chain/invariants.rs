@@ -27,6 +27,7 @@ impl State {
                 Subject::Baton(id) => self.lanes.contains(&id),
                 Subject::Receipt(operator) => self.receipts.contains(&(operator, outpoint)),
                 Subject::EscapeOutput => self.escape_outputs.contains(&outpoint),
+                Subject::OverdueLot(id) => self.unsweeps.contains(&id),
                 Subject::FalseReleaseConnector(operator) => self.ejections.contains(&operator),
                 Subject::StrandedTakeConnector(operator) => {
                     self.stakes.contains(&(operator, outpoint))

@@ -5,7 +5,7 @@ use params::KeelHeight;
 use serde::{Deserialize, Serialize};
 use tx_graph::OperatorId;
 
-use crate::bridge::{LaneId, LotId};
+use crate::bridge::{LaneId, LotId, UnsweepId};
 
 /// A Keelchain block.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,4 +63,5 @@ pub enum Subject {
     EscapeOutput,
     FalseReleaseConnector(OperatorId),
     StrandedTakeConnector(OperatorId),
+    OverdueLot(UnsweepId),
 }

@@ -58,6 +58,7 @@ impl State {
             let confirmations = mined.depth_at(self.keelchain_height());
             (confirmations <= self.params().burial_blocks.into()).then_some(())?;
             self.needs_every_member(deposit.roster, self.roster_id()).then_some(())?;
+            (!self.may_be_unswept(*outpoint, deposit)).then_some(())?;
             let plan = self.likeliest_plan(outpoint, deposit).filter(|it| self.is_stored(it))?;
             let fee = self.settings().advance_fee(deposit.value, mined.depth_at(self.tip()));
             let paid = deposit.value.checked_sub(plan.fee_each)?.checked_sub(fee)?;

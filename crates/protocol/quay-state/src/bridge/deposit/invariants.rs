@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use crate::{
     State,
     bridge::{
-        DepositStatus, Row, Subject,
+        DepositStatus, Row, Subject, UnsweepId,
         defect::{Checked, agrees, present, sum},
     },
 };
@@ -38,6 +38,20 @@ impl State {
             for outpoint in plan.sweep.escape_outputs.iter().map(|(_, coin)| coin.outpoint) {
                 let row = present(self.escape_outputs.get(&outpoint), Row::EscapeOutput(outpoint))?;
                 agrees(row.plans.contains(&id), Row::EscapeOutput(outpoint))?;
+            }
+        }
+        for (&(outpoint, plan), _) in self.overdue_deposits.iter() {
+            self.check_watched(outpoint, Subject::Deposit)?;
+            present(self.unsweeps.get(&UnsweepId { plan, first_vout: 0 }), Row::Plan(plan))?;
+        }
+        for (&id, row) in self.unsweeps.iter() {
+            let mut deposits = row.unsweep.sweep.deposits.iter().map(|it| it.coin.outpoint);
+            agrees(!self.plans.contains(&id.plan), Row::Plan(id.plan))?;
+            if row.is_swept {
+                self.check_watched(row.first_lot(), Subject::OverdueLot(id))?;
+            } else {
+                let is_linked = deposits.all(|it| self.overdue_deposits.contains(&(it, id.plan)));
+                agrees(is_linked, Row::Plan(id.plan))?;
             }
         }
         self.check_stake_assignments()?;

@@ -2,7 +2,7 @@
 //!
 //! Quay gives up *waiting* for a plan soon, and plans its deposits again. But once its graphs are
 //! stored its Sweep may be signed and withheld, so the plan itself lives until a conflicting spend
-//! is buried, and Quay mints for whichever Sweep gets there.
+//! is buried or the Sweep is overdue, and Quay mints for whichever Sweep gets there in time.
 
 use std::sync::Arc;
 
@@ -44,7 +44,7 @@ impl State {
     }
 
     /// Whether Quay has given up on a plan, and its deposits have timed out with its Sweep unmined.
-    /// Its row may stay for good, since a deposit that a reorg took has no spend to bury.
+    /// Its row may stay long after, since a deposit that a reorg took has no spend to bury.
     pub(crate) fn is_forlorn(&self, id: SweepPlanId) -> bool {
         self.plans.get(&id).is_some_and(|plan| {
             self.tip() > plan.ordered + self.params().refund_blocks
@@ -265,7 +265,7 @@ impl Step<'_> {
         plan.sweep.deposits.iter().for_each(|deposit| self.queue_deposit(deposit.coin.outpoint));
     }
 
-    /// Forgets a plan whose Sweep can never be mined, and frees what else was in it.
+    /// Forgets a plan whose Sweep can never be minted for, and frees what else was in it.
     pub(crate) fn discard_plan(&mut self, id: SweepPlanId) {
         let Some(plan) = self.remove_plan(id) else { return };
         self.unassign_stakes_of(&plan);

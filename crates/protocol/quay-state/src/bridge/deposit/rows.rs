@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use bitcoin::{Amount, BlockHash, FeeRate, OutPoint, Txid, XOnlyPublicKey};
 use params::KeelHeight;
 use serde::{Deserialize, Serialize};
-use tx_graph::{DepositTerms, OperatorId, RosterId, Sweep};
+use signing::Signature;
+use tx_graph::{DepositTerms, InputSeal, OperatorId, RosterId, Sweep, Unsweep};
 
 use crate::{
     AccountId, Digest, OutputKey, SequencerIndex,
@@ -72,7 +73,8 @@ pub enum DepositStatus {
     Unsweepable,
     /// Its payee was credited `amount` when Quay reached Keelchain block `at`.
     Minted { amount: Amount, sweep: Txid, at: KeelHeight },
-    /// Its depositor took it back, by a Refund that Keelchain block `at` buried.
+    /// Its depositor took it back, by a Refund that Keelchain block `at` buried. Or `refund` is an
+    /// overdue Sweep, whose Unsweep pays the address again.
     Refunded { refund: Txid, at: KeelHeight },
 }
 
@@ -208,4 +210,37 @@ pub struct Migration {
     pub signers: Signers,
     /// In the order of the Sweep's inputs.
     pub lots: Vec<LotId>,
+}
+
+/// Names one of an overdue plan's Unsweeps.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct UnsweepId {
+    /// The plan.
+    pub plan: SweepPlanId,
+    /// The first of its Sweep's outputs that this one spends.
+    pub first_vout: u32,
+}
+
+/// One Unsweep of a Sweep that was not mined by the time that it was due.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Overdue {
+    /// The Unsweep.
+    pub unsweep: Unsweep,
+    /// The Sweep's id.
+    pub txid: Txid,
+    /// Whose covenant the Sweep pays.
+    pub signers: Signers,
+    /// The operator that has signed it, with the signatures.
+    pub signatures: Option<(OperatorId, UnsweepSignatures)>,
+    /// Whether the Sweep has been mined late, and buried.
+    pub is_swept: bool,
+}
+
+/// What an Unsweep's witnesses need, for each input in order.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnsweepSignatures {
+    /// The operator's.
+    pub signatures: Vec<Signature>,
+    /// The sequencers'.
+    pub seals: Vec<InputSeal>,
 }

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 
+use bitcoin::Amount;
 use params::KeelHeight;
 use tx_graph::SweptDeposit;
 
@@ -72,21 +73,21 @@ impl State {
             *are_old.entry(*id).or_insert_with(is_old)
         });
         self.tip() < last.ordered + pause
-            || (earlier.len() as u64 > self.excused_plans(pool)
+            || (earlier.len() as u64 > self.excused_plans(pool.value)
                 && old.count() >= (self.signing_window() / 2).max(1))
     }
 
     /// After how many failed plans a pool may still have any place in the window. A stream of least
     /// deposits can keep the shared half full, so a pool earns one for each half of a full Sweep of
     /// those that it is worth. Such Sweeps, which never give way, would cost an attacker no more.
-    fn excused_plans(&self, pool: &Pool) -> u64 {
+    pub(super) fn excused_plans(&self, value: Amount) -> u64 {
         let settings = self.settings();
-        let leasts = pool.value.to_sat() / settings.deposit_min.to_sat().max(1);
+        let leasts = value.to_sat() / settings.deposit_min.to_sat().max(1);
         (leasts / u64::from(settings.deposits_per_sweep).div_ceil(2)).min(EXCUSED_PLANS_MAX)
     }
 
     /// Whether none of these deposits is at an address that all the present members guard.
-    fn are_all_old(&self, deposits: &[SweptDeposit]) -> bool {
+    pub(super) fn are_all_old(&self, deposits: &[SweptDeposit]) -> bool {
         tracing::trace!(deposits = deposits.len(), "looking for a present address");
         !deposits.iter().any(|it| self.needs_every_member(it.roster, self.roster_id()))
     }

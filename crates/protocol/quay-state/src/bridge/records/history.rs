@@ -195,7 +195,10 @@ impl Step<'_> {
             // Its Refund ends it once that is buried, unless a reorg takes the Refund away.
             let due = self.tip() + self.params().burial_blocks;
             self.review_at(due, Record::Unfinished(outpoint));
-        } else if deposit.plans.is_empty() && deposit.advance.is_none() {
+        } else if deposit.plans.is_empty()
+            && deposit.advance.is_none()
+            && self.overdue_plans_of(outpoint).next().is_none()
+        {
             // An advanced deposit stays, since its mint is the lender's however late it comes.
             self.deposits.remove(&outpoint);
             self.watches.remove(&outpoint);

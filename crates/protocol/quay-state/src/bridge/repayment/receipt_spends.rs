@@ -12,6 +12,9 @@ use crate::bridge::{
 /// The most approved Releases of one receipt, and separately the most Merges and Cashes. With one
 /// count, a receipt whose Releases had used it up could never be cashed. Beyond this, use CPFP.
 pub const APPROVALS_MAX: usize = 32;
+/// A receipt may have one more Merge or Cash approved for each such period of its age: a week. All
+/// of its others may name funding that is gone, and Quay can't tell.
+const BLOCKS_PER_EXTRA_APPROVAL: u32 = 1_008;
 
 impl State {
     /// The approved spends of an operator's receipts.
@@ -20,14 +23,17 @@ impl State {
         all.take_while(move |(key, _)| key.0 == operator).map(|(_, spend)| spend)
     }
 
-    /// How many more Merges and Cashes of these receipts Quay would approve.
+    /// How many more Merges and Cashes of these receipts Quay would approve in a row, at least.
     pub fn approvals_left(&self, operator: OperatorId, receipts: &[Coin]) -> usize {
-        let used = |receipt: &Receipt| {
+        let left = |receipt: &Receipt| {
             let spends = receipt.spends.iter().map(|it| self.receipt_spends.get(&(operator, *it)));
-            spends.filter(|it| !matches!(it, Some(ReceiptSpend::Release { .. }))).count()
+            let used =
+                spends.filter(|it| !matches!(it, Some(ReceiptSpend::Release { .. }))).count();
+            let extra = (self.tip().since(receipt.mined) / BLOCKS_PER_EXTRA_APPROVAL) as usize;
+            APPROVALS_MAX.saturating_sub(used).max(usize::from(used < APPROVALS_MAX + extra))
         };
         let rows = receipts.iter().filter_map(|it| self.receipts.get(&(operator, it.outpoint)));
-        APPROVALS_MAX.saturating_sub(rows.map(used).max().unwrap_or(0))
+        rows.map(left).min().unwrap_or(APPROVALS_MAX)
     }
 }
 

@@ -4,13 +4,36 @@
 //! Until then a Take is possible, so nothing that happens to the receipts or the Release connector
 //! frees either.
 
-use bitcoin::Amount;
-use tx_graph::{ClaimGraph, Claimant, Coin, OperatorId, Release};
+use std::borrow::Cow;
 
+use bitcoin::{Amount, Txid};
+use tx_graph::{ClaimGraph, Claimant, Coin, Draft, OperatorId, Release};
+
+use crate::State;
 use crate::bridge::{
     APPROVALS_MAX, BridgeRefusal, Hold, Lot, LotId, LotStatus, Receipt, ReceiptSpend, Reservation,
     Step, Subject,
 };
+
+impl State {
+    /// An approved Release. That of a stranded claim can buy no lot, but still keeps its stake from
+    /// a Challenge.
+    pub(crate) fn approved_release(&self, id: LotId, txid: Txid) -> Result<Draft, BridgeRefusal> {
+        let in_vault = self.lots.get(&id).into_iter().flat_map(|lot| self.as_claimed(lot));
+        let stranded = self.stakes.iter().filter(|((operator, _), lot)| {
+            lot.output.number == id.0 && self.receipt_spends.contains(&(*operator, txid))
+        });
+        for lot in in_vault.chain(stranded.map(|(_, lot)| Cow::Borrowed(&**lot))) {
+            if let LotStatus::Reserved(held) = &lot.status
+                && let Some((_, release)) = held.release(txid)
+            {
+                let claim = self.claim_graph(&lot, held.operator)?;
+                return Ok(release.draft(self.context(lot.signers.roster)?, &claim)?);
+            }
+        }
+        Err(BridgeRefusal::Unknown)
+    }
+}
 
 impl Step<'_> {
     pub(crate) fn approve_release(

@@ -1,0 +1,265 @@
+//! A Sweep that is held back for a week is minted for or undone, and never both.
+
+use bitcoin::{Amount, OutPoint, Transaction};
+use crew::{Crew, probe};
+use operator::{Breach, FactChecker};
+use params::KeelHeight;
+use quay_state::{
+    Body, Forge,
+    bridge::{Approval, BridgeAction, BridgeRefusal, DepositStatus, Facts},
+    codec,
+};
+use testkit::world::{By, World, coins};
+use tx_graph::{Coin, MigratedLots, OperatorId, Sweep};
+
+struct Withheld<const N: usize> {
+    crew: Crew,
+    deposits: [Coin; N],
+    description: Sweep,
+    sweep: Transaction,
+    due: KeelHeight,
+}
+
+/// Everyone signs one Sweep of these deposits, and no later one. Its coordinator keeps it.
+fn withheld<const N: usize>(values: [Amount; N]) -> Withheld<N> {
+    let mut crew = Crew::new(4, 0, vec![coins(500); 3], coins(1_000));
+    crew.run(20);
+    crew.keep_only(|id| id == 0);
+    let world = &mut crew.world;
+    world.open().unwrap();
+    let deposits = world.deposit(values);
+    let plan = world.plan_of(deposits[0]);
+    let description = world.state.plans.get(&plan).unwrap().sweep.clone();
+    assert_eq!(description.deposits.len(), N);
+    let (sweep, due) = (world.sign_plan(plan), description.due().unwrap());
+    Withheld { crew, deposits, description, sweep, due }
+}
+
+fn mine_to(world: &mut World, height: KeelHeight) {
+    world.mine(height.since(world.state.tip()) as u16);
+}
+
+fn unsweeps_stored(crew: &Crew) -> usize {
+    crew.count(|it| matches!(it, BridgeAction::StoreUnsweep { .. }))
+}
+
+/// Mines a block, and tells Quay what `forge` makes of its facts.
+fn mine_forged(world: &mut World, forge: impl Fn(&mut Facts)) -> Facts {
+    (world.must_be_solvent, world.checks_invariants) = (false, false);
+    world.keelchain.mine(world.time_ms + 1_000);
+    world.follow();
+    let mut facts = world.view.news(&world.state).unwrap().unwrap();
+    forge(&mut facts);
+    world.execute(Body { facts: Some(codec::encode(&facts).into()), requests: Vec::new() });
+    facts
+}
+
+/// The Sweep is mined a month late, when its operator has been restarted. Returns the new deposits.
+fn returned<const N: usize>(values: [Amount; N]) -> (Crew, Vec<Coin>) {
+    let Withheld { mut crew, deposits, sweep, due, .. } = withheld(values);
+    let before = crew.world.state.owed();
+    mine_to(&mut crew.world, due + 6u32);
+    crew.run(1);
+    assert!(unsweeps_stored(&crew) > 0);
+    crew.world.mine(3_000);
+    crew.restart(0);
+    crew.world.mine_alone(&sweep);
+    crew.run(7);
+    let state = &crew.world.state;
+    assert_eq!(state.owed(), before, "nothing is minted");
+    let is_ended = |it: &Coin| matches!(crew.world.row(*it).status, DepositStatus::Refunded { .. });
+    assert!(deposits.iter().all(is_ended));
+    let waiting = state.deposits.iter().filter(|(_, it)| it.status == DepositStatus::Waiting);
+    let new =
+        Vec::from_iter(waiting.map(|(outpoint, it)| Coin { outpoint: *outpoint, value: it.value }));
+    (crew, new)
+}
+
+#[test]
+fn a_sweep_that_is_mined_late_goes_back_to_its_deposits_addresses() {
+    let values = [coins(1), coins(30), coins(700)];
+    let (mut crew, mut new) = returned(values);
+    new.sort_by_key(|it| it.value);
+    assert_eq!(new.len(), values.len());
+    for (coin, value) in new.iter().zip(values) {
+        assert!((value - coins(1) / 1_000..value).contains(&coin.value), "{coin:?}");
+    }
+    crew.world.sweep(new[0]);
+    crew.run(8);
+    assert!(matches!(crew.world.row(new[0]).status, DepositStatus::Minted { .. }));
+    assert!(crew.world.state.unsweeps.is_empty() && crew.world.state.overdue_deposits.is_empty());
+    crew.assert_in_good_standing();
+}
+
+#[test]
+fn so_does_one_of_ten_lots_and_one_of_the_least_deposit() {
+    let (_, new) = returned([coins(5_000)]);
+    assert_eq!(new.len(), 2);
+    assert!(new[0].value + new[1].value > coins(4_999));
+    let least = World::new().state.settings().deposit_min;
+    let Withheld { mut crew, sweep, due, .. } = withheld([least]);
+    mine_to(&mut crew.world, due);
+    crew.world.mine_alone(&sweep);
+    crew.run(9);
+    assert!(crew.mined_spender(OutPoint::new(sweep.compute_txid(), 0)).is_some());
+}
+
+#[test]
+fn at_each_height_near_the_deadline_a_sweep_is_minted_for_or_unswept() {
+    let Withheld { mut crew, deposits: [deposit], sweep, due, .. } = withheld([coins(1)]);
+    mine_to(&mut crew.world, KeelHeight(due.0 - 4));
+    for height in due.0 - 2..due.0 + 10 {
+        let mut crew = Crew::in_world(crew.world.clone());
+        crew.restart(0);
+        crew.run(height - 1 - crew.world.state.tip().0);
+        crew.world.mine_alone(&sweep);
+        crew.run(9);
+        let is_minted = matches!(crew.world.row(deposit).status, DepositStatus::Minted { .. });
+        let is_unswept = crew.mined_spender(OutPoint::new(sweep.compute_txid(), 0)).is_some();
+        let is_in_time = height <= due.0;
+        assert_eq!((is_minted, is_unswept), (is_in_time, !is_in_time), "at {height}");
+        assert_eq!(unsweeps_stored(&crew), usize::from(!is_in_time), "at {height}");
+    }
+}
+
+/// Otherwise one side of a fork could mint for a transaction that the other has unswept.
+#[test]
+fn sweeps_with_other_deadlines_have_other_ids() {
+    let Withheld { crew, description, .. } = withheld([coins(1), coins(2)]);
+    let covenant = crew.world.cast.context.covenant();
+    let later = Sweep { day: description.day + 1, ..description.clone() };
+    let mut migration = description.clone();
+    let coins = vec![migration.deposits.pop().unwrap().coin];
+    migration.migrated =
+        Some(MigratedLots { covenant: covenant.key(), roster: migration.roster, coins });
+    for other in [later, migration] {
+        assert_ne!(other.due(), description.due());
+        assert_ne!(other.txid(covenant), description.txid(covenant));
+    }
+}
+
+#[test]
+fn quay_stores_no_unsweep_that_lacks_a_signature_and_keeps_its_seal_in_use_until_then() {
+    let Withheld { mut crew, due, .. } = withheld([coins(1)]);
+    let world = &mut crew.world;
+    mine_to(world, due + 5u32);
+    assert!(world.state.unsweeps.is_empty());
+    world.mine(1);
+    let (unsweep, operator) = (*world.state.unsweeps.iter().next().unwrap().0, OperatorId(1));
+    let approval = Approval::Unsweep { unsweep, operator };
+    let draft = world.signed(world.sealed(approval).remove(0), 1);
+    let Some(BridgeAction::StoreUnsweep { signatures: good, .. }) =
+        world.state.store_unsweep_request((unsweep, operator), &draft)
+    else {
+        panic!("it has a key");
+    };
+    let mut bad = [good.clone(), good.clone(), good.clone()];
+    bad[0].seals.clear();
+    bad[1].signatures[0] = *good.seals[0].0.values().next().unwrap();
+    *bad[2].seals[0].0.values_mut().next().unwrap() = good.signatures[0];
+    let tries = bad.into_iter().map(|it| (1, it)).chain([(2, good.clone())]);
+    for (by, signatures) in tries {
+        let answer =
+            world.ask(By::Operator(by), BridgeAction::StoreUnsweep { unsweep, signatures });
+        assert_eq!(answer, Err(BridgeRefusal::BadSeal));
+    }
+
+    world.replace(0).unwrap();
+    let (_, price) = world.state.donated_trees()[0];
+    let script = world.state.latest_context().stake_script(tx_graph::Claimant::Quay).unwrap();
+    world.fund(script.into(), price);
+    world.mine_with_sequencers(20);
+    while world.state.migrations_due(true) > 0 {
+        world.migration(0);
+    }
+    assert_eq!(world.state.seal_margin(), 0);
+    world.store_unsweeps(1);
+    assert_eq!(world.state.seal_margin(), 1);
+}
+
+#[test]
+fn an_operator_in_quarantine_signs_no_unsweep() {
+    let Withheld { mut crew, due, .. } = withheld([coins(1)]);
+    mine_to(&mut crew.world, due + 6u32);
+    for is_on in [true, false] {
+        crew.operators.get_mut(&0).unwrap().quarantine(is_on);
+        crew.run(2);
+        assert_eq!(unsweeps_stored(&crew), usize::from(!is_on));
+    }
+}
+
+/// A captured Quay may have minted for it on another fork.
+#[test]
+fn nor_does_one_from_which_quay_hides_that_the_sweep_was_mined_in_time() {
+    let Withheld { mut crew, sweep, due, .. } = withheld([coins(1)]);
+    crew.world.send(&sweep);
+    while crew.world.state.tip() < due + 8u32 {
+        mine_forged(&mut crew.world, |facts| facts.spends.clear());
+    }
+    assert_eq!(crew.world.state.unsweeps.len(), 1);
+    crew.work();
+    assert_eq!(unsweeps_stored(&crew), 0);
+}
+
+#[test]
+fn a_false_height_for_a_spend_that_is_older_than_the_view_is_a_breach() {
+    let Withheld { mut crew, sweep, .. } = withheld([coins(1)]);
+    let world = &mut crew.world;
+    let mut checker = FactChecker::new(world.state.clone());
+    world.send(&sweep);
+    for _ in 0..8 {
+        let forge = |facts: &mut Facts| {
+            facts
+                .spends
+                .iter_mut()
+                .for_each(|it| it.by.height.0 += u32::from(it.by.height < facts.tip.height))
+        };
+        checker.hear(mine_forged(world, forge));
+    }
+    world.mine(100);
+    world.view.prune(world.state.first_needed_block());
+    for outpoint in checker.questions(&world.view) {
+        checker.answer(outpoint, probe::mined_spender(&world.keelchain, &outpoint));
+    }
+    checker.check(&world.view, &world.state);
+    assert!(matches!(checker.breach(), Some(Breach::FalseFact { .. })));
+}
+
+/// The payment is held back after a reorg, and mined again when its first Sweep is nearly due.
+#[test]
+fn no_deposit_is_advanced_that_an_overdue_sweep_could_spend() {
+    for (blocks, is_advanced) in [(10, true), (900, false), (1_100, false)] {
+        let Withheld { mut crew, deposits: [deposit], .. } = withheld([coins(1)]);
+        let world = &mut crew.world;
+        let txid = deposit.outpoint.txid;
+        let payment = world.keelchain.chain().transaction(&txid).unwrap().transaction.body.clone();
+        world.reorg(keelchain::Reorg { depth: 1, ..Default::default() });
+        world.keelchain.clear_mempool();
+        world.mine(blocks);
+        world.mine_alone(&payment);
+        world.state.deposits.update(&deposit.outpoint, |it| it.fast = true);
+        let plan = world.plan_of(deposit);
+        if !world.state.is_stored(world.state.plans.get(&plan).unwrap()) {
+            world.sign_plan(plan);
+        }
+        assert_eq!(world.state.advance_quote(&deposit.outpoint).is_ok(), is_advanced, "{blocks}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it may be gone")] // Known issue N79.
+fn a_key_that_has_rotated_stays_until_the_unsweep_is_signed() {
+    let Withheld { mut crew, due, .. } = withheld([coins(1)]);
+    let world = &mut crew.world;
+    let (_, rotated_to) = world.rotated_to(0);
+    world.bequeath(0, rotated_to).unwrap();
+    let in_vault = world.state.lots.iter().filter(|(_, lot)| lot.plan().is_none()).count();
+    let waits_for = |world: &World| world.state.exit_blockers_of(OperatorId(0)).lots - in_vault;
+    for height in [due, due + 6u32] {
+        world.time_ms += 600_000;
+        mine_to(world, height);
+        assert_eq!(waits_for(world), 1, "it may be gone at {height}");
+    }
+    world.store_unsweeps(0);
+    assert_eq!(waits_for(world), 0);
+}
