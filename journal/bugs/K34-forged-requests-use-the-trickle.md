@@ -1,16 +1,20 @@
 # K34: In an overload, forged requests use up the few places that are left
 
-Status: open
-Tests: `in_an_overload_a_forged_request_takes_no_honest_ones_place`
+Status: fixed
+Tests: `in_an_overload_a_forged_request_takes_no_honest_ones_place`, `nor_does_a_signed_one_that_is_not_pooled_though_one_that_is_does`
 
-## How it shows
+## How it showed
 
-In the test, an overloaded sequencer takes an honest transfer, but turns it away if one forged request came just before.
+The first reviews reasoned it. In the test, an overloaded sequencer took an honest transfer, but turned it away if one forged request came just before.
 
 ## Cause
 
-A request is admitted before its signature is checked.
+The few places that are open at any load were used up by asking, before a signature was checked. A signed request that the pool then refused, such as a rival for a nonce, used one up too.
 
-## What to try
+## Fix
 
-Charge only requests that verify.
+Asking uses up nothing. A place is charged for each request that enters the pool. The door decides before the signature checks, to save them, and again under the pool's lock, so that calls which overlap can't share one place.
+
+## Cost
+
+While a place is open, forged calls each cost their signature checks, as they do when there is no overload.

@@ -1,6 +1,5 @@
 //! The entry to a sequencer's pool, for clients' requests and for those that peers forward.
 
-use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -17,7 +16,7 @@ use quay_state::{Rejection, Request, State};
 use replica::Replica;
 use tokio::sync::{Notify, watch};
 
-use crate::pool::{Ask, Pool, Unpooled};
+use crate::pool::{Admitted, Ask, Pool, Unpooled};
 
 /// Up to this many requests are checked on the caller's thread, which is quicker than moving to
 /// another.
@@ -72,33 +71,8 @@ impl Intake {
         requests: Vec<Request>,
         urgency_of: fn(&Request) -> Urgency,
     ) -> Vec<Result<(), TurnedAway>> {
-        let count = requests.len();
         let requests = requests.into_iter().map(|request| (self.seat(), request)).collect();
-        let (now, are_timeouts_stretched) = ((self.0.clock)(), self.0.status.borrow().backoff > 0);
-        // Admission is decided once for each urgency, so that a caller's requests of one kind are
-        // all taken or all turned away.
-        let verdicts = RefCell::new(BTreeMap::new());
-        let results = self.check_and_pool(requests, |state, request| {
-            state.screen(request)?;
-            if !self.pool().is_sheddable(request, state) {
-                return Ok(());
-            }
-            let admit = |&urgency: &_| {
-                let is_behind_keelchain = state.is_behind_keelchain();
-                self.pool().admit_paying(Ask {
-                    urgency,
-                    count,
-                    now,
-                    are_timeouts_stretched,
-                    is_behind_keelchain,
-                })
-            };
-            verdicts
-                .borrow_mut()
-                .entry(urgency_of(request))
-                .or_insert_with_key(admit)
-                .map_err(overloaded)
-        });
+        let results = self.check_and_pool(requests, State::screen, Some(urgency_of));
         self.0.submitted.notify_one();
         results
     }
@@ -107,26 +81,38 @@ impl Intake {
     /// hopeless was for the first sequencer to judge, as this one's state may be older.
     pub(crate) fn forwarded(&self, requests: Vec<(Seat, Request)>) -> BTreeSet<Seat> {
         let origins: Vec<_> = requests.iter().map(|(origin, _)| *origin).collect();
-        let results = self.check_and_pool(requests, State::admit);
+        let results = self.check_and_pool(requests, State::admit, None);
         let is_forged = |result: &_| *result == Err(TurnedAway::Rejected(Rejection::BadSignature));
         origins.into_iter().zip(results).filter(|(_, r)| is_forged(r)).map(|(o, _)| o).collect()
     }
 
     /// Checks `requests`, and pools those that pass. The cheap checks come first, so that only a
-    /// request that would be taken costs a signature check.
+    /// request that would be taken costs a signature check. With `urgency_of`, an overload turns
+    /// some away. That is decided again as they are pooled, since other calls may have come between.
     fn check_and_pool(
         &self,
         requests: Vec<(Seat, Request)>,
         check: impl Fn(&State, &Request) -> Result<(), Rejection>,
+        urgency_of: Option<fn(&Request) -> Urgency>,
     ) -> Vec<Result<(), TurnedAway>> {
         let head = self.0.replica.head();
+        let are_timeouts_stretched = self.0.status.borrow().backoff > 0;
+        let door_at = |now| Door {
+            state: head.state(),
+            urgency_of,
+            now,
+            are_timeouts_stretched,
+            verdicts: BTreeMap::new(),
+        };
+        let mut door = door_at((self.0.clock)());
         let mut results = vec![Ok(()); requests.len()];
         let (mut places, mut unchecked) = (Vec::new(), Vec::new());
         for (position, (origin, request)) in requests.into_iter().enumerate() {
             if self.pool().holds(&request) {
                 continue;
             }
-            if let Err(rejection) = check(head.state(), &request) {
+            let checked = check(head.state(), &request);
+            if let Err(rejection) = checked.and_then(|()| door.admit(&mut self.pool(), &request)) {
                 results[position] = Err(TurnedAway::Rejected(rejection));
             } else if !self.pool().has_room(origin, &request, head.state()) {
                 results[position] = Err(TurnedAway::Busy);
@@ -143,6 +129,7 @@ impl Intake {
         // is too late for that block to drop them from the pool. So check them again.
         let (now, latest) = ((self.0.clock)(), self.0.replica.head());
         let is_stale = latest.executed.header().height != head.executed.header().height;
+        let mut door = door_at(now);
         self.change(|pool| {
             for ((request, is_signed), (position, origin)) in
                 unchecked.into_iter().zip(signed).zip(places)
@@ -151,9 +138,7 @@ impl Intake {
                     true if is_stale && let Err(rejection) = latest.state().admit(&request) => {
                         Err(TurnedAway::Rejected(rejection))
                     }
-                    true => {
-                        pool.insert((origin, now), request, head.state()).map(drop).map_err(busy)
-                    }
+                    true => door.enter(pool, origin, request),
                     false => Err(TurnedAway::Rejected(Rejection::BadSignature)),
                 };
             }
@@ -238,6 +223,41 @@ impl Sink for Intake {
     }
 }
 
+/// Load shedding for one call.
+struct Door<'a> {
+    state: &'a State,
+    /// `None` if nothing is shed.
+    urgency_of: Option<fn(&Request) -> Urgency>,
+    now: SystemTime,
+    are_timeouts_stretched: bool,
+    /// One for each urgency, so that a caller's requests of one kind are all taken or all turned away.
+    verdicts: BTreeMap<Urgency, Result<Admitted, Duration>>,
+}
+
+impl Door<'_> {
+    /// Whether `request` may come in, and which trickle it would use. Asking uses up nothing.
+    fn admit(&mut self, pool: &mut Pool, request: &Request) -> Result<Option<Urgency>, Rejection> {
+        let Self { state, urgency_of, now, are_timeouts_stretched, .. } = *self;
+        let Some(urgency_of) = urgency_of.filter(|_| pool.is_sheddable(request, state)) else {
+            return Ok(None);
+        };
+        let (urgency, is_behind_keelchain) = (urgency_of(request), state.is_behind_keelchain());
+        let ask = Ask { urgency, now, are_timeouts_stretched, is_behind_keelchain };
+        let verdict = *self.verdicts.entry(urgency).or_insert_with(|| pool.admit_paying(ask));
+        Ok((verdict.map_err(overloaded)? == Admitted::ByTrickle).then_some(urgency))
+    }
+
+    /// Pools a signed request. Only one that takes a place, and so will pay its fee, uses the trickle.
+    fn enter(&mut self, pool: &mut Pool, origin: Seat, request: Request) -> Result<(), TurnedAway> {
+        let trickle = self.admit(pool, &request).map_err(TurnedAway::Rejected)?;
+        let is_new = pool.insert((origin, self.now), request, self.state).map_err(busy)?;
+        if let Some(urgency) = trickle.filter(|_| is_new) {
+            pool.charge_trickle(urgency, self.now);
+        }
+        Ok(())
+    }
+}
+
 /// A rejection that tells the client to try again after `wait`, when the queue will have drained.
 fn overloaded(wait: Duration) -> Rejection {
     let retry_seconds = wait.as_secs_f64().ceil().min(RETRY_SECONDS_MAX.into()) as u8;
@@ -261,17 +281,20 @@ mod tests {
 
     use super::*;
 
-    /// What an overloaded sequencer, whose clock stands still, says to an honest transfer that comes
-    /// after a call with this many forged ones.
-    fn answer_after(forgeries: u64) -> Result<(), TurnedAway> {
+    /// An overloaded sequencer whose clock stands still, and an honest transfer for each nonce. Those
+    /// from 1,000 to 5,999 are taken.
+    fn overloaded_intake() -> (Intake, impl Fn(u64) -> Request, tempfile::TempDir) {
         let (key, fee, now) =
             (AccountKey::from_seed([1; 32]), Amount::ONE_SAT, SystemTime::UNIX_EPOCH);
         let rules = Rules { sequencers: vec![key.id()], turn_ms: 100, fee, devnet: true };
         let genesis = Genesis::funded(rules, [(key.id(), Amount::ONE_BTC)]);
         let folder = tempfile::tempdir().unwrap();
         let replica = Replica::open(folder.path(), &genesis, <_>::default()).unwrap();
-        let honest = key.sign(replica.network().id, Nonce(0), fee, Action::transfer(key.id(), fee));
-        let forged = |nonce| Request { nonce: Nonce(nonce), ..honest.clone() };
+        let network = replica.network().id;
+        let sign =
+            move |nonce| key.sign(network, Nonce(nonce), fee, Action::transfer(key.id(), fee));
+        let other = Request { action: Action::transfer(sign(0).account, fee * 2), ..sign(0) };
+        let forged = |nonce| Request { nonce: Nonce(nonce), ..other.clone() };
         let (mut pool, head) = (Pool::new(Seat(0), 16 << 20), replica.head());
         // A pool leaves signatures to its caller.
         for nonce in 1_000..6_000 {
@@ -280,15 +303,31 @@ mod tests {
         let ((_sender, status), monitor) =
             (watch::channel(Status::default()), node_runtime::Monitor::new("test"));
         let intake = Intake::new((Seat(0), replica, status), pool, move || now, monitor.metrics());
+        (intake, sign, folder)
+    }
+
+    /// What it says to an honest transfer that comes after a call with this many forged ones.
+    fn answer_after(forgeries: u64) -> Result<(), TurnedAway> {
+        let (intake, sign, _folder) = overloaded_intake();
+        let honest = sign(0);
+        let forged = |nonce| Request { nonce: Nonce(nonce), ..honest.clone() };
         let answers = intake.take((1..=forgeries).map(forged).collect());
         assert!(answers.iter().all(|it| *it == Err(TurnedAway::Rejected(Rejection::BadSignature))));
         intake.take(vec![honest]).remove(0)
     }
 
     #[test]
-    #[should_panic(expected = "a forgery has taken its place")] // Known issue K34.
     fn in_an_overload_a_forged_request_takes_no_honest_ones_place() {
         assert_eq!(answer_after(0), Ok(()), "a few get in at any load");
         assert_eq!(answer_after(1), Ok(()), "a forgery has taken its place");
+    }
+
+    #[test]
+    fn nor_does_a_signed_one_that_is_not_pooled_though_one_that_is_does() {
+        let (intake, sign, _folder) = overloaded_intake();
+        assert_eq!(intake.take(vec![sign(1_000)]), [Err(TurnedAway::Busy)], "its nonce is taken");
+        assert_eq!(intake.take(vec![sign(0), sign(1)]), [Ok(()), Ok(())]);
+        let third = intake.take(vec![sign(2)]).remove(0);
+        assert!(matches!(third, Err(TurnedAway::Rejected(Rejection::Overloaded { .. }))));
     }
 }

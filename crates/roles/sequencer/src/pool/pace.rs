@@ -35,7 +35,7 @@ const WAITING_MAX: usize = 4096;
 const TRICKLE_GAP: Duration = Duration::from_millis(125);
 /// A call counts as at most this many requests, a client's batch, so that one large call can't stop
 /// the trickle for long.
-const COUNTED_MAX: usize = 128;
+const COUNTED_MAX: u32 = 128;
 
 /// A confirmed block that took from the queue.
 pub(super) struct Draw {
@@ -51,13 +51,20 @@ pub(super) struct Draw {
 #[derive(Clone, Copy)]
 pub(crate) struct Ask {
     pub urgency: Urgency,
-    /// How many came in one call. They are taken or turned away together.
-    pub count: usize,
     pub now: SystemTime,
     /// More leaders than can be faulty have lately had too little time. A flood can bring that about
     /// before any block is confirmed.
     pub are_timeouts_stretched: bool,
     pub is_behind_keelchain: bool,
+}
+
+/// How a request was admitted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Admitted {
+    /// The queue has room for it.
+    InTime,
+    /// It is one of the few that get in at any load, and is to be charged once it is pooled.
+    ByTrickle,
 }
 
 /// The latest blocks that took from one queue.
@@ -91,29 +98,37 @@ impl QueuePace {
     }
 
     /// Whether a request may join `waiting` others. If not, it says how long those will take.
-    pub(super) fn admit(&mut self, ask: Ask, waiting: usize) -> Result<(), Duration> {
+    pub(super) fn admit(&mut self, ask: Ask, waiting: usize) -> Result<Admitted, Duration> {
         let is_slow = ask.are_timeouts_stretched || self.is_falling_behind();
         let backlog = if is_slow { BACKLOG_MIN } else { WAITING_MAX };
         if self.overloaded_blocks == 0 && waiting <= backlog {
-            return Ok(());
+            return Ok(Admitted::InTime);
         }
         let wait = self.time_for(waiting, ask.now).unwrap_or(Duration::MAX);
         // Slow blocks take all that waits, and so leave this queue empty half of the time.
         let slow_wait = wait.max(self.usual_gap() * BLOCKS_A_REQUEST);
-        let fits = match ask.urgency {
-            Urgency::Transfer => slow_wait <= self.wait() || self.takes_a_few(ask),
+        let in_time = |fits: bool| fits.then_some(Admitted::InTime);
+        let is_due = self.next_few.get(&ask.urgency).is_none_or(|next| *next <= ask.now);
+        let trickle = is_due.then_some(Admitted::ByTrickle);
+        let admitted = match ask.urgency {
+            Urgency::Transfer => in_time(slow_wait <= self.wait()).or(trickle),
             // A withdrawal's two hours run on Keelchain, and Quay catches up only with short blocks.
-            Urgency::Crossing if ask.is_behind_keelchain => self.takes_a_few(ask),
+            Urgency::Crossing if ask.is_behind_keelchain => trickle,
             // A crossing may always join a short queue, so they go on when it is faults that
             // make blocks slow.
-            Urgency::Crossing => waiting <= 32 || wait <= self.wait() * 2,
-            Urgency::Repeat => waiting <= 128 || wait <= self.wait() * 4,
+            Urgency::Crossing => in_time(waiting <= 32 || wait <= self.wait() * 2),
+            Urgency::Repeat => in_time(waiting <= 128 || wait <= self.wait() * 4),
         };
-        if fits {
-            return Ok(());
+        if admitted.is_none() {
+            self.overloaded_blocks = BLOCKS_KEPT;
         }
-        self.overloaded_blocks = BLOCKS_KEPT;
-        Err(slow_wait)
+        admitted.ok_or(slow_wait)
+    }
+
+    /// Counts one request against the few of its kind that get in at any load.
+    pub(super) fn charge(&mut self, urgency: Urgency, now: SystemTime) {
+        let next = self.next_few.entry(urgency).or_insert(now);
+        *next = (now.max(*next) + TRICKLE_GAP).min(now + TRICKLE_GAP * COUNTED_MAX);
     }
 
     pub(super) fn is_starved(&self) -> bool {
@@ -126,16 +141,6 @@ impl QueuePace {
         let mut gaps = Vec::from_iter(self.gaps.iter().copied());
         gaps.sort_unstable();
         gaps.get(GAPS_KEPT / 2).copied().unwrap_or_default()
-    }
-
-    /// Whether it is time for more of the few requests of this kind that get in at any load.
-    fn takes_a_few(&mut self, Ask { urgency, count, now, .. }: Ask) -> bool {
-        let next = self.next_few.entry(urgency).or_insert(now);
-        let is_due = *next <= now;
-        if is_due {
-            *next = now + TRICKLE_GAP * count.min(COUNTED_MAX) as u32;
-        }
-        is_due
     }
 
     fn is_falling_behind(&self) -> bool {

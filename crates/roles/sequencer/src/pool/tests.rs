@@ -11,8 +11,8 @@ use testkit::world::{By, World};
 
 use super::pace::WAIT;
 use super::{
-    Ask, BRIDGE_WORK_FIRST, BridgeAction, Budget, DUTIES_MAX, FRONT_REQUESTS, Pool, Source,
-    Unpooled, cost_bytes,
+    Admitted, Ask, BRIDGE_WORK_FIRST, BridgeAction, Budget, DUTIES_MAX, FRONT_REQUESTS, Pool,
+    Source, Unpooled, cost_bytes,
 };
 
 const FEE: Amount = Amount::from_sat(10);
@@ -231,13 +231,16 @@ impl Door {
     }
 
     fn ask(&mut self, urgency: Urgency, count: usize) -> Result<(), Duration> {
-        self.pool.admit_paying(Ask {
+        let admitted = self.pool.admit_paying(Ask {
             urgency,
-            count,
             now: self.now,
             are_timeouts_stretched: self.is_stretched,
             is_behind_keelchain: self.is_behind,
-        })
+        })?;
+        if admitted == Admitted::ByTrickle {
+            (0..count).for_each(|_| self.pool.charge_trickle(urgency, self.now));
+        }
+        Ok(())
     }
 
     fn offer(&mut self, urgency: Urgency, count: usize) {
