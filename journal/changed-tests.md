@@ -329,6 +329,10 @@ They are `scenarios/lights-out.toml`, `bin/ferry/tests/cluster_machines/load.tom
 `bribes-false-seals-and-a-halt`, `json-under-faults`, `keelchain-far-and-gone`, `last-watcher`, `lenders-in-the-dark`, `lone-operator`, `long-halt`, `peak-blackout`,
 `peak-halt-and-thieves`, `replaced-in-the-dark`, `slow-watcher`, `thin-operators` and `veto-one-halt`.
 
+**The audit and the independent check allow "no room" while Quay is two blocks behind Keelchain**, which is now a rule ([K13](bugs/K13-overload.md)).
+**`a_child_that_a_stranger_kept_gets_no_operator_barred`** lets Keelchain refuse the child if the operator has spent its input first ([O6](bugs/O6-kept-child.md)).
+**`such_bribes_dont_turn_admission_off`** has larger bribes, since its own no longer hold the lanes for its 6 blocks. A new test keeps the old ones ([N56](bugs/N56-bribes-against-every-lane.md)).
+
 Tests that a fix changed are described in that bug's file in [bugs/](bugs/), with a reviewer's verdict. **One check is looser, and not restored:** the simulation's limit on a late batch's fee
 allows more than its fixes need ([K77](bugs/K77-loosened-tests.md)).
 

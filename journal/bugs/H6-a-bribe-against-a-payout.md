@@ -30,7 +30,7 @@ The simulation let a Payout cost over 0.1 coin only if the going rate forced it.
 
 ## Review
 
-An independent review found three ways round it, each with a test. Blocks with no seal counted as missed, which cost 0.48 coin (N57, fixed). Empty batches had no second ladder (N59, fixed). Bribes against every lane make a long queue late (N56, open).
+An independent review found three ways round it, each with a test. Blocks with no seal counted as missed, which cost 0.48 coin (N57, fixed). Empty batches had no second ladder (N59, fixed). Bribes against every lane made a long queue late (N56, fixed).
 
 The first change to the simulation's check went by a batch's age, and so was weaker: it missed the planted bug `fee-ladder-without-a-ceiling`. The check now counts missed blocks, and catches that bug again in seed 8691's variations.
 The patch names a direct test, `a_batch_that_waited_for_its_operators_does_not_multiply_a_spike`, which also catches it.

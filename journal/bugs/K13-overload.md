@@ -1,16 +1,35 @@
 # K13: Past its capacity, Quay accepts withdrawals that are then late, and leaves requests unanswered for over 30 seconds
 
 Status: open
-Tests: none yet
+Tests: `a_quay_that_cant_keep_up_with_keelchain_refuses_withdrawals_until_it_has_caught_up`, `one_that_catches_up_after_a_stall_refuses_none`, `a_request_that_a_node_sits_on_is_answered_though_the_others_have_no_room_at_all` (expected to fail)
 
-## How it shows
+## How it showed
 
-`scenarios/overload/crashes-and-cheats.toml --load 3 --users-first` broke promise 3 on each of three seeds, on 12 cores of a busy machine.
+The first reviews ran `scenarios/overload/crashes-and-cheats.toml --load 3 --users-first`, which broke promise 3 on each of three seeds, on 12 cores of a busy machine.
+A smaller copy shows it in two minutes: 6 operators, one watcher, 10,000 wallets and a tenth of the reads, at `--load 1.5` on 4 cores of a busy machine.
+There Quay stood still for 15 s with four sequencers out, and then stayed up to 9 blocks behind Keelchain for 20 s. About 4,000 requests were pooled, and 35,000 were open at the client.
 
 ## Cause
 
-Quay goes on admitting while it is behind Keelchain.
+- **Late withdrawals.** Only a sequencer's door knew that Quay was behind, and only once its own queue was long. Repeats, requests that were pooled already and a cheat's door all got past it.
+- **No answer.** A request that a silent node may hold can still land, so its client can't call it refused. Its only verdict is to land, and a starved Quay has no room for all such requests.
 
-## What to try
+## Fix
 
-Refuse at once what can't be honoured while behind.
+The first half. Once Quay has known for 4 s that it is two or more blocks behind, there is no room for any withdrawal until it is nearer. That is a rule of the state, so it holds in blocks too, and for quotes.
+The 4 s let it catch up after a mere stall with nobody refused.
+
+## Cost
+
+While Quay lags, nobody can start on the timeout path either. A withdrawal that was pooled already pays Quay's fee for its refusal.
+
+## Changed tests
+
+The audit and the independent check took "no room" with a short queue for a broken promise. They now allow it if their own record shows that Quay was two blocks behind Keelchain then.
+
+## What is left
+
+- Requests still go unanswered. A sound "no" needs requests that expire, at a height that their sender signs. That changes every client, and was not tried. Giving up sooner would only hide the wait.
+- Withdrawals that are confirmed just before a long stall, or in the 4 s after it, can still be late.
+- New deposit addresses are never shed, so their wait is bounded only by their queue's memory (reasoned).
+- The full-size scenario has not been run with this rule.

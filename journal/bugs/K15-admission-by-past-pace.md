@@ -1,17 +1,28 @@
 # K15: Admission goes by the past pace of payouts, so withdrawals can be accepted and then be late
 
 Status: open
-Tests: `a_burst_just_after_an_outage_is_accepted_only_as_far_as_it_is_paid_in_time`
+Tests: `a_burst_just_after_an_outage_is_accepted_only_as_far_as_it_is_paid_in_time`, `so_is_one_after_a_second_outage_with_nothing_paid_between` (expected to fail)
 
-## How it shows
+## How it showed
 
-The one operator is back after 8 blocks away, and a user then asks for 60 batches on two lanes. Quay accepts more than are paid in 2 hours. After one block away it doesn't.
-A handover is reasoned to lift the limit too, but didn't in one try on 11 lanes: Quay accepted 33 batches, and all were paid in time.
+In a test by the first reviews, the one operator is back after 8 blocks away, and a user then asks for 60 batches on two lanes. Quay accepted more than were paid in 2 hours.
 
 ## Cause
 
-Quay can't know the future pace.
+While nobody pays, Quay sets no limit, since a withdrawal is the only way onto the timeout path. It learnt that an operator was back only from mined Payouts.
 
-## What to try
+## Fix
 
-Count steady small payments as paying, and skip a handover's Voids.
+In part. While nobody counts as paying, an operator's first offer brings back the least limit, a round and a half, for 12 blocks. That covers a return from an outage, a handover and bribes.
+Each operator is believed once, until operators count as paying again.
+
+## Cost
+
+Offers are free. So with no honest operator, each cheat can keep the queue short for 12 blocks: 39 of them for 468 blocks in all (derived). Withdrawals that fit are still confirmed, and reclaims make room.
+
+## What is left
+
+An operator that offered, got next to nothing mined, and is back over 12 blocks later isn't believed until its Payouts are mined. A burst in that block is accepted and late. So is one while operators pay under half a round in 6 blocks for over 2 hours.
+
+To Quay, that operator looks just like a cheat that offers and never pays. If Quay believed it every time, the cheat could keep the timeout path narrow for good. So one of the two must give, and coins come before time.
+This argument has yet to be attacked.

@@ -5,13 +5,17 @@ Tests: `an_operator_that_holds_more_than_a_withdrawal_pays_it` (expected to fail
 
 ## How it showed
 
-The simulation's books stopped excusing thin wallets (K75). In seed 174 the only honest operator held 2.12 coins for 12 calm blocks, and made no offer for a batch of 1.85.
+A developer found it while fixing K75. The simulation's books stopped excusing thin wallets (K75). In seed 174 the only honest operator held 2.12 coins for 12 calm blocks, and made no offer for a batch of 1.85.
 
 ## Cause
 
 Only 1.58 of those were float. The rest was its fee reserve, which pays for Releases and for bumping Challenges, and never funds a Payout. The books count the whole wallet, as a user would.
 
-Fronting the reserve would leave the operator unable to claim what it had fronted, or to bump a Challenge. Coins come before time, so that was not tried. K27 is the same choice for stake outputs.
+Fronting the reserve would leave the operator unable to claim what it had fronted, or to bump a Challenge. Coins come before time, so that was not tried.
+
+A smaller reserve would pass this test, and fail one with a smaller margin. The reserve can't go to nothing: the Payout needs a fee, and so does the Release that repays it.
+Nor can a fee-reserve coin fund a Payout as it is, since a stranger may hold a signed Bump that spends it, and get the operator barred (as in [O6](O6-kept-child.md)).
+So for any operator there is a withdrawal just under its balance that it can't safely pay. This argument has yet to be attacked.
 
 ## Changed tests
 

@@ -54,7 +54,16 @@ def had_no_room(run):
 
     The least limit is a round and a half. One round of that may be empty batches, which no client
     sees. A batch closes when it is full of withdrawals or half full of coins, or with a block.
+    Or Quay was behind: one of its last blocks was made with two of Keelchain's still to take.
     """
+    times = [it["header"]["time_ms"] for it in run.quay]
+
+    def was_behind(sent):
+        first = max(0, bisect.bisect_left(times, sent["due_ms"]) - SHEDDING_BLOCKS)
+        blocks = run.quay[first:bisect.bisect_right(times, sent["ended_ms"])]
+        return any(it["tip"] is not None and run.tip(it["header"]["time_ms"]) >= it["tip"] + 2
+                   for it in blocks)
+
     spans = [(run.tip(sent["ended_ms"]), it["amount"],
               max((height for height, _ in run.paid.get(it["script"], ())), default=NEVER))
              for sent, it in run.withdrawals]
@@ -71,7 +80,7 @@ def had_no_room(run):
         sent = entry["sent"]
         own = batches(1, sent["request"]["action"]["bridge"]["withdraw"]["amount"])
         ahead = waiting(run.tip(sent["due_ms"]), run.tip(sent["ended_ms"]))
-        holds = ahead + own >= (run.founding["lanes"] - 1) / 2
+        holds = ahead + own >= (run.founding["lanes"] - 1) / 2 or was_behind(sent)
         run.expect("no room", holds, f"{entry['id']} was turned away behind {ahead:.1f} batches")
 
 

@@ -69,7 +69,10 @@ fn line(entry: Entry) -> Result<Value> {
                 let requests: Vec<_> = block.body.requests.iter().map(|it| it.id()).collect();
                 let fees: Vec<_> = block.body.requests.iter().map(|it| it.fee).collect();
                 let (digest, header) = (block.digest(), &block.header);
-                json!({"digest": digest, "header": header, "requests": requests, "fees": fees})
+                let facts = block.body.facts.as_ref();
+                let facts = facts.and_then(|it| codec::decode::<bridge::Facts>(it).ok());
+                let tip = facts.map(|it| it.tip.height);
+                json!({"digest": digest, "header": header, "requests": requests, "fees": fees, "tip": tip})
             });
             json!(["quay", blocks.collect::<Vec<_>>()])
         }

@@ -12,11 +12,18 @@ const CHALLENGE_FEE_MULTIPLE: u64 = 100;
 const STAKE_SIZE_STEP: u64 = 8;
 /// Room in a stake output of Quay's for its claim and for a veto that lists 40 operators' keys.
 const QUAY_STAKE_OUTPUT_VBYTES: u64 = 600;
+/// The largest fee-reserve coin pays for this much at the normal rate.
+const FEE_COIN_VBYTES_MAX: u64 = 1_000_000;
 
 impl Params {
     /// The least fee that the Challenge of a claim on a lot of this value pays.
     pub fn stake(&self, lot_value: Amount) -> Amount {
         (lot_value / LOT_PER_STAKE).max(self.urgent_fee(CHALLENGE_VBYTES))
+    }
+
+    /// The most that a coin of an operator's fee reserve holds. A larger one may fund Payouts.
+    pub fn fee_coin_max(&self) -> Amount {
+        fee_at(self.normal_fee_rate, FEE_COIN_VBYTES_MAX)
     }
 
     /// The values that operators' stake outputs come in, smallest first.

@@ -1,5 +1,6 @@
 //! Withdrawals that were refused because the lanes were full. The books have no lanes, so they take
-//! Quay's word for it, but only while enough withdrawals wait for that to be possible.
+//! Quay's word for it, but only while enough withdrawals wait for that to be possible, or Quay is far
+//! behind Keelchain.
 
 use bitcoin::Amount;
 use quay_state::bridge::WithdrawalId;
@@ -17,7 +18,7 @@ impl Books<'_> {
         parts: &[(Amount, Amount)],
         found: &mut Violations,
     ) -> bool {
-        let is_crowded = self.could_be_full(parts);
+        let is_crowded = self.could_be_full(parts) || self.is_far_behind();
         let Some(&had_no_room) = self.notes.had_no_room.get(&id) else {
             let next = WithdrawalId(self.withdrawals.parts.len() as u64);
             let is_anothers = match self.notes.withdrawers.range(next..).next() {
@@ -31,6 +32,11 @@ impl Books<'_> {
             found.add(Promise::Paid, text);
         }
         had_no_room
+    }
+
+    /// Whether Keelchain had two blocks that Quay had yet to take when this block was confirmed.
+    fn is_far_behind(&self) -> bool {
+        self.chain.height_at(self.notes.confirmed_ms(self.height)) >= self.tip.height.0 + 2
     }
 
     /// There is always room for a round and a half, of which one round may be batches that are

@@ -291,6 +291,48 @@ fn a_withdrawal_made_while_quay_catches_up_gets_its_whole_timeout() {
     assert!(world.view.agrees(&world.state, &facts).is_err());
 }
 
+/// Quay starts 6 blocks behind, and takes `gap_ms` over each. Keelchain makes one every 2 seconds.
+/// Returns how far behind Quay was for each withdrawal that it confirmed, and for each that it refused.
+fn lags_of_withdrawals(world: &mut World, gap_ms: u64, count: u64) -> (Vec<u32>, Vec<u32>) {
+    let (mut confirmed, mut refused, mut mined_ms) = (Vec::new(), Vec::new(), 0);
+    let (script, start_ms) = (world.user_script(), world.time_ms);
+    (0..6).for_each(|_| _ = world.keelchain.mine(world.time_ms));
+    for nth in 1..=count {
+        while mined_ms + 2_000 <= nth * gap_ms {
+            world.keelchain.mine(world.time_ms);
+            mined_ms += 2_000;
+        }
+        world.follow();
+        world.time_ms = start_ms + nth * gap_ms;
+        let (script, amount, fee) = (script.clone(), coins(1) / 100, world.state.rules().fee);
+        let action = BridgeAction::Withdraw { script, amount, fee_max: amount }.into();
+        let nonce = quay_state::Nonce(world.state.tip().0 as u64 * 1_000 + nth);
+        let requests =
+            vec![By::User.key().sign(quay_state::NetworkId([0; 32]), nonce, fee, action)];
+        let facts = world.view.news(&world.state).unwrap().map(|it| codec::encode(&it).into());
+        let outcome = world.execute(Body { facts, requests }).outcomes.remove(0).1;
+        let is_refused = outcome == quay_state::Outcome::Refused(BridgeRefusal::NoRoom.into());
+        assert!(is_refused || outcome.is_accepted());
+        if is_refused { &mut refused } else { &mut confirmed }.push(world.state.blocks_behind());
+    }
+    (confirmed, refused)
+}
+
+#[test]
+fn a_quay_that_cant_keep_up_with_keelchain_refuses_withdrawals_until_it_has_caught_up() {
+    let mut world = World::new();
+    let (confirmed, refused) = lags_of_withdrawals(&mut world, 3_000, 12);
+    assert!(confirmed.len() <= 3, "confirmed at {confirmed:?} behind, and refused at {refused:?}");
+    world.learn();
+    world.withdraw(coins(1));
+}
+
+#[test]
+fn one_that_catches_up_after_a_stall_refuses_none() {
+    let (confirmed, refused) = lags_of_withdrawals(&mut World::new(), 300, 12);
+    assert!(confirmed[0] >= 4 && refused.is_empty(), "{confirmed:?}, {refused:?}");
+}
+
 /// A leader whose own view is still catching up, or a cheat, names no height that Keelchain has reached.
 fn learn_a_block_at_a_time(world: &mut World) {
     world.follow();
@@ -323,6 +365,24 @@ fn a_withdrawal_made_while_no_sequencer_sees_keelchain_gets_its_whole_timeout_an
     world.mine(until.since(world.state.tip()) as u16);
     assert!(world.ask(By::User, reclaim()).is_ok());
     assert!(world.state.undated.is_empty());
+}
+
+#[test]
+fn a_clock_that_is_a_day_ahead_puts_a_timeout_off_by_six_blocks_while_quay_follows_keelchain() {
+    let mut world = World::new();
+    let (mut true_ms, height) = (world.time_ms, world.state.tip());
+    world.time_ms += 86_400_000;
+    let withdrawal = world.withdraw(coins(1));
+    for _ in 0..6 + world.state.params().reclaim_blocks {
+        // Quay's time runs slow by a tenth until the true time has caught up.
+        (true_ms, world.time_ms) = (true_ms + 600_000, world.time_ms + 540_000);
+        world.keelchain.mine(true_ms);
+        world.follow();
+        world.learn();
+    }
+    assert_eq!(world.state.withdrawals.get(&withdrawal).unwrap().requested, height + 6u32);
+    let reclaim = BridgeAction::Reclaim { withdrawal, form: ReclaimForm::OnQuay };
+    assert!(world.ask(By::User, reclaim).is_ok());
 }
 
 #[test]

@@ -174,6 +174,24 @@ async fn a_request_that_a_node_sits_on_gets_past_the_overload_of_the_others() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "it has no verdict")] // Known issue K13.
+async fn a_request_that_a_node_sits_on_is_answered_though_the_others_have_no_room_at_all() {
+    let chain = Chain::started();
+    let (holder, _held) = mpsc::channel(64);
+    let sinks: [Arc<dyn Sink>; 4] = std::array::from_fn(|nth| match nth {
+        0 => Arc::new(Holder(holder.clone())) as Arc<dyn Sink>,
+        _ => Arc::new(Overloaded::default()),
+    });
+    let urls = sinks
+        .map(|sink| serve(quay_api::router(chain.replica.clone(), sink, &Monitor::new("test"))));
+    let timeout = Duration::from_secs(5);
+    let options = Options { first_choices: 1, timeout, ..Options::default() };
+    let client = Client::with_options(chain.replica.network().clone(), urls, options).unwrap();
+    let answer = client.submit(gift(&chain)).await;
+    assert!(!matches!(answer, Err(Error::Unavailable(_))), "it has no verdict");
+}
+
+#[tokio::test]
 async fn the_json_api_says_when_to_try_again() {
     let (chain, sink) = (Chain::started(), Arc::new(Overloaded::default()));
     let url = serve(quay_api::router(chain.replica.clone(), sink, &Monitor::new("test")));

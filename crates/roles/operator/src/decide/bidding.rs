@@ -32,9 +32,9 @@ const MISSES_TO_CEILING: u32 = Params::PAYOUT_BLOCKS as u32 - 2;
 const CLIMB_STEP: u64 = 4;
 /// A batch that has missed this many blocks is being kept out, so it skips to the rung from which it
 /// reaches the ceiling within its users' 2 hours.
-const MISSES_TO_HURRY: u32 = 2;
+pub(super) const MISSES_TO_HURRY: u32 = 2;
 /// A batch this old is late, however recently this operator started or a reorg reopened it.
-const LATE_BLOCKS: u32 = Params::PAYOUT_BLOCKS as u32 / 3;
+pub(super) const LATE_BLOCKS: u32 = Params::PAYOUT_BLOCKS as u32 / 3;
 
 /// What an operator knows of the race to pay one batch.
 #[derive(Debug, Clone, Copy)]
@@ -49,7 +49,8 @@ pub(super) struct Contest {
     /// The blocks that left the baton unspent, though a good enough spend of it was sent. Blocks in
     /// which the operator was away or had no seal don't count, since a higher fee wouldn't have helped.
     pub(super) missed_blocks: u32,
-    /// The age of the batch's oldest withdrawal that can still be paid within its 2 hours.
+    /// How much is gone of the 2 hours of the most pressed withdrawal that waits for this batch,
+    /// in it or in the queue, and can still be paid in time.
     pub(super) in_time_age_blocks: Option<u32>,
     /// The operator's own ceiling, as a rate for this batch's Payout.
     pub(super) most: FeeRate,

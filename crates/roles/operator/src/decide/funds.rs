@@ -9,7 +9,7 @@
 use std::collections::BTreeSet;
 
 use bitcoin::{Amount, OutPoint};
-use params::{DUST_VALUE, Params, fee_at};
+use params::{DUST_VALUE, Params};
 use quay_state::{
     State,
     bridge::{APPROVALS_MAX, BatchId, BridgeAction, Hold, LotStatus},
@@ -22,18 +22,17 @@ use super::{
 
 /// What one more of the wallet's coins adds to a transaction.
 pub(super) const COIN_VBYTES: u64 = 58;
-/// A new fee-reserve coin pays for this much at the normal rate: a full Release at 400 times it.
-const FEE_RESERVE_VBYTES: u64 = 500_000;
 /// A bump-reserve coin holds this many full stakes: enough to get the Challenge of a full lot in at
 /// over twice its own rate.
 const STAKES_PER_EMERGENCY_COIN: u64 = 4;
 
+/// A new fee-reserve coin, which pays for a full Release at 400 times the normal rate.
 pub(super) fn fee_reserve_value(params: &Params) -> Amount {
-    fee_at(params.normal_fee_rate, FEE_RESERVE_VBYTES)
+    params.fee_coin_max() / 2
 }
 
 pub(crate) fn is_fee_reserve(params: &Params, coin: &Coin) -> bool {
-    coin.value <= fee_reserve_value(params) * 2
+    coin.value <= params.fee_coin_max()
 }
 
 /// What is paid at most for a Release or a bump when little depends on it.

@@ -101,7 +101,7 @@ fn leaves_enough(turn: &DecisionTurn, open: OpenBatch, funding: &[Coin], amount:
     let others = turn.funds.idle().filter(|coin| !funding.contains(coin));
     let held: Amount = others.chain(funding.iter().copied()).map(|coin| coin.value).sum();
     let mut attempts = turn.observation.state.attempts_at(open.id);
-    held >= amount + stake_outputs::kept_back(turn)
+    held >= amount + stake_outputs::kept_back(turn, open.batch)
         || attempts.any(|(_, it)| it.payer.offer_by(turn.keys.id).is_some())
 }
 
@@ -163,7 +163,8 @@ fn affordable(turn: &DecisionTurn, open: OpenBatch) -> Amount {
     float.sort_by_key(|coin| Reverse(coin.value));
     let funding: Amount = float.iter().take(FUNDING_COINS_MAX).map(|coin| coin.value).sum();
     let idle: Amount = turn.funds.idle().map(|coin| coin.value).sum();
-    let spare = funding.min(idle.checked_sub(stake_outputs::kept_back(turn)).unwrap_or_default());
+    let spare = funding
+        .min(idle.checked_sub(stake_outputs::kept_back(turn, open.batch)).unwrap_or_default());
     spare.checked_sub(overhead(turn)).unwrap_or_default()
 }
 

@@ -5,11 +5,11 @@ use bitcoin::{Amount, TxOut};
 use params::KeelHeight;
 use quay_state::{
     State,
-    bridge::{BridgeAction, LOT_PER_LARGE, QUAY_STAKE_OUTPUTS_RESERVED},
+    bridge::{Batch, BridgeAction, LOT_PER_LARGE, QUAY_STAKE_OUTPUTS_RESERVED},
 };
 use tx_graph::{Claimant, StakeTree};
 
-use super::{funds::fee_reserve_value, turn::DecisionTurn};
+use super::{bidding::LATE_BLOCKS, funds::fee_reserve_value, turn::DecisionTurn};
 
 /// Unused stake outputs of one size tie up at most the wallet's balance divided by this, so that a
 /// burst of deposits can't leave the operator with nothing to front.
@@ -51,16 +51,21 @@ pub(super) fn restock(turn: &mut DecisionTurn) -> Result<Vec<TxOut>, tx_graph::E
     Ok(roots)
 }
 
-/// What Payouts must leave in the wallet: the price of a small tree of each size that may soon be
-/// short. With no stake outputs an operator can claim no new lot, and so might never get its coins
-/// back.
-pub(super) fn kept_back(turn: &DecisionTurn) -> Amount {
+/// What a Payout of `batch` must leave in the wallet: the price of a small tree of each size that
+/// may soon be short. With no stake outputs an operator can claim no new lot, and so might never get
+/// its coins back. A batch that no richer operator has paid yields only to a tree that is due now.
+pub(super) fn kept_back(turn: &DecisionTurn, batch: &Batch) -> Amount {
     let (state, me) = (turn.observation.state, turn.keys.claimant());
+    let is_late = turn.observation.tip().since(batch.made) >= LATE_BLOCKS;
     let sizes = state.params().stake_sizes().into_iter();
     let low = sizes
         .filter(|size| !state.has_stake_outputs(me, *size, 2 * state.stake_outputs_wanted(*size)));
-    let prices =
-        low.filter_map(|size| Some(StakeTree::priced(turn.context(), me, size).first()?.1));
+    let prices = low.filter_map(|size| {
+        let trees = StakeTree::priced(turn.context(), me, size);
+        let stock = || (state.stake_outputs_left(me, size), state.stake_outputs_wanted(size));
+        let is_kept = !is_late || choose(&trees, stock(), turn.wallet.balance()).is_some();
+        trees.first().filter(|_| is_kept).map(|(_, price)| *price)
+    });
     let price = prices.reduce(|one, other| one + other);
     price.map_or(Amount::ZERO, |price| {
         price + fee_reserve_value(state.params()) * FEE_RESERVE_KEPT_BACK

@@ -1,8 +1,9 @@
 //! Whether deposits and withdrawals are moving, so that a quote can warn of a bridge that has
 //! stopped.
 //!
-//! Nothing here moves money. Idle operators show no sign of life on Quay, so Quay learns that they
-//! are down only when a user has had to wait, and that they are back only when one has been served.
+//! Nothing here moves money, though a lasting lag has withdrawals refused. Idle operators show no sign
+//! of life on Quay, so Quay learns that they are down only when a user has had to wait, and that they
+//! are back only when one has been served.
 
 use super::rows::STALLED_BLOCKS;
 use crate::State;
@@ -15,6 +16,10 @@ const USUAL_GAPS_MAX: u64 = 8;
 const GAP_MS_MIN: u64 = 30_000;
 /// The usual gap is the mean of about this many.
 const GAPS_AVERAGED: u64 = 32;
+/// Quay is far behind once it knows of this many Keelchain blocks that it has yet to act on.
+const FAR_BEHIND_BLOCKS: u32 = 2;
+/// After a mere stall, Quay catches up in less than this. If it doesn't, it can't keep up.
+const CATCHING_UP_MS_MAX: u64 = 4_000;
 
 impl State {
     /// How long each kind of work has stood still.
@@ -43,6 +48,14 @@ impl State {
     /// How many Keelchain blocks Quay knows that it has yet to act on.
     pub fn blocks_behind(&self) -> u32 {
         self.keelchain_height().since(self.tip())
+    }
+
+    /// Whether Quay has stayed far behind Keelchain. It then frees lanes and cuts batches late,
+    /// while a withdrawal's 2 hours run on.
+    pub(crate) fn is_lagging(&self) -> bool {
+        let Delays { behind_since_ms, tip_ms, .. } = self.delays();
+        let lasted_ms = behind_since_ms.zip(tip_ms).map(|(since, now)| now.saturating_sub(since));
+        lasted_ms >= Some(CATCHING_UP_MS_MAX)
     }
 }
 
@@ -77,6 +90,8 @@ impl Step<'_> {
             delays.usual_gap_ms = delays.usual_gap_ms - share(delays.usual_gap_ms)
                 + share(now_ms.saturating_sub(last_ms));
         }
+        let is_far_behind = self.blocks_behind() >= FAR_BEHIND_BLOCKS;
+        delays.behind_since_ms = is_far_behind.then(|| delays.behind_since_ms.unwrap_or(now_ms));
         self.delays.insert((), delays);
     }
 }

@@ -83,6 +83,8 @@ pub struct Delays {
     pub(super) tip_ms: Option<u64>,
     pub(super) usual_gap_ms: u64,
     pub(super) gaps_seen: u64,
+    /// Since when Quay has been far behind Keelchain, if it is now.
+    pub(super) behind_since_ms: Option<u64>,
 }
 
 impl Delays {

@@ -57,6 +57,12 @@ impl Step<'_> {
             Some(held) => self.check_another(held, release).map(|()| held.clone())?,
             None => self.reserve(&lot, &claim, &release.receipts)?,
         };
+        // The operator may spend the change in a CPFP child while Quay can't be reached, so it must
+        // never fund a Payout.
+        let fee_change = draft.coin(Release::RECEIPT_VOUT + 1);
+        if let Some(coin) = fee_change.filter(|it| it.value > self.params().fee_coin_max()) {
+            self.set_aside(operator, &[coin.outpoint]);
+        }
         let (receipts, price) = (release.receipts.clone(), lot.output.value);
         let spend = ReceiptSpend::Release { receipts, lot: id, price, change };
         self.remember_spend(operator, change.outpoint.txid, spend);

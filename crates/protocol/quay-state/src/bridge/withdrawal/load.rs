@@ -1,6 +1,7 @@
 //! Keeps [`Backlog`], [`LanePace`] and [`Traffic`] up to date as withdrawals and blocks come.
 
 use bitcoin::{Amount, Script};
+use tx_graph::OperatorId;
 
 use super::{
     backlog::{LONE_BLOCKS_A_ROUND, PACE_BLOCKS, clearing_blocks},
@@ -18,6 +19,13 @@ impl State {
         self.backlog.get(&()).copied().unwrap_or_default()
     }
 
+    /// The blocks that a lone operator needs for the backlog, after its first round.
+    pub fn queue_blocks(&self) -> u32 {
+        let Backlog { batches, ceiling, .. } = self.waiting();
+        let rounds = batches.min(ceiling).saturating_sub(1) / self.operators_lanes().count().max(1);
+        rounds as u32 * u32::from(LONE_BLOCKS_A_ROUND)
+    }
+
     pub(super) fn add_to_backlog(&mut self, script: &Script, amount: Amount) {
         self.backlog.insert((), self.waiting().with(self.settings(), script, amount));
     }
@@ -28,9 +36,25 @@ impl State {
         let kept_up = self.operators_lanes().filter(|lane| self.keeps_up(lane)).count();
         self.pace.upsert((), |pace| {
             let was_silent = pace.is_silent(round);
-            pace.0.insert(0, kept_up);
-            pace.0.truncate(if was_silent && !pace.is_silent(round) { 1 } else { PACE_BLOCKS });
+            pace.kept_up.insert(0, kept_up);
+            let is_paying = !pace.is_silent(round);
+            pace.kept_up.truncate(if was_silent && is_paying { 1 } else { PACE_BLOCKS });
+            if is_paying {
+                pace.first_offers.clear();
+            }
         });
+    }
+
+    /// Notes that an operator has offered a Payout, which may bring the limit back.
+    pub(super) fn note_offer(&mut self, operator: OperatorId) {
+        if self.pace.get(&()).is_some_and(|pace| pace.first_offers.contains_key(&operator)) {
+            return;
+        }
+        let tip = self.tip();
+        self.pace.upsert((), |pace| _ = pace.first_offers.insert(operator, tip));
+        if self.waiting().limit().is_none() {
+            self.count_backlog();
+        }
     }
 
     /// Recomputes the backlog and its limit. This is seldom needed between Keelchain blocks, when
@@ -39,12 +63,15 @@ impl State {
         let round = self.operators_lanes().count();
         let blocks = clearing_blocks(self.params());
         let ceiling = round * usize::from(blocks / LONE_BLOCKS_A_ROUND);
-        let cleared =
-            self.pace.get(&()).unwrap_or(&LanePace::default()).cleared(round, blocks.into());
+        let unrecorded = LanePace::default();
+        let pace = self.pace.get(&()).unwrap_or(&unrecorded);
+        let (cleared, offered) =
+            (pace.cleared(round, blocks.into()), pace.offered(round, self.tip()));
         let cut = self.operators_lanes().flat_map(|lane| &lane.batches);
         let unmined = cut.filter(|id| self.batches.get(id).is_some_and(|it| it.mined.is_none()));
+        let (batches, is_lagging) = (unmined.count(), self.is_lagging());
         let mut backlog =
-            Backlog { batches: unmined.count(), cleared, ceiling, ..Backlog::default() };
+            Backlog { batches, cleared, ceiling, offered, is_lagging, ..Backlog::default() };
         for withdrawal in self.queued.iter().filter_map(|(id, _)| self.withdrawals.get(id)) {
             if backlog.batches > ceiling {
                 break;

@@ -136,6 +136,7 @@ impl Step<'_> {
             return Err(BridgeRefusal::TooMany);
         }
         self.approve_attempt(id, Payer::Operator(operator, offer.clone()))?;
+        self.note_offer(operator);
         for coin in &offer.funding {
             let funding_lock = FundingLock { batch: id, baton: offer.baton.outpoint };
             self.funding_locks.insert((operator, coin.outpoint), funding_lock);

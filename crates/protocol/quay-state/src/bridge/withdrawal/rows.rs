@@ -54,6 +54,16 @@ pub struct Asked {
     pub(super) time_s: u64,
     /// Keelchain's height as Quay knew it then, which may have been stale.
     pub(super) height: KeelHeight,
+    /// The first block that Quay saw afterwards, if its timestamp was earlier.
+    pub(super) first_sighting: Option<Sighting>,
+}
+
+/// A Keelchain block, and when Quay learnt of it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Sighting {
+    pub(super) height: KeelHeight,
+    pub(super) header_time_s: u32,
+    pub(super) at_ms: u64,
 }
 
 /// The state of a withdrawal.

@@ -3,12 +3,17 @@
 use bitcoin::{Amount, Script};
 use params::KeelHeight;
 
+use super::rows::Sighting;
 use crate::bridge::{
     Asked, BridgeEvent, BridgeRefusal, CrossingId, Row, Step, Task, Withdrawal, WithdrawalId,
     WithdrawalStatus,
 };
 use crate::budget::WRITE;
 use crate::{AccountId, Refusal, State};
+
+/// Quay's pace is compared with Keelchain's over at least this many blocks, since one timestamp says
+/// little.
+const PACED_BLOCKS_MIN: u32 = 6;
 
 /// The most blocks by which timestamps can postpone a timeout, so that a wrong clock can't shut the
 /// timeout path.
@@ -44,7 +49,8 @@ impl Step<'_> {
         self.add_to_backlog(script, amount);
         self.add_traffic(parts.len());
         let first = WithdrawalId(self.next_numbers().withdrawals);
-        let asked = Asked { time_s: self.slot.time_ms / 1000, height: self.keelchain_height() };
+        let (time_s, height) = (self.slot.time_ms / 1000, self.keelchain_height());
+        let asked = Asked { time_s, height, first_sighting: None };
         for (parts_after, (amount, fee)) in (0..parts.len() as u32).rev().zip(parts) {
             let id = WithdrawalId(self.next_number(|counters| &mut counters.withdrawals));
             let earlier = self.newest_withdrawals.insert(account, id);
@@ -75,6 +81,7 @@ impl Step<'_> {
     pub(crate) fn date_withdrawals(&mut self) {
         let (tip, tip_time_s) = (self.tip(), self.tip_time_s.get(&()).copied().unwrap_or_default());
         let before = KeelHeight(tip.0.saturating_sub(1));
+        let now = Sighting { height: tip, header_time_s: tip_time_s, at_ms: self.slot.time_ms };
         let date = |step: &mut Self, id| {
             let asked = *step.undated.get(&id)?;
             if step.withdrawals.get(&id).is_some_and(|it| it.requested < before) {
@@ -83,10 +90,25 @@ impl Step<'_> {
             let is_later = tip > asked.height && u64::from(tip_time_s) >= asked.time_s;
             if is_later || before.since(asked.height) >= REDATED_BLOCKS_MAX {
                 step.undated.remove(&id);
+            } else if let Some(first) = asked.first_sighting {
+                if step.has_kept_pace(first, now) {
+                    step.undated.remove(&id);
+                }
+            } else if tip > asked.height {
+                step.undated.update(&id, |it| it.first_sighting = Some(now));
             }
             Some(WRITE)
         };
         self.walk(Task::DateWithdrawals, |state| &state.undated, date);
+    }
+
+    /// Whether Quay has been seeing blocks as they are made. A backlog comes far faster than its
+    /// timestamps say. This compares only spans of time, so it holds however wrong Quay's clock is.
+    fn has_kept_pace(&self, first: Sighting, last: Sighting) -> bool {
+        let made_ms = u64::from(last.header_time_s.saturating_sub(first.header_time_s)) * 1000;
+        last.height.since(first.height) >= PACED_BLOCKS_MIN
+            && !self.is_behind_keelchain()
+            && last.at_ms.saturating_sub(first.at_ms) > made_ms / 2
     }
 
     pub(crate) fn forget_withdrawal(&mut self, id: WithdrawalId) {

@@ -1,0 +1,20 @@
+# N102: Once Quay's time is ahead of Keelchain's, no withdrawal can be reclaimed
+
+Status: fixed
+Tests: `a_clock_that_is_a_day_ahead_puts_a_timeout_off_by_six_blocks_while_quay_follows_keelchain`
+
+## How it showed
+
+An independent tester found it. The sequencers were started once with clocks a day fast, and then with right ones. A withdrawal's timeout then moved up with every Keelchain block, and would have for a day.
+
+## Cause
+
+A timeout starts at the first block whose timestamp is after the request, so that a Quay that is blind to Keelchain doesn't cut it short. Quay couldn't tell blindness from a fast clock of its own.
+
+## Fix
+
+The timeout also starts once Quay has seen 6 blocks come at about the pace that their timestamps show, and knows of none that it lacks. A backlog comes far faster. This compares spans of time, and no dates.
+
+## Cost
+
+With a fast clock the timeout is still 6 blocks longer. A Quay that goes blind a second time in the middle of catching up, with no leader naming a later height, can start a timeout early.
