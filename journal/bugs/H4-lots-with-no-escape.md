@@ -18,7 +18,7 @@ Planning went on without a stake output of Quay's, and a used Escape didn't make
 - Deposits then depend on one donor, who can be anyone. Operators keep Quay above its reserve even once it has had its share, and stock for the deposits that it holds back.
   While any is held back, each has a turn every 8 blocks and gives up to an eighth of its wallet. A donation that is too small for what waits doesn't put off another.
 - A lot whose Escape is used is due for migration.
-- The simulation and the search end each run by checking that every lot has an Escape's graph. `scripts/bugs/` has `plan-without-an-escape`.
+- The simulation and the search end each run by checking that every lot has an Escape's graph. `scripts/bugs/` has `plan-without-an-escape`, which the simulation's slice finds at seed 127.
 
 ## Cost
 

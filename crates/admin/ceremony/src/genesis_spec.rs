@@ -27,7 +27,7 @@ pub struct Terms {
     pub turn_ms: u64,
     /// The least fee for a request on Quay.
     pub quay_fee: Amount,
-    /// How many lots can have an Escape at first.
+    /// How many lots can be made, each with its Escape, before anyone must donate more.
     pub quay_seeds: u32,
 }
 

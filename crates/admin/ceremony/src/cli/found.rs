@@ -33,7 +33,7 @@ pub struct Arguments {
     /// How long one sequencer leads.
     #[arg(long, default_value_t = 30_000)]
     turn_ms: u64,
-    /// How many lots can have an Escape at first.
+    /// How many lots can be made, each with its Escape, before anyone must donate more.
     #[arg(long, default_value_t = 1_024)]
     quay_seeds: u32,
     /// Where to write the deed. If it is there already, nothing is paid twice.
