@@ -321,6 +321,8 @@ It asked for two tests, and both are in. The patch now names `a_reserved_lot_is_
 
 ## January 2027
 
+For [H3](bugs/H3-operator-away.md#changed-tests), the sequencers that tests play keep old blocks, tests that need a snapshot turn that off, and one pause lasts 12 s. For [K20](bugs/K20-lists-may-be-partial.md#changed-tests), a test's indexer proves two more rows.
+
 **Eighteen scenarios became stricter.** Each gained one limit, on `withdrawals_late_excused`, and a comment with its reason ([K73](bugs/K73-audit-excuses-late-withdrawals.md)).
 That number had no limit before, and now must be 0 in every other scenario. No line was removed or altered, so their workloads, faults, timing, seeds and other limits are as they were.
 Someone other than their author read the changes. The limits are calculated, and only the first two files have been played with them.

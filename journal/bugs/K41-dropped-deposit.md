@@ -15,7 +15,12 @@ The journal admitted two things. An interrupted command with `all` could not be 
 
 The first is fixed: a record notes that it was for `all`, and the same command takes its amount from there.
 
-The second remains, and no fix was tried. The coins stay in the user's wallet, and the deposit must be made again. A fix must keep the transaction until it is buried, and must not send it again to a user who has already made another in its place.
+The second remains. The coins stay in the user's wallet, and the deposit must be made again. A fix must keep the transaction until it is buried, and must not send it again to a user who has already made another in its place.
+
+## What failed
+
+The wallet kept the signed deposit for a day, and `status` sent it again unchanged. The simulated Keelchain refuses for good a transaction that a reorg dropped, and a real mempool would refuse the fee at which it evicted one.
+So a fix must sign a dearer version, as a waiting command does, which `status` has no consent for. The test asks for the same txid, which nothing can bring back, so it must then look for any version. That attempt was undone.
 
 ## Cost
 

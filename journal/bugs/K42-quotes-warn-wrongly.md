@@ -14,4 +14,5 @@ It goes by blocks since the last Payout.
 
 ## What to try
 
-Go by the oldest unpaid withdrawal, and by when operators were last heard.
+Go by the oldest unpaid withdrawal, and by when operators were last heard. Nothing has been tried. Idle operators send Quay nothing, so both tests need a new rule under which they do.
+Such a sign of life must not be all that lifts the warning: a cheat can give it, and so can an operator that has no coins.

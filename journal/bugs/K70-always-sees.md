@@ -9,7 +9,7 @@ Nodes keep a finished crossing for two hours, where they once kept it for two da
 
 ## Cause
 
-See K20.
+Only indexers have it after that. Since [K20](K20-lists-may-be-partial.md) was fixed, a client notices when they leave one out, but it needs one that has it.
 
 ## What to try
 

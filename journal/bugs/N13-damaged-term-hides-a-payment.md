@@ -1,22 +1,28 @@
 # N13: A flipped bit in the key of an indexer's row can hide a payment from its lists
 
-Status: open
-Tests: `a_list_that_a_damaged_term_has_cut_short_is_not_served`, `a_list_that_a_damaged_position_has_cut_short_is_not_served`
+Status: fixed
+Tests: `a_list_that_a_damaged_term_has_cut_short_is_not_served`, `a_list_that_a_damaged_position_has_cut_short_is_not_served`, `either_copy_of_the_terms_is_enough_and_mends_the_other`, `no_reader_passes_an_entry_whose_position_is_damaged_and_it_is_put_back`, `a_gap_whose_bounds_are_damaged_is_told_as_it_was`, `an_indexer_says_that_it_lacks_a_crossing_whose_key_is_damaged`
 
 ## How it showed
 
-While fixing [PF7](PF7-flipped-bit-in-the-index.md). A checksum shows that a row which was found is sound, but not that every row was found.
+A developer found it while fixing [PF7](PF7-flipped-bit-in-the-index.md). A checksum shows that a row which was found is sound, but not that every row was found.
+An independent review showed the same for an entry's own position, and noted that the keys of archived crossings and the bounds of gaps had no checksums.
 
 ## Cause
 
-An account's list is the rows of `terms` that have its key. A row whose key has changed is simply not among them. Webhooks read the entries in order, and don't depend on it.
+An account's list is the rows of `terms` that have its key. A row whose key has changed is simply not among them.
 
 ## Fix
 
-In part. The indexer's check of 1,024 entries a second puts such a row back, which takes about 17 minutes for each million entries. A reader whose cursor passed
-the payment meanwhile misses it. A whole cure needs checksums on the database's pages: PostgreSQL has them with `initdb --data-checksums`, and the SQLite that we bundle has none.
+Each key has a second witness.
 
-## Review
+- The inverted index is kept in two tables, and a list is drawn from both. So damage to one hides nothing, and the indexer's check writes the row again.
+- Every entry has a row in both under one common term. A list, a block's page or a webhook that finds an entry named in both but missing fails, as for a damaged body. The entry is fetched again, or the check finds it under its false key and puts it back.
+- A gap's bounds are stored again with a checksum.
+- An indexer counts an account's archived crossings against Quay's count ([K20](K20-lists-may-be-partial.md)), and says `has_archive: false` if they differ. It doesn't mend that row, and a lookup of one crossing whose own key is damaged finds nothing.
 
-An independent review showed the same for an entry's own position. Lists leave that entry out, and a webhook that has yet to reach it may too.
-By reading, the indexer's check raises `index_incomplete` when it comes to the row, but can't mend it. The keys of archived crossings and the bounds of gaps have no checksums either.
+Damage to the same row in both tables still hides it until the check comes by.
+
+## Cost
+
+The indexer writes over twice as many rows of the inverted index, and a list takes twice the lookups. Neither was measured. A page of an account's crossings counts all of them in the database's index.

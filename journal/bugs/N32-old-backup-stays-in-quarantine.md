@@ -17,6 +17,8 @@ An empty disk or an owner's consent drops an operator's landmarks, and each is d
 
 ## Fix
 
+It needs a snapshot, and sequencers now keep 16 GiB of old blocks ([H3](H3-operator-away.md)). So it is left for a backup that is older than those, or than the sequencers' own disks. For that case:
+
 None yet. Taking a vouch from an operator that lacks the landmark would let captors spread a forged state through one that has just started: see [K45](K45-empty-disk-trusts.md).
 
 ## Review

@@ -16,6 +16,9 @@ Two operators with `flush = "rarely"` came back behind the oldest block that any
 An honest snapshot and a forged one look alike, and with the veto on nobody can vouch. A restart used to take the snapshot on trust.
 Since [H10](H10-restart-launders.md)'s fix it trusts no later approval, and since N40's none from its absence.
 
+Sequencers now keep 16 GiB of old blocks ([H3](H3-operator-away.md)), so a crash alone brings this about only past that limit, or if they have lost their disks since, as in that seed.
+`a_long_outage_is_no_breach_and_hides_no_lie` shows the shorter outage with the veto on.
+
 ## Why those fixes stay
 
 Without them, captors who wait for a restart take whole lots from the vault, which is what the veto is for. That is worse than lost stakes and a wait that the owner can end.

@@ -1,16 +1,20 @@
 # PF12: Quotes hide an outage of Keelchain while Quay's block time is ahead
 
-Status: open
-Tests: `and_they_do_while_quays_time_is_an_hour_ahead`
+Status: fixed
+Tests: `and_they_do_while_quays_time_is_an_hour_ahead`, `and_while_it_stands_still_a_day_ahead`
 
-## How it shows
+## How it showed
 
-With block time an hour ahead, `following_keelchain` stayed true 26 blocks behind. In the test it does after nine missed blocks.
+The first reviews' check of the promises: with block time an hour ahead, `following_keelchain` stayed true 26 blocks behind.
 
 ## Cause
 
-It subtracts Quay's time from the wall clock.
+It subtracted Quay's time from the wall clock.
 
-## What to try
+## Fix
 
-Use the time since this node saw the tip rise.
+The wait is the longest of three: by the wall clock, by Quay's newest block, and by the monotonic time since this node saw the tip change. The last is needed because Quay's time stands still while it is ahead.
+
+## Cost
+
+None. A node that starts during such an outage, while Quay's time stands still, counts the wait from its own start.

@@ -24,6 +24,17 @@ import { checkNetworkFile, checkStorage } from "./versions.ts";
 /** A full page, and the crossing after it. Each may need an earlier header, which is dear to check. */
 const LEAVES_MAX = 101;
 
+/** The states in which a crossing has ended, and so is in Quay's count. */
+const ENDINGS = ["minted", "refunded", "paid", "reclaimed"];
+/** How many lists that were read in part are remembered. */
+const WALKS_MAX = 256;
+
+/** Of a list that is being read from its start: the ended crossings so far, and how many Quay counts. */
+interface Walk {
+  seen: number;
+  total: number;
+}
+
 export interface Options {
   /** Whether to call a replaced sequencer's successor at the URL that it announced. By default it does. */
   followsSeats?: boolean;
@@ -50,6 +61,8 @@ export class Reader {
   readonly network: api.Network;
   readonly params: api.Params;
   readonly #indexers: Indexers;
+  /** By the list, and the cursor at which it goes on. */
+  readonly #walks = new Map<string, Walk>();
 
   /** Connects on first use. `published` is the network file, and the root of all trust. */
   constructor(
@@ -121,7 +134,10 @@ export class Reader {
     return this.#find(`withdrawals/${id}`, rows.withdrawal(id), check);
   }
 
-  /** Each is proven, but a node could leave one out. The balance is proven either way. */
+  /**
+   * Each is proven, and the last page's `has_archive` says whether any that has ended was left out.
+   * A node could leave out one that is under way.
+   */
   deposits(account: string, paging: Paging = {}): Promise<api.Page<api.Deposit>> {
     return this.#list(account, "deposits", paging, (page: api.Page<api.Deposit>, proven) => {
       const items = page.items.map((told) => checkDeposit(told, proven, this.published));
@@ -130,7 +146,10 @@ export class Reader {
     });
   }
 
-  /** Each is proven, and so is that none is left out but those that have left the state. */
+  /**
+   * Each is proven, and so is that none in the state is left out. The last page's `has_archive` says
+   * whether an older one was.
+   */
   withdrawals(account: string, paging: Paging = {}): Promise<api.Page<api.Withdrawal>> {
     return this.#list(account, "withdrawals", paging, (page: api.Page<api.Withdrawal>, proven) => {
       checkNoneLeftOut(page, proven, { key: keyOf(account, this.network), cursor: paging.cursor });
@@ -180,13 +199,16 @@ export class Reader {
     return current ?? this.#indexers.ask(lookUp);
   }
 
-  async #list<T extends { account: string }>(
+  async #list<T extends { account: string; state: string }>(
     account: string,
-    kind: string,
+    kind: "deposits" | "withdrawals",
     { cursor, limit }: Paging,
     check: (page: api.Page<T>, proven: rows.Rows) => T[],
   ): Promise<api.Page<T>> {
-    const owner = accountOf(keyOf(account, this.network), this.network);
+    const key = keyOf(account, this.network);
+    const owner = accountOf(key, this.network);
+    const placeOf = (at: string) => `${owner}/${kind}/${at}`;
+    const before = cursor ? this.#walks.get(placeOf(cursor)) : undefined;
     const read = async (node: Node) => {
       const found = await this.#proven(node, `accounts/${owner}/${kind}`, { cursor, limit });
       if (!found) throw new NoAnswer("it serves no bridge");
@@ -200,15 +222,26 @@ export class Reader {
         items.length >= (limit ?? 1);
       demand(isFull || answer.next_cursor === null, "the page is cut short");
       const [height, keelchain_height] = [proven.header.height, tipOf(proven)];
-      const has_archive = answer.has_archive === true;
-      return { items, next_cursor: answer.next_cursor, has_archive, height, keelchain_height };
+      const walk = {
+        seen: (before?.seen ?? 0) + items.filter((it) => ENDINGS.includes(it.state)).length,
+        total: Math.max(before?.total ?? 0, proven.get(rows.finishedCounts(key))?.[kind] ?? 0),
+      };
+      const { next_cursor } = answer;
+      const has_archive = answer.has_archive === true && (isFull || walk.seen === walk.total);
+      return { page: { items, next_cursor, has_archive, height, keelchain_height }, walk };
     };
-    let partial = null as api.Page<T> | null;
+    let partial = null as Awaited<ReturnType<typeof read>> | null;
     const whole = await this.#indexers.ask(async (node) => {
-      const page = await read(node);
-      partial ??= page;
-      return page.has_archive ? page : null;
+      const found = await read(node);
+      if (!partial || partial.walk.seen < found.walk.seen) partial = found;
+      return found.page.has_archive ? found : null;
     });
-    return whole ?? partial ?? this.quay.nodes.ask("read", read);
+    const { page, walk } = whole ?? partial ?? (await this.quay.nodes.ask("read", read));
+    if (page.next_cursor !== null) {
+      this.#walks.delete(placeOf(page.next_cursor));
+      this.#walks.set(placeOf(page.next_cursor), walk);
+      if (this.#walks.size > WALKS_MAX) this.#walks.delete(this.#walks.keys().next().value!);
+    }
+    return page;
   }
 }

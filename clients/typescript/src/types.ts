@@ -175,7 +175,10 @@ export interface Page<T> {
   /** Newest first. */
   items: T[];
   next_cursor: string | null;
-  /** On the node's word. If false, crossings that ended over `finished_blocks` ago may be missing. */
+  /**
+   * If false, crossings that have ended may be missing. On the last page it is proven, for all the
+   * pages that this client has read from the first on. Before that it is the node's word.
+   */
   has_archive: boolean;
   height: number;
   keelchain_height: number;

@@ -32,7 +32,7 @@ use tx_graph::{Claimant, Draft};
 pub const PATIENCE: Duration = Duration::from_secs(60);
 pub const GUARD: NodeId = NodeId { role: OPERATOR, index: 0 };
 pub const LOT: LotId = LotId(0);
-/// So little that a node which misses a hundred blocks is sent to a snapshot.
+/// So little that a hundred blocks turn the log over.
 const SHORT_HISTORY_BYTES: u64 = 2_000;
 
 pub async fn until(what: &str, holds: impl AsyncFn() -> bool) {
@@ -101,7 +101,8 @@ impl Captors {
             history_bytes,
             checkpoint_bytes,
             background_checkpoints: false,
-            ..Options::default()
+            flush: replica::Flush::EveryBlock,
+            ..sequencer::Tuning::default().replica()
         };
         let replica = open_replica(&bridge, "captured", &options);
         let secrets = Vec::from_iter(
@@ -122,6 +123,11 @@ impl Captors {
         captors.certify(None, 0);
         captors.serve();
         captors
+    }
+
+    /// Sequencers keep blocks that have left their log, up to a limit. These are at that limit.
+    pub fn keep_no_old_blocks(&self) {
+        self.replica.keep_blocks_after(quay_state::QuayHeight(u64::MAX));
     }
 
     /// Starts the honest operator, and lets it settle in.

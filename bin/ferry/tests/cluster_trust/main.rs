@@ -18,6 +18,7 @@ use quay_state::bridge::KeelBlockId;
 
 async fn guarded(veto_operators: u16) -> Captors {
     let mut captors = Captors::start(veto_operators).await;
+    captors.keep_no_old_blocks();
     captors.start_guard().await;
     captors
 }

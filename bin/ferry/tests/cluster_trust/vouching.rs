@@ -45,6 +45,7 @@ fn forge_a_balance(captors: &mut Captors) {
 /// Captors that take operators' requests, so that no chore of theirs holds their coins.
 async fn captors() -> Captors {
     let captors = Captors::start(0).await;
+    captors.keep_no_old_blocks();
     captors.door.is_open.store(true, Relaxed);
     captors
 }
@@ -221,6 +222,7 @@ async fn operators_that_were_all_cut_off_front_in_quarantine_until_an_owner_acce
     captors.serve();
     (0..100).for_each(|_| captors.certify(None, 0));
     assert!(captors.replica.oldest() > heard.next());
+    tokio::time::sleep(Duration::from_secs(12)).await;
     captors.bridge.cluster.resume(&[GUARD, OTHER]).unwrap();
     withdraw(&mut captors).await;
     until("an offer", async || has_offered(&captors, GUARD) || has_offered(&captors, OTHER)).await;

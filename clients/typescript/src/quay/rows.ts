@@ -191,3 +191,7 @@ export const archive = row(80, [], (from) => ({
 }));
 
 export const newestWithdrawal = (account: Hex) => row(58, [id32(account)], (from) => from.number());
+
+/** How many of an account's crossings have ended. */
+export const finishedCounts = (account: Hex) =>
+  row(82, [id32(account)], (from) => ({ deposits: from.number(), withdrawals: from.number() }));

@@ -138,3 +138,25 @@ test("an indexer that has stopped following doesn't stop the updates", async (co
   for await (const _ of updates(bridge, { account, limit: 2 }, AbortSignal.timeout(60_000))) break;
   assert.equal((await bridge.deposits(account)).height, 1_000_000);
 });
+
+test("the last page says whether an ended crossing was left out of any page", async (context) => {
+  const isWhole = async (kind: "deposits" | "withdrawals", pages: unknown[]) => {
+    let page: unknown;
+    const url = await serve(context, async () => ({ status: 200, json: page }));
+    const bridge = through(url, [url]);
+    let last = { next_cursor: null as string | null, has_archive: false };
+    for (page of pages) last = await bridge[kind](account, { cursor: last.next_cursor });
+    return last.next_cursor === null && last.has_archive;
+  };
+  assert.ok((await isWhole("deposits", deposits)) && (await isWhole("withdrawals", withdrawals)));
+  for (const [kind, pages, nth] of [
+    ["deposits", deposits, 0],
+    ["deposits", deposits, 1],
+    ["deposits", deposits, 2],
+    ["withdrawals", withdrawals, 2],
+  ] as const) {
+    const cut = structuredClone(pages);
+    cut[nth].items.pop();
+    assert.equal(await isWhole(kind, cut), false);
+  }
+});

@@ -58,7 +58,7 @@ export function Crossings(props: { account: Account; crossings: Crossing[]; cloc
       )}
       {quay?.hasOlder && <Button onClick={account.showOlder}>Show older</Button>}
       {quay && !quay.hasArchive && (
-        <p class="hint">No indexer answers, so older activity may be missing.</p>
+        <p class="hint">No indexer has it all, so older activity may be missing.</p>
       )}
       <p class="more">
         <a href={hashOf({ name: { type: "account", id: account.wallet.account } })}>

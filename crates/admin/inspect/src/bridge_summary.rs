@@ -9,8 +9,8 @@ use tx_graph::{OperatorId, RosterId};
 /// Few enough for one answer, even if all are rosters.
 const ROWS_A_READ: usize = 128;
 
-/// Quay's newest header, and a state with only its rules, settings, rosters, members and view
-/// of Keelchain.
+/// Quay's newest header, and a state with only its rules, settings, rosters, members, delays and
+/// view of Keelchain.
 pub(crate) struct BridgeSummary {
     pub header: Header,
     pub state: State,
@@ -46,6 +46,7 @@ impl BridgeSummary {
             keys::settings(&()).bytes().clone(),
             keys::keelchain(&()).bytes().clone(),
             keys::upgrades(&()).bytes().clone(),
+            keys::delays(&()).bytes().clone(),
         ];
         let rosters = (0..=roster.0).map(|id| keys::rosters(&RosterId(id)).bytes().clone());
         bridge_summary.copy(quay, &Vec::from_iter(rosters.chain(singles))).await?;

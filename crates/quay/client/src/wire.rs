@@ -8,7 +8,7 @@ use std::fmt::Display;
 use bytes::Bytes;
 use quay_proof::{CertifiedHeader, ProvenOutcomes, ProvenRead, Run, SnapshotChunk};
 use quay_state::bridge::{Approval, Archived, CrossingId, Cursor, Finished, Stretch};
-use quay_state::{AccountId, Action, Blob, QuayHeight, Rejection, Request, RequestId, codec};
+use quay_state::{AccountId, Action, Blob, QuayHeight, Rejection, Request, RequestId, codec, keys};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -196,6 +196,17 @@ impl Search {
     /// The most crossings in one answer.
     pub const FOUND_MAX: usize = 100;
 
+    /// The rows that an answer must prove: the archive's peaks, and for a list, how long it is and
+    /// which Keelchain block Quay had seen by then.
+    pub fn keys(&self) -> Vec<quay_state::Blob> {
+        let mut rows = vec![keys::archive(&()).bytes().clone()];
+        if let Self::OfAccount { account, .. } = self {
+            rows.push(keys::finished_counts(account).bytes().clone());
+            rows.push(keys::keelchain(&()).bytes().clone());
+        }
+        rows
+    }
+
     /// Whether `found` is one that it asks for.
     pub fn admits(&self, found: &Finished) -> bool {
         let cursor = found.cursor();
@@ -213,9 +224,9 @@ impl Search {
 /// The answer to a [`Search`].
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct ProvenFinished {
-    /// The row that holds the archive's peaks.
+    /// The rows of [`Search::keys`].
     pub peaks: ProvenRead,
-    /// The same row under earlier headers, for leaves from before a gap in the indexer's archive.
+    /// The archive's peaks under earlier headers, for leaves from before a gap in the indexer's archive.
     #[serde(deserialize_with = "codec::at_most::<{ Search::FOUND_MAX }, _, _>")]
     pub earlier: Vec<ProvenRead>,
     /// Each with its path to one of those peaks.
@@ -228,6 +239,25 @@ pub struct ProvenFinished {
 impl Call for Search {
     const PATH: &'static str = "/v1/binary/search";
     type Frame = ProvenFinished;
+}
+
+/// Asks any node which of an account's deposits are in the state, newest first. Nothing proves the answer.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ListDeposits {
+    /// Whose they are.
+    pub account: AccountId,
+    /// The node must have this block.
+    pub min_height: QuayHeight,
+}
+
+impl ListDeposits {
+    /// The most deposits in an answer.
+    pub const FOUND_MAX: usize = 1_000;
+}
+
+impl Call for ListDeposits {
+    const PATH: &'static str = "/v1/binary/deposits";
+    type Frame = Vec<quay_state::bridge::Cursor>;
 }
 
 /// Asks an indexer for the first of the leaves that another lacks.

@@ -281,6 +281,9 @@ impl Follower {
         let head = self.replica.head();
         self.monitor.show("height", head.height().0);
         self.monitor.show("leader", head.header().proposer.0);
+        if let Some((_, alarm)) = head.state().alarms.iter().next() {
+            self.monitor.show("quay_alarm", alarm.to_string());
+        }
         self.height.set(head.height().0 as i64);
         self.lag.set(self.client.floor().0.saturating_sub(head.height().0) as i64);
         let is_fresh = freshness.admits(head.header());

@@ -20,3 +20,12 @@ pub(crate) fn unseal<T: DeserializeOwned>(key: impl Serialize, sealed: &[u8]) ->
 fn checksum(key: impl Serialize, body: &[u8]) -> [u8; 32] {
     Digest::of("indexer/row", &(key, Blob::from(body.to_vec()))).0
 }
+
+/// The value in a body, if that is as it was sealed under the key that `key_of` finds in it.
+pub(crate) fn unseal_alone<T: DeserializeOwned, K: Serialize>(
+    sealed: &[u8],
+    key_of: impl Fn(&T) -> K,
+) -> Option<T> {
+    let (body, _) = sealed.split_last_chunk::<CHECKSUM_BYTES>()?;
+    unseal(key_of(&codec::decode(body).ok()?), sealed)
+}

@@ -17,11 +17,12 @@ use tokio::time::timeout;
 use crate::counters::Counter;
 use crate::{Error, Index};
 
-const MIGRATIONS: [(&str, &str); 4] = [
+const MIGRATIONS: [(&str, &str); 5] = [
     ("archive", include_str!("../migrations/1_archive.sql")),
     ("history", include_str!("../migrations/2_history.sql")),
     ("copy", include_str!("../migrations/3_copy.sql")),
     ("counters", include_str!("../migrations/4_counters.sql")),
+    ("second copies", include_str!("../migrations/5_second_copies.sql")),
 ];
 const READERS: u32 = 4;
 /// How long a call waits for a connection.
@@ -108,6 +109,13 @@ impl Index {
         }
         let readers = pool(READERS).connect_lazy_with(options);
         Ok(Self { readers, writer, log_file, damaged: <_>::default() })
+    }
+
+    /// Whether the database at `url` can be opened. It changes no table.
+    pub async fn probe(url: &str) -> Result<(), Error> {
+        sqlx::any::install_default_drivers();
+        let connection = timeout(PATIENCE, AnyConnection::connect(url)).await;
+        Ok(connection.map_err(|_| Error::Silent)??.close().await?)
     }
 
     /// Moves what is in SQLite's log into the database's own file, without waiting for readers.

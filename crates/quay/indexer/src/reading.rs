@@ -51,6 +51,25 @@ impl Index {
         .await
     }
 
+    /// How many crossings it can find in the account's list that `cursor` is in.
+    pub async fn count(
+        &self,
+        range: &Archive,
+        account: AccountId,
+        cursor: Cursor,
+    ) -> Result<u64, Error> {
+        self.in_time(0, async {
+            let kind = place_of(cursor)[0];
+            let count = sqlx::query_scalar::<_, i64>(
+                "SELECT COUNT(*) FROM crossings \
+                 WHERE account = $1 AND place > $2 AND place < $3 AND leaf < $4",
+            );
+            let count = count.bind(&account.0[..]).bind(vec![kind]).bind(vec![kind + 1]);
+            Ok(count.bind(range.leaves as i64).fetch_one(&self.readers).await? as u64)
+        })
+        .await
+    }
+
     /// Up to `most` of the first leaves of another indexer's gap, if this one has them.
     pub async fn stretch(&self, gap: Range<u64>, most: usize) -> Result<Option<Stretch>, Error> {
         self.in_time(0, async {

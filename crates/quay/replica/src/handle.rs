@@ -16,6 +16,7 @@ use crate::{
     forks::{Executions, Forks},
     history::History,
     log::Log,
+    old_blocks::OldBlocks,
     pins::Pins,
     writer::Writer,
 };
@@ -30,6 +31,7 @@ pub(crate) struct Shared {
     pub(crate) succession: Mutex<Arc<Succession>>,
     pub(crate) options: Options,
     pub(crate) log: Log,
+    pub(crate) old_blocks: OldBlocks,
     pub(crate) checkpoint: Arc<Store>,
     pub(crate) writer: Mutex<Writer>,
     pub(crate) history: Mutex<History>,
@@ -37,6 +39,8 @@ pub(crate) struct Shared {
     pub(crate) executions: Mutex<Executions>,
     pub(crate) pins: Mutex<Pins>,
     pub(crate) head: watch::Sender<Head>,
+    /// When the head last brought another Keelchain tip, or the replica was opened.
+    pub(crate) tip_seen: Mutex<tokio::time::Instant>,
     pub(crate) applied: broadcast::Sender<Arc<Applied>>,
     pub(crate) durable_height: AtomicU64,
     pub(crate) stopped: OnceLock<ConfirmError>,
@@ -65,6 +69,11 @@ impl Replica {
         self.0.head.borrow().clone()
     }
 
+    /// How long it has had the same Keelchain tip, by a clock that nobody sets.
+    pub fn tip_age(&self) -> std::time::Duration {
+        self.0.tip_seen.lock().elapsed()
+    }
+
     /// Follows the head. Don't hold a borrow for long: it holds up confirmation.
     pub fn watch(&self) -> watch::Receiver<Head> {
         self.0.head.subscribe()
@@ -86,7 +95,12 @@ impl Replica {
         self.0.check_saved()
     }
 
-    /// The lowest height whose block can be served. It is above the head if none can.
+    /// Moves [`Options::old_blocks_after`] to `height`.
+    pub fn keep_blocks_after(&self, height: QuayHeight) {
+        self.0.old_blocks.kept_after.store(height.0, Ordering::Relaxed);
+    }
+
+    /// The height of the log's first block. It is above the head if the log has none.
     pub fn oldest(&self) -> QuayHeight {
         self.0.history.lock().oldest()
     }

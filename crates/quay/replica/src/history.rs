@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     hash::{BuildHasher, RandomState},
+    ops::Range,
 };
 
 use quay_state::{Digest, QuayHeight, RequestId};
@@ -110,10 +111,21 @@ impl History {
         }
     }
 
-    /// Forgets the oldest blocks until the rest fit, but none after `checkpoint`.
-    pub(crate) fn prune(&mut self, max_bytes: u64, checkpoint: QuayHeight) {
-        while self.total_bytes > max_bytes
-            && self.oldest <= checkpoint
+    /// The heights of the oldest blocks, which must go for the rest to fit. None is after `checkpoint`.
+    pub(crate) fn excess(&self, max_bytes: u64, checkpoint: QuayHeight) -> Range<u64> {
+        let (mut end, mut left_bytes) = (self.oldest.0, self.total_bytes);
+        for summary in &self.summaries {
+            if left_bytes <= max_bytes || end > checkpoint.0 {
+                break;
+            }
+            (end, left_bytes) = (end + 1, left_bytes - summary.size_bytes);
+        }
+        self.oldest.0..end
+    }
+
+    /// Forgets the blocks below `oldest`.
+    pub(crate) fn prune(&mut self, oldest: QuayHeight) {
+        while self.oldest < oldest
             && let Some(summary) = self.summaries.pop_front()
         {
             for fingerprint in &summary.fingerprints {

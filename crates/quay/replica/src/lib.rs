@@ -18,6 +18,7 @@ mod hash_pool;
 mod history;
 mod lazy_tree;
 mod log;
+mod old_blocks;
 mod open;
 mod options;
 mod pins;

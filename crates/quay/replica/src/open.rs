@@ -17,6 +17,7 @@ use crate::{
     history::History,
     lazy_tree::LazyTree,
     log::{Log, Record},
+    old_blocks::OldBlocks,
     tree::{Row, Tree},
     writer::Writer,
 };
@@ -30,7 +31,9 @@ impl Replica {
     pub fn open(folder: &Path, genesis: &Genesis, options: Options) -> Result<Self, StoreError> {
         let log = Log(Arc::new(Store::open_in(folder, "blocks", formats::REPLICA)?));
         let checkpoint = Arc::new(Store::open_in(folder, "checkpoint", formats::REPLICA)?);
-        let start = || Self::start(log.clone(), checkpoint.clone(), genesis, options.clone());
+        let start = || {
+            Self::start((log.clone(), checkpoint.clone()), Some(folder), genesis, options.clone())
+        };
         let started = start();
         if !matches!(started, Err(StoreError::Damaged(_)))
             || log.0.is_whole()? && checkpoint.is_whole()?
@@ -53,16 +56,16 @@ impl Replica {
         options: Options,
     ) -> Result<Self, StoreError> {
         Self::start(
-            Log(Arc::new(Store::on(log)?)),
-            Arc::new(Store::on(checkpoint)?),
+            (Log(Arc::new(Store::on(log)?)), Arc::new(Store::on(checkpoint)?)),
+            None,
             genesis,
             options,
         )
     }
 
     fn start(
-        log: Log,
-        checkpoint: Arc<Store>,
+        (log, checkpoint): (Log, Arc<Store>),
+        folder: Option<&Path>,
         genesis: &Genesis,
         options: Options,
     ) -> Result<Self, StoreError> {
@@ -111,6 +114,7 @@ impl Replica {
         Ok(Self(Arc::new(Shared {
             network,
             succession: Mutex::new(Arc::new(succession)),
+            old_blocks: OldBlocks::open(folder, head.height(), options.old_blocks_after),
             options,
             log,
             checkpoint,
@@ -121,6 +125,7 @@ impl Replica {
             pins: Mutex::default(),
             durable_height: head.height().0.into(),
             head: watch::Sender::new(head),
+            tip_seen: Mutex::new(tokio::time::Instant::now()),
             applied: broadcast::Sender::new(SUBSCRIPTION_BLOCKS),
             stopped: Default::default(),
         })))

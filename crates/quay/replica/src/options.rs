@@ -2,6 +2,7 @@
 
 use std::num::NonZeroU32;
 
+use quay_state::QuayHeight;
 use serde::{Deserialize, Serialize};
 
 /// When confirmed blocks reach the disk.
@@ -36,6 +37,12 @@ pub struct Options {
     /// How much of the block log to keep. A request's outcome can be looked up for as long as its
     /// block is kept. Blocks after the last checkpoint are kept whatever this says.
     pub history_bytes: u64,
+    /// Blocks above this height are saved as they leave the log, and are still served. The node's
+    /// role sets it, and by default none are.
+    #[serde(skip)]
+    pub old_blocks_after: QuayHeight,
+    /// The most that is kept of those. The oldest go first.
+    pub old_blocks_bytes: u64,
     /// The least that the log grows between checkpoints. It must also grow by the state's own
     /// size, so that checkpoints never write more than blocks do.
     pub checkpoint_bytes: u64,
@@ -55,6 +62,8 @@ impl Default for Options {
         Self {
             flush: Flush::EveryBlock,
             history_bytes: 256 << 20,
+            old_blocks_after: QuayHeight(u64::MAX),
+            old_blocks_bytes: 16 << 30,
             checkpoint_bytes: 32 << 20,
             background_checkpoints: true,
             rules_max: None,

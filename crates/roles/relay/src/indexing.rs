@@ -12,6 +12,17 @@ use crate::{challenges, config::Config, webhooks};
 const INDEX_FILE: &str = "index.sqlite";
 const REPLAY_FOLDER: &str = "replay";
 
+/// Fails if the index's database or a webhook's settings would keep a relay from starting.
+pub async fn check_index(config: &Config, network: &quay_state::Network) -> anyhow::Result<()> {
+    if let Some(url) = &config.index_url {
+        Index::probe(url).await.context("can't open `index_url`")?;
+    }
+    for hook in &config.webhooks {
+        hook.read(network).with_context(|| format!("can't use the webhook `{}`", hook.name))?;
+    }
+    Ok(())
+}
+
 /// Opens the index and starts its tasks, if there is to be one. The routes are the webhooks'.
 pub(crate) async fn start(
     config: &Config,

@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 pub use config::Config;
 use follower::{Forwarder, follow_into, open_replica};
+pub use indexing::check_index;
 use network_file::Public;
 use node_runtime::{Monitor, Shutdown};
 use quay_client::Client;
@@ -38,7 +39,7 @@ pub async fn run(config: Config, shutdown: Shutdown) -> anyhow::Result<()> {
     tokio::spawn(node_runtime::keep_mending(&monitor, move || Ok(mended.mend()?)));
     let sink = Arc::new(Forwarder::new(replica.clone(), upstream));
     let listener = node_runtime::listen(config.api_listen)?;
-    let certificate = node_runtime::Certificate::load(config.tls.as_ref())?;
+    let certificate = node_runtime::Certificate::load(config.tls.as_ref(), &monitor)?;
     tracing::info!(listen = %config.api_listen, height = %replica.head().height(), "relay started");
     let (mut documented, mut site) = Default::default();
     if let Some(url) = config.keelchain_url {

@@ -102,6 +102,24 @@ pub(crate) fn start(
     }))
 }
 
+impl Config {
+    /// Its URL, its secret and its accounts, each checked.
+    pub(crate) fn read(
+        &self,
+        network: &Network,
+    ) -> anyhow::Result<(reqwest::Url, Webhook, Option<HashSet<AccountId>>)> {
+        let secret = std::fs::read_to_string(&self.secret_file).context("its `secret_file`")?;
+        let secret = secret.trim().trim_start_matches("whsec_");
+        ensure!(
+            secret.len() >= SECRET_LENGTH_MIN,
+            "its secret must be at least 24 bytes, in base64"
+        );
+        let accounts =
+            self.accounts.as_ref().map(|all| all.iter().map(|it| it.on(network)).collect());
+        Ok((self.url.parse().context("its `url`")?, Webhook::new(secret)?, accounts.transpose()?))
+    }
+}
+
 impl Hook {
     fn new(
         config: &Config,
@@ -109,20 +127,13 @@ impl Hook {
         index: Index,
         monitor: Monitor,
     ) -> anyhow::Result<Self> {
-        let secret = std::fs::read_to_string(&config.secret_file).context("its `secret_file`")?;
-        let secret = secret.trim().trim_start_matches("whsec_");
-        ensure!(
-            secret.len() >= SECRET_LENGTH_MIN,
-            "its secret must be at least 24 bytes, in base64"
-        );
-        let accounts =
-            config.accounts.as_ref().map(|all| all.iter().map(|it| it.on(network)).collect());
+        let (url, signer, accounts) = config.read(network)?;
         Ok(Self {
             name: config.name.clone(),
             reader: format!("webhook {}", config.name),
-            url: config.url.parse().context("its `url`")?,
-            signer: Webhook::new(secret)?,
-            accounts: accounts.transpose()?,
+            url,
+            signer,
+            accounts,
             http: tls::client().timeout(ANSWER_TIMEOUT).build()?,
             index,
             monitor,

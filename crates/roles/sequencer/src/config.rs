@@ -80,6 +80,8 @@ pub struct Tuning {
     /// How many blocks are kept for peers that fall behind. A node that is more than a quarter of
     /// this behind fetches a snapshot.
     pub history_blocks: u64,
+    /// How much is kept of older blocks, for operators that come back and must check them.
+    pub old_blocks_bytes: u64,
     /// The newest version of Quay's rules to execute and to signal, if not this release's newest.
     ///
     /// It lets an owner install a release without voting for its rules, a gain that has no figure.
@@ -96,6 +98,7 @@ impl Default for Tuning {
             leader_timeout_ms: None,
             pool_bytes_a_sequencer: 16 << 20,
             history_blocks: 2048,
+            old_blocks_bytes: Options::default().old_blocks_bytes,
             rules_max: None,
         }
     }
@@ -105,7 +108,16 @@ impl Tuning {
     /// The options for its replica, which flushes lazily because the engine has flushed each block
     /// already.
     pub fn replica(&self) -> Options {
-        Options { flush: Flush::Lazily, rules_max: self.rules_max, ..Options::default() }
+        let &Self { old_blocks_bytes, rules_max, .. } = self;
+        // Without block 1, a node that has an empty disk gets a snapshot and not months of blocks.
+        let old_blocks_after = quay_state::QuayHeight(1);
+        Options {
+            flush: Flush::Lazily,
+            old_blocks_after,
+            old_blocks_bytes,
+            rules_max,
+            ..Options::default()
+        }
     }
 }
 

@@ -1,6 +1,7 @@
 //! Looking up finished deposits and withdrawals, which have left Quay's state, in the indexers'
 //! archive. The wallet does without them when no indexer answers.
 
+use params::KeelHeight;
 use quay_client::Found;
 use quay_client::wire::Search;
 use quay_state::AccountId;
@@ -8,32 +9,29 @@ use quay_state::bridge::{CrossingId, Cursor, Finished};
 
 use crate::Bridge;
 
+/// A list of up to this many is read to its end, however few are wanted, since only that proves it whole.
+pub(crate) const CHECKED_MAX: u64 = 1_000;
+
 impl Bridge {
     /// A finished crossing, if an indexer proves it.
     pub async fn finished(&self, id: CrossingId) -> Option<Finished> {
-        self.indexers.search(&self.quay, Search::One(id)).await?.crossings.pop()
+        let found = self.indexers.client(&self.quay)?.finished(&Search::One(id)).await;
+        self.indexers.note(found.ok())?.crossings.pop()
     }
 
-    /// Up to `most` of an account's finished crossings of one kind, newest first, starting at `from`.
-    /// `None` if no indexer answers.
+    /// At least `wanted` of an account's finished crossings of the kind of `from`, if it has so many,
+    /// newest first. They are whole if they and Quay's state lack none. `None` if no indexer answers.
     pub async fn finished_of(
         &self,
         account: AccountId,
-        mut from: Cursor,
-        most: usize,
+        from: Cursor,
+        wanted: usize,
     ) -> Option<Found> {
-        let (mut found, mut is_whole) = (Vec::new(), true);
-        while found.len() < most {
-            let answer =
-                self.indexers.search(&self.quay, Search::OfAccount { account, from }).await?;
-            is_whole &= answer.is_whole;
-            let mut page = answer.crossings;
-            let next = (page.len() == Search::FOUND_MAX).then(|| page.pop()).flatten();
-            found.extend(page);
-            let Some(next) = next else { break };
-            from = next.cursor();
-        }
-        found.truncate(most);
-        Some(Found { crossings: found, is_whole })
+        // A crossing that ended after Quay had seen this block is still in the state.
+        let tip = self.seen_by_quay().await.ok()?.tip.height;
+        let since = KeelHeight((tip.0 + 1).saturating_sub(self.settings().finished_blocks));
+        let indexers = self.indexers.client(&self.quay)?;
+        let found = indexers.finished_of((account, from), (wanted, CHECKED_MAX), since).await;
+        self.indexers.note(found.ok())
     }
 }

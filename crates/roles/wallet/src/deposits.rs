@@ -202,6 +202,27 @@ impl Bridge {
         Ok(all)
     }
 
+    /// The account's deposits in Quay's state that are not among `known`, and whether a node has
+    /// named all that it has. An address's row lists only its latest, and Keelchain only those unswept.
+    pub async fn other_deposits(
+        &self,
+        account: quay_state::AccountId,
+        known: &BTreeSet<OutPoint>,
+    ) -> Result<(Vec<(OutPoint, DepositProgress)>, bool), Error> {
+        let (named, mut found) = (self.quay.deposits_of(account).await?, Vec::new());
+        let mut seen = known.clone();
+        for cursor in &named {
+            if let CrossingId::Deposit(outpoint) = cursor.id()
+                && seen.insert(outpoint)
+                && let Some(row) = self.quay.read(&keys::deposits(&outpoint)).await?.value
+                && row.account() == account
+            {
+                found.push((outpoint, self.progress_by_row(outpoint, Some(row)).await?));
+            }
+        }
+        Ok((found, named.len() < quay_client::wire::ListDeposits::FOUND_MAX))
+    }
+
     /// Its unspent deposits, newest first, those in the mempool included.
     pub async fn unspent_deposits(&self, address: &DepositAddress) -> Result<Vec<OutPoint>, Error> {
         self.unspent_at(std::slice::from_ref(&address.script)).await

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use quay_client::{Client, Found, Options, wire::Search};
+use quay_client::{Client, Found, Options};
 use quay_state::QuayHeight;
 use tokio::time::Instant;
 
@@ -25,13 +25,17 @@ impl Indexers {
         Self { client, failed_at: Mutex::default() }
     }
 
-    /// Asks the indexers. The answer is checked against the handovers that `quay` knows, or a
-    /// retired committee's keys could forge it.
-    pub(crate) async fn search(&self, quay: &Client, search: Search) -> Option<Found> {
+    /// Their client, unless they are being left alone. It checks answers against the handovers that
+    /// `quay` knows, or a retired committee's keys could forge them.
+    pub(crate) fn client(&self, quay: &Client) -> Option<&Client> {
         let is_resting = self.failed_at.lock().is_some_and(|at| at.elapsed() < REST);
         let client = self.client.as_ref().filter(|_| !is_resting)?;
         client.resume(quay.succession().since(0), QuayHeight::GENESIS).ok()?;
-        let found = client.finished(&search).await.ok();
+        Some(client)
+    }
+
+    /// Notes whether they have answered.
+    pub(crate) fn note(&self, found: Option<Found>) -> Option<Found> {
         *self.failed_at.lock() = found.is_none().then(Instant::now);
         found
     }

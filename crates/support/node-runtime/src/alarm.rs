@@ -9,6 +9,8 @@ use strum::{IntoStaticStr, VariantArray};
 pub enum Alarm {
     /// A lender has lost an advance, and makes no more.
     AdvanceLost,
+    /// The certificate that it serves has expired, or is about to.
+    CertificateExpiring,
     /// A claim's Challenge could have been mined two blocks ago, and wasn't.
     ClaimUnchallenged,
     /// A sequencer's wall clock is at odds with Quay's time.

@@ -5,6 +5,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock};
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
@@ -17,6 +18,10 @@ use serde::{Deserialize, Serialize};
 
 /// HTTP/2 and then HTTP/1.1, as a handshake names them.
 const PROTOCOLS: [&[u8]; 2] = [b"h2", b"http/1.1"];
+
+/// A certificate is due for renewal in the last tenth of its life, but no sooner than this before its
+/// end. Tools renew with a third left, so only one that has failed lets it get there.
+const NOTICE_SECONDS_MAX: i64 = 3 * 24 * 3_600;
 
 /// The system's roots, or those in `SSL_CERT_FILE`. They are read once, as a node makes a client for
 /// each of its peers. A machine that has none can still call `http://` addresses.
@@ -54,6 +59,31 @@ pub struct Error {
     reason: String,
 }
 
+/// When a certificate is valid, in seconds of Unix time.
+#[derive(Debug, Clone, Copy)]
+pub struct Validity {
+    from: i64,
+    until: i64,
+}
+
+impl Validity {
+    /// Fails if callers refuse the certificate at `now`, or soon will.
+    pub fn check(self, now: SystemTime) -> Result<(), String> {
+        let now = now.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs() as i64;
+        let (left, notice) =
+            (self.until - now, NOTICE_SECONDS_MAX.min((self.until - self.from) / 10));
+        if left < 0 {
+            Err("its certificate has expired".to_owned())
+        } else if now < self.from {
+            Err("its certificate is not valid yet".to_owned())
+        } else if left < notice {
+            Err(format!("its certificate expires in {} minutes", left / 60))
+        } else {
+            Ok(())
+        }
+    }
+}
+
 impl Default for Config {
     /// The names that certbot gives them.
     fn default() -> Self {
@@ -68,16 +98,23 @@ impl Config {
     }
 
     /// Reads the files, and checks that the key is the certificate's.
-    pub fn load(&self) -> Result<ServerConfig, Error> {
+    pub fn load(&self) -> Result<(ServerConfig, Validity), Error> {
         let Self { certificate_file, key_file } = self;
         let chain = CertificateDer::pem_file_iter(certificate_file).and_then(Iterator::collect);
-        let chain = chain.map_err(unusable(certificate_file))?;
+        let chain: Vec<_> = chain.map_err(unusable(certificate_file))?;
+        let own =
+            chain.first().ok_or("it has no certificate").map_err(unusable(certificate_file))?;
+        let (_, own) =
+            x509_parser::parse_x509_certificate(own).map_err(unusable(certificate_file))?;
+        let (from, until) = (own.validity().not_before, own.validity().not_after);
+        let validity = Validity { from: from.timestamp(), until: until.timestamp() };
+        drop(own);
         let key = PrivateKeyDer::from_pem_file(key_file).map_err(unusable(key_file))?;
         let builder = with_versions(ServerConfig::builder_with_provider(provider()));
         let config = builder.with_no_client_auth().with_single_cert(chain, key);
         let mut config = config.map_err(unusable(certificate_file))?;
         config.alpn_protocols = PROTOCOLS.map(Vec::from).into();
-        Ok(config)
+        Ok((config, validity))
     }
 }
 

@@ -211,3 +211,13 @@ async fn the_vault_is_counted_only_once_the_keelchain_node_has_quays_tip() {
     controls.mine(1).await.unwrap();
     assert_eq!(once(|it| it["vault"] != json!([])).await["vault"][0]["height"], tip);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_whose_keelchain_node_is_down_raises_an_alarm() {
+    let (genesis, folder) = (testkit::world::World::new().genesis, tempfile::tempdir().unwrap());
+    let replica = replica::Replica::open(folder.path(), &genesis, <_>::default()).unwrap();
+    let monitor = node_runtime::Monitor::new("relay");
+    tokio::spawn(web::overview::start(replica, "http://127.0.0.1:1", monitor.clone()).1);
+    tokio::time::sleep(10 * node_runtime::OUTAGE_MAX).await;
+    assert!(monitor.is_raised(node_runtime::Alarm::KeelchainLost));
+}

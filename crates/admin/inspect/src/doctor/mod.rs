@@ -59,6 +59,16 @@ async fn examine(subject: &Subject, findings: &mut Findings) -> anyhow::Result<(
     findings.add("ports", machine::ports(subject, running));
     findings.add("disk", machine::disk(subject));
     findings.add("open_files", machine::open_files(subject));
+    if let Some(files) = &subject.tls {
+        findings.add("certificate", judge_certificate(files));
+    }
+    if let Some(config) = &subject.indexer {
+        let finding = match relay::check_index(config, &subject.network).await {
+            Ok(()) => Finding::fine("its database and its webhooks' secrets can be opened"),
+            Err(error) => Finding::failure(format!("{error:#}"), "See docs/guides/history.md."),
+        };
+        findings.add("index", finding);
+    }
 
     let bridge_summary = examine_peers(subject, running, &caller, findings).await?;
     if let Some(public) = &subject.public {
@@ -114,6 +124,16 @@ async fn examine_peers(
     Ok(taken.ok())
 }
 
+fn judge_certificate(files: &tls::Config) -> Finding {
+    match files.load().map(|(_, validity)| validity.check(std::time::SystemTime::now())) {
+        Ok(Ok(())) => Finding::fine("its certificate is valid, and has its key"),
+        Ok(Err(why)) => {
+            Finding::failure(why, "Renew it. A running node takes that up in a minute.")
+        }
+        Err(error) => Finding::failure(error, "Check the paths under [tls]."),
+    }
+}
+
 fn judge_health(health: &Health) -> Finding {
     let problems = health.problems();
     let remedy = if !health.alarms.is_empty() {
@@ -153,7 +173,6 @@ mod tests {
                          upstream = ['http://127.0.0.1:1']\n";
 
     #[tokio::test]
-    #[should_panic(expected = "nothing is said of its certificate")] // Known issue S7.
     async fn it_reports_a_relays_missing_certificate() {
         let folder = tempfile::tempdir().unwrap();
         load(RELAY, folder.path()).unwrap();
@@ -169,6 +188,21 @@ mod tests {
         };
         let is_told = told.contains("fullchain.pem") || told.contains("certificate");
         assert!(is_told, "nothing is said of its certificate");
+    }
+
+    #[tokio::test]
+    async fn it_reports_a_relays_missing_database_and_webhook_secret() {
+        let hook =
+            "index = true\n[[webhooks]]\nname = 'shop'\nurl = 'http://shop'\nsecret_file = 'gone'";
+        for (lines, words) in [
+            ("index_url = 'postgres://127.0.0.1:1/index'", "can't open `index_url`"),
+            (hook, "`secret_file`"),
+        ] {
+            let (folder, mut findings) = (tempfile::tempdir().unwrap(), Findings::default());
+            let subject = load(&format!("{RELAY}{lines}"), folder.path()).unwrap();
+            examine(&subject, &mut findings).await.unwrap();
+            assert!(findings.to_string().contains(words), "{findings}");
+        }
     }
 
     /// Compose gives `upstream` in the environment. Whatever else is lacking here, the role is plain.

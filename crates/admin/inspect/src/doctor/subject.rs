@@ -62,6 +62,9 @@ pub(super) struct Subject {
     pub data_dir: PathBuf,
     /// Where it serves `/health`.
     pub listen: SocketAddr,
+    pub tls: Option<tls::Config>,
+    /// A relay's configuration, if it has more to open than its `data_dir`.
+    pub indexer: Option<relay::Config>,
     pub peer_listen: Option<SocketAddr>,
     pub quay_urls: Vec<String>,
     pub keelchain_url: Option<String>,
@@ -79,6 +82,7 @@ impl Subject {
                 let it = operator::Config::load(&file)?;
                 Ok(Self {
                     key_file: Some(it.key_file),
+                    tls: it.tls,
                     quay_urls: it.sequencers,
                     known_rules: it.replica.known_rules(),
                     keelchain_url: Some(it.keelchain),
@@ -98,6 +102,9 @@ impl Subject {
             role @ Role::Relay => {
                 let it = relay::Config::load(&file)?;
                 Ok(Self {
+                    indexer: (it.index_url.is_some() || !it.webhooks.is_empty())
+                        .then(|| it.clone()),
+                    tls: it.tls,
                     quay_urls: it.upstream,
                     known_rules: it.replica.known_rules(),
                     keelchain_url: it.keelchain_url,
@@ -125,6 +132,7 @@ impl Subject {
         let bridge = it.bridge.context("with no [bridge], it would run Quay alone")?;
         Ok(Self {
             key_file: Some(it.key_file),
+            tls: it.tls,
             peer_listen: Some(it.peer_listen),
             known_rules: it.tuning.replica().known_rules(),
             quay_urls: [bridge.sequencer_urls, bridge.operator_urls].concat(),
@@ -168,6 +176,8 @@ impl Subject {
             key_file: None,
             data_dir,
             listen,
+            tls: None,
+            indexer: None,
             peer_listen: None,
             quay_urls: Vec::new(),
             keelchain_url: None,

@@ -8,6 +8,8 @@ use crate::bridge_summary::Agreement;
 
 /// An idle Quay makes a block every second or so, and a lost turn costs a few more.
 const BLOCK_AGE_MS_MAX: u128 = 30_000;
+/// The two hours in which a withdrawal is to be paid.
+const UNPAID_BLOCKS_MAX: u32 = 12;
 
 pub(super) fn of(report: &Report, settings: &Settings) -> Vec<String> {
     let mut concerns = Vec::new();
@@ -16,6 +18,11 @@ pub(super) fn of(report: &Report, settings: &Settings) -> Vec<String> {
     }
     if let Some(quay) = report.quay.as_ref().filter(|it| it.block_age_ms > BLOCK_AGE_MS_MAX) {
         concerns.push(format!("Quay has made no block for {} s", quay.block_age_ms / 1_000));
+    }
+    if let Some(quay) = report.quay.as_ref().filter(|it| it.unpaid_blocks >= UNPAID_BLOCKS_MAX) {
+        let blocks = quay.unpaid_blocks;
+        concerns
+            .push(format!("withdrawals have waited {blocks} blocks, and none has been paid since"));
     }
     concerns.extend(report.keelchain.and_then(|it| of_keelchain(it, settings)));
     if let Some(claims) = report.claims.as_ref().filter(|claims| claims.open > 0) {
@@ -62,6 +69,38 @@ fn of_node(node: &Node) -> Vec<String> {
         Heard::Health(health) => health,
     };
     let other = health.check_wire().err().map(|other| format!("can't be called: {other}"));
-    let problems = health.problems().into_iter().chain(other);
+    let theft =
+        health.details.get("quay_alarm").map(|it| format!("shows that Quay holds the alarm {it}"));
+    let problems = health.problems().into_iter().chain(other).chain(theft);
     problems.map(|problem| format!("{} {problem}", node.name())).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use testkit::world::{World, coins};
+
+    use super::*;
+    use crate::bridge_summary::BridgeSummary;
+
+    #[test]
+    fn a_withdrawal_that_nobody_pays_is_a_concern() {
+        let mut world = World::new();
+        world.withdraw(coins(1));
+        for (blocks, is_late) in [(6, false), (12, true)] {
+            world.mine(blocks);
+            let (mut report, state) = (Report::default(), world.state.clone());
+            let header = world.genesis.network().genesis_block().header;
+            report.describe(&BridgeSummary { header, state });
+            let concerns = of(&report, world.state.settings()).join("; ");
+            assert_eq!(concerns.contains("none has been paid"), is_late, "{concerns}");
+        }
+    }
+
+    #[test]
+    fn so_is_a_stolen_lot() {
+        let monitor = node_runtime::Monitor::new("operator");
+        monitor.show("quay_alarm", "lot 3 was taken");
+        let concerns = of_node(&Node::new(Ok(monitor.health()), String::new()));
+        assert!(concerns.join("; ").contains("lot 3 was taken"));
+    }
 }

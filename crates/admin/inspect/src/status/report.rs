@@ -38,6 +38,8 @@ pub(super) struct Quay {
     /// Who made the newest block.
     pub leader: SequencerIndex,
     pub block_age_ms: u128,
+    /// Keelchain blocks that withdrawals have waited since an operator last paid one.
+    pub unpaid_blocks: u32,
 }
 
 #[derive(Serialize)]
@@ -89,7 +91,8 @@ impl Report {
     pub fn describe(&mut self, BridgeSummary { header, state }: &BridgeSummary) {
         let made = UNIX_EPOCH.checked_add(Duration::from_millis(header.time_ms));
         let block_age_ms = made.and_then(|it| it.elapsed().ok()).unwrap_or_default().as_millis();
-        self.quay = Some(Quay { height: header.height.0, leader: header.proposer, block_age_ms });
+        let (leader, unpaid_blocks) = (header.proposer, state.delays().unpaid_blocks);
+        self.quay = Some(Quay { height: header.height.0, leader, block_age_ms, unpaid_blocks });
         let (members, unprepared) = (state.members().count(), state.unprepared().collect());
         self.rules = Some(Rules { upgrades: state.upgrades(), members, unprepared });
         self.operators = state.operators.iter().map(|(id, it)| Seat::new(state, *id, it)).collect();

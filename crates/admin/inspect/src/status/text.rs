@@ -29,7 +29,7 @@ impl Display for Report {
 
 impl Report {
     fn write_ledgers(&self, out: &mut Formatter<'_>) -> Result {
-        let quay = self.quay.as_ref().map(|Quay { height, leader, block_age_ms }| {
+        let quay = self.quay.as_ref().map(|Quay { height, leader, block_age_ms, .. }| {
             format!("block {height}, made {block_age_ms} ms ago by sequencer {}", leader.0)
         });
         let keelchain = self

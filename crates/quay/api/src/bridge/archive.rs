@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use indexer::Index;
-use quay_client::wire::{Code, CopyHistory, FillGap, ProvenFinished, Search};
+use quay_client::wire::{Code, CopyHistory, FillGap, ListDeposits, ProvenFinished, Search};
 use quay_proof::ProvenRead;
-use quay_state::bridge::{Archive, Archived, Stretch};
+use quay_state::bridge::{Archive, Archived, Cursor, Stretch};
 use quay_state::{Blob, QuayHeight, codec, keys};
 use replica::Head;
 
@@ -54,10 +54,18 @@ impl Service {
         Some((codec::decode(&row).ok()?, read))
     }
 
-    /// Whether it has every crossing that had ended by `head`.
-    pub(crate) async fn has_archive(&self, head: &Head) -> Result<bool, ApiError> {
+    /// Whether it has every crossing that had ended by `head`, and can find as many as Quay counts in
+    /// the list that `search` reads.
+    pub(crate) async fn has_archive(&self, head: &Head, search: &Search) -> Result<bool, ApiError> {
         let Some(index) = &self.index else { return Ok(false) };
-        Ok(index.covers(head.state().archive()).await?)
+        let (state, range) = (head.state(), head.state().archive());
+        if let Search::OfAccount { account, from } = *search {
+            let total = state.finished_counts.get(&account).map_or(0, |it| it.of(from));
+            if index.count(range, account, from).await? != total {
+                return Ok(false);
+            }
+        }
+        Ok(index.covers(range).await?)
     }
 
     pub(crate) async fn search(
@@ -67,15 +75,28 @@ impl Service {
         self.index()?;
         self.reach(QuayHeight::GENESIS).await?;
         let seat = self.history_worker.sit(&self.replica).await;
-        let is_whole = self.has_archive(&seat.head).await?;
+        let is_whole = self.has_archive(&seat.head, &search).await?;
         let (leaves, earlier) = self.archived(&seat.head, &search, Search::FOUND_MAX, true).await?;
-        let peaks = seat.work(|head, _| head.read(&[keys::archive(&()).bytes().clone()])).await?;
+        let peaks = seat.work(move |head, _| head.read(&search.keys())).await?;
         Ok(ProvenFinished {
             peaks: peaks.ok_or_else(|| self.behind(QuayHeight::GENESIS))?,
             earlier,
             leaves,
             is_whole,
         })
+    }
+
+    pub(crate) async fn list_deposits(
+        self: Arc<Self>,
+        ListDeposits { account, min_height }: ListDeposits,
+    ) -> Result<Vec<Cursor>, ApiError> {
+        self.reach(min_height).await?;
+        let seat = self.history_worker.sit(&self.replica).await;
+        let found = seat.work(move |head, index| {
+            let all = index.deposits_of(head.state(), account, Cursor::deposits());
+            all.take(ListDeposits::FOUND_MAX).collect()
+        });
+        found.await
     }
 
     pub(crate) async fn fill_gap(self: Arc<Self>, gap: FillGap) -> Result<Stretch, ApiError> {

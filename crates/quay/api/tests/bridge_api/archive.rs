@@ -23,6 +23,7 @@ on_both!(
     crossings_from_before_a_gap_that_nobody_can_fill_are_still_listed_and_proven,
     an_index_refuses_another_network_and_another_forks_leaves,
     a_client_takes_no_forged_crossing_and_none_that_it_did_not_ask_for,
+    an_indexer_says_that_it_lacks_a_crossing_whose_key_is_damaged,
 );
 
 /// Five deposits and five withdrawals end, and only the newest of each kind is still in the state.
@@ -269,14 +270,13 @@ async fn a_client_takes_no_forged_crossing_and_none_that_it_did_not_ask_for(engi
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "a list that lacks a crossing passes for whole")] // Known issue K20.
 async fn a_client_notices_that_an_indexer_has_left_a_crossing_out() {
     let served = busy(Engine::Sqlite).await;
     let (head, account) = (served.replica.head(), By::User.key().id());
     let (index, from) = (served.index.as_ref().unwrap(), Cursor::WITHDRAWALS);
     let all = index.list(head.state().archive(), account, from, 100).await.unwrap();
     let passes_for_whole = async |leaves| {
-        let peaks = head.read(&[quay_state::keys::archive(&()).bytes().clone()]).unwrap();
+        let peaks = head.read(&Search::OfAccount { account, from }.keys()).unwrap();
         let frames =
             wire::frames(&[ProvenFinished { peaks, earlier: Vec::new(), leaves, is_whole: true }]);
         let node = serve(axum::Router::new().route(Search::PATH, post(async || frames)));
@@ -286,4 +286,58 @@ async fn a_client_notices_that_an_indexer_has_left_a_crossing_out() {
     assert!(all.len() == 5 && passes_for_whole(all.clone()).await, "the true list is taken");
     let cut = [&all[..2], &all[3..]].concat();
     assert!(!passes_for_whole(cut).await, "a list that lacks a crossing passes for whole");
+}
+
+/// An indexer that says that it has the whole archive, and never lists withdrawal `hidden`.
+fn hiding(served: &Served, hidden: u64) -> String {
+    let (head, index) = (served.replica.head(), served.index.clone().unwrap());
+    let answer = move |body: axum::body::Bytes| async move {
+        let search: Search = quay_state::codec::decode(&body).unwrap();
+        let Search::OfAccount { account, from } = search else { unreachable!() };
+        let mut leaves = index.list(head.state().archive(), account, from, 101).await.unwrap();
+        leaves.retain(|it| it.entry.key != CrossingId::Withdrawal(WithdrawalId(hidden)).key());
+        leaves.truncate(Search::FOUND_MAX);
+        let peaks = head.read(&search.keys()).unwrap();
+        wire::frames(&[ProvenFinished { peaks, earlier: Vec::new(), leaves, is_whole: true }])
+    };
+    serve(axum::Router::new().route(Search::PATH, post(answer)))
+}
+
+async fn withdrawals_at(served: &Served, urls: &[String], since: u32) -> (usize, bool) {
+    let client = Client::new(served.replica.network().clone(), urls).unwrap();
+    let list = (By::User.key().id(), Cursor::WITHDRAWALS);
+    let found = client.finished_of(list, (10, 1_000), params::KeelHeight(since)).await.unwrap();
+    (found.crossings.len(), found.is_whole)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_client_prefers_a_whole_list_and_takes_no_old_one_for_whole() {
+    let served = busy(Engine::Sqlite).await;
+    let (honest, tip) = (serve(served.router.clone()), served.world.state.tip().0);
+    for hidden in [0, 3, 5] {
+        let urls = [hiding(&served, hidden), honest.clone()];
+        assert_eq!(withdrawals_at(&served, &urls[..1], tip).await, (4, false));
+        assert_eq!(withdrawals_at(&served, &urls, tip).await, (5, true));
+    }
+    assert_eq!(withdrawals_at(&served, &[honest], tip + 1).await, (5, false));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_list_of_several_pages_is_whole_only_if_each_is() {
+    let mut served = Served::of(World::new()).indexed(Engine::Sqlite).await;
+    (0..120).for_each(|_| _ = served.world.earn(0, coins(1)));
+    served.catch_up().await;
+    assert_eq!(withdrawals_at(&served, &[serve(served.router.clone())], 0).await, (120, true));
+    for hidden in [0, 10, 20, 119] {
+        assert_eq!(withdrawals_at(&served, &[hiding(&served, hidden)], 0).await, (119, false));
+    }
+}
+
+async fn an_indexer_says_that_it_lacks_a_crossing_whose_key_is_damaged(engine: Engine) {
+    let mut served = busy(engine).await;
+    let path = |kind| format!("accounts/{}/{kind}?limit=1", address(By::User));
+    let damage = "UPDATE crossings SET account = row_key WHERE leaf = 0";
+    served.database.as_ref().unwrap().execute(damage).await;
+    assert_eq!(served.get(&path("deposits")).await["has_archive"], false);
+    assert_eq!(served.get(&path("withdrawals")).await["has_archive"], true);
 }

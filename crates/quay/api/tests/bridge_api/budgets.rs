@@ -56,6 +56,7 @@ async fn sample(path: &str, served: &mut Served) -> (String, Option<Vec<u8>>) {
         Handovers::PATH => Some(codec::encode(&Handovers { from: 0 })),
         Newest::PATH => Some(codec::encode(&Newest)),
         Search::PATH => Some(codec::encode(&Search::One(CrossingId::Withdrawal(WithdrawalId(0))))),
+        ListDeposits::PATH => Some(codec::encode(&ListDeposits { account: user.id(), min_height })),
         FillGap::PATH => Some(codec::encode(&FillGap { first: 0, end: 1 })),
         CopyHistory::PATH => {
             Some(codec::encode(&CopyHistory { network: network.id, cursor: "0-0".into() }))

@@ -115,7 +115,9 @@ impl Database {
     pub async fn rows(&self) -> Vec<String> {
         sqlx::any::install_default_drivers();
         let (mut read, mut all) = (AnyConnection::connect(&self.url).await.unwrap(), Vec::new());
-        for table in "archive crossings nodes gaps entries terms stats history_gaps".split(' ') {
+        for table in
+            "archive crossings nodes gaps entries terms terms_copy stats history_gaps".split(' ')
+        {
             let select = AssertSqlSafe(format!("SELECT * FROM {table} ORDER BY 1, 2"));
             for row in sqlx::query(select).fetch_all(&mut read).await.unwrap() {
                 let field = |nth| match row.try_get::<i64, _>(nth) {

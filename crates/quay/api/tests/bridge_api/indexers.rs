@@ -33,6 +33,9 @@ on_both!(
     with_its_replica_lost_it_goes_on_from_its_database,
     with_its_database_behind_its_replica_it_fetches_the_blocks_between,
     a_damaged_row_is_never_served_and_is_written_again,
+    either_copy_of_the_terms_is_enough_and_mends_the_other,
+    no_reader_passes_an_entry_whose_position_is_damaged_and_it_is_put_back,
+    a_gap_whose_bounds_are_damaged_is_told_as_it_was,
     a_damaged_challenge_is_written_again_from_keelchain,
     it_says_what_it_lacks_until_an_indexer_that_it_trusts_has_filled_that,
 );
@@ -558,7 +561,6 @@ async fn a_copy_of_the_indexs_one_file_has_everything_after_a_stop() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "a payment is left out")] // Known issue N13.
 async fn a_list_that_a_damaged_term_has_cut_short_is_not_served() {
     let mut served = Story::told(Engine::Sqlite).await.served;
     let shop = format!("/v1/history/account/{}?kind=transfer&direction=out", address(SHOP));
@@ -575,7 +577,6 @@ async fn a_list_that_a_damaged_term_has_cut_short_is_not_served() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "a payment is left out")] // Known issue N13.
 async fn a_list_that_a_damaged_position_has_cut_short_is_not_served() {
     let mut served = Story::told(Engine::Sqlite).await.served;
     let shop = format!("/v1/history/account/{}?kind=transfer&direction=out", address(SHOP));
@@ -691,4 +692,71 @@ async fn a_transfer_is_a_new_event_for_the_second_of_its_accounts() {
     until("a transfer between the two", async || with_the_shop().is_some()).await;
     let (id, _) = with_the_shop().unwrap();
     assert!(!seen.contains_key(&id), "it has the id of the shop's event");
+}
+
+async fn scrub_all(index: &indexer::Index) {
+    let mut place = index.scrub(None).await.unwrap();
+    while place.is_some() {
+        place = index.scrub(place).await.unwrap();
+    }
+}
+
+async fn either_copy_of_the_terms_is_enough_and_mends_the_other(engine: Engine) {
+    let mut served = Story::told(engine).await.served;
+    let index = served.index.clone().unwrap();
+    let shops_items = async |served: &mut crate::served::Served| {
+        let (mut items, mut cursor) = (Vec::new(), Some(String::new()));
+        while let Some(query) = cursor {
+            let page = served
+                .get(&format!("/v1/history/account/{}?limit=100{query}", address(SHOP)))
+                .await;
+            items.extend(page["items"].as_array().unwrap().clone());
+            cursor = page["next_cursor"].as_str().map(|it| format!("&cursor={it}"));
+        }
+        items
+    };
+    let all = shops_items(&mut served).await;
+    assert!(!all.is_empty());
+    for damage in [
+        "UPDATE terms SET position = position | 4096",
+        "DELETE FROM terms_copy",
+        "DELETE FROM terms",
+    ] {
+        served.database.as_ref().unwrap().execute(damage).await;
+        assert!(shops_items(&mut served).await == all, "{damage}");
+        scrub_all(&index).await;
+    }
+}
+
+async fn no_reader_passes_an_entry_whose_position_is_damaged_and_it_is_put_back(engine: Engine) {
+    let mut served = Story::told(engine).await.served;
+    let shop = format!("/v1/history/account/{}?kind=transfer&direction=in&limit=1", address(SHOP));
+    let (payments, index) =
+        (served.get(&shop).await["items"].clone(), served.index.clone().unwrap());
+    let (height, number) = payments[0]["cursor"].as_str().unwrap().split_once('-').unwrap();
+    let before = Position::new(height.parse().unwrap(), number.parse::<u32>().unwrap() - 1);
+    let flip = format!(
+        "UPDATE entries SET position = position + 1099511627776 \
+         WHERE position = CAST({height} AS BIGINT) * 16777216 + {number}"
+    );
+    served.database.as_ref().unwrap().execute(flip.leak()).await;
+    assert_eq!(served.call(&shop).await.status(), 500);
+    assert_eq!(served.call(&format!("/v1/history/block/{height}")).await.status(), 500);
+    assert!(index.portion_after(before).await.is_err());
+
+    scrub_all(&index).await;
+    assert_eq!(served.get(&shop).await["items"], payments);
+    assert!(index.portion_after(before).await.is_ok());
+    assert_eq!(index.damaged_block(indexer::history::Origin::Quay), None);
+}
+
+async fn a_gap_whose_bounds_are_damaged_is_told_as_it_was(engine: Engine) {
+    let database = Database::new(engine);
+    let index = database.open(quay_state::NetworkId([7; 32])).await;
+    index.skip_to(quay_state::QuayHeight(40)).await.unwrap();
+    database.execute("UPDATE history_gaps SET first_height = first_height + 64").await;
+    let gaps = async || json!(index.coverage().await.unwrap().gaps);
+    assert_eq!(gaps().await, json!([{ "first_height": 1, "last_height": 40 }]));
+    index.copy(1..=10, Vec::new()).await.unwrap();
+    assert_eq!(gaps().await, json!([{ "first_height": 11, "last_height": 40 }]));
 }

@@ -84,7 +84,6 @@ async fn quotes_say_when_quay_has_stopped_following_keelchain() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the outage is hidden")] // Known issue PF12.
 async fn and_they_do_while_quays_time_is_an_hour_ahead() {
     const BLOCK_MS: u64 = 600_000;
     let quay_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 + 6 * BLOCK_MS;
@@ -101,4 +100,27 @@ async fn and_they_do_while_quays_time_is_an_hour_ahead() {
     };
     assert_eq!(is_following(3).await, true, "three missed blocks are no outage");
     assert_eq!(is_following(9).await, false, "the outage is hidden");
+}
+
+/// Sequencers whose clocks are right again can't turn Quay's back, so it stands still.
+#[tokio::test]
+async fn and_while_it_stands_still_a_day_ahead() {
+    let block = std::time::Duration::from_secs(600);
+    let mut served = Served::of(World::new());
+    served.world.time_ms =
+        (std::time::UNIX_EPOCH.elapsed().unwrap() + 144 * block).as_millis() as u64;
+    for _ in 0..4 {
+        served.world.time_ms += block.as_millis() as u64;
+        served.world.mine(1);
+        served.catch_up().await;
+    }
+    for (blocks_more, is_following) in [(3, true), (6, false)] {
+        tokio::time::pause();
+        tokio::time::advance(blocks_more * block).await;
+        tokio::time::resume();
+        served.world.land(Vec::new());
+        assert_eq!(served.get(QUOTE).await["following_keelchain"], is_following);
+    }
+    served.world.mine(1);
+    assert_eq!(served.get(QUOTE).await["following_keelchain"], true);
 }

@@ -1,17 +1,22 @@
 //! Finding rows that a disk has changed, and writing them again.
 //!
 //! A read that meets a damaged row fails. It doesn't leave the row out, or a reader would go past it.
+//! A row whose key has changed is not met at all, so the inverted index is kept twice. One copy is
+//! enough to find an entry, and an entry that both name must be there.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use sqlx::{AnyConnection, AssertSqlSafe, query, query_as};
+use sqlx::{AnyConnection, AssertSqlSafe, query, query_as, query_scalar};
 
 use super::entry::FIRST_SCANNED_NUMBER;
-use super::store::{insert_entries, terms_of};
-use super::{Entry, Next, Position};
-use crate::checksum::{seal, unseal};
+use super::store::{TERM_TABLES, insert_entries, terms_of};
+use super::{Entry, Position};
+use crate::checksum::{seal, unseal_alone};
 use crate::database::{Repeats, numbers};
 use crate::{Error, Index};
+
+/// The most entries that one call of [`Index::scrub`] checks.
+const SCRUBBED_MAX: usize = 1_024;
 
 /// What an entry is worked out from.
 #[derive(Clone, Copy, PartialEq)]
@@ -35,34 +40,33 @@ impl Index {
         self.damaged.lock().iter().rfind(|it| Origin::of(**it) == origin).map(|it| it.height())
     }
 
-    /// Checks some entries below `place`, or the newest, and gives them back any terms that they have
-    /// lost. Returns where to go on, unless it has reached the oldest.
+    /// Checks some entries below `place`, or the newest, and gives them back any terms or position that
+    /// they have lost. Returns where to go on, unless it has reached the oldest.
     pub async fn scrub(&self, place: Option<Position>) -> Result<Option<Position>, Error> {
         self.in_time(0, async {
-        let (below, most) = (place.map_or(i64::MAX, |it| it.0), Next::ENTRIES_MAX);
-        let mut read = self.readers.acquire().await?;
-        let clause = format!("position < {below} ORDER BY position DESC LIMIT {most}");
-        let rows = self.rows_where(&mut read, clause).await?;
-        let Some(oldest) = rows.last().map(|(position, _)| *position) else { return Ok(None) };
-        let next = (rows.len() == most).then_some(oldest);
-        let entries = Vec::from_iter(rows.into_iter().filter_map(|(_, entry)| entry));
-        let terms = terms_of(&entries);
-        let keys = numbers(BTreeSet::from_iter(terms.iter().map(|(key, _)| *key)));
-        let select = format!(
-            "SELECT term, position FROM terms WHERE term IN ({keys}) AND position BETWEEN {} AND {}",
-            oldest.0,
-            entries.first().map_or(0, |newest| newest.position.0),
-        );
-        let found = query_as(AssertSqlSafe(select)).persistent(false).fetch_all(&mut *read).await?;
-        drop(read);
-        let found = BTreeSet::<(i64, i64)>::from_iter(found);
-        if !terms.iter().all(|term| found.contains(term)) {
-            let mut write = self.begin().await?;
-            insert_entries(&mut write, &entries, Repeats::Skipped).await?;
-            write.commit().await?;
-        }
-        Ok(next)
-        }).await
+            let (below, most) = (place.map_or(i64::MAX, |it| it.0), SCRUBBED_MAX);
+            let mut read = self.readers.acquire().await?;
+            let clause = format!("position < {below} ORDER BY position DESC LIMIT {most}");
+            let rows = self.rows_where(&mut read, clause).await?;
+            let Some(oldest) = rows.last().map(|(position, _)| *position) else { return Ok(None) };
+            let next = (rows.len() == most).then_some(oldest);
+            let (placed, strays): (Vec<_>, Vec<_>) = (rows.into_iter())
+                .filter_map(|(at, entry)| Some((at, entry?)))
+                .partition(|(at, entry)| *at == entry.position);
+            let entries = Vec::from_iter(placed.into_iter().map(|(_, entry)| entry));
+            let has_terms = has_terms(&mut read, &entries).await?;
+            drop(read);
+            if !has_terms {
+                let mut write = self.begin().await?;
+                insert_entries(&mut write, &entries, Repeats::Skipped).await?;
+                write.commit().await?;
+            }
+            for (at, entry) in strays {
+                self.rewrite(at, &entry).await?;
+            }
+            Ok(next)
+        })
+        .await
     }
 
     /// The entries that match the SQL `clause`, which must hold nothing of a caller's but numbers.
@@ -72,10 +76,22 @@ impl Index {
         clause: String,
     ) -> Result<Vec<Entry>, Error> {
         let rows = self.rows_where(read, clause).await?.into_iter();
-        rows.map(|(position, entry)| entry.ok_or(Error::DamagedEntry(position))).collect()
+        let placed = |(at, entry): (_, Option<Entry>)| {
+            entry.filter(|it| it.position == at).ok_or(Error::DamagedEntry(at))
+        };
+        rows.map(placed).collect()
     }
 
-    /// As [`Index::entries_where`], with no entry for a damaged row. It notes which those are.
+    /// Fails if `entries`, which are in order, lack one that both copies of the inverted index name.
+    pub(super) fn check_none_lost(&self, named: &Named, entries: &[Entry]) -> Result<(), Error> {
+        let is_there = |at: &Position| entries.binary_search_by_key(at, |it| it.position).is_ok();
+        let by_both = named.iter().filter(|(_, copies)| **copies == TERM_TABLES.len());
+        let lost = Vec::from_iter(by_both.map(|(at, _)| Position(*at)).filter(|it| !is_there(it)));
+        self.damaged.lock().extend(&lost);
+        lost.first().map_or(Ok(()), |at| Err(Error::DamagedEntry(*at)))
+    }
+
+    /// Each row's key, and its entry unless the body is damaged. It notes which bodies those are.
     async fn rows_where(
         &self,
         read: &mut AnyConnection,
@@ -83,22 +99,69 @@ impl Index {
     ) -> Result<Vec<(Position, Option<Entry>)>, Error> {
         let select = AssertSqlSafe(format!("SELECT position, body FROM entries WHERE {clause}"));
         let rows: Vec<(i64, Vec<u8>)> = query_as(select).persistent(false).fetch_all(read).await?;
-        let rows = Vec::from_iter(rows.iter().map(|(at, body)| (Position(*at), unseal(at, body))));
+        let entry = |body: &[u8]| unseal_alone(body, |it: &Entry| it.position.0);
+        let rows = Vec::from_iter(rows.iter().map(|(at, body)| (Position(*at), entry(body))));
         let damaged = rows.iter().filter(|(_, entry)| entry.is_none());
         self.damaged.lock().extend(damaged.map(|(position, _)| *position));
         Ok(rows)
     }
 
-    /// Replaces each row that is known to be damaged, and that `entries` have afresh.
+    /// Replaces each row that is known to be damaged or lost, and that `entries` have afresh.
     pub(super) async fn repair(&self, entries: &[Entry]) -> Result<(), Error> {
         let damaged = self.damaged.lock().clone();
         for entry in entries.iter().filter(|entry| damaged.contains(&entry.position)) {
-            let (mut write, at) = (self.begin().await?, entry.position.0);
-            let update = query("UPDATE entries SET body = $1 WHERE position = $2");
-            update.bind(seal(at, entry)).bind(at).execute(&mut *write).await?;
-            write.commit().await?;
-            self.damaged.lock().remove(&entry.position);
+            self.rewrite(entry.position, entry).await?;
         }
         Ok(())
     }
+
+    /// Removes the row at `old`, and writes `entry` in its own place.
+    async fn rewrite(&self, old: Position, entry: &Entry) -> Result<(), Error> {
+        let (mut write, at) = (self.begin().await?, entry.position.0);
+        let delete = query("DELETE FROM entries WHERE position IN ($1, $2)");
+        delete.bind(old.0).bind(at).execute(&mut *write).await?;
+        let insert = query("INSERT INTO entries VALUES ($1, $2)");
+        insert.bind(at).bind(seal(at, entry)).execute(&mut *write).await?;
+        write.commit().await?;
+        self.damaged.lock().remove(&entry.position);
+        Ok(())
+    }
+}
+
+/// Positions, each with how many copies of the inverted index name it.
+pub(super) type Named = BTreeMap<i64, usize>;
+
+/// Asks each copy of the inverted index. `select` makes the query for a table.
+pub(super) async fn named_by(
+    read: &mut AnyConnection,
+    select: impl Fn(&str) -> String,
+) -> Result<Named, Error> {
+    let mut named = Named::new();
+    for sql in TERM_TABLES.map(select) {
+        let found =
+            query_scalar(AssertSqlSafe(sql)).persistent(false).fetch_all(&mut *read).await?;
+        for position in BTreeSet::<i64>::from_iter(found) {
+            *named.entry(position).or_default() += 1;
+        }
+    }
+    Ok(named)
+}
+
+/// Whether both copies of the inverted index have every row of these entries, which are newest first.
+async fn has_terms(read: &mut AnyConnection, entries: &[Entry]) -> Result<bool, Error> {
+    let (Some(newest), Some(oldest)) = (entries.first(), entries.last()) else { return Ok(true) };
+    let terms = terms_of(entries);
+    let keys = numbers(BTreeSet::from_iter(terms.iter().map(|(key, _)| *key)));
+    for table in TERM_TABLES {
+        let select = format!(
+            "SELECT term, position FROM {table} WHERE term IN ({keys}) AND position BETWEEN {} AND {}",
+            oldest.position.0, newest.position.0,
+        );
+        let found = query_as(AssertSqlSafe(select)).persistent(false).fetch_all(&mut *read).await?;
+        let found = BTreeSet::<(i64, i64)>::from_iter(found);
+        if !terms.iter().all(|term| found.contains(term)) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }

@@ -4,7 +4,8 @@
 use serde::{Deserialize, Serialize};
 use sqlx::AnyConnection;
 
-use super::store::coverage;
+use super::damage::named_by;
+use super::store::{EVERY_ENTRY, coverage};
 use super::{Entry, Gap, Position};
 use crate::counters::Counter;
 use crate::{Error, Index};
@@ -97,8 +98,14 @@ impl Index {
         let (after, last, most) = (place.0, end.0, Next::ENTRIES_MAX);
         let clause =
             format!("position > {after} AND position <= {last} ORDER BY position LIMIT {most}");
+        let select = |table: &str| {
+            format!("SELECT position FROM {table} WHERE term = {EVERY_ENTRY} AND {clause}")
+        };
+        let mut named = named_by(read, select).await?;
         let entries = self.entries_where(read, clause).await?;
         let reached = entries.get(most - 1).map_or(end, |it| it.position);
+        named.retain(|position, _| *position <= reached.0);
+        self.check_none_lost(&named, &entries)?;
         Ok((gap.filter(|_| entries.is_empty()).map_or(Next::Entries(entries), Next::Gap), reached))
     }
 }

@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize, Serializer};
-use sqlx::{AnyConnection, AssertSqlSafe, query_scalar};
+use sqlx::AnyConnection;
 use utoipa::ToSchema;
 
-use super::store::coverage;
+use super::damage::{Named, named_by};
+use super::store::{EVERY_ENTRY, coverage};
 use super::{Coverage, Entry, Position, Record, Term};
 use crate::database::numbers;
 use crate::{Error, Index};
@@ -81,26 +82,28 @@ impl Index {
     /// The things that any of `terms` leads to, in the order in which each came to have its term.
     pub async fn page(&self, terms: &[Term], paging: Paging) -> Result<Page, Error> {
         self.in_time(0, async {
-        let read = &mut *self.readers.acquire().await?;
-        let coverage = coverage(read).await?;
-        let clause = paging.clause(1..=coverage.height);
-        let select = |(nth, term): (usize, &Term)| {
-            let key = term.key();
-            format!(
-                "SELECT position FROM (SELECT position FROM terms WHERE term = {key} AND {clause}) t{nth}"
-            )
-        };
-        let selects = Vec::from_iter(terms.iter().enumerate().map(select));
-        let positions = match selects.is_empty() {
-            true => Vec::new(),
-            false => scalars(read, selects.join(" UNION ")).await?,
-        };
-        // A reorg can give a thing the same term twice.
-        let has_term =
-            |it: &&Entry| it.record.terms().iter().flatten().any(|it| terms.contains(it));
-        let is_listed = |entry: &Entry, all: &[Entry]| all.iter().find(has_term) == Some(entry);
-        paging.page((self, read), coverage, positions, is_listed).await
-        }).await
+            let read = &mut *self.readers.acquire().await?;
+            let coverage = coverage(read).await?;
+            let clause = paging.clause(1..=coverage.height);
+            let select = |table: &str| {
+                let selects = terms.iter().map(Term::key).enumerate().map(|(nth, key)| {
+                    let found =
+                        format!("SELECT position FROM {table} WHERE term = {key} AND {clause}");
+                    format!("SELECT position FROM ({found}) t{nth}")
+                });
+                Vec::from_iter(selects).join(" UNION ")
+            };
+            let positions = match terms.is_empty() {
+                true => Named::new(),
+                false => named_by(read, select).await?,
+            };
+            // A reorg can give a thing the same term twice.
+            let has_term =
+                |it: &&Entry| it.record.terms().iter().flatten().any(|it| terms.contains(it));
+            let is_listed = |entry: &Entry, all: &[Entry]| all.iter().find(has_term) == Some(entry);
+            paging.page((self, read), coverage, positions, is_listed).await
+        })
+        .await
     }
 
     /// The things that a block of Quay changed.
@@ -109,10 +112,13 @@ impl Index {
             let read = &mut *self.readers.acquire().await?;
             let (coverage, own) = (coverage(read).await?, Position::new(height, 0).0);
             let clause = paging.clause(height..=height.min(coverage.height));
-            let select =
-                format!("SELECT position FROM entries WHERE position > {own} AND {clause}");
-            let positions = scalars(read, select).await?;
-            let block = entries_at((self, read), [own]).await?;
+            let every =
+                |table: &str| format!("SELECT position FROM {table} WHERE term = {EVERY_ENTRY}");
+            let rest = |table: &str| format!("{} AND position > {own} AND {clause}", every(table));
+            let positions = named_by(read, rest).await?;
+            let block =
+                named_by(read, |table| format!("{} AND position = {own}", every(table))).await?;
+            let block = entries_at((self, read), &block).await?;
             let subject = block.first().map(|entry| Item::of(entry.position, &block));
             Ok(Page {
                 subject,
@@ -146,20 +152,25 @@ impl Paging {
         )
     }
 
-    /// Makes a page from the entries at `positions`. `is_listed` filters them, given an entry and
+    /// Makes a page from the entries that are `named`. `is_listed` filters them, given an entry and
     /// all the entries of the same thing.
     async fn page(
         &self,
         (index, read): (&Index, &mut AnyConnection),
         coverage: Coverage,
-        mut positions: Vec<i64>,
+        mut named: Named,
         is_listed: impl Fn(&Entry, &[Entry]) -> bool,
     ) -> Result<Page, Error> {
-        positions.sort_unstable_by_key(|it| if self.order == Order::Newest { -it } else { *it });
+        let mut positions = Vec::from_iter(named.keys().copied());
+        if self.order == Order::Newest {
+            positions.reverse();
+        }
         let has_more = positions.len() > self.limit;
-        positions.truncate(self.limit);
+        for beyond in positions.split_off(self.limit.min(positions.len())) {
+            named.remove(&beyond);
+        }
         let next_cursor = positions.last().filter(|_| has_more).map(|it| Position(*it).to_string());
-        let mut found = entries_at((index, read), positions).await?;
+        let mut found = entries_at((index, read), &named).await?;
         if self.order == Order::Newest {
             found.reverse();
         }
@@ -211,11 +222,11 @@ async fn lives_of(
     if keys.is_empty() {
         return Ok(lives);
     }
-    let select = format!("SELECT position FROM terms WHERE term IN ({})", numbers(keys));
-    let positions = scalars(read, select).await?.into_iter();
-    for entry in
-        entries_at((index, read), positions.filter(|it| Position(*it).height() <= height)).await?
-    {
+    let keys = numbers(keys);
+    let select = |table: &str| format!("SELECT position FROM {table} WHERE term IN ({keys})");
+    let mut named = named_by(read, select).await?;
+    named.retain(|position, _| Position(*position).height() <= height);
+    for entry in entries_at((index, read), &named).await? {
         if let Some(key) = key(&entry) {
             lives.entry(key).or_insert_with(Vec::new).push(entry);
         }
@@ -223,18 +234,15 @@ async fn lives_of(
     Ok(lives)
 }
 
-/// The entries at `positions`, oldest first.
+/// The entries that are `named`, oldest first.
 async fn entries_at(
     (index, read): (&Index, &mut AnyConnection),
-    positions: impl IntoIterator<Item = i64>,
+    named: &Named,
 ) -> Result<Vec<Entry>, Error> {
-    index
-        .entries_where(read, format!("position IN ({}) ORDER BY position", numbers(positions)))
-        .await
-}
-
-async fn scalars(read: &mut AnyConnection, select: String) -> Result<Vec<i64>, Error> {
-    Ok(query_scalar(AssertSqlSafe(select)).persistent(false).fetch_all(read).await?)
+    let clause = format!("position IN ({}) ORDER BY position", numbers(named.keys().copied()));
+    let entries = index.entries_where(read, clause).await?;
+    index.check_none_lost(named, &entries)?;
+    Ok(entries)
 }
 
 fn as_text<S: Serializer>(position: &Position, to: S) -> Result<S::Ok, S::Error> {

@@ -5,12 +5,17 @@ use std::ops::RangeInclusive;
 use sqlx::{AnyConnection, query, query_as, query_scalar};
 
 use super::{Batch, Coverage, Entry, Gap, Position, stats};
-use crate::checksum::seal;
+use crate::checksum::{seal, unseal};
 use crate::copy::store_body;
 use crate::counters::Counter;
 use crate::database::{Repeats, insert};
 use crate::writing::store_leaves;
 use crate::{Error, Index};
+
+/// The inverted index is kept twice, and is read from both tables.
+pub(super) const TERM_TABLES: [&str; 2] = ["terms", "terms_copy"];
+/// The key of a term that every entry has, which shows that one is missing.
+pub(super) const EVERY_ENTRY: i64 = -1;
 
 impl Index {
     /// Stores what these blocks did, and the crossings that they finished.
@@ -60,12 +65,16 @@ impl Index {
 /// first.
 pub(super) async fn coverage(from: &mut AnyConnection) -> Result<Coverage, Error> {
     let height = Counter::Height.get(from).await?;
-    let gaps = query_as(
-        "SELECT first_height, last_height FROM history_gaps WHERE first_height <= $1 ORDER BY 1",
-    );
-    let gaps: Vec<(i64, i64)> = gaps.bind(height).fetch_all(from).await?;
-    let gap = |(first, last)| Gap { first_height: first as u64, last_height: last as u64 };
-    Ok(Coverage { height: height as u64, gaps: gaps.into_iter().map(gap).collect() })
+    let rows = query_as("SELECT first_height, last_height, sealed FROM history_gaps");
+    let rows: Vec<(i64, i64, Option<Vec<u8>>)> = rows.fetch_all(from).await?;
+    let mut gaps = Vec::from_iter(rows.into_iter().map(|(first, last, sealed)| {
+        let bounds = sealed.and_then(|sealed| unseal("gap", &sealed));
+        let (first_height, last_height) = bounds.unwrap_or((first as u64, last as u64));
+        Gap { first_height, last_height }
+    }));
+    gaps.retain(|gap| gap.first_height <= height as u64);
+    gaps.sort_by_key(|gap| gap.first_height);
+    Ok(Coverage { height: height as u64, gaps })
 }
 
 async fn store_blocks(
@@ -74,8 +83,10 @@ async fn store_blocks(
     mut entries: Vec<Entry>,
 ) -> Result<(), Error> {
     let (first, last) = (*heights.start(), *heights.end());
-    let Coverage { height, mut gaps } = coverage(write).await?;
-    gaps.retain(|gap| gap.first_height <= last && first <= gap.last_height);
+    let Coverage { height, gaps } = coverage(write).await?;
+    let (mut gaps, others): (Vec<_>, Vec<_>) =
+        gaps.into_iter().partition(|gap| gap.first_height <= last && first <= gap.last_height);
+    let mut kept = Vec::new();
     if let Some(gap) = gaps.first() {
         // Readers that have stepped over the gap go back for what was in it.
         let before = Position::new(gap.first_height.max(first), 0).0 - 1;
@@ -85,8 +96,9 @@ async fn store_blocks(
                 Counter::Reader(&name).set(write, before).await?;
             }
         }
-        let fill = query("DELETE FROM history_gaps WHERE first_height <= $1 AND last_height >= $2");
-        fill.bind(last as i64).bind(first as i64).execute(&mut *write).await?;
+        // A row's bare bounds may be damaged, so none is picked by them.
+        query("DELETE FROM history_gaps").execute(&mut *write).await?;
+        kept.extend(others.iter().map(|it| (it.first_height, it.last_height)));
     }
     if last > height {
         gaps.push(Gap { first_height: height + 1, last_height: last });
@@ -94,9 +106,9 @@ async fn store_blocks(
     }
     let left =
         gaps.iter().flat_map(|it| [(it.first_height, first - 1), (last + 1, it.last_height)]);
-    let left = Vec::from_iter(left.filter(|(first, last)| first <= last));
-    insert(write, ("history_gaps", 2, Repeats::Refused), &left, |row, it| {
-        row.bind(it.0 as i64).bind(it.1 as i64)
+    kept.extend(left.filter(|(first, last)| first <= last));
+    insert(write, ("history_gaps", 3, Repeats::Refused), &kept, |row, it| {
+        row.bind(it.0 as i64).bind(it.1 as i64).bind(seal("gap", it))
     })
     .await?;
 
@@ -119,14 +131,18 @@ pub(super) async fn insert_entries(
     })
     .await?;
     let terms = terms_of(entries);
-    insert(write, ("terms", 2, repeats), &terms, |row, it| row.bind(it.0).bind(it.1)).await
+    for table in TERM_TABLES {
+        insert(write, (table, 2, repeats), &terms, |row, it| row.bind(it.0).bind(it.1)).await?;
+    }
+    Ok(())
 }
 
 /// The rows that these entries have in the inverted index, in order.
 pub(super) fn terms_of(entries: &[Entry]) -> Vec<(i64, i64)> {
     let mut terms = Vec::new();
     for entry in entries {
-        terms.extend(entry.indexed_terms().map(|term| (term.key(), entry.position.0)));
+        let keys = entry.indexed_terms().map(|term| term.key()).chain([EVERY_ENTRY]);
+        terms.extend(keys.map(|key| (key, entry.position.0)));
     }
     terms.sort_unstable();
     terms.dedup();

@@ -72,3 +72,89 @@ fn another_networks_folder_is_refused() {
         assert!(matches!(refused, Err(StoreError::Damaged(_))));
     }
 }
+
+/// A follower that keeps blocks for operators, and has been given these runs.
+fn keeper(chain: &Chain, folder: &Path, options: Options, runs: &[quay_proof::Run]) -> Replica {
+    let options = Options { old_blocks_after: QuayHeight(1), ..options };
+    let keeper = Replica::open(folder, &chain.genesis, options).unwrap();
+    runs.iter().for_each(|run| keeper.confirm(vec![run.clone()]).unwrap());
+    keeper
+}
+
+fn is_pruned_after(replica: &Replica, height: u64) -> bool {
+    matches!(replica.runs_after(QuayHeight(height), 1), Err(HistoryError::Pruned { .. }))
+}
+
+#[test]
+fn blocks_that_left_the_log_are_served_after_a_restart_but_not_to_an_empty_disk() {
+    let (chain, folder) = (Chain::new(10), tempfile::tempdir().unwrap());
+    let runs = Vec::from_iter((0..60).map(|_| chain.grow(3, 200)));
+    let options = Options { history_bytes: 1_500_000, ..forgetful() };
+    drop(keeper(&chain, folder.path(), options.clone(), &runs[..40]));
+    let keeper = keeper(&chain, folder.path(), options, &runs[40..]);
+    assert!(keeper.oldest() > QuayHeight(100));
+    for height in (1..180).map(QuayHeight) {
+        let served = keeper.runs_after(height, 100_000).unwrap();
+        assert_eq!(served, chain.leader.runs_after(height, 100_000).unwrap());
+    }
+    assert!(keeper.bytes_after(QuayHeight(1), 1) >= 1 << 20, "a caller pays for what is read");
+    assert!(is_pruned_after(&keeper, 0));
+}
+
+#[test]
+fn old_blocks_keep_to_their_limit_and_go_once_nobody_needs_them() {
+    let (chain, folder) = (Chain::new(10), tempfile::tempdir().unwrap());
+    let options = Options { old_blocks_bytes: 50_000, ..forgetful() };
+    let (keeper, old) = (keeper(&chain, folder.path(), options, &[]), "old-blocks.v1");
+    for height in 1..=200 {
+        keeper.confirm(vec![chain.grow(1, 5)]).unwrap();
+        assert!(height < 50 || folder_bytes(&folder.path().join(old)) <= 50_000);
+    }
+    assert!(is_pruned_after(&keeper, 100) && !is_pruned_after(&keeper, 170));
+    keeper.keep_blocks_after(QuayHeight(201));
+    keeper.confirm(vec![chain.grow(1, 5)]).unwrap();
+    assert_eq!(folder_bytes(&folder.path().join(old)), 0);
+}
+
+#[test]
+fn old_blocks_that_are_damaged_or_from_before_a_fresh_sync_are_not_served() {
+    let (chain, folder) = (Chain::new(10), tempfile::tempdir().unwrap());
+    let runs = Vec::from_iter((0..50).map(|_| chain.grow(1, 5)));
+    let (first, old) =
+        (keeper(&chain, folder.path(), forgetful(), &runs), folder.path().join("old-blocks.v1"));
+    assert!(!is_pruned_after(&first, 1));
+    for file in old.read_dir().unwrap().map(|file| file.unwrap().path()) {
+        let mut bytes = std::fs::read(&file).unwrap();
+        bytes[200] ^= 1;
+        std::fs::write(file, bytes).unwrap();
+    }
+    assert!(is_pruned_after(&first, 1));
+    drop(first);
+    for file in ["blocks.v1.redb", "checkpoint.v1.redb"] {
+        std::fs::remove_file(folder.path().join(file)).unwrap();
+    }
+    keeper(&chain, folder.path(), forgetful(), &[]);
+    assert_eq!(folder_bytes(&old), 0);
+}
+
+#[test]
+fn a_disk_that_refuses_old_blocks_stops_no_replica() {
+    let (chain, folder) = (Chain::new(10), tempfile::tempdir().unwrap());
+    std::fs::write(folder.path().join("old-blocks.v1"), "in the way").unwrap();
+    let runs = Vec::from_iter((0..50).map(|_| chain.grow(1, 5)));
+    let keeper = keeper(&chain, folder.path(), forgetful(), &runs);
+    assert_same_head(&keeper, &chain.leader);
+    assert!(is_pruned_after(&keeper, 1));
+}
+
+/// Sequencers that each jump in turn must still have every block between them.
+#[test]
+fn a_jump_to_a_snapshot_costs_only_the_blocks_that_were_missed() {
+    let (chain, folder) = (Chain::new(10), tempfile::tempdir().unwrap());
+    let runs = Vec::from_iter((0..10).map(|_| chain.grow(1, 5)));
+    let keeper = keeper(&chain, folder.path(), Options::default(), &runs);
+    chain.grow(5, 5);
+    keeper.install(chain.download(|_| ()).unwrap()).unwrap();
+    assert_eq!(keeper.runs_after(QuayHeight(1), usize::MAX).unwrap(), runs[1..]);
+    assert!(is_pruned_after(&keeper, 10));
+}

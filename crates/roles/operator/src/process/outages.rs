@@ -9,11 +9,8 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
-use futures::FutureExt;
 use params::KeelHeight;
 use parking_lot::Mutex;
-use rustix::process::Signal;
-use tokio::signal::unix;
 
 /// Far longer than a busy machine keeps a thread waiting, and far less than Quay takes to fill its
 /// history.
@@ -27,8 +24,6 @@ pub(super) struct Outages(Arc<Mutex<Pulse>>);
 struct Pulse {
     /// By the wall clock, which also runs while the machine sleeps.
     beat: SystemTime,
-    /// Tells of a stop by a signal, however short.
-    continued: unix::Signal,
     /// Counts outages, the start among them.
     count: u64,
     presence: Presence,
@@ -45,8 +40,7 @@ enum Presence {
 impl Pulse {
     fn beat(&mut self) {
         let last = std::mem::replace(&mut self.beat, SystemTime::now());
-        let has_slept = self.beat.duration_since(last).is_ok_and(|gap| gap > OUTAGE_MIN);
-        if self.continued.recv().now_or_never().is_some() || has_slept {
+        if self.beat.duration_since(last).is_ok_and(|gap| gap > OUTAGE_MIN) {
             self.note_outage();
         }
     }
@@ -59,9 +53,8 @@ impl Pulse {
 impl Outages {
     /// It beats on a thread of its own, since forged rows can block the runtime's threads.
     pub(super) fn start() -> std::io::Result<Self> {
-        let continued = unix::signal(unix::SignalKind::from_raw(Signal::CONT.as_raw()))?;
         let (beat, presence) = (SystemTime::now(), Presence::Away);
-        let pulse = Arc::new(Mutex::new(Pulse { beat, continued, count: 1, presence }));
+        let pulse = Arc::new(Mutex::new(Pulse { beat, count: 1, presence }));
         let weak = Arc::downgrade(&pulse);
         std::thread::Builder::new().name("pulse".to_owned()).spawn(move || {
             while weak.upgrade().map(|pulse| pulse.lock().beat()).is_some() {

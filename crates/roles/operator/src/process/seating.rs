@@ -39,7 +39,7 @@ impl Unseated {
         let _unmet = monitor.condition("seated");
         let following = follower::follow(self.replica.clone(), quay, &monitor);
         let listener = node_runtime::listen(self.config.api_listen)?;
-        let certificate = node_runtime::Certificate::load(self.config.tls.as_ref())?;
+        let certificate = node_runtime::Certificate::load(self.config.tls.as_ref(), &monitor)?;
         let waiting = async {
             // Callers' connections must close, or they would never reach the seated node's routes.
             let _stop_serving = waited.clone().drop_guard();

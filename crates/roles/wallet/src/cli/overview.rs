@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bitcoin::{Amount, OutPoint};
-use quay_state::bridge::{Cursor, Finished};
+use quay_state::bridge::{Cursor, DEPOSITS_LISTED, Finished};
 use serde_json::json;
 
 use super::{Report, Session, coins};
+use crate::archive::CHECKED_MAX;
 use crate::{DepositProgress, Error};
 
 /// How long Quay's nodes may all stay silent before the wallet does without them.
@@ -57,23 +58,21 @@ impl Session {
         self.learn_pace().await;
         let most = if shows_all { usize::MAX } else { CROSSINGS_SHOWN };
         // The state is read first, so that a crossing which leaves it meanwhile is in the archive.
-        let ((mut deposits, listed), keelchain_error) = match self.deposit_lines().await {
+        let ((mut deposits, listed, is_cut), keelchain_error) = match self.deposit_lines().await {
             Err(error @ Error::Keelchain(_)) => (Default::default(), Some(error.to_string())),
             lines => (lines?, None),
         };
         let (account, asked) = (self.signer.id(), most.saturating_add(1));
         let mut rows = BTreeMap::from_iter(self.bridge.withdrawals_of(&account, asked).await?);
-        let (has_indexer, is_whole, mut finished) = match tokio::join!(
+        let (finished_deposits, finished_withdrawals) = tokio::join!(
             self.bridge.finished_of(account, Cursor::deposits(), asked),
             self.bridge.finished_of(account, Cursor::WITHDRAWALS, asked),
-        ) {
-            (Some(deposits), Some(withdrawals)) => (
-                true,
-                deposits.is_whole && withdrawals.is_whole,
-                [deposits.crossings, withdrawals.crossings],
-            ),
-            _ => Default::default(),
-        };
+        );
+        let lists = finished_deposits.zip(finished_withdrawals).map(<[_; 2]>::from);
+        let (has_indexer, lists) = (lists.is_some(), lists.unwrap_or_default());
+        let is_whole = lists.iter().all(|it| it.is_whole);
+        let is_too_long = !shows_all && lists.iter().any(|it| it.total > CHECKED_MAX);
+        let mut finished = lists.map(|it| it.crossings);
         let more_deposits = finished[0].len() > most;
         finished[0].truncate(most);
         for crossing in finished.into_iter().flatten() {
@@ -102,11 +101,18 @@ impl Session {
             report.text += "\nThere are older crossings; `status --all` lists them.";
         }
         if !is_whole {
-            let why = if has_indexer { "The indexer has a gap" } else { "No indexer answers" };
+            let why = match (has_indexer, is_too_long) {
+                (false, _) => "No indexer answers",
+                (true, true) => "Only `status --all` checks so long a list",
+                (true, false) => "The indexer has a gap",
+            };
             let blocks = self.bridge.settings().finished_blocks;
             report.text += &format!(
                 "\n{why}, so crossings that ended over {blocks} blocks ago may be left out."
             );
+        }
+        if is_cut {
+            report.text += "\nThere are so many recent deposits that some may be left out.";
         }
         if let Some(error) = keelchain_error {
             report.text +=
@@ -116,12 +122,12 @@ impl Session {
         report.json["withdrawals"] = rest.json["withdrawals"].take();
         report.json["more_withdrawals"] = json!(rows.len() > most);
         report.json["indexer_answered"] = json!(has_indexer);
-        report.json["has_archive"] = json!(is_whole);
+        report.json["has_archive"] = json!(is_whole && !is_cut);
         Ok(report)
     }
 
-    /// The deposits that Keelchain or the wallet's addresses on Quay name.
-    async fn deposit_lines(&self) -> Result<(Vec<Report>, BTreeSet<OutPoint>), Error> {
+    /// The deposits that Keelchain or Quay's state names, and whether those are too many to find.
+    async fn deposit_lines(&self) -> Result<(Vec<Report>, BTreeSet<OutPoint>, bool), Error> {
         let (mut lines, mut listed) = (Vec::new(), BTreeSet::new());
         for address in self.addresses().await?.into_iter().rev() {
             let outpoints = self.bridge.deposits_to(&address).await?;
@@ -138,7 +144,16 @@ impl Session {
             }
             listed.extend(outpoints);
         }
-        Ok((lines, listed))
+        let mut is_cut = false;
+        if listed.len() >= DEPOSITS_LISTED {
+            let (others, is_all) = self.bridge.other_deposits(self.signer.id(), &listed).await?;
+            is_cut = !is_all;
+            for (outpoint, progress) in others {
+                listed.insert(outpoint);
+                lines.push(self.deposit_line(outpoint, progress));
+            }
+        }
+        Ok((lines, listed, is_cut))
     }
 
     /// The deposits that are not swept, which are the ones that may need a refund.

@@ -21,7 +21,7 @@ use chain::Chain;
 use claims::Claims;
 use keel_client::{Event, Follower, Mode};
 use members::Turns;
-use node_runtime::{Gauge, Monitor};
+use node_runtime::{Alarm, Gauge, Monitor, OUTAGE_MAX, Watchdog};
 use quay_state::State;
 use replica::Replica;
 use serde_json::json;
@@ -42,6 +42,7 @@ struct OverviewCache {
     replica: Replica,
     applied: broadcast::Receiver<std::sync::Arc<replica::Applied>>,
     keelchain: keel_client::Client,
+    watchdog: Watchdog,
     follower: Option<Follower>,
     chain: Chain,
     claims: Claims,
@@ -69,6 +70,7 @@ pub fn start(
         applied: replica.subscribe(),
         replica,
         keelchain: keel_client::Client::new(keelchain_url),
+        watchdog: monitor.watchdog(Alarm::KeelchainLost, OUTAGE_MAX),
         follower: None,
         chain: Chain::default(),
         claims: Claims::default(),
@@ -112,9 +114,7 @@ impl OverviewCache {
         let state = head.state();
         let looked = self.look_at_keelchain(state).await;
         self.claims.note_approvals(state);
-        if let Err(error) = &looked {
-            tracing::debug!(%error, "the overview can't see Keelchain");
-        }
+        self.watchdog.note(&looked);
         let overview = json!({
             "time_ms": now_ms(),
             "quay": {

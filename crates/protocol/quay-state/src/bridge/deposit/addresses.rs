@@ -11,7 +11,7 @@ use crate::bridge::{Address, AddressId, BridgeRefusal, Step};
 use crate::{AccountId, OutputKey, State};
 
 /// How many of its deposits an address lists.
-const DEPOSITS_LISTED: usize = 16;
+pub const DEPOSITS_LISTED: usize = 16;
 /// For how many new addresses one set of facts rescans earlier blocks. Every proposal does that
 /// work, so a flood of addresses must not add to it. It is more than one block's budget can open,
 /// or the addresses that sort last would never be reached.

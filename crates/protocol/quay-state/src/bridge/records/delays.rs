@@ -45,6 +45,11 @@ impl State {
         self.blocks_behind() < STALLED_BLOCKS && !(gaps_seen > 0 && is_overdue)
     }
 
+    /// Quay's time when it last learnt of a higher Keelchain block.
+    pub fn tip_time_ms(&self) -> Option<u64> {
+        self.delays().tip_ms
+    }
+
     /// How many Keelchain blocks Quay knows that it has yet to act on.
     pub fn blocks_behind(&self) -> u32 {
         self.keelchain_height().since(self.tip())

@@ -8,8 +8,8 @@ use params::KeelHeight;
 use serde::{Deserialize, Serialize};
 
 use crate::bridge::{
-    Archive, CrossingId, Deposit, DepositStatus, FinishedPage, Record, Step, Task, Withdrawal,
-    WithdrawalId,
+    Archive, CrossingId, Deposit, DepositStatus, FinishedCounts, FinishedPage, Record, Step, Task,
+    Withdrawal, WithdrawalId,
 };
 use crate::budget::WRITE;
 use crate::{AccountId, Blob, Entry, State, codec, keys};
@@ -66,6 +66,16 @@ impl Cursor {
         match self {
             Self::Deposit(_, outpoint) => CrossingId::Deposit(outpoint),
             Self::Withdrawal(id) => CrossingId::Withdrawal(id),
+        }
+    }
+}
+
+impl FinishedCounts {
+    /// The count of the list that `cursor` is in.
+    pub fn of(&self, cursor: Cursor) -> u64 {
+        match cursor {
+            Cursor::Deposit(..) => self.deposits,
+            Cursor::Withdrawal(_) => self.withdrawals,
         }
     }
 }
@@ -143,6 +153,7 @@ impl Step<'_> {
         if leaf.and_then(|leaf| self.archive.upsert((), |it| it.push(&leaf))).is_none() {
             return;
         }
+        self.count_finished(id);
         let until = self.keelchain_height() + self.settings().finished_blocks;
         let has_room = |it: &FinishedPage| it.until == until && it.crossings.len() < RECORDS_A_PAGE;
         let last = self.finished.iter().next_back().filter(|(_, page)| has_room(page));
@@ -150,6 +161,18 @@ impl Step<'_> {
             Some(first) => _ = self.finished.update(&first, |page| page.crossings.push(id)),
             None => _ = self.finished.insert(index, FinishedPage { until, crossings: vec![id] }),
         }
+    }
+
+    fn count_finished(&mut self, id: CrossingId) -> Option<()> {
+        let (account, deposits, withdrawals) = match id {
+            CrossingId::Deposit(outpoint) => (self.deposits.get(&outpoint)?.account(), 1, 0),
+            CrossingId::Withdrawal(id) => (self.withdrawals.get(&id)?.account, 0, 1),
+        };
+        self.finished_counts.upsert(account, |it| {
+            it.deposits = it.deposits.saturating_add(deposits);
+            it.withdrawals = it.withdrawals.saturating_add(withdrawals);
+        });
+        Some(())
     }
 
     pub(crate) fn forget_history(&mut self) {

@@ -21,4 +21,4 @@ mod tallies;
 
 pub use archive::{Archive, ArchiveNode, Archived, Stretch};
 pub use history::{Cursor, Finished};
-pub use rows::{CrossingId, Delays, FinishedPage, Record, Tallied, Tally};
+pub use rows::{CrossingId, Delays, FinishedCounts, FinishedPage, Record, Tallied, Tally};

@@ -72,6 +72,15 @@ pub struct Tally {
     pub amount: Amount,
 }
 
+/// How many of an account's crossings have ended.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FinishedCounts {
+    /// Those that were minted or refunded.
+    pub deposits: u64,
+    /// Those that were paid or reclaimed.
+    pub withdrawals: u64,
+}
+
 /// How long each kind of work has stood still.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Delays {

@@ -235,8 +235,8 @@ async fn list<T: Crossing>(
         .ok_or_else(|| ApiError::new(Code::Rejected, "no page of this list gave that cursor"))?;
     head_from(service, paging.min_height).await?;
     let seat = service.history_worker.sit(&service.replica).await;
-    let has_archive = service.has_archive(&seat.head).await?;
     let search = Search::OfAccount { account, from };
+    let has_archive = service.has_archive(&seat.head, &search).await?;
     let (archived, earlier) = service.archived(&seat.head, &search, size + 1, paging.proof).await?;
     let page = seat.work(move |head, index| {
         let state = head.state();
@@ -244,6 +244,7 @@ async fn list<T: Crossing>(
             Page::<T>::merge(state, T::in_state(state, index, account, from), archived, size);
         let keys =
             items.iter().flat_map(|it| it.rows(state)).chain(T::anchor(state, account, from));
+        let keys = keys.chain([quay_state::keys::finished_counts(&account).bytes().clone()]);
         let as_of = AsOf::new(head, paging.proof, keys, (archived, earlier));
         Listed { next_cursor: next.map(text_of), has_archive, items, as_of }
     });

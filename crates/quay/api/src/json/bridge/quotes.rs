@@ -1,6 +1,6 @@
 //! What a crossing would cost now, and how long it takes.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use axum::Json;
 use bitcoin::{Address, FeeRate};
@@ -8,12 +8,14 @@ use params::Params;
 use quay_client::wire::Problem;
 use quay_state::bridge::BridgeRefusal;
 use quay_state::{Amount, QuayHeight, State};
+use replica::Head;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::bridge::ADDRESSES;
 use crate::error::ApiError;
 use crate::json::extract::{Answer, Query, Shared, head_from, rejected};
+use crate::service::Service;
 
 /// A payment is mined in one block, and its Sweep in the next.
 const SWEEP_BLOCKS: u32 = 2;
@@ -86,7 +88,7 @@ pub(super) async fn deposit_quote(
         ),
         refund_blocks: params.refund_blocks,
         operators_signing: state.are_deposits_moving(),
-        following_keelchain: is_following(state),
+        following_keelchain: is_following(&service, &head),
         keelchain_height: state.tip().0,
     }))
 }
@@ -175,7 +177,7 @@ pub(super) async fn withdrawal_quote(
         promised_blocks: Params::PAYOUT_BLOCKS,
         operators_paying: state.are_withdrawals_moving(),
         reclaim_blocks: params.reclaim_blocks,
-        following_keelchain: is_following(state),
+        following_keelchain: is_following(&service, &head),
         keelchain_height: state.tip().0,
     }))
 }
@@ -191,11 +193,14 @@ fn until_buried(params: &Params, mining_blocks: u32) -> u32 {
     mining_blocks.saturating_add(u32::from(params.burial_blocks) - 1)
 }
 
-/// Whether Quay is keeping up with Keelchain. It goes by this node's clock, since Quay's own stands
-/// still if Quay does.
-fn is_following(state: &State) -> bool {
-    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    state.is_following_keelchain(now.as_millis().try_into().unwrap_or(u64::MAX))
+/// Whether Quay is keeping up with Keelchain. Quay's clock stands still if Quay does, and also while
+/// it is ahead of the wall clock. So the wait is the longest that either shows, or that this node has seen.
+fn is_following(service: &Service, head: &Head) -> bool {
+    let millis = |it: Duration| u64::try_from(it.as_millis()).unwrap_or(u64::MAX);
+    let wall_ms = millis(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
+    let tip_ms = head.state().tip_time_ms().unwrap_or_default();
+    let seen_ms = tip_ms.saturating_add(millis(service.replica.tip_age()));
+    head.state().is_following_keelchain(wall_ms.max(head.header().time_ms).max(seen_ms))
 }
 
 fn per_kilo_vbyte(fee_rate: FeeRate) -> u64 {

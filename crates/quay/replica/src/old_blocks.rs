@@ -1,0 +1,182 @@
+//! Blocks that have left the log, kept for an operator that has yet to check them.
+//!
+//! Only the blocks themselves show that a state is not forged. There may be gigabytes of them, and a
+//! store is read whole as it opens, and moves into memory when its disk fails. So they are in
+//! *bundles*: small files that are written once, and whose loss costs nothing but their blocks.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    io::{self, Write},
+    ops::Range,
+    path::{Path, PathBuf},
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+};
+
+use params::formats;
+use parking_lot::Mutex;
+use quay_proof::Certificate;
+use quay_state::{Blob, Digest, QuayHeight, codec};
+
+use crate::{Options, log::Encoded};
+
+/// A bundle ends with the block that passes this size. It is read whole for any one of its blocks.
+const BUNDLE_BYTES: usize = 1 << 20;
+/// Bundles leave room on the disk for this many logs, since a node can do without them.
+const ROOM_LOGS: u64 = 4;
+const CHECKSUM: &str = "replica/old-blocks";
+
+#[derive(Clone, Copy)]
+struct Bundle {
+    first: u64,
+    last: u64,
+    size_bytes: u64,
+}
+
+#[derive(Default)]
+struct Bundles {
+    by_last: BTreeMap<u64, Bundle>,
+    total_bytes: u64,
+}
+
+impl Bundles {
+    fn add(&mut self, bundle: Bundle) {
+        self.by_last.insert(bundle.last, bundle);
+        self.total_bytes += bundle.size_bytes;
+    }
+}
+
+pub(crate) struct OldBlocks {
+    /// A replica on simulated files has none, and keeps nothing.
+    folder: Option<PathBuf>,
+    /// Only blocks above this height are kept.
+    pub(crate) kept_after: AtomicU64,
+    /// The last block that was put in a bundle, whether or not the disk took that.
+    bundled: AtomicU64,
+    bundles: Mutex<Bundles>,
+}
+
+impl OldBlocks {
+    /// Finds the bundles in a replica's folder. Those beyond its `head` go: the replica has been
+    /// emptied or put back, perhaps to leave a fork.
+    pub(crate) fn open(folder: Option<&Path>, head: QuayHeight, kept_after: QuayHeight) -> Self {
+        let folder = folder.map(|it| it.join(format!("old-blocks.v{}", formats::REPLICA.version)));
+        let mut bundles = Bundles::default();
+        for entry in folder.iter().flat_map(fs::read_dir).flatten().flatten() {
+            match parse(&entry).filter(|bundle| bundle.last <= head.0) {
+                Some(bundle) => bundles.add(bundle),
+                None => remove(&entry.path()),
+            }
+        }
+        let bundled = bundles.by_last.last_key_value().map_or(0, |(last, _)| *last).into();
+        Self { folder, kept_after: kept_after.0.into(), bundled, bundles: Mutex::new(bundles) }
+    }
+
+    /// Saves the blocks that are `leaving` the log, with later ones to fill the last bundle, and
+    /// drops the bundles that aren't needed or don't fit. Only the replica's writer calls it.
+    pub(crate) fn keep(
+        &self,
+        leaving: Range<u64>,
+        read: impl Fn(QuayHeight) -> Option<Encoded>,
+        options: &Options,
+    ) {
+        let Some(folder) = &self.folder else { return };
+        let kept_after = self.kept_after.load(Relaxed);
+        let mut first =
+            leaving.start.max(kept_after.max(self.bundled.load(Relaxed)).saturating_add(1));
+        while first < leaving.end && options.old_blocks_bytes > 0 {
+            let (mut blocks, mut size_bytes) = (Vec::new(), 0);
+            while size_bytes < BUNDLE_BYTES
+                && let Some((block, certificate)) = read(QuayHeight(first + blocks.len() as u64))
+            {
+                size_bytes += block.len() + codec::encoded_bytes(&certificate);
+                blocks.push((Blob::from(block), certificate));
+            }
+            match write(folder, first, &blocks) {
+                Ok(bundle) => self.bundles.lock().add(bundle),
+                Err(error) => tracing::warn!(%error, first, "can't keep old blocks"),
+            }
+            first += blocks.len().max(1) as u64;
+            self.bundled.store(first - 1, Relaxed);
+        }
+        let room_bytes = options.history_bytes.saturating_mul(ROOM_LOGS);
+        while let Some((oldest, total_bytes)) = self.oldest() {
+            if oldest.last > kept_after && total_bytes <= options.old_blocks_bytes {
+                if free_bytes(folder).is_none_or(|free| free >= room_bytes) {
+                    break;
+                }
+                tracing::warn!(last = oldest.last, "dropping old blocks: the disk is nearly full");
+            }
+            let mut bundles = self.bundles.lock();
+            bundles.by_last.pop_first();
+            bundles.total_bytes -= oldest.size_bytes;
+            drop(bundles);
+            remove(&path_of(folder, oldest));
+        }
+    }
+
+    fn oldest(&self) -> Option<(Bundle, u64)> {
+        let bundles = self.bundles.lock();
+        Some((*bundles.by_last.first_key_value()?.1, bundles.total_bytes))
+    }
+
+    fn holding(&self, height: QuayHeight) -> Option<Bundle> {
+        let next = self.bundles.lock().by_last.range(height.0..).next().map(|(_, it)| *it);
+        next.filter(|bundle| bundle.first <= height.0)
+    }
+
+    /// How much must be read to serve the block at `height`, if it is here.
+    pub(crate) fn bytes_at(&self, height: QuayHeight) -> Option<u64> {
+        self.holding(height).map(|bundle| bundle.size_bytes)
+    }
+
+    /// The block at `height` and those after it in its bundle, unless that is missing or damaged.
+    pub(crate) fn read_from(&self, height: QuayHeight) -> Option<Vec<Encoded>> {
+        let bundle = self.holding(height)?;
+        let bytes = fs::read(path_of(self.folder.as_ref()?, bundle)).ok()?;
+        let (checksum, contents): (Digest, Blob) = codec::decode(&bytes).ok()?;
+        if checksum != Digest::of(CHECKSUM, &(bundle.first, &contents)) {
+            return None;
+        }
+        let blocks: Vec<(Blob, Option<Certificate>)> = codec::decode(&contents).ok()?;
+        let wanted = blocks.into_iter().skip((height.0 - bundle.first) as usize);
+        Some(wanted.map(|(block, certificate)| (block.to_vec(), certificate)).collect())
+    }
+}
+
+fn path_of(folder: &Path, Bundle { first, last, .. }: Bundle) -> PathBuf {
+    folder.join(format!("{first}-{last}"))
+}
+
+fn parse(entry: &fs::DirEntry) -> Option<Bundle> {
+    let name = entry.file_name();
+    let (first, last) = name.to_str()?.split_once('-')?;
+    let size_bytes = entry.metadata().ok()?.len();
+    Some(Bundle { first: first.parse().ok()?, last: last.parse().ok()?, size_bytes })
+}
+
+/// The bundle is on the disk, whole and under its name, before the log drops any of its blocks.
+fn write(folder: &Path, first: u64, blocks: &[(Blob, Option<Certificate>)]) -> io::Result<Bundle> {
+    let last = first + blocks.len().checked_sub(1).ok_or(io::ErrorKind::NotFound)? as u64;
+    let contents = Blob::from(codec::encode(blocks));
+    let bytes = codec::encode(&(Digest::of(CHECKSUM, &(first, &contents)), &contents));
+    let (bundle, draft) =
+        (Bundle { first, last, size_bytes: bytes.len() as u64 }, folder.join("draft"));
+    fs::create_dir_all(folder)?;
+    let mut file = File::create(&draft)?;
+    file.write_all(&bytes)?;
+    file.sync_all()?;
+    fs::rename(draft, path_of(folder, bundle))?;
+    File::open(folder)?.sync_all()?;
+    Ok(bundle)
+}
+
+fn remove(path: &Path) {
+    if let Err(error) = fs::remove_file(path) {
+        tracing::warn!(%error, file = %path.display(), "can't remove old blocks");
+    }
+}
+
+fn free_bytes(folder: &Path) -> Option<u64> {
+    rustix::fs::statvfs(folder).ok().map(|disk| disk.f_bavail.saturating_mul(disk.f_frsize))
+}

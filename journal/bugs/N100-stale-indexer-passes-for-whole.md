@@ -1,0 +1,20 @@
+# N100: With an honest indexer that is behind, `status` drops finished crossings and says that the list is whole
+
+Status: fixed
+Tests: `a_client_prefers_a_whole_list_and_takes_no_old_one_for_whole`
+
+## How it showed
+
+An independent tester found it. The indexer was cut off from the sequencers, and a withdrawal was paid and left the state. `status --all` showed none, with no warning.
+
+## Cause
+
+The indexer's archive was whole as of its own old header, and the wallet never looked at that header's age.
+
+## Fix
+
+An answer proves which Keelchain block Quay had seen. The wallet takes it for whole only if that is within `finished_blocks` of Quay's present tip, so that whatever has ended since is still in the state. Otherwise it tries the other indexers, and then warns.
+
+## Cost
+
+One more read of Quay for each list.
