@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use harness::bridge::{Blueprint, Bridge, OPERATOR, SEQUENCER};
-use harness::cluster::{Cluster, DATA_FOLDER, Disk};
+use harness::cluster::{CONFIG_FILE, Cluster, DATA_FOLDER, Disk};
 use harness::quay::TestbedPlan;
 use quay_client::Client;
 use quay_state::QuayHeight;
@@ -73,4 +73,50 @@ async fn sequencers_that_have_all_lost_their_disks_go_on_from_the_operators_copi
     cluster.start(&all, Disk::Kept).unwrap();
     cluster.wait_ready(&all, PATIENCE).await.unwrap();
     assert_eq!(timeout(PATIENCE, block_1()).await.unwrap(), first);
+}
+
+/// The operators stay up. That the sequencers have wrong addresses for them stands for their having moved.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn sequencers_with_old_disks_drop_no_block_that_operators_hold_at_addresses_they_lack() {
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = Cluster::new(env!("CARGO_BIN_EXE_ferry"), folder.path()).unwrap();
+    let (bridge, _) = Bridge::found(cluster, Blueprint::new(4, 2, 0, 2_000), &[]).await.unwrap();
+    bridge.start_nodes().await.unwrap();
+    let cluster = &bridge.cluster;
+    let [sequencers, operators] = [SEQUENCER, OPERATOR].map(|role| cluster.nodes_of(role));
+    sequencers.iter().for_each(|&id| cluster.copy_disk(id).unwrap());
+    let client = |id| Client::new(bridge.public.network.clone(), [cluster.url(id)]).unwrap();
+    let goal = client(sequencers[0]).refresh().await.unwrap().0 + 5;
+    let operator = client(operators[0]);
+    while operator.newest_held().await.unwrap().is_none_or(|it| it.header.height.0 < goal) {
+        sleep(Duration::from_millis(100)).await;
+    }
+    cluster.kill(&sequencers);
+
+    let moves = Vec::from_iter(operators.iter().map(|&id| {
+        (
+            format!("\"{}\"", cluster.url(id)),
+            format!("\"http://{}\"", cluster.new_address().unwrap()),
+        )
+    }));
+    for file in sequencers.iter().map(|&id| cluster.folder_of(id).join(CONFIG_FILE)) {
+        let mut config = std::fs::read_to_string(&file).unwrap();
+        for (old, new) in &moves {
+            assert!(config.contains(old));
+            config = config.replace(old, new);
+        }
+        std::fs::write(file, config).unwrap();
+    }
+    cluster.start(&sequencers, Disk::Old).unwrap();
+    let all_hold_back = async {
+        for &id in &sequencers {
+            while !cluster.health(id).await.is_ok_and(|health| {
+                assert!(!health.ready, "it has begun a second chain");
+                health.alarms.contains_key("history_lost")
+            }) {
+                sleep(Duration::from_millis(100)).await;
+            }
+        }
+    };
+    timeout(PATIENCE, all_hold_back).await.unwrap();
 }

@@ -1,12 +1,16 @@
 //! Keeping up with the committee. Handovers prove themselves, so any node may supply them.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use quay_proof::{CertifiedHeader, Succession};
 use quay_state::QuayHeight;
 
-use crate::wire::Newest;
-use crate::{Client, Error};
+use crate::wire::{Newest, Show};
+use crate::{Client, Error, Options};
+
+/// How long one node may take over a call that nothing depends on.
+const PATIENCE: Duration = Duration::from_secs(2);
 
 impl Client {
     /// The committees that the client has heard of so far.
@@ -39,6 +43,31 @@ impl Client {
             Ok(Some(Arc::unwrap_or_clone(evidence.head)))
         };
         asked.await.or_else(|failure| Err(Error::Unavailable(core.blame(0, &failure)?)))
+    }
+
+    /// Asks other nodes than its own for handovers, since all of its own may have been replaced.
+    pub async fn learn_handovers_from(&self, urls: &[String]) -> Result<(), Error> {
+        let options = Options { timeout: PATIENCE, ..Options::default() };
+        let others = Self::with_options(self.network().clone(), urls, options)?;
+        others.resume(self.succession().since(0), QuayHeight::GENESIS)?;
+        self.resume(others.survey_handovers().await.since(0), QuayHeight::GENESIS)
+    }
+
+    /// Shows `head` to each node that says that it holds less.
+    pub async fn show_to_those_behind(&self, head: &CertifiedHeader) {
+        let transport = &self.core.transport;
+        let show = async |node| {
+            let held = transport.call(node, &Newest).await.ok()?.only().await.ok()?;
+            let (epoch, height) = held
+                .map_or((0, QuayHeight::GENESIS), |it| (it.certificate.epoch, it.header.height));
+            if height < head.header.height {
+                let call = Show { handovers: self.succession().page(epoch), head: head.clone() };
+                transport.call(node, &call).await.ok()?;
+            }
+            Some(())
+        };
+        let show = |node| tokio::time::timeout(PATIENCE, show(node));
+        futures::future::join_all((0..transport.nodes()).map(show)).await;
     }
 
     /// Asks every node once for newer handovers. Even a node that isn't caught up answers this.

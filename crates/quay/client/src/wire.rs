@@ -178,6 +178,21 @@ impl Call for Newest {
     type Frame = Option<CertifiedHeader>;
 }
 
+/// Tells a sequencer of a confirmed block that it lacks. One that is starting then waits for that block.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Show {
+    /// Those that it may lack.
+    #[serde(deserialize_with = "codec::at_most::<{ quay_proof::MAX_HANDOVERS }, _, _>")]
+    pub handovers: Vec<CertifiedHeader>,
+    /// The caller's newest header.
+    pub head: CertifiedHeader,
+}
+
+impl Call for Show {
+    const PATH: &'static str = "/v1/binary/show";
+    type Frame = ();
+}
+
 /// Asks an indexer for finished crossings.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Search {

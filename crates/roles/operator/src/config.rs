@@ -79,6 +79,20 @@ pub struct Config {
 }
 
 impl Config {
+    /// Who may know the sequencers of today, if none of `sequencers` answers: its own node, and `operators`.
+    pub fn handover_urls(&self) -> Vec<String> {
+        let scheme = if self.tls.is_some() { "https" } else { "http" };
+        let mut own = self.api_listen;
+        if own.ip().is_unspecified() {
+            own.set_ip(if own.is_ipv4() {
+                std::net::Ipv4Addr::LOCALHOST.into()
+            } else {
+                std::net::Ipv6Addr::LOCALHOST.into()
+            });
+        }
+        [format!("{scheme}://{own}")].into_iter().chain(self.operators.iter().cloned()).collect()
+    }
+
     /// Reads the file, then `FERRY_OPERATOR_*` from the environment.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let mut config: Self = node_runtime::config::load("operator", path)?;

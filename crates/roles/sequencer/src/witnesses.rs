@@ -7,17 +7,21 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::{Router, body::Bytes, routing::post};
 use consensus::rejoin::Witnesses;
 use consensus::{Epochs, Finality};
 use futures::{FutureExt, future};
+use parking_lot::Mutex;
 use quay_client::Client;
+use quay_client::wire::{self, Call, Show};
 use quay_proof::CertifiedHeader;
 use quay_state::QuayHeight;
 use replica::Replica;
 use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{blocks, bridge, handover_gossip};
+use crate::handover_gossip::{self, HandoverGossip};
+use crate::{blocks, bridge};
 
 /// How long a member may take to answer, and how long a sequencer looks for an operator that does.
 /// After that it goes on, or absent operators could stop Quay.
@@ -26,8 +30,39 @@ const PATIENCE: Duration = Duration::from_secs(5);
 const FOUNDING_PATIENCE: Duration = Duration::from_secs(30);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
+/// The newest block that anyone has proved to this sequencer unasked. An old disk doesn't have the
+/// addresses of operators that have moved or joined since, but they have this one's.
+#[derive(Clone, Default)]
+pub(crate) struct Shown(Arc<Mutex<Option<CertifiedHeader>>>);
+
+impl Shown {
+    /// Takes [`Show`] until the sequencer has rejoined.
+    pub(crate) fn route(self, gossip: HandoverGossip) -> Router {
+        let hear = move |body: Bytes| {
+            let has_rejoined = gossip.chain.status().borrow().has_rejoined();
+            if !has_rejoined && let Ok(Show { handovers, head }) = wire::decode_call(&body) {
+                gossip.hear(&handovers);
+                self.add(head, &gossip.replica);
+            }
+            future::ready(wire::frames(&[()]))
+        };
+        Router::new().route(Show::PATH, post(hear))
+    }
+
+    fn add(&self, head: CertifiedHeader, replica: &Replica) {
+        let rank = |it: &CertifiedHeader| (it.certificate.epoch, it.header.height);
+        let mut newest = self.0.lock();
+        if newest.as_ref().map(rank) < Some(rank(&head))
+            && head.verify(&*replica.succession()).is_ok()
+        {
+            *newest = Some(head);
+        }
+    }
+}
+
 #[derive(Clone)]
 struct Members {
+    shown: Shown,
     config: bridge::Config,
     replica: Replica,
     epochs: Epochs,
@@ -38,10 +73,10 @@ pub(crate) fn members(
     config: &bridge::Config,
     replica: &Replica,
     epochs: &Epochs,
-    calls: &Handle,
+    (shown, calls): (Shown, &Handle),
 ) -> Witnesses {
     let (config, replica, epochs) = (config.clone(), replica.clone(), epochs.clone());
-    let (members, calls) = (Members { config, replica, epochs }, calls.clone());
+    let (members, calls) = (Members { shown, config, replica, epochs }, calls.clone());
     Arc::new(move || {
         let asking = calls.spawn(members.clone().ask());
         // Only a runtime that is stopping loses a task, and that must not pass for an answer.
@@ -64,7 +99,9 @@ impl Members {
                 Vec::from_iter(answers.into_iter().flatten())
             };
             let (peers, followers) = tokio::join!(ask_all(&sequencers), ask_all(&operators));
-            let mut heads = Vec::from_iter(peers.iter().chain(&followers).flatten());
+            let unasked = self.shown.0.lock().clone();
+            let mut heads =
+                Vec::from_iter(peers.iter().chain(&followers).chain([&unasked]).flatten());
             let is_founding = heads.is_empty()
                 && self.replica.head().height() == QuayHeight::GENESIS
                 && self.replica.succession().epoch() == 0;

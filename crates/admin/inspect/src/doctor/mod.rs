@@ -106,12 +106,21 @@ async fn examine_peers(
     findings: &mut Findings,
 ) -> anyhow::Result<Option<BridgeSummary>> {
     let mut peers = Peers::call(subject, running, &subject.quay_urls, caller).await;
-    let mut taken = None;
+    let (mut taken, mut called) = (None, subject.quay_urls.clone());
+    if !peers.has_any_ready() && !subject.handover_urls.is_empty() {
+        let quay = bridge_summary::client(&subject.network, &called)?;
+        if quay.learn_handovers_from(&subject.handover_urls).await.is_ok()
+            && quay.succession().epoch() > 0
+        {
+            called = bridge_summary::with_successors(&quay, &called);
+            peers = Peers::call(subject, running, &called, caller).await;
+        }
+    }
     if peers.has_any_ready() {
-        let quay = bridge_summary::client(&subject.network, &subject.quay_urls)?;
+        let quay = bridge_summary::client(&subject.network, &called)?;
         if let Ok(bridge_summary) = taken.insert(BridgeSummary::take(&quay).await) {
             let urls = subject.peer_urls(&quay, bridge_summary);
-            if urls != subject.quay_urls {
+            if urls != called {
                 peers = Peers::call(subject, running, &urls, caller).await;
             }
         }

@@ -67,6 +67,8 @@ pub(super) struct Subject {
     pub indexer: Option<relay::Config>,
     pub peer_listen: Option<SocketAddr>,
     pub quay_urls: Vec<String>,
+    /// Whom it asks for the sequencers of today, if none of those answers.
+    pub handover_urls: Vec<String>,
     pub keelchain_url: Option<String>,
     /// The newest version of the rules that it would execute.
     pub known_rules: u32,
@@ -81,6 +83,7 @@ impl Subject {
             role @ Role::Operator => {
                 let it = operator::Config::load(&file)?;
                 Ok(Self {
+                    handover_urls: it.handover_urls(),
                     key_file: Some(it.key_file),
                     tls: it.tls,
                     quay_urls: it.sequencers,
@@ -180,6 +183,7 @@ impl Subject {
             indexer: None,
             peer_listen: None,
             quay_urls: Vec::new(),
+            handover_urls: Vec::new(),
             keelchain_url: None,
             known_rules: RULES_VERSION,
         }

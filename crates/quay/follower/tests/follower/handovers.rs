@@ -94,6 +94,19 @@ async fn a_client_that_follows_seats_calls_the_successor() {
 }
 
 #[tokio::test]
+async fn and_learns_of_it_from_another_node_if_the_founder_is_gone() {
+    let (other, new) = (Chain::started(), Chain::started());
+    let options = Options { follows_seats: true, ..Options::default() };
+    let client =
+        Client::with_options(new.replica.network().clone(), ["http://127.0.0.1:1"], options);
+    let client = client.unwrap();
+    new.replica.confirm(vec![other.replace(0, &new.serve())]).unwrap();
+    new.grow(vec![new.pay(0, 7)]);
+    client.learn_handovers_from(&[other.serve()]).await.unwrap();
+    assert_eq!(client.account(&SHOP).await.unwrap().value.balance, Amount::from_sat(7));
+}
+
+#[tokio::test]
 async fn handovers_are_served_as_json_even_by_a_node_that_is_behind() {
     let (chain, monitor) = (Chain::started(), Monitor::new("test"));
     chain.turn_over();

@@ -34,8 +34,14 @@ impl OperatorClient {
         let (network, Founders { settings, roster_version, keelchain }) =
             (genesis.network(), Founders::of(&genesis)?);
         let secret = Secret::unlock(&config.key_file, network.devnet)?;
-        let quay = quay_client::Client::new(network, &config.sequencers)?;
-        quay.refresh().await.context("can't reach Quay")?;
+        let options = quay_client::Options { follows_seats: true, ..Default::default() };
+        let quay = quay_client::Client::with_options(network, &config.sequencers, options)?;
+        if let Err(error) = quay.refresh().await {
+            let epoch = quay.succession().epoch();
+            quay.learn_handovers_from(&config.handover_urls()).await?;
+            let has_news = quay.succession().epoch() > epoch;
+            if has_news { quay.refresh().await } else { Err(error) }.context("can't reach Quay")?;
+        }
         let (keypair, account) = (cosigner::keypair(&secret), account_key(&secret));
         let signer = quay.signer(account.clone());
         let founded_at = keelchain.tip.height;

@@ -33,8 +33,17 @@ impl Unseated {
             return Ok(());
         }
         tracing::warn!(%key, "waiting for this key to have a seat; see `ferryd operator join`");
-        let quay =
-            quay_client::Client::new(self.replica.network().clone(), &self.config.sequencers)?;
+        let options = quay_client::Options { follows_seats: true, ..Default::default() };
+        let quay = quay_client::Client::with_options(
+            self.replica.network().clone(),
+            &self.config.sequencers,
+            options,
+        )?;
+        let calling = super::stalls::keep_in_touch(
+            self.replica.clone(),
+            quay.clone(),
+            self.config.operators.clone(),
+        );
         let (monitor, waited) = (Monitor::new("operator"), Shutdown::new());
         let _unmet = monitor.condition("seated");
         let following = follower::follow(self.replica.clone(), quay, &monitor);
@@ -46,6 +55,7 @@ impl Unseated {
             let mut heads = self.replica.watch();
             tokio::select! {
                 stopped = following => Err(stopped.into()),
+                () = calling => unreachable!("it calls for ever"),
                 seated = heads.wait_for(has_seat) => Ok(seated.map(drop)?),
             }
         };

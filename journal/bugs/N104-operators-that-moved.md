@@ -1,0 +1,24 @@
+# N104: Sequencers that are restored from backups drop blocks that running operators hold, if those have moved since
+
+Status: fixed
+Tests: `sequencers_with_old_disks_drop_no_block_that_operators_hold_at_addresses_they_lack`
+
+## How it showed
+
+An independent tester found it. Four sequencers were backed up, both operators moved or rotated their keys, and a payment was confirmed. The restored sequencers began a second chain without it.
+
+## Cause
+
+A starting sequencer [asks the operators](PF4-old-backups.md) at the addresses in its configuration and its own old state. None answered, and after 5 s it went on.
+
+## Fix
+
+An operator that has had no block for 2 s shows its newest header, every second, to each sequencer that holds less. A starting sequencer checks it, and counts it with the answers.
+
+## Cost
+
+A new call, `/v1/binary/show`. While Quay is halted, each sequencer gets a small call a second from each operator.
+
+## What is left
+
+The 5 s are waited only while no operator answers. If one answers that is itself behind, a sequencer may go on before another that it doesn't know has called.
