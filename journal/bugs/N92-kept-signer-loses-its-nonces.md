@@ -16,6 +16,7 @@ Each command starts a run of nonces at the clock, above the one that a long-live
 
 A client's signers go on from the clock once it is told that a nonce is spent, and the TypeScript wallet after any rejection. A sequencer looks at its own replica before it signs.
 `pay-csv` says that a row may have lapsed unpaid if its nonce is in the lowest of very many runs.
+The testers' scripts were run again. The operator paid after 2,100 commands, and the wallet from its third call on. The lapsed row is still left to its owner, since nothing shows whether it landed.
 
 Moving to the clock every few seconds was rejected: every busy account would then hold 2,048 runs, and a stored request would lapse within hours.
 

@@ -15,9 +15,10 @@ Each counts up from the clock at its start, so the older reaches the younger's n
 
 A request has a `salt` that its id covers, and each wallet and client's signer draws its own. The second payment is then rejected for its nonce, and its signer [moves on](N92-kept-signer-loses-its-nonces.md).
 A salt of 0 leaves the id as it was, so a program that picks its own nonces still signs the same request twice.
+The tester's script then had 2,138 payments confirmed, and the shop had 2,138. The other 862 calls failed, since the script never dismisses the doubt that the collision left.
 
 Random starting points were rejected. Nonces must grow with time, or a new signer would start in a closed gap, and TypeScript's 53 bits then leave too few for chance.
 
 ## Cost
 
-It changes the format of requests and blocks: 1 byte more for each request, or 5 with a salt. Wallets that collide still get one rejection. Two signers draw the same salt once in 2³² pairs.
+It changes the format of requests and blocks: 1 byte more for each request, or 5 with a salt. Wallets that collide still get a rejection, and then pay that payee only once their user has dismissed it. Two signers draw the same salt once in 2³² pairs.

@@ -13,7 +13,7 @@ A delivery moved the cursor only if that was still where it had found it. A repl
 
 ## Fix
 
-The relay counts a webhook's replays, and a delivery that began before one doesn't move the cursor.
+The relay counts a webhook's replays, and a delivery that began before one doesn't move the cursor. The tester's script then lost nothing.
 
 ## Cost
 

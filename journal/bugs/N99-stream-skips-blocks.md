@@ -13,7 +13,7 @@ The stream ended only if its reader lagged. A snapshot sends subscribers nothing
 
 ## Fix
 
-It ends before any block that doesn't follow the last, so the reader fills the gap as the API tells it to.
+It ends before any block that doesn't follow the last, so the reader fills the gap as the API tells it to. In the tester's script the stream then ended, with no jump.
 
 ## Cost
 

@@ -11,4 +11,5 @@ Tables of runs, commit by commit, failures included. The documents keep only the
 | [The simulation and the fuzzer](simulation-and-fuzzing.md) | Campaigns of seeds and inputs, and following the guides by hand |
 | [The independent checks](independent-checks.md) | Every scenario, judged by two checkers |
 | [The check of the promises](promise-check-2027-01.md) | January 2027: 71 promises, judged from outside while nodes fail |
+| [A second check of the promises](promise-check-2027-01-b.md) | January 2027: new seeds and episodes, and scenarios with cheats |
 | [Before and after the fixes](fixes-2027-01.md) | January 2027: the peak, and the whole test suite |
