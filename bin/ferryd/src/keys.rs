@@ -1,12 +1,13 @@
 //! `ferryd keys`: a node's one secret, encrypted at rest.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use bitcoin::Address;
-use network_file::NetworkOptions;
+use network_file::{NetworkOptions, Public};
 use node_runtime::{Passphrase, Secret};
-use quay_state::AccountKey;
+use params::coins;
+use quay_state::{AccountAddress, AccountKey, Action, Outcome};
 use tx_graph::output::KeyOutput;
 
 /// The passphrase is asked for, or read from the file that FERRY_PASSPHRASE_FILE names.
@@ -22,6 +23,16 @@ pub enum Command {
         /// The key file.
         file: PathBuf,
         /// The bridge, which decides how Quay accounts are written.
+        #[command(flatten)]
+        network: NetworkOptions,
+    },
+    /// Send all that a key has earned on Quay, as a sequencer or a watcher, to an account.
+    Collect {
+        /// The key file. Its node may be running or not.
+        file: PathBuf,
+        /// A Quay account, such as your wallet's.
+        account: AccountAddress,
+        /// The bridge.
         #[command(flatten)]
         network: NetworkOptions,
     },
@@ -52,12 +63,37 @@ pub fn run(command: Command) -> anyhow::Result<()> {
             );
         }
         Command::Show { file, network } => show(&Secret::unlock(&file, true)?, &network)?,
+        Command::Collect { file, account, network } => {
+            tokio::runtime::Runtime::new()?.block_on(collect(&file, account, &network))?;
+        }
         Command::Copy { file, to, old_passphrase_file } => {
             let old = old_passphrase_file
                 .map_or_else(|| Passphrase::find(&file), |it| Passphrase::read(&it));
             Secret::decrypt(&file, &old?)?.save(&to, &Passphrase::choose(&to)?)?;
             println!("Wrote {}.", to.display());
         }
+    }
+    Ok(())
+}
+
+/// It sends whole balances, so a run that follows a failed one can't pay too much.
+async fn collect(file: &Path, to: AccountAddress, network: &NetworkOptions) -> anyhow::Result<()> {
+    let Public { network, quay_urls, .. } = network.load()?;
+    let (secret, payee) = (Secret::unlock(file, network.devnet)?, to.on(&network)?);
+    let (fee, quay) = (network.fee, quay_client::Client::new(network, &quay_urls)?);
+    quay.refresh().await?;
+    let watcher = AccountKey::from_seed(secret.derive(watcher::KEY_PURPOSE));
+    for (role, key) in [("sequencer", sequencer::account_key(&secret)), ("watcher", watcher)] {
+        let balance = quay.account(&key.id()).await?.value.balance;
+        if balance <= fee {
+            println!("The {role}'s account holds no more than a payment's fee.");
+            continue;
+        }
+        let request = quay.signer(key).sign(fee, Action::transfer(payee, balance - fee));
+        if let Outcome::Refused(refusal) = quay.submit(request).await?.value {
+            bail!("the payment from the {role}'s account {refusal}");
+        }
+        println!("Sent {} from the {role}'s account to {to}.", coins(balance - fee));
     }
     Ok(())
 }

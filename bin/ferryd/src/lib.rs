@@ -26,7 +26,7 @@ pub enum Command {
     Lender(Lender),
     /// Check that a node of any role is fit to run, before or while it does. Exits 1 if not.
     Doctor(inspect::doctor::Arguments),
-    /// Make, check and copy a node's encrypted key file.
+    /// Make, check and copy a node's encrypted key file, and collect what it has earned.
     #[command(subcommand)]
     Keys(keys::Command),
 }

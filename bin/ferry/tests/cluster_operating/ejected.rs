@@ -1,10 +1,10 @@
-//! What the runbook tells the owner of an ejected key to do.
+//! How the owner of a key gets its coins out.
 
 use bitcoin::{Address, Amount};
-use harness::bridge::{Blueprint, OPERATOR, Wallets};
+use harness::bridge::{Blueprint, OPERATOR, SEQUENCER, Wallets};
 use harness::cluster::KEY_FILE;
 use node_runtime::Secret;
-use quay_state::{bridge::BridgeAction, keys};
+use quay_state::{AccountAddress, AccountKey, Action, bridge::BridgeAction, keys};
 use tokio::process::Command;
 use tx_graph::{OperatorId, output::KeyOutput};
 
@@ -67,4 +67,59 @@ async fn an_ejected_operator_gets_all_its_coins_out_by_cash_and_drain() {
     controls.mine(1).await.unwrap();
     assert_eq!(held(&own).await, Amount::ZERO);
     assert!(had - held(&safe).await < Amount::ONE_BTC / 100);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_strangers_dust_keeps_no_coins_from_being_drained() {
+    let site = Site::found(Blueprint::new(4, 2, 0, 500)).await;
+    let (bridge, node) = (&site.bridge, first(OPERATOR));
+    let (keelchain, controls, public) = (&bridge.keelchain, &bridge.controls, &bridge.public);
+    bridge.start_nodes().await.unwrap();
+    bridge.cluster.kill(&[node]);
+    claim_falsely(&site).await;
+    controls.mine(public.settings.params.burial_blocks.into()).await.unwrap();
+    let quay = quay_client::Client::new(public.network.clone(), &public.quay_urls).unwrap();
+    let row = keys::operators(&OperatorId(0));
+    let seat = async || quay.read(&row).await.ok().and_then(|it| it.value);
+    until(seat, |it| it.as_ref().is_some_and(|it| it.ejected)).await;
+
+    let secret = Secret::unlock(&bridge.cluster.folder_of(node).join(KEY_FILE), true).unwrap();
+    let key = cosigner::keypair(&secret).x_only_public_key().0;
+    let own = [KeyOutput::wallet(key), KeyOutput::stake_output(key)];
+    for _ in 0..4 {
+        controls.faucet(&vec![own[0].holding(params::DUST_VALUE); 1_000]).await.unwrap();
+    }
+    controls.mine(2).await.unwrap();
+    let safe = KeyOutput::wallet(Wallets::refund_key(1).x_only_public_key().0);
+    let address = Address::from_script(safe.script_pubkey(), keel_client::NETWORK).unwrap();
+    let mut drain = Command::new(FERRY);
+    drain.args(["operator", "drain", &address.to_string(), "--config"]).arg(site.config(node));
+    let (is_success, said) = run(&mut drain).await;
+    assert!(is_success, "{said}");
+    controls.mine(2).await.unwrap();
+    let left = keelchain.scan(&own.map(|it| it.script_pubkey().into())).await.unwrap().unspents;
+    assert!(left.iter().all(|it| it.output.value == params::DUST_VALUE), "{said}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sequencers_fees_and_a_watchers_bounties_can_be_collected() {
+    let site = Site::found(Blueprint::new(4, 2, 0, 500)).await;
+    let (bridge, public) = (&site.bridge, &site.bridge.public);
+    bridge.start_nodes().await.unwrap();
+    let quay = quay_client::Client::new(public.network.clone(), &public.quay_urls).unwrap();
+    let file = bridge.cluster.folder_of(first(SEQUENCER)).join(KEY_FILE);
+    let (secret, fee) = (Secret::unlock(&file, true).unwrap(), public.network.fee);
+    let (payer, earned) = (quay.signer(Wallets::key(0)), Amount::ONE_BTC / 10);
+    for purpose in [sequencer::KEY_PURPOSE, watcher::KEY_PURPOSE] {
+        let transfer = Action::transfer(AccountKey::from_seed(secret.derive(purpose)).id(), earned);
+        assert!(quay.submit(payer.sign(fee, transfer)).await.unwrap().value.is_accepted());
+    }
+
+    let owner = AccountKey::from_seed([7; 32]).id();
+    let mut collect = site.ferry("keys collect");
+    let (is_success, said) =
+        run(collect.arg(file).arg(AccountAddress::new(owner, true).to_string())).await;
+    assert!(is_success, "{said}");
+    let balance = async || quay.account(&owner).await.unwrap().value.balance;
+    until(balance, |it| *it >= (earned - fee) * 2).await;
 }

@@ -1,6 +1,9 @@
 //! Moving an operator's own coins, on either ledger.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use anyhow::{Context, ensure};
 use bitcoin::{Address, Amount, ScriptBuf, Txid, address::NetworkUnchecked};
@@ -17,10 +20,14 @@ use tx_graph::{
 };
 
 use super::operator_client::{OperatorClient, coins};
-use crate::decide::is_fee_reserve;
+use crate::decide::{COIN_VBYTES, is_fee_reserve};
 
 /// Keeps each transaction well under the size that is relayed.
 const INPUTS_MAX: usize = 1_000;
+/// More than a transaction's size apart from its inputs, with room for an output that isn't dust.
+const FRAME_VBYTES: u64 = 400;
+/// How many outputs that are not worth their fees are drained anyway. An operator makes a few itself.
+const DUST_MAX: usize = 32;
 
 impl OperatorClient {
     pub(super) async fn withdraw(
@@ -81,9 +88,12 @@ impl OperatorClient {
         Ok(found)
     }
 
-    /// The Refunds' inputs for this key's migration fees that have timed out, and whether it has
+    /// The Refunds' inputs, with their values, for this key's migration fees that have timed out, and whether it has
     /// others. It scans Keelchain, since Quay forgets a deposit that is long overdue.
-    async fn migration_fees(&self, account: AccountId) -> anyhow::Result<(Vec<Input>, bool)> {
+    async fn migration_fees(
+        &self,
+        account: AccountId,
+    ) -> anyhow::Result<(Vec<(Amount, Input)>, bool)> {
         let terms = DepositTerms { account: account.0, refund_key: self.key() };
         let RosterId(newest) = self.row(&keys::roster_id(&())).await?;
         let mut contexts = BTreeMap::<ScriptBuf, _>::new();
@@ -105,8 +115,11 @@ impl OperatorClient {
                     spender.is_none() && depth >= self.settings.params.refund_blocks.into();
                 let context = contexts.get(&fee.output.script_pubkey).filter(|_| is_free);
                 let coin = Coin { outpoint: fee.outpoint, value: fee.output.value };
-                inputs
-                    .extend(context.map(|it| DepositOutput::new(it, &terms).spend_by_refund(coin)));
+                inputs.extend(
+                    context.map(|it| {
+                        (coin.value, DepositOutput::new(it, &terms).spend_by_refund(coin))
+                    }),
+                );
                 has_others |= !is_free;
             }
         }
@@ -151,17 +164,31 @@ impl OperatorClient {
                     is_in_use = true;
                 }
             }
-            inputs.extend(found.into_iter().map(|(coin, _)| output.spend(coin)));
+            inputs.extend(found.into_iter().map(|(coin, _)| (coin.value, output.spend(coin))));
         }
         let (refunds, has_young_fees) = self.migration_fees(operator.account).await?;
         inputs.extend(refunds);
         let mut sent = Amount::ZERO;
+        // Anyone can pay these scripts dust, which must neither be paid for nor hold up the rest.
+        let (found, fee_each) = (inputs.len(), fee_at(fee_rate, COIN_VBYTES));
+        inputs.sort_by_key(|(value, _)| Reverse(*value));
+        inputs.truncate(inputs.partition_point(|(value, _)| *value > fee_each) + DUST_MAX);
+        let mut left = found;
         for inputs in inputs.chunks(INPUTS_MAX) {
-            let draft = Draft::emptying(inputs.to_vec(), &script, fee_rate)?;
+            let value: Amount = inputs.iter().map(|(value, _)| *value).sum();
+            if value <= fee_each * inputs.len() as u64 + fee_at(fee_rate, FRAME_VBYTES) {
+                break;
+            }
+            left -= inputs.len();
+            let inputs = inputs.iter().map(|(_, input)| input.clone()).collect();
+            let draft = Draft::emptying(inputs, &script, fee_rate)?;
             sent += draft.unsigned().output.iter().map(|output| output.value).sum();
             keelchain.send(&draft.sign(&self.keypair)?.finish()?).await?;
         }
         println!("Sent {}.", coins(sent));
+        if left > 0 {
+            println!("It left {left} outputs that would cost more to spend than they hold.");
+        }
         if has_fees_to_pay {
             println!(
                 "Its small coins are kept for fees. Drain it again once its credit is cashed."

@@ -21,7 +21,7 @@ use super::{
 };
 
 /// What one more of the wallet's coins adds to a transaction.
-pub(super) const COIN_VBYTES: u64 = 58;
+pub(crate) const COIN_VBYTES: u64 = 58;
 /// A bump-reserve coin holds this many full stakes: enough to get the Challenge of a full lot in at
 /// over twice its own rate.
 const STAKES_PER_EMERGENCY_COIN: u64 = 4;
