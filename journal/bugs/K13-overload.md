@@ -19,6 +19,9 @@ There Quay stood still for 15 s with four sequencers out, and then stayed up to 
 The first half. Once Quay has known for 4 s that it is two or more blocks behind, there is no room for any withdrawal until it is nearer. That is a rule of the state, so it holds in blocks too, and for quotes.
 The 4 s let it catch up after a mere stall with nobody refused.
 
+The smaller copy was run twice with the rule, and broke no promise. At `--load 2` on 3 cores, Quay fell 10 blocks behind, and no withdrawal waited over 8. Before, the longest wait was 24.
+These are single runs on a machine whose load varied, and neither had a stall of over 11 s, so they say nothing of unanswered requests.
+
 ## Cost
 
 While Quay lags, nobody can start on the timeout path either. A withdrawal that was pooled already pays Quay's fee for its refusal.
