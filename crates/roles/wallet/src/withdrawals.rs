@@ -122,9 +122,12 @@ impl Bridge {
                     next = withdrawal.earlier;
                     found.push((id, withdrawal));
                 }
-                // This withdrawal has left the state since the link to it was read. Start again,
-                // since older ones may be open.
-                None => (next, found) = (self.quay.read(&newest).await?.value, Vec::new()),
+                // This withdrawal has left the state since the link to it was read. Read that link
+                // again, since older ones may be open.
+                None => match found.pop() {
+                    Some((later, _)) => next = Some(later),
+                    None => next = self.quay.read(&newest).await?.value,
+                },
             }
         }
         Ok(found)

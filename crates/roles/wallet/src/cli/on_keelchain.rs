@@ -134,7 +134,7 @@ impl Session {
         let (payment, began_ms) = self.payment.clone().zip(self.began_ms).context("it is begun")?;
         let made = Some(Made::OnKeelchain(versions.to_vec()));
         self.memory().unreported.retain(|it| it.began_ms != began_ms);
-        let record = Record { payment, made, began_ms, asked: self.asked };
+        let record = Record::new(payment, made, began_ms, self.asked);
         self.memory().unreported.push(record);
         self.save()
     }

@@ -3,11 +3,12 @@
 //! A payment stays in the wallet's file from before it is sent until its result has been printed.
 //! A command that finds its own payment there finishes that one, and makes no other. If it can't tell
 //! that finishing it is what the user means, it fails until it is given `--again`, once more
-//! often than the command that made the payment had it.
+//! often than the command that made the payment had it. A payment that is passed over stays in the
+//! file, since its own command may still be running, or be run again.
 
 use std::time::SystemTime;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use bitcoin::Amount;
 use quay_state::{AccountAddress, Action, Request, RequestId, transfer_fee};
 use serde_json::json;
@@ -25,6 +26,8 @@ const LANDED: &str = "An earlier run of this command was told that this payment 
 
 const IN_DOUBT: &str = "nothing was sent, because an earlier request for this payment may have landed \
                         after all; look at `ferry wallet balance` and `status`, and add one more --again to pay";
+const HAS_LANDED: &str = "nothing was sent, because the request that was last reported as rejected has \
+                          landed after all; look at `ferry wallet balance` and `status` before you try again";
 const LONG_AGO: &str = "nothing was sent, because a run of this command made the same payment over a \
                         day ago and was interrupted; `ferry wallet status` and `balance` show what \
                         came of it, and one more --again makes another";
@@ -93,29 +96,30 @@ impl Session {
                 && !asked.passes_over(it.asked)
                 && it.payment == payment(it.payment.amount())
         };
-        let own = self.memory().unreported.iter().find(is_own);
+        let own = self.memory().unreported.iter().filter(is_own).min_by_key(|it| it.asked.again);
         own.map_or(size, |it| Size::Coins(it.payment.amount()))
     }
 
     /// Notes that this command is for `payment`, and returns how an earlier run made it, if one did.
     pub(super) fn resume(&mut self, payment: Payment) -> anyhow::Result<Option<Made>> {
         self.payment = Some(payment.clone());
-        self.drop_passed_over();
-        let record = self.memory().unreported.iter().find(|it| it.payment == payment).cloned();
-        let Some(Record { made, began_ms, .. }) = record else { return Ok(None) };
-        ensure!(made.is_some(), IN_DOUBT);
-        ensure!(now_ms().saturating_sub(began_ms) < RESUMED_WITHIN_MS, LONG_AGO);
+        let asked = self.asked;
+        let records = &mut self.memory().unreported;
+        records.retain(|it| {
+            !(it.is_given_up && it.is_for(Some(&payment), asked) && asked.passes_over(it.asked))
+        });
+        let own =
+            records.iter_mut().filter(|it| it.payment == payment && !asked.passes_over(it.asked));
+        let Some(record) = own.min_by_key(|it| it.asked.again) else { return Ok(None) };
+        let (made, began_ms) = (record.made.clone(), record.began_ms);
+        if made.is_none() || now_ms().saturating_sub(began_ms) >= RESUMED_WITHIN_MS {
+            record.is_given_up = true;
+            self.save()?;
+            bail!(if made.is_none() { IN_DOUBT } else { LONG_AGO });
+        }
         eprintln!("{RESUMED}");
         (self.began_ms, self.is_resumed) = (Some(began_ms), true);
         Ok(made)
-    }
-
-    /// Forgets the equal payments that `--again` tells this command to pass over.
-    fn drop_passed_over(&mut self) {
-        let (payment, asked) = (self.payment.clone(), self.asked);
-        let is_passed_over =
-            |it: &Record| it.is_for(payment.as_ref(), asked) && asked.passes_over(it.asked);
-        self.memory().unreported.retain(|it| !is_passed_over(it));
     }
 
     /// Forgets this command's payment. Call it once the user has been told the result.
@@ -159,7 +163,7 @@ impl Session {
             memory.rejections.extend((!is_proven).then(|| request.clone()));
             let made = outcome.as_ref().map(|number| Made::OnQuay(request.id(), *number));
             let (began_ms, asked) = (memory.sent_ms, memory.asked_for(&request));
-            let record = |made| Record { payment, made: Some(made), began_ms, asked };
+            let record = |made| Record::new(payment, Some(made), began_ms, asked);
             memory.unreported.extend(made.ok().map(record));
             memory.asked.retain(|(id, _)| memory.rejections.iter().any(|it| it.id() == *id));
         }
@@ -196,20 +200,18 @@ impl Session {
         }
         for earlier in &rejections {
             let asked = self.memory().asked_for(earlier);
-            let record = |payment| Record { payment, made: None, began_ms, asked };
+            let record = |payment| Record::new(payment, None, began_ms, asked);
             self.memory().unreported.extend(Payment::of(&earlier.action).map(record));
         }
         self.memory().rejections.clear();
-        self.drop_passed_over();
+        let (payment, mut is_in_doubt) = (self.payment.clone(), false);
+        for record in &mut self.memory().unreported {
+            if record.is_for(payment.as_ref(), asked) && !asked.passes_over(record.asked) {
+                (record.is_given_up, is_in_doubt) = (record.made.is_none(), true);
+            }
+        }
         self.save()?;
-        let payment = self.payment.clone();
-        let mut records = self.memory().unreported.iter();
-        let is_in_doubt = records.any(|it| it.is_for(payment.as_ref(), asked));
-        ensure!(
-            self.asked.again > 0 && !is_in_doubt,
-            "nothing was sent, because the request that was last reported as rejected has landed \
-             after all; look at `ferry wallet balance` and `status` before you try again"
-        );
+        ensure!(asked.again > 0 && !is_in_doubt, HAS_LANDED);
         Ok(request)
     }
 }

@@ -13,9 +13,16 @@ pub(super) struct Record {
     pub(super) began_ms: u64,
     #[serde(default)]
     pub(super) asked: Asked,
+    /// Whether its command has failed, saying that it can't finish this and that `--again` goes on.
+    #[serde(default)]
+    pub(super) is_given_up: bool,
 }
 
 impl Record {
+    pub(super) fn new(payment: Payment, made: Option<Made>, began_ms: u64, asked: Asked) -> Self {
+        Self { payment, made, began_ms, asked, is_given_up: false }
+    }
+
     /// Whether a command that `asked` for `payment` means this one. `all` may come to any amount.
     pub(super) fn is_for(&self, payment: Option<&Payment>, asked: Asked) -> bool {
         payment.is_some_and(|payment| match asked.is_all && self.asked.is_all {

@@ -21,8 +21,6 @@ use crate::{
 
 /// A refund asks Quay only for rosters that it may not know, and does without if Quay is down.
 const QUAY_PATIENCE: Duration = Duration::from_secs(3);
-/// How far back `reclaim` looks in one run.
-const WITHDRAWALS_SEARCHED: usize = 10_000;
 /// How often `reclaim --fee-rate` looks for a new block.
 const BUMP_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -133,8 +131,7 @@ impl Session {
         use WithdrawalProgress::*;
         let form = if from_vault { ReclaimForm::FromVault } else { ReclaimForm::OnQuay };
         let mut ids = Vec::new();
-        for (id, row) in self.bridge.withdrawals_of(&self.signer.id(), WITHDRAWALS_SEARCHED).await?
-        {
+        for (id, row) in self.bridge.withdrawals_of(&self.signer.id(), usize::MAX).await? {
             match self.bridge.withdrawal_progress(&row).await? {
                 Reclaiming { form: chosen } if chosen == form || from_vault => {}
                 Reclaimable | Reclaiming { .. } => {
