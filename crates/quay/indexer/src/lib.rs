@@ -30,7 +30,7 @@ pub enum Error {
     #[error("the index can't be read or written: {0}")]
     Database(#[from] sqlx::Error),
     #[error("the index is of another version: {0}")]
-    Migration(#[from] MigrateError),
+    Migration(#[source] MigrateError),
     #[error("the index is damaged at the entry {0}")]
     DamagedEntry(history::Position),
     #[error("the index is damaged in the totals of the period that began at {0} ms")]
@@ -43,6 +43,15 @@ pub enum Error {
     Damaged,
     #[error("the leaves are not the archive's")]
     FalseLeaves,
+}
+
+impl From<MigrateError> for Error {
+    fn from(error: MigrateError) -> Self {
+        match error {
+            MigrateError::Execute(error) | MigrateError::ExecuteMigration(error, _) => error.into(),
+            error => Self::Migration(error),
+        }
+    }
 }
 
 /// An open index. Clones share it.

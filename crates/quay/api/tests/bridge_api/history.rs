@@ -362,3 +362,35 @@ async fn an_export_adds_up_to_the_balance_and_no_piece_of_a_memo_is_a_formula() 
     assert_eq!(units.sum::<u64>(), spent);
     assert_eq!(&rows[0][10], "a;'=1+1;'\t'@b\r'\n'-c;'\"=d");
 }
+
+#[tokio::test]
+async fn a_lenders_history_has_what_it_advanced_and_what_it_got() {
+    let mut served = Served::new().indexed(Engine::Sqlite).await;
+    let (world, lender) = (&mut served.world, address(By::Stranger));
+    let balance = |world: &World| {
+        world.state.accounts.get(&By::Stranger.key().id()).unwrap().balance.to_sat() as i64
+    };
+    world.open_fast(coins(5));
+    let [fast] = world.deposit([coins(3)]);
+    world.sweep(fast);
+    let before = balance(world);
+    world.advance(&[fast]).unwrap();
+    let paid = before - balance(world) - world.genesis.network().fee.to_sat() as i64;
+    let lent = balance(world);
+    world.mine(6);
+    let got = balance(world) - lent;
+    assert!(got > paid && paid > 0);
+
+    let (advance, mint) = (format!("advanced {paid}"), format!("minted {got}"));
+    for (query, expected) in [
+        ("", vec![&advance, &mint]),
+        ("&direction=out", vec![&advance]),
+        ("&direction=in", vec![&mint]),
+    ] {
+        let path = format!("/v1/history/account/{lender}/csv?kind=deposit{query}");
+        let text = to_bytes(served.call(&path).await.into_body(), usize::MAX).await.unwrap();
+        let rows = csv::Reader::from_reader(&text[..]).into_records().map(Result::unwrap);
+        let rows = Vec::from_iter(rows.map(|row| format!("{} {}", &row[3], &row[7])));
+        assert_eq!(Vec::from_iter(&rows), expected, "{query}");
+    }
+}

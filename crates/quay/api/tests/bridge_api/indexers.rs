@@ -760,3 +760,27 @@ async fn a_gap_whose_bounds_are_damaged_is_told_as_it_was(engine: Engine) {
     index.copy(1..=10, Vec::new()).await.unwrap();
     assert_eq!(gaps().await, json!([{ "first_height": 11, "last_height": 40 }]));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_database_that_goes_down_as_it_is_opened_is_not_said_to_be_of_another_version() {
+    use sqlx::{AnyConnection, Connection, Executor};
+    let (network, database) = (Served::new().replica.network().id, Database::new(Engine::Postgres));
+    database.open(network).await;
+    let mut holder = AnyConnection::connect(&database.url).await.unwrap();
+    holder.execute("BEGIN; LOCK TABLE _sqlx_migrations").await.unwrap();
+    let stop_once_it_waits = async {
+        let waiters = "SELECT 1 FROM pg_locks WHERE NOT granted";
+        while holder.fetch_optional(waiters).await.unwrap().is_none() {
+            sleep(Duration::from_millis(20)).await;
+        }
+        database.stop();
+    };
+    let (opened, ()) =
+        tokio::join!(indexer::Index::connect(&database.url, network), stop_once_it_waits);
+    let error = opened.err().unwrap();
+    assert!(matches!(error, indexer::Error::Database(_)), "{error}");
+    database.start();
+    database.execute("UPDATE _sqlx_migrations SET version = 99 WHERE version = 1").await;
+    let opened = indexer::Index::connect(&database.url, network).await;
+    assert!(matches!(opened, Err(indexer::Error::Migration(_))), "the control");
+}

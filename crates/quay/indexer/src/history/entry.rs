@@ -31,7 +31,7 @@ pub struct Entry {
     /// Its block's time.
     pub time_ms: u64,
     /// A bit for each of the record's terms that is indexed. The others lead to an earlier entry.
-    indexed: u8,
+    indexed: u16,
     /// The thing as it then stood.
     #[serde(with = "records::Stored")]
     pub record: Record,

@@ -46,10 +46,16 @@ pub enum Term {
 
 impl Term {
     /// Each list that an account has.
-    pub fn lists_of(account: AccountId) -> [Self; 5] {
+    pub fn lists_of(account: AccountId) -> [Self; 6] {
         use {Direction::*, Kind::*};
-        let lists =
-            [(Deposit, In), (Withdrawal, Out), (Transfer, In), (Transfer, Out), (Request, Out)];
+        let lists = [
+            (Deposit, In),
+            (Deposit, Out),
+            (Withdrawal, Out),
+            (Transfer, In),
+            (Transfer, Out),
+            (Request, Out),
+        ];
         lists.map(|(kind, direction)| Self::Account(account, kind, direction))
     }
 
@@ -97,7 +103,7 @@ impl Record {
         })
     }
 
-    /// All that it can be found by: at most eight, each always in the same place.
+    /// All that it can be found by: at most sixteen, each always in the same place.
     pub(super) fn terms(&self) -> Vec<Option<Term>> {
         use {Direction::*, Term::*};
         let kind = self.kind();
@@ -111,6 +117,8 @@ impl Record {
                 it.txid.map(Transaction),
                 it.mined_height.map(MinedAt),
                 it.txid_height.map(MinedAt),
+                it.lender.and_then(|lender| account(lender, Out)),
+                it.minted.and(it.lender).and_then(|lender| account(lender, In)),
             ]),
             Self::Withdrawal(it) => terms.extend([
                 account(it.account, Out),

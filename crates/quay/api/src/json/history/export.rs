@@ -9,7 +9,7 @@ use futures::TryStreamExt;
 use indexer::history::{Direction, Item, Order, Paging, Record, date_of};
 use node_runtime::Caller;
 use quay_client::wire::{Code, Problem};
-use quay_state::AccountAddress;
+use quay_state::{AccountAddress, AccountId};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -84,7 +84,7 @@ pub(super) async fn csv(
             let page = index.page(&terms, Paging { cursor, limit: ROWS_AT_ONCE, order: Order::Oldest }).await?;
             drop(turn);
             check(&page.coverage.gaps)?;
-            yield rows(&page.items).map_err(|error| ApiError::new(Code::Internal, error))?;
+            yield rows(&page.items, account, export.direction).map_err(|error| ApiError::new(Code::Internal, error))?;
             let Some(next) = page.next_cursor else { break };
             cursor = cursor_of(Some(&next))?;
         }
@@ -95,13 +95,26 @@ pub(super) async fn csv(
     Ok((headers, Body::from_stream(TryStreamExt::map_err::<_, fn(ApiError) -> _>(text, |it| it.0))))
 }
 
-fn rows(items: &[Item]) -> csv::Result<Vec<u8>> {
+fn rows(items: &[Item], account: AccountId, direction: Option<Direction>) -> csv::Result<Vec<u8>> {
     let mut out = csv::Writer::from_writer(Vec::new());
     for item in items {
         let (kind, state): (&str, _) = (item.record.kind().into(), item.record.state());
         let start = (item.cursor.to_string(), date_of(item.time_ms), kind);
         let none = None::<()>;
         match &item.record {
+            // Its lender paid the advance, and gets the mint.
+            Record::Deposit(it) if it.lender.is_some_and(|lender| lender.id() == account) => {
+                let (id, lender) = (it.outpoint, it.lender);
+                if direction != Some(Direction::In) {
+                    let (to, paid) = (it.account, it.advanced);
+                    out.serialize((&start, "advanced", id, lender, to, paid, none, none, none))?;
+                }
+                if direction != Some(Direction::Out) && it.minted.is_some() {
+                    let (from, got) = (&it.address, it.minted);
+                    out.serialize((start, state, id, from, lender, got, none, it.txid, none))?;
+                }
+                Ok(())
+            }
             Record::Deposit(it) => {
                 let got = it.advanced.or(it.minted);
                 let fee = got.map(|got| it.value.saturating_sub(got));
