@@ -131,6 +131,21 @@ function endingOf(outcome: Confirmed | RefusedError): Ending {
     : { withdrawal: outcome.number! };
 }
 
+/** A large row is paid in parts, with consecutive ids, and each part can end in its own way. */
+async function standingOf(bridge: Bridge, { amount }: Row, first: number): Promise<string> {
+  const last = first + Math.ceil(amount / bridge.published.settings.batch_max) - 1;
+  const idsByState = new Map<string, number[]>();
+  for (let id = first; id <= last; id++) {
+    const state = (await bridge.withdrawal(id))?.state ?? "ended long ago";
+    idsByState.set(state, [...(idsByState.get(state) ?? []), id]);
+  }
+  const states = [...idsByState].map(([state, ids]) =>
+    idsByState.size === 1 ? state : `partly ${state} (${ids.join(" ")})`,
+  );
+  const name = first === last ? `withdrawal ${first}` : `withdrawals ${first} to ${last}`;
+  return [name, ...states].join(", ");
+}
+
 /** As `ferry wallet` does, it reads a passphrase from the file that FERRY_PASSPHRASE_FILE names. */
 async function wordsIn(wallet: string): Promise<string> {
   const { mnemonic, encrypted_mnemonic } = JSON.parse(readFileSync(wallet, "utf8"));
@@ -154,9 +169,7 @@ async function main(): Promise<void> {
   await bridge.quay.refresh();
   for (const row of rows) {
     try {
-      const id = await payer.pay(row);
-      const state = (await bridge.withdrawal(id))?.state ?? "ended long ago";
-      console.log(`${row.id}: withdrawal ${id}, ${state}`);
+      console.log(`${row.id}: ${await standingOf(bridge, row, await payer.pay(row))}`);
     } catch (error) {
       fail(`${row.id}: ${(error as Error).message}`);
     }

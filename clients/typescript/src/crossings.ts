@@ -130,13 +130,13 @@ function placeOf(cursor: string): string {
 
 /**
  * Each withdrawal in the state names the one before it there, so a page that leaves one out shows it.
- * Those from the archive come in between.
+ * Those from the archive come in between. Returns the next one in the state after this page.
  */
 export function checkNoneLeftOut(
   page: { items: Withdrawal[]; next_cursor: string | null },
   proven: rows.Rows,
   asked: { key: Hex; cursor?: string | null },
-): void {
+): number | null {
   const earlier = (id: number) => proven.get(rows.withdrawal(id))!.earlier;
   const isOwn = (id: number) => proven.get(rows.withdrawal(id))!.account === asked.key;
   let most = asked.cursor ? Number(asked.cursor) : Number.MAX_SAFE_INTEGER;
@@ -151,4 +151,5 @@ export function checkNoneLeftOut(
   const rest = page.next_cursor === null ? -1 : Number(page.next_cursor);
   demand(rest >= (next ?? -1), `the page skips withdrawal ${next}`);
   demand(rest <= most, "the next page would repeat this one");
+  return next;
 }

@@ -20,8 +20,8 @@ export class RejectedError extends FerryError {
 }
 
 /**
- * Nothing was signed, because an earlier payment that failed has had its nonce or its coin spent.
- * Every payment to that payee fails like this until `dismiss` is called.
+ * A payment with no known outcome has had its nonce or its coin spent. Sending it again fails like
+ * this, and so does every new payment to that payee, with nothing signed, until `dismiss` is called.
  */
 export class MayHaveLandedError extends FerryError {
   override name = "MayHaveLandedError";
@@ -29,12 +29,10 @@ export class MayHaveLandedError extends FerryError {
   /** Call `dismiss` once a person has been told, or the balance has been checked. */
   constructor(
     readonly dismiss: () => void,
-    earlier = "request to that payee, which a node turned down,",
+    doubt = "an earlier request to that payee, which a node turned down, may have landed after " +
+      "all, so nothing was signed",
   ) {
-    super(
-      `an earlier ${earlier} may have landed after all, so nothing was ` +
-        "signed. Check your balance before you try again",
-    );
+    super(`${doubt}. Check your balance before you try again`);
   }
 }
 

@@ -142,7 +142,7 @@ export class Reader {
     return this.#list(account, "deposits", paging, (page: api.Page<api.Deposit>, proven) => {
       const items = page.items.map((told) => checkDeposit(told, proven, this.published));
       checkNoneRepeated({ items, next_cursor: page.next_cursor }, paging.cursor);
-      return items;
+      return { items };
     });
   }
 
@@ -150,10 +150,12 @@ export class Reader {
    * Each is proven, and so is that none in the state is left out. The last page's `has_archive` says
    * whether an older one was.
    */
-  withdrawals(account: string, paging: Paging = {}): Promise<api.Page<api.Withdrawal>> {
+  withdrawals(account: string, paging: Paging = {}): Promise<api.WithdrawalPage> {
     return this.#list(account, "withdrawals", paging, (page: api.Page<api.Withdrawal>, proven) => {
-      checkNoneLeftOut(page, proven, { key: keyOf(account, this.network), cursor: paging.cursor });
-      return page.items.map((told) => checkWithdrawal(told, proven, this.published));
+      const asked = { key: keyOf(account, this.network), cursor: paging.cursor };
+      const state_cursor = checkNoneLeftOut(page, proven, asked)?.toString() ?? null;
+      const items = page.items.map((told) => checkWithdrawal(told, proven, this.published));
+      return { items, state_cursor };
     });
   }
 
@@ -199,12 +201,12 @@ export class Reader {
     return current ?? this.#indexers.ask(lookUp);
   }
 
-  async #list<T extends { account: string; state: string }>(
+  async #list<T extends { account: string; state: string }, Checked extends { items: T[] }>(
     account: string,
     kind: "deposits" | "withdrawals",
     { cursor, limit }: Paging,
-    check: (page: api.Page<T>, proven: rows.Rows) => T[],
-  ): Promise<api.Page<T>> {
+    check: (page: api.Page<T>, proven: rows.Rows) => Checked,
+  ): Promise<api.Page<T> & Checked> {
     const key = keyOf(account, this.network);
     const owner = accountOf(key, this.network);
     const placeOf = (at: string) => `${owner}/${kind}/${at}`;
@@ -213,7 +215,8 @@ export class Reader {
       const found = await this.#proven(node, `accounts/${owner}/${kind}`, { cursor, limit });
       if (!found) throw new NoAnswer("it serves no bridge");
       const { answer, proven } = found;
-      const items = check(answer, proven);
+      const checked = check(answer, proven);
+      const { items } = checked;
       const areOwn = items.every((item) => item.account === owner);
       demand(areOwn, "the page lists another account's crossing");
       const isFull =
@@ -228,7 +231,7 @@ export class Reader {
       };
       const { next_cursor } = answer;
       const has_archive = answer.has_archive === true && (isFull || walk.seen === walk.total);
-      return { page: { items, next_cursor, has_archive, height, keelchain_height }, walk };
+      return { page: { ...checked, next_cursor, has_archive, height, keelchain_height }, walk };
     };
     let partial = null as Awaited<ReturnType<typeof read>> | null;
     const whole = await this.#indexers.ask(async (node) => {

@@ -184,6 +184,14 @@ export interface Page<T> {
   keelchain_height: number;
 }
 
+export interface WithdrawalPage extends Page<Withdrawal> {
+  /**
+   * Like `next_cursor`, but it skips to the next withdrawal that is in Quay's state, as every open
+   * one is. It is proven, so null means that no older one is open.
+   */
+  state_cursor: string | null;
+}
+
 export interface Header {
   height: number;
   parent: Hex;

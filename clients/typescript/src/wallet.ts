@@ -38,13 +38,15 @@ import {
   firstNonce,
   newSalt,
   payeeOf,
+  requestId,
   type SignedRequest,
   signRequest,
   transferFee,
 } from "./quay/requests.ts";
 import * as rows from "./quay/rows.ts";
 import { Kept } from "./storage.ts";
-import type { Deposit, Hex, Page, ReclaimForm, Withdrawal } from "./types.ts";
+import { inTurn } from "./turns.ts";
+import type { Deposit, Hex, Page, ReclaimForm, WithdrawalPage } from "./types.ts";
 import { type Update, updates } from "./updates.ts";
 
 const QUOTE_ROUNDS = 6;
@@ -132,13 +134,21 @@ export class Wallet {
     return (await this.#opened(roster))?.fast ?? false;
   }
 
+  /** Whether Quay still looks out for the address under `roster`. Newer addresses evict it. */
+  async isOpen(roster: number): Promise<boolean> {
+    return (await this.#opened(roster)) !== null;
+  }
+
   /**
    * Pays an address from the user's Keelchain coins, and returns the payment's outpoint. After a
    * failure, the next payment to that address spends one of the same coins, so only one can be mined.
+   * A program's payments from one key are made in turn, since a coin shows as free until it is sent.
    */
-  async pay(address: string, amount: number): Promise<string> {
-    const transaction = signed(this.keys, await this.#payment(address, amount));
-    return `${await this.#send(transaction)}:0`;
+  pay(address: string, amount: number): Promise<string> {
+    return inTurn(this.keys.address, async () => {
+      const transaction = signed(this.keys, await this.#payment(address, amount));
+      return `${await this.#send(transaction)}:0`;
+    });
   }
 
   /** What Keelchain's fee would be if {@link pay} were called now. */
@@ -161,7 +171,7 @@ export class Wallet {
   async broadcast(txid: Hex, psbt: string | Uint8Array): Promise<Hex> {
     const transaction = finalized(psbt);
     if (transaction.id !== txid) throw new FerryError("that PSBT is of another transaction");
-    return this.#send(transaction);
+    return inTurn(this.keys.address, () => this.#send(transaction));
   }
 
   /** With these another wallet can watch this one. Never pay a deposit address taken from here. */
@@ -220,7 +230,7 @@ export class Wallet {
     return this.bridge.deposits(this.account, paging);
   }
 
-  withdrawals(paging?: Paging): Promise<Page<Withdrawal>> {
+  withdrawals(paging?: Paging): Promise<WithdrawalPage> {
     return this.bridge.withdrawals(this.account, paging);
   }
 
@@ -265,11 +275,16 @@ export class Wallet {
   }
 
   /** Sends a request, which stays in storage for {@link resume} until it has an answer. */
-  async submit(request: SignedRequest): Promise<Confirmed> {
+  submit(request: SignedRequest): Promise<Confirmed> {
+    return this.#submit(request, { isNew: false });
+  }
+
+  /** A request that `isNew` has never been sent, so it can't have landed long ago. */
+  async #submit(request: SignedRequest, { isNew }: { isNew: boolean }): Promise<Confirmed> {
     this.#pending.set([...this.#pendingBut(request), request]);
     this.#awaited.add(request.signature);
     try {
-      const confirmed = await this.resend(request);
+      const confirmed = await this.#carryOut(request, isNew);
       this.dismiss(request);
       return confirmed;
     } finally {
@@ -298,18 +313,46 @@ export class Wallet {
   }
 
   /** Sends one again. If it is confirmed, it stays unanswered until {@link dismiss} is called. */
-  async resend(request: SignedRequest): Promise<Confirmed> {
+  resend(request: SignedRequest): Promise<Confirmed> {
+    return this.#carryOut(request, false);
+  }
+
+  async #carryOut(request: SignedRequest, isNew: boolean): Promise<Confirmed> {
     try {
-      const confirmed = await this.#toQuay(request);
+      const confirmed = await this.#toQuay(request).catch((error) => {
+        if (isNew || !(error instanceof RejectedError) || payeeOf(request.action) === null)
+          throw error;
+        return this.#checkRejection(request, error);
+      });
       this.#rejections.settle(request.nonce);
       return confirmed;
     } catch (error) {
-      if (error instanceof RejectedError) this.#rejections.note(request);
+      if (error instanceof RejectedError || error instanceof MayHaveLandedError)
+        this.#rejections.note(request);
       else if (error instanceof RefusedError) this.#rejections.settle(request.nonce);
       else throw error;
       this.dismiss(request);
       throw error;
     }
+  }
+
+  /** Nodes also reject a payment that has landed, once they have dropped its block. */
+  async #checkRejection(request: SignedRequest, rejection: RejectedError): Promise<Confirmed> {
+    const [{ quay }, { account, nonce, action }] = [this.bridge, request];
+    await quay.refresh();
+    if (!(await quay.isSpent(account, nonce))) throw rejection;
+    const outcome = await quay.outcome(requestId(request));
+    if (outcome instanceof RefusedError) throw outcome;
+    if (outcome) return outcome;
+    throw new MayHaveLandedError(
+      this.#onceRead(() => this.#rejections.dismiss({ nonce, payee: payeeOf(action)! })),
+      "the payment may have been made: its nonce is spent, and no node shows by which request",
+    );
+  }
+
+  /** What forgets an outcome. It does nothing in an abandoned wallet, whose outcomes nobody reads. */
+  #onceRead(forget: () => void): () => void {
+    return () => void (this.#isAbandoned || forget());
   }
 
   /** Forgets a request, now that whoever asked for it knows its outcome. */
@@ -319,7 +362,8 @@ export class Wallet {
 
   /**
    * Call this when nobody will read the results of the calls that are under way. Their requests stay
-   * in storage however they end, so the next wallet for these keys finds them `unanswered`.
+   * in storage however they end, so the next wallet for these keys finds them `unanswered`. Their
+   * Keelchain payments stay in doubt, so it doesn't make those again unasked.
    */
   abandon(): void {
     this.#isAbandoned = true;
@@ -349,9 +393,10 @@ export class Wallet {
     for (let unspent: number | undefined; ;) {
       if (this.unanswered.some((it) => payeeOf(it.action) === payee)) throw new UnansweredError();
       const earlier = this.#rejections.toReplace(action, this.pending);
-      if (earlier?.isSpent) throw new MayHaveLandedError(() => this.#rejections.dismiss(earlier));
+      if (earlier?.isSpent)
+        throw new MayHaveLandedError(this.#onceRead(() => this.#rejections.dismiss(earlier)));
       if (!earlier || earlier.nonce === unspent)
-        return this.submit(this.sign(action, earlier?.nonce, this.#salt));
+        return this.#submit(this.sign(action, earlier?.nonce, this.#salt), { isNew: true });
       const isSpent = await this.bridge.quay.isSpent(this.keys.accountKey, earlier.nonce);
       if (isSpent) this.#rejections.markSpent(earlier.nonce);
       else unspent = earlier.nonce;
@@ -376,7 +421,10 @@ export class Wallet {
     const doubted = this.#inDoubt.get()[payee];
     const first = coins.find(({ txid, vout }) => `${txid}:${vout}` === doubted);
     if (doubted && !first) {
-      throw new MayHaveLandedError(() => this.#doubt(payee), "payment to that address");
+      throw new MayHaveLandedError(
+        this.#onceRead(() => this.#doubt(payee)),
+        "an earlier payment to that address may have landed after all, so nothing was signed",
+      );
     }
     return payment(this.keys, coins, output, await this.bridge.keelchain.feeRate(), first);
   }
@@ -387,7 +435,7 @@ export class Wallet {
     const payee = hex.encode(script!);
     this.#doubt(payee, `${hex.encode(txid!)}:${index}`);
     const sent = await this.bridge.keelchain.send(transaction);
-    this.#doubt(payee);
+    if (!this.#isAbandoned) this.#doubt(payee);
     return sent;
   }
 

@@ -40,7 +40,7 @@ export class Rejections {
     this.#kept.set(this.#kept.get().filter((it) => it.nonce !== nonce));
   }
 
-  dismiss({ nonce, payee }: Rejection): void {
+  dismiss({ nonce, payee }: Pick<Rejection, "nonce" | "payee">): void {
     this.#kept.set(this.#kept.get().filter((it) => it.nonce !== nonce || it.payee !== payee));
   }
 

@@ -160,3 +160,14 @@ test("the last page says whether an ended crossing was left out of any page", as
     assert.equal(await isWhole(kind, cut), false);
   }
 });
+
+test("a page names the next withdrawal that is in the state, past those in the archive", async (context) => {
+  const found = [];
+  for (const [nth, page] of withdrawals.entries()) {
+    const paging = { cursor: withdrawals[nth - 1]?.next_cursor };
+    found.push(
+      (await through(await saying(context, page)).withdrawals(account, paging)).state_cursor,
+    );
+  }
+  assert.deepEqual([withdrawals[0].next_cursor, found], ["3", ["2", null, null]]);
+});

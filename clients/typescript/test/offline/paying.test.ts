@@ -13,16 +13,20 @@ const keys = Keys.fromMnemonic(newMnemonic());
 const shop = Keys.fromMnemonic(newMnemonic()).address;
 const [FIRST, SECOND, LARGER] = ["01".padEnd(64, "1"), "22".repeat(32), "33".repeat(32)];
 const REFUSAL = { status: 200, json: { error: { code: -26, message: "try again" } } };
+/** A node that answers so also shows the coins of what it has taken as spent. */
+const TAKEN = { status: 200, json: { result: "44".repeat(32) } };
 
 /** `sent` has the coins of each payment. `wallet` makes a new one on the same storage. */
 async function node(context: TestContext, firstAnswer: Answer | null) {
   const coin = (txid: string, amount: number) => ({ txid, vout: 0, amount, height: 1 });
   const [coins, sent] = [[coin(FIRST, 3), coin(SECOND, 2)], [] as string[][]];
+  const spenderOf = ({ txid }: { txid: string }) =>
+    firstAnswer === TAKEN && sent.flat().includes(txid) ? { spendingtxid: "44".repeat(32) } : {};
   const keelchain_url = await serve(context, async ({ body }) => {
     const { method, params } = JSON.parse(body);
     const answer = (result: unknown) => ({ status: 200, json: { result } });
     if (method === "scantxoutset") return answer({ height: 1, unspents: coins });
-    if (method === "gettxspendingprevout") return answer(params[0]);
+    if (method === "gettxspendingprevout") return answer(params[0].map(spenderOf));
     if (method === "estimatesmartfee") return answer({ feerate: 0.0001 });
     sent.push(RawTx.decode(hex.decode(params[0])).inputs.map((it) => hex.encode(it.txid)));
     return sent.length === 1 ? firstAnswer : answer("44".repeat(32));
@@ -59,4 +63,29 @@ test("a second try spends a coin of the first, so only one can be mined", async 
   mine();
   await wallet().pay(shop, 1e8);
   assert.deepEqual(sent, [[FIRST], [FIRST], [LARGER]]);
+});
+
+test("payments that are under way together spend different coins", async (context) => {
+  const { wallet, sent, receive } = await node(context, TAKEN);
+  receive();
+  const [one, other] = [wallet(), wallet()];
+  const tooLarge = assert.rejects(one.pay(shop, 99e8), /too little/);
+  await Promise.all([tooLarge, one.pay(shop, 1e8), one.pay(shop, 1e8), other.pay(shop, 1e8)]);
+  assert.deepEqual(sent, [[LARGER], [FIRST], [SECOND]]);
+});
+
+test("a payment that an abandoned wallet made is not made again unawares", async (context) => {
+  const { wallet, sent } = await node(context, TAKEN);
+  const left = wallet();
+  const paying = left.pay(shop, 1e8);
+  left.abandon();
+  await paying;
+  await left.paymentFee(shop, 1e8).catch((error) => error.dismiss());
+  const again = wallet().pay(shop, 1e8);
+  await assert.rejects(again, MayHaveLandedError);
+  assert.deepEqual(sent, [[FIRST]]);
+
+  await again.catch((error) => error.dismiss());
+  await wallet().pay(shop, 1e8);
+  assert.deepEqual(sent, [[FIRST], [SECOND]]);
 });

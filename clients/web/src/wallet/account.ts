@@ -19,6 +19,7 @@ import { type Live, sleep, useLive } from "../ui/hooks.ts";
 import { type Resending, useResending } from "./resending.ts";
 
 const PAGE_SIZE = 20;
+const PAGE_SIZE_MAX = 100;
 const AWAITED = ["signing", "swept", "unsweepable", "expiring", "queued", "batched"];
 
 export type Ledger = "Quay" | "Keelchain";
@@ -131,8 +132,8 @@ export function balanceOn({ quay, keelchain }: Account, ledger: Ledger): number 
   return (ledger === "Quay" ? quay : keelchain).value?.balance;
 }
 
-/** Opens the address once, and again whenever the operators change, which changes the address. */
-class AddressKeeper {
+/** Opens the address, and again whenever Quay evicts it or the operators change, which changes it. */
+export class AddressKeeper {
   #opened?: { roster: number; address: string };
 
   constructor(
@@ -153,6 +154,8 @@ class AddressKeeper {
     });
     if (this.#opened?.roster !== roster) {
       this.#opened = undefined;
+      this.#opened = { roster, address: await this.wallet.depositAddress() };
+    } else if (!(await this.wallet.isOpen(roster))) {
       this.#opened = { roster, address: await this.wallet.depositAddress() };
     }
     return this.#opened.address;
@@ -193,7 +196,7 @@ function isSpendable(address: string): boolean {
   }
 }
 
-async function readQuay(wallet: Wallet, pages: number): Promise<OnQuay> {
+export async function readQuay(wallet: Wallet, pages: number): Promise<OnQuay> {
   const [balance, deposits, withdrawals] = await Promise.all([
     wallet.balance(),
     readPages((cursor) => wallet.deposits({ cursor, limit: PAGE_SIZE }), pages),
@@ -202,14 +205,28 @@ async function readQuay(wallet: Wallet, pages: number): Promise<OnQuay> {
   return {
     balance,
     deposits: deposits.items,
-    withdrawals: withdrawals.items,
+    withdrawals: [...withdrawals.items, ...(await readOpen(wallet, withdrawals.state_cursor))],
     hasOlder: deposits.next_cursor !== null || withdrawals.next_cursor !== null,
     hasArchive: deposits.has_archive && withdrawals.has_archive,
     keelchainHeight: deposits.keelchain_height,
   };
 }
 
-async function readPages<T>(read: (cursor?: string) => Promise<Page<T>>, pages: number) {
+/** The withdrawals from `cursor` back that have not ended. However old, one may be due. */
+async function readOpen(wallet: Wallet, cursor: string | null): Promise<Withdrawal[]> {
+  const open = [];
+  while (cursor !== null) {
+    const page = await wallet.withdrawals({ cursor, limit: PAGE_SIZE_MAX });
+    open.push(...page.items.filter((it) => !["paid", "reclaimed"].includes(it.state)));
+    cursor = page.state_cursor;
+  }
+  return open;
+}
+
+async function readPages<P extends Page<unknown>>(
+  read: (cursor?: string) => Promise<P>,
+  pages: number,
+) {
   let all = await read();
   for (let left = pages - 1; left > 0 && all.next_cursor !== null; left--) {
     const page = await read(all.next_cursor);

@@ -1,7 +1,7 @@
 // Requests that had no answer. Each is sent again until it has one, which is shown until it is read.
 
 import {
-  type Bridge,
+  MayHaveLandedError,
   RefusedError,
   RejectedError,
   type SignedRequest,
@@ -25,7 +25,7 @@ export interface Resending {
 }
 
 export function useResending(wallet: Wallet): Resending {
-  const { bridge, pollMs } = useSite();
+  const { pollMs } = useSite();
   const [ended] = useState(() => new Map<string, Ending>());
   const [, setDismissed] = useState<Ending>();
   // Locking the wallet, or going to another page, takes away the form that would show an outcome.
@@ -36,7 +36,7 @@ export function useResending(wallet: Wallet): Resending {
   }
   const waiting = () => wallet.unanswered.filter((it) => !ended.has(it.signature));
   const resend = async (request: SignedRequest) => {
-    const outcome = await outcomeOf(bridge, wallet, request);
+    const outcome = await outcomeOf(wallet, request);
     if (outcome) ended.set(request.signature, { request, outcome });
   };
   useLive(() => Promise.all(waiting().map(resend)), 4 * pollMs, [wallet]);
@@ -49,7 +49,6 @@ export function useResending(wallet: Wallet): Resending {
 }
 
 async function outcomeOf(
-  { quay }: Bridge,
   wallet: Wallet,
   request: SignedRequest,
 ): Promise<Ending["outcome"] | null> {
@@ -57,10 +56,7 @@ async function outcomeOf(
     await wallet.resend(request);
     return "made";
   } catch (error) {
-    if (error instanceof RefusedError) return "turned down";
-    if (!(error instanceof RejectedError)) return null;
-    // Nodes also reject a request that landed so long ago that they have forgotten its block.
-    const isSpent = await quay.isSpent(request.account, request.nonce).catch(() => true);
-    return isSpent ? "unknown" : "turned down";
+    if (error instanceof RefusedError || error instanceof RejectedError) return "turned down";
+    return error instanceof MayHaveLandedError ? "unknown" : null;
   }
 }

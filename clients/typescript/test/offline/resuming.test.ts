@@ -1,0 +1,57 @@
+// A payment whose answer was lost is sent again, and nodes reject it.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import {
+  Bridge,
+  type Confirmed,
+  Keys,
+  MayHaveLandedError,
+  newMnemonic,
+  RejectedError,
+  UnreachableError,
+} from "../../src/index.ts";
+import { vectors } from "../vectors.ts";
+
+async function unanswered(isSpent: () => Promise<boolean>, outcome: Confirmed | null = null) {
+  const bridge = new Bridge({ ...vectors.parameters, quay_urls: [], keelchain_url: "" });
+  const wallet = bridge.wallet(Keys.fromMnemonic(newMnemonic()));
+  bridge.quay.submit = () => Promise.reject(new UnreachableError("no answer"));
+  await assert.rejects(wallet.send(wallet.account, 5), UnreachableError);
+  Object.assign(bridge.quay, {
+    submit: () => Promise.reject(new RejectedError("no")),
+    refresh: async () => {},
+    outcome: async () => outcome,
+    isSpent,
+  });
+  return wallet;
+}
+
+test("a payment that may have landed in a dropped block is not called rejected", async () => {
+  const wallet = await unanswered(async () => true);
+  const [request] = wallet.unanswered;
+  const [outcome] = await wallet.resume();
+  assert.ok(outcome instanceof MayHaveLandedError, String(outcome));
+  await assert.rejects(wallet.submit(request!), MayHaveLandedError);
+  await assert.rejects(wallet.send(wallet.account, 5), MayHaveLandedError);
+  outcome.dismiss();
+  await assert.rejects(wallet.send(wallet.account, 5), RejectedError, "a new one is signed");
+});
+
+test("it is confirmed if any node still proves its outcome", async () => {
+  const confirmed = { id: "", height: 1, number: null };
+  const wallet = await unanswered(async () => true, confirmed);
+  assert.deepEqual([await wallet.resume(), wallet.pending], [[confirmed], []]);
+});
+
+test("it is rejected only once its nonce is shown to be unspent", async () => {
+  let isDown = true;
+  const wallet = await unanswered(async () => {
+    if (isDown) throw new UnreachableError("no answer");
+    return false;
+  });
+  assert.ok((await wallet.resume())[0] instanceof UnreachableError);
+  isDown = false;
+  assert.ok((await wallet.resume())[0] instanceof RejectedError);
+  assert.deepEqual(wallet.pending, []);
+});

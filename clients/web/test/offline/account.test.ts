@@ -1,0 +1,44 @@
+// What the wallet's page reads and keeps up by itself.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import type { Bridge, Paging, Wallet } from "@ferrybridge/client";
+import { AddressKeeper, readQuay } from "../../src/wallet/account.ts";
+
+test("every open withdrawal is read, however many newer ones there are", async () => {
+  // Of 10,000, the newest 150 and the oldest 5 are in the state. Those with odd ids are due.
+  const isInState = (id: number) => id < 5 || id >= 9_850;
+  const all = Array.from({ length: 10_000 }, (_, id) => ({
+    id,
+    state: isInState(id) && id % 2 === 1 ? "reclaimable" : "paid",
+  })).reverse();
+  let reads = 0;
+  const withdrawals = async ({ cursor, limit }: Paging) => {
+    reads += 1;
+    const items = all.filter((it) => it.id <= Number(cursor ?? Infinity));
+    const rest = items.splice(limit!);
+    const cursors = [rest[0], rest.find((it) => isInState(it.id))].map(
+      (it) => it?.id.toString() ?? null,
+    );
+    return { items, next_cursor: cursors[0], state_cursor: cursors[1] };
+  };
+  const deposits = async () => ({ items: [], next_cursor: null });
+  const wallet = { balance: async () => 0, deposits, withdrawals } as unknown as Wallet;
+  const read = await readQuay(wallet, 1);
+  const due = (rows: { state: string }[]) => rows.filter((it) => it.state === "reclaimable");
+  assert.deepEqual(due(read.withdrawals), due(all));
+  assert.deepEqual([reads, read.hasOlder], [4, true]);
+});
+
+test("a deposit address that Quay has evicted is opened again", async () => {
+  let [isOpen, openings] = [false, 0];
+  const depositAddress = async () => (([isOpen, openings] = [true, openings + 1]), "address");
+  const wallet = { depositAddress, isOpen: async () => isOpen } as unknown as Wallet;
+  const bridge = { rosters: { toPay: async () => ({ roster: 0 }) } } as unknown as Bridge;
+  const keeper = new AddressKeeper(bridge, wallet);
+  await keeper.renew();
+  await keeper.renew();
+  assert.equal(openings, 1);
+  isOpen = false;
+  assert.deepEqual([await keeper.renew(), openings], ["address", 2]);
+});

@@ -1,0 +1,20 @@
+# N101: `pay-csv` prints "paid" for a row of which only the first part was paid
+
+Status: fixed
+Tests: `a row is called paid only once each of its parts is`
+
+## How it showed
+
+An independent tester found it, on real processes. The operators stopped after paying 62 of a row's 88 parts. The row was printed as `paid`, and no run mentioned the 26 that had timed out.
+
+## Cause
+
+It looked up only the withdrawal that the request's outcome names, which is the first part.
+
+## Fix
+
+It looks up every part. If their states differ it prints each state with its ids.
+
+## Cost
+
+One read for each part. The line for a row of several parts has another form.
