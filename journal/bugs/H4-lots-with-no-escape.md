@@ -27,13 +27,23 @@ Planning went on without a stake output of Quay's, and a used Escape didn't make
   can so cost an operator one tree of 12 in 8 blocks: about 1.5 coins a day (derived). Refusing to pay would let that stranger stop small deposits.
 - Each vetoed Escape costs a migration.
 
-## What is left, and why we see no fix
+## What is left
 
 If an operator vetoes an Escape and the lot's signers never all sign again, the lot has none. Its users keep their coins on Quay.
 
-A lot must not move on the seal alone, so its Escape carries the covenant's signature. That signature names the connector that a Veto spends, or a Veto would stop nothing. So each Veto uses up
-one signature, and a graph holds only so many. More of them would only raise the number of Vetoes that it takes. Renewing a lot on the seal and one operator would let a fork of Quay move it away
-from the honest operator, and in the test no operator takes part at all. Nobody has yet tried to refute this.
+A lot must not move on the seal alone, so its Escape carries the covenant's signature. That signature names the connector that a Veto spends, so each Veto uses up one signature.
+Renewing a lot on the seal and one operator would let a fork of Quay move it away from the honest operator.
+
+## What to try
+
+An independent review, which read the code and ran nothing, refuted the claim that nothing can fix this. It is true that a graph holds only so many Escapes, but Quay chooses how fast to spend them.
+
+1. **Risk fewer lots (small).** `start_escapes` claims the largest free lot, even for 0.0001 coin, and another as soon as anyone asks again. Claim the smallest that is enough, and after a Veto wait before the next.
+2. **Sign spare Escapes (medium to large).** Give each Veto an output under the seal, which is the stake of the lot's next Escape. Each spare adds two signatures to a graph's 122, and needs a larger stake output.
+   Use the first spare at once, and double the wait for each later one, from two weeks. To use up ten, a cheat must then go on vetoing for about twenty years (derived), where today one Veto does it.
+   This changes `escape_graph.rs`, `Lot::answered`, the watcher's mirror and the audit. The test vetoes each lot once, so one spare should pass it.
+
+What has no fix is an operator that stays and vetoes every Escape. Keelchain can't tell it from an honest one that holds off a captured Quay.
 
 ## What we tried that failed
 

@@ -21,4 +21,15 @@ Quay can't tell the honest offer from the others. These were argued through, and
 
 The attack already has a price. The honest bid climbs with each block that it misses, up to the operator's ceiling, and the eviction that is mined must pay more than the Payout that it displaced.
 So the last block alone costs the cheats more than that ceiling (reasoned), for which a bribe would hold the Payout up too. It also needs the moment of each block, or the honest Payout is sent again in time.
-Only funding that can't be spent without the seal would end it, and that would put operators' float in the sequencers' hands.
+Only funding that can't be spent without the seal would end it.
+
+## What to try
+
+An independent review, which read the code and ran nothing, refuted the claim that nothing can fix this. Funding that needs the seal needn't be in the sequencers' hands.
+
+**Locked float (large).** Add an output that is spent by its operator and the seal together, or by the operator alone after a week, as a payment channel's funding is. Sequencers can't take it, and can delay it only for that week.
+After a batch's first cycle, Quay approves only Payouts whose funding is all of that kind, is buried, and has more than a day of its lock left. A cheat then can't evict its own Payout, since Quay seals no other spend of that funding
+while the race lasts. Whatever replaces the honest Payout pays the same users.
+
+It needs the output in `tx-graph`, a rule beside `may_fund`, an operator that keeps a batch's worth locked and renews it, and the audit. Each such input costs a seal's bytes.
+Cheats could still send Payouts that were sealed before the rule took hold. So it must apply to every Payout, or Quay must approve only a few with free funding for each batch.

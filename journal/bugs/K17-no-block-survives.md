@@ -19,4 +19,27 @@ No block took any transaction.
 4. Nor can Quay refuse the withdrawal, since nothing before the confirmation tells this history from a calm one.
 
 The same holds for a miner that makes 12 empty blocks with no reorg. What a bridge can do is to be in the first block that stands, and the test asserts that. `every-cheat-one-gap` does so on real processes.
-This argument has yet to be attacked.
+
+## Attempt to refute it
+
+An independent review tried, by reading, and the argument stands for reorgs that leave no block standing.
+
+| idea | why it fails |
+| --- | --- |
+| Bid more, or send through more nodes | The new branch takes nothing from any mempool. |
+| Have the new branch mine the lost Payout again | That is its miner's choice. A test that assumed it would be a weaker test. |
+| Give the user a signed Payout, or pay in a channel | Neither is a payment on Keelchain, and settling either needs a block. |
+| Pay first, and confirm afterwards | The user waits just as long, under another name. |
+| Count hours, and not blocks | The same history can go on for any time. |
+
+## What to try
+
+The finding has a second half, so it stays open. As the first reviews listed it, one reorg of 5 blocks on top of round trips as long as a block also breaks the 2 hours (reasoned; see [K66](K66-hours-need-short-trips.md)).
+There blocks do stand, so the argument doesn't cover it, and it has no test.
+
+Such a reorg costs 6 blocks, so a Payout must reach the mempool within 6. On those links it [took 9 to 11](../two-hours.md).
+
+1. **Measure it (small).** Add a reorg of 5 to `very-slow-third`, timed to take the first Payouts.
+2. **Save round trips (medium to large).** Let operators lodge funding with Quay ahead of time, so that the block which cuts a batch also approves its Payouts. The operator's signatures and the seal can then be made at once.
+
+No bridge can keep a deadline on links of any slowness, but these links are not shown to be past that bound.

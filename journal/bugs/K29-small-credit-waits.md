@@ -13,4 +13,11 @@ Coins leave the vault only as whole lots.
 
 ## What to try
 
-`ferry operator cash` gets it at any time. That nothing automatic is better has yet to be shown.
+An independent review, which read the code and ran nothing, refuted the claim that nothing can fix this. The credit is kept because cashed credit backs no claim, so a poor operator might never reach a lot.
+But cashing can be undone: an operator that withdraws its balance and fronts that itself has a receipt again, for the price of the fees. If another fronts it, it has the coins.
+
+**Always cash idle credit, and withdraw it when it is needed (small to medium).** Delete `may_cash_idle_credit`. Have the operator withdraw its balance to its own wallet, in parts that it can front, once balance and credit together
+pay for a lot, and early enough that it still has float to front them. That threshold keeps a small debt from going round for ever. Today only `ferry operator withdraw` does this.
+It changes `decide/credit.rs` and the operator's books. Run `thin-capital` with it, since the round trip holds float for 6 blocks.
+
+Less than a lot still can't leave the vault, so the repayment is in coins on Quay, as it is for richer operators.

@@ -13,7 +13,14 @@ Keelchain takes the seal's word for who is owed.
 
 ## What to try
 
-A proof system, in which a challenger learns a preimage only from a false proof, would cure it with Keelchain's scripts. That is months of work, and is not built.
+An independent review, which read the code and ran nothing, refuted the claim that nothing can fix this. [The argument](../signatures-alone.md) covers only designs in which any secret can be revealed whatever Quay's history is.
+
+1. **The robbery (months).** Make a claimant commit, by hashlocks, to a proof that its Payouts are on Keelchain and that the users' own signatures gave up those balances. A challenger learns a preimage only from a false proof,
+   and kills the claim with it. BitVM's garbled-circuit designs do this with signatures, hashlocks and timelocks alone. The proof must cover Quay's execution, and Keelchain must fix which history counts. The Redeem would have to go.
+   It is possible, and not built.
+2. **Forged requests (small).** Have every operator check every signature, as with the veto on, in place of taking [attestations](../attestations.md). It costs CPU, and saves no lot by itself.
+
+What has no fix is that nine sequencers can stop Quay, or confirm two histories.
 
 ## Review
 

@@ -13,4 +13,9 @@ Its only record of what it signed was on that disk.
 
 ## What to try
 
-Probably nothing, since nobody else that remembers can be trusted. That argument has yet to be attacked.
+An independent review, which read the code and ran nothing, refuted the claim that nothing can fix this. The operator needs no memory if a lot's outpoint can have only one graph.
+
+1. **Sign nothing that could be from before the loss (small).** A Sweep's txid commits to its `day`. An operator with an empty disk would note its own Keelchain node's day, and sign graphs only for Sweeps of a later one.
+   Signers must also refuse a day that is yet to come, and founders need an exemption. It would sign nothing for up to a day, which holds up deposits with the veto on. An old backup would go unnoticed.
+2. **Commit to the graph in the lot's output (medium).** Tweak its key by the hash of all that the graph depends on. Another graph then spends another outpoint. This is the whole cure, and deletes the signing log.
+   [The journal](../second-graphs.md#the-commitment-weighed-again) puts it at 80 to 120 lines in about 25 files, and both checkers.

@@ -13,4 +13,9 @@ Keelchain can't tell an honest Veto from a dishonest one.
 
 ## What to try
 
-Only the proof system of K46.
+An independent review, which read the code and ran nothing, refuted the claim that nothing can fix this.
+
+1. **An ejected operator's Veto of later lots (medium).** At k = 1 all operators share `veto_key`, and no change of roster replaces it. So one that was ejected can veto claims on lots made long after it left (reasoned).
+   List each operator's own key in the Veto's path, as for larger k, or give each a leaf. It then freezes only lots that it signed. A Veto also names its author, so Quay can take the bond of one that vetoes an approved claim.
+   It makes a Veto larger, and deletes the shared key from the ceremony and the configuration.
+2. **The lots that it signed (months).** Only the proof system of [K46](K46-nine-and-an-operator.md), in which a true claim can't be vetoed.

@@ -14,4 +14,11 @@ The keys are written into those outputs.
 
 ## What to try
 
-Migration is the only way out. That nothing else helps has yet to be attacked.
+An independent review, which read the code and ran nothing, refuted the claim that nothing can fix this. The outputs must name a key, but needn't name its holders.
+
+1. **A retired operator's key (medium).** Have an heir spend its own receipts in the old key's Redeem, and pay its own wallet in that transaction. The old key then never holds credit. This needs the veto off.
+2. **Keep a margin (small).** Refuse a replacement that would leave a seal in use with no key to spare. That allows two quick replacements of 12, and none of 4, so it trades against getting rid of a failed sequencer.
+3. **Hand the seal over (large).** Seal lots and connectors with one FROST key, as rescues are, and give a successor its seat's share, which any 9 can repair. The sitting committee then always has its margin of 3.
+   Old shares stay good, but so do old keys in today's scripts. [FROST's cost](../frost-seal.md) is a second round, which one signer can spoil. With 4 seats it should pass the test.
+
+What has no fix is the loss of four keys at once.

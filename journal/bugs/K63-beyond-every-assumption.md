@@ -13,4 +13,11 @@ Each is outside the brief's assumptions.
 
 ## What to try
 
-Probably nothing. That argument has yet to be attacked.
+An independent review, which read the code and ran nothing, refuted the claim that nothing can fix this. Being outside the assumptions doesn't make a fault incurable. Each of the three has a part that can be fixed.
+
+1. **A reorg of 6 (medium).** Quay stops even if the new branch holds every bridge transaction that it had buried. Let it go on once all of those are buried again. If a minted deposit is gone, nothing can restore promise 1.
+2. **All operators (large).** They rob a lot by its key path, which needs no seal. Make that path unspendable, and require the covenant and the seal together, on deposits too.
+   Takes, Escapes and Redeems are sealed already; migrations, Sweeps and early Takes would be. All 40 could then take nothing while Quay is honest. It costs a seal's bytes on each input, unless the seal is a FROST key.
+   It needs sealed Takes.
+3. **Four absent sequencers (large).** No quorum that is safe against 3 cheats can do without 4 of 12, so Quay must stop. Its users needn't wait for good: a lot's signers could pay out the last certified balances,
+   by the command that [K52](K52-six-fork-quay.md) needs.

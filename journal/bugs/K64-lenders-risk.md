@@ -13,4 +13,10 @@ An advance is final, and its deposit isn't.
 
 ## What to try
 
-Probably nothing, since that risk is what a lender sells. That argument has yet to be attacked.
+An independent review, which read the code and ran nothing, refuted the claim that nothing can fix this. If a depositor spends its advance and then takes back its deposit, someone must lose, and it mustn't be the vault or a payee. The other cases have fixes.
+
+1. **Take it back (medium).** When Quay sees an advanced deposit refunded, or gives it up, repay the lender from the depositor's balance. Keep any shortfall as a debt against that account's later mints, and settle it if the deposit returns.
+   Only an account's own signature may agree to that, since anyone can deposit to it. This repays the test's lender, whose depositor still has the coins. It doesn't stop a thief that moves them first.
+2. **Lend only what can't be lost (medium to large).** Advance only against collateral on Quay, or a deposit whose inputs are buried and need the lender's own signature, as instant swaps into payment channels do.
+   That ends the loss by a double spend, but ordinary deposits would take 7 blocks.
+3. **A Sweep that is never mined (medium).** Let a lender pay for a replacement with a higher fee, so that high fees don't end in a Refund.

@@ -15,7 +15,18 @@ Fronting the reserve would leave the operator unable to claim what it had fronte
 
 A smaller reserve would pass this test, and fail one with a smaller margin. The reserve can't go to nothing: the Payout needs a fee, and so does the Release that repays it.
 Nor can a fee-reserve coin fund a Payout as it is, since a stranger may hold a signed Bump that spends it, and get the operator barred (as in [O6](O6-kept-child.md)).
-So for any operator there is a withdrawal just under its balance that it can't safely pay. This argument has yet to be attacked.
+So for any operator there is a withdrawal just under its balance that it can't safely pay.
+
+## What to try
+
+An independent review, which read the code and ran nothing, refuted the claim that nothing can fix this. Some margin is needed, but it is two miners' fees, and not half a coin.
+
+- **Front the reserve as a last resort (small to medium).** When a batch has waited and only the reserve is lacking, have Quay set those coins aside, and join all but one into a single coin of float.
+  Once that is mined, no kept Bump can spend it. It costs two or three of the 12 blocks. `coin_maintenance.rs` and `funds.rs` would change, and must not refill the reserve from that coin while the batch waits.
+- The coin that is kept pays for the Release, and the Take refills the reserve.
+- Do it only with sealed Takes and the veto off, where no lot hangs on a bump, and only while none of the operator's own Claims is open.
+
+An operator that holds less than the withdrawal and those fees doesn't have the coins, and nothing can fix that.
 
 ## Changed tests
 

@@ -11,9 +11,9 @@ The first reviews found it. Nothing forks, but the two votes look like equivocat
 
 It can't know its last vote, and Quay may need its vote to skip.
 
-## Why no rule for rejoining can fix it
+## Why no rule for rejoining alone can fix it
 
-Nobody has yet tried to refute this. Take 12 sequencers: R, which comes back with no disk, 8 honest ones that are up, and 3 cheats, one of which leads the view. The leader shows block X to five of the 8, and Y to the other three.
+Take 12 sequencers: R, which comes back with no disk, 8 honest ones that are up, and 3 cheats, one of which leads the view. The leader shows block X to five of the 8, and Y to the other three.
 The cheats then fall silent, and all 8 vote to skip.
 
 - In one world the cheats also showed X to R and gave it their three votes. That made nine, so R voted to finalize. It crashed before any of its messages reached the 8.
@@ -34,3 +34,15 @@ so the view ends only by a skip, which needs R. So R skips in the first world to
 | Keep the last vote off the disk, as a remote signer does | It moves the question to that device's disk. |
 
 So the claim is for Simplex's two rounds, and a node that has lost all its memory.
+
+## What to try
+
+An independent review, which read the code and ran nothing, refuted the claim that nothing can fix this. The two worlds are alike only because R may vote to finalize before anyone else has saved the notarization.
+Recovery without a disk usually mends that by writing to a quorum before acting, which is the table's fifth row. That is a cost, and it needs no consensus protocol of our own.
+
+1. **Wait in `certify` (medium to large).** The engine votes to finalize only once the application has certified the block, and allows that answer to wait. `consensus/src/closing.rs` already wraps the call.
+   Hold it until 8 peers have said that they saved the notarization and the block. By [the rejoin rule's count](../rejoin.md#why-that-is-enough), one of those is honest, kept its disk, and is among any 8 that answer R.
+   So R learns of every view in which it may have voted to finalize, can get the block, and need never skip there. Peers must answer for past views too, and the skip that [Q2](Q2-private-notarization.md) allows must wait for those answers.
+   It costs a round trip and a synced write in every block, which [slow links](../two-hours.md) can ill afford.
+2. **Count a lost disk as a fault (small).** R skips no doubtful view until its owner consents. The example has 3 cheats and R, which is one more than 12 can bear and stay live. But Quay would then halt where today it goes on,
+   and the test demands progress, so this only trades one promise for another.
