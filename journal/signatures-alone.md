@@ -1,7 +1,7 @@
 # Why signatures can't beat a captured Quay
 
 Nine sequencers and one operator can rob the vault. We kept looking for a cleverer set of keys, thresholds and timelocks that would
-stop them and cost nothing. An independent review showed that none exists. This is its argument; nothing here was measured.
+stop them and cost nothing. An independent review showed that none exists while script checks only signatures, hashes and time. A proof system [would fix it](bugs/K46-nine-and-an-operator.md), and is not built. This is the argument; nothing here was measured.
 
 ## The argument
 

@@ -30,8 +30,8 @@ All rests on one rule: **no transaction is both minted for and unswept**, on any
 | 9, with no operator | An operator signs only from its checked state, outside quarantine, and only if Keelchain shows that the Sweep missed its deadline. No honest operator takes a mint for such a Sweep, so no lot of the vault is at stake. |
 | 9 and an operator | They could spend a lot by this path already. |
 
-Two things are open to 9 sequencers alone (reasoned). A txid doesn't commit to its deposits' addresses. So if they keep two operators on different forks for a week, and the depositor takes no Refund,
-they can have one sign a Sweep and the other an Unsweep of it that pays them. And an operator with an empty disk believes a snapshot that says a Sweep was mined late, as it believes [the rest](bugs/K45-empty-disk-trusts.md).
+Two things are open to 9 sequencers alone. A txid doesn't commit to its deposits' addresses, so an operator [checks those at its own node](bugs/N121-unsweep-to-a-forged-address.md),
+but it [can't for a deposit that a reorg has taken](bugs/N122-unsweep-of-a-vanished-deposit.md). And (reasoned) an operator with an empty disk believes a snapshot that says a Sweep was mined late, as it believes [the rest](bugs/K45-empty-disk-trusts.md).
 
 ## What it costs
 

@@ -79,6 +79,7 @@ export interface TransferItem extends Listed<"transfer"> {
   memo: string;
   fee: number;
   nonce: number;
+  salt: number;
 }
 
 /** A reclaim, or a request that paid a fee and made no transfer or withdrawal. */
@@ -274,11 +275,12 @@ export class History {
    * Checks a transfer's sender, receiver, amount and memo against the sequencers' certificate. False
    * proves nothing, since nodes forget old blocks. It throws if the transfer is shown to be false.
    */
-  async prove({ request, from, to, amount, memo, fee, nonce }: TransferItem): Promise<boolean> {
+  async prove(transfer: TransferItem): Promise<boolean> {
+    const { request, from, to, amount, memo, fee, nonce, salt } = transfer;
     // Another client may have signed a nonce that JavaScript can't hold.
     if (!Number.isSafeInteger(nonce)) return false;
     const action = { transfer: { to: keyOf(to, this.network), amount, memo } };
-    const id = requestId({ account: keyOf(from, this.network), nonce, fee, action });
+    const id = requestId({ account: keyOf(from, this.network), nonce, fee, action, salt });
     demand(id === request, `the transfer is not what request ${request} says`);
     const outcome = await this.quay.outcome(id);
     demand(!(outcome instanceof RefusedError), `request ${id} was refused`);

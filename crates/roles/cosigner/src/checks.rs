@@ -12,9 +12,13 @@ use quay_state::{
     codec,
 };
 use signing::Batch;
-use tx_graph::{Claimant, Coin, Draft};
+use tx_graph::{Claimant, Coin, Draft, Sweep};
 
 use crate::Refusal;
+
+/// An honest plan is due in six days or more. A captured Quay could make one that is due at once, and
+/// have its Unsweep signed before its deposit was there to be checked.
+const DUE_AHEAD_BLOCKS_MIN: u32 = 4 * Sweep::DAY_BLOCKS;
 
 /// The view has followed Keelchain at least as far as Quay has, and holds what Quay buried.
 pub fn view_is_current(state: &State, view: &View) -> Result<(), Refusal> {
@@ -79,9 +83,11 @@ pub fn plan_fits_chain(
     let (params, tip) = (state.params(), view.tip().ok_or(Refusal::Behind)?.height);
     let age_blocks_max =
         params.take_blocks.saturating_sub(params.release_blocks + params.burial_blocks);
+    let is_nearly_due = plan.sweep.due().is_some_and(|due| due < tip + DUE_AHEAD_BLOCKS_MIN);
     for id in &plan.lots {
         let planned = state.lots.get(id).and_then(|lot| view.height_of(lot.output.planned_at));
-        if planned.is_none_or(|planned| tip.since(planned) > age_blocks_max.into()) {
+        if is_nearly_due || planned.is_none_or(|planned| tip.since(planned) > age_blocks_max.into())
+        {
             return Err(Refusal::Stale(*id));
         }
     }

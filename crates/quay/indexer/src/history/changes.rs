@@ -252,6 +252,7 @@ impl Executed<'_> {
                         memo: memo.clone(),
                         fee,
                         nonce: request.nonce.0,
+                        salt: request.salt,
                     }));
                 }
                 Action::Bridge(Withdraw { .. }) if outcome.is_accepted() => return None,

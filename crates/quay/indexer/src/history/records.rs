@@ -162,6 +162,7 @@ pub struct Transfer {
     pub memo: String,
     pub fee: u64,
     pub nonce: u64,
+    pub salt: u32,
 }
 
 /// A reclaim, or a request that paid a fee and made no transfer or withdrawal.

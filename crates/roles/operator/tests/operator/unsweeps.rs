@@ -263,3 +263,159 @@ fn a_key_that_has_rotated_stays_until_the_unsweep_is_signed() {
     world.store_unsweeps(0);
     assert_eq!(waits_for(world), 0);
 }
+
+/// Has a captured Quay, and an operator's own fact checker, learn the next block. Returns whether
+/// there was one.
+fn learn_forged(world: &mut World, checker: &mut FactChecker, forge: impl Fn(&mut Facts)) -> bool {
+    let Some(mut facts) = world.view.news(&world.state).unwrap() else { return false };
+    forge(&mut facts);
+    world.execute(Body { facts: Some(codec::encode(&facts).into()), requests: Vec::new() });
+    checker.hear(facts);
+    checker.check(&world.view, &world.state);
+    true
+}
+
+/// No operator cheats, and none loses its disk. Operator 1 is merely down for a week, and is then
+/// served every block of a fork. Returns what the sequencers took of a deposit of 400 coins.
+fn taken_by_sequencers_alone(is_forged: bool, has_quay_stalled: bool, is_reorged: bool) -> Amount {
+    use quay_state::OutputKey;
+    use tx_graph::{DepositTerms, Refund, output::DepositOutput};
+
+    let mut crew = Crew::new(4, 0, vec![coins(500); 3], coins(1_000));
+    crew.run(20);
+    let mut public = crew.world;
+    (public.must_be_solvent, public.checks_invariants) = (false, false);
+    public.open().unwrap();
+    let thief = public.cast.sequencers[0];
+    let terms = DepositTerms {
+        account: By::Sequencer(0).key().id().0,
+        refund_key: thief.x_only_public_key().0,
+    };
+    let (roster, refund_key) = (public.state.roster_id(), terms.refund_key);
+    public
+        .ask(By::Sequencer(0), BridgeAction::OpenAddress { roster, refund_key, fast: false })
+        .unwrap();
+    public.mine(1);
+    let context = public.state.latest_context().clone();
+    let theirs = DepositOutput::new(&context, &terms).holding(coins(400));
+    let users = DepositOutput::new(&context, &public.terms()).holding(coins(400));
+    let mut fork = public.clone();
+    let (mut checker_0, mut checker_1) =
+        (FactChecker::new(public.state.clone()), FactChecker::new(public.state.clone()));
+
+    if has_quay_stalled {
+        (0..1_020).for_each(|_| drop(public.keelchain.mine(public.time_ms)));
+    }
+    let without_deposit = public.keelchain.clone();
+    let outpoint = public.keelchain.faucet(std::slice::from_ref(&users)).unwrap()[0];
+    let deposit = Coin { outpoint, value: users.value };
+    public.keelchain.mine(public.time_ms);
+    public.follow();
+    let (mined, newest) = (public.view.tip().unwrap().height, public.view.tip().unwrap().hash);
+    let height = public.state.tip() + 1u32;
+    let arrival = |output: &bitcoin::TxOut| quay_state::bridge::Arrival {
+        outpoint,
+        value: output.value,
+        key: OutputKey::of(&output.script_pubkey).unwrap(),
+        height,
+    };
+    learn_forged(&mut public, &mut checker_0, |facts| {
+        (facts.arrivals, facts.tip.hash, facts.reached) = (vec![arrival(&users)], newest, None);
+    });
+
+    // An honest signer's checks pass, and the Sweep is signed.
+    let id = public.plan_of(deposit);
+    let plan = public.state.plans.get(&id).unwrap().clone();
+    let draft = public.state.sweep_draft(&plan).unwrap();
+    assert!(checker_0.breach().is_none());
+    let verdict = cosigner::checks::plan_fits_chain(&public.state, &public.view, &plan, &draft);
+    if has_quay_stalled && verdict.is_err() {
+        return Amount::ZERO;
+    }
+    verdict.unwrap();
+    let sweep = public.sign_plan(id);
+
+    // The fork says that the same outpoint paid the sequencers' address.
+    fork.keelchain = if is_reorged { without_deposit } else { public.keelchain.clone() };
+    let due = plan.sweep.due().unwrap();
+    while fork.view.tip().unwrap().height < (due + 6u32).max(mined) {
+        fork.follow();
+        if fork.view.tip().unwrap().height < due + 6u32 {
+            fork.keelchain.mine(fork.time_ms);
+        }
+    }
+    let shown = if is_forged { &theirs } else { &users };
+    learn_forged(&mut fork, &mut checker_1, |facts| {
+        (facts.arrivals, facts.reached) = (vec![arrival(shown)], None);
+    });
+    let twin = fork.state.plans.get(&fork.plan_of(deposit)).unwrap().clone();
+    assert_eq!(twin.txid, plan.txid);
+    // Nobody signs on the fork: Quay doesn't verify these graphs, and any bytes would do.
+    for lot in twin.lots.iter().copied() {
+        let signatures = public.state.graphs.get(&lot).unwrap().clone();
+        let by = fork.holder(twin.coordinator);
+        fork.ask(by, BridgeAction::StoreGraph { lot, signatures }).unwrap();
+    }
+    while fork.state.tip() < fork.view.tip().unwrap().height {
+        learn_forged(&mut fork, &mut checker_1, |facts| {
+            facts.arrivals.clear();
+            facts.vanished.clear();
+        });
+    }
+    assert!(checker_1.breach().is_none() && checker_1.is_level());
+    assert_eq!(checker_1.checked().unsweeps.len(), 1);
+    let mut crew = Crew::in_world(fork);
+    crew.restart(1);
+    crew.work();
+    let mut world = crew.world;
+    let unsweep = world.state.signed_unsweep(world.state.unsweeps.iter().next().unwrap().1);
+    assert!(is_forged || unsweep.is_some(), "it signs a true one");
+    let Some(unsweep) = unsweep else { return Amount::ZERO };
+
+    if is_reorged {
+        assert_eq!(world.keelchain.faucet(&[users]).unwrap(), [outpoint]);
+        world.keelchain.mine(world.time_ms);
+    }
+    world.send(&sweep);
+    world.send(&unsweep);
+    for _ in 0..=world.state.params().refund_blocks {
+        world.keelchain.mine(world.time_ms);
+    }
+    let (outpoint, value) = (OutPoint::new(unsweep.compute_txid(), 0), unsweep.output[0].value);
+    let refund = Refund {
+        deposit: Coin { outpoint, value },
+        terms,
+        destination: theirs.script_pubkey.clone(),
+        fee_rate: bitcoin::FeeRate::from_sat_per_vb_u32(10),
+    };
+    let refund = refund.draft(&context).unwrap().sign(&thief).unwrap().finish().unwrap();
+    let taken = refund.output[0].value;
+    world.keelchain.submit(refund).map_or(Amount::ZERO, |_| taken)
+}
+
+#[test]
+fn control_a_fork_that_names_the_true_address_takes_nothing() {
+    assert_eq!(taken_by_sequencers_alone(false, false, false), Amount::ZERO);
+}
+
+#[test]
+fn sequencers_alone_take_no_lot_through_an_operator_that_was_down_for_a_week() {
+    assert_eq!(taken_by_sequencers_alone(true, false, false), Amount::ZERO);
+}
+
+#[test]
+fn nor_before_its_depositor_could_take_a_refund() {
+    assert_eq!(taken_by_sequencers_alone(true, true, false), Amount::ZERO);
+}
+
+#[test]
+fn nor_by_an_unsweep_that_was_signed_before_the_deposit_was_made() {
+    assert_eq!(taken_by_sequencers_alone(true, true, true), Amount::ZERO);
+}
+
+#[test]
+#[should_panic(expected = "the sequencers took it")] // Known issue N122.
+fn nor_if_a_reorg_keeps_the_deposit_out_for_a_week() {
+    let taken = taken_by_sequencers_alone(true, false, true);
+    assert_eq!(taken, Amount::ZERO, "the sequencers took it");
+}
