@@ -346,8 +346,8 @@ of its own, which is the fix. Their limits and assertions are as they were, and 
 - Tests that make many lots with no operator to donate, or faster than one could, begin with a donation (`World::donate`): `bursts::`, `swamped::`, some of `deposits::`, `seeds_are_topped_up_before_they_run_out_even_across_restarts`,
   `a_stranger_cant_halt_quay_with_fares_that_are_too_small_for_their_roll` and the lender's `reorgs_that_keep_its_deposits_shallow_cannot_pile_up_more_than_all_its_limits`. Nothing else in them changed.
 - `a_withheld_roll_whose_fare_a_reorg_took_never_outlives_its_seal` gave its migration an old seal by way of lots with no Escape. It now writes that seal into the row, and asserts the same.
-- `tiny_lots_do_not_make_operators_give_without_end` asked for 250 lots from under 160 stake outputs with no migration signed, which is the bug. It keeps its deposits and its limit, and now signs migrations too.
-  **If none is signed, operators do give without end**, at the rate that H4's file records.
+- `tiny_lots_do_not_make_operators_give_without_end` was eased by signing migrations in it. It is back as it was, but for an assertion that names the place where it would panic, and is expected to fail ([N120](bugs/N120-tiny-lots-cost-operators.md)).
+  The eased one stays beside it, as `tiny_lots_cost_operators_little_while_migrations_are_signed`.
 
 **The fee while nobody pays is higher ([H11](bugs/H11-lone-small-escape.md)).** `withdrawals_lower_no_fee_once_nobody_has_paid_for_2_hours` asserts the new figure. The withdrawals of `escape_outputs::` are quoted as if operators
 still paid, so that they underpay as before and those attacks lose no force.

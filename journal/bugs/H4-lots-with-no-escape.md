@@ -24,7 +24,7 @@ Planning went on without a stake output of Quay's, and a used Escape didn't make
 
 - A deposit that finds Quay short waits about 15 blocks if only one operator is honest, and 7 if all are (derived). If nobody at all can spare 0.08 coin, it is refunded.
 - A small lot takes a stake output of about 0.007 coin, which returns to Quay's stock when the lot is gathered or claimed. A stranger who makes small lots, with a cheat that signs no migration,
-  can so cost an operator one tree of 12 in 8 blocks: about 1.5 coins a day (derived). Refusing to pay would let that stranger stop small deposits.
+  can so cost an operator one tree of 12 in 8 blocks: about 1.5 coins a day (derived). Refusing to pay would let that stranger stop small deposits. This is [N120](N120-tiny-lots-cost-operators.md).
 - Each vetoed Escape costs a migration.
 
 ## What is left

@@ -14,7 +14,7 @@ A Void's fee came from the baton alone, and nobody could add to it.
 ## Fix
 
 A Void that takes a third of its baton or more has an anchor. Cheaper ones have none, so a stranger can't make Quay's own raises dearer. `ferry wallet reclaim --fee-rate` adds a child,
-in the way that [K12](K12-escape-needs-a-bump.md) describes. If a rival is in the mempool, the child also pays for the 11,000 vbytes that it may have to replace.
+in the way that [K12](K12-escape-needs-a-bump.md) describes. If a cheaper rival is in the mempool, the child also pays for what it replaces ([N115](N115-good-void-replaced.md)).
 
 The first two tests now have their user add that child. As they were written, with a user who pays nothing, they can pass only by a larger baton, which moves the line and leaves it there.
 

@@ -15,6 +15,7 @@ Quay's stake branches, its claim and the Escape have fixed fees. They have ancho
 
 Each sequencer lists what it last sealed and sent, at `/v1/binary/sealed`. `ferry wallet reclaim --fee-rate` asks them all after each block, and sends the next transaction with a child, as a package.
 It pays only for a txid that a proven row names, or an ancestor of one, and only for as many lots as its own withdrawals need. A relay passes on `submitpackage` for two transactions.
+This fix first brought [N114](N114-padded-witness-burns-coins.md), [N116](N116-cheap-child-stops-bumps.md) and [N118](N118-bumper-keeps-spent-lots.md).
 
 ## Cost
 

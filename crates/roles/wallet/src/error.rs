@@ -29,6 +29,11 @@ pub enum Error {
     TooFewCoins { held: Amount, needed: Amount },
     #[error("the wallet has {} confirmed on Keelchain, too little for the fee", coins(*.0))]
     NothingToSpend(Amount),
+    #[error(
+        "it would cost {}, and only {} is left of the {} that was agreed; run the command again to agree to more",
+        coins(*fee), coins(*left), coins(*limit)
+    )]
+    OverLimit { fee: Amount, left: Amount, limit: Amount },
     #[error("an outside wallet has this one's Keelchain key; add --psbt, and have it sign that")]
     OutsideSigner,
     #[error(

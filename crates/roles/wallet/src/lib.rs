@@ -6,7 +6,7 @@
 
 mod archive;
 mod bridge;
-mod bumps;
+pub mod bumps;
 pub mod cli;
 mod deposits;
 mod descriptor;

@@ -97,8 +97,9 @@ pub enum Command {
         #[arg(long)]
         from_vault: bool,
         /// Units to pay for each vbyte, from this wallet's Keelchain coins, wherever Quay's own fee
-        /// is less. Use it if a reclaim is stuck at high fees, and leave the command running. To
-        /// replace a stuck Payout, it pays for up to 11,000 vbytes more.
+        /// is less. Use it if a reclaim is stuck at high fees, and leave the command running. It
+        /// also outbids whatever cheaper is in the way. One run pays for 20,000 vbytes at most, and
+        /// shows that sum first.
         #[arg(long)]
         fee_rate: Option<u32>,
     },

@@ -16,7 +16,11 @@ use tx_graph::{Coin, Refund, RosterAnnouncement, RosterId};
 
 use super::{Report, Session};
 use crate::{
-    DepositProgress, Keys, WithdrawalProgress, bumps::Bumper, deposits::SCRIPTS_A_SCAN, paying,
+    DepositProgress, WithdrawalProgress,
+    bumps::{Added, Bumper, Purse},
+    coins,
+    deposits::SCRIPTS_A_SCAN,
+    paying,
 };
 
 /// A refund asks Quay only for rosters that it may not know, and does without if Quay is down.
@@ -130,6 +134,7 @@ impl Session {
     ) -> anyhow::Result<Report> {
         use WithdrawalProgress::*;
         let form = if from_vault { ReclaimForm::FromVault } else { ReclaimForm::OnQuay };
+        let purse = units_a_vbyte.map(|it| self.agree_to_bumps(it)).transpose()?;
         let mut ids = Vec::new();
         for (id, row) in self.bridge.withdrawals_of(&self.signer.id(), usize::MAX).await? {
             match self.bridge.withdrawal_progress(&row).await? {
@@ -142,24 +147,33 @@ impl Session {
             ids.push(id);
         }
         let is_done = |it: &_| matches!(it, Mined { .. } | Paid { .. } | Reclaimed | Ended);
-        let Some(fee_rate) = units_a_vbyte.map(FeeRate::from_sat_per_vb_u32) else {
-            return self.follow_withdrawals(ids, is_done).await;
-        };
-        self.keys.keypair()?;
-        let (keys, keelchain) = (self.keys.clone(), self.bridge.keelchain.clone());
-        let mut bumper = Bumper::new(self.bridge.clone(), ids.clone(), fee_rate);
+        let Some(purse) = purse else { return self.follow_withdrawals(ids, is_done).await };
+        let keelchain = self.bridge.keelchain.clone();
+        let mut bumper = Bumper::new(self.bridge.clone(), ids.clone(), purse);
         if !self.waits {
-            bump(&mut bumper, &keys).await.iter().for_each(|line| eprintln!("{line}"));
+            bump(&mut bumper).await.iter().for_each(|line| eprintln!("{line}"));
         }
         tokio::select! {
             report = self.follow_withdrawals(ids, is_done) => report,
-            never = keep_bumping(bumper, &keys, &keelchain) => match never {},
+            never = keep_bumping(bumper, &keelchain) => match never {},
         }
+    }
+
+    /// Shows the most that bumps at this rate can cost, and asks first.
+    fn agree_to_bumps(&self, units_a_vbyte: u32) -> anyhow::Result<Purse> {
+        self.keys.keypair()?;
+        let fee_rate = FeeRate::from_sat_per_vb_u32(units_a_vbyte);
+        let sequencers = self.bridge.quay.network().sequencers.len();
+        let purse =
+            Purse::new(self.bridge.keelchain.clone(), self.keys.clone(), fee_rate, sequencers);
+        let limit = coins(purse.limit());
+        self.confirm(&format!("Adding to Quay's fees will cost {limit} at most, on Keelchain."))?;
+        Ok(purse)
     }
 }
 
 /// Bumps after each Keelchain block, and then ever more rarely: sequencers take a moment to seal.
-async fn keep_bumping(mut bumper: Bumper, keys: &Keys, keelchain: &Client) -> Infallible {
+async fn keep_bumping(mut bumper: Bumper, keelchain: &Client) -> Infallible {
     let (mut tip, mut ticks, mut shown) = (None, 0u64, BTreeSet::new());
     loop {
         tokio::time::sleep(BUMP_INTERVAL).await;
@@ -168,16 +182,16 @@ async fn keep_bumping(mut bumper: Bumper, keys: &Keys, keelchain: &Client) -> In
         if !ticks.is_power_of_two() {
             continue;
         }
-        let lines = bump(&mut bumper, keys).await;
+        let lines = bump(&mut bumper).await;
         lines.into_iter().filter(|it| shown.insert(it.clone())).for_each(|it| eprintln!("{it}"));
     }
 }
 
 /// Bumps once, and returns what to tell the user.
-async fn bump(bumper: &mut Bumper, keys: &Keys) -> Vec<String> {
-    let outcomes = bumper.bump(keys).await.unwrap_or_else(|reason| vec![Err(reason)]);
+async fn bump(bumper: &mut Bumper) -> Vec<String> {
+    let outcomes = bumper.bump().await.unwrap_or_else(|reason| vec![Err(reason)]);
     let line = |outcome| match outcome {
-        Ok(txid) => format!("Added to the fee of {txid}."),
+        Ok(Added { parent, fee }) => format!("Added {} to the fee of {parent}.", coins(fee)),
         Err(reason) => format!("Can't add to the fee just now: {reason}."),
     };
     outcomes.into_iter().map(line).collect()

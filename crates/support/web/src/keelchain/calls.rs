@@ -107,6 +107,7 @@ fn parameters_of(method: &str) -> anyhow::Result<&'static [Parse]> {
         "getdescriptoractivity" => {
             &[parse::<[BlockHash; 0]>, parse::<BTreeSet<Descriptor>>, parse::<bool>]
         }
+        "getmempoolentry" => &[parse::<Txid>],
         "getrawtransaction" => &[parse::<Txid>, parse::<Verbose>, parse::<BlockHash>],
         "gettxout" => &[parse::<Txid>, parse::<u32>, parse::<bool>],
         "gettxspendingprevout" => &[parse::<Vec<Prevout>>],

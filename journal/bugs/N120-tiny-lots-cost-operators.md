@@ -1,0 +1,23 @@
+# N120: While no migration is signed, tiny lots make operators give stake outputs without end
+
+Status: open
+Tests: `tiny_lots_do_not_make_operators_give_without_end` and `nor_do_tiny_lots_whose_deposits_wait_for_a_donation` are expected to fail. `tiny_lots_cost_operators_little_while_migrations_are_signed` passes
+
+## How it showed
+
+An independent tester found that the fix of [H4](H4-lots-with-no-escape.md) had eased the first test, by signing migrations in it. That test is back, and fails when a deposit is first held back for a donation. The second lets deposits wait, and fails on the count of stake outputs.
+
+## Cause
+
+Every lot now takes one of Quay's stake outputs, of about 0.007 coin, which operators donate. It returns to Quay's stock only when the lot is migrated or claimed, and any signer can refuse a migration.
+A stranger's least deposits can then cost an operator about 1.5 coins a day (derived).
+
+## Why the test and H4 can't both hold
+
+The test wants 250 deposits swept one by one, with no migration, from under 160 stake outputs. H4 wants an Escape for every lot. An Escape spends its lot's stake output, so 250 lots need 250.
+
+- If lots shared one, the first Escape would leave the rest with none.
+- If operators stopped giving, the stranger would stop everyone's small deposits, and the test's own would not be swept.
+- Undoing H4's fix would leave small lots' coins in the vault for good once operators have gone, which is worse.
+
+A deposit could pay for its lot's stake output. That would end the operators' loss, though not this test's count. It would add 0.007 coin to the fee of a lone deposit, and has not been tried.
