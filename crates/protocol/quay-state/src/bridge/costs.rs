@@ -50,10 +50,12 @@ impl State {
             }
             Accuse { members } => READ * members.len(),
             Redeem { redeem, .. } => DERIVE + WRITE * redeem.receipts.len(),
-            StoreUnsweep { unsweep, signatures } => {
-                let outputs = self.unsweeps.get(unsweep).map(|it| it.unsweep.sweep.deposits.len());
-                let seals = self.rules().sequencers.len() * signatures.seals.len();
-                outputs.map_or(0, |outputs| DERIVE * (outputs + seals))
+            StoreUnsweep { unsweep, .. } => {
+                let unsigned = self.unsweeps.get(unsweep).filter(|it| it.signatures.is_none());
+                unsigned.map_or(0, |row| {
+                    let seals = self.rules().sequencers.len() * row.unsweep.lot_count();
+                    DERIVE * (row.unsweep.sweep.deposits.len() + seals)
+                })
             }
             SetAside(coins) => READ * coins.len(),
             Seat(_) | AddStakeOutputs(_) => DERIVE,

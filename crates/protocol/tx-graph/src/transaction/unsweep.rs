@@ -28,6 +28,11 @@ impl Unsweep {
         vouts.map(|first_vout| Self { sweep: sweep.clone(), first_vout })
     }
 
+    /// How many lots it spends.
+    pub fn lot_count(&self) -> usize {
+        self.sweep.lots.len().saturating_sub(self.first_vout as usize).min(LOTS_MAX)
+    }
+
     /// `covenant` is that of the lots. Each output pays an equal share of the fee, but no more than
     /// half of what it would hold.
     pub fn draft<'a>(

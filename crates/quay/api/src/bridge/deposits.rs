@@ -132,7 +132,11 @@ fn progress(
             (Minted, at, "the account had an advance, so the mint went to its lender")
         }
         (DepositStatus::Minted { at, .. }, ..) => (Minted, at, "the coins are in the account"),
-        (DepositStatus::Refunded { at, .. }, ..) => (Refunded, at, "its depositor took it back"),
+        (DepositStatus::Refunded { at, .. }, ..) => (
+            Refunded,
+            at,
+            "its depositor took it back, or its Sweep came a week late and is undone",
+        ),
         (_, Some(by), _) if is_sweep(by.txid) => {
             (Swept, by.height, "it is in the vault, and is minted once that is buried")
         }

@@ -152,3 +152,17 @@ impl Teller {
         self.withdrawal(withdrawal, "reclaimed", 0).await;
     }
 }
+
+#[tokio::test]
+async fn a_deposit_whose_sweep_came_late_is_not_said_to_have_been_taken_back() {
+    let mut served = Served::new();
+    let world = &mut served.world;
+    let [coin] = world.deposit([coins(1)]);
+    let sweep = world.sign_plan(world.plan_of(coin));
+    world.mine(1_020);
+    world.mine_alone(&sweep);
+    world.mine(6);
+    let item = &served.get(&format!("deposits/{}", coin.outpoint)).await["item"];
+    assert_eq!(item["state"], "refunded");
+    assert!(item["reason"].as_str().unwrap().contains("its Sweep came a week late"), "{item}");
+}
