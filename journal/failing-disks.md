@@ -32,7 +32,7 @@ checkpoint, or at the start goes back to its last. Nothing can make up for a log
 The first salvage closed the damaged database when it was done, and a test that flips bits in each page's head aborted the process: closing commits, the commit
 panicked, and so did a destructor behind it. The database is now dropped while the thread unwinds, when redb writes nothing.
 
-The consensus engine's files of blocks are [set aside](bugs/Q9-backup-of-a-running-sequencer.md) if they don't open. Its logs of votes are not, since a bug that made all sequencers drop theirs at once could fork Quay. commonware panics on them,
+The consensus engine's files are not repaired. They hold votes and [the only flushed copy of the newest blocks](bugs/N124-sound-blocks-set-aside.md), and a bug that made all sequencers drop theirs at once could fork Quay. commonware panics on them,
 often without the cause, so the sequencer catches that, tries a write to tell a full disk from damage, and names the folder and the remedy.
 
 ## On disks that were really full

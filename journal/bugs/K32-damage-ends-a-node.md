@@ -26,5 +26,5 @@ Each checkpoint holds a certified header for each handover.
 
 ## The rest of the finding
 
-- A sequencer's damaged files of blocks are now [set aside](Q9-backup-of-a-running-sequencer.md).
+- A sequencer whose files of blocks are damaged still ends, and names the remedy. That part is open, as [Q9](Q9-backup-of-a-running-sequencer.md).
 - A sequencer still ends if it can't save a vote, or read its votes, and names the remedy. That is meant: to go on would be to vote with no memory, and a bug that did so on all at once could fork Quay.

@@ -1,21 +1,22 @@
 # Q9: A backup that was copied from a running sequencer may not start
 
-Status: fixed
+Status: open
 Tests: `a_sequencer_starts_from_a_backup_whose_files_were_copied_at_different_moments`
 
-## How it showed
+## How it shows
 
-The first reviews copied a running sequencer file by file. Two of 34 such copies ended with an error from the engine's archive.
+The first reviews copied a running sequencer file by file. Two of 34 such copies ended with an error from the engine's archive. The message names the remedy, which is to move `engine.v1/` away.
+Other damage to the engine's files of blocks ends the same way ([K32](K32-damage-ends-a-node.md)).
 
 ## Cause
 
-An archive's files were copied at different moments, so one spoke of entries that another lacked.
+An archive's files were copied at different moments, so one speaks of entries that another lacks.
 
-## Fix
+## What was tried
 
-A sequencer first tries to open the engine's blocks and certificates. If that fails while the disk takes writes, it moves them to `damaged-blocks/` and fetches them again.
-Its votes stay, so it forgets nothing that it signed.
+A sequencer first tried to open the engine's blocks, and set them aside if that failed. That could lose confirmed payments ([N124](N124-sound-blocks-set-aside.md)), and was undone.
 
-## Cost
+## What to try
 
-Those files are opened twice at each start. A confirmed block that only they held, and not yet the replica, must come from a peer.
+Set blocks aside only on proof of damage. commonware's marshal drops the cause when one of its caches doesn't open, so each archive would have to be opened directly, where `Corruption` and an I/O error are distinct.
+Never delete what was set aside.

@@ -58,12 +58,7 @@ impl Stores {
 
     /// Where the engine saves each vote before sending it.
     pub fn vote_log(&self, epoch: u64) -> String {
-        format!("{}{epoch}", Self::vote_logs(&self.prefix))
-    }
-
-    /// What the names of those logs begin with.
-    pub fn vote_logs(prefix: &str) -> String {
-        format!("{prefix}-votes-")
+        format!("{}-votes-{epoch}", self.prefix)
     }
 
     /// Deletes the votes of the epochs before `epoch`. No voter may be running.

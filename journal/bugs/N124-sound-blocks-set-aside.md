@@ -1,0 +1,23 @@
+# N124: A sequencer whose start fails for a passing reason throws its sound blocks away
+
+Status: fixed
+Tests: `a_start_that_fails_for_a_passing_reason_leaves_the_blocks_in_place`
+
+## How it showed
+
+An independent tester found it in a fix of [Q9](Q9-backup-of-a-running-sequencer.md). Four sequencers were killed under load, and started with too low a limit on open files. Each set its blocks aside, and Quay then halted 46 blocks short.
+When the operators had crashed too and the start failed twice, confirmed payments were lost.
+
+## Cause
+
+Any failure to open the engine's blocks counted as damage, and a second failure deleted what the first had set aside. A sequencer's replica flushes lazily, so those files are the only durable copy of the newest blocks.
+
+## Fix
+
+Q9's fix is undone. A sequencer whose engine doesn't open ends, and moves nothing.
+
+Two narrower cures were weighed, and not built. A trial on an empty folder proves nothing, since it needs fewer descriptors and reads nothing. The error can't be told from its text, since commonware drops the cause for its caches.
+
+## Cost
+
+Q9 is open again: after a torn backup or damage to those files, the owner must move `engine.v1/` away.
