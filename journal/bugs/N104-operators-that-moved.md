@@ -13,7 +13,7 @@ A starting sequencer [asks the operators](PF4-old-backups.md) at the addresses i
 
 ## Fix
 
-An operator that has had no block for 2 s shows its newest header, every second, to each sequencer that holds less. A starting sequencer checks it, and counts it with the answers.
+An operator that has had no block for 2 s, or [none since it started](N125-silent-after-a-start.md), shows its newest header, every second, to each sequencer that holds less. A starting sequencer checks it, and counts it with the answers.
 
 ## Cost
 

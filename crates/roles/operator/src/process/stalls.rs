@@ -12,24 +12,54 @@ const GAP: Duration = Duration::from_secs(1);
 /// Shows its newest block to sequencers that lack it, since they may not know its address. And asks
 /// one operator at a time who the sequencers are now.
 pub(super) async fn keep_in_touch(replica: Replica, quay: Client, founders: Vec<String>) {
-    let (mut heights, mut turn) = ([None; 2], 0usize);
+    // A node that has just started has had no block yet, so it calls at once.
+    let (mut heights, mut turn) = ([replica.head().height(); 2], 0usize);
     loop {
-        tokio::time::sleep(GAP).await;
         let (head, [older, last]) = (replica.head(), heights);
-        heights = [last, Some(head.height())];
+        heights = [last, head.height()];
         // Even an idle Quay makes a block in two gaps.
-        if older != Some(head.height()) {
-            continue;
+        if older == head.height() {
+            let told = head.state().operators.iter().filter_map(|(_, it)| it.url.clone());
+            let operators = Vec::from_iter(founders.iter().cloned().chain(told));
+            let next = Vec::from_iter(operators.get(turn % operators.len().max(1)).cloned());
+            turn += 1;
+            let show = async {
+                if let Some(certified) = head.certified() {
+                    quay.show_to_those_behind(&certified).await;
+                }
+            };
+            let ((), _asked_again_soon) = tokio::join!(show, quay.learn_handovers_from(&next));
         }
-        let told = head.state().operators.iter().filter_map(|(_, it)| it.url.clone());
-        let operators = Vec::from_iter(founders.iter().cloned().chain(told));
-        let next = Vec::from_iter(operators.get(turn % operators.len().max(1)).cloned());
-        turn += 1;
-        let show = async {
-            if let Some(certified) = head.certified() {
-                quay.show_to_those_behind(&certified).await;
-            }
-        };
-        let ((), _asked_again_soon) = tokio::join!(show, quay.learn_handovers_from(&next));
+        tokio::time::sleep(GAP).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quay_state::{AccountKey, Amount, Genesis, Rules};
+
+    use super::*;
+
+    /// The clock stands still while a blocking task runs, so a call that follows any sleep never comes.
+    #[tokio::test(start_paused = true)]
+    async fn an_operator_that_has_just_started_calls_before_any_time_has_passed() {
+        let sequencers = Vec::from_iter((0..4).map(|it| AccountKey::from_seed([it; 32]).id()));
+        let funds = [(sequencers[0], Amount::ONE_BTC)];
+        let rules = Rules { sequencers, turn_ms: 100, fee: Amount::ONE_SAT, devnet: true };
+        let (genesis, folder) = (Genesis::funded(rules, funds), tempfile::tempdir().unwrap());
+        let replica = Replica::open(folder.path(), &genesis, Default::default()).unwrap();
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let urls = vec![format!("http://{}", listener.local_addr().unwrap())];
+        let quay = Client::new(genesis.network(), &urls).unwrap();
+
+        let (_until_the_end, ended) = std::sync::mpsc::channel::<()>();
+        let stands_still =
+            tokio::task::spawn_blocking(move || ended.recv_timeout(Duration::from_secs(30)));
+        tokio::spawn(keep_in_touch(replica, quay, urls));
+        tokio::select! {
+            biased;
+            _ = stands_still => panic!("it waits before it calls"),
+            called = listener.accept() => drop(called.unwrap()),
+        }
     }
 }
