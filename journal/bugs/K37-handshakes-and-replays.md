@@ -1,11 +1,12 @@
 # K37: Strangers can take every place for handshakes, and an overheard call can be replayed to the limiter
 
 Status: open
-Tests: none yet
+Tests: `over_http::a_stranger_that_replays_a_members_call_costs_it_no_connection` in the cosigner's tests, expected to fail
 
 ## How it shows
 
-Reasoned.
+Reasoned at first. In the test a stranger's replays count as the member's connections, so a full server drops the member's own.
+The places for handshakes are reasoned, and have no test.
 
 ## Cause
 

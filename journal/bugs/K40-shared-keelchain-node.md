@@ -1,11 +1,11 @@
 # K40: A flood at a shared Keelchain node can make withdrawals and Challenges late
 
 Status: open
-Tests: none yet
+Tests: `a_caller_waits_no_longer_for_a_flood_from_its_own_address` in `keelchain`'s `rpc/line/tests.rs`, expected to fail
 
 ## How it shows
 
-A flood from a watcher's own address made 148 withdrawals late.
+A flood from a watcher's own address made 148 withdrawals late. The test shows the wait in the node's line, and runs no withdrawal: a call waits 1,248 turns at the flood's address, and one at any other.
 
 ## Cause
 

@@ -16,7 +16,7 @@ No block of the window survived.
 An independent review, which read the code and ran nothing, refuted the claim that nothing can fix this. While a Take needs only a timelock, nothing stops it in a history whose window holds no Challenge. A longer window or a higher fee only asks for more reorgs.
 But the bridge needn't offer such Takes, and the seed passes without them.
 
-**Delete `sealed_takes = false` (small to refuse it in `validate`, medium to remove its code, tests and documents).** That also ends [K54](K54-unsealed-takes-outbid.md) and [K55](K55-stale-signers.md).
+**Delete `sealed_takes = false` (small to refuse it in `validate`, medium to remove its code, tests and documents).** That also ends [K54](K54-unsealed-takes-outbid.md).
 A released claim would then always wait if Quay halted before storing its seal, and each Take would carry a seal's bytes. Seeds that draw the setting would change, which needs a review.
 
 If the setting is kept, this has no fix.

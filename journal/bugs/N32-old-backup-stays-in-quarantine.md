@@ -1,7 +1,7 @@
 # N32: An operator that is restored from an old backup stays in quarantine if the others have lost their disks since
 
 Status: open
-Tests: none yet
+Tests: `an_operator_on_an_old_backup_gets_a_vouch_from_one_that_has_started_afresh` in the operator's `process/vouching.rs`, expected to fail
 
 ## How it showed
 

@@ -7,7 +7,9 @@ use keelchain::Reorg;
 use quay_state::{AccountKey, Execution, InvalidBody, NetworkId, Nonce, Request, Slot};
 use quay_state::{
     Forge,
-    bridge::{BridgeAction, Lot, LotId, Member, ReclaimForm, Settings, Task, WithdrawalId},
+    bridge::{
+        BridgeAction, DepositStatus, Lot, LotId, Member, ReclaimForm, Settings, Task, WithdrawalId,
+    },
 };
 use testkit::Cast;
 use testkit::world::{By, Size, World, coins};
@@ -248,4 +250,41 @@ fn a_plan_outlasts_the_turns_of_all_the_cheats_in_production() {
     world.time_ms += 3 * TURN_MS + TURN_MS / 2;
     world.pass();
     assert!(world.state.signing_plans().eq([plan]));
+}
+
+/// Verifying these graphs costs twice the budget for all of a block's spends. The verdict turns on
+/// the last of them, so the block that gives it has verified them all.
+#[test]
+#[should_panic(expected = "one block verified all 512 graphs")] // Known issue K33.
+fn the_graphs_of_a_huge_withheld_sweep_are_verified_over_several_blocks() {
+    const LOTS: u64 = 512;
+    let size = Size { lots: vec![coins(100)], lanes: 3, stake_outputs: 1_024 };
+    let mut world = World::sized(Cast::new(4, 4, 0).unwrap(), |_| {}, &size);
+    world.checks_invariants = false;
+    world.open().unwrap();
+    let address = DepositOutput::new(&world.cast.context, &world.terms());
+    let deposit = world.fund(address.script_pubkey().into(), world.state.params().lot_max * LOTS);
+    let id = world.plan_of(deposit);
+    let (sweep, lots) = (world.sign_plan(id), world.state.plans.get(&id).unwrap().lots.clone());
+    assert_eq!(lots.len() as u64, LOTS);
+    let (mut spoilt, borrowed) = (world.clone(), world.state.graphs.get(&lots[0]).unwrap().clone());
+    spoilt.state.graphs.insert(*lots.last().unwrap(), borrowed);
+
+    let is_minted_at_once_and_at_last = |mut world: World| {
+        world.time_ms += LOTS * world.state.settings().signing_ms;
+        world.mine(1);
+        world.rotate(0);
+        world.send(&sweep);
+        world.mine(5);
+        let is_minted = |it: &World| matches!(it.row(deposit).status, DepositStatus::Minted { .. });
+        assert!(!is_minted(&world));
+        begin_block(&mut world);
+        let at_once = is_minted(&world);
+        world.mine(1);
+        (at_once, is_minted(&world))
+    };
+    assert_eq!(is_minted_at_once_and_at_last(spoilt), (false, false));
+    let (at_once, at_last) = is_minted_at_once_and_at_last(world);
+    assert!(at_last);
+    assert!(!at_once, "one block verified all {LOTS} graphs");
 }

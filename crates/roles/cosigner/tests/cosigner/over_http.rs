@@ -17,7 +17,7 @@ use quay_state::{
 use replica::{Options, Replica};
 use testkit::world::{World, coins};
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
+    io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader},
     net::TcpStream,
     sync::Semaphore,
     task::JoinSet,
@@ -196,4 +196,47 @@ async fn members_that_ask_for_a_seal_without_end_keep_no_other_from_getting_it()
     let _under_way = answered.acquire_many(1_000).await.unwrap();
     let peers = Peers::new(network.operator(), network.urls.clone()).unwrap();
     peers.seal(&network.replica.head(), network.payout).await.unwrap();
+}
+
+/// Makes one call on a connection that stays open. Returns nothing if the server has hung up.
+async fn post(connection: &mut BufReader<TcpStream>, body: &[u8]) -> Option<()> {
+    let head = format!("POST /v1/cosign HTTP/1.1\r\ncontent-length: {}\r\n\r\n", body.len());
+    connection.write_all(&[head.as_bytes(), body].concat()).await.ok()?;
+    let (mut line, mut answer_bytes) = (String::new(), 0);
+    while line != "\r\n" {
+        line.clear();
+        connection.read_line(&mut line).await.ok().filter(|bytes| *bytes > 0)?;
+        if let Some(length) = line.strip_prefix("content-length: ") {
+            answer_bytes = length.trim().parse().unwrap();
+        }
+    }
+    connection.read_exact(&mut vec![0; answer_bytes]).await.ok().map(drop)
+}
+
+/// A full server drops the oldest connection of the party that has the most.
+#[tokio::test]
+#[should_panic(expected = "the replays count as the member's")] // Known issue K37.
+async fn a_stranger_that_replays_a_members_call_costs_it_no_connection() {
+    const CONNECTIONS_MAX: usize = 4;
+    let network = Network::start().await;
+    let me = &network.identities[&sequencer(1)];
+    let call = network.operator().address(me.member, QuayHeight(0), Call::Heartbeat);
+    let overheard = quay_state::codec::encode(&call);
+    let stays_connected_beside = async |strangers_call: &[u8]| {
+        let listener = node_runtime::listen(([127, 0, 0, 1], 0).into()).unwrap();
+        let address = listener.local_addr().unwrap();
+        let routes =
+            cosigner::routes(me.clone(), network.replica.clone(), Arc::new(Forger(me.clone())));
+        let stop = Shutdown::new();
+        tokio::spawn(node_runtime::serve_at_most(CONNECTIONS_MAX, listener, None, routes, stop));
+        let mut connections = Vec::new();
+        for body in [&overheard[..]].into_iter().chain([strangers_call; 2 * CONNECTIONS_MAX]) {
+            let mut connection = BufReader::new(TcpStream::connect(address).await.unwrap());
+            post(&mut connection, body).await.unwrap();
+            connections.push(connection);
+        }
+        post(&mut connections[0], &overheard).await.is_some()
+    };
+    assert!(stays_connected_beside(b"unsigned").await, "strangers crowd out only each other");
+    assert!(stays_connected_beside(&overheard).await, "the replays count as the member's");
 }

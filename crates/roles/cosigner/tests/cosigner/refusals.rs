@@ -1,17 +1,17 @@
 use std::sync::Arc;
 
-use bitcoin::{BlockHash, hashes::Hash};
+use bitcoin::{BlockHash, OutPoint, hashes::Hash};
 use cosigner::{Answer, Call, Part, Refusal, checks};
-use keelchain::Reorg;
+use keelchain::{Rejection, Reorg};
 use quay_state::{
     Forge, SequencerIndex,
     bridge::{Approval, BridgeAction, DepositStatus, Member, Signers},
 };
 use testkit::Cast;
-use testkit::world::{By, World};
+use testkit::world::{By, RATE, World, coins};
 use tx_graph::{GraphSignatures, OperatorId, RosterId};
 
-use crate::table::{SWEEP, Table, operator, sequencer};
+use crate::table::{SWEEP, Table, feed_of, operator, sequencer};
 
 fn stored() -> Table {
     let mut table = Table::new();
@@ -217,4 +217,44 @@ fn a_stay_on_the_bench_is_cut_short_when_it_stops_every_plan() {
     // The first one back may be a cheat, so its return must not keep the others from returning.
     world.ask(By::Operator(1), BridgeAction::Return).unwrap();
     assert!(world.ask(By::Operator(3), BridgeAction::Return).is_err(), "it has served no block");
+}
+
+/// The deposit is to an address that is older than the one honest operator, so only the seal guards
+/// its Sweep. Quay stalls while a Claim matures, and is given the graph only then. The lot's own
+/// timelock still leaves a whole window for the Challenge.
+#[test]
+fn a_lot_whose_sweep_trailing_sequencers_seal_cant_be_taken_at_once() {
+    let (mut world, thief) = (World::unsealed(), OperatorId(2));
+    world.open().unwrap();
+    world.join();
+    let [deposit] = world.deposit([coins(100)]);
+    let mut table = Table::at(world, deposit);
+    let (world, lot) = (&mut table.world, table.lot);
+    let (graph, claim) = world.claim(thief.0, lot);
+    world.mine_alone(&claim);
+    let trailing = feed_of(world);
+    (0..world.state.params().take_blocks).for_each(|_| _ = world.keelchain.mine(world.time_ms));
+    world.follow();
+    let (current, sweep) = (feed_of(world), world.sign_plan(table.id));
+
+    let call = Call::Seal(Approval::Sweep { plan: table.id });
+    let seals =
+        |feed| [0, 1, 2].map(|it| table.ask_with(feed, table.coordinator, sequencer(it), &call));
+    assert!(seals(&current).iter().all(|it| *it == Err(Refusal::Stale(lot))));
+    assert!(seals(&trailing).iter().all(|it| matches!(it, Ok(Answer::Seal(_)))));
+
+    let world = &mut table.world;
+    let signatures = world.state.graphs.get(&lot).unwrap().claims[&thief];
+    let take = graph.take(&signatures, &world.user_script(), RATE).unwrap();
+    let take = world.signed(take, thief.0).finish().unwrap();
+    let too_young = Rejection::RelativeTimelock(OutPoint::new(sweep.compute_txid(), 0));
+    world.send(&sweep);
+    for _ in 0..world.state.params().take_blocks {
+        assert_eq!(world.keelchain.submit(take.clone()).as_ref(), Err(&too_young));
+        world.keelchain.mine(world.time_ms);
+    }
+    world.keelchain.clone().submit(take.clone()).unwrap();
+    world.send(&graph.challenge(&signatures).unwrap());
+    world.keelchain.mine(world.time_ms);
+    assert!(world.keelchain.submit(take).is_err());
 }

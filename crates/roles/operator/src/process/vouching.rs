@@ -142,3 +142,62 @@ impl Vouching {
 fn has_true_root(head: &Head) -> bool {
     head.read(&[keys::settings(&()).bytes().clone()]).is_some()
 }
+
+#[cfg(test)]
+mod tests {
+    use cosigner::Identity;
+    use node_runtime::{Monitor, Shutdown};
+    use quay_proof::{Certificate, Run};
+    use quay_state::SequencerIndex;
+    use replica::{Options, Replica};
+    use testkit::world::World;
+    use tx_graph::OperatorId;
+
+    use super::*;
+    use crate::{founders::Founders, process::standing::Foothold};
+
+    /// Confirms an empty block.
+    fn grow(replica: &Replica, time_ms: u64) -> Foothold {
+        let parent = replica.head().executed;
+        let block = replica.build(&parent, time_ms, SequencerIndex(0), None, []).unwrap().block;
+        let (height, digest) = (block.header.height, block.digest());
+        let seeds = [0, 1, 2].map(|index| [index; 32]);
+        let certificate = Certificate::sign(replica.network(), &digest, height.0, &seeds);
+        replica.confirm(vec![Run { certificate, blocks: vec![block] }]).unwrap();
+        Foothold { height, digest, tip: parent.state().tip(), is_landmark: true }
+    }
+
+    /// Operator 0's backup ends at the first landmark. Operator 1 is honest and has the same head,
+    /// and has either kept its disk or started from an empty one since.
+    #[tokio::test]
+    #[should_panic(expected = "nobody vouches for it")] // Known issue N32.
+    async fn an_operator_on_an_old_backup_gets_a_vouch_from_one_that_has_started_afresh() {
+        let (world, folder) = (World::new(), tempfile::tempdir().unwrap());
+        let replica = Replica::open(folder.path(), &world.genesis, Options::default()).unwrap();
+        let landmarks = [1, 2, 3].map(|nth| grow(&replica, world.time_ms + nth));
+        let start = |id: usize, landmarks: &[Foothold]| {
+            let (disk, founders) =
+                (tempfile::tempdir().unwrap(), Founders::of(&world.genesis).unwrap());
+            let me = Identity::find(replica.network().id, &world.state, world.cast.operators[id]);
+            let peers =
+                Attestations::new(&me.unwrap(), &founders, &[], &replica, &Monitor::new("test"));
+            let standing = Standing::open(disk.path()).unwrap();
+            landmarks.iter().for_each(|it| standing.advance(*it));
+            (Vouching::new(peers.unwrap().unwrap(), standing), disk)
+        };
+        let (restored, _disk) = start(0, &landmarks[..1]);
+        let is_vouched_by_one_with = async |landmarks: &[Foothold]| {
+            let (other, _disk) = start(1, landmarks);
+            other.offer(&replica.head());
+            let listener = node_runtime::listen(([127, 0, 0, 1], 0).into()).unwrap();
+            let url = Some(format!("http://{}", listener.local_addr().unwrap()));
+            tokio::spawn(node_runtime::serve(listener, other.routes(), Shutdown::new()));
+            let peer = Attester { id: OperatorId(1), key: world.key(1), url };
+            let heads = watch::Sender::new(VecDeque::from([replica.head()]));
+            let from = restored.standing.last_landmark().unwrap();
+            restored.ask(&peer, from, heads.subscribe()).await == Some(true)
+        };
+        assert!(is_vouched_by_one_with(&landmarks).await, "one that kept its disk vouches");
+        assert!(is_vouched_by_one_with(&landmarks[1..]).await, "nobody vouches for it");
+    }
+}

@@ -7,14 +7,14 @@ use std::{
     time::{Duration, Instant},
 };
 
-use bitcoin::{OutPoint, Transaction};
+use bitcoin::{Amount, OutPoint, Transaction};
 use crew::Crew;
 use operator::{Briefing, OBJECTIONS_MAX};
 use quay_state::{
     Forge, SequencerIndex, State,
     bridge::{Lot, LotId, StakeOutput, TreeId},
 };
-use testkit::world::World;
+use testkit::world::{World, coins};
 use tx_graph::{Claimant, Draft, EscapeSignatures, GraphSignatures, StakeTree};
 
 use crate::{
@@ -50,13 +50,14 @@ fn plant_tree(world: &mut World, count: u32) -> StakeTree {
     tree
 }
 
-/// Mines Quay's claims on as many made-up lots as a vetoer vetoes at once, and returns a snapshot
-/// that has them. They are copies of a real lot, but for what `forge` changes and signs.
+/// Mines Quay's claims on `count` made-up lots, and returns a snapshot that has them.
+/// They are copies of a real lot, but for what `forge` changes and signs.
 fn claim_decoys(
     world: &mut World,
+    count: usize,
     forge: impl Fn(&World, &State, &mut Lot) -> EscapeSignatures,
 ) -> State {
-    let tree = plant_tree(world, OBJECTIONS_MAX as u32);
+    let tree = plant_tree(world, count as u32);
     let (mut forged, next) = (world.state.clone(), world.state.next_numbers());
     forged.stake_trees.insert(TreeId(next.trees), tree);
     forged.counters.update(&(), |it| {
@@ -79,11 +80,20 @@ fn claim_decoys(
     forged
 }
 
+/// Puts a made-up lot under three sequencers' keys alone, and signs its graph.
+fn sign_as_cheats(world: &World, state: &State, lot: &mut Lot) -> EscapeSignatures {
+    lot.signers.operators.clear();
+    lot.signers.substitutes = Vec::from_iter((0..3).map(SequencerIndex));
+    let joint = world.cast.joint_keypair(&state.covenant(&lot.signers).unwrap()).unwrap();
+    let signed = signing::sign(&joint, &state.escape_graph(lot).unwrap().messages()).unwrap();
+    EscapeSignatures { escape: signed[0], veto: signed[1] }
+}
+
 #[test]
 fn claims_on_lots_with_false_graphs_crowd_out_no_veto() {
     let mut crew = Crew::with_veto(0, 1);
     let borrowed = crew.world.state.graphs.get(&LOT).unwrap().escape.unwrap();
-    crew.stale = Some(claim_decoys(&mut crew.world, |_, _, _| borrowed));
+    crew.stale = Some(claim_decoys(&mut crew.world, OBJECTIONS_MAX, |_, _, _| borrowed));
     let connector = escape(&mut crew);
     crew.run(3);
     assert!(is_spent(&crew, connector));
@@ -94,13 +104,7 @@ fn claims_on_lots_with_false_graphs_crowd_out_no_veto() {
 #[test]
 fn nor_do_claims_on_lots_that_only_cheats_signed() {
     let mut crew = Crew::with_veto(0, 1);
-    let forged = claim_decoys(&mut crew.world, |world, state, lot| {
-        lot.signers.operators.clear();
-        lot.signers.substitutes = Vec::from_iter((0..3).map(SequencerIndex));
-        let joint = world.cast.joint_keypair(&state.covenant(&lot.signers).unwrap()).unwrap();
-        let signed = signing::sign(&joint, &state.escape_graph(lot).unwrap().messages()).unwrap();
-        EscapeSignatures { escape: signed[0], veto: signed[1] }
-    });
+    let forged = claim_decoys(&mut crew.world, OBJECTIONS_MAX, sign_as_cheats);
     let connector = escape(&mut crew).outpoint;
     let vetoer = &mut crew.operators.get_mut(&0).unwrap().vetoer;
     let vetoes = vetoer.review(&crew.world.view, &Briefing::of(&forged), |_| None, u64::MAX / 2);
@@ -167,4 +171,35 @@ fn many_claims_on_a_lot_with_a_huge_row_delay_no_veto() {
     assert!(vetoes.iter().any(|veto| veto.input[0].previous_output == connector));
     assert!(began.elapsed() < Duration::from_secs(10), "it took {:?}", began.elapsed());
     assert_eq!(reads.get(), 2, "each lot is read once");
+}
+
+/// The real Veto needs a small bump. The decoys' Vetoes are either mined, or held back by the miner
+/// as their covenant's holders could hold them back with a conflicting spend.
+#[test]
+#[should_panic(expected = "the decoys took every bump")] // Known issue K48.
+fn decoys_whose_vetoes_are_held_back_leave_a_bump_for_a_real_lot() {
+    let hold_back = |world: &mut World, state: &State, id: LotId, by: Amount| {
+        let graph = state.escape_graph(state.lots.get(&id).unwrap()).unwrap();
+        let veto = graph.veto(&state.graphs.get(&id).unwrap().escape.unwrap()).unwrap();
+        world.keelchain.prioritise(veto.txid(), -by.to_signed().unwrap()).unwrap();
+    };
+    let is_vetoed_in_time = |are_held_back: bool| {
+        let mut crew = Crew::with_veto(0, 1);
+        let forged = claim_decoys(&mut crew.world, 256, sign_as_cheats);
+        for (id, _) in forged.lots.iter().filter(|_| are_held_back) {
+            if !crew.world.state.lots.contains(id) {
+                hold_back(&mut crew.world, &forged, *id, coins(1_000));
+            }
+        }
+        hold_back(&mut crew.world, &forged, LOT, coins(1) / 50);
+        crew.stale = Some(forged);
+        crew.world.mine(4);
+        let connector = escape(&mut crew);
+        (1..crew.world.state.params().escape_blocks).any(|_| {
+            crew.run(1);
+            is_spent(&crew, connector)
+        })
+    };
+    assert!(is_vetoed_in_time(false), "a bump gets the Veto mined");
+    assert!(is_vetoed_in_time(true), "the decoys took every bump");
 }

@@ -2,12 +2,12 @@ use std::sync::Arc;
 
 use bitcoin::{Amount, OutPoint, Txid, hashes::Hash};
 use crew::Crew;
-use keelchain::Strangers;
+use keelchain::{Purse, Strangers};
 use operator::{Approvals, Breach, Briefing, FactChecker, Operator};
 use params::{DUST_VALUE, KeelHeight};
 use quay_state::{
-    Body, Execution, InvalidBody, SequencerIndex, Slot,
-    bridge::{BridgeAction, FalseClaim, LaneId, LotId, Mined, Spend, WithdrawalStatus},
+    Body, Execution, InvalidBody, OutputKey, SequencerIndex, Slot,
+    bridge::{Arrival, BridgeAction, FalseClaim, LaneId, LotId, Mined, Spend, WithdrawalStatus},
     codec,
 };
 use testkit::world::{By, RATE, World, coins};
@@ -577,4 +577,47 @@ fn a_captured_quay_cant_mint_for_a_lot_that_was_taken_before_it_published_the_gr
         assert_eq!(is_minted(fact_checker.checked()), !is_withheld);
         assert_eq!(fact_checker.breach().is_some(), is_withheld);
     }
+}
+
+/// A txid doesn't commit to the scripts that its inputs spend. So cheats can mine the planned Sweep
+/// of a coin that is their own, with no honest signer to check its graph.
+#[test]
+#[should_panic(expected = "it trusts the mint of a lot with no graph")] // Known issue K58.
+fn a_captured_quay_cant_pass_a_cheats_own_coin_off_as_a_deposit() {
+    let (mut world, cheat) = (Crew::with_veto(1, 0).world, Purse::new("cheat"));
+    world.open().unwrap();
+    let own = world.fund(cheat.script().into(), coins(100));
+    let (mut fact_checker, before) =
+        (FactChecker::new(world.state.clone()), world.balance(By::User));
+    world.played = Some(Vec::new());
+    let mine_with = |world: &mut World, arrival: Option<Arrival>| {
+        world.keelchain.mine(world.time_ms);
+        world.follow();
+        let mut facts = world.view.news(&world.state).unwrap().unwrap();
+        facts.vanished.clear();
+        facts.arrivals.extend(arrival);
+        world.execute(Body { facts: Some(codec::encode(&facts).into()), requests: Vec::new() });
+    };
+    let address = DepositOutput::new(&world.cast.context, &world.terms());
+    let (key, height) = (OutputKey::of(address.script_pubkey()).unwrap(), world.state.tip() + 1u32);
+    mine_with(&mut world, Some(Arrival { outpoint: own.outpoint, value: own.value, key, height }));
+
+    let plan = world.state.plans.get(&world.plan_of(own)).unwrap().clone();
+    let (lot, signatures) = (plan.lots[0], world.state.graphs.get(&LOT).unwrap().clone());
+    let store = BridgeAction::StoreGraph { lot, signatures: signatures.clone() };
+    world.ask(world.holder(plan.coordinator), store).unwrap();
+    let draft = world.state.sweep_draft(&plan).unwrap();
+    // Only the transaction's body is kept, so the one signature that counts is the cheat's.
+    let mut sweep = world.cast.sign_by_covenant(draft).unwrap().finish().unwrap();
+    sweep.input.iter_mut().for_each(|input| input.witness.clear());
+    cheat.sign(&mut sweep, &[cheat.output(own.value)]);
+    world.send(&sweep);
+    (0..6).for_each(|_| mine_with(&mut world, None));
+    assert!(world.balance(By::User) > before + coins(99));
+    let graph = world.state.lot_graph(world.state.lots.get(&lot).unwrap()).unwrap();
+    assert!(graph.verify(&signatures).is_err());
+
+    check_facts(&mut world, &mut fact_checker);
+    let trusted = fact_checker.checked().balance(&By::User.key().id());
+    assert_eq!(trusted, before, "it trusts the mint of a lot with no graph");
 }

@@ -26,3 +26,19 @@ fn those_who_pay_go_by_what_they_paid_and_get_every_other_turn() {
     }
     assert_eq!(order(line), [40, 0, 30, 0, 20, 10]);
 }
+
+/// A Payout or a bump is a few calls, and each waits in the common line. This many connections made
+/// withdrawals late.
+#[test]
+#[should_panic(expected = "it waits 1248 turns")] // Known issue K40.
+fn a_caller_waits_no_longer_for_a_flood_from_its_own_address() {
+    let turns_waited = |honest| {
+        let mut line = Line::new();
+        (0..1_248).for_each(|_| line.join(address(0), Amount::ZERO, "flood"));
+        line.join(honest, Amount::ZERO, "honest");
+        order(line).iter().position(|it| *it == "honest").unwrap()
+    };
+    let (apart, beside) = (turns_waited(address(1)), turns_waited(address(0)));
+    assert_eq!(apart, 1);
+    assert!(beside <= apart, "it waits {beside} turns");
+}
