@@ -50,7 +50,7 @@ def known():
 
 @pytest.mark.parametrize("node", ["relay", "sequencer"])
 def test_the_api_keeps_to_its_document(node, known, tmp_path):
-    url = os.environ["FERRY_RELAY_URL"] if node == "relay" else QUAY
+    url = os.environ["FERRY_DEVNET_RELAY_URL"] if node == "relay" else QUAY
     until(lambda: call(f"{url}/v1/requests/{known['request']}"))
     statuses = tmp_path / "statuses"
     environment = {"FUZZ_KNOWN": json.dumps(known), "FUZZ_STATUSES": statuses, "PYTHONPATH": HERE}
@@ -68,7 +68,7 @@ def test_the_api_keeps_to_its_document(node, known, tmp_path):
 
 
 def test_the_examples_fit_their_schemas_and_the_page_shows_them():
-    url = os.environ["FERRY_RELAY_URL"]
+    url = os.environ["FERRY_DEVNET_RELAY_URL"]
     document, page = call(f"{url}/openapi.json"), urlopen(f"{url}/docs").read().decode()
     examples = [
         (path, body["schema"], example)

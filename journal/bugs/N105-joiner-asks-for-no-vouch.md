@@ -1,7 +1,7 @@
 # N105: An operator that leaves `operators` out of its configuration can ask no founder to vouch, and so can stay in quarantine
 
 Status: open
-Tests: none yet
+Tests: `one_that_lists_no_operators_is_vouched_for_by_a_founder` (expected to fail)
 
 ## How it showed
 
@@ -13,7 +13,7 @@ With `operators` empty it asked nobody, and neither the example nor the steps fo
 
 ## Fix
 
-In part, and with no test. It asks every operator that has told Quay its URL, whatever `operators` says. The steps for joining and the example now say to list the founders.
+In part, and that part has no test. It asks every operator that has told Quay its URL, whatever `operators` says. The steps for joining and the example now say to list the founders.
 Since sequencers [keep old blocks](H3-operator-away.md), it also takes a far longer outage, or the loss of their disks.
 
 ## What to try

@@ -18,4 +18,4 @@ If the nonce can't be read, the request stays unanswered. The web wallet's own c
 
 ## Cost
 
-Such a rejection takes up to two more rounds of calls to every node. A request that `send` or `withdraw` has only just signed is not checked, since no block of it can have been dropped.
+Such a rejection takes up to two more rounds of calls to every node. A request that `send` or `withdraw` has only just signed is checked only if [an answer was lost](N131-lost-answer-then-no.md).

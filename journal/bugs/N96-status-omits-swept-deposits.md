@@ -13,7 +13,7 @@ The wallet joined the address's row, which lists its latest 16, Keelchain's unsp
 
 ## Fix
 
-A wallet that finds 16 or more asks a node for all of its account's deposits in the state, and reads each one's row with a proof. If the answer is full, at 1,000, it says that some may be left out.
+A wallet [always](N134-deposit-of-an-evicted-address.md) asks a node for all of its account's deposits in the state, and reads each one's row with a proof. If the answer is full, at 1,000, it says that some may be left out.
 
 ## Cost
 

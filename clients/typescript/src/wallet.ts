@@ -279,7 +279,7 @@ export class Wallet {
     return this.#submit(request, { isNew: false });
   }
 
-  /** A request that `isNew` has never been sent, so it can't have landed long ago. */
+  /** A request that `isNew` has never been sent, so a "no" to its first attempt needs no check. */
   async #submit(request: SignedRequest, { isNew }: { isNew: boolean }): Promise<Confirmed> {
     this.#pending.set([...this.#pendingBut(request), request]);
     this.#awaited.add(request.signature);
@@ -320,8 +320,8 @@ export class Wallet {
   async #carryOut(request: SignedRequest, isNew: boolean): Promise<Confirmed> {
     try {
       const confirmed = await this.#toQuay(request).catch((error) => {
-        if (isNew || !(error instanceof RejectedError) || payeeOf(request.action) === null)
-          throw error;
+        if (!(error instanceof RejectedError) || payeeOf(request.action) === null) throw error;
+        if (isNew && !error.followsLostAnswer) throw error;
         return this.#checkRejection(request, error);
       });
       this.#rejections.settle(request.nonce);

@@ -59,7 +59,7 @@ pub struct Arguments {
     web: SocketAddr,
     /// Run this shell command against the bridge instead of the tour, and exit with its status. It
     /// finds `ferry` on its PATH, a funded wallet in FERRY_WALLET, the web app at FERRY_WEB_URL and
-    /// a relay at FERRY_RELAY_URL.
+    /// a relay at FERRY_DEVNET_RELAY_URL.
     #[arg(long, value_name = "CMD")]
     exec: Option<String>,
 }
@@ -182,7 +182,7 @@ impl Devnet {
             .env("FERRY_NETWORK", &self.network_file)
             .env("FERRY_WALLET", &self.alice_file)
             .env("FERRY_WEB_URL", &self.playground.web_url)
-            .env("FERRY_RELAY_URL", &self.playground.relay_url)
+            .env("FERRY_DEVNET_RELAY_URL", &self.playground.relay_url)
             .kill_on_drop(true)
             .status()
             .await

@@ -11,7 +11,7 @@ use bitcoin::{Amount, BlockHash, ScriptBuf, WPubkeyHash, hashes::Hash};
 use futures::TryFutureExt;
 use harness::{
     bridge::OPERATOR,
-    cluster::{DATA_FOLDER, Disk, NodeId},
+    cluster::{CONFIG_FILE, DATA_FOLDER, Disk, NodeId},
 };
 use quay_state::{
     Account, AccountKey, Action, Forge, Nonce, Request,
@@ -265,6 +265,29 @@ async fn one_that_was_down_is_vouched_for_by_one_that_has_restarted() {
     captors.until_alarm(UNTRUSTED, "quarantine").await;
     captors.bridge.cluster.resume(&[OTHER]).unwrap();
     assert_goes_on(&mut captors).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "no founder has vouched")] // Known issue N105.
+async fn one_that_lists_no_operators_is_vouched_for_by_a_founder() {
+    let mut captors = both_running().await;
+    play(&mut captors, 3).await;
+    captors.bridge.cluster.kill(&[GUARD]);
+    let file = captors.bridge.cluster.folder_of(GUARD).join(CONFIG_FILE);
+    let config = std::fs::read_to_string(&file).unwrap();
+    let (before, list) = config.split_once("\noperators = [").unwrap();
+    std::fs::write(file, [before, list.split_once(']').unwrap().1].concat()).unwrap();
+    for _ in 0..100 {
+        captors.certify(None, 0);
+        captors.until_heard_by(OTHER).await;
+    }
+    captors.bridge.cluster.pause(&[OTHER]).unwrap();
+    start(&captors, GUARD).await;
+    captors.until_alarm(UNTRUSTED, "quarantine").await;
+    captors.bridge.cluster.resume(&[OTHER]).unwrap();
+    play(&mut captors, 12).await;
+    let alarms = captors.bridge.cluster.health(GUARD).await.unwrap().alarms;
+    assert!(!alarms.contains_key(UNTRUSTED), "no founder has vouched");
 }
 
 /// Captors run ahead of Keelchain, so that a true fact is in doubt until after their snapshot. The

@@ -85,3 +85,20 @@ async fn a_kept_devnet_goes_on_where_it_stopped_and_mines_and_pays_when_asked() 
     let late = devnet(folder.path()).arg("mine").output().await.unwrap();
     assert!(String::from_utf8(late.stderr).unwrap().contains("no devnet is running"));
 }
+
+#[tokio::test]
+async fn a_relay_starts_under_exec() {
+    const SCRIPT: &str = r#"cat >"$CONFIG" <<END
+genesis_file = "$FERRY_DEVNET/genesis"
+data_dir = "data"
+api_listen = "127.0.0.1:0"
+upstream = ["$FERRY_DEVNET_RELAY_URL"]
+END
+timeout 3 ferry relay --config "$CONFIG""#;
+    /// The status of `timeout` when its command was still running.
+    const RAN_ON: i32 = 124;
+    let [folder, relays] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let config = relays.path().join("relay.toml");
+    let status = devnet(folder.path()).args(["--exec", SCRIPT]).env("CONFIG", config).status();
+    assert_eq!(tokio::time::timeout(PATIENCE, status).await.unwrap().unwrap().code(), Some(RAN_ON));
+}

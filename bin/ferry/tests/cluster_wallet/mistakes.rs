@@ -243,3 +243,41 @@ async fn a_payment_that_a_node_refuses_and_then_mines_is_not_made_again() {
     town.bridge.controls.mine(1).await.unwrap();
     assert!(units(&alice.run("balance").await["keelchain"]) > 799_000_000);
 }
+
+/// Stands in front of the node at `url`, and never passes a transaction on.
+async fn node_that_loses_sends(url: String) -> String {
+    let answer = async move |axum::Json(call): axum::Json<Value>| {
+        if call["method"] == "sendrawtransaction" {
+            return Err(axum::http::StatusCode::BAD_GATEWAY);
+        }
+        let honest = reqwest::Client::new().post(&url).json(&call).send().await.unwrap();
+        Ok(axum::Json(honest.json::<Value>().await.unwrap()))
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
+    format!("http://{address}")
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_equal_payments_are_both_made_though_the_first_did_not_reach_keelchain() {
+    let town = Town::with_no_blocks().await;
+    let (alice, bob) = (town.funded_user("alice").await, town.user("bob").await);
+    let controls = &town.bridge.controls;
+    let loser = node_that_loses_sends(town.bridge.public.keelchain_url.clone()).await;
+    let to = bob.keelchain_address();
+    let (pay, again) = (format!("pay 1 {to}"), format!("pay 1 {to} --again"));
+    assert!(alice.fail(&format!("{pay} --keelchain {loser}")).await.contains("may have been sent"));
+    assert!(alice.fail(&again).await.contains("keeps its own coins"));
+
+    let value = bitcoin::Amount::from_int_btc(5);
+    controls.fund(&[bitcoin::TxOut { value, script_pubkey: alice.script() }]).await.unwrap();
+    assert_ne!(alice.run(&again).await["txid"], alice.run(&pay).await["txid"]);
+    controls.mine(1).await.unwrap();
+    assert_eq!(units(&bob.run("balance").await["keelchain"]), 200_000_000);
+
+    let all = format!("pay all {to}");
+    alice.fail(&format!("{all} --keelchain {loser}")).await;
+    assert!(alice.fail(&format!("{all} --again")).await.contains("keeps its own coins"));
+    assert_eq!(alice.run(&all).await["resumed"], true);
+}

@@ -43,7 +43,13 @@ impl Town {
 
     /// Keelchain mines only on demand.
     pub async fn with_lenders(lenders: usize) -> Self {
-        let blueprint = Blueprint { lenders, ..Blueprint::new(4, 4, 1, 500) };
+        Self::with(|blueprint| blueprint.lenders = lenders).await
+    }
+
+    /// Keelchain mines only on demand.
+    pub async fn with(change: impl FnOnce(&mut Blueprint)) -> Self {
+        let mut blueprint = Blueprint::new(4, 4, 1, 500);
+        change(&mut blueprint);
         let folder = tempfile::tempdir().unwrap();
         let cluster = Cluster::new(FERRY, folder.path()).unwrap();
         let (bridge, _) = Bridge::found(cluster, blueprint, &[]).await.unwrap();
@@ -89,6 +95,10 @@ impl Town {
 impl User {
     pub fn account(&self) -> &str {
         self.identity["account"].as_str().unwrap()
+    }
+
+    pub fn keelchain_address(&self) -> &str {
+        self.identity["keelchain_address"].as_str().unwrap()
     }
 
     /// The nonce of the payment that the wallet was last told no to.

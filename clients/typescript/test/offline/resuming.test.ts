@@ -11,6 +11,7 @@ import {
   RejectedError,
   UnreachableError,
 } from "../../src/index.ts";
+import { serve } from "../liar.ts";
 import { vectors } from "../vectors.ts";
 
 async function unanswered(isSpent: () => Promise<boolean>, outcome: Confirmed | null = null) {
@@ -54,4 +55,21 @@ test("it is rejected only once its nonce is shown to be unspent", async () => {
   isDown = false;
   assert.ok((await wallet.resume())[0] instanceof RejectedError);
   assert.deepEqual(wallet.pending, []);
+});
+
+test("a send that loses an answer and is then told no is not called rejected", async (context) => {
+  let calls = 0;
+  const no = { status: 422, json: { message: "the nonce is spent" } };
+  const url = await serve(context, async () => (calls++ === 0 ? null : no));
+  const bridge = new Bridge({ ...vectors.parameters, quay_urls: [url], keelchain_url: "" });
+  const wallet = bridge.wallet(Keys.fromMnemonic(newMnemonic()));
+  Object.assign(bridge.quay, {
+    refresh: async () => {},
+    outcome: async () => null,
+    isSpent: async () => true,
+  });
+  const error = await wallet.send(wallet.account, 5).catch((error) => error);
+  assert.ok(error instanceof MayHaveLandedError, String(error));
+  error.dismiss();
+  await assert.rejects(wallet.send(wallet.account, 5), RejectedError, "no answer is lost");
 });

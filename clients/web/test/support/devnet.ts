@@ -13,7 +13,7 @@ import { Keelchain } from "@ferrybridge/client";
 
 const FERRY = process.env.FERRY ?? resolve("../../target/release/ferry");
 /** It waits on its standard input, so the devnet ends with the test, however that ends. */
-const SCRIPT = 'echo "$FERRY_WEB_URL $FERRY_RELAY_URL"; cat';
+const SCRIPT = 'echo "$FERRY_WEB_URL $FERRY_DEVNET_RELAY_URL"; cat';
 
 export class Devnet {
   readonly folder = mkdtempSync(join(tmpdir(), "ferry-web-"));

@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use bitcoin::{Amount, FeeRate, Script, Transaction, TxOut};
+use bitcoin::{Amount, FeeRate, OutPoint, Script, Transaction, TxOut};
 use keel_client::Client;
 use tx_graph::{Coin, Draft, Payment};
 
@@ -33,16 +33,18 @@ pub async fn payment(
     keys: &Keys,
     outputs: Vec<TxOut>,
 ) -> Result<Transaction, Error> {
-    Ok(draft(keelchain, keys, outputs).await?.sign(keys.keypair()?)?.finish()?)
+    Ok(draft(keelchain, keys, outputs, &[]).await?.sign(keys.keypair()?)?.finish()?)
 }
 
-/// That payment, unsigned. It spends the largest coins first.
+/// That payment, unsigned. It spends the largest coins first, but none that is `reserved`.
 pub(crate) async fn draft(
     keelchain: &Client,
     keys: &Keys,
     outputs: Vec<TxOut>,
+    reserved: &[OutPoint],
 ) -> Result<Draft, Error> {
-    let (coins, fee_rate) = (coins(keelchain, keys).await?, fee_rate(keelchain).await?);
+    let (mut coins, fee_rate) = (coins(keelchain, keys).await?, fee_rate(keelchain).await?);
+    coins.retain(|coin| !reserved.contains(&coin.outpoint));
     for count in 1..=coins.len() {
         let (funding, outputs) = (coins[..count].to_vec(), outputs.clone());
         match (Payment { funding, outputs, fee_rate }).draft(&keys.output()) {

@@ -394,3 +394,26 @@ async fn a_lenders_history_has_what_it_advanced_and_what_it_got() {
         assert_eq!(Vec::from_iter(&rows), expected, "{query}");
     }
 }
+
+#[tokio::test]
+async fn a_lenders_export_goes_on_from_the_advance_to_the_mint() {
+    let mut served = Served::new().indexed(Engine::Sqlite).await;
+    let (world, lender) = (&mut served.world, address(By::Stranger));
+    world.open_fast(coins(5));
+    let [fast] = world.deposit([coins(3)]);
+    world.sweep(fast);
+    world.advance(&[fast]).unwrap();
+    next_hour(&mut served).await;
+    served.world.mine(6);
+
+    let mut export = async |query: &str| {
+        let path = format!("/v1/history/account/{lender}/csv?kind=deposit{query}");
+        let text = to_bytes(served.call(&path).await.into_body(), usize::MAX).await.unwrap();
+        Vec::from_iter(csv::Reader::from_reader(&text[..]).into_records().map(Result::unwrap))
+    };
+    let [advance, mint] = export("").await.try_into().unwrap();
+    assert_eq!([&advance[3], &mint[3]], ["advanced", "minted"]);
+    assert_eq!(export(&format!("&cursor={}", &advance[0])).await, std::slice::from_ref(&mint));
+    assert_ne!(advance[1], mint[1], "each row has its own time");
+    assert_eq!(export("&direction=in").await, [mint]);
+}

@@ -50,6 +50,9 @@ pub struct Item {
     pub time_ms: u64,
     /// Each `state` that it has had, oldest first.
     pub timeline: Vec<Step>,
+    /// In [`Index::page_by_term`], the terms that it came to have at `cursor`.
+    #[serde(skip)]
+    pub gained: Vec<Term>,
 }
 
 /// A state, and the block of Quay in which it was reached.
@@ -81,6 +84,38 @@ pub struct Page {
 impl Index {
     /// The things that any of `terms` leads to, in the order in which each came to have its term.
     pub async fn page(&self, terms: &[Term], paging: Paging) -> Result<Page, Error> {
+        // A reorg can give a thing the same term twice.
+        let has_term =
+            |it: &&Entry| it.record.terms().iter().flatten().any(|it| terms.contains(it));
+        let item = |entry: &Entry, all: &[Entry]| {
+            (all.iter().find(has_term) == Some(entry)).then(|| Item::of(entry.position, all))
+        };
+        self.page_of(terms, paging, item).await
+    }
+
+    /// Like [`Self::page`], but a thing is listed each time that it comes to have one more of
+    /// `terms`, with the time at which it did.
+    pub async fn page_by_term(&self, terms: &[Term], paging: Paging) -> Result<Page, Error> {
+        let item = |entry: &Entry, all: &[Entry]| {
+            let is_gained = |term: &Term| {
+                let has_term =
+                    |it: &&Entry| it.record.terms().iter().flatten().any(|it| it == term);
+                terms.contains(term) && all.iter().find(has_term) == Some(entry)
+            };
+            let gained =
+                Vec::from_iter(entry.record.terms().into_iter().flatten().filter(is_gained));
+            let time_ms = entry.time_ms;
+            (!gained.is_empty()).then(|| Item { gained, time_ms, ..Item::of(entry.position, all) })
+        };
+        self.page_of(terms, paging, item).await
+    }
+
+    async fn page_of(
+        &self,
+        terms: &[Term],
+        paging: Paging,
+        item: impl Fn(&Entry, &[Entry]) -> Option<Item>,
+    ) -> Result<Page, Error> {
         self.in_time(0, async {
             let read = &mut *self.readers.acquire().await?;
             let coverage = coverage(read).await?;
@@ -97,11 +132,7 @@ impl Index {
                 true => Named::new(),
                 false => named_by(read, select).await?,
             };
-            // A reorg can give a thing the same term twice.
-            let has_term =
-                |it: &&Entry| it.record.terms().iter().flatten().any(|it| terms.contains(it));
-            let is_listed = |entry: &Entry, all: &[Entry]| all.iter().find(has_term) == Some(entry);
-            paging.page((self, read), coverage, positions, is_listed).await
+            paging.page((self, read), coverage, positions, item).await
         })
         .await
     }
@@ -120,10 +151,8 @@ impl Index {
                 named_by(read, |table| format!("{} AND position = {own}", every(table))).await?;
             let block = entries_at((self, read), &block).await?;
             let subject = block.first().map(|entry| Item::of(entry.position, &block));
-            Ok(Page {
-                subject,
-                ..paging.page((self, read), coverage, positions, |_, _| true).await?
-            })
+            let item = |entry: &Entry, all: &[Entry]| Some(Item::of(entry.position, all));
+            Ok(Page { subject, ..paging.page((self, read), coverage, positions, item).await? })
         })
         .await
     }
@@ -152,14 +181,14 @@ impl Paging {
         )
     }
 
-    /// Makes a page from the entries that are `named`. `is_listed` filters them, given an entry and
-    /// all the entries of the same thing.
+    /// Makes a page from the entries that are `named`. `item_of` gives an entry's item, if it has
+    /// one, from it and all the entries of the same thing.
     async fn page(
         &self,
         (index, read): (&Index, &mut AnyConnection),
         coverage: Coverage,
         mut named: Named,
-        is_listed: impl Fn(&Entry, &[Entry]) -> bool,
+        item_of: impl Fn(&Entry, &[Entry]) -> Option<Item>,
     ) -> Result<Page, Error> {
         let mut positions = Vec::from_iter(named.keys().copied());
         if self.order == Order::Newest {
@@ -183,7 +212,7 @@ impl Paging {
                 }
                 None => vec![entry.clone()],
             };
-            is_listed(entry, &all).then(|| Item::of(entry.position, &all))
+            item_of(entry, &all)
         };
         Ok(Page {
             subject: None,
@@ -207,7 +236,8 @@ impl Item {
             })
         };
         let timeline = entries.iter().filter_map(step).collect();
-        Self { record, cursor, height: first.position.height(), time_ms: first.time_ms, timeline }
+        let (height, time_ms) = (first.position.height(), first.time_ms);
+        Self { record, cursor, height, time_ms, timeline, gained: Vec::new() }
     }
 }
 

@@ -1,7 +1,7 @@
 //! `pay`, and getting any payment on Keelchain into a block, once, whatever the mempool does with it.
 
-use anyhow::{Context, bail};
-use bitcoin::{Script, Transaction, TxOut, Txid};
+use anyhow::{Context, anyhow, bail};
+use bitcoin::{OutPoint, Script, Transaction, TxOut, Txid};
 use keel_client::{Located, Refusal};
 use serde_json::json;
 use tx_graph::Draft;
@@ -14,6 +14,8 @@ use super::{
 use crate::{Error, paying};
 
 const MAY_BE_SENT: &str = "it may have been sent; run the same command again";
+const IS_RESERVED: &str = "nothing was sent, and an unfinished equal payment keeps its own coins; \
+                           to finish that one, run its command again";
 
 impl Session {
     pub(super) async fn pay(&mut self, payee: Payee, as_psbt: bool) -> anyhow::Result<Report> {
@@ -45,22 +47,47 @@ impl Session {
     /// The output that pays `to`, and the unsigned payment. The payment's error is returned
     /// separately, since the coins may be missing only because an earlier run has made this
     /// payment.
+    ///
+    /// It spends no coin of an unfinished equal payment. Only one of the two could be mined, and
+    /// each command would take that one for its own.
     pub(super) async fn draft(
         &self,
         size: Size,
         to: &Script,
-    ) -> Result<(TxOut, Result<Draft, Error>), Error> {
+    ) -> Result<(TxOut, anyhow::Result<Draft>), Error> {
         let (keelchain, keys) = (&self.bridge.keelchain, &self.keys);
-        Ok(match size {
+        let (output, draft) = match size {
             Size::Coins(value) => {
                 let output = TxOut { value, script_pubkey: to.into() };
-                (output.clone(), paying::draft(keelchain, keys, vec![output]).await)
+                let reserved = self.coins_reserved_for(&output);
+                (output.clone(), paying::draft(keelchain, keys, vec![output], &reserved).await)
             }
             Size::All => {
                 let draft = paying::draft_of_all(keelchain, keys, to).await?;
                 (draft.unsigned().output[0].clone(), Ok(draft))
             }
-        })
+        };
+        let reserved = self.coins_reserved_for(&output);
+        let takes_reserved = |draft: &Draft| {
+            draft.unsigned().input.iter().any(|input| reserved.contains(&input.previous_output))
+        };
+        let draft = match draft {
+            Ok(draft) if takes_reserved(&draft) => Err(anyhow!(IS_RESERVED)),
+            Err(error) if !reserved.is_empty() => Err(error).context(IS_RESERVED),
+            draft => draft.map_err(Into::into),
+        };
+        Ok((output, draft))
+    }
+
+    /// The coins of the payments of `output` that a command can still finish.
+    fn coins_reserved_for(&self, output: &TxOut) -> Vec<OutPoint> {
+        let open = self.unreported().iter().filter(|it| !it.is_given_up);
+        let signed = open.filter_map(|it| match &it.made {
+            Some(Made::OnKeelchain(versions)) => versions.first(),
+            _ => None,
+        });
+        let equal = signed.filter(|it| it.output.first() == Some(output));
+        equal.flat_map(|it| &it.input).map(|input| input.previous_output).collect()
     }
 
     /// Saves a signed payment, and sends it. Returns its list of RBF versions, which has only this

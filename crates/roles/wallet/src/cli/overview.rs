@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bitcoin::{Amount, OutPoint};
-use quay_state::bridge::{Cursor, DEPOSITS_LISTED, Finished};
+use quay_state::bridge::{Cursor, Finished};
 use serde_json::json;
 
 use super::{Report, Session, coins};
@@ -112,7 +112,7 @@ impl Session {
             );
         }
         if is_cut {
-            report.text += "\nThere are so many recent deposits that some may be left out.";
+            report.text += "\nNo node has named every recent deposit, so some may be left out.";
         }
         if let Some(error) = keelchain_error {
             report.text +=
@@ -126,7 +126,7 @@ impl Session {
         Ok(report)
     }
 
-    /// The deposits that Keelchain or Quay's state names, and whether those are too many to find.
+    /// The deposits that Keelchain or Quay's state names, and whether some may be left out.
     async fn deposit_lines(&self) -> Result<(Vec<Report>, BTreeSet<OutPoint>, bool), Error> {
         let (mut lines, mut listed) = (Vec::new(), BTreeSet::new());
         for address in self.addresses().await?.into_iter().rev() {
@@ -144,16 +144,15 @@ impl Session {
             }
             listed.extend(outpoints);
         }
-        let mut is_cut = false;
-        if listed.len() >= DEPOSITS_LISTED {
-            let (others, is_all) = self.bridge.other_deposits(self.signer.id(), &listed).await?;
-            is_cut = !is_all;
-            for (outpoint, progress) in others {
-                listed.insert(outpoint);
-                lines.push(self.deposit_line(outpoint, progress));
-            }
+        let (others, is_all) = match self.bridge.other_deposits(self.signer.id(), &listed).await {
+            Err(Error::Quay(quay_client::Error::Unavailable(_))) => (Vec::new(), false),
+            others => others?,
+        };
+        for (outpoint, progress) in others {
+            listed.insert(outpoint);
+            lines.push(self.deposit_line(outpoint, progress));
         }
-        Ok((lines, listed, is_cut))
+        Ok((lines, listed, !is_all))
     }
 
     /// The deposits that are not swept, which are the ones that may need a refund.

@@ -15,7 +15,7 @@ use super::{
     WalletFile,
     estimates::{BridgePace, Progress, REAL_BLOCK},
     file::Memory,
-    record::{Asked, Payment},
+    record::{Asked, Payment, Record},
 };
 use crate::{Bridge, DepositAddress, Error, Keys, Public, Warning};
 
@@ -219,6 +219,10 @@ impl Session {
 
     pub(super) fn memory(&mut self) -> &mut Memory {
         self.file.networks.entry(self.bridge.quay.network().id).or_default()
+    }
+
+    pub(super) fn unreported(&self) -> &[Record] {
+        self.file.networks.get(&self.bridge.quay.network().id).map_or(&[], |it| &it.unreported)
     }
 
     pub(super) fn save(&mut self) -> anyhow::Result<()> {

@@ -6,7 +6,7 @@ use axum::body::Body;
 use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE};
 use axum::response::IntoResponse;
 use futures::TryStreamExt;
-use indexer::history::{Direction, Item, Order, Paging, Record, date_of};
+use indexer::history::{Direction, Item, Kind, Order, Paging, Record, Term, date_of};
 use node_runtime::Caller;
 use quay_client::wire::{Code, Problem};
 use quay_state::{AccountAddress, AccountId};
@@ -81,10 +81,10 @@ pub(super) async fn csv(
         yield HEADER.as_bytes().to_vec();
         loop {
             let turn = node_runtime::worker_place().await;
-            let page = index.page(&terms, Paging { cursor, limit: ROWS_AT_ONCE, order: Order::Oldest }).await?;
+            let page = index.page_by_term(&terms, Paging { cursor, limit: ROWS_AT_ONCE, order: Order::Oldest }).await?;
             drop(turn);
             check(&page.coverage.gaps)?;
-            yield rows(&page.items, account, export.direction).map_err(|error| ApiError::new(Code::Internal, error))?;
+            yield rows(&page.items, account).map_err(|error| ApiError::new(Code::Internal, error))?;
             let Some(next) = page.next_cursor else { break };
             cursor = cursor_of(Some(&next))?;
         }
@@ -95,7 +95,7 @@ pub(super) async fn csv(
     Ok((headers, Body::from_stream(TryStreamExt::map_err::<_, fn(ApiError) -> _>(text, |it| it.0))))
 }
 
-fn rows(items: &[Item], account: AccountId, direction: Option<Direction>) -> csv::Result<Vec<u8>> {
+fn rows(items: &[Item], account: AccountId) -> csv::Result<Vec<u8>> {
     let mut out = csv::Writer::from_writer(Vec::new());
     for item in items {
         let (kind, state): (&str, _) = (item.record.kind().into(), item.record.state());
@@ -105,11 +105,12 @@ fn rows(items: &[Item], account: AccountId, direction: Option<Direction>) -> csv
             // Its lender paid the advance, and gets the mint.
             Record::Deposit(it) if it.lender.is_some_and(|lender| lender.id() == account) => {
                 let (id, lender) = (it.outpoint, it.lender);
-                if direction != Some(Direction::In) {
+                let went = |way| item.gained.contains(&Term::Account(account, Kind::Deposit, way));
+                if went(Direction::Out) {
                     let (to, paid) = (it.account, it.advanced);
                     out.serialize((&start, "advanced", id, lender, to, paid, none, none, none))?;
                 }
-                if direction != Some(Direction::Out) && it.minted.is_some() {
+                if went(Direction::In) && it.minted.is_some() {
                     let (from, got) = (&it.address, it.minted);
                     out.serialize((start, state, id, from, lender, got, none, it.txid, none))?;
                 }

@@ -1,0 +1,20 @@
+# N131: The TypeScript `send` reports a payment that landed as rejected, after a long outage
+
+Status: fixed
+Tests: `a send that loses an answer and is then told no is not called rejected`
+
+## How it showed
+
+An independent tester found it, on real processes, as a way round the fix of [N108](N108-resumed-as-rejected.md). A payment landed, its answer was lost, and the link stayed down while the relay dropped that block. The same call then threw `RejectedError`.
+
+## Cause
+
+A request that had just been signed was not checked, but one call sends it many times.
+
+## Fix
+
+The check is skipped only if every attempt of the call was answered with a "no".
+
+## Cost
+
+If a node is down while another program with the same key takes the nonce, `send` throws `MayHaveLandedError` although nothing was paid.

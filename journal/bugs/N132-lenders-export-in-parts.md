@@ -1,0 +1,20 @@
+# N132: A lender's CSV that is exported in parts lacks the mints
+
+Status: fixed
+Tests: `a_lenders_export_goes_on_from_the_advance_to_the_mint`
+
+## How it showed
+
+An independent tester found it, on real processes, in the fix of [N113](N113-lenders-history.md). An export from the cursor of an advance had no row for its mint. In the whole export the two rows had one cursor, and the time at which the deposit was first seen.
+
+## Cause
+
+A list has each thing once, and both rows were made from that one item.
+
+## Fix
+
+The export lists a thing each time that it comes into another of the account's lists, so each row has its own cursor and time.
+
+## Cost
+
+None.
