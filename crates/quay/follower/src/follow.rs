@@ -14,7 +14,7 @@ use replica::{ConfirmError, Replica, Restore, Snapshot, SnapshotError};
 use tokio::time::Instant;
 
 use crate::feeder::Feeder;
-use crate::freshness::Freshness;
+use crate::freshness::{Freshness, Lag};
 use crate::upkeep::{expect_blocks, heed_rules};
 
 /// The most runs that are confirmed with one write to the disk.
@@ -92,7 +92,8 @@ impl From<ConfirmError> for Trouble {
 /// rules that the replica doesn't know.
 ///
 /// The call itself adds the condition `quay_caught_up` to `monitor`. It is met once the replica
-/// provably has every block from before the call, and no longer once the follower has stopped.
+/// provably has every block from before the call, and no longer while it is far behind or once the
+/// follower has stopped.
 pub fn follow(
     replica: Replica,
     client: Client,
@@ -137,6 +138,7 @@ fn start(
         caught_up: monitor.condition("quay_caught_up"),
         height: metrics.gauge("quay_height", "The newest block that this node has executed"),
         lag: metrics.gauge("quay_lag_blocks", "Blocks known to be confirmed, but not yet executed"),
+        falling_behind: Mutex::default(),
         root_check_due: Mutex::new(next_root_check(&replica)),
         monitor: monitor.clone(),
         replica,
@@ -164,6 +166,7 @@ struct Follower {
     caught_up: Condition,
     height: Gauge,
     lag: Gauge,
+    falling_behind: Mutex<Lag>,
     /// When the state's root is next checked. It survives a restart of following, so that no
     /// trouble can put the check off.
     root_check_due: Mutex<Instant>,
@@ -287,8 +290,9 @@ impl Follower {
         self.height.set(head.height().0 as i64);
         self.lag.set(self.client.floor().0.saturating_sub(head.height().0) as i64);
         let is_fresh = freshness.admits(head.header());
-        if is_fresh {
-            self.caught_up.set(true);
+        let is_behind = self.falling_behind.lock().is_behind(head.height(), self.client.floor());
+        if is_fresh || is_behind {
+            self.caught_up.set(!is_behind);
         }
         is_fresh
     }

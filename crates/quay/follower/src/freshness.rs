@@ -5,6 +5,7 @@
 
 use std::time::{Duration, SystemTime};
 
+use node_runtime::OUTAGE_MAX;
 use parking_lot::Mutex;
 use quay_client::Client;
 use quay_state::{Header, QuayHeight};
@@ -52,5 +53,29 @@ impl Freshness {
                 sleep(POLL_GAP).await;
             }
         }
+    }
+}
+
+/// Whether a follower that gets blocks has fallen behind again, as one does that replays old ones.
+#[derive(Default)]
+pub(crate) struct Lag {
+    /// A confirmed height that it lacks, and since when it has known of that.
+    owed: Option<(QuayHeight, Instant)>,
+    is_behind: bool,
+}
+
+impl Lag {
+    /// It is behind once it has lacked a block for [`OUTAGE_MAX`], and until it gets one sooner.
+    pub fn is_behind(&mut self, head: QuayHeight, newest: QuayHeight) -> bool {
+        if head >= newest {
+            *self = Self::default();
+            return false;
+        }
+        let (owed, since) = *self.owed.get_or_insert((newest, Instant::now()));
+        let is_late = since.elapsed() > OUTAGE_MAX;
+        if head >= owed {
+            *self = Self { owed: Some((newest, Instant::now())), is_behind: is_late };
+        }
+        self.is_behind || is_late
     }
 }

@@ -188,3 +188,31 @@ async fn operators_that_are_gone_dont_keep_a_client_from_a_verdict() {
     let answer = client.submit(leader.pay(0, 1)).await;
     assert!(matches!(answer, Err(quay_client::Error::Rejected(_))), "{:?}", answer.map(drop));
 }
+
+#[tokio::test]
+async fn a_follower_that_gets_blocks_but_stays_far_behind_is_not_ready() {
+    let (leader, follower, monitor) = (Chain::started(), Chain::started(), Monitor::new("test"));
+    let client = leader.client(&[leader.serve()]);
+    tokio::spawn(follower::follow(follower.replica.clone(), client.clone(), &monitor));
+    let grow_until = async |is_ready: bool| {
+        for _ in 0..60 {
+            if monitor.is_ready() == is_ready {
+                return;
+            }
+            leader.grow_dated(-1, Vec::new());
+            reaches(&follower.replica, &leader.replica).await;
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+        panic!("it never came to say ready: {is_ready}");
+    };
+    grow_until(true).await;
+
+    // As if another node had shown this block, and the link to this one were slow.
+    let newest = QuayHeight(200);
+    client.raise_floor(newest);
+    grow_until(false).await;
+    while leader.replica.head().height() < newest {
+        leader.grow_dated(-1, Vec::new());
+    }
+    grow_until(true).await;
+}
