@@ -341,3 +341,35 @@ async fn an_indexer_says_that_it_lacks_a_crossing_whose_key_is_damaged(engine: E
     assert_eq!(served.get(&path("deposits")).await["has_archive"], false);
     assert_eq!(served.get(&path("withdrawals")).await["has_archive"], true);
 }
+
+#[tokio::test]
+#[should_panic(expected = "its owner is not told")] // Known issue N136.
+async fn an_indexer_that_lacks_a_crossing_whose_key_is_damaged_mends_it_or_raises_an_alarm() {
+    let mut served = busy(Engine::Sqlite).await;
+    let path = format!("accounts/{}/deposits?limit=1", address(By::User));
+    let damage = "UPDATE crossings SET account = row_key WHERE leaf = 0";
+    served.database.as_ref().unwrap().execute(damage).await;
+    assert_eq!(served.get(&path).await["has_archive"], false);
+
+    let (index, monitor) = (served.index.clone().unwrap(), Monitor::new("test"));
+    let mending =
+        follower::keep_whole(index, served.replica.clone(), <_>::default(), monitor.clone());
+    // The alarm waits for ten seconds.
+    _ = tokio::time::timeout(std::time::Duration::from_secs(15), mending).await;
+    let is_mended = served.get(&path).await["has_archive"] == true;
+    assert!(is_mended || monitor.is_raised(Alarm::IndexIncomplete), "its owner is not told");
+}
+
+#[tokio::test]
+#[should_panic(expected = "it passes the check")] // Known issue N136.
+async fn a_built_in_index_that_cannot_be_opened_fails_the_doctors_check() {
+    let (served, folder) = (Served::new(), tempfile::tempdir().unwrap());
+    let (config, file) = (folder.path().join("relay.toml"), folder.path().join("index.sqlite"));
+    let text = "genesis_file = 'genesis'\ndata_dir = '.'\napi_listen = '127.0.0.1:0'\n\
+                upstream = ['http://127.0.0.1:1']\nindex = true";
+    std::fs::write(&config, text).unwrap();
+    std::fs::write(&file, [0; 4096]).unwrap();
+    let (config, network) = (relay::Config::load(&config).unwrap(), served.replica.network());
+    assert!(Index::open(&file, network.id).await.is_err(), "the control");
+    assert!(relay::check_index(&config, network).await.is_err(), "it passes the check");
+}
