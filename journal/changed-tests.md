@@ -358,3 +358,5 @@ Two helpers in the operator's `guarding.rs`, and the simulation, now give the fa
 
 - `a_signed_sweep_whose_deposit_a_reorg_took_is_minted_however_late_it_comes_back` keeps its steps, and then sends the Unsweep and sweeps its output. It still demands the mint, now of a stated amount and after the old seal has gone.
 - `in_any_order_the_books_balance_and_every_crossing_ends_once` has the same seeds and moves. It works out from Keelchain alone whether a Sweep was overdue, and then demands no mint and a payment back to each deposit's address. Every other Sweep must be minted for, as before.
+
+**`a_command_that_is_tried_until_it_succeeds_pays_once` signed the request that a node had kept anew, with no salt.** Since requests have salts that is another request, so the wallet rightly stayed in doubt and the test never ended. It now submits the very request that the wallet signed. Its assertions are the same. Nobody else has checked this change yet.

@@ -67,10 +67,7 @@ async fn a_command_that_is_tried_until_it_succeeds_pays_once() {
     alice.fail(&send).await;
     alice.run("deposit 2").await;
     let quay = wallet::Bridge::new(town.bridge.public.clone()).unwrap().quay;
-    let (network, amount) = (quay.network(), bitcoin::Amount::from_sat(10_000_000));
-    let action = quay_state::Action::transfer(bob.key().id(), amount);
-    let kept = alice.key().sign(network.id, alice.rejected_nonce(), network.fee, action);
-    assert!(quay.submit(kept).await.unwrap().value.is_accepted());
+    assert!(quay.submit(alice.rejected_request()).await.unwrap().value.is_accepted());
 
     while alice.attempt(&send, "").await.is_err() {}
     assert_eq!(units(&bob.run("balance").await["quay"]), 10_000_000);

@@ -106,6 +106,11 @@ impl User {
         Nonce(self.memory()["rejections"][0]["nonce"].as_u64().unwrap())
     }
 
+    /// That payment, as the wallet signed it.
+    pub fn rejected_request(&self) -> quay_state::Request {
+        serde_json::from_value(self.memory()["rejections"][0].take()).unwrap()
+    }
+
     pub fn key(&self) -> AccountKey {
         self.keys().account
     }
