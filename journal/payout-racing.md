@@ -61,6 +61,7 @@ thought was good enough. It now reads its own fee back from the mempool, as it d
 A block that is full of Challenges on full lots would put the going rate at 36,000 times the normal one (*derived*). So a
 rate over 20 times normal is believed only by steps. In a passing spike to 5,000 times, one Payout cost 0.0008 coins and
 waited 3 blocks, where believing at once cost 0.21 and waited 2. When the spike lasts, the wait is 6 and the fee 0.47.
+Later batches [don't wait the same spike out again](bugs/N142-underbidding-in-a-lasting-spike.md).
 
 On real processes, one honest operator among 9 that stall, pin, pay late and pay wrong, with reorgs and tenfold fees,
 saw all 1,139 withdrawals paid within 7 blocks (one run, on a crowded machine):

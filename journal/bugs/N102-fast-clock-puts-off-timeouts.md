@@ -17,4 +17,4 @@ The timeout also starts once Quay has seen 6 blocks come at about the pace that 
 
 ## Cost
 
-With a fast clock the timeout is still 6 blocks longer. A Quay that goes blind a second time in the middle of catching up, with no leader naming a later height, can start a timeout early.
+With a fast clock the timeout is still 6 blocks longer. This fix had two bugs of its own, [N143](N143-fast-clock-and-a-halt.md) and [N144](N144-outage-taken-for-a-steady-pace.md).

@@ -28,7 +28,7 @@ Each judged record was then spoilt in 18 ways, and the checker caught them all.
 
 **The late withdrawals of seed 301.** Those that were traced were accepted just after a reorg of 5, with strangers still paying 100 times normal fees. They were mined in the third block, and four more reorgs each took their Payout, so they were paid after 18 blocks.
 That is near [K17](../bugs/K17-no-block-survives.md), but the first two blocks did survive, so the README's conditions were met and it counts as broken. The first came a tenth of a second after the request.
-Whether the second was missed because of the load, or because the lanes were redoing the reorg's batches, was not traced. It was not repeated.
+Whether the second was missed because of the load, or because the lanes were redoing the reorg's batches, was not traced then. An independent tester later found that it was neither: the operators underbid, which is [N142](../bugs/N142-underbidding-in-a-lasting-spike.md). The seed was not repeated.
 
 ### Failures that were the checker's
 

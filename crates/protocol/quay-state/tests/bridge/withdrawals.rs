@@ -385,6 +385,49 @@ fn a_clock_that_is_a_day_ahead_puts_a_timeout_off_by_six_blocks_while_quay_follo
     assert!(world.ask(By::User, reclaim).is_ok());
 }
 
+/// Quay's time is ahead, so it stands still through the halt.
+#[test]
+fn a_clock_that_is_ahead_puts_a_timeout_off_by_six_blocks_after_a_halt_of_any_length() {
+    for (seen_blocks, halt_blocks) in [(0, 40), (3, 2), (3, 90)] {
+        let mut world = World::new();
+        let mut true_ms = world.time_ms;
+        world.time_ms += 2 * 86_400_000;
+        let withdrawal = world.withdraw(coins(1));
+        let halt = seen_blocks..seen_blocks + halt_blocks;
+        for block in 0..halt.end + 7 + world.state.params().reclaim_blocks {
+            true_ms += 600_000;
+            world.keelchain.mine(true_ms);
+            if !halt.contains(&block) {
+                world.time_ms += 540_000;
+                world.follow();
+                world.learn();
+            }
+        }
+        let reclaim = BridgeAction::Reclaim { withdrawal, form: ReclaimForm::OnQuay };
+        assert_eq!(world.ask(By::User, reclaim).err(), None, "after a halt of {halt_blocks}");
+    }
+}
+
+/// The view reads a block at a time, so no leader names a later height.
+#[test]
+fn outages_in_the_middle_of_catching_up_start_no_timeout_early() {
+    for outages in [&[3][..], &[6], &[16], &[8, 10, 12, 14, 16, 18]] {
+        let mut world = World::new();
+        let (start_ms, height) = (world.time_ms, world.state.tip() + 40u32);
+        world.time_ms += 40 * 600_000;
+        let withdrawal = world.withdraw(coins(1));
+        for block in 0..40 {
+            world.time_ms += if outages.contains(&block) { 6_000_000 } else { 1_000 };
+            world.keelchain.mine(start_ms + block * 600_000);
+            world.follow();
+            world.learn();
+        }
+        world.mine(1);
+        let requested = world.state.withdrawals.get(&withdrawal).unwrap().requested;
+        assert_eq!(requested, height, "with outages before blocks {outages:?}");
+    }
+}
+
 #[test]
 fn a_clock_that_is_years_ahead_of_keelchains_puts_a_timeout_off_by_a_week_at_most() {
     let mut world = World::new();

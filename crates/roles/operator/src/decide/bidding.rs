@@ -40,6 +40,9 @@ pub(super) const LATE_BLOCKS: u32 = Params::PAYOUT_BLOCKS as u32 / 3;
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Contest {
     pub(super) market: Market,
+    /// How much of a spike is believed however young the batch is: what has lasted, or what its users
+    /// have waited long enough for in the queue.
+    pub(super) believed_anyway: FeeRate,
     /// Blocks since the batch was made. A reorg doesn't reset this, since the users' 2 hours run
     /// on.
     pub(super) age_blocks: u32,
@@ -123,7 +126,7 @@ impl Contest {
     }
 
     fn going(&self) -> FeeRate {
-        believed(self.market, self.age_blocks)
+        believed(self.market, self.age_blocks).max(self.believed_anyway)
     }
 
     fn ceiling(&self) -> FeeRate {

@@ -136,6 +136,11 @@ impl Lows {
             _ => self.0.push_back((tip, going)),
         }
         self.0.drain(..self.0.len().saturating_sub(LASTING_BLOCKS));
+        self.lasting()
+    }
+
+    /// What [`Self::note`] last returned.
+    pub(super) fn lasting(&self) -> FeeRate {
         let lowest = self.0.iter().map(|(_, low)| *low).min();
         lowest.filter(|_| self.0.len() == LASTING_BLOCKS).unwrap_or(FeeRate::ZERO)
     }

@@ -54,8 +54,9 @@ pub struct Asked {
     pub(super) time_s: u64,
     /// Keelchain's height as Quay knew it then, which may have been stale.
     pub(super) height: KeelHeight,
-    /// The first block that Quay saw afterwards, if its timestamp was earlier.
-    pub(super) first_sighting: Option<Sighting>,
+    /// The first and last of the latest run of blocks that Quay seemed to see as they were made,
+    /// though their timestamps were earlier.
+    pub(super) paced_run: Option<(Sighting, Sighting)>,
 }
 
 /// A Keelchain block, and when Quay learnt of it.

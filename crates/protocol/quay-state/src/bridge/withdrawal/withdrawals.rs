@@ -50,7 +50,7 @@ impl Step<'_> {
         self.add_traffic(parts.len());
         let first = WithdrawalId(self.next_numbers().withdrawals);
         let (time_s, height) = (self.slot.time_ms / 1000, self.keelchain_height());
-        let asked = Asked { time_s, height, first_sighting: None };
+        let asked = Asked { time_s, height, paced_run: None };
         for (parts_after, (amount, fee)) in (0..parts.len() as u32).rev().zip(parts) {
             let id = WithdrawalId(self.next_number(|counters| &mut counters.withdrawals));
             let earlier = self.newest_withdrawals.insert(account, id);
@@ -90,25 +90,29 @@ impl Step<'_> {
             let is_later = tip > asked.height && u64::from(tip_time_s) >= asked.time_s;
             if is_later || before.since(asked.height) >= REDATED_BLOCKS_MAX {
                 step.undated.remove(&id);
-            } else if let Some(first) = asked.first_sighting {
-                if step.has_kept_pace(first, now) {
+            } else if tip > asked.paced_run.map_or(asked.height, |(_, last)| last.height) {
+                // Each block must keep some pace, or one outage would pass for a slow run.
+                let run = asked.paced_run.filter(|(_, last)| step.has_kept_pace(*last, now, 4));
+                let first = run.map_or(now, |(first, _)| first);
+                let is_long = tip.since(first.height) >= PACED_BLOCKS_MIN;
+                if is_long && step.has_kept_pace(first, now, 2) {
                     step.undated.remove(&id);
+                } else {
+                    let first = if is_long { now } else { first };
+                    step.undated.update(&id, |it| it.paced_run = Some((first, now)));
                 }
-            } else if tip > asked.height {
-                step.undated.update(&id, |it| it.first_sighting = Some(now));
             }
             Some(WRITE)
         };
         self.walk(Task::DateWithdrawals, |state| &state.undated, date);
     }
 
-    /// Whether Quay has been seeing blocks as they are made. A backlog comes far faster than its
-    /// timestamps say. This compares only spans of time, so it holds however wrong Quay's clock is.
-    fn has_kept_pace(&self, first: Sighting, last: Sighting) -> bool {
+    /// Whether Quay lacks no block, and saw these come less than `times` as fast as their timestamps
+    /// say. A backlog comes far faster. This compares only spans of time, so it holds however wrong
+    /// Quay's clock is.
+    fn has_kept_pace(&self, first: Sighting, last: Sighting, times: u64) -> bool {
         let made_ms = u64::from(last.header_time_s.saturating_sub(first.header_time_s)) * 1000;
-        last.height.since(first.height) >= PACED_BLOCKS_MIN
-            && !self.is_behind_keelchain()
-            && last.at_ms.saturating_sub(first.at_ms) > made_ms / 2
+        !self.is_behind_keelchain() && last.at_ms.saturating_sub(first.at_ms) > made_ms / times
     }
 
     pub(crate) fn forget_withdrawal(&mut self, id: WithdrawalId) {

@@ -29,6 +29,7 @@ fn aged(age_blocks: u32, open_blocks: u32) -> Case {
     let market = Market { normal: rate(10), floor: rate(1), going: rate(100) };
     Case(Contest {
         market,
+        believed_anyway: FeeRate::ZERO,
         age_blocks,
         open_blocks,
         missed_blocks: 0,
