@@ -215,6 +215,16 @@ async fn a_stranger_that_asks_for_vouching_by_the_thousand_holds_up_only_itself(
 /// Nobody is left who executed the blocks, and those in quarantine don't vouch for each other.
 #[tokio::test(flavor = "multi_thread")]
 async fn operators_that_were_all_cut_off_front_in_quarantine_until_an_owner_accepts() {
+    front_in_quarantine_after(Duration::from_secs(12)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "never saw an offer")] // Known issue H3.
+async fn they_do_after_the_shortest_pause_too() {
+    front_in_quarantine_after(Duration::ZERO).await;
+}
+
+async fn front_in_quarantine_after(pause: Duration) {
     let mut captors = both_running().await;
     play(&mut captors, 4).await;
     let heard = captors.replica.head().height();
@@ -222,7 +232,7 @@ async fn operators_that_were_all_cut_off_front_in_quarantine_until_an_owner_acce
     captors.serve();
     (0..100).for_each(|_| captors.certify(None, 0));
     assert!(captors.replica.oldest() > heard.next());
-    tokio::time::sleep(Duration::from_secs(12)).await;
+    tokio::time::sleep(pause).await;
     captors.bridge.cluster.resume(&[GUARD, OTHER]).unwrap();
     withdraw(&mut captors).await;
     until("an offer", async || has_offered(&captors, GUARD) || has_offered(&captors, OTHER)).await;

@@ -92,8 +92,8 @@ pub fn plan_fits_chain(
         }
     }
     sweep_is_unmined(view, plan, sweep)?;
-    // A deposit that is swept again after its timeout may be older than the view, and is not
-    // checked. If Quay has made it up, the Sweep can't be mined.
+    // A deposit that is swept again after its timeout may be older than the view. It is then among
+    // the `unseen_deposits`.
     let is_too_old = |coin: &Coin| {
         let mined = state.deposits.get(&coin.outpoint).and_then(|deposit| deposit.mined);
         mined.is_some_and(|at| at < view.first()) && view.spender(&coin.outpoint).is_none()
@@ -115,13 +115,23 @@ pub fn sweep_is_unmined(
     view.tip().map(|tip| tip.height).ok_or(Refusal::Behind)
 }
 
+/// The deposits that the view doesn't show. The caller asks its Keelchain node for them before it
+/// gives out a signature on the Sweep: one that Quay made up could be made later, by an Unsweep,
+/// and nobody would have checked its address.
+pub fn unseen_deposits(view: &View, plan: &SweepPlan, sweep: &Draft) -> Vec<(Coin, TxOut)> {
+    deposits_of(plan, sweep).filter(|(coin, output)| !is_paid(view, *coin, output)).collect()
+}
+
+fn is_paid(view: &View, coin: Coin, output: &TxOut) -> bool {
+    OutputKey::of(&output.script_pubkey).is_some_and(|key| view.pays(key, coin))
+}
+
 fn deposits_of(plan: &SweepPlan, sweep: &Draft) -> impl Iterator<Item = (Coin, TxOut)> {
     plan.sweep.deposits.iter().map(|deposit| deposit.coin).zip(sweep.prevouts())
 }
 
 fn is_unspent(view: &View, (coin, output): (Coin, TxOut)) -> Result<(), Refusal> {
-    let is_paid = OutputKey::of(&output.script_pubkey).is_some_and(|key| view.pays(key, coin));
-    let is_unspent = is_paid && view.spender(&coin.outpoint).is_none();
+    let is_unspent = is_paid(view, coin, &output) && view.spender(&coin.outpoint).is_none();
     is_unspent.then_some(()).ok_or(Refusal::NoDeposit(coin.outpoint))
 }
 

@@ -85,9 +85,20 @@ impl SignerService {
             if plan.is_some_and(|plan| !replica.head().state().open_plans.contains(&plan)) {
                 return Err(Refusal::NotBeingSigned);
             }
-            cosigner.answer(head.state(), &feed, caller, &call)
+            let answer = cosigner.answer(head.state(), &feed, caller, &call)?;
+            Ok((answer, cosigner.unseen_deposits(head.state(), &feed, caller, &call)?))
         };
-        if is_slight { answer() } else { self.workers.run(plan, answer).await }
+        let (answer, unseen) =
+            if is_slight { answer() } else { self.workers.run(plan, answer).await }?;
+        if !unseen.is_empty() {
+            let outpoints = Vec::from_iter(unseen.iter().map(|(coin, _)| coin.outpoint));
+            let found =
+                self.keelchain.coins(&outpoints, false).await.map_err(|_| Refusal::Behind)?;
+            for ((coin, output), found) in unseen.into_iter().zip(found) {
+                found.filter(|it| it.output == output).ok_or(Refusal::NoDeposit(coin.outpoint))?;
+            }
+        }
+        Ok(answer)
     }
 
     async fn catch_up(&self, height: QuayHeight) -> Result<Head, Refusal> {

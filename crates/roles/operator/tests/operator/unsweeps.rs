@@ -419,3 +419,144 @@ fn nor_if_a_reorg_keeps_the_deposit_out_for_a_week() {
     let taken = taken_by_sequencers_alone(true, false, true);
     assert_eq!(taken, Amount::ZERO, "the sequencers took it");
 }
+
+/// No reorg. The output of a withheld Sweep's true Unsweep is a deposit that Keelchain lacks, and
+/// whose outpoint is known a week ahead. Returns what the sequencers took of 400 coins.
+fn taken_in_two_hops(is_forged: bool) -> Amount {
+    use quay_state::OutputKey;
+    use tx_graph::{DepositTerms, Refund, Unsweep, output::DepositOutput};
+
+    let mut crew = Crew::new(4, 0, vec![coins(500); 3], coins(1_000));
+    crew.run(20);
+    let mut public = crew.world;
+    (public.must_be_solvent, public.checks_invariants) = (false, false);
+    public.open().unwrap();
+    let thief = public.cast.sequencers[0];
+    let terms = DepositTerms {
+        account: By::Sequencer(0).key().id().0,
+        refund_key: thief.x_only_public_key().0,
+    };
+    let (roster, refund_key) = (public.state.roster_id(), terms.refund_key);
+    public
+        .ask(By::Sequencer(0), BridgeAction::OpenAddress { roster, refund_key, fast: false })
+        .unwrap();
+    public.mine(1);
+    let old = public.state.tip();
+    while public.state.first_needed_block() <= old + 1u32 {
+        public.mine(10);
+    }
+    let context = public.state.latest_context().clone();
+    let theirs = |value| DepositOutput::new(&context, &terms).holding(value);
+
+    // The user's deposit. Its Sweep is signed, and withheld.
+    let [deposit] = public.deposit([coins(400)]);
+    let first = public.plan_of(deposit);
+    let plan = public.state.plans.get(&first).unwrap().clone();
+    let first_sweep = public.sign_plan(first);
+    let back = Unsweep { sweep: plan.sweep.clone(), first_vout: 0 };
+    let covenant = public.state.covenant(&plan.signers).unwrap();
+    let back = back.draft(&covenant, |_| Some(&*context), OperatorId(1)).unwrap();
+    let returned = back.coin(0).unwrap();
+    let users = DepositOutput::new(&context, &public.terms()).holding(returned.value);
+
+    // Quay says that the Unsweep's output is mined, and pools it with a coin of the thief's.
+    let mut fork = public.clone();
+    let (mut checker_0, mut checker_1) =
+        (FactChecker::new(public.state.clone()), FactChecker::new(public.state.clone()));
+    let before = public.state.tip();
+    let own = public.keelchain.faucet(&[theirs(coins(1))]).unwrap()[0];
+    public.keelchain.mine(public.time_ms);
+    public.follow();
+    let height = public.state.tip() + 1u32;
+    let arrival = |outpoint, output: &bitcoin::TxOut, height| quay_state::bridge::Arrival {
+        outpoint,
+        value: output.value,
+        key: OutputKey::of(&output.script_pubkey).unwrap(),
+        height,
+    };
+    let arrivals = |shown: &bitcoin::TxOut| {
+        vec![arrival(returned.outpoint, shown, before), arrival(own, &theirs(coins(1)), height)]
+    };
+    learn_forged(&mut public, &mut checker_0, |facts| facts.arrivals = arrivals(&users));
+    let id = public.plan_of(returned);
+    // The next facts move it to a block that is older than the signers' views.
+    public.keelchain.mine(public.time_ms);
+    public.follow();
+    learn_forged(&mut public, &mut checker_0, |facts| {
+        (facts.arrivals, facts.vanished) = (vec![arrival(returned.outpoint, &users, old)], vec![]);
+    });
+    let plan = public.state.plans.get(&id).unwrap().clone();
+    let draft = public.state.sweep_draft(&plan).unwrap();
+    assert!(checker_0.breach().is_none());
+    let mut view = public.view.clone();
+    view.prune(public.state.first_needed_block());
+    cosigner::checks::plan_fits_chain(&public.state, &view, &plan, &draft).unwrap();
+    let unseen = cosigner::checks::unseen_deposits(&view, &plan, &draft);
+    if unseen.iter().any(|(coin, _)| public.keelchain.chain().coin(&coin.outpoint).is_none()) {
+        return Amount::ZERO;
+    }
+    let second_sweep = public.sign_plan(id);
+
+    // Operator 1 is down for a week, and is then served a fork.
+    fork.keelchain = public.keelchain.clone();
+    fork.follow();
+    while fork.view.tip().unwrap().height < plan.sweep.due().unwrap() + 6u32 {
+        fork.keelchain.mine(fork.time_ms);
+        fork.follow();
+    }
+    let shown = if is_forged { theirs(returned.value) } else { users };
+    learn_forged(&mut fork, &mut checker_1, |facts| {
+        (facts.arrivals, facts.reached) = (arrivals(&shown), None);
+    });
+    let twin = fork.state.plans.get(&fork.plan_of(returned)).unwrap().clone();
+    assert_eq!(twin.txid, plan.txid);
+    for lot in twin.lots.iter().copied() {
+        let signatures = public.state.graphs.get(&lot).unwrap().clone();
+        let by = fork.holder(twin.coordinator);
+        fork.ask(by, BridgeAction::StoreGraph { lot, signatures }).unwrap();
+    }
+    while fork.state.tip() < fork.view.tip().unwrap().height {
+        learn_forged(&mut fork, &mut checker_1, |facts| {
+            facts.arrivals.clear();
+            facts.vanished.clear();
+        });
+    }
+    assert!(checker_1.breach().is_none() && checker_1.is_level());
+    assert_eq!(checker_1.checked().unsweeps.len(), 2);
+    let mut crew = Crew::in_world(fork);
+    crew.restart(1);
+    crew.work();
+    let mut world = crew.world;
+    let signed = world.state.unsweeps.iter().filter_map(|(_, it)| world.state.signed_unsweep(it));
+    let Ok([back, unsweep]) = <[Transaction; 2]>::try_from(Vec::from_iter(signed)) else {
+        assert!(is_forged, "it signs true ones");
+        return Amount::ZERO;
+    };
+    for transaction in [&first_sweep, &back, &second_sweep, &unsweep] {
+        world.send(transaction);
+        world.keelchain.mine(world.time_ms);
+    }
+    for _ in 0..=world.state.params().refund_blocks {
+        world.keelchain.mine(world.time_ms);
+    }
+    let (outpoint, value) = (OutPoint::new(unsweep.compute_txid(), 0), unsweep.output[0].value);
+    let refund = Refund {
+        deposit: Coin { outpoint, value },
+        terms,
+        destination: theirs(value).script_pubkey,
+        fee_rate: bitcoin::FeeRate::from_sat_per_vb_u32(10),
+    };
+    let refund = refund.draft(&context).unwrap().sign(&thief).unwrap().finish().unwrap();
+    let taken = refund.output[0].value;
+    world.keelchain.submit(refund).map_or(Amount::ZERO, |_| taken)
+}
+
+#[test]
+fn control_two_hops_to_the_true_address_take_nothing() {
+    assert_eq!(taken_in_two_hops(false), Amount::ZERO);
+}
+
+#[test]
+fn nor_by_sweeping_an_unsweeps_output_before_it_exists() {
+    assert_eq!(taken_in_two_hops(true), Amount::ZERO, "the sequencers took it");
+}
