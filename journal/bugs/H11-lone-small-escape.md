@@ -19,3 +19,7 @@ While no operator pays, the tariff charges 3,800 vbytes, which covers a lone bat
 
 After 12 blocks in which withdrawals waited and none was paid, a withdrawal costs 47,500 units for its batch at the normal rate, and not 6,250, until a Payout is buried. A reclaim on Quay returns it.
 One that was quoted earlier, or at lower fees, may have to be reclaimed on Quay and made again.
+
+## Review
+
+An independent tester saw the quote on real processes rise from 6,973 to 48,223 units once nobody paid, and a withdrawal of the least amount paid from the vault beside a large one. The lone case with the reserve used up was run only as the project's test, which passes. The changed tests are as strict as they were, and the tester found no fault.

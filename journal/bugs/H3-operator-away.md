@@ -72,3 +72,9 @@ No small cure for the rest keeps H10, since no sign tells the two snapshots apar
 and an operator could also ask any relay that keeps more. It executes what it gets, so it needn't trust the source. That is untried.
 
 Of the changed tests, the two renamed ones assert the new rule and keep their controls. `assert_goes_on` became weaker: its callers now front in quarantine, so none showed that a vouch restarts an operator that had stopped. N42's test now asserts that of the fact checker. No test of whole processes does.
+
+An independent tester kept operators away, one paused and one stopped, once while real transfers turned the sequencers' logs over and a sequencer was replaced, and once for 1,311 nearly idle Keelchain blocks while each of four sequencers jumped to a snapshot in turn. Both times both came back by blocks, with no alarm, and a withdrawal was paid; the veto was off, and the 16 GiB limit, full disks and a week of busy blocks were not run.
+The tester found one harm: a paused relay or operator now replays old blocks while `/health` and `doctor`, and at first `status`, say that all is well, and a relay on a slow link served an old balance for over a minute, where it used to be level in 3 s.
+
+That review found the test with the longer pause eased, so `they_do_after_the_shortest_pause_too` keeps its first form, and is expected to fail. It passed before old blocks were kept:
+an operator that is paused for under 10 s, while every sequencer loses the blocks that it needs, now stops where it used to front in quarantine.

@@ -48,3 +48,7 @@ What has no fix is an operator that stays and vetoes every Escape. Keelchain can
 ## What we tried that failed
 
 Letting a small deposit use the reserve once it is 12 blocks old. An address can be opened late, so age bounds nothing, and the reserve that migrations need would be drained.
+
+## Review
+
+An independent tester founded a real bridge with the fewest stake outputs for Quay, and 30 small deposits in a row were all minted. An Escape was then vetoed, and once the operators had returned and gone again the same user was paid from the vault; the tester found no fault, and only read the rules for donations under attack. One test is weaker, as the journal admits: `tiny_lots_do_not_make_operators_give_without_end` now signs migrations, so nothing checks what operators give when none is signed.

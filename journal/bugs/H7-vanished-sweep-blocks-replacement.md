@@ -26,3 +26,8 @@ A replacement can wait a week, and needs one operator of the plan's roster to be
 
 The two tests have no operator at work, so their helper `run` now stores operator 0's Unsweeps in each block. Their steps and assertions are otherwise as they were.
 [Two other tests](../changed-tests.md) demanded a mint for a Sweep of any age.
+
+## Review
+
+An independent tester ran it on real processes at production's timeouts: after a reorg took a deposit, the next replacement but one was refused until the write-off, and then went through. Late Sweeps of 1 deposit, of 500 deposits and of 18 lots were unswept and not minted for, while one mined at its last height, and late ones with the veto on or sealed Takes off, were minted for.
+The tester found that the Unsweep lets 9 sequencers with no operator take a deposit, through an honest operator that was down for a week and even before a Refund is possible (shown by a test only), and that cheating operators can use up each block's budget for duties with free requests to store one. The API also says of an unswept deposit that its depositor took it back, and a least deposit comes back too small to sweep.

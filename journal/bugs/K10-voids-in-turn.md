@@ -22,3 +22,7 @@ One review wanted a Void to end all later batches, and another objected that the
 
 None in fees. A batch with a Payout that could still be mined needs its own Void, as it must. So a cheating operator that offers one on each baton, and also bribes miners, still delays a reclaim for as long as it pays them.
 A Void that ended later batches wouldn't stop that either: the cheat can have its own Payout mined in that Void's place.
+
+## Review
+
+An independent tester read the change for a way to be both paid and reclaimed, and for clashes with splits, refills and funding locks, and found none. The tester ran the five tests of Voids, which pass, and ran neither the seeds nor this case on real processes. The older test of delayed Voids keeps its limit, and the seed's test only lost its expected failure.

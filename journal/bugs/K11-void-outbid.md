@@ -21,3 +21,7 @@ The first two tests now have their user add that child. As they were written, wi
 ## Cost
 
 Such a Void is 13 vbytes larger. A user with no Keelchain coins still waits for fees to fall, since any sum that is paid ahead is outbid at some rate (`held_such_a_withdrawal_ends_once_fees_fall`).
+
+## Review
+
+An independent tester ran it on real processes at about 1,500 times normal fees, where a child on the anchored Void worked, but did not park a Payout. When fees doubled between two Voids, with nobody cheating, the wallet paid 2 coins to replace Quay's adequate Void with the older one that a sequencer still listed. The two changed tests keep their limits and assertions but now need the user's coin, and their child is made by a test helper, not by the wallet's code.

@@ -21,3 +21,7 @@ This fix first brought [N114](N114-padded-witness-burns-coins.md), [N116](N116-c
 
 The command must keep running, or be run again for each transaction. It needs the wallet's own Keelchain key and a sequencer in the network file. The TypeScript client and the web wallet can't bump.
 The escape payout has no anchor: it is paid from its users' fees ([H11](H11-lone-small-escape.md)).
+
+## Review
+
+An independent tester ran `reclaim --fee-rate` on real processes with every operator dead at 60 times normal fees, and it carried an Escape through for about 0.05 coin. But one cheating sequencer that padded the witness of a listed transaction made the wallet give 9.5 of its 10 coins to miners, since the txid that it checks leaves the size unproven. A stranger's large, cheap child on the anchor also stopped the command for 25 blocks, at no cost and with no message.

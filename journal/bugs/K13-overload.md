@@ -36,3 +36,8 @@ The audit and the independent check took "no room" with a short queue for a brok
 - Withdrawals that are confirmed just before a long stall, or in the 4 s after it, can still be late.
 - New deposit addresses are never shed, so their wait is bounded only by their queue's memory (reasoned).
 - The full-size scenario has not been run with this rule.
+
+## Review
+
+An independent tester mined bursts of blocks under real processes. After 10 no quote was refused; after 240, quotes were refused from the fourth second until Quay had nearly caught up, and there was room again with no further block, even after a loss of power. No overload was run.
+The audit and the independent check are looser than the rule: they allow "no room" as soon as Quay is two blocks behind, without the 4 seconds, which only a unit test guards.

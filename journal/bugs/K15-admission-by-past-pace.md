@@ -26,3 +26,7 @@ An operator that offered, got next to nothing mined, and is back over 12 blocks 
 
 To Quay, that operator looks just like a cheat that offers and never pays. If Quay believed it every time, the cheat could keep the timeout path narrow for good. So one of the two must give, and coins come before time.
 This argument has yet to be attacked.
+
+## Review
+
+An independent tester brought an operator back after 8 blocks on real processes. Its first offer brought the limit back, and what Quay then accepted was paid in 2 blocks. When an operator offered and died, the limit was lifted again after 6 blocks. Cheats' offers were not played.

@@ -29,3 +29,7 @@ The TypeScript client says that a list may be partial if a crossing ends on a pa
 ## Changed tests
 
 The first test's indexer proves the count beside the peaks, as a real one does. Its assertions are the same.
+
+## Review
+
+An independent tester read the counts and both clients' checks, and found no way for an indexer to pass a short list off as whole. On real processes, both clients said that a list was partial when the indexer was cut off or down, and whole when it was back. No lying indexer was run.

@@ -20,3 +20,7 @@ Always allowing one Cash that needs no funding would not do: a merged receipt ho
 ## Cost
 
 Such a receipt waits up to a week. An operator can add one row a week to Quay's state for each receipt that it keeps.
+
+## Review
+
+An independent tester only read the fix, and found nothing.

@@ -23,3 +23,7 @@ If no other operator pays, withdrawals can take an operator's last coins. Should
 
 That is unchanged, by this reasoning and with no test. The order decides only which batches an operator pays when it can't afford them all. Then some withdrawal is late in any order, for want of coins.
 Putting the oldest first for everyone is what once made 40 operators [pay no more than one](../admission.md#the-cliff-in-capital).
+
+## Review
+
+An independent tester only read the change, and found no harm beyond its stated cost. Its test lost only its mark as an expected failure, and the planted bug changed only in a function's arguments.

@@ -27,3 +27,7 @@ A thread, about 50 bytes a lot, and up to 64 MiB while the disk fails. The alarm
 ## What is left
 
 A graph that is only on the hung disk, because Quay is down or withholds it, can't be used until the disk answers. The test hangs a simulated disk under the watcher. No test hangs a whole operator's.
+
+## Review
+
+An independent tester hung the disk of a real operator, and then of a watcher, paused the other guards, and had a cheat claim falsely. Each sent its Challenge in time, including a watcher that lacked the graph and fetched it once `disk_failed` was raised. Vetoes under a hung disk were only read.

@@ -34,3 +34,7 @@ A synced write for each batch of new graphs. A CRC of each page that is read or 
 ## What is left
 
 Damage that takes a lot from both files is a lost disk, and reads as one.
+
+## Review
+
+An independent tester read the fix, and made a running operator's reads fail while a false claim was made: it challenged the claim, though probably from its cache. The header's bit, changed pages and the second listing were only read, and nothing was found.

@@ -18,3 +18,7 @@ Asking uses up nothing. A place is charged for each request that enters the pool
 ## Cost
 
 While a place is open, forged calls each cost their signature checks, as they do when there is no overload.
+
+## Review
+
+An independent tester only read the change, and found no way to use up a place without a pooled request whose fee is covered. The changed tests assert what they did.

@@ -23,3 +23,7 @@ None in a running network.
 ## What is left
 
 The copy must hold its newest block, which one that has just taken a snapshot and nothing since doesn't. A block that no surviving node holds is lost, and if the nodes that hold one don't answer, [the limits on lost disks](../../docs/operating/sequencer.md#lost-disks) apply.
+
+## Review
+
+An independent tester followed the runbook on real processes, after emptying every sequencer's disk and after restoring old backups, and Quay went on both times. Three more such runs under payments, after one or two handovers, lost none, and needed no rebuilding. If the other sequencers' votes are ahead of every operator's copy, the runbook's steps don't end the halt.

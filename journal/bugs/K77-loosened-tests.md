@@ -9,6 +9,8 @@ Tests: none yet
 
 The simulation's fee check is also looser than its fixes need: it takes any posted spend of a baton for a missed block, even a cheap one or while the operator was down ([H6](H6-a-bribe-against-a-payout.md)),
 and it lets an empty batch climb though no withdrawal waits ([N59](N59-a-bribe-against-an-empty-batch.md)).
+Two more came with later fixes. `in_any_order_the_books_balance_and_every_crossing_ends_once` checks no amounts for an overdue Sweep, and both checkers allow "no room" as soon as Quay is two blocks behind,
+where the rule also asks for 4 seconds of that. Neither the audit nor the simulation's books know an [Unsweep](../unsweep.md).
 
 ## Cause
 

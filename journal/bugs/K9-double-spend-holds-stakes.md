@@ -20,3 +20,7 @@ The plan is discarded once its Sweep is [a week overdue](../unsweep.md), which r
 ## Cost
 
 See [the design](../unsweep.md#what-it-costs).
+
+## Review
+
+An independent tester only read how a write-off returns stake outputs, and found no way to use an old graph against a new lot. Plans were written off on real processes, but their stake outputs were not counted. What it found in the Unsweep is under H7.

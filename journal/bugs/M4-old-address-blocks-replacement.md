@@ -24,3 +24,7 @@ See [the design](../unsweep.md#what-it-costs).
 ## Changed tests
 
 The test has no operator at work, so it now stores the honest operator's Unsweeps in each block. Its steps and assertions are otherwise as they were.
+
+## Review
+
+An independent tester only read this case and its test, and found nothing beyond what is under H7.

@@ -18,3 +18,7 @@ An answer proves which Keelchain block Quay had seen. The wallet takes it for wh
 ## Cost
 
 One more read of Quay for each list.
+
+## Review
+
+An independent tester reran the case that first showed it, and the wallet now warns. By reading, a minted deposit can still be missed while the indexer is under 12 blocks behind, if its address has been pushed off Quay's list, as under N96.

@@ -18,3 +18,8 @@ The timeout also starts once Quay has seen 6 blocks come at about the pace that 
 ## Cost
 
 With a fast clock the timeout is still 6 blocks longer. This fix had two bugs of its own, [N143](N143-fast-clock-and-a-halt.md) and [N144](N144-outage-taken-for-a-steady-pace.md).
+
+## Review
+
+An independent tester reran the first case on real processes, and the withdrawal could be reclaimed after 24 blocks. If the sequencers are also down for a while in its first 6 blocks, the timeout is put off by the outage and over as long again: 104 and 128 blocks after Quay was back, against 2 with right clocks.
+The tester also showed the stated cost, with no cheat: after two outages of a slow link to Keelchain, a timeout started 50 blocks before its request, which it didn't before the fix.

@@ -18,3 +18,7 @@ It spends outputs largest first, with at most 32 that hold no more than their in
 ## Cost
 
 Each run may pay for 32 of a stranger's outputs: 0.00008 coin at the normal rate. Leaving all dust was tried first, but an operator has a few such outputs of its own, and its wallet should end empty.
+
+## Review
+
+An independent tester reran the case that first showed it, with 3,000 and with 40,000 outputs of dust. The first `drain` took out all but the dust, and later runs spent nothing.

@@ -22,3 +22,7 @@ A new call, `/v1/binary/show`. While Quay is halted, each sequencer gets a small
 ## What is left
 
 The 5 s are waited only while no operator answers. If one answers that is itself behind, a sequencer may go on before another that it doesn't know has called.
+
+## Review
+
+An independent tester restored every sequencer beside operators that had moved, and they waited as they should, also in two runs beside an operator that was itself restored. A moved operator that had just started was silent for 3 s, though, so one that came up late in the sequencers' 5 s was missed, and confirmed payments were dropped in 3 runs of 3.

@@ -18,3 +18,7 @@ Only the operator and the lender had such a command.
 ## Cost
 
 One more command.
+
+## Review
+
+An independent tester collected real fees from two running sequencers and a replaced one. The sums arrived, a second run sent nothing, and the sequencers stayed healthy. A watcher's bounty was not run.

@@ -23,3 +23,7 @@ With no founder up, a command first waits 30 s for them to fail. Editing `sequen
 ## What is left
 
 `doctor` still judges a bond by the genesis if it reaches no sequencer at all. An operator with an empty disk whose `sequencers` and `operators` are all gone needs a new address in one of them. The test covers the client's part: the three callers were checked only with the tester's script.
+
+## Review
+
+An independent tester reran the first case with no founder up. `seats` answered after 31 s, `doctor` failed nothing, and an operator with an empty disk was ready in 4 s.

@@ -19,3 +19,7 @@ If the nonce can't be read, the request stays unanswered. The web wallet's own c
 ## Cost
 
 Such a rejection takes up to two more rounds of calls to every node. A request that `send` or `withdraw` has only just signed is checked only if [an answer was lost](N131-lost-answer-then-no.md).
+
+## Review
+
+An independent tester reran the case, and `resume` gave `MayHaveLandedError`. It found a way round: `send` itself still throws `RejectedError` for a payment that landed, if its node drops the block while that one call is trying again. That showed 4 times of 4, with a relay that keeps few blocks.

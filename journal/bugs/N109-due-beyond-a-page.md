@@ -18,3 +18,7 @@ A page of withdrawals has a `state_cursor`, which its proof yields: the next old
 ## Cost
 
 Each refresh takes one more read for every 100 older withdrawals that are in the state.
+
+## Review
+
+An independent tester reran the case in a browser. The notice counted all 25 withdrawals, and the last 5 once 20 were reclaimed.

@@ -18,3 +18,7 @@ A statement that fails is reported as the database's error.
 ## Cost
 
 None. An indexer that can't open its database at its start still exits, and its service starts it again.
+
+## Review
+
+An independent tester only read the change, and found nothing wrong.

@@ -18,3 +18,7 @@ It searches all that are in the state. When a row leaves the state meanwhile, th
 ## Cost
 
 The command takes a few reads for each of the account's rows, however many there are.
+
+## Review
+
+An independent tester only read the change, and found nothing wrong.

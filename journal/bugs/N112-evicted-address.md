@@ -18,3 +18,7 @@ Whenever it checks the roster, which it does before each deposit too, it reads t
 ## Cost
 
 One more read every 20 seconds. Quay forgets the choice of `fast` with the address, so the page shows the standard speed again.
+
+## Review
+
+An independent tester evicted an open page's address on real processes, and then paid it. The deposit was minted. It ran this once, with no control.

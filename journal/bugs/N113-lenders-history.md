@@ -18,3 +18,7 @@ It is listed under its lender too: as `out` once advanced, and as `in` once mint
 ## Cost
 
 An entry of the index has a wider field, so an older index must be rebuilt. A webhook for a lender's account now gets the events of the deposits that it advanced.
+
+## Review
+
+An independent tester exported a real lender's history, which had both rows. It found that they share one cursor and the deposit's first date, so an export that goes on from a cursor taken before the mint never has the mint.

@@ -22,3 +22,7 @@ The child was priced by the size of a copy of which only the txid was proven. Ke
 
 `reclaim --fee-rate` needs `--yes` where there is no terminal, and must be run again once its limit is spent. Each run has a limit of its own.
 Within it, a Keelchain node that lies can still waste fees. So can a sequencer that alone lists a transaction and times its arrival in the mempool, by about 250 vbytes an input.
+
+## Review
+
+An independent tester reran the case on real processes. With a sequencer's list padded, the user paid 0.008 coin, just as without the padding, and was shown the limit first. A false witness that is smaller than the true one was only read, and nothing was found.

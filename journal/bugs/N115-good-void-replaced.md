@@ -18,3 +18,7 @@ Only the dearest valid Void of a baton is considered. The wallet reads the mempo
 ## Cost
 
 A relay passes on `getmempoolentry`. A user who names a higher rate than another did still replaces the other's child, once.
+
+## Review
+
+An independent tester reran the case on real processes, and the user paid nothing. With 12 sequencers, and Keelchain reached through a relay, the dearest Void was under the named rate, and the user paid 0.04 coin for that one alone. Nothing was found.

@@ -18,3 +18,7 @@ It outbids an earlier child that is under the named rate, as it does [a rival](N
 ## Cost
 
 Such a stranger makes each step cost the user up to 1,000 vbytes more at the named rate, within [the limit](N114-padded-witness-burns-coins.md). A step that is only too early is reported as a refusal too.
+
+## Review
+
+An independent tester reran the case on real processes, with 12 sequencers and Keelchain reached through a relay. The stranger's child was replaced, and the Escape's claim was mined within 25 blocks, for 0.026 coin in all. Nothing was found.

@@ -18,3 +18,7 @@ Each round reads the chosen lots again, and counts only those that are still esc
 ## Cost
 
 A user may pay for the Escapes of lots that go to users ahead of it, within [the limit](N114-padded-witness-burns-coins.md).
+
+## Review
+
+An independent tester ran two users' Escapes from two lots on real processes, with Keelchain reached through a relay, and both users were paid. No chosen lot was vetoed or lost to another user in that run, so the fix itself was only read. Nothing was found.

@@ -15,8 +15,13 @@ A Sweep's txid doesn't commit to what its deposits paid, and the operator took Q
 ## Fix
 
 An operator looks each deposit up at its own Keelchain node, and signs only if it paid the address and amount that Quay says. Signers refuse a Sweep that is due within four days.
-A deposit that Keelchain lacks can't be checked, and [N122](N122-unsweep-of-a-vanished-deposit.md) is what that leaves.
+A deposit that Keelchain lacks can't be checked, which left [N145](N145-unsweep-in-two-hops.md), now fixed, and [N122](N122-unsweep-of-a-vanished-deposit.md).
 
 ## Cost
 
-One call to Keelchain for each deposit of an overdue Sweep, until its Unsweeps are signed. No run on real processes has made that call.
+One call to Keelchain for each deposit of an overdue Sweep, until its Unsweeps are signed.
+
+## Review
+
+An independent tester ran the lookup on real processes at production's timeouts: a late Sweep of 500 deposits was unswept and not minted for, and after a reorg took a deposit, the replacement that waits for its Unsweep went through. That vanished deposit was not mined again.
+By a test in memory, the tester found a way round the fix that needs no reorg. Signers don't check a deposit that Quay calls older than their view, so nine sequencers can have them sweep the output of a true Unsweep before it exists, and then have a forged Unsweep of that signed: it took 399.9996 of 400 coins.

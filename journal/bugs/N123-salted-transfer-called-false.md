@@ -18,3 +18,7 @@ A transfer in the history has its `salt`, and `prove` uses it.
 ## Cost
 
 The index's format changes, by up to 5 bytes a transfer, so an older index must be rebuilt.
+
+## Review
+
+An independent tester reran the case on a devnet. `prove` was true of transfers from the TypeScript wallet, from the command line and with no salt. Nothing was found.

@@ -26,3 +26,7 @@ Damage to the same row in both tables still hides it until the check comes by.
 ## Cost
 
 The indexer writes over twice as many rows of the inverted index, and a list takes twice the lookups. Neither was measured. A page of an account's crossings counts all of them in the database's index.
+
+## Review
+
+An independent tester damaged a running SQLite indexer in six ways: a term in each copy, an entry's position thrice, and a deleted entry. Each list was whole, or failed and was mended in about a second; damage to both copies at once hid the payment for a moment, as the fix admits. A damaged key of a crossing gave `has_archive: false`, but raised no alarm. PostgreSQL was not run, and webhooks and gaps were only read.

@@ -19,3 +19,7 @@ The case was run again in memory only.
 ## Cost
 
 None.
+
+## Review
+
+An independent tester reran the case on real processes, with 7 of 8 operators sending junk for a signed Unsweep. A Sweep of 20 lots was sent at once, where it had taken 8 s, and no leader was refused. Junk for an unsigned Unsweep was only read.

@@ -38,3 +38,5 @@ The direct test replaces the one that expected that seed to fail, since seeds sh
 An independent review read the changed check, and ran nothing. It leaves out coins of 0.1 or less, which is the operator's own rule for its fee reserve.
 That is stricter than at 776e2693, where a scenario with thin wallets had no check of late payouts. In one with ample wallets it excuses no founder that stays.
 It goes by the seed's number, so the shifting and replacing scenarios of seed 174 get it too.
+
+An independent tester only read this. Its code and its test are unchanged, and it is still open.

@@ -35,3 +35,8 @@ These were argued through, and not built.
 
 - **Give each round a third of the time.** The whole ceiling would be bid after two missed blocks, so a miner could collect about half a coin for each batch by leaving it out twice.
 - **Start each batch at the bid that the last one needed.** That would just save the first test, but not with a larger bribe.
+
+## Review
+
+An independent tester filled the queue on real processes, with one live operator, and bribed the miner against every Payout. At 40 and 600 times the normal rate all 93 batches were paid within 8 and 10 blocks; before the fix they took 12 and 21. At 2,500 times they took 21, which is N82.
+The tester found an older sibling with no bribe: at 100 times normal fees each round is underbid for two blocks, so one reorg of 4 or 5 makes the third round late.

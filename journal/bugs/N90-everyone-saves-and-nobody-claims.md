@@ -24,3 +24,7 @@ Letting operators stop saving when traffic stops was rejected: a quiet bridge wo
 
 It changes Quay's rules. While lots are stuck, a silent operator that isn't suspended delays up to 500 coins of withdrawals in a row by one block each, where it delayed one block's.
 Its share of all withdrawals is the same.
+
+## Review
+
+An independent tester read the change and ran `lost-sequencer` once on a new seed, which passed. The old code failed that too seldom for one run to prove the fix.

@@ -19,3 +19,7 @@ It deletes one only if that record's command has already failed for it, as in do
 ## Cost
 
 An interrupted command that is never run again keeps its record. The next equal command without `--again` finishes that payment and says so, or after a day fails once. The wallet's file has a new field.
+
+## Review
+
+An independent tester reran the first case on real processes, and two payments were made where two were meant. It found new harm: if the passed-over Keelchain payment never reached the node, the `--again` command signs the same transaction, and both commands report it as their own. One payment was made of two, 3 times of 3, where the programs from before the fix made both.

@@ -23,3 +23,7 @@ Moving to the clock every few seconds was rejected: every busy account would the
 ## Cost
 
 One request is still rejected first. A node sends another by itself. A wallet can't prove that the payment didn't land, so it asks its user to look before it pays that payee again.
+
+## Review
+
+An independent tester reran both cases on real processes. The operator paid a withdrawal after 2,100 commands, the kept wallet paid from its third call on, and `pay-csv` said that its row may have lapsed. It only read the sequencer's part.

@@ -22,3 +22,7 @@ Random starting points were rejected. Nonces must grow with time, or a new signe
 ## Cost
 
 It changes the format of requests and blocks: 1 byte more for each request, or 5 with a salt. Wallets that collide still get a rejection, and then pay that payee only once their user has dismissed it. Two signers draw the same salt once in 2³² pairs.
+
+## Review
+
+An independent tester reran the case, and the shop had exactly the 1,569 payments that were confirmed. So it was with 1,090 from three wallets whose requests and answers were often lost. It found new harm: `history.prove` leaves the salt out, and so throws `ProofError` for every honest transfer that a wallet has salted.

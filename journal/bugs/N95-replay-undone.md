@@ -18,3 +18,7 @@ The relay counts a webhook's replays, and a delivery that began before one doesn
 ## Cost
 
 None.
+
+## Review
+
+An independent tester reran the case on a real relay, and none of six webhooks lost an event. It read the locking, and found no way round it.

@@ -18,3 +18,7 @@ A wallet [always](N134-deposit-of-an-evicted-address.md) asks a node for all of 
 ## Cost
 
 One more call in the binary API, and one read for each such deposit. A dishonest node can still leave out one that is under way, as it can for the TypeScript client, until it ends and [is counted](K20-lists-may-be-partial.md).
+
+## Review
+
+An independent tester reran the case that first showed it, and all 24 deposits were listed. The tester found a way round: once strangers have pushed the address off Quay's list, `status --all` leaves out a swept deposit and says that the list is whole. That was run with `addresses_max` at 8, and would take 500,000 free requests at the default.

@@ -18,3 +18,7 @@ A program's `pay` and `broadcast` calls for one key run in turn, even from diffe
 ## Cost
 
 A payment waits for those before it, each up to the client's timeout. Two programs or browser tabs with one key are not ordered, and nor is the choice of coins for PSBTs that are exported before either is sent.
+
+## Review
+
+An independent tester reran the case on real processes, and every payment that returned was mined. That also held for two wallets that paid together while half of their sends or answers were lost.

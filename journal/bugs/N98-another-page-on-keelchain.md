@@ -18,3 +18,7 @@ An abandoned wallet forgets nothing: neither such a payment, nor a doubt whose `
 ## Cost
 
 One warning before the next payment to that address, even if it is meant. Until then the page says nothing of the payment but its new balance.
+
+## Review
+
+An independent tester reran the case in a browser: the second payment was stopped with a warning. It only read the paths for locking the wallet and for an outside signer.

@@ -18,3 +18,7 @@ It ends before any block that doesn't follow the last, so the reader fills the g
 ## Cost
 
 None.
+
+## Review
+
+An independent tester reran the case on real relays. The stream ended with no jump, and the control's stayed open and showed all 590 transfers.

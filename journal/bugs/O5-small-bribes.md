@@ -35,3 +35,5 @@ Letting a Claim climb whether or not its Release had a seal made an operator ove
 ## Review
 
 An independent review read the climb before it counted refused Claims, and found no way past the stated limits. While a bribe holds up a payment, the operator starts no other, so its announcements and migration fees wait too.
+
+An independent tester only read the change, and found no way past the stated limit on a Claim's fee. Its test lost only its mark as an expected failure.

@@ -25,3 +25,7 @@ One more small payment after a Release from the bump reserve, and about 2 coins 
 
 The test waited for the change to be spent in the mempool, and then required Keelchain to take the child. The operator now spends the change before the withdrawal comes.
 So the wait also ends if that spend is mined, and Keelchain may refuse the child in that case alone. The assertion is the same.
+
+## Review
+
+An independent tester only read the change, and found no way round it. The test's last assertion is the same, and Keelchain may refuse the child only once its input's spend is mined. Whether many dear Releases can push another coin off the list of 512 that are set aside was not tried.

@@ -19,3 +19,7 @@ While the Claim is mined and unanswered, the operator sends it like any other, a
 ## Cost
 
 Quay approves no new Release for a stranded claim, so its fee is raised by CPFP alone.
+
+## Review
+
+An independent tester only read the fix, looking for a stranded Release that could buy a lot or be repaid twice, and found none.

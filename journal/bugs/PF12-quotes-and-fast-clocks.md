@@ -18,3 +18,7 @@ The wait is the longest of three: by the wall clock, by Quay's newest block, and
 ## Cost
 
 None. A node that starts during such an outage, while Quay's time stands still, counts the wait from its own start.
+
+## Review
+
+An independent tester put Quay's time 20 minutes ahead, set the clocks right, and mined a block each 36 s. Once the usual gap had adapted, quotes gave no false warning, and when mining stopped they showed it in about a minute. This file says that Quay's time stands still while it is ahead, but the runbook says that it runs a tenth slow, which fits the run.

@@ -19,3 +19,7 @@ it scans Keelchain for the key's address under every roster.
 ## Cost
 
 An operator's books show the Refund as coins paid in, and keep the fee under upkeep. A fee that Quay forgot while its operator was down waits for `drain`, which reads one row for each roster.
+
+## Review
+
+An independent tester reran the case that first showed it, on real processes, and no fee was left. In a second run, at production's timeouts, Quay had forgotten the fee while its operator was down, and it was spent once the operator had run `drain`. Nothing was found.

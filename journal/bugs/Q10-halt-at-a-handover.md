@@ -19,3 +19,7 @@ And a sequencer that still lacks the handover's block after 3 s links to the rep
 ## Cost
 
 Room for one more peer in the links' queues.
+
+## Review
+
+An independent tester read the fix and found nothing. Handovers on real processes, followed by lost and old disks, went on. The link to the replaced sequencer was not exercised.

@@ -20,3 +20,7 @@ A sequencer first tried to open the engine's blocks, and set them aside if that 
 
 Set blocks aside only on proof of damage. commonware's marshal drops the cause when one of its caches doesn't open, so each archive would have to be opened directly, where `Corruption` and an I/O error are distinct.
 Never delete what was set aside.
+
+## Review
+
+An independent tester restored 20 torn backups of an idle network, one at a time, and all started, three by setting their blocks aside. The tester found that the fix also set sound blocks aside when a start failed for another reason, such as a low limit on open files, and deleted them at a second failure. After a crash of all sequencers that halted Quay in 3 runs of 3, and lost confirmed payments in the 2 in which the operators had crashed too.

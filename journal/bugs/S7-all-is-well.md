@@ -22,3 +22,7 @@ None of these was looked at.
 
 `status` goes by the count that quotes use, so it shares [K42](K42-quotes-warn-wrongly.md): the concern stands until the next Payout, and Payouts of other withdrawals hide one that waits.
 One more dependency, `x509-parser`, reads the dates. Only the node's own certificate is checked, not the rest of its chain.
+
+## Review
+
+An independent tester reran the script that first showed it, and all four cases are now reported, as is a Keelchain node that hangs. `doctor` still passes a relay whose SQLite index is so damaged that it can't start, and a node that is replaying old blocks still says that it is well (see H3). The report of a stolen lot was only read.

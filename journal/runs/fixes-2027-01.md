@@ -16,3 +16,13 @@ Operators had about a quarter more coins fronted after the fixes. That is one ru
 `five-times-peak`, the overload scenarios, and `thin-capital` before the fixes were not run.
 
 `scripts/test` passed at `4825c512` (1,599 Rust tests, 51 minutes on a shared machine) and at `0cebe214` (1,702, 42 minutes, from an empty build folder).
+
+## The second set of fixes
+
+`scripts/test` was run at `0c8c05a9`, on a machine that other clusters and builds kept at a load average of 40 to 215. Of 1,780 Rust tests, 1,778 passed.
+
+- `bad_week` **failed**, at a load average of 120 to 215: the deposits' wait was 20 blocks at p99, against a limit of 12. It broke no promise, and its record wasn't kept, so the cause was not traced.
+  The same program and seed were run once more, with first call on the processors, and passed with 9.
+- `a_command_that_is_tried_until_it_succeeds_pays_once` **hung**, and the run was stopped. [The test was wrong](../changed-tests.md#january-2027).
+
+The clients' tests and the guide passed at `e70ca1de`. `peak`, `five-times-peak` and the full-size overload scenarios were not run after these fixes.

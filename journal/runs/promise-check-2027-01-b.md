@@ -38,6 +38,8 @@ Whether the second was missed because of the load, or because the lanes were red
 - **P30, in seed 306.** A reorg took an advanced deposit, and the lender stopped. The deposit was then minted after all, so the alarm cleared by itself, as the runbook says. The checker knew only of an owner's clearing it.
   It now allows that if every earlier advance was minted, and the record then passes that check.
 
+An independent review found both of these excuses, for P30 and P62, wider than the promises allow. They were taken out again for later runs.
+
 ## The aimed experiments
 
 Each was `aimed.py BIN WORK NAME`, on 4 sequencers and 2 operators, but for the last.
