@@ -5,6 +5,7 @@ Tests: `nor_does_burning_ten`
 
 ## How it shows
 
+The first independent reviews found it.
 `deposit`, and a restored wallet's `refund`, both failed with a 502. A wallet with its own Keelchain node still works.
 
 ## Cause

@@ -5,6 +5,7 @@ Tests: `seed_100212_a_later_deposit_takes_no_stake_outputs_that_an_earlier_one_w
 
 ## How it showed
 
+The first reviews listed it, from the project's own documents and journal.
 In [one simulated seed](../new-seeds.md#some-that-still-fail), at the tests' timeout of 48 blocks. It still fails with the fix of [V1](V1-spoiled-plans.md).
 
 ## Cause

@@ -5,6 +5,7 @@ Tests: `a_block_that_takes_one_of_a_hundred_overdue_requests_has_passed_over_the
 
 ## How it shows
 
+The first reviews listed it, from the project's own documents and journal.
 In the test, voters accept a block that takes one of a hundred overdue requests. By reasoning, three such turns in a row delay a request for 90 seconds.
 
 ## Cause

@@ -5,6 +5,7 @@ Tests: `a_floor_between_the_releases_rate_and_the_challenges_costs_no_honest_sta
 
 ## How it shows
 
+The first reviews listed it, from the project's own documents and journal.
 An honest Claim on 80 coins is mined alone, and traffic fills the blocks at 70% of the Challenge's rate. The Challenge is mined, and the Release isn't. At 5% the Release wins, as it did at 70% for a lot of 10 coins.
 A restart of the operator and of Keelchain's node during a halt does it too (reasoned).
 

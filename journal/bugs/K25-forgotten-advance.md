@@ -5,6 +5,7 @@ Tests: `a_deposit_that_is_mined_again_after_its_history_has_ended_repays_its_len
 
 ## How it showed
 
+The first reviews listed it, from the project's own documents and journal.
 A deposit was advanced, removed by a reorg, and mined again after `history_blocks`. Its depositor kept the advance and was minted too.
 
 ## Cause

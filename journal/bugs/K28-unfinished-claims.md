@@ -5,6 +5,7 @@ Tests: `a_second_cheat_does_not_hold_the_lot_for_a_second_week`
 
 ## How it shows
 
+The first reviews listed it, from the project's own documents and journal.
 One cheat's claim lapses after a week, a second cheat reserves the lot at once, and the next replacement is refused again. With one cheat it goes through.
 Failed migrations can also leave little time for claims (reasoned).
 

@@ -5,6 +5,7 @@ Tests: `an_operator_with_700_coins_is_repaid_a_credit_of_one`
 
 ## How it shows
 
+The first reviews listed it, from the project's own documents and journal.
 An operator with 700 coins fronts one, and a week later still holds only the receipt. It keeps such credit while it has under 750 coins, or 500 on Quay.
 
 ## Cause

@@ -5,6 +5,7 @@ Tests: `a_newcomer_that_is_the_only_honest_operator_is_repaid_from_older_lots`
 
 ## How it shows
 
+The first reviews listed it, from the project's own documents and journal.
 If the only honest operator joined later, the older lots are frozen.
 
 ## Cause

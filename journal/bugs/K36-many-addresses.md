@@ -5,6 +5,7 @@ Tests: `an_operator_gets_room_for_a_block_however_many_addresses_share_the_budge
 
 ## How it shows
 
+The first reviews listed it, from the project's own documents and journal.
 In the test, 512 addresses hold 256 KiB each, and an operator that has proved itself gets no room for 1 MiB. The growth is reasoned.
 
 ## Cause

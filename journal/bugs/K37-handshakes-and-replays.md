@@ -5,6 +5,7 @@ Tests: `over_http::a_stranger_that_replays_a_members_call_costs_it_no_connection
 
 ## How it shows
 
+The first reviews listed it, from the project's own documents and journal.
 Reasoned at first. In the test a stranger's replays count as the member's connections, so a full server drops the member's own.
 The places for handshakes are reasoned, and have no test.
 

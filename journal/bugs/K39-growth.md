@@ -5,6 +5,7 @@ Tests: `a_double_spent_deposit_leaves_no_rows_behind`
 
 ## How it shows
 
+The first reviews listed it, from the project's own documents and journal.
 Two weeks after a deposit with a signed Sweep was double-spent, Quay still keeps rows for it. That is the only growth that a test shows.
 Accounts, rosters, stake trees and dust are never removed either. A GiB costs a leader about 2 coins (derived).
 

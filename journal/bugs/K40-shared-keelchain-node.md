@@ -5,6 +5,7 @@ Tests: `a_caller_waits_no_longer_for_a_flood_from_its_own_address` in `keelchain
 
 ## How it shows
 
+The first reviews listed it, from the project's own documents and journal.
 A flood from a watcher's own address made 148 withdrawals late. The test shows the wait in the node's line, and runs no withdrawal: a call waits 1,248 turns at the flood's address, and one at any other.
 
 ## Cause

@@ -5,6 +5,7 @@ Tests: `status_sends_a_dropped_deposit_again_that_nobody_waited_for`, `a_command
 
 ## How it showed
 
+The first reviews listed it, from the project's own documents and journal.
 The journal admitted two things. An interrupted command with `all` could not be finished, and its record later passed for a new payment of that size. And a dropped deposit is sent again only by a command that is still waiting for it.
 
 ## Cause

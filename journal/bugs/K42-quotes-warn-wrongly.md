@@ -5,6 +5,7 @@ Tests: `a_quote_warns_the_first_user_of_a_bridge_whose_operators_are_gone`, `a_q
 
 ## How it shows
 
+The first reviews listed it, from the project's own documents and journal.
 A day after the operators of an idle bridge have gone, there is no warning. After an outage it still stands 36 blocks after they are back, though the next withdrawal is paid at once.
 One cheat can also hide it (reasoned).
 

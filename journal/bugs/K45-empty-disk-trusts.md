@@ -5,6 +5,7 @@ Tests: `one_that_starts_with_an_empty_disk_neither_vouches_for_a_snapshot_nor_tr
 
 ## How it showed
 
+The first reviews listed it, from the project's own documents and journal.
 It is what [H10](H10-restart-launders.md)'s fix leaves. An operator that has no standing, as after a lost disk or damage to both of its files, on joining, with a rotated key's new folder or after its owner's consent, believes the first state that it is shown, until its first landmark.
 
 ## Cause

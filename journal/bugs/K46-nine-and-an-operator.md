@@ -5,6 +5,7 @@ Tests: `quay_captured_with_one_operator_the_vault_is_robbed_past_all_the_honest_
 
 ## How it shows
 
+The first reviews listed it, from the project's own documents and journal.
 The trust tests show the robbery. With the veto on it fails, but one cheat can then freeze the vault.
 
 ## Cause

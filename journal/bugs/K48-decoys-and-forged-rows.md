@@ -5,6 +5,7 @@ Tests: `decoys::decoys_whose_vetoes_are_held_back_leave_a_bump_for_a_real_lot` i
 
 ## How it shows
 
+The first reviews listed it, from the project's own documents and journal.
 Reasoned at first. In the test 256 earlier decoys take every bump, and a real lot's Veto, which needs a small one, misses its deadline. The miner holds the decoys' Vetoes back, in place of a conflicting spend by their covenant's holders.
 The exhaustion of memory is reasoned, and has no test.
 

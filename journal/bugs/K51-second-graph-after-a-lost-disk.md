@@ -5,6 +5,7 @@ Tests: `with_an_empty_disk_it_does_sign_a_second_graph_for_a_sweep_that_is_held_
 
 ## How it shows
 
+The first reviews listed it, from the project's own documents and journal.
 A trust test shows it.
 
 ## Cause

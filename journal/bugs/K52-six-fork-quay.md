@@ -5,6 +5,7 @@ Tests: `quay_forked_a_balance_is_withdrawn_twice_and_then_operators_stop_frontin
 
 ## How it shows
 
+The first reviews listed it, from the project's own documents and journal.
 The trust tests show the double payment.
 
 ## Cause

@@ -5,6 +5,7 @@ Tests: `seed_910347_a_watcher_that_is_online_stops_a_false_claim`
 
 ## How it shows
 
+The first reviews listed it, from the project's own documents and journal.
 In seed 910347 the Challenges were mined five times, and reorged each time. The seed passes with sealed Takes.
 
 ## Cause

@@ -5,6 +5,7 @@ Tests: `a_bribe_over_the_bumps_steals_no_lot_whose_take_needs_no_seal`
 
 ## How it shows
 
+The first reviews listed it, from the project's own documents and journal.
 A bribe of 20 coins against its Challenge steals a lot of 100, past three honest operators and a watcher. A bribe of one coin doesn't.
 A fee floor above the operators' bumps does the same, and for lots under about 10 coins that pays (derived).
 

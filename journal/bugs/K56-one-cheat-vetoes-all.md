@@ -5,6 +5,7 @@ Tests: `veto_on_one_cheat_freezes_the_vault`
 
 ## How it shows
 
+The first reviews listed it, from the project's own documents and journal.
 A trust test shows it, even after that operator's ejection.
 
 ## Cause

@@ -5,6 +5,7 @@ Tests: `a_follower_that_knows_of_the_handovers_takes_no_block_on_the_word_of_ret
 
 ## How it shows
 
+The first reviews listed it, from the project's own documents and journal.
 In the test, a follower with no index has heard of four handovers, and still executes a payment that the retired founders made up. The rest is reasoned.
 
 ## Cause

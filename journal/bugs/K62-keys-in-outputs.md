@@ -5,6 +5,7 @@ Tests: `one_lost_key_stops_no_claim_on_a_lot_from_before_a_replacement`
 
 ## How it shows
 
+The first reviews listed it, from the project's own documents and journal.
 With 4 seats, one replacement uses up an old seal's margin, as three do with 12. The three sequencers that still have their keys then can't seal a founding lot's Release, though they could before.
 A retired operator's key that is stolen later can also be sent credit (reasoned).
 

@@ -5,6 +5,7 @@ Tests: `all_operators_colluding_rob_the_vault_with_or_without_the_veto`
 
 ## How it shows
 
+The first reviews listed it, from the project's own documents and journal.
 The trust tests show these.
 
 ## Cause

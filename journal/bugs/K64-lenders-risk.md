@@ -5,6 +5,7 @@ Tests: `a_double_spend_costs_the_lender_nothing`
 
 ## How it shows
 
+The first reviews listed it, from the project's own documents and journal.
 Up to 1,210 coins, even in a shallow reorg that follows a deeper one (derived).
 
 ## Cause

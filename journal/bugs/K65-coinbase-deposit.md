@@ -5,6 +5,7 @@ Tests: `a_coinbase_that_pays_a_deposit_address_joins_no_pool`
 
 ## How it shows
 
+The first reviews listed it, from the project's own documents and journal.
 It doesn't. In the test a coinbase and an ordinary payment reach one address in one block. Quay sees only the payment, and mints it.
 
 ## Cause

@@ -5,6 +5,7 @@ Tests: none yet
 
 ## How it shows
 
+The first reviews listed it, from the project's own documents and journal.
 The README gained these conditions after two scenarios failed.
 
 ## Cause

@@ -5,6 +5,7 @@ Tests: none yet
 
 ## How it shows
 
+The first reviews listed it, from the project's own documents and journal.
 It must be one of each lot's own operators.
 
 ## Cause

@@ -5,6 +5,7 @@ Tests: none yet
 
 ## How it shows
 
+The first reviews listed it, from the project's own documents and journal.
 They can have an operator front a false mint, and deceive one with an empty disk.
 
 ## Cause

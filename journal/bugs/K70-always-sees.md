@@ -5,6 +5,7 @@ Tests: none yet
 
 ## How it shows
 
+The first reviews listed it, from the project's own documents and journal.
 Nodes keep a finished crossing for two hours, where they once kept it for two days.
 
 ## Cause

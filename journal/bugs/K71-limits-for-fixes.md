@@ -5,6 +5,7 @@ Tests: none yet
 
 ## How it shows
 
+The first reviews listed it, from the project's own documents and journal.
 They are now among the known issues.
 
 ## Cause

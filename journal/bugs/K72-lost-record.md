@@ -5,6 +5,7 @@ Tests: none yet
 
 ## How it shows
 
+The first reviews listed it, from the project's own documents and journal.
 Three repeats showed only promise 3. A fault of the audit, since mended, would explain it.
 
 ## Cause

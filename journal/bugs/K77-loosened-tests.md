@@ -5,6 +5,7 @@ Tests: none yet
 
 ## How it shows
 
+The first reviews listed it, from the project's own documents and journal.
 [Changed tests](../changed-tests.md) lists them.
 
 The simulation's fee check is also looser than its fixes need: it takes any posted spend of a baton for a missed block, even a cheap one or while the operator was down ([H6](H6-a-bribe-against-a-payout.md)),

@@ -5,6 +5,7 @@ Tests: none yet
 
 ## How it shows
 
+The first reviews listed it, from the project's own documents and journal.
 `advance-reorgs` depends on the machine's speed, and three others have passed with no block to spare.
 
 ## Cause

@@ -5,6 +5,7 @@ Tests: `m1_nor_do_they_when_one_sequencer_withholds_its_share`, `m1_nor_do_they_
 
 ## How it showed
 
+The first independent reviews found it.
 After three payments of 0.001 coin to an address of an earlier roster, a user's deposit got no plan before its timeout, and Quay kept
 3,447 stored plans. It took one absent sequencer after a replacement, or an old roster of cheats that answered at the last moment.
 

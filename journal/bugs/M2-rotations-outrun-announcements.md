@@ -7,6 +7,7 @@ They no longer can for good. The first test shows what remains, and is expected 
 
 ## How it showed
 
+The first independent reviews found it.
 With one honest operator of 40, and 60 rotations by the others, wallets had an address in none of a month's 4,320 blocks.
 Even one rotation left them with none for a day.
 

@@ -5,7 +5,7 @@ Tests: `taking_profit_pays_once_if_it_is_interrupted_and_run_again`, `an_interru
 
 ## How it showed
 
-The documents admitted that each run of `ferryd operator send` makes a new payment, even after a run that got no answer. `operator withdraw` and `lender send` were the same.
+A developer found it. The documents admitted that each run of `ferryd operator send` makes a new payment, even after a run that got no answer. `operator withdraw` and `lender send` were the same.
 
 ## Cause
 

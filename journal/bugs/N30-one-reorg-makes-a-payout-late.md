@@ -5,7 +5,7 @@ Tests: `voids_that_are_held_back_dont_hold_up_the_queue_behind_them`, `seed_2004
 
 ## How it showed
 
-The simulation's books stopped restarting the 12 blocks at one reorg (K75). At 51bd7a97, variation 20042 of seed 20041 and seed 2710324 with `--replacing` then left a withdrawal unpaid for 12 blocks.
+The simulation found it. The simulation's books stopped restarting the 12 blocks at one reorg (K75). At 51bd7a97, variation 20042 of seed 20041 and seed 2710324 with `--replacing` then left a withdrawal unpaid for 12 blocks.
 Other fixes shifted both seeds, but the direct test still waited 13 blocks.
 
 ## Cause

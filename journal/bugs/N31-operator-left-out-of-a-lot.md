@@ -5,7 +5,7 @@ Tests: `a_wallet_of_one_coin_buys_stake_outputs_though_it_loses_every_race`, `se
 
 ## How it showed
 
-In one of 550 fresh seeds with `--replacing`, at 51bd7a97. The operator had ample coins, and 20 blocks with no fault in which to buy stake outputs.
+The simulation found it, in one of 550 fresh seeds with `--replacing`, at 51bd7a97. The operator had ample coins, and 20 blocks with no fault in which to buy stake outputs.
 
 ## Cause
 

@@ -5,6 +5,7 @@ Tests: `a_replica_whose_checkpoint_is_missing_starts_and_fetches_what_it_lost`
 
 ## How it showed
 
+The first check of the promises found it.
 An independent check deleted that file on nodes that no longer had block 1. Each said that its files don't fit together.
 
 ## Cause

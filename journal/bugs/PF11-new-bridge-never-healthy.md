@@ -5,6 +5,7 @@ Tests: `a_mirror_copies_a_bridge_that_has_numbered_nothing_yet`
 
 ## How it showed
 
+The first check of the promises found it.
 In an independent check, every operator and watcher of such a bridge reported that Quay had no bridge, until somebody opened a deposit address.
 
 ## Cause

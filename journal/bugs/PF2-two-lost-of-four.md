@@ -5,6 +5,7 @@ Tests: `two_empty_disks_of_four_and_one_that_was_down_wait_for_the_fourth`
 
 ## How it showed
 
+The first check of the promises found it.
 An independent check brought back two of four sequencers with empty disks, as the guide allowed, beside one that had missed a payment. The three made a quorum, and the payment was gone.
 
 ## Cause

@@ -5,6 +5,7 @@ Tests: `sequencers_that_all_come_back_from_backups_drop_no_block_that_an_operato
 
 ## How it showed
 
+The first check of the promises found it.
 An independent check restored every sequencer from a backup. They went on from there with no alarm, a confirmed payment vanished, and the operators stopped with `quay_forked`.
 
 ## Cause

@@ -5,6 +5,7 @@ Tests: `it_knows_the_role_of_composes_relay`
 
 ## How it shows
 
+The first independent reviews found it.
 `doctor` refuses the compose file's relay, as the test shows, and (reasoned) the systemd units can't read TLS keys or bind port 443.
 
 ## Cause

@@ -5,6 +5,7 @@ Tests: `advances_that_are_refused_at_a_glance_hold_up_no_withdrawal`
 
 ## How it shows
 
+The first independent reviews found it.
 A withdrawal waited 244 of Quay's blocks, and was turned away 236 times.
 
 ## Cause

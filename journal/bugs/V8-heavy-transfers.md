@@ -5,6 +5,7 @@ Tests: `no_valid_block_of_transfers_writes_ten_times_the_largest_block`
 
 ## How it shows
 
+The first independent reviews found it.
 It needs accounts with many gaps in their nonces, which cost about 17 coins once.
 
 ## Cause
