@@ -21,3 +21,8 @@ Two narrower cures were weighed, and not built. A trial on an empty folder prove
 ## Cost
 
 Q9 is open again: after a torn backup or damage to those files, the owner must move `engine.v1/` away.
+
+## Review
+
+An independent tester reran the worst case once on real processes: all nodes were killed, and each sequencer failed to start twice for lack of open files. Nothing was moved or lost, and Quay was ready 3 seconds after a normal start.
+The error still says that a failure at every start means a damaged `engine.v1`, to be moved away, even when it names "Too many open files".

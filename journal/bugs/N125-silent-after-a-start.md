@@ -22,3 +22,7 @@ A small call to each sequencer and to one operator at every start.
 ## What is left
 
 As in N104: an operator that comes up after the 5 s is too late.
+
+## Review
+
+An independent tester reran the first case once on real processes. The restored sequencers raised `history_lost`, and began no second chain.

@@ -19,3 +19,7 @@ Deleting the first record would not do: its command may still be running in anot
 ## Cost
 
 A second equal payment needs coins of its own, as it does while the first is in the mempool. Other payments may spend those coins, and the first command then says that nothing was paid.
+
+## Review
+
+An independent tester reran the first case of `pay` on real processes, and also three equal payments and two at once: all were made. If the first was reported as paid and Keelchain's node then restarts, a second equal `pay` or `deposit` still prints the same txid, and one payment is made.

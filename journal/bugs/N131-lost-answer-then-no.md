@@ -18,3 +18,7 @@ The check is skipped only if every attempt of the call was answered with a "no".
 ## Cost
 
 If a node is down while another program with the same key takes the nonce, `send` throws `MayHaveLandedError` although nothing was paid.
+
+## Review
+
+An independent tester reran the first case on real processes. Both late sends threw `MayHaveLandedError`, and the control was confirmed.

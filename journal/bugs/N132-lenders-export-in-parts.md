@@ -18,3 +18,7 @@ The export lists a thing each time that it comes into another of the account's l
 ## Cost
 
 None.
+
+## Review
+
+An independent tester reran the first case on real processes, and the export from the advance's cursor had the mint, with its own time. By reading only, a lender that advances its own deposit gets the mint's row under the deposit's first cursor, so an export in parts still misses it.

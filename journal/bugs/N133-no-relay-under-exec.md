@@ -18,3 +18,7 @@ The variable is `FERRY_DEVNET_RELAY_URL`.
 ## Cost
 
 A script that read the old name must change.
+
+## Review
+
+An independent tester started a relay under `ferry devnet --exec`, and it became ready. The old name is left only in the changelog and the bug's entry.

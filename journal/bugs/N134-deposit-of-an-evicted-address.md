@@ -18,3 +18,7 @@ It always asks. If no node answers that call, it says that some may be left out.
 ## Cost
 
 Every `status` makes one more call to Quay.
+
+## Review
+
+An independent tester reran the first case on real processes, and the deposit was listed in 2 of 2 trials. What `status` does when no node answers the new call was only read: a refusal as overloaded would fail the whole command.

@@ -18,3 +18,8 @@ It also loses it once it has lacked for 30 seconds a block that it knows to be c
 ## Cost
 
 A relay that far behind answers 503, a cosigner refuses to sign and a lender doesn't lend, where they went on before. For the first 30 seconds the node is still ready, as one that gets no blocks is without an alarm.
+
+## Review
+
+An independent tester found a way round the fix on real processes, in 2 runs of 2. A relay whose only link was slower than Quay stayed ready up to 66 seconds behind, with old balances and `quay_lag_blocks` at 0, since it never learnt of a newer block.
+The fix's test tells the follower of that block by hand. The first case was not rerun, since it needs heavy load.

@@ -21,3 +21,8 @@ The steps also go by the age of the batch's oldest withdrawal that can still be 
 Operators pay a spike sooner, so they pay some that would have passed. Their ceiling is unchanged.
 
 A new withdrawal still waits out a spike that its operator has seen at fewer than 6 tips, as after a restart: 2 blocks at 100 times normal, and 4 at 5,000 (*derived*). Only 100 times was tested with a full queue and a reorg.
+
+## Review
+
+An independent tester reran the first case on real processes: the three rounds were paid in blocks 3, 4 and 5, and none was late after the reorg. A spike of 1,000 times normal that began with the queue was paid in 12 blocks through a reorg of 5.
+One of 2,000 times, under the operator's ceiling for small batches, put the third round in block 13, in 2 runs of 2.

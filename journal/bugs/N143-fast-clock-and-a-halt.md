@@ -18,3 +18,7 @@ The measurement starts afresh whenever Quay is behind, a block comes too fast, o
 ## Cost
 
 With a fast clock, such a timeout starts 6 blocks after Quay has caught up, so it ends 24 blocks after that. With right clocks it may have ended during the halt. An undated withdrawal's row has a new format.
+
+## Review
+
+An independent tester reran the first case once on real processes. After a halt of about 70 blocks the withdrawal could be reclaimed 30 blocks after the sequencers were back, against 104 and 128 before. That is over the script's limit of 27, but fits the stated 24 plus the time to catch up, which was not measured.

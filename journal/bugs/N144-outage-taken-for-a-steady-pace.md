@@ -20,3 +20,7 @@ Each of 6 blocks in a row must also come after more than a quarter of the time t
 A backlog still passes for new blocks if 6 of them in a row each come that slowly, at half of Keelchain's pace or less in all, and no leader names a later height. Spans of time can't tell that from a fast clock.
 
 While Quay's time is ahead, anything that breaks every run of 6 puts timeouts off, by 1,008 blocks at most: a miner that stamps blocks far ahead, or a Quay that keeps falling behind.
+
+## Review
+
+An independent tester reran the first case once on real processes. A withdrawal that was asked for at height 232 was dated 231, which timestamps in whole seconds allow.

@@ -15,8 +15,13 @@ Signers didn't check a deposit that Quay said was older than their views. Before
 ## Fix
 
 A signer asks its Keelchain node for each deposit that its view doesn't show, and gives out no signature on the Sweep unless the node has it, with that address and amount.
-The test calls the real check, but plays the call to Keelchain itself. Nobody else has tried to break this fix.
+The test calls the real check, but plays the call to Keelchain itself.
 
 ## Cost
 
 One call to Keelchain, for a Sweep with such a deposit only.
+
+## Review
+
+An independent tester ran the new call on real processes, with an honest deposit that was older than every view and was swept again after a sequencer's replacement. While a proxy had the operators' node deny the deposit, no Sweep was sent; once it showed it, the deposit was minted. The theft itself was not played, and reading found no way round the fix.
+The fix's two tests both return as soon as `unseen_deposits` names the deposit, so the control no longer controls anything, and neither would fail if the signer's call to Keelchain were removed.

@@ -1,0 +1,17 @@
+# N147: A fresh fee spike of over 1,280 times normal, with one reorg, makes the end of a full queue late
+
+Status: open
+Tests: none yet
+
+## How it shows
+
+An independent tester found it in what [N142](N142-underbidding-in-a-lasting-spike.md) leaves, in 2 runs of 2 on real processes, with one live operator and a `batch_max` of 1 coin. Strangers began to pay 2,000 times normal just as Quay accepted 93 batches.
+The three rounds were mined in blocks 5, 6 and 7, and a reorg of 5 after 11 blocks put the third in block 13. At 1,000 times it was block 12.
+
+## Cause
+
+`believed` allows 20, 80, 320, 1,280 and 5,120 times normal at ages 0 to 4. Admission assumes that three rounds are mined by block 6.
+
+## What to try
+
+Add to a batch's age the blocks that the queue still needs.
