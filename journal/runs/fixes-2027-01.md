@@ -26,3 +26,6 @@ Operators had about a quarter more coins fronted after the fixes. That is one ru
 - `a_command_that_is_tried_until_it_succeeds_pays_once` **hung**, and the run was stopped. [The test was wrong](../changed-tests.md#january-2027).
 
 The clients' tests and the guide passed at `e70ca1de`. `peak`, `five-times-peak` and the full-size overload scenarios were not run after these fixes.
+
+At `1c509a99` it passed 1,820 of 1,821 Rust tests, the clients' tests and the guide, in 43 minutes. The one failure was [a test that is expected to fail, and sometimes didn't](../changed-tests.md#january-2027).
+After its correction, the checks of the source and that test's file were run again, but not the whole suite.

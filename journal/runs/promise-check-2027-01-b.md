@@ -145,3 +145,16 @@ Counts are of seeds 301 to 306. *Held* means under crash faults, with no cheat u
 | P69 | TLS | held | One relay, from two addresses |
 | P70 | The devnet | not checked | One was started; `--keep` was not tried |
 | P71 | Keelchain keeps what it showed | held | 3 kills and losses of power |
+
+## Again, after the fixes
+
+A developer repeated a shorter form at `c02bb8ce`, with the checks for P30 and P62 strict again. Nine clusters ran at once, at a load average of up to 44. No coin was lost, and no balance was wrong.
+
+| run | result |
+| --- | --- |
+| Seeds 401, 402, 404 and 406, with the options of 302, 303, 305 and 307 | Held |
+| Seed 403, with those of 304 | **P62**: 5 fees were far from their quotes ([N150](../bugs/N150-quote-far-from-fee.md)). And 79 quotes still said `following_keelchain` 18 or more blocks behind; those that were read fell in a burst of blocks, as in seed 301 |
+| Seed 405, with the veto at 2 and `--faults keelchain_gone,mix,wipe_then_dark` | **P9**: an operator stayed stopped after sequencers lost their disks ([N68](../bugs/N68-outage-vetoes-honest-claims.md)). **P62**: 6 fees, as above |
+| `migration_fee`, `fast_clocks_reclaim`, `rotation`, `whale`, `odds_and_ends`, `tls`, `liars`, `deep_reorg`, `all_disks_lost` | Held |
+| `no-room` and `check/every-cheat-one-gap`, on seed 401 | Passed both checkers |
+| `check/captured-in-a-storm` | Stopped for want of time, before the second checker's verdict |
