@@ -1,4 +1,4 @@
-//! A runtime that differs from the one inside it only in its clock, and in where its tasks run.
+//! A runtime that differs from the one inside it only in its clock, and in where and when its tasks run.
 
 use std::fmt::Display;
 use std::net::{IpAddr, SocketAddr};
@@ -16,6 +16,8 @@ use futures::future::BoxFuture;
 use rand_core::{TryCryptoRng, TryRng};
 use tokio::runtime;
 use tokio_util::task::AbortOnDropHandle;
+
+use crate::yielding::{YieldingListener, YieldingStream};
 
 /// The clock of a [`Retimed`] runtime.
 pub trait Timekeeper: Send + Sync + 'static {
@@ -170,14 +172,15 @@ impl<E: Storage, T: Timekeeper> Storage for Retimed<E, T> {
 }
 
 impl<E: Network, T: Timekeeper> Network for Retimed<E, T> {
-    type Listener = E::Listener;
+    type Listener = YieldingListener<E::Listener>;
 
-    async fn bind(&self, socket: SocketAddr) -> Result<E::Listener, Error> {
-        self.inner.bind(socket).await
+    async fn bind(&self, socket: SocketAddr) -> Result<Self::Listener, Error> {
+        self.inner.bind(socket).await.map(YieldingListener)
     }
 
-    async fn dial(&self, socket: SocketAddr) -> Result<(SinkOf<E>, StreamOf<E>), Error> {
-        self.inner.dial(socket).await
+    async fn dial(&self, socket: SocketAddr) -> Result<(SinkOf<E>, StreamOf<Self>), Error> {
+        let (sink, stream) = self.inner.dial(socket).await?;
+        Ok((sink, YieldingStream::new(stream)))
     }
 }
 
