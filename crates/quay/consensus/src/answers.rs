@@ -2,11 +2,11 @@
 //! that votes copy 4 MiB, and a peer that doesn't read its answers leaves them in this node's
 //! memory.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use commonware_actor::{Feedback, Unreliable};
@@ -24,6 +24,17 @@ use crate::meter::Meter;
 pub(crate) const REPAIRED_BYTES_MAX: usize = 16 << 20;
 /// What may wait on one channel for one peer's link to take it.
 const UNSENT_BYTES_MAX: usize = 17 << 20;
+/// The most questions of one peer that may await their answers. An answer is charged only once it is
+/// made, and the store makes all that are due at once after it has waited for the disk. An honest peer
+/// asks for 16 old blocks at a time, and seldom for a new one too.
+const OPEN_QUESTIONS_MAX: usize = 20;
+/// A question stops counting after this long, since a malformed one is never answered.
+const OPEN_FOR_MAX: Duration = Duration::from_secs(30);
+
+/// Whether a message of commonware's resolver is a request. Its tag follows an id of 8 bytes.
+pub(crate) fn asks_for_repair(message: &[u8]) -> bool {
+    message.get(8) == Some(&0)
+}
 
 /// One end of a channel, or a message about to be sent on it.
 pub(crate) struct Charged<T, C> {
@@ -38,6 +49,10 @@ struct Account<C> {
     /// for the answers to those already read.
     heard_until_bytes: usize,
     unsent: Mutex<BTreeMap<PublicKey, Arc<Semaphore>>>,
+    /// Picks out the messages that count against [`OPEN_QUESTIONS_MAX`].
+    is_question: fn(&[u8]) -> bool,
+    /// When each peer's open questions were read, oldest first.
+    open: Mutex<BTreeMap<PublicKey, VecDeque<SystemTime>>>,
 }
 
 /// An answer that holds its part of [`UNSENT_BYTES_MAX`] until the link is done with it.
@@ -53,6 +68,23 @@ impl AsRef<[u8]> for Unsent {
 }
 
 impl<C: Clock> Account<C> {
+    /// Whether to read `message`. If so, and it is a question, it is now open.
+    fn admit(&self, peer: &PublicKey, message: &[u8]) -> bool {
+        let now = self.clock.current();
+        if *self.meter.lock().spent_bytes(peer.clone(), now) >= self.heard_until_bytes {
+            return false;
+        }
+        if !(self.is_question)(message) {
+            return true;
+        }
+        let mut open = self.open.lock();
+        let open = open.entry(peer.clone()).or_default();
+        open.retain(|asked| *asked + OPEN_FOR_MAX > now);
+        let has_room = open.len() < OPEN_QUESTIONS_MAX;
+        open.extend(has_room.then_some(now));
+        has_room
+    }
+
     fn charge(&self, peer: &PublicKey, answer: IoBufs) -> Option<Bytes> {
         let new = || Arc::new(Semaphore::new(UNSENT_BYTES_MAX));
         let room = self.unsent.lock().entry(peer.clone()).or_insert_with(new).clone();
@@ -63,17 +95,20 @@ impl<C: Clock> Account<C> {
 }
 
 /// Wraps a channel so that it drops the questions of a peer that has been sent enough answers for
-/// this second.
+/// this second, or that has too many open.
 pub(crate) fn charged<E: Runtime, S, R>(
     context: &E,
     (sender, receiver): (S, R),
     bytes_a_second: usize,
+    is_question: fn(&[u8]) -> bool,
 ) -> (Charged<S, E>, Charged<R, E>) {
     let account = Arc::new(Account {
         clock: context.child("answers"),
         meter: Mutex::new(Meter::new(bytes_a_second)),
         heard_until_bytes: bytes_a_second / 2,
         unsent: Mutex::default(),
+        is_question,
+        open: Mutex::default(),
     });
     (Charged { end: sender, account: account.clone() }, Charged { end: receiver, account })
 }
@@ -95,6 +130,11 @@ impl<S: LimitedSender<PublicKey = PublicKey>, C: Clock> LimitedSender for Charge
     type Checked<'a> = Charged<S::Checked<'a>, C>;
 
     fn check(&mut self, to: Recipients<PublicKey>) -> Result<Self::Checked<'_>, SystemTime> {
+        // An answer that the link won't take gets no further than this. A question of this node's own
+        // passes for one too, which only lets one more in.
+        if let Recipients::One(peer) = &to {
+            self.account.open.lock().get_mut(peer).map(VecDeque::pop_front);
+        }
         Ok(Charged { end: self.end.check(to)?, account: self.account.clone() })
     }
 }
@@ -124,8 +164,7 @@ impl<R: Receiver<PublicKey = PublicKey>, C: Clock> Receiver for Charged<R, C> {
     async fn recv(&mut self) -> Result<Message<PublicKey>, R::Error> {
         loop {
             let (peer, message) = self.end.recv().await?;
-            let Account { clock, meter, heard_until_bytes, .. } = &*self.account;
-            if *meter.lock().spent_bytes(peer.clone(), clock.current()) < *heard_until_bytes {
+            if self.account.admit(&peer, message.as_ref()) {
                 return Ok((peer, message));
             }
         }
@@ -146,13 +185,54 @@ mod tests {
     #[test]
     fn a_peer_that_leaves_its_answers_unread_gets_no_more_and_costs_another_nothing() {
         deterministic::Runner::default().start(async |context| {
-            let (Charged { account, .. }, _) = charged(&context, ((), ()), usize::MAX);
+            let (Charged { account, .. }, _) = charged(&context, ((), ()), usize::MAX, |_| false);
             let [slow, other] = [0, 1].map(|seed| PrivateKey::from_seed(seed).public_key());
             let answer = |peer| account.charge(peer, vec![0; 4 << 20].into());
             let unread = Vec::from_iter((0..40).filter_map(|_| answer(&slow)));
             assert!(unread.len() == 4 && answer(&other).is_some());
             drop(unread);
             assert!(answer(&slow).is_some());
+        });
+    }
+
+    /// A link that is over its rate limit.
+    #[derive(Clone)]
+    struct Full;
+
+    impl LimitedSender for Full {
+        type PublicKey = PublicKey;
+        type Checked<'a> = Self;
+
+        fn check(&mut self, _: Recipients<PublicKey>) -> Result<Self, SystemTime> {
+            Err(SystemTime::UNIX_EPOCH)
+        }
+    }
+
+    impl CheckedSender for Full {
+        type PublicKey = PublicKey;
+
+        fn recipients(&self) -> Vec<PublicKey> {
+            Vec::new()
+        }
+
+        fn send(self, _: impl Into<IoBufs> + Send, _: bool) -> Unreliable<Feedback> {
+            Unreliable::Rejected
+        }
+    }
+
+    #[test]
+    fn a_peer_cant_pile_up_questions_while_the_store_waits_for_its_disk() {
+        deterministic::Runner::default().start(async |context| {
+            let (mut sender, Charged { account, .. }) =
+                charged(&context, (Full, ()), REPAIRED_BYTES_MAX, asks_for_repair);
+            let [cheat, other] = [0, 1].map(|seed| PrivateKey::from_seed(seed).public_key());
+            let read = |peer, tag| (0..500).filter(|_| account.admit(peer, &[tag; 42])).count();
+            assert_eq!([read(&cheat, 0), read(&other, 0)], [OPEN_QUESTIONS_MAX; 2]);
+            assert_eq!(read(&cheat, 1), 500, "its answers are still read");
+            assert!(sender.check(Recipients::One(cheat.clone())).is_err());
+            assert_eq!([read(&cheat, 0), read(&other, 0)], [1, 0]);
+            context.sleep(OPEN_FOR_MAX).await;
+            assert_eq!(read(&cheat, 0), OPEN_QUESTIONS_MAX);
         });
     }
 }
