@@ -372,3 +372,9 @@ Two helpers in the operator's `guarding.rs`, and the simulation, now give the fa
 
 **`a_sequencer_starts_from_a_backup_whose_files_were_copied_at_different_moments` restarts its sequencer once more, before the damage** ([Q9](bugs/Q9-backup-of-a-running-sequencer.md)). It is expected to fail, and passed in 3 runs of 5 on a quiet machine.
 The marks that it relies on trail a running node's files, and often covered nothing yet. A start brings them up to date, so it now fails every time: 30 runs of 30. Nothing else in it changed, and nobody else has checked this.
+
+**The wallets of `cluster_quay` try again when Quay says that it is overloaded** ([N152](bugs/N152-audit-fails-on-load-shedding.md)). The audit failed on any such answer, which a slow disk brings about by the documented rule.
+The load, its seed and each call's 120 s are the same, and every call must still be answered. A refusal with no backlog still fails the audit.
+
+**`questions_about_snapshots_dont_keep_a_sequencer_with_no_disk_from_getting_one` waits for its first 600 blocks one at a time.** It gave them 120 s in all, before its attack began, which asked the machine for 5 blocks a second.
+With flushes delayed by 30 ms it had 198. The attack and its deadline are the same.

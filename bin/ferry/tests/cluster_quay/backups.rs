@@ -71,6 +71,7 @@ async fn a_start_that_fails_for_a_passing_reason_leaves_the_blocks_in_place() {
 /// The steps are the runbook's, under `history_lost`.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn sequencers_that_have_all_lost_their_disks_go_on_from_the_operators_copies() {
+    crate::failures::repeat_reasons_last();
     let folder = tempfile::tempdir().unwrap();
     let cluster = Cluster::new(env!("CARGO_BIN_EXE_ferry"), folder.path()).unwrap();
     let (bridge, _) = Bridge::found(cluster, Blueprint::new(4, 2, 0, 2_000), &[]).await.unwrap();
@@ -106,6 +107,7 @@ async fn sequencers_that_have_all_lost_their_disks_go_on_from_the_operators_copi
 /// The operators stay up. That the sequencers have wrong addresses for them stands for their having moved.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn sequencers_with_old_disks_drop_no_block_that_operators_hold_at_addresses_they_lack() {
+    crate::failures::repeat_reasons_last();
     let folder = tempfile::tempdir().unwrap();
     let cluster = Cluster::new(env!("CARGO_BIN_EXE_ferry"), folder.path()).unwrap();
     let (bridge, _) = Bridge::found(cluster, Blueprint::new(4, 2, 0, 2_000), &[]).await.unwrap();

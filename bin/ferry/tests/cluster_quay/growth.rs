@@ -105,5 +105,5 @@ async fn no_caller_or_single_sequencer_grows_a_node_by_256_mib() {
     grown.push(("a peer's largest messages", peak_bytes(victim) - before));
 
     grown.iter().for_each(|(name, bytes)| println!("{name}: {} MiB", bytes >> 20));
-    assert!(grown.iter().all(|(_, bytes)| *bytes < GROWTH_BYTES_MAX));
+    assert!(grown.iter().all(|(_, bytes)| *bytes < GROWTH_BYTES_MAX), "{grown:?}");
 }

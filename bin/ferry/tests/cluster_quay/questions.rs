@@ -47,7 +47,8 @@ async fn asking_for_a_full_block_again_and_again_neither_halts_nor_grows_a_seque
     }
     let (gained, grown) = (blocks_gained(&quay, quay.all()[3], 3).await, peak_bytes() - before);
     println!("blocks in each 10 s: {gained:?}; a victim grew by {} MiB", grown >> 20);
-    assert!(gained.iter().all(|blocks| *blocks > 0) && grown < 256 << 20);
+    assert!(gained.iter().all(|blocks| *blocks > 0), "blocks in each 10 s: {gained:?}");
+    assert!(grown < 256 << 20, "it grew by {} MiB", grown >> 20);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -62,7 +63,9 @@ async fn questions_about_snapshots_dont_keep_a_sequencer_with_no_disk_from_getti
     for &cheat in cheats {
         taps.push(take_over(&quay, cheat).await);
     }
-    quay.next_block(|block| block.header.height > QuayHeight(600)).await.unwrap();
+    while quay.height() <= QuayHeight(600) {
+        quay.next_block(|_| true).await.unwrap();
+    }
     let mut floods = JoinSet::new();
     // The cheats are flooded too, which stands for their not answering.
     for (seat, &node) in (0..).zip(&quay.all()[..9]) {
@@ -112,6 +115,7 @@ async fn a_peers_flood_is_decrypted_away_from_the_thread_that_votes_and_grows_a_
     let (links, others): (Vec<_>, Vec<_>) = threads.iter().partition(|it| it.0.trim() == "links");
     let [links, others] = [links, others].map(|it| it.iter().map(|it| it.1).sum::<u64>());
     println!("links: {links} ticks; all else: {others}; it grew by {} MiB", grown >> 20);
-    assert!(gained.iter().all(|blocks| *blocks > 0) && grown < 256 << 20);
-    assert!(others < links / 2);
+    assert!(gained.iter().all(|blocks| *blocks > 0), "blocks in each 10 s: {gained:?}");
+    assert!(grown < 256 << 20, "{victim} grew by {} MiB", grown >> 20);
+    assert!(others < links / 2, "{victim}'s links took {links} ticks, and all else {others}");
 }

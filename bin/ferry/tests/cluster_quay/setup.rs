@@ -10,6 +10,8 @@ use quay_state::{Action, Amount, Request};
 use sequencer::Tuning;
 use tempfile::TempDir;
 
+use crate::failures;
+
 pub const LOAD: Load =
     Load { transfers_a_second: 500.0, zipf: 1.1, read_share: 0.5, resend_share: 0.05, seed: 1 };
 /// About two seconds of the load: what must be confirmed for Quay to count as working.
@@ -35,6 +37,7 @@ pub struct Quay {
 
 impl Quay {
     pub async fn start(plan: TestbedPlan) -> Self {
+        failures::repeat_reasons_last();
         let folder = TempDir::with_prefix("cluster-quay-").unwrap();
         let testbed = Testbed::start(Path::new(env!("CARGO_BIN_EXE_ferry")), folder.path(), plan);
         Self { testbed: testbed.await.unwrap(), folder }
@@ -89,6 +92,7 @@ impl Drop for Quay {
         if std::thread::panicking() {
             self.folder.disable_cleanup(true);
             eprintln!("the nodes' logs and disks are kept in {}", self.folder.path().display());
+            failures::show_logs(&self.cluster);
         }
     }
 }
