@@ -378,3 +378,5 @@ The load, its seed and each call's 120 s are the same, and every call must still
 
 **`questions_about_snapshots_dont_keep_a_sequencer_with_no_disk_from_getting_one` waits for its first 600 blocks one at a time.** It gave them 120 s in all, before its attack began, which asked the machine for 5 blocks a second.
 With flushes delayed by 30 ms it had 198. The attack and its deadline are the same.
+
+**The Rust tests keep their files in memory ([N170](bugs/N170-one-disk-for-every-node.md)).** No test's text changed for it, but that a failed scenario now gives its reasons.

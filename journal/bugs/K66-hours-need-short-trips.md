@@ -1,7 +1,7 @@
 # K66: The 2 hours were made to depend on short round trips and on a block that isn't reorged
 
 Status: open
-Tests: none yet
+Tests: `a_withdrawal_is_paid_in_time_though_reorgs_leave_no_block_standing` (expected to fail; shared with K17)
 
 ## How it shows
 

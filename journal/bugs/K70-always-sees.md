@@ -1,7 +1,7 @@
 # K70: Promise 5 lost the word "always"
 
 Status: open
-Tests: none yet
+Tests: `a_node_with_no_index_shows_a_client_its_own_old_withdrawal` (expected to fail)
 
 ## How it shows
 

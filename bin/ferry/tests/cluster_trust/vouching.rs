@@ -103,7 +103,7 @@ async fn running_operators_front_no_balance_that_a_snapshot_forged() {
 
 /// The one with the empty disk has nothing to compare the snapshot with. It passes that on to nobody.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "it trusts the forged state")] // Known issue K45.
+#[should_panic(expected = "it trusts the forged state")] // Known issue K45. Known issue K69.
 async fn one_that_starts_with_an_empty_disk_neither_vouches_for_a_snapshot_nor_trusts_it() {
     let mut captors = captors().await;
     start(&captors, GUARD).await;

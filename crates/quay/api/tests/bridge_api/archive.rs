@@ -115,6 +115,16 @@ async fn an_indexer_lists_every_crossing_once_and_another_node_says_that_it_may_
     assert_eq!(served.get(&path).await["has_archive"], false);
 }
 
+#[tokio::test]
+#[should_panic(expected = "the node has forgotten it")] // Known issue K70.
+async fn a_node_with_no_index_shows_a_client_its_own_old_withdrawal() {
+    let mut served = busy(Engine::Sqlite).await;
+    assert_eq!(served.call("withdrawals/0").await.status(), 200);
+    served.router =
+        quay_api::router(served.replica.clone(), Arc::new(Closed), &Monitor::new("test"));
+    assert_eq!(served.call("withdrawals/0").await.status(), 200, "the node has forgotten it");
+}
+
 /// The follower takes these blocks dozens at a time, so most rows come and go between two heads.
 async fn an_indexer_that_catches_up_by_blocks_misses_nothing_however_often_it_is_stopped(
     engine: Engine,

@@ -174,7 +174,7 @@ async fn a_request_that_a_node_sits_on_gets_past_the_overload_of_the_others() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "it has no verdict")] // Known issue K13.
+#[should_panic(expected = "it has no verdict")] // Known issue K13. Known issue K71.
 async fn a_request_that_a_node_sits_on_is_answered_though_the_others_have_no_room_at_all() {
     let chain = Chain::started();
     let (holder, _held) = mpsc::channel(64);

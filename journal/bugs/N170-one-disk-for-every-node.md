@@ -1,0 +1,40 @@
+# N170: The fault tests fail when the one disk that all their nodes share is slow
+
+Status: fixed
+Tests: `bad_week`, `committee_turns_over`
+
+## How it showed
+
+CI found it. At 239e57e1 those two scenarios and three tests of `cluster_quay` failed in one run, having passed before. Its log kept no reason, only that in `committee-turns-over`
+Quay had made 2,260 blocks by block 170, some 500 too few, and that Keelchain was two blocks late.
+
+## Cause
+
+This is inferred from those figures, and not proven. The clusters of a run write up to 48,000 times a second to one disk, and every Quay block waits for several syncs in a row. With a library that delays every node's syncs, on seed 1:
+
+| scenario | the syncs | runs | Quay at block 170 | result |
+| --- | --- | ---: | ---: | --- |
+| `committee-turns-over` | as they come | 9 | 2,730 to 3,048 in the five that were read | passed |
+| | up to 4 ms late, with stalls of the disk or of every process for up to 2.5 s | 22 | | passed |
+| | 10 ms late, and 30 ms | 2 | | passed |
+| | 80 ms late | 1 | | **failed**: late withdrawals, and a halt once a second seat was killed before the first was replaced |
+| | 150 ms late for 35 s | 1 | 2,438 | passed, with a wait of 10 blocks |
+| | 300 ms late for 35 s | 1 | 2,426 | **failed**: a wait of 21 blocks |
+| | 100, 150 and 300 ms late for 35 s, on a disk that a build had stalled too | 3 | 1,305 to 1,339 | **failed**: waits of 13, 14 and 21 |
+| `bad-week` | as they come | 1 | | passed, with a deposits' p99 of 9 blocks |
+| | 30 ms late | 1 | | **failed**: 14, against a limit of 12 |
+
+Quay takes one Keelchain block in each of its own, so it falls behind once its blocks are the slower. These scenarios' Keelchain is 300 to 600 times as fast as a real one: 30 ms there stands for a sync of 9 s, on every node at once.
+That is a fault which neither scenario asks for, and which nodes on machines of their own don't share.
+
+## Fix
+
+The fault was in the rig. `scripts/check` now keeps the tests' files in memory, on a machine that has room. No limit, seed, load or fault has changed. The tests kill processes, and never cut the power under a filesystem, so a sync decides nothing in them but time.
+
+`bad-week` also runs beside the lightest scenario now, the examples in comments are no longer compiled beside it, and a failure's reason is printed last.
+
+What the other three failures showed in the nodes is [N151](N151-flood-piles-up-on-a-link.md) and [N152](N152-audit-fails-on-load-shedding.md).
+
+## Cost
+
+The Rust tests no longer meet a real disk's delays. The guide and the clients' tests still do, as does `ferry bench`, and `TESTS_ON_DISK=1 scripts/test` runs them all so. A full-size scenario takes about 6 GiB more memory.
