@@ -23,3 +23,5 @@ A refusal still fails the audit unless more than 512 requests have been unanswer
 These tests no longer show that a stall alone turns nobody away. `neither_a_stall_nor_a_burst_after_a_quiet_spell_turns_anybody_away` does, on a clock of its own.
 
 The door is unchanged. It can't tell blocks that are slow for their disks from blocks that are slow for their load, and sheds in both cases. That takes a backlog of some minutes at production's peak.
+
+So the tests can still fail on a machine that is slow enough. With flushes delayed by 30 ms the two passed 11 runs of 11, and at 100 ms 5 of 6. In the sixth, blocks took seconds throughout, and one request was turned away for all of its 120 s.
