@@ -16,7 +16,9 @@ pub enum Error {
     /// More nodes turned the request away than can be lying, and any honest node that took it has
     /// had time to drop it. If the reason [can pass](Rejection::can_pass), a cheat that kept the
     /// request can still land it, so sign whatever replaces it with the same nonce.
-    #[error("the request was rejected: {0}")]
+    ///
+    /// A request that has landed gets [`Rejection::NonceSpent`] too, once nodes can't prove its block.
+    #[error("{}", describe(.0))]
     Rejected(Rejection),
     /// More nodes refused the call than can be lying.
     #[error("the nodes refused the call: {0}")]
@@ -30,6 +32,15 @@ pub enum Error {
     /// The client was given no nodes, or an address that is not one.
     #[error("can't make a client: {0}")]
     Setup(String),
+}
+
+fn describe(rejection: &Rejection) -> String {
+    match rejection {
+        Rejection::NonceSpent { .. } => {
+            format!("the request may have landed: {rejection}, and no node shows by which request")
+        }
+        _ => format!("the request was rejected: {rejection}"),
+    }
 }
 
 impl Error {

@@ -257,6 +257,17 @@ async fn nor_can_they_stop_it_with_rival_blocks_from_their_own_time() {
 }
 
 #[tokio::test]
+async fn a_payment_that_landed_in_a_block_which_nothing_proves_is_not_called_rejected() {
+    let chain = Chain::started();
+    let (client, payment) = (chain.client(&[chain.serve()]), chain.pay(0, 7));
+    chain.grow(vec![payment.clone()]);
+    (0..2).for_each(|seat| _ = chain.replace(seat, "http://nowhere"));
+    client.refresh().await.unwrap();
+    let told = client.submit(payment).await.map(|it| it.value).unwrap_err().to_string();
+    assert!(told.contains("may have landed") && !told.contains("rejected"), "{told}");
+}
+
+#[tokio::test]
 async fn an_outcome_outlasts_a_handover_and_is_forgotten_once_nothing_can_prove_it() {
     let chain = Chain::started();
     let (client, payment) = (chain.client(&[chain.serve()]), chain.pay(0, 7));
