@@ -380,3 +380,5 @@ The load, its seed and each call's 120 s are the same, and every call must still
 With flushes delayed by 30 ms it had 198. The attack and its deadline are the same.
 
 **The Rust tests keep their files in memory ([N170](bugs/N170-one-disk-for-every-node.md)).** No test's text changed for it, but that a failed scenario now gives its reasons.
+**`status_sends_a_dropped_deposit_again_that_nobody_waited_for` asked for a txid that the simulated Keelchain refuses for good** ([K41](bugs/K41-dropped-deposit.md)). After that same reorg, it now demands a transaction from the same coin with the same output.
+Before the reorg it also restarts Keelchain's node, and there demands the very txid. Nobody else has checked this change yet.

@@ -1,6 +1,6 @@
 # K41: A deposit made with `--no-wait` or on the web is not sent again if Keelchain drops it
 
-Status: open
+Status: fixed
 Tests: `status_sends_a_dropped_deposit_again_that_nobody_waited_for`, `a_command_knows_its_own_payment_whether_it_has_again_or_all`
 
 ## How it showed
@@ -10,21 +10,19 @@ The journal admitted two things. An interrupted command with `all` could not be 
 
 ## Cause
 
-`all` was turned into a number before the record was looked for. A signed deposit is forgotten once its result is printed.
+`all` was turned into a number before the record was looked for. A signed deposit was forgotten once its result was printed.
 
 ## Fix
 
-The first is fixed: a record notes that it was for `all`, and the same command takes its amount from there.
+A record notes that it was for `all`, and the same command takes its amount from there.
 
-The second remains. The coins stay in the user's wallet, and the deposit must be made again. A fix must keep the transaction until it is buried, and must not send it again to a user who has already made another in its place.
+A signed deposit is [kept until it is buried](N148-two-commands-one-txid.md). `status` asks whether to send a dropped one again, and asks again before it raises the fee. The web wallet shows a notice, with buttons to send it again or give it up.
+No new payment is made until that is settled, so none is sent again to a user who has made another in its place from the same wallet.
 
 ## What failed
 
-The wallet kept the signed deposit for a day, and `status` sent it again unchanged. The simulated Keelchain refuses for good a transaction that a reorg dropped, and a real mempool would refuse the fee at which it evicted one.
-So a fix must sign a dearer version, as a waiting command does, which `status` has no consent for. The test asks for the same txid, which nothing can bring back, so it must then look for any version. That attempt was undone.
+At first `status` sent the deposit again unchanged and unasked. The simulated Keelchain refuses for good a transaction that a reorg dropped, and a real mempool would refuse the fee at which it evicted one. That attempt was undone.
 
 ## Cost
 
-None.
-
-## Review
+`status` may ask a question. With neither a terminal nor `--yes`, it only warns. The test asked for a txid that nothing can bring back, and [was changed](../changed-tests.md).

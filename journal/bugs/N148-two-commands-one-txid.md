@@ -1,17 +1,26 @@
 # N148: If Keelchain drops a payment that the wallet has reported, an equal one gets the same txid, and only one is made
 
-Status: open
-Tests: none yet
+Status: fixed
+Tests: `a_dropped_payment_is_neither_cancelled_by_the_next_nor_taken_for_it`, `a_dropped_payment_that_cannot_be_made_is_reported_and_holds_no_coins`, `a dropped payment is neither cancelled by the next nor taken for it`, `a payment in place of one that was given up spends its coin`, `a payment is watched until it is buried, and one that is just mined is not dropped`
 
-## How it shows
+## How it showed
 
 An independent tester found this sibling of [N130](N130-two-payments-one-transaction.md), in 2 runs of 2 on real processes. `ferry wallet pay` printed its txid, and Keelchain's node was restarted before the next block.
 A second equal `pay` printed the same txid, so a payer who checks each finds both confirmed. `deposit --no-wait` does the same. No coin is lost.
 
 ## Cause
 
-A payment's record goes once its result is printed, so its coin looks free, and the same transaction is built again.
+A payment's record went once its result was printed, so its coin looked free, and the same transaction was built again. An unequal payment cancelled the first instead, with no word. The TypeScript wallet did the same.
 
-## What to try
+## Fix
 
-Keep the record until the payment is mined, reserve its coins, and send it again at the next command. That would end [K41](K41-dropped-deposit.md) for the command line too.
+Both wallets keep a payment until a spend of its coins is buried, and look at those that they keep before they make another.
+If one was dropped, the new payment fails and says so, since it may be meant to take the other's place. The next try is taken as meant.
+
+The command line first offers to send the dropped one again, and then at a higher fee if Keelchain refuses it. One that is declined or still refused is forgotten, so it holds no coins and is never sent after its replacement.
+TypeScript throws `DroppedError` until `sendAgain` or `giveUp` is called. This also ends [K41](K41-dropped-deposit.md).
+
+## Cost
+
+A new payment fails once after a drop, and makes two more calls to Keelchain for each one that isn't buried. With `--yes`, a dropped payment is sent again however old it is.
+Only the file or the browser that made a payment knows of it. TypeScript doesn't report one whose coins another wallet has spent.

@@ -50,6 +50,18 @@ export class UnansweredError extends FerryError {
   }
 }
 
+/** Nothing was signed, because the wallet has `dropped` payments. `sendAgain` or `giveUp` each. */
+export class DroppedError extends FerryError {
+  override name = "DroppedError";
+
+  constructor(txid: string) {
+    super(
+      `Keelchain has dropped the earlier payment ${txid}, so nothing was signed. ` +
+        "Send that again or give it up first",
+    );
+  }
+}
+
 /** A block holds the request, and it changed nothing but for its fee. This is proven and final. */
 export class RefusedError extends FerryError {
   override name = "RefusedError";

@@ -19,6 +19,7 @@ export { firstKeyOf } from "./keelchain/descriptors.ts";
 export type { Payment, Refund, UnsignedRefund } from "./keelchain/refunds.ts";
 export { scriptHexOf, scriptOf } from "./keelchain/scripts.ts";
 export type { Unsigned } from "./keelchain/transactions.ts";
+export type { SentPayment } from "./keelchain/unburied.ts";
 export { type Payee, payeeIn, uriOf } from "./keelchain/uris.ts";
 export { Keys, newMnemonic } from "./keys.ts";
 export { Quay, type Confirmed } from "./quay/client.ts";

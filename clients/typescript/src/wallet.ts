@@ -5,6 +5,7 @@ import { checkUnits } from "./amounts.ts";
 import type { Paging, Reader } from "./reader.ts";
 import {
   demand,
+  DroppedError,
   FerryError,
   MayHaveLandedError,
   RefusedError,
@@ -30,6 +31,7 @@ import {
   signed,
   type Unsigned,
 } from "./keelchain/transactions.ts";
+import { type SentPayment, Unburied } from "./keelchain/unburied.ts";
 import type { Keys } from "./keys.ts";
 import type { Confirmed } from "./quay/client.ts";
 import { Rejections } from "./quay/rejections.ts";
@@ -68,6 +70,7 @@ export class Wallet {
   readonly #rejections: Rejections;
   /** By the payee's script, a coin of a Keelchain payment that was sent and not seen to be taken. */
   readonly #inDoubt: Kept<Record<Hex, string | undefined>>;
+  readonly #unburied: Unburied;
   /** Deriving one takes a while, and anyone can post announcements. */
   readonly #outputs = new WeakMap<RosterAnnouncement, DepositOutput>();
   readonly #salt = newSalt();
@@ -81,6 +84,12 @@ export class Wallet {
     this.account = accountOf(keys.accountKey, bridge.network);
     this.#pending = new Kept(bridge.storage, `${bridge.network.id}/pending/${keys.accountKey}`, []);
     this.#inDoubt = new Kept(bridge.storage, `${bridge.network.id}/in-doubt/${keys.refundKey}`, {});
+    this.#unburied = new Unburied(
+      bridge.storage,
+      `${bridge.network.id}/unburied/${keys.refundKey}`,
+      bridge.params.burial_blocks,
+      () => bridge.keelchain.scan([scriptOf(keys.address)]),
+    );
     this.#rejections = new Rejections(
       bridge.storage,
       `${bridge.network.id}/rejected/${keys.accountKey}`,
@@ -151,6 +160,22 @@ export class Wallet {
     });
   }
 
+  /** The payments that Keelchain took and has lost. No other is made until each is sent or given up. */
+  async dropped(): Promise<SentPayment[]> {
+    return this.#unburied.isEmpty ? [] : (await this.#unburied.look()).dropped;
+  }
+
+  /** Sends a dropped payment again, unchanged. If its fee is now too low, give it up and pay anew. */
+  async sendAgain({ transaction }: SentPayment): Promise<void> {
+    await this.bridge.keelchain.call("sendrawtransaction", [transaction]);
+  }
+
+  /** A node may have kept it, so the next payment to its address spends one of the same coins. */
+  giveUp({ txid, payee, coins }: SentPayment): void {
+    this.#doubt(payee, coins[0]);
+    this.#unburied.forget(txid);
+  }
+
   /** What Keelchain's fee would be if {@link pay} were called now. */
   async paymentFee(address: string, amount: number): Promise<number> {
     return feeOf(await this.#payment(address, amount));
@@ -171,7 +196,10 @@ export class Wallet {
   async broadcast(txid: Hex, psbt: string | Uint8Array): Promise<Hex> {
     const transaction = finalized(psbt);
     if (transaction.id !== txid) throw new FerryError("that PSBT is of another transaction");
-    return inTurn(this.keys.address, () => this.#send(transaction));
+    return inTurn(this.keys.address, async () => {
+      await this.#unburied.checkNew(transaction);
+      return this.#send(transaction);
+    });
   }
 
   /** With these another wallet can watch this one. Never pay a deposit address taken from here. */
@@ -417,7 +445,9 @@ export class Wallet {
 
   async #payment(address: string, amount: number) {
     const output = { script: scriptOf(address), value: checkUnits(amount) };
-    const [coins, payee] = [await this.#coins(), hex.encode(output.script)];
+    const { unspents, dropped } = await this.#unburied.look();
+    if (dropped[0]) throw new DroppedError(dropped[0].txid);
+    const [coins, payee] = [unspents.filter((it) => !it.spender), hex.encode(output.script)];
     const doubted = this.#inDoubt.get()[payee];
     const first = coins.find(({ txid, vout }) => `${txid}:${vout}` === doubted);
     if (doubted && !first) {
@@ -435,6 +465,7 @@ export class Wallet {
     const payee = hex.encode(script!);
     this.#doubt(payee, `${hex.encode(txid!)}:${index}`);
     const sent = await this.bridge.keelchain.send(transaction);
+    this.#unburied.add(transaction);
     if (!this.#isAbandoned) this.#doubt(payee);
     return sent;
   }

@@ -1,8 +1,9 @@
-import { accountOf, type Network, type SignedRequest } from "@ferrybridge/client";
+import { accountOf, type Network, type SentPayment, type SignedRequest } from "@ferrybridge/client";
 import { explain, isLie } from "../model/errors.ts";
 import { coins, shorten } from "../model/format.ts";
 import { useSite } from "../site.ts";
-import { Button, Notice } from "../ui/parts.tsx";
+import { useTask } from "../ui/hooks.ts";
+import { Button, Notice, Outcome } from "../ui/parts.tsx";
 import type { Account } from "./account.ts";
 
 const ENDINGS = {
@@ -17,6 +18,9 @@ export function Troubles({ account }: { account: Account }) {
   return (
     <>
       <Reach account={account} />
+      {account.keelchain.value?.dropped.map((payment) => (
+        <Dropped key={payment.txid} {...{ account, payment }} />
+      ))}
       {waiting.map((request) => (
         <Notice
           key={request.signature}
@@ -36,6 +40,34 @@ export function Troubles({ account }: { account: Account }) {
           <Button onClick={() => dismiss(ending)}>Dismiss</Button>
         </Notice>
       ))}
+    </>
+  );
+}
+
+function Dropped({ account, payment }: { account: Account; payment: SentPayment }) {
+  const task = useTask();
+  const sendAgain = async () => {
+    await account.wallet.sendAgain(payment);
+    account.refresh();
+  };
+  const giveUp = () => {
+    account.wallet.giveUp(payment);
+    account.refresh();
+  };
+  return (
+    <>
+      <Notice
+        tone="attention"
+        title={`Keelchain has dropped your payment of ${coins(payment.amount)}.`}
+      >
+        It is {shorten(payment.txid)}, and its coins are still yours. If its fee is now too low,
+        give it up and make it anew.{" "}
+        <Button isBusy={task.isBusy} onClick={() => task.run(sendAgain)}>
+          Send it again
+        </Button>{" "}
+        <Button onClick={giveUp}>Give it up</Button>
+      </Notice>
+      <Outcome task={task} />
     </>
   );
 }

@@ -8,6 +8,7 @@ import {
   type Payment,
   scriptHexOf,
   scriptOf,
+  type SentPayment,
   UnreachableError,
   type Wallet,
   type Withdrawal,
@@ -57,6 +58,7 @@ interface OnKeelchain {
   balance: number;
   arriving: number;
   payments: Payment[];
+  dropped: SentPayment[];
   /** By withdrawal, a transaction in the mempool that pays its amount to its address. */
   payouts: Map<number, string>;
 }
@@ -170,11 +172,12 @@ async function readKeelchain(
 ): Promise<OnKeelchain> {
   batched = batched.filter((it) => isSpendable(it.address));
   const addresses = new Set([wallet.keys.address, ...batched.map((it) => it.address)]);
-  const [height, balance, unconfirmed, payments] = await Promise.all([
+  const [height, balance, unconfirmed, payments, dropped] = await Promise.all([
     bridge.keelchain.height(),
     wallet.keelchainBalance(),
     bridge.keelchain.unconfirmed([...addresses].map(scriptOf)).catch(() => []),
     followPayments(bridge, wallet, settled),
+    wallet.dropped(),
   ]);
   const to = (address: string) =>
     unconfirmed.filter((coin) => coin.script === scriptHexOf(address));
@@ -184,7 +187,7 @@ async function readKeelchain(
     const coin = to(address).find((it) => it.value === amount);
     if (coin) payouts.set(id, coin.txid);
   }
-  return { height, balance, arriving, payments, payouts };
+  return { height, balance, arriving, payments, dropped, payouts };
 }
 
 /** Another wallet with the same keys may have withdrawn to an address that this one would refuse. */

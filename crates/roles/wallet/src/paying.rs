@@ -71,22 +71,43 @@ pub(crate) async fn draft_of_all(
     }
 }
 
-/// A payment from the same coins at the going fee rate, if that is higher and its change
-/// covers it. Only one of the two can be mined.
+/// When a payment's fee is raised.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Raise {
+    /// If the going rate is higher than its own.
+    IfBehind,
+    /// Also if it isn't, by the unit for each vbyte that a replacement must add.
+    Anyway,
+}
+
+/// A payment from the same coins at a higher fee, if its change covers that. Only one of the two
+/// can be mined.
 pub(crate) async fn dearer(
     keelchain: &Client,
     keys: &Keys,
     old: &Transaction,
+    raise: Raise,
 ) -> Result<Option<Transaction>, Error> {
     let outpoints = Vec::from_iter(old.input.iter().map(|input| input.previous_output));
     let found = outpoints.iter().zip(keelchain.coins(&outpoints, false).await?);
     let funding = found.map(|(&outpoint, it)| Some(Coin { outpoint, value: it?.output.value }));
-    let Some(funding) = funding.collect() else { return Ok(None) };
-    let (outputs, fee_rate) = (old.output[..1].to_vec(), fee_rate(keelchain).await?);
+    let Some(funding) = funding.collect::<Option<Vec<_>>>() else { return Ok(None) };
+    let paid = |it: &Transaction| it.output.iter().map(|output| output.value).sum::<Amount>();
+    let (outputs, mut fee_rate) = (old.output[..1].to_vec(), fee_rate(keelchain).await?);
+    if raise == Raise::Anyway {
+        let held: Amount = funding.iter().map(|coin| coin.value).sum();
+        let fee = held.checked_sub(paid(old)).unwrap_or_default();
+        fee_rate = fee_rate.max(rate_above(fee, old.vsize() as u64).min(FEE_RATE_MAX));
+    }
     let new = match (Payment { funding, outputs, fee_rate }).draft(&keys.output()) {
         Err(tx_graph::Error::InsufficientFunds { .. }) => return Ok(None),
         draft => draft?.sign(keys.keypair()?)?.finish()?,
     };
-    let paid = |it: &Transaction| it.output.iter().map(|output| output.value).sum::<Amount>();
     Ok((paid(&new) < paid(old)).then_some(new))
+}
+
+/// The rate at which `vbytes` pay `fee` and a unit each besides, as a replacement must.
+pub(crate) fn rate_above(fee: Amount, vbytes: u64) -> FeeRate {
+    FeeRate::from_sat_per_vb(fee.to_sat().div_ceil(vbytes).saturating_add(1))
+        .unwrap_or(FeeRate::MAX)
 }

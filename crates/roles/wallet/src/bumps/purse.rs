@@ -10,7 +10,7 @@ use keel_client::{Client, MempoolEntry, Refusal};
 use params::fee_at;
 use tx_graph::{Bump, Coin, Draft, output::anchor};
 
-use crate::{Error, Keys};
+use crate::{Error, Keys, paying::rate_above};
 
 /// One run pays for this much at most: the largest parked Payout with its child, which is 11,000,
 /// and then a few lots' Escapes.
@@ -213,10 +213,4 @@ fn pays(entry: &MempoolEntry, fee_rate: FeeRate) -> bool {
         let due = fee_at(fee_rate, entry.ancestor_vbytes.saturating_add(vbytes));
         entry.ancestor_fee.checked_add(fee).is_some_and(|paid| paid >= due)
     })
-}
-
-/// The rate at which `vbytes` pay `fee` and a unit each besides, as a replacement must.
-fn rate_above(fee: Amount, vbytes: u64) -> FeeRate {
-    FeeRate::from_sat_per_vb(fee.to_sat().div_ceil(vbytes).saturating_add(1))
-        .unwrap_or(FeeRate::MAX)
 }

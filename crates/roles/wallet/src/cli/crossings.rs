@@ -47,6 +47,7 @@ impl Session {
                 (versions, txid)
             }
             _ => {
+                self.check_none_dropped().await?;
                 let signed = draft?.sign(self.keys.keypair()?)?;
                 self.confirm(&self.describe_deposit(&signed, fast))?;
                 self.change_speed(&address, was_fast, fast, true).await?;

@@ -9,6 +9,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use bip39::Mnemonic;
+use bitcoin::Transaction;
 use node_runtime::Passphrase;
 use params::formats::{Stamp, WALLET_FILE};
 use quay_proof::CertifiedHeader;
@@ -72,6 +73,9 @@ pub(super) struct Memory {
     /// could say so.
     #[serde(default)]
     pub(super) unreported: Vec<Record>,
+    /// The RBF versions of each payment on Keelchain that was reported, until it is buried.
+    #[serde(default)]
+    pub(super) unburied: Vec<Vec<Transaction>>,
     /// The changes of sequencers, so that retired keys can't pass for the committee.
     #[serde(default)]
     pub(super) handovers: Vec<CertifiedHeader>,
@@ -210,7 +214,7 @@ impl WalletFile {
 }
 
 /// The file that a symbolic link names. Saving over the link would leave that file as it was.
-fn resolved(path: &Path) -> PathBuf {
+pub(super) fn resolved(path: &Path) -> PathBuf {
     path.canonicalize().unwrap_or_else(|_| path.into())
 }
 

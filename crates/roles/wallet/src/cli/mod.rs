@@ -2,6 +2,7 @@
 
 mod arguments;
 mod crossings;
+mod dropped;
 mod estimates;
 mod file;
 mod on_keelchain;
@@ -10,6 +11,7 @@ mod overview;
 mod payments;
 mod record;
 mod report;
+mod running;
 mod session;
 mod timeouts;
 

@@ -11,7 +11,8 @@ use super::{
     payments::now_ms,
     record::{Made, Payment, Record},
 };
-use crate::{Error, paying};
+use crate::Error;
+use crate::paying::{self, Raise};
 
 const MAY_BE_SENT: &str = "it may have been sent; run the same command again";
 const IS_RESERVED: &str = "nothing was sent, and an unfinished equal payment keeps its own coins; \
@@ -32,6 +33,7 @@ impl Session {
         let txid = match self.resume(payment(amount))? {
             Some(Made::OnKeelchain(mut versions)) => self.send_again(&mut versions).await?,
             _ => {
+                self.check_none_dropped().await?;
                 let signed = draft?.sign(self.keys.keypair()?)?;
                 let fee = coins(signed.fee());
                 self.confirm(&format!("Pay {} to {to}, for a fee of {fee}.", coins(amount)))?;
@@ -97,6 +99,7 @@ impl Session {
         signed: Draft,
     ) -> anyhow::Result<(Vec<Transaction>, Txid)> {
         let versions = vec![signed.finish()?];
+        self.check_no_rival(&versions[0])?;
         self.began_ms = Some(now_ms());
         self.note(&versions)?;
         // A refusal proves nothing: the node has the signed transaction, and can still pass it on.
@@ -129,7 +132,8 @@ impl Session {
                 (true, Some(_)) => return Ok(spender.txid),
                 (true, None) => held = Some(spender.txid),
                 (false, _) if found.is_some_and(|it| it.confirmations >= burial_blocks) => {
-                    self.finish()?;
+                    self.take_record();
+                    self.save()?;
                     bail!("nothing was paid: {} has spent the same coins", spender.txid)
                 }
                 // Until then a reorg could mine this payment in its place.
@@ -140,7 +144,7 @@ impl Session {
             }
         }
         let last = versions.last().context("a payment has a version")?;
-        if let Some(dearer) = paying::dearer(&keelchain, &self.keys, last).await? {
+        if let Some(dearer) = paying::dearer(&keelchain, &self.keys, last, Raise::IfBehind).await? {
             versions.push(dearer);
             self.note(versions)?;
         }

@@ -2,9 +2,10 @@
 
 use std::path::Path;
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use bitcoin::{Address, Psbt, TxOut};
+use bitcoin::{Address, Psbt, Transaction, TxOut};
+use keel_client::Spender;
 use serde_json::json;
 use tx_graph::Draft;
 
@@ -35,19 +36,45 @@ impl Session {
         Report { json: json!({ "psbt": text, "txid": draft.txid(), "fee": draft.fee() }), text }
     }
 
-    pub(super) async fn broadcast(&self, given: &str) -> anyhow::Result<Report> {
+    pub(super) async fn broadcast(&mut self, given: &str) -> anyhow::Result<Report> {
         let bytes = if Path::new(given).is_file() { std::fs::read(given)? } else { given.into() };
         let bytes = BASE64_STANDARD.decode(bytes.trim_ascii()).unwrap_or(bytes);
         let psbt = Psbt::deserialize(&bytes).context("that is not a PSBT, or a file with one")?;
         let transaction = descriptor::finalize(psbt.clone())?;
+        // A Refund spends no coin of the wallet's own, and may be meant to replace another.
+        let is_own = |spent: &TxOut| spent.script_pubkey == self.keys.script();
+        let is_payment = psbt.iter_funding_utxos().all(|spent| spent.is_ok_and(is_own));
+        if is_payment {
+            self.check_none_dropped().await?;
+            self.check_unspent(&transaction).await?;
+        }
         let outputs = Vec::from_iter(transaction.output.iter().map(|it| self.describe(it)));
         let fee = coins(psbt.fee()?);
         self.confirm(&format!("Pay {}, with a fee of {fee}.", outputs.join(", and ")))?;
         let txid = self.bridge.keelchain.send(&transaction).await?;
+        if is_payment {
+            self.memory().unburied.push(vec![transaction]);
+            self.save().with_context(|| format!("{txid} was sent"))?;
+        }
         Ok(Report { text: format!("Sent {txid}."), json: json!({ "txid": txid }) })
     }
 
-    fn describe(&self, TxOut { value, script_pubkey }: &TxOut) -> String {
+    /// Two PSBTs that were exported before either was sent spend the same coins. The second would
+    /// replace the first or, if equal, be the same transaction.
+    async fn check_unspent(&self, payment: &Transaction) -> anyhow::Result<()> {
+        let coins = Vec::from_iter(payment.input.iter().map(|input| input.previous_output));
+        let spenders = self.bridge.keelchain.spenders(&coins).await?;
+        let Some(Spender { txid, .. }) = spenders.into_iter().flatten().next() else {
+            return Ok(());
+        };
+        let how = match txid == payment.compute_txid() {
+            true => "is this very transaction, and was sent before",
+            false => "spends the same coins",
+        };
+        bail!("no new payment was made: {txid} {how}; to make another, export a new PSBT")
+    }
+
+    pub(super) fn describe(&self, TxOut { value, script_pubkey }: &TxOut) -> String {
         let payee = match Address::from_script(script_pubkey, keel_client::NETWORK) {
             _ if *script_pubkey == self.keys.script() => "this wallet".into(),
             Ok(address) => address.to_string(),

@@ -52,6 +52,26 @@ impl Session {
     }
 
     pub(super) async fn status(&mut self, shows_all: bool) -> anyhow::Result<Report> {
+        // This comes first, so that a deposit which is sent again is listed.
+        let dropped = self.dropped_lines().await;
+        let mut report = self.crossings(shows_all).await?;
+        match dropped {
+            Ok(lines) if lines.is_empty() => {}
+            Ok(lines) => {
+                let mut dropped = Report::list("dropped", lines, "");
+                report.text += &format!("\n{}", dropped.text);
+                report.json["dropped"] = dropped.json["dropped"].take();
+            }
+            Err(error) => {
+                report.text +=
+                    &format!("\nA payment on Keelchain may have been dropped: {error:#}");
+                report.json["dropped_error"] = json!(format!("{error:#}"));
+            }
+        }
+        Ok(report)
+    }
+
+    async fn crossings(&mut self, shows_all: bool) -> anyhow::Result<Report> {
         if let Err(error) = self.connect_promptly().await {
             return self.status_without_quay(error).await;
         }

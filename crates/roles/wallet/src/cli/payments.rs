@@ -16,6 +16,7 @@ use serde_json::json;
 use super::{
     Report, Session, Size, coins,
     record::{Made, Payment, Record},
+    running::Running,
 };
 use crate::Error;
 
@@ -26,8 +27,10 @@ const LANDED: &str = "An earlier run of this command was told that this payment 
 
 const IN_DOUBT: &str = "nothing was sent, because an earlier request for this payment may have landed \
                         after all; look at `ferry wallet balance` and `status`, and add one more --again to pay";
-const HAS_LANDED: &str = "nothing was sent, because the request that was last reported as rejected has \
+const HAS_LANDED: &str = "nothing was sent, because the last request, which had no proven outcome, may have \
                           landed after all; look at `ferry wallet balance` and `status` before you try again";
+const IS_RUNNING: &str = "nothing was sent, because a command that is still running has made the same \
+                          payment; wait for it to end, or add one more --again to make another";
 const LONG_AGO: &str = "nothing was sent, because a run of this command made the same payment over a \
                         day ago and was interrupted; `ferry wallet status` and `balance` show what \
                         came of it, and one more --again makes another";
@@ -103,7 +106,7 @@ impl Session {
     /// Notes that this command is for `payment`, and returns how an earlier run made it, if one did.
     pub(super) fn resume(&mut self, payment: Payment) -> anyhow::Result<Option<Made>> {
         self.payment = Some(payment.clone());
-        let asked = self.asked;
+        let (asked, path) = (self.asked, self.path.clone());
         let records = &mut self.memory().unreported;
         records.retain(|it| {
             !(it.is_given_up && it.is_for(Some(&payment), asked) && asked.passes_over(it.asked))
@@ -112,6 +115,7 @@ impl Session {
             records.iter_mut().filter(|it| it.payment == payment && !asked.passes_over(it.asked));
         let Some(record) = own.min_by_key(|it| it.asked.again) else { return Ok(None) };
         let (made, began_ms) = (record.made.clone(), record.began_ms);
+        ensure!(!Running::is_marked(&path, began_ms), IS_RUNNING);
         if made.is_none() || now_ms().saturating_sub(began_ms) >= RESUMED_WITHIN_MS {
             record.is_given_up = true;
             self.save()?;
@@ -122,11 +126,19 @@ impl Session {
         Ok(made)
     }
 
-    /// Forgets this command's payment. Call it once the user has been told the result.
+    /// Ends this command's payment. Call it once the user has been told the result.
     pub(super) fn finish(&mut self) -> anyhow::Result<()> {
-        let Some(began_ms) = self.began_ms.take() else { return Ok(()) };
-        self.memory().unreported.retain(|it| it.began_ms != began_ms);
+        let Some(record) = self.take_record() else { return Ok(()) };
+        if let Some(Made::OnKeelchain(versions)) = record.made {
+            self.memory().unburied.push(versions);
+        }
         self.save()
+    }
+
+    /// Removes this command's payment from those that a command can finish.
+    pub(super) fn take_record(&mut self) -> Option<Record> {
+        let began_ms = self.began_ms.take()?;
+        self.memory().unreported.extract_if(.., |it| it.began_ms == began_ms).last()
     }
 
     /// Returns the id of the request that landed, and the number of what it made.

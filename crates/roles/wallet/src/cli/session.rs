@@ -16,6 +16,7 @@ use super::{
     estimates::{BridgePace, Progress, REAL_BLOCK},
     file::Memory,
     record::{Asked, Payment, Record},
+    running::Running,
 };
 use crate::{Bridge, DepositAddress, Error, Keys, Public, Warning};
 
@@ -43,7 +44,9 @@ pub(super) struct Session {
     pub(super) asks_first: bool,
     pub(super) pace: BridgePace,
     file: WalletFile,
-    path: PathBuf,
+    pub(super) path: PathBuf,
+    /// Held once the command has let go of the wallet with its payment unreported.
+    running: Option<Running>,
     /// Held from reading the file to saving it. A command lets go while it waits for blocks.
     lock: Option<File>,
 }
@@ -67,6 +70,7 @@ impl Session {
             pace: BridgePace::default(),
             file,
             path: path.into(),
+            running: None,
             lock: None,
         };
         session.take_file()?;
@@ -104,17 +108,23 @@ impl Session {
 
     /// Shows what is about to be paid, and fails unless the user agrees.
     pub(super) fn confirm(&self, payment: &str) -> anyhow::Result<()> {
-        eprintln!("{payment}");
-        if self.asks_first {
-            ensure!(
-                stdin().is_terminal(),
-                "nothing was sent: there is no terminal to ask on, so add --yes"
-            );
-            eprint!("Go ahead? [y/N] ");
-            let answer = stdin().lines().next().transpose()?.unwrap_or_default();
-            ensure!(["y", "yes"].contains(&&*answer.trim().to_lowercase()), "nothing was sent");
-        }
+        ensure!(self.agrees(payment)?, "nothing was sent");
         Ok(())
+    }
+
+    /// Shows what is about to be paid, and asks. It fails if it can't ask.
+    pub(super) fn agrees(&self, payment: &str) -> anyhow::Result<bool> {
+        eprintln!("{payment}");
+        if !self.asks_first {
+            return Ok(true);
+        }
+        ensure!(
+            stdin().is_terminal(),
+            "nothing was sent: there is no terminal to ask on, so add --yes"
+        );
+        eprint!("Go ahead? [y/N] ");
+        let answer = stdin().lines().next().transpose()?.unwrap_or_default();
+        Ok(["y", "yes"].contains(&&*answer.trim().to_lowercase()))
     }
 
     /// Gets the answer to the request that an earlier run left without one.
@@ -181,6 +191,9 @@ impl Session {
         look: impl AsyncFn(&Bridge) -> Result<T, Error>,
         is_done: impl Fn(&T) -> bool,
     ) -> anyhow::Result<T> {
+        if let (None, Some(began_ms)) = (&self.running, self.began_ms) {
+            self.running = Some(Running::mark(&self.path, began_ms)?);
+        }
         self.lock = None;
         let mut shown = String::new();
         loop {

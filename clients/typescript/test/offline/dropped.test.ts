@@ -1,0 +1,115 @@
+// A Keelchain node that takes payments, and can lose its mempool or a block.
+
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import { base64, hex } from "@scure/base";
+import { Transaction } from "@scure/btc-signer";
+import { Bridge, Keys, newMnemonic } from "../../src/index.ts";
+import { memoryStorage } from "../../src/storage.ts";
+import { serve } from "../liar.ts";
+import { vectors } from "../vectors.ts";
+
+const keys = Keys.fromMnemonic(newMnemonic());
+const shop = Keys.fromMnemonic(newMnemonic()).address;
+const [FIRST, SECOND, LARGER] = ["11".repeat(32), "22".repeat(32), "33".repeat(32)];
+const DROPPED = { name: "DroppedError" };
+
+/** `chain.mempool` has the txid that spends each coin. `wallet` makes a new one on the same storage. */
+async function node(context: TestContext) {
+  const coin = (txid: string, amount: number) => ({ txid, vout: 0, amount, height: 1 });
+  const chain = {
+    height: 1,
+    coins: [coin(FIRST, 3), coin(SECOND, 2)],
+    mempool: new Map<string, string>(),
+    afterScan: () => {},
+  };
+  const methods: Record<string, (first: any) => unknown> = {
+    scantxoutset: () => {
+      const scan = { height: chain.height, unspents: chain.coins };
+      chain.afterScan();
+      return scan;
+    },
+    gettxspendingprevout: (coins: { txid: string }[]) =>
+      coins.map(({ txid }) => ({ spendingtxid: chain.mempool.get(txid) })),
+    estimatesmartfee: () => ({ feerate: 0.0001 }),
+    sendrawtransaction: (raw: string) => {
+      const transaction = Transaction.fromRaw(hex.decode(raw));
+      chain.mempool.set(hex.encode(transaction.getInput(0).txid!), transaction.id);
+      return transaction.id;
+    },
+  };
+  const keelchain_url = await serve(context, async ({ body }) => {
+    const { method, params } = JSON.parse(body);
+    return { status: 200, json: { result: methods[method]!(params[0]) } };
+  });
+  const [published, storage] = [{ ...vectors.parameters, quay_urls: [] }, memoryStorage()];
+  const wallet = () => new Bridge({ ...published, keelchain_url }, { storage }).wallet(keys);
+  const mine = () => {
+    chain.coins = chain.coins.filter((it) => !chain.mempool.has(it.txid));
+    chain.mempool.clear();
+    chain.height += 1;
+  };
+  return { wallet, chain, mine, receive: () => chain.coins.push(coin(LARGER, 9)) };
+}
+
+test("a dropped payment is neither cancelled by the next nor taken for it", async (context) => {
+  const { wallet, chain } = await node(context);
+  const first = await wallet().pay(shop, 1e8);
+  chain.mempool.clear();
+  await assert.rejects(wallet().pay(shop, 1e8), DROPPED);
+  await assert.rejects(wallet().pay(keys.address, 2e8), DROPPED);
+
+  for (const payment of await wallet().dropped()) await wallet().sendAgain(payment);
+  const second = await wallet().pay(shop, 1e8);
+  const waiting = [...chain.mempool.values()].map((txid) => `${txid}:0`);
+  assert.deepEqual(waiting, [first, second]);
+});
+
+test("a payment in place of one that was given up spends its coin", async (context) => {
+  const { wallet, chain, receive } = await node(context);
+  await wallet().pay(shop, 1e8);
+  chain.mempool.clear();
+  receive();
+  for (const payment of await wallet().dropped()) wallet().giveUp(payment);
+  await wallet().pay(shop, 2e8);
+  assert.deepEqual([...chain.mempool.keys()], [FIRST]);
+});
+
+test("a payment is watched until it is buried, and one that is just mined is not dropped", async (context) => {
+  const { wallet, chain, mine } = await node(context);
+  const before = chain.coins;
+  const afterReorg = async () => {
+    const { coins } = chain;
+    chain.coins = before;
+    const { length } = await wallet().dropped();
+    chain.coins = coins;
+    return length;
+  };
+  await wallet().pay(shop, 1e8);
+  chain.afterScan = mine;
+  assert.deepEqual(await wallet().dropped(), []);
+  chain.afterScan = () => {};
+  assert.equal(await afterReorg(), 1);
+
+  await wallet().dropped();
+  chain.height += vectors.parameters.settings.params.burial_blocks;
+  await wallet().dropped();
+  assert.equal(await afterReorg(), 0);
+});
+
+test("of two PSBTs that spend one coin, only the first is reported as sent", async (context) => {
+  const { wallet, chain } = await node(context);
+  const sign = async (amount: number) => {
+    const { psbt, txid } = await wallet().paymentPsbt(shop, amount);
+    const transaction = Transaction.fromPSBT(base64.decode(psbt));
+    transaction.updateInput(0, { finalScriptWitness: [new Uint8Array(64)] }, true);
+    return () => wallet().broadcast(txid, transaction.toPSBT());
+  };
+  const [first, equal, other] = [await sign(1e8), await sign(1e8), await sign(2e8)];
+  const txid = await first();
+  await assert.rejects(equal(), /was sent before/);
+  await assert.rejects(other(), /spends the same coins/);
+  assert.deepEqual([...chain.mempool.values()], [txid]);
+  chain.mempool.clear();
+  await assert.rejects(other(), DROPPED);
+});
