@@ -2,7 +2,9 @@
 
 use axum::body::to_bytes;
 use axum::http::StatusCode;
-use testkit::world::{Size, World, coins};
+use bitcoin::{Address, Amount};
+use quay_state::bridge::{BridgeAction, BridgeRefusal, WithdrawalId};
+use testkit::world::{By, Size, World, coins};
 
 use crate::served::Served;
 
@@ -26,6 +28,43 @@ async fn a_full_backlog_shows_beforehand_and_so_does_a_bridge_on_which_nobody_pa
 
     served.world.mine(7);
     assert_eq!(served.get(QUOTE).await["operators_paying"], false);
+}
+
+#[tokio::test]
+async fn around_an_outage_each_quote_is_the_fee_of_its_own_block_and_a_cap_holds_across_a_step() {
+    const BACK_AFTER_BLOCKS: u32 = 14;
+    let mut served = Served::of(World::sized(
+        testkit::Cast::new(4, 4, 0).unwrap(),
+        |_| {},
+        &Size { lots: vec![coins(500)], lanes: 32, stake_outputs: 16 },
+    ));
+    let (script, amount) = (served.world.user_script(), coins(1));
+    let address = Address::from_script(&script, bitcoin::Network::Regtest).unwrap();
+    let path = format!("quotes/withdrawal?amount={}&address={address}", amount.to_sat());
+    let withdraw = |fee_max| BridgeAction::Withdraw { script: script.clone(), amount, fee_max };
+    let (mut before, mut steps) = (None, Vec::new());
+    for block in 0..24 {
+        let fee = Amount::from_sat(served.get(&path).await["fee"].as_u64().unwrap());
+        let world = &mut served.world;
+        if let Some(old) =
+            before.replace(fee).filter(|old| old.to_sat().abs_diff(fee.to_sat()) > 8_000)
+        {
+            steps.push(block);
+            if old < fee {
+                let refusal = world.ask(By::User, withdraw(old + old / 4));
+                assert_eq!(refusal, Err(BridgeRefusal::FeeOverCap { fee }));
+            }
+        }
+        let id = WithdrawalId(world.ask(By::User, withdraw(coins(1))).unwrap().unwrap());
+        assert_eq!(world.state.withdrawals.get(&id).unwrap().fee, fee, "in block {block}");
+        if block == BACK_AFTER_BLOCKS {
+            let (batch, funding) = (world.batch_of(WithdrawalId(0)), world.operator_coin(0));
+            let payout = world.payout(0, batch, funding).unwrap();
+            world.send(&payout);
+        }
+        world.mine(1);
+    }
+    assert_eq!(steps, [13, BACK_AFTER_BLOCKS + 6], "after 2 hours, and when a Payout is buried");
 }
 
 const DEPOSIT_QUOTE: &str = "quotes/deposit?amount=100000000";
