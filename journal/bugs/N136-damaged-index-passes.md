@@ -1,7 +1,7 @@
 # N136: `doctor` passes a built-in index that can't be opened, and `/health` passes one that has lost an archived crossing
 
-Status: open
-Tests: `a_built_in_index_that_cannot_be_opened_fails_the_doctors_check`, `an_indexer_that_lacks_a_crossing_whose_key_is_damaged_mends_it_or_raises_an_alarm` (both expected to fail)
+Status: fixed
+Tests: `a_built_in_index_that_cannot_be_opened_fails_the_doctors_check`, `an_indexer_that_lacks_a_crossing_whose_key_is_damaged_mends_it_or_raises_an_alarm`, `the_archives_scrub_mends_a_rows_keys_and_finds_a_leaf_that_is_damaged_or_lost`, `a_sound_built_in_index_passes_the_check_open_or_closed_and_gains_no_file`
 
 ## How it showed
 
@@ -10,10 +10,15 @@ With the account of a row of `crossings` damaged, the account's list rightly sai
 
 ## Cause
 
-`check_index` probes only an `index_url`, and `doctor` doesn't call it for a relay that has neither that nor webhooks.
-The count that shows a [damaged key](N13-damaged-term-hides-a-payment.md) is made only to answer a request, and its result is kept nowhere.
+`check_index` probed only an `index_url`, and `doctor` didn't call it for a relay that had neither that nor webhooks.
+The count that shows a [damaged key](N13-damaged-term-hides-a-payment.md) was made only to answer a request, and its result was kept nowhere.
 
-## What to try
+## Fix
 
-No fix has been tried. `doctor` could open the file to read, if it takes care to leave no `-wal` or `-shm` file that the relay's user can't write.
-The indexer's own check could compare each row's keys with the crossing that it holds, and write them again.
+`doctor` reads the schema of `index.sqlite` if there is one. With no write-ahead log it opens the file as immutable, so it leaves nothing beside it.
+The indexer keeps proving its archive's rows against Quay's peaks, and writes a row's account and place again if they aren't its crossing's. A leaf that is damaged or lost raises `index_incomplete`.
+
+## Cost
+
+The indexer reads and proves up to 256 more rows a second. A damaged leaf is not fetched again, and the check stops there until the owner restores the index.
+It reads the table, so it doesn't see damage to the database's own secondary indexes alone. `doctor` reads no more than the schema.

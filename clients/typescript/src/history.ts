@@ -170,7 +170,11 @@ export interface Flow {
 }
 
 /** The body of a webhook. Check its signature with a Standard Webhooks library before you read it. */
-export type WebhookEvent = { timestamp: string } & (
+export type WebhookEvent = {
+  timestamp: string;
+  /** Set if the webhook has the sender or the lender, and not the account that is paid. */
+  as_payer?: true;
+} & (
   | { type: "transfer"; data: TransferItem }
   | { type: "request"; data: RequestItem }
   | { type: `deposit.${DepositStep}`; data: DepositItem }

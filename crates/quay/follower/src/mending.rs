@@ -54,10 +54,14 @@ pub async fn keep_whole(index: Index, replica: Replica, sources: Sources, monito
         reached,
     };
     let mending = async {
+        let mut leaf = 0;
         loop {
             let scrubbed = index.scrub(place).await.map(|next| place = next);
             let history = mender.mend_history().await.and(scrubbed.map_err(Into::into));
-            watchdog.note(&history.and(mender.mend_archive().await));
+            let (filled, head) = (mender.mend_archive().await, replica.head());
+            let scrubbed = index.scrub_archive(head.state().archive(), leaf).await;
+            let scrubbed = scrubbed.map(|next| leaf = next).map_err(Into::into);
+            watchdog.note(&history.and(filled).and(scrubbed));
             tokio::time::sleep(PATIENCE / 10).await;
         }
     };

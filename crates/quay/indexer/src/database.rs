@@ -52,6 +52,8 @@ const SQLITE_LOG_BYTES_MAX: u64 = 256 << 20;
 /// next write tries again.
 const SQLITE_EMPTY_LOG: &str =
     "PRAGMA busy_timeout = 250; PRAGMA wal_checkpoint(TRUNCATE); PRAGMA busy_timeout = 5000";
+/// SQLite reads nothing of a file until it is asked a question.
+const SQLITE_PROBE: &str = "SELECT COUNT(*) FROM sqlite_schema";
 
 pub(crate) type Statement = Query<'static, Any, AnyArguments>;
 
@@ -114,8 +116,26 @@ impl Index {
     /// Whether the database at `url` can be opened. It changes no table.
     pub async fn probe(url: &str) -> Result<(), Error> {
         sqlx::any::install_default_drivers();
-        let connection = timeout(PATIENCE, AnyConnection::connect(url)).await;
-        Ok(connection.map_err(|_| Error::Silent)??.close().await?)
+        let probe = async {
+            let mut connection = AnyConnection::connect(url).await?;
+            if connection.backend_name() == "SQLite" {
+                connection.execute(SQLITE_PROBE).await?;
+            }
+            connection.close().await
+        };
+        Ok(timeout(PATIENCE, probe).await.map_err(|_| Error::Silent)??)
+    }
+
+    /// Whether the SQLite database in `file` can be opened. It leaves no new file beside it, which
+    /// the indexer's user might be unable to write.
+    pub async fn probe_file(file: &Path) -> Result<(), Error> {
+        let mut log = file.as_os_str().to_owned();
+        log.push("-wal");
+        // With no log the file is whole by itself, and any other way to read it would start one.
+        let options = SqliteConnectOptions::new().filename(file).read_only(true);
+        let mut connection = options.immutable(!Path::new(&log).exists()).connect().await?;
+        connection.execute(SQLITE_PROBE).await?;
+        Ok(connection.close().await?)
     }
 
     /// Moves what is in SQLite's log into the database's own file, without waiting for readers.

@@ -12,6 +12,7 @@ mod database;
 pub mod history;
 mod reading;
 pub mod schema;
+mod scrubbing;
 mod writing;
 
 use std::collections::BTreeSet;

@@ -126,7 +126,11 @@ impl Index {
 
     /// Adds its Merkle path to each row: to the peaks of `range`, or if that crosses a gap, to the newest
     /// of the [earlier peaks](Index::proven_peaks) that it can. A leaf with no path at all is left out.
-    async fn prove(&self, range: &Archive, rows: Vec<Row>) -> Result<Vec<Archived>, Error> {
+    pub(crate) async fn prove(
+        &self,
+        range: &Archive,
+        rows: Vec<Row>,
+    ) -> Result<Vec<Archived>, Error> {
         let mut leaves = self.prove_under(range, rows.clone()).await?;
         if leaves.len() < rows.len() {
             for (count, _) in self.proven_peaks().await? {

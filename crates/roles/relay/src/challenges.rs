@@ -3,27 +3,32 @@
 
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use indexer::Index;
 use indexer::history::{Entry, KeelchainBlock, KeelchainBlockStep, Next, Record};
+use node_runtime::{Alarm, Monitor, OUTAGE_MAX};
 use quay_state::State;
 use replica::Replica;
 
 const READER: &str = "keelchain";
 const PAUSE: Duration = Duration::from_secs(1);
 
-pub(crate) async fn keep_scanning(index: Index, replica: Replica, keelchain: keel_client::Client) {
+pub(crate) async fn keep_scanning(
+    index: Index,
+    replica: Replica,
+    keelchain: keel_client::Client,
+    monitor: Monitor,
+) {
+    let mut watchdog = monitor.watchdog(Alarm::ChallengesUnread, OUTAGE_MAX);
     loop {
         if let Err(error) = scan_again(&index, &replica, &keelchain).await {
             tracing::debug!(%error, "can't mend a damaged Challenge for now");
         }
-        match scan_some(&index, &replica, &keelchain).await {
-            Ok(true) => continue,
-            Ok(false) => {}
-            // The overview asks the same node, and raises the alarm.
-            Err(error) => tracing::debug!(%error, "can't look for Challenges for now"),
+        let scanned = scan_some(&index, &replica, &keelchain).await;
+        watchdog.note(&scanned);
+        if !scanned.is_ok_and(|has_more| has_more) {
+            tokio::time::sleep(PAUSE).await;
         }
-        tokio::time::sleep(PAUSE).await;
     }
 }
 
@@ -71,7 +76,8 @@ async fn scan_if_burial(
     if let Record::KeelchainBlock(KeelchainBlock { keelchain_height, hash, state }) = entry.record
         && state == KeelchainBlockStep::Buried
     {
-        let block = keelchain.block(hash).await?;
+        let block = keelchain.block(hash).await;
+        let block = block.with_context(|| format!("can't get block {keelchain_height}"))?;
         ensure!(block.block_hash() == hash && block.check_merkle_root(), "block {hash} is false");
         index.scan((entry, keelchain_height), &block.txdata, quay).await?;
     }

@@ -1,5 +1,7 @@
 //! Opening a relay's index, and starting the tasks that complete it and read it.
 
+use std::path::PathBuf;
+
 use anyhow::{Context, bail};
 use follower::{Sources, keep_whole, read_genesis};
 use indexer::Index;
@@ -12,10 +14,22 @@ use crate::{challenges, config::Config, webhooks};
 const INDEX_FILE: &str = "index.sqlite";
 const REPLAY_FOLDER: &str = "replay";
 
+/// Whether [`check_index`] has anything to check.
+pub fn has_index(config: &Config) -> bool {
+    config.index_url.is_some() || !config.webhooks.is_empty() || index_file(config).is_some()
+}
+
+/// The built-in index, if there is one. `--index` starts one whatever the configuration says.
+fn index_file(config: &Config) -> Option<PathBuf> {
+    Some(config.data_dir.join(INDEX_FILE)).filter(|file| file.exists())
+}
+
 /// Fails if the index's database or a webhook's settings would keep a relay from starting.
 pub async fn check_index(config: &Config, network: &quay_state::Network) -> anyhow::Result<()> {
     if let Some(url) = &config.index_url {
         Index::probe(url).await.context("can't open `index_url`")?;
+    } else if let Some(file) = index_file(config) {
+        Index::probe_file(&file).await.with_context(|| format!("can't open {}", file.display()))?;
     }
     for hook in &config.webhooks {
         hook.read(network).with_context(|| format!("can't use the webhook `{}`", hook.name))?;
@@ -54,7 +68,8 @@ pub(crate) async fn start(
     monitor.spawn("mending the index", shutdown.clone().run_until_cancelled_owned(mending));
     if let Some(url) = &config.keelchain_url {
         let keelchain = keel_client::Client::new(url);
-        let scanning = challenges::keep_scanning(index.clone(), replica.clone(), keelchain);
+        let scanning =
+            challenges::keep_scanning(index.clone(), replica.clone(), keelchain, monitor.clone());
         monitor.spawn("finding Challenges", shutdown.clone().run_until_cancelled_owned(scanning));
     }
     let (routes, delivering) = webhooks::start(&config.webhooks, network, &index, monitor)?;

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 pub use config::Config;
 use follower::{Forwarder, follow_into, open_replica};
-pub use indexing::check_index;
+pub use indexing::{check_index, has_index};
 use network_file::Public;
 use node_runtime::{Monitor, Shutdown};
 use quay_client::Client;

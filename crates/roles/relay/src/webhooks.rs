@@ -41,6 +41,8 @@ const SAVING_GAP: Duration = Duration::from_millis(50);
 const PATIENCE: Duration = Duration::from_secs(60);
 /// The base64 of 24 bytes, which is the least that the standard allows.
 const SECRET_LENGTH_MIN: usize = 32;
+/// Ends the id of an event that a webhook gets only for a transfer's sender or a deposit's lender.
+const AS_PAYER: &str = "-1";
 
 /// One receiver.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -177,8 +179,8 @@ impl Hook {
         let (mut reached, mut outcome) = (place, Ok(entries.len() == Next::ENTRIES_MAX));
         let start = Instant::now();
         for entry in &entries {
-            if self.wants(entry)
-                && let Err(error) = self.post(&entry.position.to_string(), event_of(entry)).await
+            if let Some((id, event)) = self.event_of(entry)
+                && let Err(error) = self.post(&id, event).await
             {
                 outcome = Err(error);
                 break;
@@ -217,9 +219,21 @@ impl Hook {
         Ok(is_lasting)
     }
 
-    fn wants(&self, entry: &Entry) -> bool {
+    /// The id and the body of the entry's event, if it concerns one of this webhook's accounts.
+    ///
+    /// Without the account that is paid, the event has an id of its own. A receiver then doesn't
+    /// ignore the payment as seen, once that account is added and its events are replayed.
+    fn event_of(&self, entry: &Entry) -> Option<(String, Value)> {
         let is_wanted = |account| self.accounts.as_ref().is_none_or(|it| it.contains(&account));
-        entry.record.accounts().any(is_wanted)
+        if !entry.record.accounts().any(is_wanted) {
+            return None;
+        }
+        let (mut id, mut event) = (entry.position.to_string(), body_of(entry));
+        if entry.record.payee().is_some_and(|payee| !is_wanted(payee)) {
+            id += AS_PAYER;
+            event["as_payer"] = true.into();
+        }
+        Some((id, event))
     }
 
     async fn post(&self, id: &str, event: Value) -> anyhow::Result<()> {
@@ -237,7 +251,7 @@ impl Hook {
     }
 }
 
-fn event_of(entry: &Entry) -> Value {
+fn body_of(entry: &Entry) -> Value {
     let kind: &str = entry.record.kind().into();
     let name = entry.record.state().map_or(kind.to_owned(), |state| format!("{kind}.{state}"));
     let item = Item::of(entry.position, std::slice::from_ref(entry));
@@ -249,6 +263,12 @@ fn event_of(entry: &Entry) -> Value {
 struct Replay {
     /// An event's id, or `0-0` for the beginning.
     after: String,
+}
+
+impl Replay {
+    fn place(&self) -> Option<Position> {
+        self.after.parse().ok().or_else(|| self.after.strip_suffix(AS_PAYER)?.parse().ok())
+    }
 }
 
 /// The route that moves a webhook's cursor. The caller signs its call just as events are signed. No
@@ -270,7 +290,7 @@ async fn replay(
             "no webhook of that name has that secret",
         );
     };
-    let place = serde_json::from_slice(&body).ok().and_then(|it: Replay| it.after.parse().ok());
+    let place = serde_json::from_slice(&body).ok().and_then(|it: Replay| it.place());
     let Some(place) = place else {
         return problem(StatusCode::BAD_REQUEST, "malformed", r#"send {"after": an event's id}"#);
     };

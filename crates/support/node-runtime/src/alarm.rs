@@ -11,6 +11,8 @@ pub enum Alarm {
     AdvanceLost,
     /// The certificate that it serves has expired, or is about to.
     CertificateExpiring,
+    /// An indexer can't read the next Keelchain block in which it must look for Challenges.
+    ChallengesUnread,
     /// A claim's Challenge could have been mined two blocks ago, and wasn't.
     ClaimUnchallenged,
     /// A sequencer's wall clock is at odds with Quay's time.

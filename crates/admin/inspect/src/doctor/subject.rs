@@ -105,8 +105,7 @@ impl Subject {
             role @ Role::Relay => {
                 let it = relay::Config::load(&file)?;
                 Ok(Self {
-                    indexer: (it.index_url.is_some() || !it.webhooks.is_empty())
-                        .then(|| it.clone()),
+                    indexer: relay::has_index(&it).then(|| it.clone()),
                     tls: it.tls,
                     quay_urls: it.upstream,
                     known_rules: it.replica.known_rules(),

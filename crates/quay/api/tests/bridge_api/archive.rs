@@ -17,6 +17,7 @@ use crate::pages::{address, list};
 use crate::served::{Closed, Served};
 
 on_both!(
+    the_archives_scrub_mends_a_rows_keys_and_finds_a_leaf_that_is_damaged_or_lost,
     an_indexer_lists_every_crossing_once_and_another_node_says_that_it_may_not,
     an_indexer_that_catches_up_by_blocks_misses_nothing_however_often_it_is_stopped,
     a_gap_raises_an_alarm_and_is_filled_from_an_honest_indexer_and_not_from_a_liar,
@@ -353,7 +354,6 @@ async fn an_indexer_says_that_it_lacks_a_crossing_whose_key_is_damaged(engine: E
 }
 
 #[tokio::test]
-#[should_panic(expected = "its owner is not told")] // Known issue N136.
 async fn an_indexer_that_lacks_a_crossing_whose_key_is_damaged_mends_it_or_raises_an_alarm() {
     let mut served = busy(Engine::Sqlite).await;
     let path = format!("accounts/{}/deposits?limit=1", address(By::User));
@@ -370,8 +370,45 @@ async fn an_indexer_that_lacks_a_crossing_whose_key_is_damaged_mends_it_or_raise
     assert!(is_mended || monitor.is_raised(Alarm::IndexIncomplete), "its owner is not told");
 }
 
+async fn the_archives_scrub_mends_a_rows_keys_and_finds_a_leaf_that_is_damaged_or_lost(
+    engine: Engine,
+) {
+    for (damage, can_be_mended) in [
+        ("UPDATE crossings SET account = row_key", true),
+        ("UPDATE crossings SET place = row_key", true),
+        ("UPDATE crossings SET row_key = account WHERE leaf = 1", false),
+        ("UPDATE crossings SET leaf = 4096 WHERE leaf = 1", false),
+    ] {
+        let served = busy(engine).await;
+        let (index, database) = (served.index.as_ref().unwrap(), served.database.as_ref().unwrap());
+        let (head, clean) = (served.replica.head(), database.rows().await);
+        assert_eq!(index.scrub_archive(head.state().archive(), 0).await.unwrap(), 0);
+        database.execute(damage).await;
+        assert_ne!(database.rows().await, clean);
+        let scrubbed = index.scrub_archive(head.state().archive(), 0).await;
+        assert_eq!(
+            [scrubbed.is_ok(), database.rows().await == clean],
+            [can_be_mended; 2],
+            "{damage}"
+        );
+    }
+}
+
 #[tokio::test]
-#[should_panic(expected = "it passes the check")] // Known issue N136.
+async fn a_sound_built_in_index_passes_the_check_open_or_closed_and_gains_no_file() {
+    let (served, folder) = (Served::new(), tempfile::tempdir().unwrap());
+    let file = folder.path().join("index.sqlite");
+    let index = Index::open(&file, served.replica.network().id).await.unwrap();
+    Index::probe_file(&file).await.unwrap();
+    index.close().await.unwrap();
+
+    let copies = tempfile::tempdir().unwrap();
+    std::fs::copy(&file, copies.path().join("index.sqlite")).unwrap();
+    Index::probe_file(&copies.path().join("index.sqlite")).await.unwrap();
+    assert_eq!(std::fs::read_dir(copies.path()).unwrap().count(), 1);
+}
+
+#[tokio::test]
 async fn a_built_in_index_that_cannot_be_opened_fails_the_doctors_check() {
     let (served, folder) = (Served::new(), tempfile::tempdir().unwrap());
     let (config, file) = (folder.path().join("relay.toml"), folder.path().join("index.sqlite"));

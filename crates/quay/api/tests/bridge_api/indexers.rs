@@ -671,7 +671,6 @@ async fn a_commit_that_is_never_answered_is_given_up_and_made_again() {
 
 /// An owner names another account, and replays. A receiver drops an event whose id it has seen.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "it has the id of the shop's event")] // Known issue K43.
 async fn a_transfer_is_a_new_event_for_the_second_of_its_accounts() {
     let mut rig = Rig::new(Engine::Sqlite).await;
     let upstream = [serve(rig.served.router.clone())];
@@ -692,6 +691,31 @@ async fn a_transfer_is_a_new_event_for_the_second_of_its_accounts() {
     until("a transfer between the two", async || with_the_shop().is_some()).await;
     let (id, _) = with_the_shop().unwrap();
     assert!(!seen.contains_key(&id), "it has the id of the shop's event");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_event_for_the_payer_alone_says_so_and_a_replay_takes_its_id() {
+    let mut rig = Rig::new(Engine::Sqlite).await;
+    let _relay = rig.start(&[serve(rig.served.router.clone())], &[]);
+    rig.ends_whole().await;
+    let mut taken = rig.taken.lock().unwrap().clone();
+    taken.retain(|_, event| event["as_payer"] == true);
+    let [(id, event)] = &Vec::from_iter(taken)[..] else { panic!("the shop pays once") };
+    assert_eq!(event["data"]["from"], address(SHOP).to_string());
+    assert_eq!(rig.replay(SECRET, id).await, StatusCode::NO_CONTENT);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_keelchain_node_that_lacks_an_old_block_raises_an_alarm() {
+    let mut rig = Rig::new(Engine::Sqlite).await;
+    let lacking = async |Json(call): Json<Value>| {
+        let error = json!({ "code": -1, "message": "Block not available (pruned data)" });
+        Json(json!({ "id": call["id"], "result": null, "error": error }))
+    };
+    rig.keelchain_url = serve(Router::new().route("/", post(lacking)));
+    let _relay = rig.start(&[serve(rig.served.router.clone())], &[]);
+    let is_raised = async || !rig.get("/health").await.1["alarms"]["challenges_unread"].is_null();
+    until("the alarm", is_raised).await;
 }
 
 async fn scrub_all(index: &indexer::Index) {

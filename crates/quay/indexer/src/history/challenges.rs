@@ -1,8 +1,11 @@
 //! What only Keelchain shows: Challenges, and an operator's false claims beyond the one that Quay follows.
 
+use std::collections::BTreeMap;
+
 use bitcoin::{Transaction, Txid};
 use quay_state::State;
 use quay_state::bridge::LotId;
+use tokio::task::JoinError;
 use tx_graph::{ClaimTag, Claimant};
 
 use super::{Challenge, Claim, Entry, Origin, Position, Record, Term};
@@ -23,6 +26,7 @@ impl Index {
         transactions: &[Transaction],
         state: &State,
     ) -> Result<(), Error> {
+        let mut claims = false_claims(transactions, state).await;
         self.in_time(transactions.len(), async {
             let mut entries = Vec::new();
             for (number, transaction) in (FIRST_SCANNED_NUMBER..).zip(transactions) {
@@ -32,7 +36,7 @@ impl Index {
                         let txid = transaction.compute_txid();
                         Record::Challenge(Challenge { txid, claim, operator, lot, mined_height })
                     })
-                } else if let Some(claim) = false_claim(transaction, state) {
+                } else if let Some(claim) = claims.remove(&number) {
                     let known = match self.claim(claim.txid).await {
                         Err(Error::DamagedEntry(at)) if at == position => None,
                         known => known?,
@@ -87,6 +91,23 @@ fn challenged_by(transaction: &Transaction) -> Option<Txid> {
     let spent = [take_connector, release_connector].map(|input| input.previous_output);
     (spent == [ClaimTag::take_connector_of(claim), ClaimTag::release_connector_of(claim)])
         .then_some(claim)
+}
+
+/// The Claims among `transactions`, by their entries' numbers. Anyone can have a graph derived by
+/// forging a tag, so that is done off the threads that serve calls.
+async fn false_claims(transactions: &[Transaction], state: &State) -> BTreeMap<u32, Claim> {
+    let numbered = (FIRST_SCANNED_NUMBER..).zip(transactions);
+    let tagged = numbered.filter(|(_, transaction)| ClaimTag::read(transaction).is_some());
+    let (tagged, state) = (Vec::from_iter(tagged.map(|(at, it)| (at, it.clone()))), state.clone());
+    let derive = move || {
+        tagged.iter().filter_map(|(at, it)| Some((*at, false_claim(it, &state)?))).collect()
+    };
+    match tokio::task::spawn_blocking(derive).await.map_err(JoinError::try_into_panic) {
+        Ok(claims) => claims,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        // The runtime is stopping, and the block must not count as scanned.
+        Err(Err(_)) => std::future::pending().await,
+    }
 }
 
 fn false_claim(transaction: &Transaction, state: &State) -> Option<Claim> {
