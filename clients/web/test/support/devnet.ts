@@ -64,7 +64,8 @@ export class Devnet {
     };
     const flags = ["new", "restore"].includes(command[0]!) ? ["--no-passphrase"] : ["--yes"];
     const running = promisify(execFile)(FERRY, ["wallet", "--json", ...command, ...flags], { env });
-    running.child.stdin?.end(input);
+    // A command that reads nothing may have ended already, and even an empty write would then fail.
+    running.child.stdin?.end(input || undefined);
     return JSON.parse((await running).stdout);
   }
 
