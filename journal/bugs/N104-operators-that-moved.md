@@ -21,7 +21,7 @@ A new call, `/v1/binary/show`. While Quay is halted, each sequencer gets a small
 
 ## What is left
 
-The 5 s are waited only while no operator answers. If one answers that is itself behind, a sequencer may go on before another that it doesn't know has called.
+The 5 s were waited only while no operator answered, even one that was itself behind. That is [N146](N146-stale-operator-ends-the-wait.md).
 
 ## Review
 

@@ -1,17 +1,28 @@
 # N146: Sequencers that are all restored can drop confirmed blocks, if a stale operator answers before one that has moved
 
-Status: open
-Tests: none yet
+Status: fixed
+Tests: `a_stale_operators_answer_does_not_end_the_wait_for_one_that_has_moved_or_joined`, `an_ordinary_restart_does_not_wait`
 
-## How it shows
+## How it showed
 
-A developer found it by reading, while fixing [N104](N104-operators-that-moved.md). It has not been run. Every sequencer starts from an old disk, and the only operator that they can still reach is as old.
+A developer found it by reading, while fixing [N104](N104-operators-that-moved.md). Every sequencer starts from an old disk, and the only operator that they can still reach is as old.
 Its answer ends their wait, before an operator that has moved, and holds newer blocks, has called them.
 
 ## Cause
 
 A sequencer waits only for the operators whose addresses it knows.
 
-## What to try
+## Fix
 
-Wait out the whole 5 seconds unless every operator of the roster has answered.
+A starting sequencer waits out the 5 seconds, but in two cases. Every operator that it knows has answered, and the newest block is under 10 minutes old. Or one has answered, and another sequencer is ready, which has done that waiting already.
+
+The tests hold the rule alone, since the case on real processes is a race against those 5 seconds.
+
+## Cost
+
+When all sequencers start together, Quay goes on up to 5 s later if an operator is down or has moved, or if it has stood still for 10 minutes. One that restarts beside running peers waits no longer than before. It makes one more call to each.
+
+## What is left
+
+[PF4](PF4-old-backups.md)'s limit: a block is dropped if no member that holds it is heard in time. That time is still cut short if a dishonest sequencer claims to be ready while all the others are restored,
+or if every sequencer and every operator that they know is restored to a state of the last 10 minutes.

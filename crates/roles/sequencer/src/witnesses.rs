@@ -5,12 +5,12 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use axum::{Router, body::Bytes, routing::post};
 use consensus::rejoin::Witnesses;
 use consensus::{Epochs, Finality};
-use futures::{FutureExt, future};
+use futures::{FutureExt, StreamExt, future, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use quay_client::Client;
 use quay_client::wire::{self, Call, Show};
@@ -23,11 +23,13 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::handover_gossip::{self, HandoverGossip};
 use crate::{blocks, bridge};
 
-/// How long a member may take to answer, and how long a sequencer looks for an operator that does.
-/// After that it goes on, or absent operators could stop Quay.
+/// How long a member may take to answer, and how long a sequencer waits for operators that it hasn't
+/// heard. After that it goes on, or absent operators could stop Quay.
 const PATIENCE: Duration = Duration::from_secs(5);
 /// How long block 1 waits for the other operators, if only some have said that they hold no block.
 const FOUNDING_PATIENCE: Duration = Duration::from_secs(30);
+/// Once the newest block is this old, operators may have joined that no answer tells of.
+const RECENT: Duration = Duration::from_secs(600);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 /// The newest block that anyone has proved to this sequencer unasked. An old disk doesn't have the
@@ -58,6 +60,39 @@ impl Shown {
             *newest = Some(head);
         }
     }
+}
+
+/// What one round of asking has shown.
+#[derive(Clone, Copy)]
+struct Heard {
+    /// How many answered.
+    operators: usize,
+    silent_operators: usize,
+    /// Whether nobody holds a block.
+    is_founding: bool,
+    is_peer_ready: bool,
+    /// Of the newest block that anyone holds.
+    block_age: Duration,
+}
+
+impl Heard {
+    fn is_enough_after(self, waited: Duration) -> bool {
+        let (has_any, has_all) = (self.operators > 0, self.silent_operators == 0);
+        if self.is_founding {
+            // Silence doesn't say that there is no block 1.
+            return has_all || has_any && waited >= FOUNDING_PATIENCE;
+        }
+        // Those that answer may be as stale as the sequencers, so any others get time to call. A peer
+        // that is ready has given them that.
+        let may_lack_some = !has_all || self.block_age > RECENT;
+        !may_lack_some || has_any && self.is_peer_ready || waited >= PATIENCE
+    }
+}
+
+/// Whether one of `sequencers` answers a read, which it does only once it is ready.
+async fn is_any_ready(sequencers: &[Client]) -> bool {
+    let reads = FuturesUnordered::from_iter(sequencers.iter().map(Client::is_ready));
+    timeout(PATIENCE, reads.any(future::ready)).await.unwrap_or(false)
 }
 
 #[derive(Clone)]
@@ -98,20 +133,24 @@ impl Members {
                 let answers = future::join_all(clients.iter().map(|it| self.ask_one(it))).await;
                 Vec::from_iter(answers.into_iter().flatten())
             };
-            let (peers, followers) = tokio::join!(ask_all(&sequencers), ask_all(&operators));
+            let (peers, followers, is_peer_ready) =
+                tokio::join!(ask_all(&sequencers), ask_all(&operators), is_any_ready(&sequencers));
             let unasked = self.shown.0.lock().clone();
             let mut heads =
                 Vec::from_iter(peers.iter().chain(&followers).chain([&unasked]).flatten());
             let is_founding = heads.is_empty()
                 && self.replica.head().height() == QuayHeight::GENESIS
                 && self.replica.succession().epoch() == 0;
-            let is_enough = match (is_founding, followers.len()) {
-                (_, answers) if answers == operators.len() => true,
-                // Silence doesn't say that there is no block 1.
-                (true, answers) => answers > 0 && began.elapsed() >= FOUNDING_PATIENCE,
-                (false, answers) => answers > 0 || began.elapsed() >= PATIENCE,
+            let newest_ms = heads.iter().map(|it| it.header.time_ms).max().unwrap_or_default();
+            let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+            let heard = Heard {
+                operators: followers.len(),
+                silent_operators: operators.len() - followers.len(),
+                is_founding,
+                is_peer_ready,
+                block_age: now.saturating_sub(Duration::from_millis(newest_ms)),
             };
-            if is_enough {
+            if heard.is_enough_after(began.elapsed()) {
                 heads.sort_by_key(|head| std::cmp::Reverse(head.header.height));
                 let finality = |head: &CertifiedHeader| {
                     blocks::finality(head.header.digest(), &head.certificate)
@@ -162,5 +201,34 @@ impl Members {
             Some(client)
         };
         urls.into_iter().filter_map(client).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const RESTARTED: Heard = Heard {
+        operators: 40,
+        silent_operators: 0,
+        is_founding: false,
+        is_peer_ready: false,
+        block_age: Duration::from_secs(60),
+    };
+
+    #[test]
+    fn a_stale_operators_answer_does_not_end_the_wait_for_one_that_has_moved_or_joined() {
+        let moved = Heard { operators: 39, silent_operators: 1, ..RESTARTED };
+        let joined = Heard { block_age: Duration::from_secs(3_600), ..RESTARTED };
+        for heard in [moved, joined] {
+            assert!(!heard.is_enough_after(PATIENCE - RETRY_PAUSE), "it doesn't wait");
+            assert!(heard.is_enough_after(PATIENCE));
+        }
+    }
+
+    #[test]
+    fn an_ordinary_restart_does_not_wait() {
+        let alone = Heard { operators: 1, silent_operators: 39, is_peer_ready: true, ..RESTARTED };
+        assert!(RESTARTED.is_enough_after(Duration::ZERO) && alone.is_enough_after(Duration::ZERO));
     }
 }
