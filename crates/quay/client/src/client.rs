@@ -1,7 +1,7 @@
 //! Making a client, and what it knows without asking.
 
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use quay_state::{AccountKey, Network, QuayHeight, Signer};
 use tokio::sync::mpsc;
@@ -61,6 +61,11 @@ impl Client {
     /// The highest block that the client knows of. No read is answered from below it.
     pub fn floor(&self) -> QuayHeight {
         self.core.heads.floor()
+    }
+
+    /// How old the floor may be: the time since the latest answered read was sent.
+    pub fn floor_age(&self) -> Duration {
+        self.core.heads.floor_as_of().map_or(Duration::MAX, |asked| asked.elapsed())
     }
 
     /// Carries a floor over from an earlier run, or from another client. It must be a height that

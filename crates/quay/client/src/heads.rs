@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::RwLock;
 use quay_proof::{CertifiedHeader, Succession};
 use quay_state::QuayHeight;
+use tokio::time::Instant;
 
 use crate::error::{Failure, Fork};
 
@@ -26,12 +27,24 @@ struct Checked {
     /// The highest that was certified by a committee which, as far as is known, still sat then.
     proven: QuayHeight,
     by_height: BTreeMap<QuayHeight, Arc<CertifiedHeader>>,
+    /// When the latest read that a node has answered was sent.
+    asked: Option<Instant>,
 }
 
 impl Heads {
     pub(crate) fn floor(&self) -> QuayHeight {
         let checked = self.checked.read();
         checked.given.max(checked.proven)
+    }
+
+    pub(crate) fn floor_as_of(&self) -> Option<Instant> {
+        self.checked.read().asked
+    }
+
+    /// Notes that a node has shown its newest header to a read that was sent at `asked`.
+    pub(crate) fn note_answer(&self, asked: Instant) {
+        let mut checked = self.checked.write();
+        checked.asked = checked.asked.max(Some(asked));
     }
 
     pub(crate) fn raise_floor(&self, height: QuayHeight) {

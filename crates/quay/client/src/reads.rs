@@ -152,9 +152,11 @@ impl Client {
 
 impl Core {
     async fn read_at(&self, node: usize, call: &Read) -> Result<Proven<Rows>, Failure> {
+        let asked = Instant::now();
         let answer = self.transport.call(node, call).await?.only().await?;
         self.keep_up(node, &answer.head).await?;
         let evidence = self.evidence(node, &answer.head, call.min_height)?;
+        self.heads.note_answer(asked);
         Ok(Proven { value: answer.verify_proofs(&call.keys).map_err(Failure::lied)?, evidence })
     }
 }

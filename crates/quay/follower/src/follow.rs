@@ -14,7 +14,7 @@ use replica::{ConfirmError, Replica, Restore, Snapshot, SnapshotError};
 use tokio::time::Instant;
 
 use crate::feeder::Feeder;
-use crate::freshness::{Freshness, Lag};
+use crate::freshness::{Freshness, Lag, POLL_GAP, has_come_late};
 use crate::upkeep::{expect_blocks, heed_rules};
 
 /// The most runs that are confirmed with one write to the disk.
@@ -206,8 +206,19 @@ impl Follower {
     async fn follow_and_settle(&self, freshness: &Freshness) -> Result<(), Trouble> {
         let polling = freshness.poll(&self.client, || self.report(freshness)).map(Ok);
         let following = self.follow_blocks(freshness);
-        tokio::try_join!(following, polling, self.keep_settling(), self.keep_checking_roots())
-            .map(drop)
+        let (settling, checking) = (self.keep_settling(), self.keep_checking_roots());
+        let recovering = self.keep_reporting_while_behind(freshness);
+        tokio::try_join!(following, polling, recovering, settling, checking).map(drop)
+    }
+
+    /// A poll can show that it is level, though no further block comes.
+    async fn keep_reporting_while_behind(&self, freshness: &Freshness) -> Result<(), Trouble> {
+        loop {
+            tokio::time::sleep(POLL_GAP).await;
+            if !self.caught_up.is_met() {
+                self.report(freshness);
+            }
+        }
     }
 
     /// Has the replica flush now and then. The moments are random, so that nodes don't all pause
@@ -290,7 +301,8 @@ impl Follower {
         self.height.set(head.height().0 as i64);
         self.lag.set(self.client.floor().0.saturating_sub(head.height().0) as i64);
         let is_fresh = freshness.admits(head.header());
-        let is_behind = self.falling_behind.lock().is_behind(head.height(), self.client.floor());
+        let is_behind = self.falling_behind.lock().is_behind(head.height(), self.client.floor())
+            || has_come_late(head.header(), &self.client);
         if is_fresh || is_behind {
             self.caught_up.set(!is_behind);
         }

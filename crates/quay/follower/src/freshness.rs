@@ -11,7 +11,7 @@ use quay_client::Client;
 use quay_state::{Header, QuayHeight};
 use tokio::time::{Instant, sleep};
 
-const POLL_GAP: Duration = Duration::from_secs(1);
+pub(crate) const POLL_GAP: Duration = Duration::from_secs(1);
 
 /// The moment from which a follower needs a block, and what nodes have said since.
 pub(crate) struct Freshness {
@@ -54,6 +54,15 @@ impl Freshness {
             }
         }
     }
+}
+
+/// Whether `header` has come over a link that is too slow to tell of newer blocks, since polls wait
+/// behind the stream. Its date alone could be a wrong clock's doing, and unanswered polls alone an
+/// overloaded node's.
+pub(crate) fn has_come_late(header: &Header, client: &Client) -> bool {
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    let age = now.saturating_sub(Duration::from_millis(header.time_ms));
+    age.min(client.floor_age()) > OUTAGE_MAX
 }
 
 /// Whether a follower that gets blocks has fallen behind again, as one does that replays old ones.

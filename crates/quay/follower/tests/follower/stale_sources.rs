@@ -1,10 +1,12 @@
 //! A follower is ready only with a block that was made after it started.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use axum::{extract::Request, middleware::Next};
 use node_runtime::Monitor;
+use quay_client::wire::{Call, Read};
 use quay_client::{Client, Options};
 use tokio::time::{sleep, timeout};
 
@@ -107,4 +109,44 @@ async fn liars_that_answer_first_do_not_outvote_one_honest_node() {
             assert!(!is_ready || height.0 == 101, "it is ready at block {height} of 101");
         }
     }
+}
+
+async fn until_ready_is(is_ready: bool, monitor: &Monitor) {
+    let waiting = async {
+        while monitor.is_ready() != is_ready {
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    let ended = timeout(Duration::from_secs(60), waiting).await;
+    assert!(ended.is_ok(), "it never came to say ready: {is_ready}");
+}
+
+/// Blocks come late, and reads wait behind them, so nothing tells it of a newer block.
+#[tokio::test]
+async fn a_follower_whose_only_link_is_slower_than_quay_is_not_ready() {
+    let (source, follower, monitor) = (Chain::started(), Chain::started(), Monitor::new("test"));
+    let is_clogged = Arc::new(AtomicBool::new(false));
+    let clogged = is_clogged.clone();
+    let link = axum::middleware::from_fn(move |call: Request, next: Next| {
+        let clogged = clogged.clone();
+        async move {
+            while call.uri().path() == Read::PATH && clogged.load(Relaxed) {
+                sleep(Duration::from_millis(20)).await;
+            }
+            next.run(call).await
+        }
+    });
+    let client = source.client(&[(); 3].map(|()| serve(source.router().layer(link.clone()))));
+    tokio::spawn(follower::follow(follower.replica.clone(), client, &monitor));
+    assert!(gets_ready(&source, HOUR_MS, &monitor).await, "old dates alone keep it waiting");
+
+    is_clogged.store(true, Relaxed);
+    tokio::time::pause();
+    tokio::time::advance(node_runtime::OUTAGE_MAX + Duration::from_secs(1)).await;
+    tokio::time::resume();
+    source.grow_dated(HOUR_MS, Vec::new());
+    until_ready_is(false, &monitor).await;
+
+    is_clogged.store(false, Relaxed);
+    until_ready_is(true, &monitor).await;
 }
