@@ -27,7 +27,7 @@ The table already says that 9 sequencers together with one operator can rob the 
 | 9 or more with an operator, veto off | **Honest operators execute it, and may front a withdrawal of the stolen coins.** Before, they would have stopped. |
 
 That last row is what moved. Those cheats could already take the whole vault with their own seal. They could also already take what operators front, by depositing, withdrawing, and robbing the vault before operators were repaid (reasoned).
-Now they need no coins of their own for that, and operators raise no alarm. Relays and lenders still check every signature, and so does an operator that lists no others.
+Now they need no coins of their own for that, and operators raise no alarm. Relays and lenders still check every signature. So did an operator that listed no others, until [N105](bugs/N105-joiner-asks-for-no-vouch.md).
 
 *An [independent review](reviews-of-the-cures.md#attestations-and-unchecked-roots) found that nine sequencers could already forge balances with no operator, by a snapshot. That now works [only on an operator that is starting](vouching.md).*
 

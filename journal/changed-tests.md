@@ -382,3 +382,4 @@ With flushes delayed by 30 ms it had 198. The attack and its deadline are the sa
 **The Rust tests keep their files in memory ([N170](bugs/N170-one-disk-for-every-node.md)).** No test's text changed for it, but that a failed scenario now gives its reasons.
 **`status_sends_a_dropped_deposit_again_that_nobody_waited_for` asked for a txid that the simulated Keelchain refuses for good** ([K41](bugs/K41-dropped-deposit.md)). After that same reorg, it now demands a transaction from the same coin with the same output.
 Before the reorg it also restarts Keelchain's node, and there demands the very txid. Nobody else has checked this change yet.
+**`one_that_lists_no_operators_is_vouched_for_by_a_founder` is now `one_that_lists_no_operators_does_not_start`** ([N105](bugs/N105-joiner-asks-for-no-vouch.md)). It was expected to fail, and its configuration is now refused. `one_that_was_down_is_vouched_for_by_one_that_has_restarted` has the same outage with the list. Nobody else has checked this.

@@ -1,7 +1,7 @@
 # N105: An operator that leaves `operators` out of its configuration can ask no founder to vouch, and so can stay in quarantine
 
-Status: open
-Tests: `one_that_lists_no_operators_is_vouched_for_by_a_founder` (expected to fail)
+Status: fixed
+Tests: `one_that_lists_no_operators_does_not_start`
 
 ## How it showed
 
@@ -13,9 +13,11 @@ With `operators` empty it asked nobody, and neither the example nor the steps fo
 
 ## Fix
 
-In part, and that part has no test. It asks every operator that has told Quay its URL, whatever `operators` says. The steps for joining and the example now say to list the founders.
-Since sequencers [keep old blocks](H3-operator-away.md), it also takes a far longer outage, or the loss of their disks.
+An operator doesn't start unless `operators` has a URL for every founder, as was already so where a Veto takes several. The example and the steps for joining set it.
+It also asks every operator that has told Quay its URL.
 
-## What to try
+Putting the URLs in the genesis was weighed. They would be part of the network's id, and a node couldn't reach a founder by another route.
 
-Put the founders' URLs in the genesis, or refuse to start without `operators`.
+## Cost
+
+A configuration without the list must be completed. With the veto off, an owner can no longer leave it out so as to check the founders' share of signatures itself.

@@ -277,27 +277,19 @@ async fn one_that_was_down_is_vouched_for_by_one_that_has_restarted() {
     assert_goes_on(&mut captors).await;
 }
 
+/// It could ask no founder to vouch, and would find that out only after an outage.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "no founder has vouched")] // Known issue N105.
-async fn one_that_lists_no_operators_is_vouched_for_by_a_founder() {
-    let mut captors = both_running().await;
-    play(&mut captors, 3).await;
-    captors.bridge.cluster.kill(&[GUARD]);
+async fn one_that_lists_no_operators_does_not_start() {
+    let captors = captors().await;
     let file = captors.bridge.cluster.folder_of(GUARD).join(CONFIG_FILE);
     let config = std::fs::read_to_string(&file).unwrap();
     let (before, list) = config.split_once("\noperators = [").unwrap();
-    std::fs::write(file, [before, list.split_once(']').unwrap().1].concat()).unwrap();
-    for _ in 0..100 {
-        captors.certify(None, 0);
-        captors.until_heard_by(OTHER).await;
-    }
-    captors.bridge.cluster.pause(&[OTHER]).unwrap();
-    start(&captors, GUARD).await;
-    captors.until_alarm(UNTRUSTED, "quarantine").await;
-    captors.bridge.cluster.resume(&[OTHER]).unwrap();
-    play(&mut captors, 12).await;
-    let alarms = captors.bridge.cluster.health(GUARD).await.unwrap().alarms;
-    assert!(!alarms.contains_key(UNTRUSTED), "no founder has vouched");
+    std::fs::write(&file, [before, list.split_once(']').unwrap().1].concat()).unwrap();
+    let mut node = tokio::process::Command::new(env!("CARGO_BIN_EXE_ferry"));
+    let ended = node.args(["operator", "--config"]).arg(file).kill_on_drop(true).output();
+    let ended = tokio::time::timeout(PATIENCE, ended).await.expect("it runs").unwrap();
+    let said = String::from_utf8_lossy(&ended.stderr);
+    assert!(!ended.status.success() && said.contains("`operators` must list all"), "{said}");
 }
 
 /// Captors run ahead of Keelchain, so that a true fact is in doubt until after their snapshot. The

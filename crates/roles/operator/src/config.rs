@@ -54,14 +54,10 @@ pub struct Config {
     pub keelchain: String,
     /// Each sequencer's API URL, in the order of the genesis.
     pub sequencers: Vec<String>,
-    /// Each founding operator's API URL, by id. Needed where a Veto takes several. With the veto off,
-    /// an operator that lists them shares the checking of requests' signatures with them.
-    ///
-    /// That took ed25519 from about 11% of an operator's CPU (derived) to 0.2%, at five times the
-    /// peak. It is empty by default because only a deployment knows the URLs, and an operator that
-    /// checks alone takes no other's word. List them for a Veto that takes several, or if Quay's
-    /// blocks often have 64 requests or more; the ceremony always does. See
-    /// `journal/attestations.md`.
+    /// Each founding operator's API URL, by id. A node doesn't start without them, since Quay knows
+    /// only those of operators that have joined or moved. It asks them to vouch for a snapshot, and for
+    /// their shares of a Veto. With the veto off, it shares the checking of requests' signatures with
+    /// them: see `journal/attestations.md`.
     #[serde(default)]
     pub operators: Vec<String>,
     /// Threads that serve calls, and as many again that sign.
