@@ -33,5 +33,5 @@ In the test, a restored wallet refunds a later roster's deposit through a relay,
 
 ## What is left
 
-Enough paid postings still overfill a relay's 2 MiB. Each is 200 bytes or more of a reply, so at most some 10,000 do it, for 10 coins burnt (derived). Clients behind a relay then say that they can't read the
+A relay answers [in pages](bugs/H9-false-announcements.md), and clients read 100 at most. Some 400,000 paid postings overfill those, for 400 coins burnt (derived). Clients behind a relay then say that they can't read the
 board, and give no address under a later roster. A Keelchain node of one's own has no limit. At a flooded address, a relay may also hide payments under 0.001 coin.

@@ -23,6 +23,16 @@ const ITEMS_A_CALL = 1_000;
 /** Room for 400,000 outputs in one scan, so that a flood of them doesn't easily stop a refund. */
 const ANSWER_BYTES_MAX = 128 << 20;
 
+/** As many outputs through a relay, and an end to one that never stops. */
+const SCAN_PAGES_MAX = 100;
+
+interface ScanPage {
+  height: number;
+  unspents: { txid: Hex; vout: number; amount: number; height: number; scriptPubKey: Hex }[];
+  /** What to ask a relay for next. A node never gives it. */
+  next_after?: unknown;
+}
+
 /** A hundred times the normal rate. Above it a wallet would rather wait than take its node's word. */
 const FEE_RATE_MAX = 1_000_000;
 
@@ -87,10 +97,7 @@ export class Keelchain {
     scripts: Uint8Array[],
     valueMin = 0,
   ): Promise<{ height: number; unspents: Unspent[] }> {
-    type Found = { txid: Hex; vout: number; amount: number; height: number; scriptPubKey: Hex };
-    const scans = await inParts(descriptors(scripts), (part) =>
-      this.call<{ height: number; unspents: Found[] }>("scantxoutset", ["start", part]),
-    );
+    const scans = await inParts(descriptors(scripts), (part) => this.#scanPages(part));
     const found = scans
       .flatMap((scan) => scan.unspents)
       .filter((it) => units(it.amount) >= valueMin);
@@ -103,6 +110,18 @@ export class Keelchain {
       return { txid, vout, value: units(amount), script: scriptPubKey, height, spender };
     });
     return { height: scans[0]?.height ?? (await this.height()), unspents };
+  }
+
+  /** A relay answers a large scan in pages. Outputs that were mined after the first are left out. */
+  async #scanPages(part: string[]): Promise<ScanPage> {
+    let page = await this.call<ScanPage>("scantxoutset", ["start", part]);
+    const { height, unspents } = page;
+    for (let pages = 1; page.next_after; pages++) {
+      if (pages === SCAN_PAGES_MAX) throw new KeelchainError("A scan has too many pages");
+      page = await this.call<ScanPage>("scantxoutset", ["start", part, page.next_after]);
+      for (const found of page.unspents) if (found.height <= height) unspents.push(found);
+    }
+    return { height, unspents };
   }
 
   /** Payments to these scripts that wait in the mempool. */

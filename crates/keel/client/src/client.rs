@@ -8,10 +8,13 @@ use bitcoin::block::Header;
 use bitcoin::{Amount, Block, BlockHash, OutPoint, ScriptBuf, Transaction, Txid};
 use corepc_types::v31;
 use serde::Deserialize;
-use serde_json::json;
+use serde_json::{Value, json};
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
+
+/// Room for 400,000 outputs, and an end to a relay that never stops.
+const SCAN_PAGES_MAX: usize = 100;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 /// Takes a timeout of 5 seconds past 20 minutes, which is enough for a scan of any set of coins.
@@ -185,9 +188,20 @@ impl Client {
         self.transport.batch("gettxout", calls).await?.into_iter().collect()
     }
 
-    /// The confirmed coins of these scripts.
+    /// The confirmed coins of these scripts. A relay answers a large scan in pages, and a coin that is
+    /// spent before its page is read is then left out.
     pub async fn scan(&self, scripts: &[ScriptBuf]) -> Result<Scan, Error> {
-        self.transport.call("scantxoutset", json!(["start", descriptors(scripts)])).await
+        let (ask, scripts) = (|it| self.transport.call("scantxoutset", it), descriptors(scripts));
+        let ScanPage { mut scan, mut next_after } = ask(json!(["start", scripts])).await?;
+        for _ in 0..SCAN_PAGES_MAX {
+            let Some(after) = next_after else { return Ok(scan) };
+            let page = ask(json!(["start", scripts, after])).await?;
+            let tip_height = scan.tip.height;
+            scan.unspents
+                .extend(page.scan.unspents.into_iter().filter(|it| it.height <= tip_height));
+            next_after = page.next_after;
+        }
+        Err(Error::malformed("a scan has too many pages"))
     }
 
     /// The `OP_RETURN` scripts that directly follow an unspent payment of `value_min` or more to
@@ -225,6 +239,14 @@ impl Client {
         let params = json!([blocks, descriptors(scripts), with_mempool]);
         Ok(self.transport.call::<FoundActivity>("getdescriptoractivity", params).await?.activity)
     }
+}
+
+#[derive(Deserialize)]
+struct ScanPage {
+    #[serde(flatten)]
+    scan: Scan,
+    /// What to ask a relay for next. A node never gives it.
+    next_after: Option<Value>,
 }
 
 fn descriptors(scripts: &[ScriptBuf]) -> Vec<String> {

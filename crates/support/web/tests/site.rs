@@ -221,3 +221,31 @@ async fn a_relay_whose_keelchain_node_is_down_raises_an_alarm() {
     tokio::time::sleep(10 * node_runtime::OUTAGE_MAX).await;
     assert!(monitor.is_raised(node_runtime::Alarm::KeelchainLost));
 }
+
+#[tokio::test]
+async fn a_large_scan_comes_whole_in_pages_with_only_its_first_dust() {
+    let script = format!("5120{}", "11".repeat(32));
+    let output = |nth: u32| {
+        json!({
+            "txid": format!("{:064x}", nth % 977), "vout": nth, "scriptPubKey": script,
+            "desc": format!("rawtr({})#00000000", &script[4..]),
+            "amount": if nth.is_multiple_of(2) { 0.001 } else { 0.00001 }, "coinbase": false,
+            "height": 900_000, "blockhash": "22".repeat(32), "confirmations": 100_000,
+        })
+    };
+    let scan = json!({
+        "success": true, "txouts": 24_000, "height": 999_999, "bestblock": "33".repeat(32),
+        "unspents": Vec::from_iter((0..24_000).map(output)), "total_amount": 12.12,
+    });
+    let reply = json!({ "jsonrpc": "2.0", "id": 0, "result": scan }).to_string();
+    let node = Router::new().fallback(async move |call: String| {
+        assert!(!call.contains("txid"), "a page's start reached the node");
+        reply
+    });
+    let relay = serve(web::keelchain(&serve(node).await)).await + "/keelchain";
+    let found = keel_client::Client::new(&relay).patient(4).scan(&[]).await.unwrap().unspents;
+    let mut found = Vec::from_iter(found.iter().map(|it| it.outpoint.vout));
+    found.sort_unstable();
+    let kept = (0..24_000u32).filter(|nth| *nth < 1_000 || nth.is_multiple_of(2));
+    assert!(found.into_iter().eq(kept));
+}

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, bail, ensure};
-use bitcoin::{BlockHash, Txid};
+use bitcoin::{BlockHash, OutPoint, Txid};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -40,6 +40,8 @@ pub(super) struct Checked {
     pub(super) json: Vec<u8>,
     pub(super) has_scan: bool,
     pub(super) is_batch: bool,
+    /// Where a lone scan's page begins. That is its third parameter here, which Core doesn't have.
+    pub(super) after: Option<OutPoint>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -80,9 +82,18 @@ pub(super) fn read(body: &[u8]) -> anyhow::Result<Checked> {
     ensure!(all.len() <= BATCH_CALLS_MAX, "a batch holds {BATCH_CALLS_MAX} calls at most");
     let large = all.iter().filter(|call| LARGE.contains(&call.method.as_str()));
     ensure!(large.count() <= 1, "a batch holds only one call among {}", LARGE.join(", "));
+    let after = match all {
+        [Call { method, params: Some(params), .. }]
+            if !is_batch && method == SCAN && params.len() == 3 =>
+        {
+            let Prevout { txid, vout } = serde_json::from_value(params.remove(2))?;
+            Some(OutPoint { txid, vout })
+        }
+        _ => None,
+    };
     all.iter_mut().try_for_each(Call::rewrite)?;
     let has_scan = all.iter().any(|call| call.method == SCAN);
-    Ok(Checked { has_scan, is_batch, json: serde_json::to_vec(&calls)? })
+    Ok(Checked { has_scan, is_batch, after, json: serde_json::to_vec(&calls)? })
 }
 
 impl Call {

@@ -78,12 +78,13 @@ impl Passage {
         tokio::spawn(async move { (self.ask(checked).await, places) }).await?.0
     }
 
-    async fn ask(&self, Checked { json, has_scan, is_batch }: Checked) -> anyhow::Result<Response> {
+    async fn ask(&self, checked: Checked) -> anyhow::Result<Response> {
+        let Checked { json, has_scan, is_batch, after } = checked;
         let request = self.http.post(&self.url).header(header::CONTENT_TYPE, "application/json");
         let answer = request.body(json).timeout(TIMEOUT).send().await?;
         let status = answer.status();
         let reply = if has_scan && !is_batch {
-            sifting::sift(answer).await?
+            sifting::sift(answer, after).await?
         } else {
             whole(answer).await?
         };

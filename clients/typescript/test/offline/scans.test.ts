@@ -1,0 +1,27 @@
+// A relay answers a large scan in pages.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Keelchain } from "../../src/keelchain/client.ts";
+
+/** A relay with one output on each page. A block comes between pages, and holds the third. */
+function relayWith(pages: number): Keelchain {
+  const keelchain = new Keelchain("relay");
+  keelchain.call = async (method: string, params: any[] = []): Promise<any> => {
+    if (method !== "scantxoutset") return [];
+    const vout = params[2] ? params[2].vout + 1 : 0;
+    const found = { txid: "11", vout, amount: 1, height: vout === 2 ? 11 : 9, scriptPubKey: "51" };
+    const next_after = vout + 1 < pages ? { txid: "11", vout } : undefined;
+    return { height: 10 + vout, unspents: [found], next_after };
+  };
+  return keelchain;
+}
+
+test("a scan reads every page, as of the first one's tip", async () => {
+  const { height, unspents } = await relayWith(4).scan([Uint8Array.of(0x51)]);
+  assert.deepEqual([height, unspents.map((it) => it.vout)], [10, [0, 1, 3]]);
+});
+
+test("a relay can't keep a scan going for ever", async () => {
+  await assert.rejects(relayWith(Infinity).scan([Uint8Array.of(0x51)]), /too many pages/);
+});
