@@ -62,15 +62,14 @@ impl Quay {
         action: impl Into<Action>,
     ) -> RequestNumber {
         let action = action.into();
-        let pays = matches!(
-            action,
+        let usual = self.state().rules().fee;
+        let fee = match &action {
             Action::Bridge(
-                BridgeAction::Withdraw { .. }
-                    | BridgeAction::Advance(_)
-                    | BridgeAction::Seat(SeatAction::Join(_))
-            )
-        );
-        let fee = if pays { self.state().rules().fee } else { Amount::ZERO };
+                BridgeAction::Withdraw { .. } | BridgeAction::Seat(SeatAction::Join(_)),
+            ) => usual,
+            Action::Bridge(BridgeAction::Advance(offer)) => offer.request_fee(usual),
+            _ => Amount::ZERO,
+        };
         let nonce = self.nonces.entry(account).or_default();
         (*nonce, self.posted) = (*nonce + 1, self.posted + 1);
         let (nonce, signature) = (Nonce(*nonce), Signature([0; 64]));

@@ -102,7 +102,8 @@ impl Driver {
         let offers = offers.inspect_err(|error| tracing::debug!(%error, "can't ask Keelchain"));
         let send = async |offer: AdvanceOffer| {
             let (sweep, deposits) = (offer.sweep, offer.deposits.len());
-            let request = self.signer.sign(state.rules().fee, BridgeAction::Advance(offer).into());
+            let fee = offer.request_fee(state.rules().fee);
+            let request = self.signer.sign(fee, BridgeAction::Advance(offer).into());
             let answer = self.quay.submit(request).await;
             let answer =
                 answer.inspect_err(|error| tracing::debug!(%error, "an offer failed")).ok()?;

@@ -158,13 +158,11 @@ impl World {
 
     /// Makes a Quay block of one request. A rejection at the door reads like a refusal.
     pub fn ask(&mut self, by: By, action: BridgeAction) -> Result<Option<u64>, BridgeRefusal> {
-        let fee = if let BridgeAction::Withdraw { .. }
-        | BridgeAction::Advance(_)
-        | BridgeAction::Seat(SeatAction::Join(_)) = action
-        {
-            self.state.rules().fee
-        } else {
-            Amount::ZERO
+        let usual = self.state.rules().fee;
+        let fee = match &action {
+            BridgeAction::Withdraw { .. } | BridgeAction::Seat(SeatAction::Join(_)) => usual,
+            BridgeAction::Advance(offer) => offer.request_fee(usual),
+            _ => Amount::ZERO,
         };
         match self.request(by, fee, action.into()) {
             Outcome::Accepted { number } => Ok(number),

@@ -48,7 +48,8 @@ fn balances(world: &World) -> [Amount; 2] {
 /// It must land in a block, and change nothing there but its sender's fee.
 #[track_caller]
 fn assert_refused(world: &mut World, offer: AdvanceOffer, why: BridgeRefusal) {
-    let ([user, lender], fee) = (balances(world), world.state.rules().fee);
+    let ([user, lender], fee) =
+        (balances(world), world.state.rules().fee * offer.deposits.len().max(1) as u64);
     assert_eq!(world.ask(LENDER, BridgeAction::Advance(offer)), Err(why));
     assert_eq!(balances(world), [user, lender - fee]);
 }
@@ -110,7 +111,7 @@ fn an_offer_is_taken_whole_or_not_at_all() {
     let offer = AdvanceOffer { sweep_fee_each: coins(1), ..world.advance_offer(&[small]) };
     assert_refused(&mut world, offer, Outdated);
     let both = BridgeAction::Advance(world.advance_offer(&[small, large]));
-    let outcome = world.request(LENDER, world.state.rules().fee, both.into());
+    let outcome = world.request(LENDER, world.state.rules().fee * 2, both.into());
     assert!(matches!(outcome, Outcome::Refused(Refusal::Overdraft { .. })));
     assert!(world.row(small).advance.is_none());
 }
@@ -282,9 +283,8 @@ fn offers_are_charged_to_the_blocks_budget_even_if_they_are_refused() {
         proposer: world.proposer,
     };
     let mut block = quay_state::Execution::begin(&world.state, slot, None).unwrap();
-    let sign = |nonce| {
-        LENDER.key().sign(NetworkId([0; 32]), Nonce(nonce), world.state.rules().fee, action.clone())
-    };
+    let fee = world.state.rules().fee * ADVANCES_MAX as u64;
+    let sign = |nonce| LENDER.key().sign(NetworkId([0; 32]), Nonce(nonce), fee, action.clone());
     let error = (1_000..1_100).find_map(|nonce| block.apply(&sign(nonce)).err());
     assert_eq!(error, Some(quay_state::InvalidBody::OverBudget));
 }

@@ -30,6 +30,14 @@ pub struct AdvanceQuote<'a> {
     pub paid: Amount,
 }
 
+impl AdvanceOffer {
+    /// The least that its request pays, where Quay's usual fee is `fee`. Each deposit takes room and
+    /// budget in a block, even if the offer is refused, so each costs a fee.
+    pub fn request_fee(&self, fee: Amount) -> Amount {
+        fee.checked_mul(self.deposits.len().max(1) as u64).unwrap_or(Amount::MAX)
+    }
+}
+
 impl Settings {
     /// A lender's fee for a deposit of `value` that has so many confirmations. Unaided, a deposit
     /// is minted one block after it is buried, because its Sweep follows it.
