@@ -28,6 +28,10 @@ impl Budget {
     /// number is limited.
     pub(crate) const USERS: Self = Self(600_000);
 
+    /// For the accounts with many gaps in their nonces that a block's requests write. It counts runs
+    /// of nonces, which take about 10 bytes each at most.
+    pub(crate) const NONCE_RUNS: Self = Self(3_000_000);
+
     pub(crate) fn charge(&mut self, cost: usize) {
         self.0 = self.0.saturating_sub(cost);
     }

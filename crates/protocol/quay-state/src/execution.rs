@@ -1,6 +1,6 @@
 //! Applying a block's body to a state. Proposing and checking a block take the same steps.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{
     AccountId, Action, Amount, Blob, Body, Candidacy, CommitteeRefusal, Event, MAX_BODY_BYTES,
@@ -10,6 +10,9 @@ use crate::{
     budget::Budget,
     codec,
 };
+
+/// An account with no more runs of nonces than this is written free of any budget.
+const FREE_NONCE_RUNS: usize = 64;
 
 /// Why no honest sequencer would have proposed a body.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -53,6 +56,10 @@ pub struct Execution {
     /// they shared with users.
     duties_budget: Budget,
     users_budget: Budget,
+    /// Apart from the others, so that only requests that write large accounts can wait for it.
+    nonce_runs_budget: Budget,
+    /// The accounts that it was charged for. A block writes each once.
+    large_accounts: BTreeSet<AccountId>,
     outcomes: Vec<(RequestId, Outcome)>,
     events: Vec<Event>,
     /// The candidate that a quorum has endorsed. It takes its seat as the block ends.
@@ -75,6 +82,8 @@ impl Execution {
             room_bytes: room_bytes.ok_or(InvalidBody::TooLarge)?,
             duties_budget: Budget::DUTIES,
             users_budget: Budget::USERS,
+            nonce_runs_budget: Budget::NONCE_RUNS,
+            large_accounts: BTreeSet::new(),
             outcomes: Vec::new(),
             events: Vec::new(),
             elected: None,
@@ -118,6 +127,10 @@ impl Execution {
         self.state.admit(request).map_err(|reason| InvalidBody::Inadmissible { id, reason })?;
         let size_bytes = request.size_bytes();
         let room_bytes = self.room_bytes.checked_sub(size_bytes).ok_or(InvalidBody::TooLarge)?;
+        let large = self.new_large_accounts(request);
+        if !large.is_empty() && self.nonce_runs_budget.is_spent() {
+            return Err(InvalidBody::OverBudget);
+        }
         if let Action::Bridge(action) = &request.action
             && let cost @ 1.. = self.state.action_cost(request.account, action, size_bytes)
         {
@@ -130,6 +143,10 @@ impl Execution {
             budget.allows(cost).then_some(()).ok_or(InvalidBody::OverBudget)?;
         }
         self.room_bytes = room_bytes;
+        for (account, runs) in large {
+            self.large_accounts.insert(account);
+            self.nonce_runs_budget.charge(runs);
+        }
 
         if !request.is_free_to_strangers() {
             self.state.accounts.upsert(request.account, |account| {
@@ -151,6 +168,21 @@ impl Execution {
         };
         self.outcomes.push((id, outcome));
         Ok(())
+    }
+
+    /// The large accounts that a paying request is the first in this block to write, with their runs
+    /// of nonces. Duties and reclaims are free, so they never wait for these.
+    fn new_large_accounts(&self, request: &Request) -> BTreeMap<AccountId, usize> {
+        let receiver = match request.action {
+            Action::Transfer { to, .. } => Some(to),
+            _ => None,
+        };
+        let payer = (request.fee > Amount::ZERO).then_some(request.account);
+        let runs = |id| Some((id, self.state.accounts.get(&id)?.nonces.run_count()));
+        let written = payer.into_iter().chain(receiver).filter_map(runs);
+        written
+            .filter(|(id, runs)| *runs > FREE_NONCE_RUNS && !self.large_accounts.contains(id))
+            .collect()
     }
 
     /// Carries out an action whose fee is paid. An action that refuses must have changed nothing.

@@ -77,6 +77,11 @@ impl Nonces {
         self.runs.read(|runs| runs.last().map(|run| Nonce(run.last)))
     }
 
+    /// How many runs it keeps, which sets its size.
+    pub(crate) fn run_count(&self) -> usize {
+        self.runs.read(<[Run]>::len)
+    }
+
     /// Marks `nonce` as spent.
     pub fn spend(&mut self, nonce: Nonce) {
         if !self.is_spent(nonce) {
