@@ -384,6 +384,6 @@ With flushes delayed by 30 ms it had 198. The attack and its deadline are the sa
 Before the reorg it also restarts Keelchain's node, and there demands the very txid. Nobody else has checked this change yet.
 **`one_that_lists_no_operators_is_vouched_for_by_a_founder` is now `one_that_lists_no_operators_does_not_start`** ([N105](bugs/N105-joiner-asks-for-no-vouch.md)). It was expected to fail, and its configuration is now refused. `one_that_was_down_is_vouched_for_by_one_that_has_restarted` has the same outage with the list. Nobody else has checked this.
 
-**An advance now pays a fee for each deposit** ([V7](bugs/V7-junk-advances.md)). In `advances_that_are_refused_at_a_glance_hold_up_no_withdrawal` the stranger spends the same 12,000 fees, at the least that Quay admits, and so sends fewer requests. It also tries offers of 16, 1 and no deposits. Three places in `tests/bridge/advances.rs`, the test kit and the simulation pay or expect the new fee. Nobody else has checked this.
+**An advance now pays a fee for each deposit** ([V7](bugs/V7-junk-advances.md)). In `advances_that_are_refused_at_a_glance_hold_up_no_withdrawal` the stranger spends the same 12,000 fees, at the least that Quay admits, and so sends fewer requests. It also tries offers of 16, 1 and no deposits. Three places in `tests/bridge/advances.rs`, the test kit and the simulation pay or expect the new fee. The independent check bounds lenders' fees by those of the offers in Quay's blocks, where it counted one for each offer. Nobody else has checked this.
 
 **`no_valid_block_of_transfers_writes_ten_times_the_largest_block` builds its block as a leader does** ([V8](bugs/V8-heavy-transfers.md)), since all 4,096 transfers no longer make a valid one. The limit is the same. It also tries smaller accounts, and demands that the block takes over 700 transfers and then a plain one. Nobody else has checked this.

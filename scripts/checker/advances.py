@@ -87,15 +87,17 @@ def stops_at_a_loss(run):
 
 def repaid(run):
     """A lender gains its mints, less what it paid and Quay's fees. The record doesn't say whose each offer was."""
-    gains, least_fee, offers = Counter(), run.founding["least_fee"], 0
+    gains, least_fee = Counter(), run.founding["least_fee"]
+    fees = {id: fee for block in run.quay for id, fee in zip(block["requests"], block["fees"])}
+    offers_fees = sum(fees.get(it["id"], 0) for it in run.lines["outcome"])
     for _, row, advance, _ in advanced(run):
         kind, mint = variant(row["status"])
         gains[advance["lender"]] += (mint["amount"] if kind == "minted" else 0) - advance["paid"]
     for lender, gain in gains.items():
         before, after = (it[lender]["balance"] for it in (run.opening["account"], run.closing["account"]))
         spent = before + gain - after
-        offers += spent // least_fee
-        holds = spent > 0 and spent % least_fee == 0 and offers <= len(run.lines["outcome"])
+        offers_fees -= spent
+        holds = spent > 0 and spent % least_fee == 0 and offers_fees >= 0
         run.expect("repaid", holds, f"lender {lender} is off by {spent}")
 
 
