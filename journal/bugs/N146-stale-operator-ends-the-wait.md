@@ -16,7 +16,8 @@ A sequencer waits only for the operators whose addresses it knows.
 
 A starting sequencer waits out the 5 seconds, but in two cases. Every operator that it knows has answered, and the newest block is under 10 minutes old. Or one has answered, and another sequencer is ready, which has done that waiting already.
 
-The tests hold the rule alone, since the case on real processes is a race against those 5 seconds.
+The tests hold the rule alone, since the case on real processes is a race against those 5 seconds. That was run by hand, with the moved operator paused for the first 3.5 s.
+Without the fix the sequencers began a second chain, and with it they raised `history_lost`.
 
 ## Cost
 

@@ -1,12 +1,13 @@
-# N147: A fresh fee spike of 1,000 times normal or more, with one reorg, makes the end of a full queue late
+# N147: A fee spike that begins as a queue fills, with one reorg, makes the end of that queue late
 
 Status: open
-Tests: `and_through_a_fresh_spike_of_2000_times` (expected to fail), `a_full_queue_is_paid_in_time_through_a_fresh_spike_of_100_times_and_a_reorg`
+Tests: `and_through_a_fresh_spike_of_2000_times` (expected to fail), `control_a_fresh_spike_of_twice_the_normal_rate_and_a_reorg_make_nobody_late`
 
 ## How it shows
 
 An independent tester found it in what [N142](N142-underbidding-in-a-lasting-spike.md) leaves, in 2 runs of 2 on real processes, with one live operator and a `batch_max` of 1 coin. Strangers began to pay 2,000 times normal just as Quay accepted 93 batches.
-The three rounds were mined in blocks 5, 6 and 7, and a reorg of 5 after 11 blocks put the third in block 13. At 1,000 times it was block 12 there, but is block 13 in the test's bridge in memory.
+The three rounds were mined in blocks 5, 6 and 7, and a reorg of 5 after 11 blocks put the third in block 13. At 1,000 times it was block 12.
+In the test's bridge in memory, the third round is also in block 13 at 1,000 times and at 100, where the first two are in blocks 3 and 5. Why the two differ was not traced.
 
 ## Cause
 
