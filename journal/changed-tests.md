@@ -387,3 +387,8 @@ Before the reorg it also restarts Keelchain's node, and there demands the very t
 **An advance now pays a fee for each deposit** ([V7](bugs/V7-junk-advances.md)). In `advances_that_are_refused_at_a_glance_hold_up_no_withdrawal` the stranger spends the same 12,000 fees, at the least that Quay admits, and so sends fewer requests. It also tries offers of 16, 1 and no deposits. Three places in `tests/bridge/advances.rs`, the test kit and the simulation pay or expect the new fee. The independent check bounds lenders' fees by those of the offers in Quay's blocks, where it counted one for each offer. Nobody else has checked this.
 
 **`no_valid_block_of_transfers_writes_ten_times_the_largest_block` builds its block as a leader does** ([V8](bugs/V8-heavy-transfers.md)), since all 4,096 transfers no longer make a valid one. The limit is the same. It also tries smaller accounts, and demands that the block takes over 700 transfers and then a plain one. Nobody else has checked this.
+**Some TypeScript tests follow the wallet's check of every rejection** ([N175](bugs/N175-first-attempt-rejected.md)). Nobody else has checked this.
+
+- Two in `resuming.test.ts` ended by expecting `RejectedError` for a new payment whose nonce was spent, which is the bug. That last step now has an unspent nonce.
+- In `a node that passes a payment on and denies it can't get it made twice`, the liar also hides the outcome, and the first try must say that the payment may have been made, where it said "rejected". The rest is as it was.
+- The made-up nodes of `nonces.test.ts` answer two more calls. No assertion changed.

@@ -18,7 +18,7 @@ If the nonce can't be read, the request stays unanswered. The web wallet's own c
 
 ## Cost
 
-Such a rejection takes up to two more rounds of calls to every node. A request that `send` or `withdraw` has only just signed is checked only if [an answer was lost](N131-lost-answer-then-no.md).
+Such a rejection takes up to two more rounds of calls to every node. A request that had only just been signed was not checked, until [N131](N131-lost-answer-then-no.md) and [N175](N175-first-attempt-rejected.md).
 
 ## Review
 

@@ -13,7 +13,7 @@ A request that had just been signed was not checked, but one call sends it many 
 
 ## Fix
 
-The check is skipped only if every attempt of the call was answered with a "no".
+The check is skipped only if every attempt of the call was answered with a "no". Since [N175](N175-first-attempt-rejected.md) it is never skipped.
 
 ## Cost
 

@@ -17,8 +17,6 @@ export class ForkError extends FerryError {
  */
 export class RejectedError extends FerryError {
   override name = "RejectedError";
-  /** Whether an earlier attempt of the same call had no good answer, and so may have got through. */
-  followsLostAnswer = false;
 }
 
 /**

@@ -303,16 +303,11 @@ export class Wallet {
   }
 
   /** Sends a request, which stays in storage for {@link resume} until it has an answer. */
-  submit(request: SignedRequest): Promise<Confirmed> {
-    return this.#submit(request, { isNew: false });
-  }
-
-  /** A request that `isNew` has never been sent, so a "no" to its first attempt needs no check. */
-  async #submit(request: SignedRequest, { isNew }: { isNew: boolean }): Promise<Confirmed> {
+  async submit(request: SignedRequest): Promise<Confirmed> {
     this.#pending.set([...this.#pendingBut(request), request]);
     this.#awaited.add(request.signature);
     try {
-      const confirmed = await this.#carryOut(request, isNew);
+      const confirmed = await this.resend(request);
       this.dismiss(request);
       return confirmed;
     } finally {
@@ -341,15 +336,10 @@ export class Wallet {
   }
 
   /** Sends one again. If it is confirmed, it stays unanswered until {@link dismiss} is called. */
-  resend(request: SignedRequest): Promise<Confirmed> {
-    return this.#carryOut(request, false);
-  }
-
-  async #carryOut(request: SignedRequest, isNew: boolean): Promise<Confirmed> {
+  async resend(request: SignedRequest): Promise<Confirmed> {
     try {
       const confirmed = await this.#toQuay(request).catch((error) => {
         if (!(error instanceof RejectedError) || payeeOf(request.action) === null) throw error;
-        if (isNew && !error.followsLostAnswer) throw error;
         return this.#checkRejection(request, error);
       });
       this.#rejections.settle(request.nonce);
@@ -364,7 +354,7 @@ export class Wallet {
     }
   }
 
-  /** Nodes also reject a payment that has landed, once they have dropped its block. */
+  /** Nodes also reject a payment that has landed, if they lack its block, even at its first attempt. */
   async #checkRejection(request: SignedRequest, rejection: RejectedError): Promise<Confirmed> {
     const [{ quay }, { account, nonce, action }] = [this.bridge, request];
     await quay.refresh();
@@ -424,7 +414,7 @@ export class Wallet {
       if (earlier?.isSpent)
         throw new MayHaveLandedError(this.#onceRead(() => this.#rejections.dismiss(earlier)));
       if (!earlier || earlier.nonce === unspent)
-        return this.#submit(this.sign(action, earlier?.nonce, this.#salt), { isNew: true });
+        return this.submit(this.sign(action, earlier?.nonce, this.#salt));
       const isSpent = await this.bridge.quay.isSpent(this.keys.accountKey, earlier.nonce);
       if (isSpent) this.#rejections.markSpent(earlier.nonce);
       else unspent = earlier.nonce;

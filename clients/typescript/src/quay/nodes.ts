@@ -136,7 +136,6 @@ export class Nodes {
     const deadline = Date.now() + this.timeoutMs;
     const [liars, deniers, others] = [new Set<string>(), new Set<string>(), new Set<string>()];
     let [lie, denial, silence] = ["", "", "no Quay node is known"];
-    let followsLostAnswer = false;
     while (Date.now() < deadline && liars.size < this.#urls.length) {
       for (const url of this.urls.filter((url) => !liars.has(url))) {
         const patienceMs = Math.min(PATIENCE_MS[kind], deadline - Date.now());
@@ -148,10 +147,7 @@ export class Nodes {
           return answer;
         } catch (error) {
           if (error instanceof ForkError) throw error;
-          if (!(error instanceof RejectedError)) {
-            this.#demote(url);
-            followsLostAnswer = true;
-          }
+          if (!(error instanceof RejectedError)) this.#demote(url);
           if (error instanceof NoAnswer) {
             silence = `${url}: ${error.message}`;
             if (error instanceof OtherWire && this.#sequencers.includes(url)) {
@@ -170,7 +166,7 @@ export class Nodes {
           }
         }
         if (deniers.size >= Math.min(this.believable, new Set(this.#sequencers).size)) {
-          throw Object.assign(new RejectedError(denial), { followsLostAnswer });
+          throw new RejectedError(denial);
         }
       }
       await new Promise((resolve) => setTimeout(resolve, RETRY_MS));

@@ -166,11 +166,14 @@ async function denied(context: TestContext, denies: (call: Call) => boolean) {
 
 test("a node that passes a payment on and denies it can't get it made twice", async (context) => {
   let isLying = true;
-  const bridge = await denied(context, ({ url }) => isLying && url.pathname === "/v1/requests");
+  const bridge = await denied(
+    context,
+    ({ url }) => isLying && url.pathname.startsWith("/v1/requests"),
+  );
   const shop = strangersAccount();
   // Each try is by a new wallet, as after a page is loaded again.
   const pay = () => bridge.wallet(victim.keys).send(shop, 7);
-  await assert.rejects(pay(), RejectedError);
+  await assert.rejects(pay(), /may have been made/);
   await assert.rejects(pay(), /may have landed/);
   assert.equal(await bridge.balance(shop), 7);
 

@@ -13,6 +13,9 @@ import {
 } from "../../src/index.ts";
 import { vectors } from "../vectors.ts";
 
+/** Nodes that are up, and that prove no old outcome. */
+const forgetful = { refresh: async () => {}, outcome: async () => null };
+
 /** It rejects a transfer of more than `most`. `landAll` then lands whichever of those it still can. */
 function keeper() {
   const bridge = new Bridge({ ...vectors.parameters, quay_urls: [], keelchain_url: "" });
@@ -24,6 +27,7 @@ function keeper() {
     if (!landed.has(request.nonce)) landed.set(request.nonce, `${amount}${memo}`);
   };
   const quay = { most: 0, landAll: () => (kept.forEach(land), [...landed.values()].sort()) };
+  Object.assign(bridge.quay, forgetful);
   bridge.quay.isSpent = async (_, nonce) => landed.has(nonce);
   bridge.quay.submit = async (request) => {
     await new Promise(setImmediate);
@@ -76,6 +80,7 @@ function sharedAccount() {
   const quay = { landed, closed: 0 };
   const wallet = () => {
     const bridge = new Bridge({ ...vectors.parameters, quay_urls: [], keelchain_url: "" });
+    Object.assign(bridge.quay, forgetful);
     bridge.quay.isSpent = async (_, nonce) => landed.has(nonce) || nonce < quay.closed;
     bridge.quay.submit = async (request) => {
       const [id, { nonce }] = [requestId(request), request];

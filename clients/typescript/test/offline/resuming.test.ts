@@ -29,13 +29,15 @@ async function unanswered(isSpent: () => Promise<boolean>, outcome: Confirmed | 
 }
 
 test("a payment that may have landed in a dropped block is not called rejected", async () => {
-  const wallet = await unanswered(async () => true);
+  let isSpent = true;
+  const wallet = await unanswered(async () => isSpent);
   const [request] = wallet.unanswered;
   const [outcome] = await wallet.resume();
   assert.ok(outcome instanceof MayHaveLandedError, String(outcome));
   await assert.rejects(wallet.submit(request!), MayHaveLandedError);
   await assert.rejects(wallet.send(wallet.account, 5), MayHaveLandedError);
   outcome.dismiss();
+  isSpent = false;
   await assert.rejects(wallet.send(wallet.account, 5), RejectedError, "a new one is signed");
 });
 
@@ -71,5 +73,24 @@ test("a send that loses an answer and is then told no is not called rejected", a
   const error = await wallet.send(wallet.account, 5).catch((error) => error);
   assert.ok(error instanceof MayHaveLandedError, String(error));
   error.dismiss();
-  await assert.rejects(wallet.send(wallet.account, 5), RejectedError, "no answer is lost");
+  bridge.quay.isSpent = async () => false;
+  await assert.rejects(wallet.send(wallet.account, 5), RejectedError, "its nonce is unspent");
+});
+
+test("nor is a first attempt that lands in a block that its node skips", async (context) => {
+  const no = { status: 422, json: { message: "the nonce is spent" } };
+  const url = await serve(context, async () => no);
+  const bridge = new Bridge({ ...vectors.parameters, quay_urls: [url], keelchain_url: "" });
+  const wallet = bridge.wallet(Keys.fromMnemonic(newMnemonic()));
+  Object.assign(bridge.quay, {
+    refresh: async () => {},
+    outcome: async () => null,
+    isSpent: async () => true,
+  });
+  await assert.rejects(wallet.send(wallet.account, 5), MayHaveLandedError);
+
+  const confirmed = { id: "", height: 1, number: 3 };
+  bridge.quay.outcome = async () => confirmed;
+  const withdrawing = { address: wallet.keys.address, amount: 5, feeMax: 5 };
+  assert.deepEqual(await wallet.withdraw(withdrawing), [3], "another node proves its outcome");
 });
