@@ -4,8 +4,9 @@ use axum::body::BodyDataStream;
 use futures::StreamExt;
 use keelchain::Reorg;
 use serde_json::{Value, json};
-use testkit::world::{By, coins};
+use testkit::world::{By, World, coins};
 
+use crate::databases::Engine;
 use crate::served::Served;
 
 /// One field of every item, read in pages of two.
@@ -88,6 +89,35 @@ async fn a_stream_gives_each_crossing_and_then_only_changes_and_streams_are_boun
     assert_eq!(served.call(&path).await.status(), 429);
     drop(stream);
     assert_eq!(served.call(&path).await.status(), 200);
+}
+
+/// The event that follows `batched`, if the withdrawal is paid and leaves the state between two looks.
+async fn event_after_a_leap(mut served: Served) -> String {
+    let id = served.world.withdraw(coins(1));
+    let funding = served.world.operator_coin(0);
+    served.world.mine(1);
+    let path = format!("accounts/{}/updates", address(By::User));
+    let mut stream = served.call(&path).await.into_body().into_data_stream();
+    while !next_event(&mut stream).await.contains("batched") {}
+    let payout = served.world.payout(0, served.world.batch_of(id), funding).unwrap();
+    served.world.send(&payout);
+    served.world.mine(30);
+    served.catch_up().await;
+    assert!(served.world.state.withdrawals.get(&id).is_none());
+
+    // A stream that says nothing of it gives this one first.
+    served.world.withdraw(coins(1));
+    served.catch_up().await;
+    next_event(&mut stream).await
+}
+
+#[tokio::test]
+async fn a_stream_tells_of_a_crossing_that_ended_and_left_the_state_between_two_looks() {
+    let served = || Served::of(World::with(|it| it.finished_blocks = 12));
+    let event = event_after_a_leap(served().indexed(Engine::Sqlite).await).await;
+    assert!(event.contains("event: withdrawal") && event.contains(r#""state":"paid""#), "{event}");
+    let event = event_after_a_leap(served()).await;
+    assert!(event.contains("event: gone") && event.contains(r#"{"withdrawal":0}"#), "{event}");
 }
 
 pub fn address(by: By) -> quay_state::AccountAddress {

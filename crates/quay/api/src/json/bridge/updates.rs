@@ -7,20 +7,29 @@ use axum::Extension;
 use axum::response::sse::{Event, KeepAlive, Sse};
 use futures::Stream;
 use node_runtime::Caller;
-use quay_client::wire::Problem;
-use quay_state::bridge::Cursor;
+use quay_client::wire::{Problem, Search};
+use quay_state::bridge::{CrossingId, Cursor, Finished};
 use quay_state::{AccountAddress, AccountId, QuayHeight, State};
+use replica::Head;
 use serde::{Deserialize, Serialize};
+use serde_json::json;
 use utoipa::{IntoParams, ToSchema};
 
 use super::crossings::page_size;
-use crate::bridge::{Crossing as _, DepositIndex, DepositView, WithdrawalView};
+use crate::bridge::{
+    Crossing as _, DepositIndex, DepositState, DepositView, WithdrawalState, WithdrawalView,
+};
 use crate::error::ApiError;
 use crate::json::extract::{Path, Query, Shared, head_from};
+use crate::service::Service;
 
 /// How often a stream looks for changes. Not at every block: Quay makes dozens a second, and a
 /// crossing changes a few times in a Keelchain block.
 const LOOK_EVERY: Duration = Duration::from_millis(500);
+
+/// How many more looks a stream gives the node's index, which trails its state, to show how a
+/// crossing ended.
+const INDEX_LOOKS: u32 = 20;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -46,13 +55,50 @@ impl Crossing {
         };
         Event::default().event(name).id(height.to_string()).json_data(self)
     }
+
+    fn id(&self) -> CrossingId {
+        match self {
+            Self::Deposit(it) => CrossingId::Deposit(it.outpoint),
+            Self::Withdrawal(it) => CrossingId::Withdrawal(it.id),
+        }
+    }
+
+    fn has_ended(&self) -> bool {
+        match self {
+            Self::Deposit(it) => matches!(it.state, DepositState::Minted | DepositState::Refunded),
+            Self::Withdrawal(it) => {
+                matches!(it.state, WithdrawalState::Paid | WithdrawalState::Reclaimed)
+            }
+        }
+    }
+
+    /// How it ended, if the node's index can say.
+    async fn archived(service: &Service, head: &Head, id: CrossingId) -> Option<Self> {
+        let (leaves, _) = service.archived(head, &Search::One(id), 1, false).await.ok()?;
+        let (state, row) = (head.state(), Finished::of(&leaves.first()?.entry)?);
+        let deposit = DepositView::finished(state, &row).map(Self::Deposit);
+        deposit.or_else(|| WithdrawalView::finished(state, &row).map(Self::Withdrawal))
+    }
+}
+
+fn is_in(state: &State, id: CrossingId) -> bool {
+    DepositView::current(state, id).is_some() || WithdrawalView::current(state, id).is_some()
+}
+
+fn gone(id: CrossingId, height: QuayHeight) -> Result<Event, axum::Error> {
+    Event::default().event("gone").id(height.to_string()).json_data(match id {
+        CrossingId::Deposit(outpoint) => json!({ "deposit": outpoint }),
+        CrossingId::Withdrawal(id) => json!({ "withdrawal": id }),
+    })
 }
 
 /// An account's newest crossings, pushed now and whenever one changes.
 ///
 /// These are server-sent events named `deposit` and `withdrawal`, with no proofs. An event's id is
 /// Quay's height. Each holds the whole crossing, so a reader that is slow or reconnects may skip a
-/// state, but always reaches the newest. Crossings that have left the state are not sent.
+/// state, but always reaches the newest. Crossings that had left the state before the stream saw them
+/// are not sent. If one leaves it before its ending was sent, and this node has no record of that
+/// ending, an event named `gone` holds `{"deposit": outpoint}` or `{"withdrawal": id}`: ask an indexer.
 #[utoipa::path(
     get,
     path = "/v1/bridge/accounts/{id}/updates",
@@ -75,13 +121,32 @@ pub(super) async fn updates(
     head_from(&service, QuayHeight::GENESIS).await?;
     let place = service.history_worker.open_stream(caller.as_deref()).await?;
     let events = try_stream! {
-        let (_place, mut shown) = (place, Vec::new());
+        let (_place, mut shown) = (place, Vec::<Crossing>::new());
+        // Those that left the state before their endings were sent, and the looks that each has left.
+        let mut unended = Vec::new();
+        let looks = if service.index.is_some() { INDEX_LOOKS } else { 0 };
         yield Event::default().comment("open");
         loop {
             let look = service.history_worker.sit(&service.replica).await.work(move |head, index| {
-                (head.height(), newest(head.state(), index, account, size))
+                (head.clone(), newest(head.state(), index, account, size))
             });
-            let (height, now) = look.await.map_err(|error| axum::Error::new(error.0))?;
+            let (head, now) = look.await.map_err(|error| axum::Error::new(error.0))?;
+            let (height, mut events) = (head.height(), Vec::new());
+            let lost = shown.iter().filter(|it| !it.has_ended() && !now.contains(it));
+            unended.extend(lost.map(|it| (it.id(), looks)));
+            unended.retain(|(id, _)| !is_in(head.state(), *id));
+            for (id, looks) in std::mem::take(&mut unended) {
+                match Crossing::archived(&service, &head, id).await {
+                    Some(crossing) => events.push(crossing.event(height)?),
+                    None if looks == 0 => events.push(gone(id, height)?),
+                    None => unended.push((id, looks - 1)),
+                }
+            }
+            // A slow reader must not keep an old state in memory.
+            drop(head);
+            for event in events {
+                yield event;
+            }
             if now != shown {
                 for crossing in now.iter().rev().filter(|crossing| !shown.contains(*crossing)) {
                     yield crossing.event(height)?;

@@ -1,0 +1,20 @@
+# N176: An open stream of crossings stays on an old state for good
+
+Status: fixed
+Tests: `a_stream_tells_of_a_crossing_that_ended_and_left_the_state_between_two_looks`
+
+## How it showed
+
+An independent tester paused a relay for longer than `finished_blocks` while a withdrawal was under way. The stream's last event stayed `batched`, while the same node's lookup said `paid`.
+
+## Cause
+
+A stream looks only at the state, twice a second. A node that catches up can end a crossing and drop its row between two looks.
+
+## Fix
+
+When a crossing leaves the state before the stream has sent its ending, the stream sends the ending from the node's index. If the node has no index, or that doesn't show it within 10 s, it sends an event named `gone`.
+
+## Cost
+
+Readers may get a third kind of event. A crossing that both began and left the state between two looks is still not sent, as the API's description says.
