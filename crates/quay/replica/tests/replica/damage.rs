@@ -102,3 +102,26 @@ fn a_replica_whose_checkpoint_is_older_than_its_blocks_starts_from_that() {
     confirm(&runs);
     assert_same_head(&open(), &chain.leader);
 }
+
+/// An operator whose replica starts from the genesis is sent a snapshot, and distrusts Quay for it.
+#[test]
+#[should_panic(expected = "it has lost the state that it had checked")] // Known issue N177.
+fn a_replica_keeps_its_place_though_a_bit_flips_in_its_checkpoint() {
+    let (chain, folder) = (Chain::new(10), tempfile::tempdir().unwrap());
+    let open = || Replica::open(folder.path(), &chain.genesis, forgetful()).unwrap();
+    let follower = open();
+    (0..20).for_each(|_| follower.confirm(vec![chain.grow(1, 5)]).unwrap());
+    assert!(follower.oldest() > QuayHeight(1));
+    drop(follower);
+
+    // The file may still hold earlier copies of the row, in pages that are free.
+    let path = folder.path().join("checkpoint.v1.redb");
+    let (mut bytes, row) = (std::fs::read(&path).unwrap(), account(3).0);
+    let places = Vec::from_iter((0..bytes.len()).filter(|&at| bytes[at..].starts_with(&row)));
+    assert!(!places.is_empty());
+    places.into_iter().for_each(|at| bytes[at] ^= 1);
+    std::fs::write(path, bytes).unwrap();
+
+    let height = open().head().height();
+    assert_eq!(height, chain.leader.head().height(), "it has lost the state that it had checked");
+}
