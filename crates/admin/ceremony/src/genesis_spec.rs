@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use anyhow::{Context as _, ensure};
 use bitcoin::{Amount, OutPoint, TxOut};
 use params::PeerAddress;
-use quay_state::bridge::Settings;
+use quay_state::bridge::{RULES_VERSION, Settings};
 use serde::{Deserialize, Serialize};
 use tx_graph::{Claimant, Context, OperatorId, Roster, StakeTree};
 
@@ -29,6 +29,8 @@ pub struct Terms {
     pub quay_fee: Amount,
     /// How many lots can be made, each with its Escape, before anyone must donate more.
     pub quay_seeds: u32,
+    /// The version of Quay's rules at the genesis, so that a later release makes the same genesis.
+    pub rules_version: u32,
 }
 
 /// The founders and their terms. Sequencers and operators are numbered in the order of the cards.
@@ -53,6 +55,11 @@ impl GenesisSpec {
         ensure!(
             (2..=LANES_MAX).contains(&self.terms.lanes),
             "there must be 2 to {LANES_MAX} lanes"
+        );
+        ensure!(
+            (1..=RULES_VERSION).contains(&self.terms.rules_version),
+            "this release doesn't know version {} of the rules",
+            self.terms.rules_version
         );
         ensure!(self.terms.turn_ms > 0, "a turn must last some time");
         let least_ms = Settings::least_signing_ms(self.sequencers().count(), self.terms.turn_ms);

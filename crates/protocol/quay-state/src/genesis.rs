@@ -175,6 +175,11 @@ impl GenesisBuilder {
         self.0.found_bridge(founding)
     }
 
+    /// Has the bridge that was added start under this version of the rules, and not the newest.
+    pub fn start_under_rules(&mut self, version: u32) {
+        self.0.upgrades.insert((), crate::bridge::Upgrades::at(version));
+    }
+
     /// Stores the signatures of a founding lot's [`State::lot_graph`].
     pub fn add_graph(&mut self, lot: LotId, signatures: GraphSignatures) {
         self.0.graphs.insert(lot, signatures.into());

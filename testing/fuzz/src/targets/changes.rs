@@ -5,7 +5,11 @@ use bitcoin::Script;
 use ceremony::{FundedGenesis, GenesisSpec, MemberKeys, Seat, Terms};
 use node_runtime::Secret;
 use quay_proof::{Certificate, CertifiedHeader, Succession};
-use quay_state::{Header, QuayHeight, SequencerIndex, Successor, bridge::RosterChain, codec};
+use quay_state::{
+    Header, QuayHeight, SequencerIndex, Successor,
+    bridge::{RULES_VERSION, RosterChain},
+    codec,
+};
 use serde_json::json;
 use testkit::world::{By, World};
 use tx_graph::{RosterAnnouncement, RosterId};
@@ -72,7 +76,14 @@ pub fn funded_geneses() -> Target {
         MemberKeys::sign(&Secret::from_bytes([byte; 32]), name, seat, url).unwrap()
     };
     let (settings, quay_fee) = (state.settings().clone(), state.rules().fee);
-    let terms = Terms { settings, lanes: 2, turn_ms: 100, quay_fee, quay_seeds: 16 };
+    let terms = Terms {
+        settings,
+        lanes: 2,
+        turn_ms: 100,
+        quay_fee,
+        quay_seeds: 16,
+        rules_version: RULES_VERSION,
+    };
     let genesis_spec = GenesisSpec { cards: (1..).zip(seats).map(member_keys).collect(), terms };
     let funding = bitcoin::Transaction {
         version: bitcoin::transaction::Version::TWO,

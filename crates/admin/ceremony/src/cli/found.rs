@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::ensure;
 use bitcoin::Amount;
 use params::Params;
-use quay_state::bridge::Settings;
+use quay_state::bridge::{RULES_VERSION, Settings};
 use wallet::{cli::WalletFile, coins};
 
 use super::burial::bury;
@@ -77,7 +77,14 @@ impl Arguments {
         let (turn_ms, quay_seeds) = (self.turn_ms, self.quay_seeds);
         Ok(GenesisSpec {
             cards,
-            terms: Terms { settings, lanes, turn_ms, quay_fee: QUAY_FEE, quay_seeds },
+            terms: Terms {
+                settings,
+                lanes,
+                turn_ms,
+                quay_fee: QUAY_FEE,
+                quay_seeds,
+                rules_version: RULES_VERSION,
+            },
         })
     }
 }

@@ -1,0 +1,50 @@
+//! A deed that a release with other rules wrote.
+#![allow(clippy::unwrap_used)]
+
+use bitcoin::{Amount, BlockHash, Transaction, absolute::LockTime, hashes::Hash, transaction};
+use ceremony::{Burial, FundedGenesis, GenesisSpec, MemberKeys, Seat, Terms};
+use node_runtime::Secret;
+use params::{KeelHeight, Params, PeerAddress};
+use quay_state::bridge::{KeelBlockId, RULES_VERSION, Settings};
+
+fn deed() -> FundedGenesis {
+    let seats = [
+        Seat::Sequencer { peer_address: PeerAddress::Name("localhost".into(), 1) },
+        Seat::Operator { veto_key: None },
+    ];
+    let card = |(byte, seat)| {
+        let (name, url) = (format!("party{byte}"), "http://127.0.0.1:2".into());
+        MemberKeys::sign(&Secret::from_bytes([byte; 32]), name, seat, url).unwrap()
+    };
+    let terms = Terms {
+        settings: Settings::new(Params::test()),
+        lanes: 2,
+        turn_ms: 100,
+        quay_fee: Amount::from_sat(100),
+        quay_seeds: 16,
+        rules_version: RULES_VERSION,
+    };
+    let genesis_spec = GenesisSpec { cards: (1..).zip(seats).map(card).collect(), terms };
+    let funding = Transaction {
+        version: transaction::Version::TWO,
+        lock_time: LockTime::ZERO,
+        input: Vec::new(),
+        output: genesis_spec.endowment(&genesis_spec.context().unwrap()).unwrap(),
+    };
+    FundedGenesis { genesis_spec, funding }
+}
+
+#[test]
+fn a_genesis_starts_under_its_deeds_rules_whichever_release_makes_it() {
+    let block = |height| KeelBlockId { height: KeelHeight(height), hash: BlockHash::all_zeros() };
+    let burial = Burial { buried: block(1), tip: block(Params::test().burial_blocks.into()) };
+    let genesis_under = |version| {
+        let mut deed = deed();
+        deed.genesis_spec.terms.rules_version = version;
+        deed.genesis(burial)
+    };
+    for version in 1..=RULES_VERSION {
+        assert_eq!(genesis_under(version).unwrap().state().unwrap().upgrades().version, version);
+    }
+    assert!(genesis_under(0).is_err() && genesis_under(RULES_VERSION + 1).is_err());
+}
