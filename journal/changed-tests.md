@@ -392,3 +392,5 @@ Before the reorg it also restarts Keelchain's node, and there demands the very t
 - Two in `resuming.test.ts` ended by expecting `RejectedError` for a new payment whose nonce was spent, which is the bug. That last step now has an unspent nonce.
 - In `a node that passes a payment on and denies it can't get it made twice`, the liar also hides the outcome, and the first try must say that the payment may have been made, where it said "rejected". The rest is as it was.
 - The made-up nodes of `nonces.test.ts` answer two more calls. No assertion changed.
+
+**`a payment that ends while its user is on another page is reported when they return` waits for the payment's response, and not for `requestfinished`** ([N179](bugs/N179-browser-test-waits-for-no-event.md)). Its pause of a second and its assertions are the same. Nobody else has checked this.

@@ -1,7 +1,7 @@
 # N175: A payment that landed is reported as rejected, at its first and only attempt
 
 Status: fixed
-Tests: `nor is a first attempt that lands in a block that its node skips`
+Tests: `nor is a first attempt that lands in a block that its node skips`, `a_payment_that_landed_in_a_block_which_nothing_proves_is_not_called_rejected`
 
 ## How it showed
 
