@@ -58,12 +58,17 @@ export function Review({ account, noun, propose, onDone, holdsWhile, children, f
     if (wasReviewing.current && !isReviewing) box.current?.focus({ preventScroll: true });
     wasReviewing.current = isReviewing;
   }, [isReviewing]);
+  // The form stays live while a proposal is worked out, so one may come back for something else.
+  const wanted = useRef({ noun, round: 0 });
+  wanted.current.noun = noun;
+  const workOut = async (show: (fresh: Proposal | null) => void) => {
+    const round = ++wanted.current.round;
+    const fresh = await propose();
+    if (wanted.current.round === round && wanted.current.noun === noun) show(fresh);
+  };
   useEffect(() => {
     if (!proposal || task.isBusy) return;
-    void propose().then(
-      (fresh) => setProposal((open) => open && fresh),
-      () => {},
-    );
+    workOut((fresh) => setProposal((open) => open && fresh)).catch(() => {});
   }, [holdsWhile]);
 
   const confirm = (proposal: Proposal) => async () => {
@@ -112,10 +117,7 @@ export function Review({ account, noun, propose, onDone, holdsWhile, children, f
           </div>
         </Form>
       ) : (
-        <Form
-          key="entry"
-          onSubmit={() => task.run(async () => setProposal(await propose().catch(toBeShown)))}
-        >
+        <Form key="entry" onSubmit={() => task.run(() => workOut(setProposal).catch(toBeShown))}>
           {children}
           <div class="row">
             <Button isPrimary isBusy={task.isBusy}>
