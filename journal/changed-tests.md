@@ -373,13 +373,12 @@ Two helpers in the operator's `guarding.rs`, and the simulation, now give the fa
 **`a_sequencer_starts_from_a_backup_whose_files_were_copied_at_different_moments` restarts its sequencer once more, before the damage** ([Q9](bugs/Q9-backup-of-a-running-sequencer.md)). It is expected to fail, and passed in 3 runs of 5 on a quiet machine.
 The marks that it relies on trail a running node's files, and often covered nothing yet. A start brings them up to date, so it now fails every time: 30 runs of 30. Nothing else in it changed, and nobody else has checked this.
 
-**The wallets of `cluster_quay` try again when Quay says that it is overloaded** ([N152](bugs/N152-audit-fails-on-load-shedding.md)). The audit failed on any such answer, which a slow disk brings about by the documented rule.
-The load, its seed and each call's 120 s are the same, and every call must still be answered. A refusal with no backlog still fails the audit.
+An independent review has since found that restart as strict, and the salted request above too. At its advice, a failure of that restart can no longer pass for the expected one.
 
-**`questions_about_snapshots_dont_keep_a_sequencer_with_no_disk_from_getting_one` waits for its first 600 blocks one at a time.** It gave them 120 s in all, before its attack began, which asked the machine for 5 blocks a second.
-With flushes delayed by 30 ms it had 198. The attack and its deadline are the same.
+**The wallets of `cluster_quay` were made to try again after an overload, and one test's first 600 blocks were given more time** ([N152](bugs/N152-audit-fails-on-load-shedding.md)). The same review found both looser, and both are undone.
 
 **The Rust tests keep their files in memory ([N170](bugs/N170-one-disk-for-every-node.md)).** No test's text changed for it, but that a failed scenario now gives its reasons.
+The review found the first form looser, since its syncs took no time. Each now takes as long as on a sound disk.
 **`status_sends_a_dropped_deposit_again_that_nobody_waited_for` asked for a txid that the simulated Keelchain refuses for good** ([K41](bugs/K41-dropped-deposit.md)). After that same reorg, it now demands a transaction from the same coin with the same output.
 Before the reorg it also restarts Keelchain's node, and there demands the very txid. Nobody else has checked this change yet.
 **`one_that_lists_no_operators_is_vouched_for_by_a_founder` is now `one_that_lists_no_operators_does_not_start`** ([N105](bugs/N105-joiner-asks-for-no-vouch.md)). It was expected to fail, and its configuration is now refused. `one_that_was_down_is_vouched_for_by_one_that_has_restarted` has the same outage with the list. Nobody else has checked this.

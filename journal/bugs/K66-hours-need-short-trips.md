@@ -7,6 +7,7 @@ Tests: `a_withdrawal_is_paid_in_time_though_reorgs_leave_no_block_standing` (exp
 
 The first reviews listed it, from the project's own documents and journal.
 The README gained these conditions after two scenarios failed.
+The test shows only the reorgs, and none shows the round trips.
 
 ## Cause
 

@@ -6,6 +6,7 @@ Tests: `and_through_bribes_of_2500_times`, `one_lost_key_stops_no_claim_on_a_lot
 ## How it shows
 
 The README gained these conditions after failing runs and reviews.
+The tests show block space and replaced seats, and none shows the ceiling.
 
 ## Cause
 

@@ -10,18 +10,16 @@ Each time a read or a request had been told `overloaded`. That this is what CI m
 
 ## Cause
 
-The tests were wrong. Sequencers [shed load](../../docs/operating/sequencer.md#requests) once over 512 requests wait and blocks are slow, and say when to try again.
-A stall leaves that many at 500 transfers a second, and whether blocks are then slow is up to the machine. The tests' wallets never tried again, and the audit took that for a call with no answer.
+Sequencers [shed load](../../docs/operating/sequencer.md#requests) once over 512 requests wait and blocks are slow. A stall leaves that many at 500 transfers a second, and twelve sequencers on one slow disk make slow blocks.
+The audit takes any refusal for a failure.
 
 ## Fix
 
-The wallets try again when they are told to, within the 120 s that a call always had. Every request must still land once, and every read be answered.
-A refusal still fails the audit unless more than 512 requests have been unanswered at once.
+The tests are unchanged, and no longer [share a disk](N170-one-disk-for-every-node.md).
+
+Having their wallets try again after an overload was tried first. They then passed 11 runs of 11 at 30 ms, and 5 of 6 at 100 ms.
+An independent review found that looser, since one backlog excused every later refusal, and it was undone.
 
 ## Cost
 
-These tests no longer show that a stall alone turns nobody away. `neither_a_stall_nor_a_burst_after_a_quiet_spell_turns_anybody_away` does, on a clock of its own.
-
-The door is unchanged. It can't tell blocks that are slow for their disks from blocks that are slow for their load, and sheds in both cases. That takes a backlog of some minutes at production's peak.
-
-So the tests can still fail on a machine that is slow enough. With flushes delayed by 30 ms the two passed 11 runs of 11, and at 100 ms 5 of 6. In the sixth, blocks took seconds throughout, and one request was turned away for all of its 120 s.
+None. The door still can't tell blocks that are slow for their disks from blocks that are slow for their load, and sheds in both cases, as its documents say.

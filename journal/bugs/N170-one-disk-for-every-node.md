@@ -29,12 +29,13 @@ That is a fault which neither scenario asks for, and which nodes on machines of 
 
 ## Fix
 
-The fault was in the rig. `scripts/check` now keeps the tests' files in memory, on a machine that has room. No limit, seed, load or fault has changed. The tests kill processes, and never cut the power under a filesystem, so a sync decides nothing in them but time.
+If that is right, the fault was in the rig. On a machine that has room, `scripts/check` now keeps the tests' files in memory, and `scripts/steady_disk.rs` makes each sync take a millisecond. No limit, seed, load or fault has changed.
+The tests kill processes, and never cut the power under a filesystem, so a sync decides nothing in them but time. Memory with no delay was tried first, and an independent review found it too easy: kills would seldom land in a sync.
 
-`bad-week` also runs beside the lightest scenario now, the examples in comments are no longer compiled beside it, and a failure's reason is printed last.
+`bad-week` also runs beside the lightest scenario now, the tests in `crowds` have cores of their own, the examples in comments are no longer compiled beside it, and a failure's reason is printed last.
 
 What the other three failures showed in the nodes is [N151](N151-flood-piles-up-on-a-link.md) and [N152](N152-audit-fails-on-load-shedding.md).
 
 ## Cost
 
-The Rust tests no longer meet a real disk's delays. The guide and the clients' tests still do, as does `ferry bench`, and `TESTS_ON_DISK=1 scripts/test` runs them all so. A full-size scenario takes about 6 GiB more memory.
+The Rust tests no longer meet a real disk's stalls. The guide and the clients' tests still do, as does `ferry bench`, and `TESTS_ON_DISK=1 scripts/test` runs them all so. A full-size scenario takes about 6 GiB more memory.

@@ -28,7 +28,8 @@ async fn a_sequencer_starts_from_a_backup_whose_files_were_copied_at_different_m
     let engine = quay.cluster.folder_of(restored).join(DATA_FOLDER).join("engine.v1");
     // The marks trail the files while a node runs, and are brought up to date when it starts.
     quay.cluster.kill(&[restored]);
-    quay.restart(&[restored], Disk::Kept).await.unwrap();
+    let is_back = quay.restart(&[restored], Disk::Kept).await.is_ok();
+    assert!(is_back, "it didn't start before the damage");
     quay.works().await;
     // The first are opened before the engine runs, and the others after.
     for ending in ["-keys", "-key"] {

@@ -63,9 +63,7 @@ async fn questions_about_snapshots_dont_keep_a_sequencer_with_no_disk_from_getti
     for &cheat in cheats {
         taps.push(take_over(&quay, cheat).await);
     }
-    while quay.height() <= QuayHeight(600) {
-        quay.next_block(|_| true).await.unwrap();
-    }
+    quay.next_block(|block| block.header.height > QuayHeight(600)).await.unwrap();
     let mut floods = JoinSet::new();
     // The cheats are flooded too, which stands for their not answering.
     for (seat, &node) in (0..).zip(&quay.all()[..9]) {

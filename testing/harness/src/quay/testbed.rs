@@ -16,11 +16,12 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use super::check::Balances;
-use super::traffic::PATIENCE;
 use super::{Committee, Load, Quay, RELAY, Record, Traffic, Wallets};
 use crate::cluster::{Cluster, Disk, NodeId};
 
 const FEE: Amount = Amount::from_sat(10);
+/// No test asserts a speed: this only ends one that would otherwise wait for ever.
+const PATIENCE: Duration = Duration::from_secs(120);
 const EVIDENCE_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The network to start.

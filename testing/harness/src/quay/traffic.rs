@@ -1,14 +1,12 @@
 //! An open-loop load of transfers: each is sent when it is due, whatever came of earlier ones.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use node_runtime::Shutdown;
 use parking_lot::Mutex;
-use quay_client::wire::Code;
-use quay_client::{Client, Error};
-use quay_state::{Action, Amount, QuayHeight, Rejection, Request};
+use quay_client::Client;
+use quay_state::{Action, Amount, QuayHeight, Request};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rand_distr::{Exp, Zipf};
@@ -17,12 +15,8 @@ use tokio::time::Instant;
 
 use super::{Answer, Reading, Record, Sent, Wallets};
 
-/// No test asserts a speed: this only ends one that would otherwise wait for ever.
-pub(super) const PATIENCE: Duration = Duration::from_secs(120);
 /// Small enough that the poorest of millions of wallets never runs dry.
 const MAX_TRANSFER_UNITS: u64 = 1_000;
-/// A sequencer sheds no load until more requests than this wait at it.
-const BACKLOG_MIN: usize = 512;
 
 /// What the wallets do.
 #[derive(Debug, Clone, Copy)]
@@ -51,9 +45,6 @@ struct Senders {
     wallets: Arc<Wallets>,
     started: Instant,
     record: Mutex<Record>,
-    /// How many sendings have no answer yet, and whether that has ever been over [`BACKLOG_MIN`].
-    unanswered: AtomicUsize,
-    has_had_backlog: AtomicBool,
 }
 
 /// One drawn transfer.
@@ -85,8 +76,6 @@ impl Traffic {
             wallets,
             started: Instant::now(),
             record: Mutex::default(),
-            unanswered: AtomicUsize::new(0),
-            has_had_backlog: AtomicBool::new(false),
         });
         let stop = Shutdown::new();
         let generator = tokio::spawn(senders.clone().generate(errands, stop.clone()));
@@ -142,7 +131,7 @@ impl Senders {
         let (account, after) = (request.account, self.client.floor());
         let Some(own_write) = self.send(request.clone(), after).await else { return };
         if errand.reads {
-            let answer = self.outwait_overload(|| self.client.account(&account)).await;
+            let answer = self.client.account(&account).await;
             let answer = answer.map(|proven| proven.map(|account| account.balance).into());
             self.record.lock().readings.push(Reading { account, own_write, answer });
         }
@@ -153,45 +142,9 @@ impl Senders {
 
     async fn send(&self, request: Request, after: QuayHeight) -> Option<QuayHeight> {
         let id = request.id();
-        self.has_had_backlog
-            .fetch_or(self.unanswered.fetch_add(1, Relaxed) >= BACKLOG_MIN, Relaxed);
-        let answer = self.outwait_overload(|| self.client.submit(request.clone())).await;
-        self.unanswered.fetch_sub(1, Relaxed);
-        let answer = answer.map(Answer::from);
+        let answer = self.client.submit(request).await.map(Answer::from);
         let height = answer.as_ref().ok().map(|answer| answer.height);
         self.record.lock().sent.push(Sent { id, after, answer });
         height
-    }
-
-    /// Makes `call` again when Quay says to. Whether this load is too much depends on the machine, so
-    /// that is no failure, unless there has been no backlog, or the call is not served in time.
-    async fn outwait_overload<T, F>(&self, call: impl Fn() -> F) -> Result<T, Error>
-    where
-        F: Future<Output = Result<T, Error>>,
-    {
-        let deadline = Instant::now() + PATIENCE;
-        let mut answer = call().await;
-        while let Some(pause) = answer.as_ref().err().and_then(pause_asked_for)
-            && self.has_had_backlog.load(Relaxed)
-        {
-            let again = async {
-                tokio::time::sleep(pause).await;
-                call().await
-            };
-            let Ok(next) = tokio::time::timeout_at(deadline, again).await else { break };
-            answer = next;
-        }
-        answer
-    }
-}
-
-/// How long to wait before trying again, if `error` says that Quay is overloaded.
-fn pause_asked_for(error: &Error) -> Option<Duration> {
-    match error {
-        Error::Rejected(Rejection::Overloaded { retry_seconds }) => {
-            Some(Duration::from_secs((*retry_seconds).into()))
-        }
-        Error::Refused(problem) if problem.code == Code::Overloaded => Some(Duration::from_secs(1)),
-        _ => None,
     }
 }
