@@ -393,3 +393,10 @@ Before the reorg it also restarts Keelchain's node, and there demands the very t
 - The made-up nodes of `nonces.test.ts` answer two more calls. No assertion changed.
 
 **`a payment that ends while its user is on another page is reported when they return` waits for the payment's response, and not for `requestfinished`** ([N179](bugs/N179-browser-test-waits-for-no-event.md)). Its pause of a second and its assertions are the same. Nobody else has checked this.
+**The thefts by an Unsweep no longer demand that a forged Sweep has the true one's txid** ([N122](bugs/N122-unsweep-of-a-vanished-deposit.md)), since the fix is that it hasn't. An unforged one still must. They send the forged Unsweep,
+and count nothing as taken if Keelchain refuses it. The two of [N145](bugs/N145-unsweep-in-two-hops.md) no longer return early. What each asserts at its end is the same.
+`a_refund_replaces_a_sweep_that_fees_left_behind` lifts its Sweep over the mempool's floor by 90 units a vbyte, where it gave 10,000 units for 111 vbytes. The Refund has more to outbid than before.
+`a_deposit_that_can_not_pay_its_share_does_not_hold_up_its_pool` needs a rate that the least deposit can pay alone, but not in the pool. That is now 380 units a vbyte, and was 400.
+
+**Three tests of flaws with sealed Takes off changed when [only a devnet could have that](bugs/K54-unsealed-takes-outbid.md).** K54's demands that the lot is kept or that such a genesis is refused. K53's seed is played with sealed Takes, as its control was,
+and the two are now one test. N78's keeps its case with the veto on, and is still expected to fail.

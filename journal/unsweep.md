@@ -16,6 +16,7 @@ All rests on one rule: **no transaction is both minted for and unswept**, on any
 
 - **The deadline follows from the txid.** The Sweep's lock time holds its day. If it followed from when Quay made the plan, two sides of a fork could plan the same transaction on different days, and one mint what the other returns.
 - **The txid shows whether it spends coins of the vault**, by a bit of its nSequence. Those Sweeps have no deadline. Otherwise a captured Quay could show an operator a migration's inputs as deposits.
+- **The txid commits to the deposits' addresses and amounts**, by a hash in an `OP_RETURN`. Otherwise a fork could name its own addresses for the same transaction ([N122](bugs/N122-unsweep-of-a-vanished-deposit.md)).
 - **An operator asks its own Keelchain node** whether the Sweep was mined in time. Its checks of Quay's facts catch a false spend, but not one that was left out. They now check an old spend's height as well as its txid.
 
 ## Under each row of the trust table
@@ -30,8 +31,7 @@ All rests on one rule: **no transaction is both minted for and unswept**, on any
 | 9, with no operator | An operator signs only from its checked state, outside quarantine, and only if Keelchain shows that the Sweep missed its deadline. No honest operator takes a mint for such a Sweep, so no lot of the vault is at stake. |
 | 9 and an operator | They could spend a lot by this path already. |
 
-Two things are open to 9 sequencers alone. A txid doesn't commit to its deposits' addresses, so an operator [checks those at its own node](bugs/N121-unsweep-to-a-forged-address.md),
-but it [can't for a deposit that a reorg has taken](bugs/N122-unsweep-of-a-vanished-deposit.md). And (reasoned) an operator with an empty disk believes a snapshot that says a Sweep was mined late, as it believes [the rest](bugs/K45-empty-disk-trusts.md).
+One thing is open to 9 sequencers alone (reasoned): an operator with an empty disk believes a snapshot that says a Sweep was mined late, as it believes [the rest](bugs/K45-empty-disk-trusts.md).
 
 ## What it costs
 
@@ -39,6 +39,7 @@ but it [can't for a deposit that a reorg has taken](bugs/N122-unsweep-of-a-vanis
   10 times the normal rate and can't be bumped, so it waits while fees are higher. It takes at most half of an output, and leaves out one of under 660 units.
 - **Those coins then need an operator**, to sign and to send. If none of the plan's roster ever runs again they are stuck, where before they were minted and could leave by an Escape.
   A key that leaves or rotates doesn't stay for that, so if only cheats of that roster remain, they can still hold the replacement up ([N79](bugs/N79-nobody-left-to-unsweep.md)).
+- Every Sweep of deposits is 43 vbytes larger.
 - Quay shows such a deposit as refunded, by the Sweep, and the Unsweep's output as a new deposit.
 - Each Sweep that is never mined leaves its Unsweeps, about a kilobyte a lot, and its deposits' rows in the state for good.
 - The audit and the simulation's books don't know an Unsweep. No scenario or seed runs for a week of blocks, so it has been played only in memory, by the operator's `unsweeps::` tests.

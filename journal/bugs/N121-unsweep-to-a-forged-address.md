@@ -14,12 +14,12 @@ A Sweep's txid doesn't commit to what its deposits paid, and the operator took Q
 
 ## Fix
 
-An operator looks each deposit up at its own Keelchain node, and signs only if it paid the address and amount that Quay says. Signers refuse a Sweep that is due within four days.
-A deposit that Keelchain lacks can't be checked, which left [N145](N145-unsweep-in-two-hops.md), now fixed, and [N122](N122-unsweep-of-a-vanished-deposit.md).
+A Sweep's txid commits to its deposits' addresses and amounts, as [N122](N122-unsweep-of-a-vanished-deposit.md) tells. Signers refuse a Sweep that is due within four days.
+At first an operator looked each deposit up at its own Keelchain node instead. That couldn't check a deposit that Keelchain lacked, which left [N145](N145-unsweep-in-two-hops.md) and N122, and it is gone.
 
 ## Cost
 
-One call to Keelchain for each deposit of an overdue Sweep, until its Unsweeps are signed.
+That of N122.
 
 ## Review
 

@@ -1,17 +1,29 @@
 # N122: Nine sequencers can take a deposit that a reorg keeps out for four days, if it is mined again
 
-Status: open
-Tests: `nor_if_a_reorg_keeps_the_deposit_out_for_a_week`
+Status: fixed
+Tests: `nor_if_a_reorg_keeps_the_deposit_out_for_a_week`, `so_have_sweeps_whose_unsweeps_would_pay_otherwise`
 
-## How it shows
+## How it showed
 
 A developer found it, while fixing [N121](N121-unsweep-to-a-forged-address.md). A deposit's Sweep is signed, and a reorg then removes the deposit until the Sweep is overdue. Nine sequencers meanwhile serve an operator a fork
-that names their own address for it. If the same payment is later mined after all, they send the Sweep and that operator's Unsweep. No lot that was minted for is at risk.
+that names their own address for it. If the same payment is later mined after all, they send the Sweep and that operator's Unsweep. No lot that was minted for was at risk.
 
 ## Cause
 
-The operator can't check a deposit that Keelchain lacks, and must sign for such deposits, or [H7](H7-vanished-sweep-blocks-replacement.md) is back. That takes only a stranger and a reorg, so the Unsweep stays.
+A Sweep's txid didn't commit to what its deposits paid. The operator can't check a deposit that Keelchain lacks, and must sign for such deposits, or [H7](H7-vanished-sweep-blocks-replacement.md) is back.
 
-## What to try
+## Fix
 
-Have a Sweep's txid commit to its deposits' addresses, by one more output. That costs 43 vbytes a Sweep, and both checkers take every output of a Sweep for a lot.
+A Sweep that can be unswept ends with an `OP_RETURN`: a hash of each deposit's amount, key and scripts. A signer derives that hash and the outputs that its signature covers from one description, so the Sweep can be mined only if the hash is true.
+An Unsweep's inputs and outputs come from one description too. One that pays anybody else therefore spends a transaction that can never exist, and an operator may sign it without harm. Its lookup of the deposits is deleted.
+
+The hash covers the scripts and not the roster's number, which a fork could give to other keys.
+
+## Cost
+
+43 vbytes for each Sweep of deposits, so a lone one is 154 and not 111. That is more than a Refund's 145, so a Refund must pay 7% over a waiting lone Sweep's rate to replace it.
+The least deposit is swept at going rates of up to 389 units a vbyte, where it was 540. Planning takes a few more hashes a deposit. Both checkers now allow a Sweep an output that holds nothing. Three ways with no new output were weighed, and none was built:
+
+- The spare bits of nSequence are too few. Sequencers could grind a match.
+- A tweak of the lots' key is sound, but gives each Sweep its own lot script, which every spend of a lot and both checkers would have to derive.
+- A deposit's own transaction proves its address, but Quay would have to keep up to a block's worth of a stranger's bytes for each.

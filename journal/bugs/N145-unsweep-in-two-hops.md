@@ -1,7 +1,7 @@
 # N145: Nine sequencers can take a deposit by having a Sweep of its Unsweep's output signed before that exists
 
 Status: fixed
-Tests: `nor_by_sweeping_an_unsweeps_output_before_it_exists`
+Tests: `nor_by_sweeping_an_unsweeps_output_before_it_exists`, and the cosigner's `resweeps::but_not_if_the_signers_keelchain_node_lacks_it`
 
 ## How it showed
 
@@ -15,7 +15,7 @@ Signers didn't check a deposit that Quay said was older than their views. Before
 ## Fix
 
 A signer asks its Keelchain node for each deposit that its view doesn't show, and gives out no signature on the Sweep unless the node has it, with that address and amount.
-The test calls the real check, but plays the call to Keelchain itself.
+Since [N122](N122-unsweep-of-a-vanished-deposit.md) the theft fails even without that, as the first test shows. The call stays, or sequencers could have a chain of Sweeps signed ahead, which burns a deposit in fees with no time for a Refund (reasoned).
 
 ## Cost
 
@@ -24,4 +24,4 @@ One call to Keelchain, for a Sweep with such a deposit only.
 ## Review
 
 An independent tester ran the new call on real processes, with an honest deposit that was older than every view and was swept again after a sequencer's replacement. While a proxy had the operators' node deny the deposit, no Sweep was sent; once it showed it, the deposit was minted. The theft itself was not played, and reading found no way round the fix.
-The fix's two tests both return as soon as `unseen_deposits` names the deposit, so the control no longer controls anything, and neither would fail if the signer's call to Keelchain were removed.
+The tester also found that the fix's two tests returned early, and that neither would fail without the signer's call to Keelchain. Both now run to their ends, and the cosigner's test makes the real call.

@@ -71,7 +71,7 @@ def unburied_sweeps(run):
     planned = {(it["output"]["outpoint"], it["output"]["value"]) for it in run.closing["lot"].values()
                if variant(it["status"])[0] == "planned"}
     return {it["txid"] for _, it in run.transactions(run.final[-run.params["burial_blocks"]:])
-            if all((f"{it['txid']}:{vout}", output["value"]) in planned
+            if all((f"{it['txid']}:{vout}", output["value"]) in planned or vout > 0 and output["value"] == 0
                    for vout, output in enumerate(it["outputs"]))}
 
 

@@ -6,6 +6,7 @@ import sys
 from collections import Counter, defaultdict
 
 ANCHOR = "51024e73"
+OP_RETURN = "6a"
 ENDINGS = ("minted", "refunded", "paid", "reclaimed")
 
 
@@ -129,7 +130,7 @@ class Run:
             kept = 0
             for vout, output in enumerate(transaction["outputs"]):
                 is_kept = is_sweep or taken and scripts[vout] in self.harbours
-                if is_kept and scripts[vout] not in outside:
+                if is_kept and scripts[vout] not in outside and not scripts[vout].startswith(OP_RETURN):
                     coins[f"{txid}:{vout}"] = output["value"]
                     kept += output["value"]
             yield height, transaction, taken - kept, coins

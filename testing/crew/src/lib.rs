@@ -209,12 +209,8 @@ impl Crew {
             self.decided.extend((!vetoes.is_empty()).then_some((*id, Duty::Send(vetoes))));
             operator.hear_vetoer(vetoer.findings());
             let duties = if self.is_answering {
-                let outputs =
-                    probe::outputs(keelchain, &operator.deposits_to_look_up(&observation));
-                let mempool = (operator.questions(&observation)).map(|asked| operator::Mempool {
-                    outputs,
-                    ..probe::mempool(keelchain, &asked)
-                });
+                let mempool =
+                    operator.questions(&observation).map(|asked| probe::mempool(keelchain, &asked));
                 let duties = operator.step(&observation, mempool.as_ref());
                 self.answers.extend(mempool.map(|it| (*id, it)));
                 duties

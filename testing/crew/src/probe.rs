@@ -1,7 +1,5 @@
 //! An operator's and a watcher's questions, answered by a Keelchain in memory as its node would answer them.
 
-use std::collections::BTreeMap;
-
 use bitcoin::{Amount, FeeRate, OutPoint, TxOut};
 use keel_client::Spender;
 use keelchain::{Ledger, mempool::Bid};
@@ -16,16 +14,7 @@ pub fn mempool(keelchain: &Ledger, questions: &[OutPoint]) -> Mempool {
         fee_rate: rate(keelchain.estimate_units_per_vbyte()),
         floor: rate(keelchain.mempool().floor_units_per_vbyte()),
         spendings: questions.iter().map(|it| (*it, spending(keelchain, it))).collect(),
-        outputs: BTreeMap::new(),
     }
-}
-
-/// The answer to [`operator::Operator::deposits_to_look_up`].
-pub fn outputs(keelchain: &Ledger, deposits: &[OutPoint]) -> BTreeMap<OutPoint, Option<TxOut>> {
-    let output = |at: &OutPoint| {
-        keelchain.chain().transaction(&at.txid)?.transaction.output(at.vout).cloned()
-    };
-    deposits.iter().map(|at| (*at, output(at))).collect()
 }
 
 /// What spends one output.

@@ -66,7 +66,7 @@ fn deposit(cast: &Cast, number: u64) -> Result<Meter, Error> {
         vec![SweptDeposit { roster: RosterId(0), terms, coin, path: SweepPath::Covenant }];
     let value = coin.value - Amount::from_sat(1_480);
     let sweep = testkit::first_sweep(deposits, &[], vec![value]);
-    let outpoint = bitcoin::OutPoint::new(sweep.txid(covenant), 0);
+    let outpoint = bitcoin::OutPoint::new(sweep.txid(covenant, |_| Some(context))?, 0);
     let plan = LotPlan {
         lot: Lot { number, outpoint, value, planned_at: BlockHash::all_zeros() },
         stake_outputs: (0..40).map(|id| (OperatorId(id), faucet(TxOut::NULL).outpoint)).collect(),

@@ -17,7 +17,7 @@ use tx_graph::{Claimant, Coin, Draft, Sweep};
 use crate::Refusal;
 
 /// An honest plan is due in six days or more. A captured Quay could make one that is due at once, and
-/// have its Unsweep signed before its deposit was there to be checked.
+/// leave its depositors no time to take their Refunds before it is unswept.
 const DUE_AHEAD_BLOCKS_MIN: u32 = 4 * Sweep::DAY_BLOCKS;
 
 /// The view has followed Keelchain at least as far as Quay has, and holds what Quay buried.
@@ -61,7 +61,7 @@ pub fn roster_is_lawful(
     is_lawful.then_some(()).ok_or(Refusal::ForeignRoster)
 }
 
-/// Every output of the Sweep is one of the plan's lots, so none goes without a graph.
+/// Every output of the Sweep that holds coins is one of the plan's lots, so none goes without a graph.
 pub fn lots_match(state: &State, plan: &SweepPlan, sweep: &Draft) -> Result<(), Refusal> {
     let is_output = |(vout, id)| {
         let lot = state.lots.get(id).filter(|lot| lot.signers == plan.signers);
@@ -117,7 +117,7 @@ pub fn sweep_is_unmined(
 
 /// The deposits that the view doesn't show. The caller asks its Keelchain node for them before it
 /// gives out a signature on the Sweep: one that Quay made up could be made later, by an Unsweep,
-/// and nobody would have checked its address.
+/// and be swept again at once. A chain of those would burn it in fees, with no time for a Refund.
 pub fn unseen_deposits(view: &View, plan: &SweepPlan, sweep: &Draft) -> Vec<(Coin, TxOut)> {
     deposits_of(plan, sweep).filter(|(coin, output)| !is_paid(view, *coin, output)).collect()
 }

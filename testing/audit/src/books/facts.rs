@@ -84,7 +84,7 @@ impl Books<'_> {
         found: &mut Violations,
     ) {
         let transaction = &self.chain[sweep];
-        if transaction.outputs.iter().any(|output| output.role != Role::Lot) {
+        if transaction.outputs.iter().any(|it| it.role != Role::Lot && it.value > Amount::ZERO) {
             let text = format!("{} sends deposited coins outside the vault", transaction.txid);
             found.add(Promise::MintedOnce, text);
         }

@@ -122,10 +122,7 @@ fn operate(state: &State, History { view, world, .. }: &History) {
     };
     let questions = operator.questions(&observation).unwrap_or_default();
     let spendings = questions.into_iter().map(|it| (it, Spending::Unspent)).collect();
-    operator.step(
-        &observation,
-        Some(&Mempool { fee_rate: RATE, floor: RATE, spendings, outputs: <_>::default() }),
-    );
+    operator.step(&observation, Some(&Mempool { fee_rate: RATE, floor: RATE, spendings }));
     state.own_approvals().into_iter().for_each(|approval| drop(state.approved(approval)));
 }
 

@@ -95,7 +95,7 @@ fn sweep(tape: &mut Tape, context: &Context, terms: DepositTerms) {
         migrated: None,
     };
     draft(tape, sweep, |it| {
-        it.txid(context.covenant());
+        it.txid(context.covenant(), |_| Some(context))?;
         it.vbytes(|_| Some(context))?;
         it.draft(context.covenant(), |id| (id == ROSTER).then_some(context))
     });

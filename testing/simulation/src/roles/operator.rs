@@ -190,9 +190,7 @@ impl OperatorRole {
         let questions =
             self.operator.questions(&observation).filter(|_| stage.reaches_keelchain(self.me));
         let mut duties = Vec::from_iter((!vetoes.is_empty()).then_some(Duty::Send(vetoes)));
-        let deposits = self.operator.deposits_to_look_up(&observation);
-        let outputs = probe::outputs(&stage.keel.ledger, &deposits);
-        let mempool = questions.map(|it| operator::Mempool { outputs, ..stage.keel.mempool(&it) });
+        let mempool = questions.map(|it| stage.keel.mempool(&it));
         duties.extend(self.operator.step(&observation, mempool.as_ref()));
         duties
     }

@@ -67,7 +67,7 @@ pub(super) fn sweep(
     let draft = sweep.draft(covenant, contexts)?;
     assert_eq!(
         (draft.txid(), draft.vbytes()),
-        (sweep.txid(covenant), vbytes),
+        (sweep.txid(covenant, contexts)?, vbytes),
         "the shortcuts agree"
     );
     let rescuers = cast.context.params().assisting_operators(cast.operators.len());

@@ -221,7 +221,7 @@ fn a_deposit_that_can_not_pay_its_share_does_not_hold_up_its_pool() {
     let mut world = World::new();
     world.open().unwrap();
     for sequencer in 0..4 {
-        let spike = BridgeAction::ReportFeeRate(FeeRate::from_sat_per_vb_u32(400));
+        let spike = BridgeAction::ReportFeeRate(FeeRate::from_sat_per_vb_u32(380));
         world.ask(By::Sequencer(sequencer), spike).unwrap();
     }
     let [victim] = world.deposit([coins(2)]);

@@ -43,7 +43,7 @@ impl Unsweep {
     ) -> Result<Draft, Error> {
         let context = |roster| contexts(roster).ok_or(Error::UnknownRoster(roster));
         self.sweep.due().ok_or(Error::FeeFromVault)?;
-        let (txid, lots) = (self.sweep.txid(covenant), &self.sweep.lots);
+        let (txid, lots) = (self.sweep.txid(covenant, &contexts)?, &self.sweep.lots);
         let own = (0..).zip(lots).skip(self.first_vout as usize).take(LOTS_MAX);
         let coins = Vec::from_iter(
             own.map(|(vout, value)| Coin { outpoint: OutPoint::new(txid, vout), value: *value }),

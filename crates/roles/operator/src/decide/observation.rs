@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use bitcoin::{Amount, FeeRate, OutPoint, Transaction, TxOut, Txid};
+use bitcoin::{Amount, FeeRate, OutPoint, Transaction, Txid};
 use params::KeelHeight;
 use quay_state::{
     State,
@@ -138,8 +138,6 @@ pub struct Mempool {
     pub floor: FeeRate,
     /// What spends each output that was asked about.
     pub spendings: BTreeMap<OutPoint, Spending>,
-    /// What each of [`crate::Operator::deposits_to_look_up`] pays, if Keelchain has it, spent or not.
-    pub outputs: BTreeMap<OutPoint, Option<TxOut>>,
 }
 
 /// What spends an output.

@@ -1,12 +1,11 @@
 //! What an operator asks of its Keelchain node.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap},
+    collections::{BTreeSet, HashMap},
     time::Duration,
 };
 
 use bitcoin::{OutPoint, ScriptBuf, TxOut, Txid, constants::COINBASE_MATURITY};
-use futures::{StreamExt, stream};
 use keel_client::{Client, Error, Glance, MempoolEntry, Scan, Spender, Unspent};
 use node_runtime::retry;
 use params::KeelHeight;
@@ -20,9 +19,6 @@ const RETRY: Duration = Duration::from_secs(1);
 const SCAN_RETRY: Duration = Duration::from_millis(100);
 /// Keeps each call short.
 const CALL_ITEMS: usize = 500;
-/// How many transactions are fetched at once, and how long a pass waits for them all.
-const LOOKUPS_AT_ONCE: usize = 16;
-const LOOKUP_PATIENCE: Duration = Duration::from_secs(30);
 
 /// Answers [`Operator::questions`]. A spender that leaves the mempool between two calls is left
 /// unanswered, for the next look. It takes one round trip if the rivals are among those `expected`.
@@ -43,21 +39,7 @@ pub(super) async fn mempool(
         Some(Spender { txid, block: None }) => rivals.get(&txid).copied().map(Spending::Waiting),
     };
     let answers = questions.iter().zip(spenders).filter_map(|(at, it)| Some((*at, spending(it)?)));
-    Ok(Mempool { fee_rate, floor, spendings: answers.collect(), outputs: BTreeMap::new() })
-}
-
-/// Answers [`Operator::deposits_to_look_up`], but for those that Keelchain fails to.
-pub(super) async fn outputs(
-    keelchain: &Client,
-    deposits: &[OutPoint],
-) -> BTreeMap<OutPoint, Option<TxOut>> {
-    let look_up = async |at: OutPoint| {
-        let found = keelchain.transaction(at.txid).await.ok()?;
-        Some((at, found.and_then(|it| it.transaction.output.into_iter().nth(at.vout as usize))))
-    };
-    let lookups = stream::iter(BTreeSet::from_iter(deposits.iter().copied())).map(look_up);
-    let answers = lookups.buffer_unordered(LOOKUPS_AT_ONCE).filter_map(std::future::ready);
-    answers.take_until(tokio::time::sleep(LOOKUP_PATIENCE)).collect().await
+    Ok(Mempool { fee_rate, floor, spendings: answers.collect() })
 }
 
 /// The rivals that `mempool` found, which the next look is likely to find again.

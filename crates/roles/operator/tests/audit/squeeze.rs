@@ -106,10 +106,9 @@ fn a_refund_replaces_a_sweep_that_fees_left_behind() {
     let sweep = world.sign_plan(world.plan_of(deposit));
     world.mine(12);
     squeeze(&mut world, 10);
-    world
-        .keelchain
-        .prioritise(sweep.compute_txid(), bitcoin::SignedAmount::from_sat(10_000))
-        .unwrap();
+    // Enough to get it just over the mempool's floor.
+    let extra = bitcoin::SignedAmount::from_sat(90 * sweep.vsize() as i64);
+    world.keelchain.prioritise(sweep.compute_txid(), extra).unwrap();
     world.send(&sweep);
     let fee_rate = FeeRate::from_sat_per_vb(world.keelchain.estimate_units_per_vbyte()).unwrap();
     let refund =

@@ -9,6 +9,7 @@ use quay_state::{
     bridge::{Approval, BridgeAction, BridgeRefusal, DepositStatus, Facts},
     codec,
 };
+use testkit::Cast;
 use testkit::world::{By, World, coins};
 use tx_graph::{Coin, MigratedLots, OperatorId, Sweep};
 
@@ -126,7 +127,9 @@ fn at_each_height_near_the_deadline_a_sweep_is_minted_for_or_unswept() {
 #[test]
 fn sweeps_with_other_deadlines_have_other_ids() {
     let Withheld { crew, description, .. } = withheld([coins(1), coins(2)]);
-    let covenant = crew.world.cast.context.covenant();
+    let context = &crew.world.cast.context;
+    let covenant = context.covenant();
+    let txid = |sweep: &Sweep| sweep.txid(covenant, |_| Some(context)).unwrap();
     let later = Sweep { day: description.day + 1, ..description.clone() };
     let mut migration = description.clone();
     let coins = vec![migration.deposits.pop().unwrap().coin];
@@ -134,7 +137,28 @@ fn sweeps_with_other_deadlines_have_other_ids() {
         Some(MigratedLots { covenant: covenant.key(), roster: migration.roster, coins });
     for other in [later, migration] {
         assert_ne!(other.due(), description.due());
-        assert_ne!(other.txid(covenant), description.txid(covenant));
+        assert_ne!(txid(&other), txid(&description));
+    }
+}
+
+/// Otherwise a fork could have the lots of a signed Sweep unswept to others, or shared out anew.
+#[test]
+fn so_have_sweeps_whose_unsweeps_would_pay_otherwise() {
+    let Withheld { crew, description, .. } = withheld([coins(1), coins(2)]);
+    let context = &crew.world.cast.context;
+    let txid = |sweep: &Sweep, roster| sweep.txid(context.covenant(), |_| Some(roster)).unwrap();
+    let mut forged = [description.clone(), description.clone(), description.clone()];
+    forged[0].deposits[1].terms.account[0] ^= 1;
+    forged[1].deposits[1].terms.refund_key = context.covenant().key();
+    forged[2].deposits[0].coin.value += Amount::ONE_SAT;
+    forged[2].deposits[1].coin.value -= Amount::ONE_SAT;
+    for other in &forged {
+        assert_ne!(txid(other, context), txid(&description, context));
+    }
+    // A fork can also give the number of a deposit's roster to other operators or sequencers.
+    for other in [Cast::new(5, 4, 0).unwrap(), Cast::new(4, 5, 0).unwrap()].iter() {
+        let forged = description.txid(context.covenant(), |_| Some(&other.context)).unwrap();
+        assert_ne!(forged, txid(&description, context));
     }
 }
 
@@ -349,7 +373,7 @@ fn taken_by_sequencers_alone(is_forged: bool, has_quay_stalled: bool, is_reorged
         (facts.arrivals, facts.reached) = (vec![arrival(shown)], None);
     });
     let twin = fork.state.plans.get(&fork.plan_of(deposit)).unwrap().clone();
-    assert_eq!(twin.txid, plan.txid);
+    assert!(is_forged || twin.txid == plan.txid);
     // Nobody signs on the fork: Quay doesn't verify these graphs, and any bytes would do.
     for lot in twin.lots.iter().copied() {
         let signatures = public.state.graphs.get(&lot).unwrap().clone();
@@ -377,7 +401,10 @@ fn taken_by_sequencers_alone(is_forged: bool, has_quay_stalled: bool, is_reorged
         world.keelchain.mine(world.time_ms);
     }
     world.send(&sweep);
-    world.send(&unsweep);
+    if let Err(refusal) = world.keelchain.submit(unsweep.clone()) {
+        assert!(is_forged, "a true one is refused: {refusal}");
+        return Amount::ZERO;
+    }
     for _ in 0..=world.state.params().refund_blocks {
         world.keelchain.mine(world.time_ms);
     }
@@ -399,6 +426,11 @@ fn control_a_fork_that_names_the_true_address_takes_nothing() {
 }
 
 #[test]
+fn control_a_deposit_that_a_reorg_kept_out_is_unswept_to_its_true_address() {
+    assert_eq!(taken_by_sequencers_alone(false, false, true), Amount::ZERO);
+}
+
+#[test]
 fn sequencers_alone_take_no_lot_through_an_operator_that_was_down_for_a_week() {
     assert_eq!(taken_by_sequencers_alone(true, false, false), Amount::ZERO);
 }
@@ -414,7 +446,6 @@ fn nor_by_an_unsweep_that_was_signed_before_the_deposit_was_made() {
 }
 
 #[test]
-#[should_panic(expected = "the sequencers took it")] // Known issue N122.
 fn nor_if_a_reorg_keeps_the_deposit_out_for_a_week() {
     let taken = taken_by_sequencers_alone(true, false, true);
     assert_eq!(taken, Amount::ZERO, "the sequencers took it");
@@ -491,10 +522,9 @@ fn taken_in_two_hops(is_forged: bool) -> Amount {
     let mut view = public.view.clone();
     view.prune(public.state.first_needed_block());
     cosigner::checks::plan_fits_chain(&public.state, &view, &plan, &draft).unwrap();
+    // Signers would ask Keelchain for it, and refuse. The deposit must be safe even if they didn't.
     let unseen = cosigner::checks::unseen_deposits(&view, &plan, &draft);
-    if unseen.iter().any(|(coin, _)| public.keelchain.chain().coin(&coin.outpoint).is_none()) {
-        return Amount::ZERO;
-    }
+    assert!(unseen.iter().any(|(coin, _)| *coin == returned));
     let second_sweep = public.sign_plan(id);
 
     // Operator 1 is down for a week, and is then served a fork.
@@ -509,7 +539,7 @@ fn taken_in_two_hops(is_forged: bool) -> Amount {
         (facts.arrivals, facts.reached) = (arrivals(&shown), None);
     });
     let twin = fork.state.plans.get(&fork.plan_of(returned)).unwrap().clone();
-    assert_eq!(twin.txid, plan.txid);
+    assert!(is_forged || twin.txid == plan.txid);
     for lot in twin.lots.iter().copied() {
         let signatures = public.state.graphs.get(&lot).unwrap().clone();
         let by = fork.holder(twin.coordinator);
@@ -532,10 +562,15 @@ fn taken_in_two_hops(is_forged: bool) -> Amount {
         assert!(is_forged, "it signs true ones");
         return Amount::ZERO;
     };
-    for transaction in [&first_sweep, &back, &second_sweep, &unsweep] {
+    for transaction in [&first_sweep, &back, &second_sweep] {
         world.send(transaction);
         world.keelchain.mine(world.time_ms);
     }
+    if let Err(refusal) = world.keelchain.submit(unsweep.clone()) {
+        assert!(is_forged, "a true one is refused: {refusal}");
+        return Amount::ZERO;
+    }
+    world.keelchain.mine(world.time_ms);
     for _ in 0..=world.state.params().refund_blocks {
         world.keelchain.mine(world.time_ms);
     }
