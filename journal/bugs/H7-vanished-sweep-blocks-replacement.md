@@ -3,7 +3,7 @@
 Status: fixed
 Tests: `a_deposit_that_was_double_spent_blocks_no_replacement`, `nor_does_one_that_is_held_back_after_a_reorg`, and the operator's `unsweeps::`
 
-It is fixed under the default settings. [N78](N78-no-unsweep-under-other-settings.md) is the same bug with the veto on or sealed Takes off.
+It is fixed under the default settings. [N78](N78-no-unsweep-under-other-settings.md) is the same bug with the veto on.
 
 ## How it showed
 

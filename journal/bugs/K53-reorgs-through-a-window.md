@@ -1,9 +1,9 @@
 # K53: With sealed Takes off, reorgs that remove every block of a claim's window let a false claim through
 
-Status: open
-Tests: `seed_910347_a_watcher_that_is_online_stops_a_false_claim`
+Status: fixed
+Tests: `seed_910347_a_watcher_that_is_online_stops_a_false_claim`, `no_bridge_is_founded_whose_takes_need_no_seal`
 
-## How it shows
+## How it showed
 
 The first reviews listed it, from the project's own documents and journal.
 In seed 910347 the Challenges were mined five times, and reorged each time. The seed passes with sealed Takes.
@@ -12,12 +12,11 @@ In seed 910347 the Challenges were mined five times, and reorged each time. The 
 
 No block of the window survived.
 
-## What to try
+## Fix
 
-An independent review, which read the code and ran nothing, refuted the claim that nothing can fix this. While a Take needs only a timelock, nothing stops it in a history whose window holds no Challenge. A longer window or a higher fee only asks for more reorgs.
-But the bridge needn't offer such Takes, and the seed passes without them.
+While a Take needs only a timelock, nothing stops it in a history whose window holds no Challenge. An independent review pointed out that the bridge needn't offer such Takes.
+It no longer does, as [K54](K54-unsealed-takes-outbid.md) tells. The seed's test now plays it with sealed Takes, and the ceremony's is the one that fails without the fix.
 
-**Delete `sealed_takes = false` (small to refuse it in `validate`, medium to remove its code, tests and documents).** That also ends [K54](K54-unsealed-takes-outbid.md).
-A released claim would then always wait if Quay halted before storing its seal, and each Take would carry a seal's bytes. Seeds that draw the setting would change, which needs a review.
+## Cost
 
-If the setting is kept, this has no fix.
+That of K54.

@@ -1,9 +1,9 @@
 # K54: With sealed Takes off, bribed miners can steal lots, and small lots at a profit
 
-Status: open
-Tests: `a_bribe_over_the_bumps_steals_no_lot_whose_take_needs_no_seal`
+Status: fixed
+Tests: `a_bribe_over_the_bumps_steals_no_lot_whose_take_needs_no_seal`, `no_bridge_is_founded_whose_takes_need_no_seal`
 
-## How it shows
+## How it showed
 
 The first reviews listed it, from the project's own documents and journal.
 A bribe of 20 coins against its Challenge steals a lot of 100, past three honest operators and a watcher. A bribe of one coin doesn't.
@@ -13,6 +13,13 @@ A fee floor above the operators' bumps does the same, and for lots under about 1
 
 Bumps are bounded, and a miner can always be offered more.
 
-## What to try
+## Fix
 
-For small lots, a least stake when Takes are unsealed. Above that, only the seal helps.
+Only the seal helps, so a genesis with `sealed_takes` off is refused unless it is a devnet's, whose coins are play money. The check is where a genesis becomes a state.
+So the ceremony refuses before anything is paid, each founder refuses the deed, and no node starts on a file that was made by hand.
+
+A devnet keeps the setting, as it keeps test keys and cheats, and the theft still works there. Many tests need it: with the seal off, a Challenge that is late costs a lot, which they can see.
+
+## Cost
+
+A released claim always waits if Quay halts before storing its seal, and each Take carries a seal's bytes. That was the default already.

@@ -6,7 +6,7 @@ Tests: none yet
 ## How it shows
 
 The first reviews listed it, from the project's own documents and journal.
-Those on real processes, and a few in memory, still assert the thefts of K46 and K54. One test each of K46, K51, K52, K56 and K63 has been turned round: it checks
+Those on real processes, and a few in memory, still assert the theft of K46. Those of K54's now show only what a devnet's setting allows. One test each of K46, K51, K52, K56 and K63 has been turned round: it checks
 the same steps, ends by asserting what should hold, and is expected to fail there.
 
 ## Cause

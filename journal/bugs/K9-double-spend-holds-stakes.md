@@ -3,7 +3,7 @@
 Status: fixed
 Tests: `stake_outputs_come_back_once_a_deposits_double_spend_is_buried`
 
-It is fixed under the default settings. [N78](N78-no-unsweep-under-other-settings.md) is the same bug with the veto on or sealed Takes off.
+It is fixed under the default settings. [N78](N78-no-unsweep-under-other-settings.md) is the same bug with the veto on.
 
 ## How it showed
 

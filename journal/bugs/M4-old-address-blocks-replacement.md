@@ -3,7 +3,7 @@
 Status: fixed
 Tests: `m4_the_least_deposit_to_an_old_address_blocks_no_replacement`
 
-It is fixed under the default settings. [N78](N78-no-unsweep-under-other-settings.md) is the same bug with the veto on or sealed Takes off.
+It is fixed under the default settings. [N78](N78-no-unsweep-under-other-settings.md) is the same bug with the veto on.
 
 ## How it showed
 

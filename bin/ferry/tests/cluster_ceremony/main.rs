@@ -166,6 +166,14 @@ async fn parties_who_share_no_secret_found_a_bridge_that_coins_cross() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn no_bridge_is_founded_whose_takes_need_no_seal() {
+    let founders = Founders::gather(1, 1).await;
+    let found = format!("{} --set sealed_takes=false", founders.found());
+    let refusal = founders.organiser.fail(&found).await;
+    assert!(refusal.contains("only a devnet may turn sealed_takes off"), "{refusal}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_founder_refuses_a_deed_that_was_tampered_with_and_a_test_key() {
     let founders = Founders::gather(1, 1).await;
     let (organiser, founder) = (&founders.organiser, &founders.operators[0]);

@@ -73,6 +73,8 @@ pub enum GenesisError {
     Sequencers,
     #[error("the genesis' balances add up to more than {MAX_GENESIS_UNITS} units")]
     Supply,
+    #[error("only a devnet may turn sealed_takes off, since bribes or reorgs can then steal lots")]
+    UnsealedTakes,
     #[error("it is no genesis file, or is from before those had versions")]
     Unmarked,
     #[error(transparent)]
@@ -148,6 +150,9 @@ impl Genesis {
         let units = state.accounts.iter().map(|(_, account)| u128::from(account.balance.to_sat()));
         if units.sum::<u128>() > MAX_GENESIS_UNITS {
             return Err(GenesisError::Supply);
+        }
+        if !self.rules.devnet && state.has_bridge() && !state.params().sealed_takes {
+            return Err(GenesisError::UnsealedTakes);
         }
         state.rules.insert((), self.rules.clone());
         state.take_writes();
