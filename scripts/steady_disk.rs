@@ -4,8 +4,8 @@
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::time::Duration;
 
-/// Chosen so that Quay makes no more blocks than it does on a quiet disk.
-const SYNC_TIME: Duration = Duration::from_millis(1);
+/// Chosen so that Quay makes no more blocks than it did on the disk that this stands for.
+const SYNC_TIME: Duration = Duration::from_micros(1_500);
 const RTLD_NEXT: *mut c_void = usize::MAX as _;
 /// `RWF_DSYNC` and `RWF_SYNC`.
 const SYNCING_FLAGS: c_int = 0b110;

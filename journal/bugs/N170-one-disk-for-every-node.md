@@ -29,7 +29,7 @@ That is a fault which neither scenario asks for, and which nodes on machines of 
 
 ## Fix
 
-If that is right, the fault was in the rig. On a machine that has room, `scripts/check` now keeps the tests' files in memory, and `scripts/steady_disk.rs` makes each sync take a millisecond. No limit, seed, load or fault has changed.
+If that is right, the fault was in the rig. On a machine that has room, `scripts/check` now keeps the tests' files in memory, and `scripts/steady_disk.rs` makes each sync take 1.5 ms. No limit, seed, load or fault has changed.
 The tests kill processes, and never cut the power under a filesystem, so a sync decides nothing in them but time. Memory with no delay was tried first, and an independent review found it too easy: kills would seldom land in a sync.
 
 `bad-week` also runs beside the lightest scenario now, the tests in `crowds` have cores of their own, the examples in comments are no longer compiled beside it, and a failure's reason is printed last.
