@@ -49,8 +49,7 @@ impl Arguments {
         Ok(Config {
             key_file: self.key,
             network_file,
-            // One folder for each bridge: another bridge's graphs would be taken for this one's,
-            // and give no valid Challenge.
+            // One folder for each bridge, since a mirror refuses another's graphs.
             data_dir: self.data.unwrap_or(Path::new(DATA_FOLDER).join(network.id.to_string())),
             listen: self.listen.unwrap_or(LISTEN.into()),
             keelchain_url: self.keelchain.unwrap_or(keelchain_url),

@@ -46,13 +46,14 @@ pub async fn run(config: Config, shutdown: Shutdown) -> anyhow::Result<()> {
     let network = config::NetworkFile::load(&config.network_file)?.network;
     let secret = config.key_file.as_ref().map(|file| Secret::unlock(file, network.devnet));
     let key = secret.transpose()?.map(|secret| AccountKey::from_seed(secret.derive(KEY_PURPOSE)));
+    let mirror = Mirror::open(&config.data_dir, config.mirror_one_in)?.belonging_to(network.id)?;
     let quay = quay_client::Client::preferring_first(network, &config.quay_urls)?;
     let monitor = Monitor::new("watcher");
     monitor.spawn("reading Quay's rules", rules::keep_checking(quay.clone(), monitor.clone()));
     let watcher = Watcher {
         keelchain: keel_client::Client::new(&config.keelchain_url),
         source: Source::Proven(quay.clone()),
-        mirror: Mirror::open(&config.data_dir, config.mirror_one_in)?,
+        mirror,
         reporter: key.map(|key| Arc::new(quay.signer(key))),
         quay,
     };

@@ -169,3 +169,28 @@ async fn a_graph_that_is_lost_with_its_listing_is_missed() {
         assert_eq!(mirror.lost().unwrap(), []);
     }
 }
+
+#[tokio::test]
+async fn a_watcher_refuses_the_graphs_of_another_bridge() {
+    let (rehearsal, folder) = (World::new().genesis.network(), tempfile::tempdir().unwrap());
+    let real = quay_state::Network { id: quay_state::NetworkId([7; 32]), ..rehearsal.clone() };
+    let (data_dir, network_file) = (folder.path().join("data"), folder.path().join("network.json"));
+    drop(Mirror::open(&data_dir, NonZeroU32::MIN).unwrap().belonging_to(rehearsal.id).unwrap());
+    let start_and_stop = async |network| {
+        let file = serde_json::json!({
+            "version": 1, "network": network, "quay_urls": [NOBODY], "keelchain_url": NOBODY,
+        });
+        std::fs::write(&network_file, file.to_string()).unwrap();
+        let config = serde_json::json!({
+            "network_file": network_file, "data_dir": data_dir, "listen": "127.0.0.1:0",
+            "quay_urls": [NOBODY], "keelchain_url": NOBODY,
+        });
+        let shutdown = node_runtime::Shutdown::new();
+        shutdown.cancel();
+        crate::run(serde_json::from_value(config).unwrap(), shutdown).await
+    };
+
+    let refusal = start_and_stop(&real).await.expect_err("it guards the wrong bridge");
+    assert!(refusal.to_string().contains("another bridge"), "{refusal:#}");
+    start_and_stop(&rehearsal).await.unwrap();
+}
