@@ -153,6 +153,23 @@ fn a_buried_false_claim_costs_the_bond_and_pays_the_first_reporter() {
 }
 
 #[test]
+#[should_panic(expected = "the cheat keeps its seat")] // Known issue N189.
+fn a_false_claim_that_is_mined_just_after_its_lots_spend_costs_the_bond() {
+    let mut world = World::new();
+    let receipt = world.earn(0, coins(12));
+    let ((graph, claim), (_, false_claim)) = (world.claim(0, SMALL_LOT), world.claim(2, SMALL_LOT));
+    let release = world.release(0, SMALL_LOT, &[receipt]).unwrap();
+    world.keelchain.submit_package(vec![claim, release]).unwrap();
+    world.mine(36);
+    world.take(SMALL_LOT, &graph);
+    world.mine(1);
+    world.mine_alone(&false_claim);
+    world.mine(12);
+    let cheat = world.state.operators.get(&OperatorId(2)).unwrap();
+    assert!(cheat.ejected && cheat.bond == Amount::ZERO, "the cheat keeps its seat");
+}
+
+#[test]
 fn a_false_claim_that_a_reorg_removes_costs_nothing() {
     let mut world = World::new();
     let (_, claim) = world.claim(2, SMALL_LOT);

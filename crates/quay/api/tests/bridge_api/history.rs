@@ -22,6 +22,7 @@ use crate::served::Served;
 on_both!(
     each_thing_is_kept_with_its_times_and_found_by_each_of_its_names,
     an_exchange_pages_through_its_payments_and_exports_them,
+    a_false_claim_whose_lot_goes_before_it_is_buried_is_closed,
 );
 
 /// More than another indexer or a webhook takes at once, in one block.
@@ -186,6 +187,24 @@ async fn each_thing_is_kept_with_its_times_and_found_by_each_of_its_names(engine
     }
     let typo = format!("/v1/history/search?q={}x", address(By::User));
     assert_eq!(story.served.call(&typo).await.status(), 422);
+}
+
+async fn a_false_claim_whose_lot_goes_before_it_is_buried_is_closed(engine: Engine) {
+    let mut served = Served::of(World::new()).indexed(engine).await;
+    let world = &mut served.world;
+    let receipt = world.earn(0, coins(12));
+    let ((graph, claim), (_, false_claim)) = (world.claim(0, LotId(0)), world.claim(2, LotId(0)));
+    let release = world.release(0, LotId(0), &[receipt]).unwrap();
+    world.keelchain.submit_package(vec![claim, release]).unwrap();
+    world.mine(36);
+    world.take(LotId(0), &graph);
+    world.mine(1);
+    world.mine_alone(&false_claim);
+    world.mine(12);
+    served.catch_up().await;
+    let claims = served.get("/v1/history/items?kind=claim&order=oldest").await["items"].take();
+    let lives = Vec::from_iter(claims.as_array().unwrap().iter().map(states));
+    assert_eq!(lives, ["approved released taken", "unapproved cancelled"]);
 }
 
 async fn check_deposits(story: &mut Story) {

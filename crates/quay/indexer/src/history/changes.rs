@@ -219,6 +219,12 @@ impl Executed<'_> {
                 claims.extend(told.filter(|_| new_lot.is_some()));
             }
         }
+        // A suspicion outlasts its lot by a block, and then its Claim can no longer be derived.
+        for (&id, operator) in self.after.operators.iter() {
+            let lot = operator.suspicion.as_ref().map(|it| it.lot);
+            let gone = lot.filter(|lot| !self.after.lots.contains(lot));
+            claims.extend(gone.and_then(|lot| self.cleared(id, lot)));
+        }
         claims.into_iter().map(|claim| (None, Record::Claim(claim))).collect()
     }
 
