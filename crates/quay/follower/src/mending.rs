@@ -54,14 +54,17 @@ pub async fn keep_whole(index: Index, replica: Replica, sources: Sources, monito
         reached,
     };
     let mending = async {
-        let mut leaf = 0;
+        let (mut leaf, mut lacking_since) = (0, None);
         loop {
             let scrubbed = index.scrub(place).await.map(|next| place = next);
             let history = mender.mend_history().await.and(scrubbed.map_err(Into::into));
             let (filled, head) = (mender.mend_archive().await, replica.head());
             let scrubbed = index.scrub_archive(head.state().archive(), leaf).await;
             let scrubbed = scrubbed.map(|next| leaf = next).map_err(Into::into);
-            watchdog.note(&history.and(filled).and(scrubbed));
+            let mended = history.and(filled).and(scrubbed);
+            lacking_since = mended.is_err().then(|| lacking_since.unwrap_or_else(Instant::now));
+            index.set_lasting_lack(lacking_since.is_some_and(|it| it.elapsed() >= PATIENCE));
+            watchdog.note(&mended.and(index.check_writes().map_err(anyhow::Error::msg)));
             tokio::time::sleep(PATIENCE / 10).await;
         }
     };

@@ -110,7 +110,8 @@ impl Index {
             log_file = Some(Path::new(&name).into());
         }
         let readers = pool(READERS).connect_lazy_with(options);
-        Ok(Self { readers, writer, log_file, damaged: <_>::default() })
+        let (damaged, refusal, has_lasting_lack) = <_>::default();
+        Ok(Self { readers, writer, log_file, damaged, refusal, has_lasting_lack })
     }
 
     /// Whether the database at `url` can be opened. It changes no table.

@@ -18,6 +18,7 @@ mod writing;
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use quay_state::bridge::Cursor;
@@ -65,6 +66,32 @@ pub struct Index {
     log_file: Option<Arc<Path>>,
     /// The entries that reads have found damaged, until they are written again.
     damaged: Arc<Mutex<BTreeSet<history::Position>>>,
+    /// Why the latest of the writes that following waits for failed, if it did.
+    refusal: Arc<Mutex<Option<String>>>,
+    has_lasting_lack: Arc<AtomicBool>,
+}
+
+impl Index {
+    /// Fails while it takes no new blocks. Reads can't tell, since they work on a full disk.
+    pub fn check_writes(&self) -> Result<(), String> {
+        self.refusal.lock().clone().map_or(Ok(()), Err)
+    }
+
+    /// Whether mending has failed for so long that readers should not wait for a gap to be filled.
+    pub fn has_lasting_lack(&self) -> bool {
+        self.has_lasting_lack.load(Ordering::Relaxed)
+    }
+
+    /// Sets [`Index::has_lasting_lack`].
+    pub fn set_lasting_lack(&self, is_lasting: bool) {
+        self.has_lasting_lack.store(is_lasting, Ordering::Relaxed);
+    }
+
+    /// Keeps the outcome of a write for [`Index::check_writes`].
+    fn noted(&self, outcome: Result<(), Error>) -> Result<(), Error> {
+        *self.refusal.lock() = outcome.as_ref().err().map(Error::to_string);
+        outcome
+    }
 }
 
 /// Bytes that sort as cursors do. The first tells the two kinds apart.

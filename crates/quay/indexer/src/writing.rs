@@ -24,7 +24,7 @@ impl Index {
 
     /// Saves a proof of `state`'s peaks. If a gap follows, the leaves so far have no path to any later ones.
     pub async fn save_peaks(&self, state: &State, proof: Vec<u8>) -> Result<(), Error> {
-        self.in_time(0, async {
+        let writing = self.in_time(0, async {
             let (mut write, leaves) = (self.begin().await?, state.archive().leaves as i64);
             absorb(&mut write, state).await?;
             let outdated = "DELETE FROM proven_peaks WHERE leaves = $1 \
@@ -33,8 +33,8 @@ impl Index {
             let insert = query("INSERT INTO proven_peaks VALUES ($1, $2)").bind(leaves).bind(proof);
             insert.execute(&mut *write).await?;
             Ok(write.commit().await?)
-        })
-        .await
+        });
+        self.noted(writing.await)
     }
 
     /// Stores another indexer's leaves, if they are the first of the first gap.

@@ -8,6 +8,7 @@ use indexer::Index;
 use indexer::history::{Direction, Kind, Order, Paging, Record, Term};
 use node_runtime::{Alarm, Monitor};
 use quay_state::QuayHeight;
+use sqlx::{ConnectOptions, Executor, sqlite::SqliteConnectOptions};
 use tempfile::TempDir;
 
 use crate::chain::{Chain, SHOP};
@@ -93,4 +94,31 @@ async fn a_new_indexer_takes_no_block_on_the_word_of_retired_keys() {
     reaches(&own.replica, &real.replica).await;
     assert_eq!(indexer.payments().await, [0; 0]);
     assert_eq!(indexer.index.coverage().await.unwrap().gaps[0].first_height, 1);
+}
+
+/// As on a full disk, reads go on working. The time limit only keeps a failure from being a hang.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_index_that_takes_no_blocks_raises_its_alarm_until_it_does() {
+    let (real, own) = (Chain::started(), Chain::at_genesis());
+    let Indexer { index, monitor, folder } = Indexer::new(&real).await;
+    let options = SqliteConnectOptions::new().filename(folder.path().join("index"));
+    let mut database = options.busy_timeout(Duration::from_secs(60)).connect().await.unwrap();
+    let fill = "CREATE TRIGGER no_room BEFORE INSERT ON blocks \
+        BEGIN SELECT RAISE(ABORT, 'the disk is full'); END";
+    database.execute(fill).await.unwrap();
+
+    let (replica, client) = (own.replica.clone(), real.client(&[real.serve()]));
+    tokio::spawn(follower::follow_into(replica.clone(), Some(index.clone()), client, &monitor));
+    tokio::spawn(follower::keep_whole(index, replica, Sources::default(), monitor.clone()));
+    let alarm_becomes = async |is_raised| {
+        while monitor.is_raised(Alarm::IndexIncomplete) != is_raised {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    let told = tokio::time::timeout(Duration::from_secs(60), alarm_becomes(true)).await;
+    told.expect("its owner is not told");
+
+    database.execute("DROP TRIGGER no_room").await.unwrap();
+    reaches(&own.replica, &real.replica).await;
+    alarm_becomes(false).await;
 }

@@ -20,7 +20,7 @@ pub(super) const EVERY_ENTRY: i64 = -1;
 impl Index {
     /// Stores what these blocks did, and the crossings that they finished.
     pub async fn record(&self, batch: Batch) -> Result<(), Error> {
-        self.in_time(batch.entries.len(), async {
+        let writing = self.in_time(batch.entries.len(), async {
             self.repair(&batch.entries).await?;
             let mut write = self.begin().await?;
             if let Some(body) = batch.body {
@@ -31,8 +31,8 @@ impl Index {
             }
             store_blocks(&mut write, batch.heights, batch.entries).await?;
             Ok(write.commit().await?)
-        })
-        .await
+        });
+        self.noted(writing.await)
     }
 
     /// Stores another indexer's entries for these blocks, on its word.
@@ -52,7 +52,7 @@ impl Index {
 
     /// Notes a gap if it lacks blocks up to `height`, since the next that it is given will be above that.
     pub async fn skip_to(&self, height: quay_state::QuayHeight) -> Result<(), Error> {
-        self.copy(height.next().0..=height.0, Vec::new()).await
+        self.noted(self.copy(height.next().0..=height.0, Vec::new()).await)
     }
 
     /// Which blocks it has. What is read afterwards has at least those.
