@@ -400,3 +400,7 @@ and count nothing as taken if Keelchain refuses it. The two of [N145](bugs/N145-
 
 **Three tests of flaws with sealed Takes off changed when [only a devnet could have that](bugs/K54-unsealed-takes-outbid.md).** K54's demands that the lot is kept or that such a genesis is refused. K53's seed is played with sealed Takes, as its control was,
 and the two are now one test. N78's keeps its case with the veto on, and is still expected to fail.
+
+**Three tests in `cluster_operating/books.rs` give `operator send` its new `--no-wait`** ([N194](bugs/N194-dropped-profit.md)). They mine no block until it has ended, and by default it now waits for six. Their assertions are the same. Nobody else has checked this.
+
+**`taking_profit_pays_once_if_it_is_interrupted_and_run_again` stops the operator's node, and gives its wallet eight more coins.** The node spends all of its first coins as it starts, and the test mined no block, so `send` had any only if it came first. It failed 11 of 12 runs with "0 coins that the wallet has free now", as it did with an older binary. Its assertions are the same, and a second payment would find coins. Nobody else has checked this.

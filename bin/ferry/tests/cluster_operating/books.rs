@@ -1,14 +1,17 @@
 //! The books on the command line, and taking profit.
 
+use std::process::Stdio;
+
 use ::books::{Item, Statement};
 use bitcoin::{Address, Amount, TxOut};
 use harness::bridge::{Blueprint, LENDER, OPERATOR, Wallets};
 use harness::cluster::NodeId;
 use quay_state::{bridge::BridgeAction, keys};
+use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Command;
 use tx_graph::{OperatorId, output::KeyOutput};
 
-use crate::site::{FERRY, Site, first, run, until};
+use crate::site::{FERRY, PATIENCE, Site, first, run, until};
 
 const COIN: i64 = 100_000_000;
 
@@ -67,7 +70,8 @@ async fn an_operator_reads_its_books_takes_profit_and_sees_what_holds_up_its_exi
     let address = Address::from_script(owner.script_pubkey(), keel_client::NETWORK).unwrap();
     let (is_sent, text) = run(&mut command(&site, node, &format!("send 999999 {address}"))).await;
     assert!(!is_sent && text.contains("has free now"), "{text}");
-    let (is_sent, text) = run(&mut command(&site, node, &format!("send 200 {address}"))).await;
+    let (is_sent, text) =
+        run(&mut command(&site, node, &format!("send 200 {address} --no-wait"))).await;
     assert!(is_sent, "{text}");
     let after = until(async || mine_and_read(node).await, |it| it.get(Item::PaidOut) != 0).await;
     assert_eq!((after.get(Item::PaidOut), &*after.standing), (-200 * COIN, "sitting"));
@@ -122,11 +126,16 @@ async fn taking_profit_pays_once_if_it_is_interrupted_and_run_again() {
         client.quay.account(&account).await.unwrap().value.balance
     };
 
+    // The node would race `send` for the coins, all of which it merges as it starts.
+    bridge.cluster.kill(&[operator]);
+    let own = KeyOutput::wallet(bridge.public.roster.operators[&OperatorId(0)]);
+    bridge.controls.fund(&vec![own.holding(Amount::from_int_btc(8)); 8]).await.unwrap();
+
     let (before, payee) = (balance().await, quay_state::AccountAddress::new(account, true));
     for (node, line) in [
         (lender, format!("send 3 {payee}")),
         (operator, format!("withdraw 1 {address}")),
-        (operator, format!("send 7 {address}")),
+        (operator, format!("send 7 {address} --no-wait")),
     ] {
         interrupt(command(&site, node, &line)).await;
         let (is_sent, text) = run(&mut command(&site, node, &line)).await;
@@ -136,6 +145,36 @@ async fn taking_profit_pays_once_if_it_is_interrupted_and_run_again() {
     assert_eq!(client.withdrawals_of(&account, 9).await.unwrap().len(), 1);
     let arriving = client.arriving(script).await.unwrap();
     assert_eq!(arriving.iter().filter(|it| it.1 == Amount::from_int_btc(7)).count(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn profit_that_keelchain_drops_is_sent_again_and_reported_only_once_buried() {
+    let site = Site::found(Blueprint::new(4, 2, 0, 500)).await;
+    let (bridge, operator) = (&site.bridge, first(OPERATOR));
+    let (keelchain, controls) = (&bridge.keelchain, &bridge.controls);
+    bridge.start_nodes().await.unwrap();
+    // The node would race the command for the coins that it sets aside.
+    bridge.cluster.kill(&[operator]);
+    let own = KeyOutput::wallet(bridge.public.roster.operators[&OperatorId(0)]);
+    controls.fund(&[own.holding(Amount::from_int_btc(8))]).await.unwrap();
+    let script = KeyOutput::wallet(Wallets::refund_key(0).x_only_public_key().0);
+    let script = script.script_pubkey().to_owned();
+    let line = format!("send 7 {}", Address::from_script(&script, keel_client::NETWORK).unwrap());
+    let mut send = command(&site, operator, &line);
+    let mut send = send.stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+    let mut lines = BufReader::new(send.stdout.take().unwrap()).lines();
+    let said = lines.next_line().await.unwrap().unwrap();
+    assert!(!said.starts_with("Sent"), "it reports a payment that Keelchain can drop");
+    let txid = said.split(' ').find_map(|word| word.parse().ok()).unwrap();
+    let (is_sent, text) = run(&mut command(&site, operator, &line)).await;
+    assert!(!is_sent && text.contains("still running"), "{text}");
+
+    site.lose_the_mempool().await;
+    until(async || keelchain.transaction(txid).await.ok().flatten().is_some(), |it| *it).await;
+    controls.mine(bridge.public.settings.params.burial_blocks.into()).await.unwrap();
+    assert!(tokio::time::timeout(PATIENCE, send.wait()).await.unwrap().unwrap().success());
+    assert!(lines.next_line().await.unwrap().unwrap().starts_with("Sent 7"));
+    assert_eq!(keelchain.scan(&[script]).await.unwrap().unspents.len(), 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -150,7 +189,10 @@ async fn profit_is_sent_anew_only_once_a_rival_spend_of_its_coins_is_buried() {
     let own = KeyOutput::wallet(keypair.x_only_public_key().0);
     let script = KeyOutput::wallet(Wallets::refund_key(0).x_only_public_key().0);
     let script = script.script_pubkey().to_owned();
-    let line = format!("send 7 {}", Address::from_script(&script, keel_client::NETWORK).unwrap());
+    let line = format!(
+        "send 7 {} --no-wait",
+        Address::from_script(&script, keel_client::NETWORK).unwrap()
+    );
     // The node would race the command for the coins that it sets aside.
     bridge.cluster.kill(&[operator]);
     let float = TxOut { value: Amount::from_int_btc(8), script_pubkey: own.script_pubkey().into() };

@@ -6,7 +6,7 @@ use std::path::Path;
 use axum::{Json, Router, http::header};
 use bitcoin::Amount;
 use harness::bridge::{Blueprint, GENESIS_FILE, OPERATOR, SEQUENCER, WATCHER};
-use harness::cluster::KEY_FILE;
+use harness::cluster::{Disk, KEY_FILE};
 use harness::quay::RELAY;
 use keel_client::{Controls, Reorg};
 use quay_state::{Genesis, Rules};
@@ -129,4 +129,25 @@ async fn an_operator_short_of_bond_coins_and_seeds_is_told_so() {
     site.start().await;
     let look = async || failures(&mut doctor(&site.config(first(OPERATOR)))).await;
     until(look, |failed| failed == &["bond", "coins", "seeds"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_operator_whose_sequencers_are_out_of_order_is_told_so() {
+    let site = healthy().await;
+    let (cluster, operator) = (&site.bridge.cluster, first(OPERATOR));
+    let mut urls = cluster.routed_urls(operator, &cluster.nodes_of(SEQUENCER)).unwrap();
+    let short = Value::from(&urls[..3]);
+    assert_eq!(spoiled(&site, OPERATOR, "sequencers", short).await, ["order"]);
+    urls.swap(1, 2);
+    assert_eq!(spoiled(&site, OPERATOR, "sequencers", Value::from(&*urls)).await, ["order"]);
+
+    cluster.kill(&[operator]);
+    let file = site.config(operator);
+    let [one, other] = [1, 2].map(|place| format!("{:?}", urls[place]));
+    let config = std::fs::read_to_string(&file).unwrap();
+    let parts = Vec::from_iter(config.split(&one).map(|part| part.replace(&other, &one)));
+    std::fs::write(&file, parts.join(&other)).unwrap();
+    cluster.start(&[operator], Disk::Kept).unwrap();
+    let look = async || run_json(&mut doctor(&file)).await.1.to_string();
+    until(look, |it| it.contains("sequencers_misplaced") && it.contains("places [1, 2]")).await;
 }

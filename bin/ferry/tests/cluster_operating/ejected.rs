@@ -69,11 +69,11 @@ async fn an_ejected_operator_gets_all_its_coins_out_by_cash_and_drain() {
     assert!(had - held(&safe).await < Amount::ONE_BTC / 100);
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_strangers_dust_keeps_no_coins_from_being_drained() {
+/// A bridge whose first operator is ejected, and has no node running.
+async fn with_one_ejected() -> Site {
     let site = Site::found(Blueprint::new(4, 2, 0, 500)).await;
     let (bridge, node) = (&site.bridge, first(OPERATOR));
-    let (keelchain, controls, public) = (&bridge.keelchain, &bridge.controls, &bridge.public);
+    let (controls, public) = (&bridge.controls, &bridge.public);
     bridge.start_nodes().await.unwrap();
     bridge.cluster.kill(&[node]);
     claim_falsely(&site).await;
@@ -82,7 +82,30 @@ async fn a_strangers_dust_keeps_no_coins_from_being_drained() {
     let row = keys::operators(&OperatorId(0));
     let seat = async || quay.read(&row).await.ok().and_then(|it| it.value);
     until(seat, |it| it.as_ref().is_some_and(|it| it.ejected)).await;
+    site
+}
 
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "nothing sends the dropped drain again")] // Known issue N195.
+async fn what_drain_reports_as_sent_outlasts_a_restart_of_keelchain() {
+    let site = with_one_ejected().await;
+    let safe = KeyOutput::wallet(Wallets::refund_key(1).x_only_public_key().0);
+    let address = Address::from_script(safe.script_pubkey(), keel_client::NETWORK).unwrap();
+    let mut drain = Command::new(FERRY);
+    drain.args(["operator", "drain", &address.to_string(), "--config"]);
+    let (is_success, said) = run(drain.arg(site.config(first(OPERATOR)))).await;
+    assert!(is_success && !said.starts_with("Sent 0 "), "{said}");
+    site.lose_the_mempool().await;
+    site.bridge.controls.mine(2).await.unwrap();
+    let paid = site.bridge.keelchain.scan(&[address.script_pubkey()]).await.unwrap().unspents;
+    assert!(!paid.is_empty(), "nothing sends the dropped drain again");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_strangers_dust_keeps_no_coins_from_being_drained() {
+    let site = with_one_ejected().await;
+    let (bridge, node) = (&site.bridge, first(OPERATOR));
+    let (keelchain, controls) = (&bridge.keelchain, &bridge.controls);
     let secret = Secret::unlock(&bridge.cluster.folder_of(node).join(KEY_FILE), true).unwrap();
     let key = cosigner::keypair(&secret).x_only_public_key().0;
     let own = [KeyOutput::wallet(key), KeyOutput::stake_output(key)];

@@ -5,8 +5,8 @@ use std::process::Stdio;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use harness::bridge::{Blueprint, Bridge, PUBLIC_FILE};
-use harness::cluster::{Cluster, NodeId};
+use harness::bridge::{Blueprint, Bridge, KEELCHAIN_NODE, PUBLIC_FILE};
+use harness::cluster::{Cluster, Disk, NodeId};
 use harness::playground::Playground;
 use serde_json::Value;
 use tempfile::TempDir;
@@ -34,6 +34,13 @@ impl Site {
         self.bridge.start_nodes().await.unwrap();
         let listen = self.bridge.cluster.new_address().unwrap();
         Playground::open(self.bridge.clone(), listen, node_runtime::Shutdown::new()).await.unwrap();
+    }
+
+    pub async fn lose_the_mempool(&self) {
+        let cluster = &self.bridge.cluster;
+        cluster.kill(&[KEELCHAIN_NODE]);
+        cluster.start(&[KEELCHAIN_NODE], Disk::Kept).unwrap();
+        cluster.wait_ready(&[KEELCHAIN_NODE], PATIENCE).await.unwrap();
     }
 
     pub fn config(&self, node: NodeId) -> PathBuf {

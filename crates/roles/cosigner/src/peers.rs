@@ -94,7 +94,8 @@ impl Peers {
         }
     }
 
-    pub(crate) fn learn_successors(&self, state: &State) {
+    /// The same for sequencers alone.
+    pub fn learn_successors(&self, state: &State) {
         for (seat, successor) in state.successors.iter() {
             self.redirect(Member::Sequencer(*seat), &successor.url);
         }

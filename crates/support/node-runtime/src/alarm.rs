@@ -51,6 +51,8 @@ pub enum Alarm {
     QuayUntrusted,
     /// This sequencer's seat has gone to another.
     Replaced,
+    /// An operator's `sequencers` are not in the order of their seats, so it can gather no seal.
+    SequencersMisplaced,
     /// A task that should run as long as the node has panicked.
     TaskCrashed,
     /// Quay's rules are newer than this node's.

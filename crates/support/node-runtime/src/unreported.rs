@@ -41,6 +41,14 @@ impl Unreported {
         Ok(earlier)
     }
 
+    /// Keeps other runs from taking what is kept for their own, while the result lives.
+    pub fn hold(&self) -> anyhow::Result<std::fs::File> {
+        let file = std::fs::File::open(&self.0)
+            .with_context(|| format!("can't read {}", self.0.display()))?;
+        file.try_lock().context("an equal command is still running")?;
+        Ok(file)
+    }
+
     /// The next run makes a new payment.
     pub fn forget(&self) -> anyhow::Result<()> {
         std::fs::remove_file(&self.0).with_context(|| format!("can't remove {}", self.0.display()))

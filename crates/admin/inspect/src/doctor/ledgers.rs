@@ -32,6 +32,8 @@ struct Peer {
     url: String,
     standing: LedgerStanding,
     is_subject: bool,
+    /// The seat that it claims, if it is a sequencer.
+    seat: Option<u64>,
     clock_ahead_ms: Option<i64>,
     other_wire: Option<OtherVersion>,
 }
@@ -59,8 +61,9 @@ impl Peers {
             let is_subject =
                 own_index.is_some() && health.as_ref().is_ok_and(|it| index(&it.body) == own_index);
             let other_wire = health.as_ref().ok().and_then(|it| it.body.check_wire().err());
+            let seat = health.as_ref().ok().and_then(|it| index(&it.body)?.as_u64());
             let clock_ahead_ms = health.ok().and_then(|answer| answer.clock_ahead_ms);
-            Peer { url: url.clone(), standing, is_subject, clock_ahead_ms, other_wire }
+            Peer { url: url.clone(), standing, is_subject, seat, clock_ahead_ms, other_wire }
         };
         Self(join_all(urls.iter().map(call)).await)
     }
@@ -95,6 +98,30 @@ impl Peers {
             Finding::warning(format!("{agreeing} of {all} agree; not ready: {absent}"), REACH)
         } else {
             Finding::fine(format!("all {all} are ready, with the same genesis"))
+        }
+    }
+
+    /// Members call each sequencer by its place in their list. One stray is only a warning, since a
+    /// peer may lie.
+    pub fn judge_order(&self, subject: &Subject) -> Option<Finding> {
+        const REMEDY: &str = "List every sequencer once, in the order of the genesis, and restart.";
+        let (listed, seats) = (self.0.len(), subject.network.sequencers.len());
+        match subject.role {
+            Role::Operator if listed != seats => {
+                let found = format!("it lists {listed} sequencers, and there are {seats}");
+                return Some(Finding::failure(found, REMEDY));
+            }
+            Role::Operator | Role::Sequencer => {}
+            Role::Relay | Role::Watcher | Role::Lender => return None,
+        }
+        let strays = Vec::from_iter((0..).zip(&self.0).filter_map(|(place, peer)| {
+            let seat = peer.seat.filter(|seat| *seat != place)?;
+            Some(format!("{} is listed as sequencer {place}, and says that it is {seat}", peer.url))
+        }));
+        match strays.as_slice() {
+            [] => None,
+            [stray] => Some(Finding::warning(stray, REMEDY)),
+            _ => Some(Finding::failure(strays.join("; "), REMEDY)),
         }
     }
 

@@ -126,6 +126,7 @@ async fn examine_peers(
         }
     }
     findings.add("peers", peers.judge(subject, running.is_some()));
+    peers.judge_order(subject).into_iter().for_each(|finding| findings.add("order", finding));
     peers.judge_wire().into_iter().for_each(|finding| findings.add("wire", finding));
     findings.add("clock", peers.judge_clock(subject));
     let Some(taken) = taken else { return Ok(None) };

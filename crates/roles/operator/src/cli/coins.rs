@@ -186,6 +186,11 @@ impl OperatorClient {
             keelchain.send(&draft.sign(&self.keypair)?.finish()?).await?;
         }
         println!("Sent {}.", coins(sent));
+        if sent > Amount::ZERO {
+            println!(
+                "Keelchain may yet drop that. Keep this key, and drain it again once that is buried."
+            );
+        }
         if left > 0 {
             println!("It left {left} outputs that would cost more to spend than they hold.");
         }

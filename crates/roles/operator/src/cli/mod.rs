@@ -28,6 +28,9 @@ pub enum Command {
         coins: Amount,
         /// Where to.
         address: Address<NetworkUnchecked>,
+        /// End before the payment is buried. Nothing then sends it again if Keelchain drops it.
+        #[arg(long)]
+        no_wait: bool,
     },
     /// List every operator, with its standing and its bond.
     Seats,
@@ -94,7 +97,9 @@ pub async fn run(config_file: &Path, command: Command) -> anyhow::Result<()> {
             let console = Console::of(console_listen, &data_dir);
             reading.run(console, async || open().await?.statement().await).await
         }
-        Command::Send { coins, address } => open().await?.send(coins, address).await,
+        Command::Send { coins, address, no_wait } => {
+            open().await?.send(coins, address, !no_wait).await
+        }
         Command::Seats => open().await?.show_seats().await,
         Command::Admit { key } => open().await?.admit(key).await,
         Command::Join { url } => open().await?.join(url).await,

@@ -1,6 +1,6 @@
 //! Reading the books, and taking profit without leaving.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, time::Duration};
 
 use anyhow::{Context, bail, ensure};
 use bitcoin::{Address, Amount, Transaction, TxOut, address::NetworkUnchecked};
@@ -19,6 +19,8 @@ const TRIES: usize = 5;
 /// The most inputs of one payment. The node sets no more aside at once, so that Quay's record of
 /// them lasts until their spend is buried.
 const COINS_MAX: usize = 64;
+/// How often `send` looks at a payment that is not buried yet.
+const LOOK_GAP: Duration = Duration::from_secs(1);
 
 impl OperatorClient {
     /// Works out the books with no console to ask, by downloading Quay's state.
@@ -38,14 +40,24 @@ impl OperatorClient {
         &self,
         amount: Amount,
         address: Address<NetworkUnchecked>,
+        waits: bool,
     ) -> anyhow::Result<()> {
         let ((id, _), own) = (self.seat().await?, KeyOutput::wallet(self.key()));
         let keelchain = keel_client::Client::new(&self.config.keelchain);
         let outputs = vec![TxOut { value: amount, script_pubkey: script_of(address)? }];
         let name = format!("send {amount} {}", outputs[0].script_pubkey);
         let unreported = Unreported::of(&self.config.data_dir, &name);
+        let settle = async |payment: &Transaction| {
+            if waits {
+                return self.see_buried(id, payment).await.with_context(|| unreported.advice());
+            }
+            println!("Until it is buried, a rise in fees or a restart of Keelchain can undo it.");
+            Ok(())
+        };
         if let Some(earlier) = unreported.read::<Transaction>()? {
+            let _running = unreported.hold()?;
             if self.finish_sending(id, &earlier).await.with_context(|| unreported.advice())? {
+                settle(&earlier).await?;
                 println!("An earlier run sent {} in {}.", coins(amount), earlier.compute_txid());
                 return unreported.forget();
             }
@@ -68,13 +80,39 @@ impl OperatorClient {
                 let (txid, fee) = (draft.txid(), coins(draft.fee()));
                 let signed = draft.sign(&self.keypair)?.finish()?;
                 unreported.keep(&signed)?;
+                let _running = unreported.hold()?;
                 keelchain.send(&signed).await.with_context(|| unreported.advice())?;
+                settle(&signed).await?;
                 println!("Sent {} in {txid}, for a fee of {fee}.", coins(amount));
-                println!("If fees rise before it is mined, the node takes the coins back.");
                 return unreported.forget();
             }
         }
         bail!("the node used each choice of coins first, and nothing was sent; try again")
+    }
+
+    /// Waits until `payment` is buried, and sends it again whenever Keelchain has dropped it. It
+    /// fails if the node takes the coins back first.
+    async fn see_buried(&self, id: OperatorId, payment: &Transaction) -> anyhow::Result<()> {
+        let keelchain = keel_client::Client::new(&self.config.keelchain);
+        let (txid, burial_blocks) = (payment.compute_txid(), self.settings.params.burial_blocks);
+        println!("Waiting until {txid} is {burial_blocks} blocks deep.");
+        let mut was_silent = false;
+        loop {
+            let found = keelchain.transaction(txid).await;
+            match &found {
+                Ok(Some(it)) if it.confirmations >= burial_blocks.into() => return Ok(()),
+                Ok(None) => {
+                    self.quay.refresh().await?;
+                    let is_back = self.finish_sending(id, payment).await;
+                    let is_back = is_back.with_context(|| format!("Keelchain dropped {txid}"))?;
+                    ensure!(is_back, "{txid} is not paid, since its coins are spent otherwise");
+                }
+                Err(error) if !was_silent => eprintln!("Waiting for Keelchain: {error}"),
+                Ok(Some(_)) | Err(_) => {}
+            }
+            was_silent = found.is_err();
+            tokio::time::sleep(LOOK_GAP).await;
+        }
     }
 
     /// Sends a payment that an earlier run signed, unless Keelchain has it. Returns false if

@@ -1,0 +1,45 @@
+//! Checking that `sequencers` is in the order of the seats.
+//!
+//! A call is signed for one seat, and any other sequencer refuses it. Trying each address under
+//! every seat would hand a cheat calls with which to use up this operator's places at the others.
+
+use std::time::Duration;
+
+use cosigner::{Call, CallError, Peers, Refusal};
+use futures::future::join_all;
+use node_runtime::{Alarm, Monitor};
+use quay_state::bridge::Member;
+use replica::Replica;
+
+const GAP: Duration = Duration::from_secs(3);
+
+/// Calls every seat until a quorum answers as itself. Cheats alone can't raise the alarm.
+pub(super) async fn run(sequencers: Peers, replica: Replica, monitor: Monitor) {
+    let mut was_refused = false;
+    loop {
+        let head = replica.head();
+        sequencers.learn_successors(head.state());
+        let seats = Vec::from_iter(head.state().sequencers());
+        let (cheats_max, height) = (head.state().cheats_max(), head.height());
+        drop(head);
+        let call = |seat: &_| sequencers.call(Member::Sequencer(*seat), height, Call::Heartbeat);
+        let answers = join_all(seats.iter().map(call)).await;
+        if answers.iter().filter(|it| it.is_err()).count() <= cheats_max {
+            return monitor.clear(Alarm::SequencersMisplaced);
+        }
+        let refusal = Err(CallError::Refused(Refusal::Unauthenticated));
+        let refusing = seats.iter().zip(answers).filter(|(_, answer)| *answer == refusal);
+        let refusing = Vec::from_iter(refusing.map(|(seat, _)| seat.0));
+        let is_refused = refusing.len() > cheats_max;
+        // Once is not enough, since a sequencer may not have heard of a newcomer yet.
+        if is_refused && was_refused {
+            let reason = format!(
+                "places {refusing:?} of `sequencers` refuse calls for those seats, so it can't be \
+                 repaid; list them in the order of the genesis"
+            );
+            monitor.raise(Alarm::SequencersMisplaced, reason);
+        }
+        was_refused = is_refused;
+        tokio::time::sleep(GAP).await;
+    }
+}

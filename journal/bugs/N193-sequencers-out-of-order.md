@@ -1,0 +1,26 @@
+# N193: An operator whose `sequencers` are out of order is never repaid, and looks healthy
+
+Status: fixed
+Tests: `an_operator_whose_sequencers_are_out_of_order_is_told_so`
+
+## How it showed
+
+An independent tester reversed the list, on real processes. The operator fronted a withdrawal and claimed at every block in vain, while `/health` was 200 and `doctor` passed.
+`doctor` also passed a list so short that the node refuses to start.
+
+## Cause
+
+An address gets its seat from its place in the list. A call is signed for one seat, so every other sequencer refuses it, and nothing reported those refusals.
+
+## Fix
+
+From its start an operator calls every seat, each 3 seconds, until a quorum answers. If more refuse the signature than can be cheats, twice running, it raises `sequencers_misplaced`.
+`doctor` compares the seat that each sequencer claims with its place, in an operator's or a sequencer's list. Two strays fail, and one warns. An operator's list of the wrong length fails.
+
+## Cost
+
+The order still matters. Trying each address under every seat would give a cheat calls that are signed for honest sequencers, which it could replay to use up the operator's places there.
+Going by the seat that a peer claims would let a cheat displace an honest one.
+
+An operator with the alarm still fronts, and is repaid once the list is mended. One with so few strays that a quorum answers raises no alarm, and only `doctor` shows that it has less to spare.
+Two lying sequencers can make `doctor` fail, which names them.
