@@ -20,3 +20,7 @@ A link's reader yields after each 256 KiB. With the same slow reads the victim g
 ## Cost
 
 One yield for each large message, which wasn't measured.
+
+## Review
+
+An independent tester read the fix, and ran the cases of [N153](N153-questions-pile-up-before-their-answers.md) on it. It sent no flood and no full block.

@@ -19,3 +19,9 @@ A peer may have 20 questions open, and its others are dropped.
 ## Cost
 
 An honest peer that had more open would wait half a second, and ask another. The limit is for each peer, so three cheats can have three times as many.
+
+## Review
+
+An independent tester had a sequencer catch up in 14 ways on real processes, with and without the fix: after kills, pauses, an empty disk, slow disks, silent peers and reset links. Twelve took about as long on both.
+In the other two every peer was paused for 2 s in each 2.5, and neither build had caught up after 40 s; the fixed half second for a fetch is the likely cause.
+It played no active cheat. By reading, each of the victim's own questions frees a place for a cheat's, so the limit leaks while the victim catches up.
