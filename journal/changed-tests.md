@@ -381,18 +381,18 @@ An independent review has since found that restart as strict, and the salted req
 The review found the first form looser, since its syncs took no time. Each now takes as long as on a sound disk.
 **`status_sends_a_dropped_deposit_again_that_nobody_waited_for` asked for a txid that the simulated Keelchain refuses for good** ([K41](bugs/K41-dropped-deposit.md)). After that same reorg, it now demands a transaction from the same coin with the same output.
 Before the reorg it also restarts Keelchain's node, and there demands the very txid. Nobody else has checked this change yet.
-**`one_that_lists_no_operators_is_vouched_for_by_a_founder` is now `one_that_lists_no_operators_does_not_start`** ([N105](bugs/N105-joiner-asks-for-no-vouch.md)). It was expected to fail, and its configuration is now refused. `one_that_was_down_is_vouched_for_by_one_that_has_restarted` has the same outage with the list. Nobody else has checked this.
+**`one_that_lists_no_operators_is_vouched_for_by_a_founder` is now `one_that_lists_no_operators_does_not_start`** ([N105](bugs/N105-joiner-asks-for-no-vouch.md)). It was expected to fail, and its configuration is now refused. `one_that_was_down_is_vouched_for_by_one_that_has_restarted` has the same outage with the list.
 
-**An advance now pays a fee for each deposit** ([V7](bugs/V7-junk-advances.md)). In `advances_that_are_refused_at_a_glance_hold_up_no_withdrawal` the stranger spends the same 12,000 fees, at the least that Quay admits, and so sends fewer requests. It also tries offers of 16, 1 and no deposits. Three places in `tests/bridge/advances.rs`, the test kit and the simulation pay or expect the new fee. The independent check bounds lenders' fees by those of the offers in Quay's blocks, where it counted one for each offer. Nobody else has checked this.
+**An advance now pays a fee for each deposit** ([V7](bugs/V7-junk-advances.md)). In `advances_that_are_refused_at_a_glance_hold_up_no_withdrawal` the stranger spends the same 12,000 fees, at the least that Quay admits, and so sends fewer requests. It also tries offers of 16, 1 and no deposits. Three places in `tests/bridge/advances.rs`, the test kit and the simulation pay or expect the new fee. The independent check bounds lenders' fees by those of the offers in Quay's blocks, where it counted one for each offer.
 
-**`no_valid_block_of_transfers_writes_ten_times_the_largest_block` builds its block as a leader does** ([V8](bugs/V8-heavy-transfers.md)), since all 4,096 transfers no longer make a valid one. The limit is the same. It also tries smaller accounts, and demands that the block takes over 700 transfers and then a plain one. Nobody else has checked this.
-**Some TypeScript tests follow the wallet's check of every rejection** ([N175](bugs/N175-first-attempt-rejected.md)). Nobody else has checked this.
+**`no_valid_block_of_transfers_writes_ten_times_the_largest_block` builds its block as a leader does** ([V8](bugs/V8-heavy-transfers.md)), since all 4,096 transfers no longer make a valid one. The limit is the same. It also tries smaller accounts, and demands that the block takes over 700 transfers and then a plain one.
+**Some TypeScript tests follow the wallet's check of every rejection** ([N175](bugs/N175-first-attempt-rejected.md)).
 
 - Two in `resuming.test.ts` ended by expecting `RejectedError` for a new payment whose nonce was spent, which is the bug. That last step now has an unspent nonce.
 - In `a node that passes a payment on and denies it can't get it made twice`, the liar also hides the outcome, and the first try must say that the payment may have been made, where it said "rejected". The rest is as it was.
 - The made-up nodes of `nonces.test.ts` answer two more calls. No assertion changed.
 
-**`a payment that ends while its user is on another page is reported when they return` waits for the payment's response, and not for `requestfinished`** ([N179](bugs/N179-browser-test-waits-for-no-event.md)). Its pause of a second and its assertions are the same. Nobody else has checked this.
+**`a payment that ends while its user is on another page is reported when they return` waits for the payment's response, and not for `requestfinished`** ([N179](bugs/N179-browser-test-waits-for-no-event.md)). Its pause of a second and its assertions are the same.
 **The thefts by an Unsweep no longer demand that a forged Sweep has the true one's txid** ([N122](bugs/N122-unsweep-of-a-vanished-deposit.md)), since the fix is that it hasn't. An unforged one still must. They send the forged Unsweep,
 and count nothing as taken if Keelchain refuses it. The two of [N145](bugs/N145-unsweep-in-two-hops.md) no longer return early. What each asserts at its end is the same.
 `a_refund_replaces_a_sweep_that_fees_left_behind` lifts its Sweep over the mempool's floor by 90 units a vbyte, where it gave 10,000 units for 111 vbytes. The Refund has more to outbid than before.
@@ -404,3 +404,15 @@ and the two are now one test. N78's keeps its case with the veto on, and is stil
 **Three tests in `cluster_operating/books.rs` give `operator send` its new `--no-wait`** ([N194](bugs/N194-dropped-profit.md)). They mine no block until it has ended, and by default it now waits for six. Their assertions are the same. Nobody else has checked this.
 
 **`taking_profit_pays_once_if_it_is_interrupted_and_run_again` stops the operator's node, and gives its wallet eight more coins.** The node spends all of its first coins as it starts, and the test mined no block, so `send` had any only if it came first. It failed 11 of 12 runs with "0 coins that the wallet has free now", as it did with an older binary. Its assertions are the same, and a second payment would find coins. Nobody else has checked this.
+
+**An independent tester read the changes for N105, H9, V7, V8, N170, N175, N176, N178 and N179**, and ran none of those tests.
+
+- **N105:** as strict. The old configuration can't run any more, and its outage is still played with the list.
+- **H9, N176 and N178:** as strict. One mark of an expected failure is gone, and the rest is new.
+- **V7's tests:** as strict for what the stranger spends, and the flood would still fail without the fix. It is 82 requests of 148 deposits where it was 12,000, and is gone before the user comes, as the control's is. So it shows junk's price, and not that a withdrawal passes junk that is paid for.
+- **V7's independent check:** a little looser. It takes each offer's fee as it was paid, so a lender that pays more than the rule asks now passes.
+- **V8:** as strict. It doesn't assert that the whole block is refused, but a leader and a voter apply requests by the same code.
+- **N175:** as strict. The two last steps had demanded the bug. The liar is a stronger one, and no payment may be made twice, as before. A liar that denies a payment but shows its outcome is now tried only with made-up nodes.
+- **N179:** as strict.
+- **N152:** wholly undone. The harness is as it was before.
+- **N170:** still looser in timing, though far less than at first. [Its review](bugs/N170-one-disk-for-every-node.md#review) says how.

@@ -21,3 +21,8 @@ Putting the URLs in the genesis was weighed. They would be part of the network's
 ## Cost
 
 A configuration without the list must be completed. With the veto off, an owner can no longer leave it out so as to check the founders' share of signatures itself.
+
+## Review
+
+An independent tester started an operator at 1c67f301 with no list, and with one a founder short. Both were refused with the reason, and it ran again with its list. `doctor` shows the fault only once a start has failed.
+By reading, only the number of URLs is checked, so wrong ones pass, as do the example's two on a bridge of two founders. The guide was not run.

@@ -27,3 +27,11 @@ When all sequencers start together, Quay goes on up to 5 s later if an operator 
 
 [PF4](PF4-old-backups.md)'s limit: a block is dropped if no member that holds it is heard in time. That time is still cut short if a dishonest sequencer claims to be ready while all the others are restored,
 or if every sequencer and every operator that they know is restored to a state of the last 10 minutes.
+
+## Review
+
+An independent tester ran the first case again on real processes at 1c67f301, with 4 sequencers and 2 operators. The sequencers held back.
+With an operator down, all four were ready 5.8 s after their ports opened, against 0.9 s before the fix. One that restarted alone took under 3 s.
+
+**At that commit the tester found a way round, in 3 runs of 3.** Three sequencers and the stale operator were restored. The fourth had been cut off since before the payment, and ran on, so it was still ready.
+That ended the others' wait, and the confirmed payment was dropped with no alarm. When the fourth was restarted too, all raised `history_lost`, in 2 runs of 2.

@@ -25,3 +25,8 @@ A connection of its own for polls was weighed. It would still wait behind the bl
 
 A node that was paused or cut off for 30 s is now not ready from its first old block until a poll is answered. As before, it is ready for its first 30 s of lag, and longer by as much as its clock is slow.
 `quay_lag_blocks` still counts only blocks that it has heard of.
+
+## Review
+
+An independent tester ran the first case again on real processes at 1c67f301. The relay was not ready at block 399 of 1,259.
+No follower became unready wrongly with a clock 2 minutes or an hour fast, through a halt of 70 s, or on waking from a pause during that halt. All were ready 1.5 s after the sequencers were started again.

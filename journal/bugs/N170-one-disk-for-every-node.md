@@ -39,3 +39,14 @@ What the other three failures showed in the nodes is [N151](N151-flood-piles-up-
 ## Cost
 
 The Rust tests no longer meet a real disk's stalls. The guide and the clients' tests still do, as does `ferry bench`, and `TESTS_ON_DISK=1 scripts/test` runs them all so. A full-size scenario takes about 6 GiB more memory.
+
+## Review
+
+An independent tester read the second form, and timed 400 syncs of each kind. No scenario was run. The library does delay `fsync`, `fdatasync` and a syncing `pwritev2`, by 1.6 ms each.
+**It is much nearer to a disk than the first form, but still looser than what it replaced:**
+
+- Every sync takes the same time. That machine's disk, while busy, took 2.6 to 4.0 ms at the median, and 4.5 to 11.5 ms at the 99th percentile.
+- A syncing write waits before it is made, so a kill seldom finds it written but not yet returned. PostgreSQL is started with no environment, so its syncs take no time.
+- `bad-week` and the tests in `crowds` compete with less than they did.
+
+No assertion, seed, load or fault is eased. The script now says where the files go, keeps a failed run's logs, and avoids a folder that can't run programs. It still ignores a cgroup's limit on memory.

@@ -29,3 +29,6 @@ Requests that pay nobody, such as a reclaim, are not checked: making one again d
 ## Review
 
 The tester's case, run again, gave `MayHaveLandedError` 3 times of 3, and its control was confirmed.
+
+Another independent tester sent overdrafts among good payments with the TypeScript wallet, on real processes at 1c67f301: with every node up, with a sequencer down, and with an operator hung as well.
+Each overdraft was a `RejectedError`, after 5 s in the last case. Each good payment was made once, and none stayed unanswered.

@@ -18,3 +18,8 @@ When a crossing leaves the state before the stream has sent its ending, the stre
 ## Cost
 
 Readers may get a third kind of event. A crossing that both began and left the state between two looks is still not sent, as the API's description says.
+
+## Review
+
+An independent tester ran the first case again on real processes at 1c67f301. After a pause of 25 blocks the stream's last event was `paid`, in 2 runs of 2.
+The event `gone` was not run. By reading, the TypeScript client takes it, like any event, as a sign to read again.

@@ -18,3 +18,8 @@ The deed's terms have `rules_version`, and the genesis starts under that. A rele
 ## Cost
 
 An older deed lacks the field and is refused. Add `"rules_version": 2` to its terms, and check that the network id is the bridge's. Nothing but review keeps a later release from changing the genesis's other rows.
+
+## Review
+
+An independent tester gave `ferry ceremony accept` one deed with each version, at 1c67f301. Version 2 gave the running bridge's genesis. Version 1 gave the very bytes that had been made by hand for the first case, and was shown among the terms.
+Version 3 was refused, and so was a deed without the field.

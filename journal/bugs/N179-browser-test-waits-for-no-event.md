@@ -18,3 +18,7 @@ The test waits for the payment's response. Its assertions are as they were.
 ## Cost
 
 None.
+
+## Review
+
+An independent tester read the change, and found the test as strict. It was not run.

@@ -21,3 +21,10 @@ Charging the budget only as far as the first refusal would not have done. The ju
 ## Cost
 
 A lender pays a fee for each deposit of an offer, even one that a rival beats. It doesn't weigh that against what it earns, which for the least deposits is less.
+
+## Review
+
+An independent tester ran a lender on real processes, before the fix and at 1c67f301. Offers of 20 and 40 deposits landed and were repaid. On 20 deposits of 0.1 coin it gained 22,000 units, where it had gained 23,900.
+**On 40 of 0.001 coin it lost 3,520, where it had gained 380.** At that commit it advanced any deposit under about 0.008 coin at a loss (derived).
+
+No flood was run. By reading, an offer of one deposit costs what it did, and the fee came with no new version of the rules, so this release can't replay an earlier block with a larger offer.

@@ -21,3 +21,8 @@ The budget is apart from the others, so it never keeps out a duty, a reclaim, or
 
 A block takes about 730 transfers between the largest accounts, if no two share one. A flood of those so drains in more blocks than one of plain transfers, though each block is quicker than it was.
 A request that writes a large account may wait behind such a flood. Accounts that mints and advances credit are not charged: each of those takes a real deposit.
+
+## Review
+
+An independent tester had two accounts pay each other 1,200 times with gaps between their nonces, on real processes at 1c67f301. Every transfer landed, and the balances were right.
+That doesn't use up the budget. The rest was only read, and no fault was found: a leader passes over a request that is over the budget, and goes on to the next.
