@@ -416,3 +416,13 @@ and the two are now one test. N78's keeps its case with the veto on, and is stil
 - **N179:** as strict.
 - **N152:** wholly undone. The harness is as it was before.
 - **N170:** still looser in timing, though far less than at first. [Its review](bugs/N170-one-disk-for-every-node.md#review) says how.
+
+**An independent tester checked the changes for N122, N145, K53, K54 and N78.**
+
+- **The thefts by an Unsweep:** as strict, and N145's two are stricter. Any refusal by Keelchain counts as no theft, but the controls demand that a true Unsweep is taken. With the Sweep's hash left empty, three of them fail. The two with a stalled Quay end at the signers' refusal, as before.
+- **`a_refund_replaces_a_sweep_that_fees_left_behind`:** as strict. The lift is the same for each vbyte, and the Refund has more to outbid.
+- **`a_deposit_that_can_not_pay_its_share_does_not_hold_up_its_pool`:** as strict, but weaker than its name, at 400 as at 380. A panic in the code that leaves such a deposit out of its pool was reached by none of the 287 tests of `bridge`, before the change or after.
+- **The two checkers:** a little looser than the fix needs. The audit allows a Sweep any outputs that hold nothing, and so does the independent check for one that is not yet buried. No coin can leave that way. Neither checks the hash. The independent check now counts coins in an `OP_RETURN` as lost, which is stricter.
+- **K54's:** as strict for a real bridge. Without the refusal it fails with the same theft.
+- **K53's:** looser on its own. It is the old control, and passes without the fix. The refusal's two tests take its place.
+- **N78's:** as strict. The case that is gone can't be founded, and the expected failure must now come from the veto's case.

@@ -20,3 +20,7 @@ It no longer does, as [K54](K54-unsealed-takes-outbid.md) tells. The seed's test
 ## Cost
 
 That of K54.
+
+## Review
+
+An independent tester's [review of K54](K54-unsealed-takes-outbid.md#review) holds for this too. The seed's test is the old control under the old name, and passes without the fix. So only the refusal's tests guard it.

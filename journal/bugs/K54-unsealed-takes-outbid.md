@@ -23,3 +23,11 @@ A devnet keeps the setting, as it keeps test keys and cheats, and the theft stil
 ## Cost
 
 A released claim always waits if Quay halts before storing its seal, and each Take carries a seal's bytes. That was the default already.
+
+## Review
+
+An independent tester tried it on real processes. `ceremony found` refused the setting before it paid, `ceremony accept` refused a deed that was edited to have it, and neither a sequencer nor an operator started on such a genesis from an earlier build.
+Without the check, the first test above fails with its theft.
+
+"Fixed" is true of every bridge that the ceremony can found. The setting is withdrawn, and the attack on it is not beaten. Keeping it for devnets doesn't undo that: the mark is part of the network's id, and shows in every account's address.
+Two limits were read and not run. Nothing but that mark keeps real coins off a devnet. And a node that has a checkpoint skips the check, so a bridge that an earlier build founded with the setting could go on, though no release has been published.

@@ -27,3 +27,11 @@ The least deposit is swept at going rates of up to 389 units a vbyte, where it w
 - The spare bits of nSequence are too few. Sequencers could grind a match.
 - A tweak of the lots' key is sound, but gives each Sweep its own lot script, which every spend of a lot and both checkers would have to derive.
 - A deposit's own transaction proves its address, but Quay would have to keep up to a block's worth of a stranger's bytes for each.
+
+## Review
+
+An independent tester found no way to redirect an Unsweep, by reading what the txid and the signatures cover. With the hash left empty, both tests above fail, and so do N145's theft and N121's first.
+On real processes, twice, a reorg kept two deposits out past their signed Sweep's deadline, and all were then mined. The Unsweep paid the true addresses, and each was minted once. A lender that had advanced one lost that, as [documented](../unsweep.md#under-each-row-of-the-trust-table).
+A run with a lender, a reorg, a fee spike and an operator down passed both checkers. No sequencer cheated on real processes. By reading, no reader in Rust or TypeScript takes the new output for an announcement, or a lone Sweep for a Claim.
+
+The tester found a cost that was not recorded at first. This changes Quay's rules under the same version, so a kept devnet that took a deposit under an earlier build doesn't start: a sequencer exits, saying that an invalid block was certified. One with no deposit goes on.

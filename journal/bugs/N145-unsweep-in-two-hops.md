@@ -25,3 +25,5 @@ One call to Keelchain, for a Sweep with such a deposit only.
 
 An independent tester ran the new call on real processes, with an honest deposit that was older than every view and was swept again after a sequencer's replacement. While a proxy had the operators' node deny the deposit, no Sweep was sent; once it showed it, the deposit was minted. The theft itself was not played, and reading found no way round the fix.
 The tester also found that the fix's two tests returned early, and that neither would fail without the signer's call to Keelchain. Both now run to their ends, and the cosigner's test makes the real call.
+
+After N122's fix, an independent tester emptied the Sweep's hash, and the theft's test failed as it should. By reading, the cosigner's test needs the real call to pass. The chain of Sweeps was not played.
