@@ -382,6 +382,10 @@ The review found the first form looser, since its syncs took no time. Each now t
 **`status_sends_a_dropped_deposit_again_that_nobody_waited_for` asked for a txid that the simulated Keelchain refuses for good** ([K41](bugs/K41-dropped-deposit.md)). After that same reorg, it now demands a transaction from the same coin with the same output.
 Before the reorg it also restarts Keelchain's node, and there demands the very txid. Nobody else has checked this change yet.
 **`one_that_lists_no_operators_is_vouched_for_by_a_founder` is now `one_that_lists_no_operators_does_not_start`** ([N105](bugs/N105-joiner-asks-for-no-vouch.md)). It was expected to fail, and its configuration is now refused. `one_that_was_down_is_vouched_for_by_one_that_has_restarted` has the same outage with the list.
+Before the reorg it also restarts Keelchain's node, and there demands the very txid. An independent tester read it, and found it as strict.
+**`a_dropped_payment_is_neither_cancelled_by_the_next_nor_taken_for_it` demanded that the next `pay` sends the dropped one again, which is the bug [N197](bugs/N197-declined-payment-sent.md).** That `pay` must now fail and name the dropped txid.
+The user then pays anew, and must get another txid. The payee's totals are the same. Nobody else has checked this.
+**`one_that_lists_no_operators_is_vouched_for_by_a_founder` is now `one_that_lists_no_operators_does_not_start`** ([N105](bugs/N105-joiner-asks-for-no-vouch.md)). It was expected to fail, and its configuration is now refused. `one_that_was_down_is_vouched_for_by_one_that_has_restarted` has the same outage with the list. Nobody else has checked this.
 
 **An advance now pays a fee for each deposit** ([V7](bugs/V7-junk-advances.md)). In `advances_that_are_refused_at_a_glance_hold_up_no_withdrawal` the stranger spends the same 12,000 fees, at the least that Quay admits, and so sends fewer requests. It also tries offers of 16, 1 and no deposits. Three places in `tests/bridge/advances.rs`, the test kit and the simulation pay or expect the new fee. The independent check bounds lenders' fees by those of the offers in Quay's blocks, where it counted one for each offer.
 

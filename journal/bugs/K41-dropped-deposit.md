@@ -17,7 +17,7 @@ The journal admitted two things. An interrupted command with `all` could not be 
 A record notes that it was for `all`, and the same command takes its amount from there.
 
 A signed deposit is [kept until it is buried](N148-two-commands-one-txid.md). `status` asks whether to send a dropped one again, and asks again before it raises the fee. The web wallet shows a notice, with buttons to send it again or give it up.
-No new payment is made until that is settled, so none is sent again to a user who has made another in its place from the same wallet.
+On the web no new payment is made on Keelchain until that is settled. On the command line a new one, or a withdrawal to the same address, [gives it up](N197-declined-payment-sent.md).
 
 ## What failed
 
@@ -26,3 +26,7 @@ At first `status` sent the deposit again unchanged and unasked. The simulated Ke
 ## Cost
 
 `status` may ask a question. With neither a terminal nor `--yes`, it only warns. The test asked for a txid that nothing can bring back, and [was changed](../changed-tests.md).
+
+## Review
+
+An independent tester reran the first case, which passes. By reading, it found the changed test as strict. It found that the bug remained after Ctrl-C ([N198](N198-interrupted-deposit-dropped.md)) and, after a reorg, in TypeScript ([N200](N200-given-up-and-mined.md)). It did not try the browser.

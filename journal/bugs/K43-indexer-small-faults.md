@@ -22,3 +22,7 @@ The search raises `challenges_unread` once it has failed for 30 seconds. It deri
 ## Cost
 
 A new form of id, and a new alarm. A receiver that adds the account which was paid hears of that transfer under a second id, so it must count debits by `request`. One that adds the sender has had the event already, and gets no new one.
+
+## Review
+
+An independent tester reran the first case, which passes. It found the guide's new rule wrong for a webhook with no accounts ([N201](N201-guide-credits-strangers.md)). It did not try `challenges_unread`.

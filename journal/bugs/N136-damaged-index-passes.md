@@ -22,3 +22,7 @@ The indexer keeps proving its archive's rows against Quay's peaks, and writes a 
 
 The indexer reads and proves up to 256 more rows a second. A damaged leaf is not fetched again, and the check stops there until the owner restores the index.
 It reads the table, so it doesn't see damage to the database's own secondary indexes alone. `doctor` reads no more than the schema.
+
+## Review
+
+An independent tester reran the first case, which passes. It saw no false alarm from healthy indexers. It did not try damaged archives.

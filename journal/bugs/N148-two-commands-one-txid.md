@@ -17,10 +17,14 @@ A payment's record went once its result was printed, so its coin looked free, an
 Both wallets keep a payment until a spend of its coins is buried, and look at those that they keep before they make another.
 If one was dropped, the new payment fails and says so, since it may be meant to take the other's place. The next try is taken as meant.
 
-The command line first offers to send the dropped one again, and then at a higher fee if Keelchain refuses it. One that is declined or still refused is forgotten, so it holds no coins and is never sent after its replacement.
+Only `status` sends the dropped one again, if its user agrees. One that is declined, or that a new payment has failed for, is [given up](N197-declined-payment-sent.md), and never sent.
 TypeScript throws `DroppedError` until `sendAgain` or `giveUp` is called. This also ends [K41](K41-dropped-deposit.md).
 
 ## Cost
 
-A new payment fails once after a drop, and makes two more calls to Keelchain for each one that isn't buried. With `--yes`, a dropped payment is sent again however old it is.
+A new payment fails once after a drop, and makes two more calls to Keelchain for each one that isn't buried. `status --yes` sends a dropped payment again however old it is, unless it is given up.
 Only the file or the browser that made a payment knows of it. TypeScript doesn't report one whose coins another wallet has spent.
+
+## Review
+
+An independent tester reran the first case, which passes. It then found [N197](N197-declined-payment-sent.md), [N198](N198-interrupted-deposit-dropped.md), [N199](N199-made-payment-called-lost.md) and [N200](N200-given-up-and-mined.md). It did not try the browser.

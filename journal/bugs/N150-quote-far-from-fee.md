@@ -24,3 +24,7 @@ None is needed. The guide now tells of the step. A fee that rose by degrees woul
 ## Cost
 
 As H11 says, the higher fee lasts until a Payout is buried. That is 5 blocks after `operators_paying` is true again.
+
+## Review
+
+An independent tester read this against the words of P62, and found that "not a bug" holds.

@@ -19,3 +19,7 @@ It doesn't pay by itself, since its user may believe that the first has died.
 ## Cost
 
 Equal payments at once need different counts of `--again`. A command that is killed leaves an empty file beside the wallet until it is run again.
+
+## Review
+
+An independent tester reran the first case, which passes.

@@ -19,3 +19,7 @@ What it sends is [kept until it is buried](N148-two-commands-one-txid.md). An ex
 ## Cost
 
 The second PSBT must be exported and signed again. A payment's fee can't be raised through `broadcast`: the outside wallet must send that itself.
+
+## Review
+
+An independent tester reran the first case, which passes. Raising a fee in the outside wallet, as the cost advises, showed [N199](N199-made-payment-called-lost.md).

@@ -29,9 +29,11 @@ import {
   payment,
   paymentMax,
   signed,
+  txidOf,
+  UNIT_FOR_EACH_VBYTE,
   type Unsigned,
 } from "./keelchain/transactions.ts";
-import { type SentPayment, Unburied } from "./keelchain/unburied.ts";
+import { coinsOf, type SentPayment, Unburied } from "./keelchain/unburied.ts";
 import type { Keys } from "./keys.ts";
 import type { Confirmed } from "./quay/client.ts";
 import { Rejections } from "./quay/rejections.ts";
@@ -68,8 +70,8 @@ export class Wallet {
   /** The signatures of the pending requests that a call is waiting for. */
   readonly #awaited = new Set<Hex>();
   readonly #rejections: Rejections;
-  /** By the payee's script, a coin of a Keelchain payment that was sent and not seen to be taken. */
-  readonly #inDoubt: Kept<Record<Hex, string | undefined>>;
+  /** By the payee's script, a coin of each Keelchain payment that was given up, or not seen to be taken. */
+  readonly #inDoubt: Kept<Record<Hex, string[] | undefined>>;
   readonly #unburied: Unburied;
   /** Deriving one takes a while, and anyone can post announcements. */
   readonly #outputs = new WeakMap<RosterAnnouncement, DepositOutput>();
@@ -83,7 +85,7 @@ export class Wallet {
   ) {
     this.account = accountOf(keys.accountKey, bridge.network);
     this.#pending = new Kept(bridge.storage, `${bridge.network.id}/pending/${keys.accountKey}`, []);
-    this.#inDoubt = new Kept(bridge.storage, `${bridge.network.id}/in-doubt/${keys.refundKey}`, {});
+    this.#inDoubt = new Kept(bridge.storage, `${bridge.network.id}/doubted/${keys.refundKey}`, {});
     this.#unburied = new Unburied(
       bridge.storage,
       `${bridge.network.id}/unburied/${keys.refundKey}`,
@@ -172,8 +174,8 @@ export class Wallet {
 
   /** A node may have kept it, so the next payment to its address spends one of the same coins. */
   giveUp({ txid, payee, coins }: SentPayment): void {
-    this.#doubt(payee, coins[0]);
-    this.#unburied.forget(txid);
+    this.#doubt(payee, coins[0]!);
+    this.#unburied.giveUp(txid);
   }
 
   /** What Keelchain's fee would be if {@link pay} were called now. */
@@ -438,30 +440,41 @@ export class Wallet {
     const { unspents, dropped } = await this.#unburied.look();
     if (dropped[0]) throw new DroppedError(dropped[0].txid);
     const [coins, payee] = [unspents.filter((it) => !it.spender), hex.encode(output.script)];
-    const doubted = this.#inDoubt.get()[payee];
-    const first = coins.find(({ txid, vout }) => `${txid}:${vout}` === doubted);
-    if (doubted && !first) {
+    const doubted = this.#inDoubt.get()[payee] ?? [];
+    const find = (outpoint?: string) => coins.find((it) => `${it.txid}:${it.vout}` === outpoint);
+    const spent = doubted.filter((outpoint) => !find(outpoint));
+    if (spent.length > 0) {
       throw new MayHaveLandedError(
-        this.#onceRead(() => this.#doubt(payee)),
+        this.#onceRead(() => this.#endDoubt(payee, spent)),
         "an earlier payment to that address may have landed after all, so nothing was signed",
       );
     }
-    return payment(this.keys, coins, output, await this.bridge.keelchain.feeRate(), first);
+    // Keelchain may refuse for good the txid of one that was given up.
+    for (let feeRate = await this.bridge.keelchain.feeRate(); ; feeRate += UNIT_FOR_EACH_VBYTE) {
+      const draft = payment(this.keys, coins, output, feeRate, find(doubted[0]));
+      if (!this.#unburied.isGivenUp(txidOf(draft))) return draft;
+    }
   }
 
   /** A node may have taken a transaction though it said no, or said nothing. */
   async #send(transaction: Transaction): Promise<Hex> {
-    const [{ txid, index }, { script }] = [transaction.getInput(0), transaction.getOutput(0)];
-    const payee = hex.encode(script!);
-    this.#doubt(payee, `${hex.encode(txid!)}:${index}`);
+    const [coins, payee] = [coinsOf(transaction), hex.encode(transaction.getOutput(0).script!)];
+    this.#doubt(payee, coins[0]!);
     const sent = await this.bridge.keelchain.send(transaction);
     this.#unburied.add(transaction);
-    if (!this.#isAbandoned) this.#doubt(payee);
+    if (!this.#isAbandoned) this.#endDoubt(payee, coins);
     return sent;
   }
 
-  #doubt(payee: Hex, coin?: string): void {
-    this.#inDoubt.set({ ...this.#inDoubt.get(), [payee]: coin });
+  #doubt(payee: Hex, coin: string): void {
+    const all = this.#inDoubt.get();
+    this.#inDoubt.set({ ...all, [payee]: [...new Set(all[payee]).add(coin)] });
+  }
+
+  #endDoubt(payee: Hex, coins: string[]): void {
+    const all = this.#inDoubt.get();
+    const left = all[payee]?.filter((coin) => !coins.includes(coin));
+    this.#inDoubt.set({ ...all, [payee]: left?.length ? left : undefined });
   }
 
   async #coins(): Promise<Coin[]> {

@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 
 use crate::{
     units,
-    user::{PATIENCE, Town},
+    user::{PATIENCE, Town, User},
 };
 
 async fn lose_the_mempool(town: &Town) {
@@ -58,7 +58,8 @@ async fn a_dropped_payment_is_neither_cancelled_by_the_next_nor_taken_for_it() {
         let first = txid_of(&alice.run(&pay(1)).await);
         lose_the_mempool(&town).await;
         let complaint = alice.fail(&pay(next)).await;
-        assert!(complaint.contains(&format!("sent again, as {first}")), "{complaint}");
+        assert!(complaint.contains(&format!("has dropped {first}")), "{complaint}");
+        assert_ne!(txid_of(&alice.run(&pay(1)).await), first);
         controls.mine(1).await.unwrap();
         assert_ne!(txid_of(&alice.run(&pay(next)).await), first);
         controls.mine(1).await.unwrap();
@@ -88,4 +89,70 @@ async fn a_dropped_payment_that_cannot_be_made_is_reported_and_holds_no_coins() 
     alice.run(&pay("2")).await;
     controls.mine(1).await.unwrap();
     assert_eq!(units(&bob.run("balance").await["keelchain"]), 200_000_000);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_payment_that_may_have_been_made_another_way_is_shown_and_never_sent() {
+    let town = Town::with_no_blocks().await;
+    let (alice, bob) = (town.funded_user("alice").await, town.user("bob").await);
+    let (keelchain, controls) = (&town.bridge.keelchain, &town.bridge.controls);
+    let pay = format!("pay 1 {}", bob.keelchain_address());
+    let txid = txid_of(&alice.run(&pay).await);
+    let kept = keelchain.transaction(txid).await.unwrap().unwrap().transaction;
+    lose_the_mempool(&town).await;
+    let complaint = alice.fail(&format!("withdraw 1 {}", bob.keelchain_address())).await;
+    assert!(complaint.contains(&format!("has dropped {txid}")), "{complaint}");
+    assert_eq!(alice.run("status").await["dropped"], json!([{ "txid": txid, "sent_again": null }]));
+    assert!(keelchain.transaction(txid).await.unwrap().is_none());
+
+    keelchain.send(&kept).await.unwrap();
+    controls.mine(1).await.unwrap();
+    assert!(alice.fail(&pay).await.contains("Someone has sent it again"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_payment_sends_no_dropped_one_and_spends_the_coin_of_one_that_is_given_up() {
+    let town = Town::with_no_blocks().await;
+    let (alice, bob) = (town.funded_user("alice").await, town.user("bob").await);
+    let (keelchain, controls) = (&town.bridge.keelchain, &town.bridge.controls);
+    let pay = format!("pay 1 {}", bob.keelchain_address());
+    let txid = txid_of(&alice.run(&pay).await);
+    let kept = keelchain.transaction(txid).await.unwrap().unwrap().transaction;
+    lose_the_mempool(&town).await;
+    let larger = TxOut { value: Amount::from_int_btc(50), script_pubkey: alice.script() };
+    controls.fund(&[larger]).await.unwrap();
+    alice.fail(&format!("pay 2 {}", alice.keelchain_address())).await;
+    assert!(keelchain.transaction(txid).await.unwrap().is_none(), "it was sent unasked");
+
+    alice.run(&pay).await;
+    controls.mine(7).await.unwrap();
+    keelchain.send(&kept).await.unwrap_err();
+    assert!(alice.run("status").await["dropped"].is_null());
+    alice.edit_memory(|it| assert_eq!([&it["unburied"], &it["given_up"]], [&json!([]); 2]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn status_shows_a_dropped_deposit_whose_command_was_interrupted() {
+    let town = Town::with_no_blocks().await;
+    let alice = town.funded_user("alice").await;
+    alice.interrupt("deposit 2", "unreported").await;
+    lose_the_mempool(&town).await;
+    let dropped = alice.run("status").await["dropped"].take();
+    let outpoint = alice.run("deposit 2 --no-wait").await["deposit"].take();
+    let txid = serde_json::from_value::<OutPoint>(outpoint).unwrap().txid;
+    assert_eq!(dropped, json!([{ "txid": txid, "sent_again": null }]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replacement_with_its_change_first_has_made_the_payment() {
+    let town = Town::with_no_blocks().await;
+    let (alice, bob) = (town.funded_user("alice").await, town.user("bob").await);
+    let (keelchain, controls) = (&town.bridge.keelchain, &town.bridge.controls);
+    let to = |user: &User| TxOut { value: Amount::ONE_BTC, script_pubkey: user.script() };
+    let other = wallet::payment(keelchain, &alice.keys(), vec![to(&alice), to(&bob)]).await;
+    alice.run(&format!("pay 1 {}", bob.keelchain_address())).await;
+    lose_the_mempool(&town).await;
+    keelchain.send(&other.unwrap()).await.unwrap();
+    controls.mine(7).await.unwrap();
+    assert!(alice.run("status").await["dropped"].is_null());
 }

@@ -14,6 +14,8 @@ import { type DepositOutput, scriptOf, TAPSCRIPT } from "./scripts.ts";
 
 /** The least that a taproot output may hold. */
 const DUST = 330;
+/** As a fee rate, which is in units for 1,000 vbytes. */
+export const UNIT_FOR_EACH_VBYTE = 1000;
 const REPLACEABLE = 0xfffffffd;
 const BLANK_SIGNATURE = new Uint8Array(64);
 
@@ -71,6 +73,10 @@ function build(draft: Draft, sign: (sighash: Uint8Array) => Uint8Array): Transac
     transaction.updateInput(index, { finalScriptWitness: [sign(sighash), ...path] }, true);
   });
   return transaction;
+}
+
+export function txidOf(draft: Draft): Hex {
+  return unsigned(draft).id;
 }
 
 export function signed(keys: Keys, draft: Draft): Transaction {

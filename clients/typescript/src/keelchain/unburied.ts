@@ -18,6 +18,8 @@ export interface SentPayment {
   transaction: Hex;
   /** A height by which a block had spent one of its coins. */
   spentBy?: number;
+  /** Whether it was dropped, and its payer has chosen not to send it again. */
+  isGivenUp?: boolean;
 }
 
 interface Scan {
@@ -25,7 +27,7 @@ interface Scan {
   unspents: Unspent[];
 }
 
-function coinsOf(transaction: Transaction): string[] {
+export function coinsOf(transaction: Transaction): string[] {
   return Array.from({ length: transaction.inputsLength }, (_, at) => {
     const { txid, index } = transaction.getInput(at);
     return `${hex.encode(txid!)}:${index}`;
@@ -61,8 +63,14 @@ export class Unburied {
     this.#kept.set([...this.#kept.get().filter((it) => it.txid !== sent.txid), sent]);
   }
 
-  forget(txid: Hex): void {
-    this.#kept.set(this.#kept.get().filter((it) => it.txid !== txid));
+  giveUp(txid: Hex): void {
+    this.#kept.set(
+      this.#kept.get().map((it) => (it.txid === txid ? { ...it, isGivenUp: true } : it)),
+    );
+  }
+
+  isGivenUp(txid: Hex): boolean {
+    return this.#kept.get().some((it) => it.txid === txid && it.isGivenUp);
   }
 
   /** Throws if a transaction that was signed elsewhere would replace an earlier payment, or be it. */
@@ -103,6 +111,6 @@ export class Unburied {
       .map((it) => ({ ...it, spentBy: isUnmined(it) ? undefined : (it.spentBy ?? height) }))
       .filter((it) => height - (it.spentBy ?? height) < this.burialBlocks);
     if (!this.isEmpty) this.#kept.set(kept);
-    return { unspents, dropped: kept.filter(isAmong(free)) };
+    return { unspents, dropped: kept.filter(isAmong(free)).filter((it) => !it.isGivenUp) };
   }
 }

@@ -75,6 +75,27 @@ test("a payment in place of one that was given up spends its coin", async (conte
   assert.deepEqual([...chain.mempool.keys()], [FIRST]);
 });
 
+test("payments in place of two that were given up spend a coin of each", async (context) => {
+  const { wallet, chain, receive } = await node(context);
+  for (const amount of [1e8, 1.5e8]) await wallet().pay(shop, amount);
+  chain.mempool.clear();
+  receive();
+  for (const payment of await wallet().dropped()) wallet().giveUp(payment);
+  for (const amount of [1e8, 1.5e8]) await wallet().pay(shop, amount);
+  assert.deepEqual([...chain.mempool.keys()].sort(), [FIRST, SECOND]);
+});
+
+test("an equal payment never has the txid of one that was given up", async (context) => {
+  const { wallet, chain } = await node(context);
+  const outpoints = new Set<string>();
+  for (let round = 0; round < 3; round++) {
+    outpoints.add(await wallet().pay(shop, 1e8));
+    chain.mempool.clear();
+    for (const payment of await wallet().dropped()) wallet().giveUp(payment);
+  }
+  assert.equal(outpoints.size, 3);
+});
+
 test("a payment is watched until it is buried, and one that is just mined is not dropped", async (context) => {
   const { wallet, chain, mine } = await node(context);
   const before = chain.coins;

@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use bitcoin::{Amount, FeeRate, OutPoint, Script, Transaction, TxOut};
+use bitcoin::{Amount, FeeRate, OutPoint, Script, Transaction, TxIn, TxOut};
 use keel_client::Client;
 use tx_graph::{Coin, Draft, Payment};
 
@@ -33,21 +33,30 @@ pub async fn payment(
     keys: &Keys,
     outputs: Vec<TxOut>,
 ) -> Result<Transaction, Error> {
-    Ok(draft(keelchain, keys, outputs, &[]).await?.sign(keys.keypair()?)?.finish()?)
+    Ok(draft(keelchain, keys, outputs, &[], &[]).await?.sign(keys.keypair()?)?.finish()?)
 }
 
 /// That payment, unsigned. It spends the largest coins first, but none that is `reserved`.
+/// Before them it spends a coin of the first `given_up` payment that could still be mined.
 pub(crate) async fn draft(
     keelchain: &Client,
     keys: &Keys,
     outputs: Vec<TxOut>,
     reserved: &[OutPoint],
+    given_up: &[Transaction],
 ) -> Result<Draft, Error> {
     let (mut coins, fee_rate) = (coins(keelchain, keys).await?, fee_rate(keelchain).await?);
     coins.retain(|coin| !reserved.contains(&coin.outpoint));
+    let is_free = |input: &TxIn| coins.iter().any(|coin| coin.outpoint == input.previous_output);
+    let open = given_up.iter().find(|it| it.input.iter().all(is_free));
+    let shared = open.and_then(|it| it.input.first()).map(|input| input.previous_output);
+    coins.sort_by_key(|coin| Some(coin.outpoint) != shared);
     for count in 1..=coins.len() {
-        let (funding, outputs) = (coins[..count].to_vec(), outputs.clone());
-        match (Payment { funding, outputs, fee_rate }).draft(&keys.output()) {
+        let draft_at = |fee_rate| {
+            let (funding, outputs) = (coins[..count].to_vec(), outputs.clone());
+            Payment { funding, outputs, fee_rate }.draft(&keys.output())
+        };
+        match unlike(given_up, fee_rate, draft_at) {
             Err(tx_graph::Error::InsufficientFunds { .. }) => {}
             draft => return Ok(draft?),
         }
@@ -61,13 +70,30 @@ pub(crate) async fn draft_of_all(
     keelchain: &Client,
     keys: &Keys,
     to: &Script,
+    given_up: &[Transaction],
 ) -> Result<Draft, Error> {
     let (coins, fee_rate) = (coins(keelchain, keys).await?, fee_rate(keelchain).await?);
-    match Draft::emptying(keys.output().spend_all(&coins).collect(), to, fee_rate) {
+    let draft_at = |rate| Draft::emptying(keys.output().spend_all(&coins).collect(), to, rate);
+    match unlike(given_up, fee_rate, draft_at) {
         Err(tx_graph::Error::InsufficientFunds { .. } | tx_graph::Error::Dust { .. }) => {
             Err(Error::NothingToSpend(coins.iter().map(|coin| coin.value).sum()))
         }
         draft => Ok(draft?),
+    }
+}
+
+/// Adds a unit for each vbyte while the draft is one of `given_up`, which Keelchain may refuse for good.
+fn unlike(
+    given_up: &[Transaction],
+    mut fee_rate: FeeRate,
+    draft_at: impl Fn(FeeRate) -> Result<Draft, tx_graph::Error>,
+) -> Result<Draft, tx_graph::Error> {
+    loop {
+        let draft = draft_at(fee_rate)?;
+        if given_up.iter().all(|it| it.compute_txid() != draft.txid()) {
+            return Ok(draft);
+        }
+        fee_rate = rate_above(Amount::from_sat(fee_rate.to_sat_per_vb_ceil()), 1);
     }
 }
 

@@ -47,7 +47,7 @@ impl Session {
                 (versions, txid)
             }
             _ => {
-                self.check_none_dropped().await?;
+                self.check_none_dropped(None).await?;
                 let signed = draft?.sign(self.keys.keypair()?)?;
                 self.confirm(&self.describe_deposit(&signed, fast))?;
                 self.change_speed(&address, was_fast, fast, true).await?;
@@ -191,6 +191,7 @@ impl Session {
                         json: json!({ "amount": amount, "fee": fee }),
                     });
                 }
+                self.check_none_dropped(Some(&script)).await?;
                 // With `all`, nothing is left to pay a higher fee from.
                 let fee_max = asked.max_fee.or(fee_of_all).unwrap_or(fee + fee / 4);
                 ensure!(fee <= fee_max, "{quote}; raise --max-fee, or wait for fees to fall");

@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use bip39::Mnemonic;
-use bitcoin::Transaction;
+use bitcoin::{Transaction, Txid};
 use node_runtime::Passphrase;
 use params::formats::{Stamp, WALLET_FILE};
 use quay_proof::CertifiedHeader;
@@ -76,6 +76,9 @@ pub(super) struct Memory {
     /// The RBF versions of each payment on Keelchain that was reported, until it is buried.
     #[serde(default)]
     pub(super) unburied: Vec<Vec<Transaction>>,
+    /// The first versions of those of them that were dropped, and that the wallet must not send.
+    #[serde(default)]
+    pub(super) given_up: Vec<Txid>,
     /// The changes of sequencers, so that retired keys can't pass for the committee.
     #[serde(default)]
     pub(super) handovers: Vec<CertifiedHeader>,

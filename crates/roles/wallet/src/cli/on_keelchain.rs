@@ -33,7 +33,7 @@ impl Session {
         let txid = match self.resume(payment(amount))? {
             Some(Made::OnKeelchain(mut versions)) => self.send_again(&mut versions).await?,
             _ => {
-                self.check_none_dropped().await?;
+                self.check_none_dropped(None).await?;
                 let signed = draft?.sign(self.keys.keypair()?)?;
                 let fee = coins(signed.fee());
                 self.confirm(&format!("Pay {} to {to}, for a fee of {fee}.", coins(amount)))?;
@@ -62,10 +62,12 @@ impl Session {
             Size::Coins(value) => {
                 let output = TxOut { value, script_pubkey: to.into() };
                 let reserved = self.coins_reserved_for(&output);
-                (output.clone(), paying::draft(keelchain, keys, vec![output], &reserved).await)
+                let (outputs, given_up) = (vec![output.clone()], self.given_up_like(&output));
+                (output, paying::draft(keelchain, keys, outputs, &reserved, &given_up).await)
             }
             Size::All => {
-                let draft = paying::draft_of_all(keelchain, keys, to).await?;
+                let given_up = self.given_up_like(&TxOut::NULL);
+                let draft = paying::draft_of_all(keelchain, keys, to, &given_up).await?;
                 (draft.unsigned().output[0].clone(), Ok(draft))
             }
         };

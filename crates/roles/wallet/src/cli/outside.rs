@@ -45,7 +45,7 @@ impl Session {
         let is_own = |spent: &TxOut| spent.script_pubkey == self.keys.script();
         let is_payment = psbt.iter_funding_utxos().all(|spent| spent.is_ok_and(is_own));
         if is_payment {
-            self.check_none_dropped().await?;
+            self.check_none_dropped(None).await?;
             self.check_unspent(&transaction).await?;
         }
         let outputs = Vec::from_iter(transaction.output.iter().map(|it| self.describe(it)));

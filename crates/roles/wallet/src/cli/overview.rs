@@ -53,20 +53,25 @@ impl Session {
 
     pub(super) async fn status(&mut self, shows_all: bool) -> anyhow::Result<Report> {
         // This comes first, so that a deposit which is sent again is listed.
-        let dropped = self.dropped_lines().await;
-        let mut report = self.crossings(shows_all).await?;
-        match dropped {
-            Ok(lines) if lines.is_empty() => {}
-            Ok(lines) => {
-                let mut dropped = Report::list("dropped", lines, "");
-                report.text += &format!("\n{}", dropped.text);
-                report.json["dropped"] = dropped.json["dropped"].take();
+        let (mut dropped, mut failure) = (Vec::new(), None);
+        for line in self.dropped_lines().await {
+            match line {
+                Ok(line) => dropped.push(line),
+                Err(error) => failure = Some(error),
             }
-            Err(error) => {
-                report.text +=
-                    &format!("\nA payment on Keelchain may have been dropped: {error:#}");
-                report.json["dropped_error"] = json!(format!("{error:#}"));
-            }
+        }
+        // A line may be the last word on its payment, so it is shown even if the rest fails.
+        let crossings = self.crossings(shows_all).await;
+        let show = |_: &_| dropped.iter().for_each(|line| eprintln!("{}", line.text));
+        let mut report = crossings.inspect_err(show)?;
+        if !dropped.is_empty() {
+            let mut dropped = Report::list("dropped", dropped, "");
+            report.text += &format!("\n{}", dropped.text);
+            report.json["dropped"] = dropped.json["dropped"].take();
+        }
+        if let Some(error) = failure {
+            report.text += &format!("\nA payment on Keelchain may have been dropped: {error:#}");
+            report.json["dropped_error"] = json!(format!("{error:#}"));
         }
         Ok(report)
     }

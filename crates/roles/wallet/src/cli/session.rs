@@ -8,6 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
+use bitcoin::Transaction;
 use quay_state::{Signer, bridge::Delays, keys};
 use tx_graph::RosterId;
 
@@ -234,8 +235,20 @@ impl Session {
         self.file.networks.entry(self.bridge.quay.network().id).or_default()
     }
 
+    fn remembered(&self) -> Option<&Memory> {
+        self.file.networks.get(&self.bridge.quay.network().id)
+    }
+
     pub(super) fn unreported(&self) -> &[Record] {
-        self.file.networks.get(&self.bridge.quay.network().id).map_or(&[], |it| &it.unreported)
+        self.remembered().map_or(&[], |it| &it.unreported)
+    }
+
+    pub(super) fn unburied(&self) -> &[Vec<Transaction>] {
+        self.remembered().map_or(&[], |it| &it.unburied)
+    }
+
+    pub(super) fn is_given_up(&self, first: &Transaction) -> bool {
+        self.remembered().is_some_and(|it| it.given_up.contains(&first.compute_txid()))
     }
 
     pub(super) fn save(&mut self) -> anyhow::Result<()> {

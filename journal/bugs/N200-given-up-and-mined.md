@@ -1,0 +1,22 @@
+# N200: A payment that is given up and made anew can be mined beside its replacement, or can't be made anew
+
+Status: fixed
+Tests: `a_payment_sends_no_dropped_one_and_spends_the_coin_of_one_that_is_given_up`, `payments in place of two that were given up spend a coin of each`, `an equal payment never has the txid of one that was given up`
+
+## How it showed
+
+An independent tester found it in the fix of [N148](N148-two-commands-one-txid.md). If a larger coin had come meanwhile, the new payment spent that, and whoever kept the old one could have both mined: always on the command line, and in TypeScript after two to one address.
+And after a reorg that bars a txid, the equal payment in TypeScript had that txid, and was refused.
+
+## Cause
+
+The command line forgot a payment that was declined. TypeScript kept one coin for each payee, and forgot the txid.
+
+## Fix
+
+Both keep such a payment until a spend of its coins is buried. A new payment to that address spends a coin of it first, and on the command line so does one to any other, if that address has none. Its fee rises by a unit a vbyte until its txid is new.
+
+## Cost
+
+A little more fee. A payment to someone else may take that coin first. If that one is then dropped too, the old payment can still be mined beside its replacement. A PSBT that was exported before the payment was given up may spend other coins.
+The web wallet shows nothing of a payment that is given up, until the next one to that address finds its coin spent.
