@@ -33,6 +33,8 @@ A node that starts behind Quay's time sets its monotonic clock by a certified bl
 leader could then date a block just out of the slowest voters' reach, lift them above the rest, and repeat. So the lag must be 6 s, which a
 quorum's vote can't open between clocks that agree.
 
+A node that starts ahead of Quay's time sets its monotonic clock back when the wall clock is corrected, unless a certified block has borne it out ([N33](bugs/N33-no-alarm-after-a-fast-start.md)).
+
 ## Measured
 
 Twelve sequencers ran under load on one machine, whose real clock was stepped every 12 s.

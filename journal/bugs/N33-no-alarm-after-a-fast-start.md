@@ -1,7 +1,7 @@
 # N33: A sequencer that was once started with a fast clock raises no alarm when its clock is later stepped up to 30 seconds ahead
 
-Status: open
-Tests: `a_step_raises_the_alarm_on_a_sequencer_that_was_started_with_a_fast_clock_too` (expected to fail)
+Status: fixed
+Tests: `a_step_raises_the_alarm_on_a_sequencer_that_was_started_with_a_fast_clock_too`, `a_step_back_before_the_first_block_refuses_none_and_leaves_no_trace`
 
 ## How it showed
 
@@ -14,6 +14,12 @@ What is left is the test for blocks that look 30 seconds old.
 
 ## Fix
 
-None yet. The alarm could compare the wall clock with the newest certified times alone.
+Until a certified block has been dated as late as the monotonic clock, a step back of the wall clock sets that back too, as a restart would. A later step forward then moves nothing, and raises the alarm. Votes are as lenient as before.
+The first test fails without this. The second guards against a side effect, and passes either way. Seed 103 was not run again.
 
-## Review
+Comparing the wall clock with the newest certified time was ruled out on paper: a halt, or a leader that dates its blocks early, would raise a false alarm.
+
+## Cost
+
+A sequencer whose clock is wrongly stepped back between its start and its first fresh block is now as one that was started slow. The next certified block sets it right to within 6 seconds. If over 2 are left, it raises `clock_wrong` until it is restarted.
+If a quorum was started fast, Quay's time bore their clocks out, and nothing changes for them: see [K44](K44-small-ones.md).

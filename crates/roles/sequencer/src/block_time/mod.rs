@@ -36,8 +36,11 @@ pub(crate) struct BlockTime {
 struct Offsets {
     /// How far the wall clock is ahead of the monotonic one.
     wall_ms: i64,
-    /// How far certified blocks have set the monotonic clock ahead.
+    /// How far certified blocks have set the monotonic clock ahead, or the wall clock has set it back.
     set_ms: i64,
+    /// Whether a certified block has been dated as late as the monotonic clock. Until then, that is
+    /// only what the wall clock said at the start, and a step back corrects it.
+    is_borne_out: bool,
     /// The certified time that block time slews from, and the monotonic time when it was seen.
     slew_from: Option<(i64, i64)>,
     /// The first and last of an unbroken run of certified times that looked stale.
@@ -45,6 +48,13 @@ struct Offsets {
 }
 
 impl Offsets {
+    fn follow_wall(&mut self, wall_ms: i64) {
+        self.wall_ms = wall_ms;
+        if !self.is_borne_out && wall_ms + DRIFT_MS_MAX < self.set_ms {
+            self.set_ms = wall_ms;
+        }
+    }
+
     fn slewed(&self, now_ms: i64) -> Option<i64> {
         let (time_ms, seen_ms) = self.slew_from?;
         Some(time_ms.saturating_add((now_ms - seen_ms) * (SLEW - 1) / SLEW))
@@ -64,10 +74,11 @@ impl BlockTime {
         slewed_ms.max(now_ms + offsets.wall_ms).min(latest_ms).max(0).cast_unsigned()
     }
 
-    /// Refuses a time that is too far ahead of both of this node's clocks.
+    /// Refuses a time that is too far ahead of both of this node's clocks. No step back makes it
+    /// refuse more, since that step may be the mistake.
     pub fn check(&self, time_ms: u64) -> Result<(), String> {
         let (now_ms, offsets) = (unix_ms((self.monotonic)()), self.offsets.lock());
-        match signed(time_ms) - now_ms - offsets.set_ms.max(offsets.wall_ms) {
+        match signed(time_ms) - now_ms - offsets.set_ms.max(offsets.wall_ms).max(0) {
             ..=DRIFT_MS_MAX => Ok(()),
             ahead_ms => Err(format!("its time is {ahead_ms} ms ahead of this node's clock")),
         }
@@ -80,6 +91,7 @@ impl BlockTime {
         if time_ms > now_ms + offsets.set_ms + LAG_MS_MAX {
             offsets.set_ms = time_ms - now_ms;
         }
+        offsets.is_borne_out |= time_ms + DRIFT_MS_MAX >= now_ms + offsets.set_ms;
         if offsets.slewed(now_ms).is_none_or(|slewed_ms| time_ms > slewed_ms) {
             offsets.slew_from = Some((time_ms, now_ms));
         }
@@ -92,7 +104,8 @@ impl BlockTime {
     /// Takes the wall clock's time, and says so if that is at odds with Quay's.
     pub fn hear_wall_clock(&self, wall: SystemTime) -> Result<(), String> {
         let wall_ms = unix_ms(wall);
-        self.offsets.lock().wall_ms = wall_ms - unix_ms((self.monotonic)());
+        let ahead_ms = wall_ms - unix_ms((self.monotonic)());
+        self.offsets.lock().follow_wall(ahead_ms);
         let stale = self.offsets.lock().stale.filter(|(first, last)| last - first > FAST_FOR_MS);
         let quay_ms = stale.map_or_else(|| signed(self.now_ms()), |(_, last_ms)| last_ms);
         let (gap_ms, side) =

@@ -119,7 +119,6 @@ fn leaders_that_date_as_late_as_a_quorum_allows_cannot_push_the_clocks_ahead() {
 }
 
 #[test]
-#[should_panic(expected = "a step after a fast start raises no alarm")] // Known issue N33.
 fn a_step_raises_the_alarm_on_a_sequencer_that_was_started_with_a_fast_clock_too() {
     let alarms_after_a_step = |start_error_ms| {
         let mut wall_errors_ms = [0; 12];
@@ -134,6 +133,17 @@ fn a_step_raises_the_alarm_on_a_sequencer_that_was_started_with_a_fast_clock_too
     };
     assert_eq!(alarms_after_a_step(0), 1);
     assert_eq!(alarms_after_a_step(HOUR_MS), 1, "a step after a fast start raises no alarm");
+}
+
+#[test]
+fn a_step_back_before_the_first_block_refuses_none_and_leaves_no_trace() {
+    for stepped in 1..12 {
+        let mut quay = Quay::start([0; 12]);
+        quay.wall_errors_ms[12 - stepped..].fill(-HOUR_MS);
+        assert_eq!((quay.run(10, honestly), quay.alarms()), (0, stepped));
+        quay.wall_errors_ms.fill(0);
+        assert_eq!((quay.run(720, honestly), quay.alarms()), (0, 0));
+    }
 }
 
 #[test]
