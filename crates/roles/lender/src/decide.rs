@@ -41,7 +41,8 @@ pub struct Lender {
 
 impl Lender {
     /// What to offer now, if its [`crate::Position`] is sound. An offer is to be sent only while the
-    /// lender's own Keelchain node has the tip that it names, and its Sweep in the mempool or a block.
+    /// lender's own Keelchain node has the tip that it names, and its Sweep in the mempool or a block,
+    /// and [`Self::may_offer`] holds.
     /// It offers nothing until Quay has all the facts of its tip, since the rest may show a loss.
     pub fn offers(&self, state: &State) -> Vec<AdvanceOffer> {
         if state.has_partial_facts() {
@@ -66,6 +67,14 @@ impl Lender {
             }
         }
         offers.into_values().flatten().collect()
+    }
+
+    /// Whether offers made from `state` are worth sending, if its own Keelchain node is at `own_tip`.
+    /// After a rogue seal Quay refuses each, and keeps its fee. After a stall, a deposit that Quay
+    /// takes for new may be about to be refunded.
+    pub fn may_offer(state: &State, own_tip: KeelHeight) -> bool {
+        let lag_blocks = own_tip.0.saturating_sub(state.keelchain().tip.height.0);
+        !state.has_rogue_seal() && lag_blocks <= state.params().burial_blocks.into()
     }
 
     /// The deposits that fit in their blocks' limits, smallest first, which serves the most users

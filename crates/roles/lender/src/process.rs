@@ -7,6 +7,7 @@ use anyhow::Context;
 use books::Console;
 use futures::future::join_all;
 use node_runtime::{Alarm, Monitor, OUTAGE_MAX, Secret, Shutdown};
+use params::KeelHeight;
 use quay_state::bridge::{AdvanceOffer, BridgeAction, KeelBlockId};
 use quay_state::{QuayHeight, Signer, State};
 use replica::Replica;
@@ -98,7 +99,7 @@ impl Driver {
 
     /// Sends what is to be offered now, and returns the last block that took any of it.
     async fn offer(&self, state: &State) -> Option<QuayHeight> {
-        let offers = self.borne_out(state.keelchain().tip, self.lender.offers(state)).await;
+        let offers = self.borne_out(state, self.lender.offers(state)).await;
         let offers = offers.inspect_err(|error| tracing::debug!(%error, "can't ask Keelchain"));
         let send = async |offer: AdvanceOffer| {
             let (sweep, deposits) = (offer.sweep, offer.deposits.len());
@@ -118,21 +119,26 @@ impl Driver {
         join_all(offers.ok()?.into_iter().map(send)).await.into_iter().flatten().max()
     }
 
-    /// The offers whose tip is on the lender's own chain, and whose Sweep its own node has. The Sweep
-    /// being signed is what keeps a depositor from taking the advance and then a Refund.
+    /// The offers whose tip is recent on the lender's own chain, and whose Sweep its own node has. The
+    /// Sweep being signed is what keeps a depositor from taking the advance and then a Refund.
     async fn borne_out(
         &self,
-        tip: KeelBlockId,
+        state: &State,
         offers: Vec<AdvanceOffer>,
     ) -> Result<Vec<AdvanceOffer>, keel_client::Error> {
         if offers.is_empty() {
             return Ok(offers);
         }
         let deposits = Vec::from_iter(offers.iter().map(|offer| offer.deposits[0]));
-        let (own, spenders) = tokio::try_join!(
+        let tip = state.keelchain().tip;
+        let (own_tip, own, spenders) = tokio::try_join!(
+            self.keelchain.tip(),
             self.keelchain.block_at(tip.height.0),
             self.keelchain.spenders(&deposits)
         )?;
+        if !Lender::may_offer(state, KeelHeight(own_tip.height)) {
+            return Ok(Vec::new());
+        }
         let has_tip = own.is_some_and(|own| own.hash == tip.hash);
         let seen = offers.into_iter().zip(spenders);
         let seen =

@@ -4,10 +4,11 @@
 use bitcoin::Amount;
 use keelchain::Reorg;
 use lender::{Config, Lender, Policy};
+use params::KeelHeight;
 use quay_state::bridge::{ADVANCES_MAX, BridgeAction};
 use testkit::world::{By, RATE, World, coins};
 use tx_graph::output::{DepositOutput, KeyOutput};
-use tx_graph::{Coin, DepositTerms, Payment, Refund};
+use tx_graph::{Coin, DepositTerms, Payment, Refund, Void};
 
 const OWN: By = By::Stranger;
 
@@ -175,6 +176,26 @@ fn a_loss_stops_it_even_after_quay_has_forgotten_the_deposit() {
         assert_eq!(world.state.deposits.contains(&deposit.outpoint), !is_refunded);
         assert_eq!(lender(OWN).position(&world.state).lost_at, Some(at));
     }
+}
+
+#[test]
+fn it_sends_no_offer_from_a_tip_that_its_own_node_has_left_far_behind() {
+    let mut world = with_float(100);
+    swept(&mut world, [2]);
+    let tip = world.state.keelchain().tip.height;
+    let may_offer = |lag| Lender::may_offer(&world.state, KeelHeight(tip.0 + lag));
+    assert_eq!([0, 6, 7, 48].map(may_offer), [true, true, false, false]);
+}
+
+#[test]
+fn it_sends_no_offer_after_a_rogue_seal() {
+    let mut world = with_float(100);
+    let baton = world.state.lanes.iter().last().unwrap().1.baton;
+    let void = Void { baton, fee_rate: RATE }.draft(&world.cast.context).unwrap();
+    world.send(&world.cast.seal(void).unwrap().finish().unwrap());
+    world.mine(6);
+    assert!(world.state.has_rogue_seal());
+    assert!(!Lender::may_offer(&world.state, world.state.keelchain().tip.height));
 }
 
 #[test]
