@@ -1,14 +1,17 @@
-# K44: Eight small faults of lenders, signals and clocks
+# K44: Five small faults of lenders, signals and clocks
 
 Status: open
 Tests: `a_node_whose_fast_clock_was_corrected_refuses_blocks_that_are_as_far_ahead`
 
 ## How it shows
 
-The first reviews listed it, from the project's own documents and journal.
-The test shows one: ten hours after their fast clocks were corrected, sequencers still allow a block that is an hour ahead. The others are reasoned.
-A lender may advance from a stale tip, pay for refused offers, or overcharge a Sweep's fee; names are looked up on shared threads; a signal can be replayed; a cancelled claim's Claim costs no bond; a clock once ahead stays trusted; and a starved sequencer's restart stalls Quay for seconds.
+The first reviews listed eight, from the project's own documents and journal. Three are fixed, as [N208](N208-offers-that-can-only-lose.md) and [N209](N209-names-on-shared-threads.md).
+The test shows one of the rest: ten hours after their fast clocks were corrected, sequencers still allow a block that is an hour ahead. The others are reasoned.
+A lender may overcharge a Sweep's fee; a signal can be replayed; a cancelled claim's Claim costs no bond; and a starved sequencer's restart stalls Quay for seconds.
 
 ## What to try
 
-Each is a small check, but for the cancelled claim, where a cure would let a stranger take an honest bond.
+A node can't tell a fast clock that was corrected from a right one that was wrongly stepped back, once Quay's time has followed. So if it trusted the lower time from then on,
+putting a wrong step right would leave Quay's time slow until a restart, or lose the turns of the leaders that were put right first (reasoned). A cure must avoid both.
+
+A cure for the cancelled claim would let a stranger take an honest bond. No cure was tried for the fee, the signal or the restart.

@@ -1,9 +1,11 @@
 //! Asking nodes what they say of themselves. None of it is proven.
 
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{anyhow, ensure};
 use node_runtime::Health;
+use reqwest::dns::{Name, Resolve, Resolving};
 use serde::de::DeserializeOwned;
 
 const BODY_BYTES_MAX: usize = 64 << 10;
@@ -18,9 +20,19 @@ pub(crate) struct Answer<T> {
     pub clock_ahead_ms: Option<i64>,
 }
 
+/// A name's owner decides how long its lookup takes, so no lookup waits for another's thread.
+struct ThreadForEachName;
+
+impl Resolve for ThreadForEachName {
+    fn resolve(&self, name: Name) -> Resolving {
+        cosigner::Resolver::default().resolve(name)
+    }
+}
+
 impl Caller {
     pub fn new() -> anyhow::Result<Self> {
-        Ok(Self(tls::client().timeout(crate::PATIENCE).build()?))
+        let client = tls::client().dns_resolver(Arc::new(ThreadForEachName));
+        Ok(Self(client.timeout(crate::PATIENCE).build()?))
     }
 
     pub async fn health(&self, url: &str) -> anyhow::Result<Answer<Health>> {
@@ -58,4 +70,20 @@ fn clock_ahead_ms(date: SystemTime, sent: SystemTime, received: SystemTime) -> i
         i64::try_from(gap.as_millis()).unwrap_or(i64::MAX)
     };
     gap_ms(sent, date + DATE_STEP) - gap_ms(date, received)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_name_is_looked_up_while_every_shared_thread_is_taken() {
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        let runtime = runtime.enable_all().max_blocking_threads(1).build().unwrap();
+        let (_release, held) = std::sync::mpsc::channel::<()>();
+        runtime.spawn_blocking(move || held.recv());
+        let call = async { Caller::new().unwrap().health("http://localhost:1").await };
+        let error = runtime.block_on(call).err().unwrap().to_string();
+        assert!(!error.contains("timed out"), "the lookup waited for a shared thread");
+    }
 }
