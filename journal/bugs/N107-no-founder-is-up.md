@@ -16,13 +16,15 @@ Each of them asked only the configured sequencers for handovers.
 
 A node that gets no blocks asks one operator a second for them. The commands and `doctor` ask the operator's own node and `operators`, if no configured sequencer answers.
 
+What `doctor` says of a bond if it reaches no sequencer at all is [N207](N207-doctor-asks-for-a-paid-bond.md).
+
 ## Cost
 
 With no founder up, a command first waits 30 s for them to fail. Editing `sequencers` spares that.
 
 ## What is left
 
-`doctor` still judges a bond by the genesis if it reaches no sequencer at all. An operator with an empty disk whose `sequencers` and `operators` are all gone needs a new address in one of them. The test covers the client's part: the three callers were checked only with the tester's script.
+An operator with an empty disk whose `sequencers` and `operators` are all gone needs a new address in one of them. The test covers the client's part: the three callers were checked only with the tester's script.
 
 ## Review
 

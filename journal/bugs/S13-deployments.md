@@ -1,17 +1,23 @@
 # S13: Two documented deployments don't work as written
 
-Status: open
-Tests: `it_knows_the_role_of_composes_relay`
+Status: fixed
+Tests: `it_knows_the_role_of_composes_relay`, `it_loads_composes_relay_and_indexer`, `systemd_gives_a_unit_with_the_drop_in_for_tls_a_group_and_low_ports`
 
-## How it shows
+## How it showed
 
 The first independent reviews found it.
-`doctor` refuses the compose file's relay, as the test shows, and (reasoned) the systemd units can't read TLS keys or bind port 443.
+`doctor` refused the compose file's relay, and (reasoned) the systemd units couldn't read TLS keys or bind port 443.
 
 ## Cause
 
-The role is guessed from a key that compose gives in the environment, and the units pass in no credentials.
+The role is guessed from a key that compose gave only in the environment. The units run as a user with no group and no capability.
 
-## What to try
+## Fix
 
-Put the key in the file, and add credentials and the capability.
+Compose's `relay.toml` and `indexer.toml` have an empty `upstream`, which the environment replaces.
+The drop-in `deploy/systemd/tls.conf` adds a group that may read the key, and the capability for low ports. A credential would be a copy made at the start, so each renewal would need a restart.
+
+## Cost
+
+The drop-in gives up the unit's user namespace, in which the capability would not count. systemd scores the exposure at 1.9 of 10.
+**systemd has still never started a unit.** The drop-in is checked only with `systemd-analyze`.

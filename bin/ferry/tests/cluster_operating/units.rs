@@ -34,6 +34,29 @@ async fn systemd_finds_each_unit_valid_and_well_confined() {
     }
 }
 
+#[tokio::test]
+async fn systemd_gives_a_unit_with_the_drop_in_for_tls_a_group_and_low_ports() {
+    let folder = tempfile::tempdir().unwrap();
+    let drop_in = std::fs::read_to_string(in_repository("deploy/systemd/tls.conf")).unwrap();
+    for role in [SEQUENCER, OPERATOR, RELAY] {
+        let file = folder.path().join(format!("ferry-{role}.service"));
+        std::fs::write(&file, unit(role).replace("/usr/local/bin/ferryd", FERRY) + &drop_in)
+            .unwrap();
+        let arguments = ["security", "--offline=true", EXPOSURE_MAX];
+        let (is_confined, score) =
+            run(Command::new("systemd-analyze").args(arguments).arg(&file)).await;
+        assert!(is_confined, "{score}");
+        for words in [
+            "runs with supplementary groups",
+            "receives ambient capabilities",
+            "has elevated networking privileges",
+            "has access to other users",
+        ] {
+            assert!(score.contains(words), "no `{words}` in {score}");
+        }
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_member_finds_its_key_and_passphrase_where_its_unit_puts_them() {
     let site = Site::found(Blueprint::new(4, 2, 0, 500)).await;

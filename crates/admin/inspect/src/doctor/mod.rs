@@ -16,7 +16,7 @@ use subject::{Role, Subject};
 
 use crate::bridge_summary::{self, BridgeSummary};
 use crate::caller::Caller;
-use purse::SEATED;
+use purse::{SEATED, Source};
 
 /// Give it what you give the node, and run it as the node's user.
 #[derive(Debug, clap::Args)]
@@ -75,6 +75,7 @@ async fn examine(subject: &Subject, findings: &mut Findings) -> anyhow::Result<(
         findings.add("network_file", ledgers::network_file(public, bridge_summary.as_ref()));
     }
     // Before a bridge's first block, its genesis is all that there is to go by.
+    let source = if bridge_summary.is_some() { Source::Quay } else { Source::Genesis };
     let state = bridge_summary.map(|it| it.state).or_else(|| subject.genesis.clone());
     if let Some(state) = &state {
         findings.add("rules", ledgers::rules(state, subject.known_rules));
@@ -85,7 +86,7 @@ async fn examine(subject: &Subject, findings: &mut Findings) -> anyhow::Result<(
     if let (Some(secret), Some(state), Role::Operator | Role::Sequencer) =
         (&secret, &state, subject.role)
     {
-        purse::check(subject, secret, state, running, findings).await;
+        purse::check(subject, secret, (state, source), running, findings).await;
     }
     if let Some(health) = running {
         findings.add("health", judge_health(health));
@@ -217,7 +218,6 @@ mod tests {
 
     /// Compose gives `upstream` in the environment. Whatever else is lacking here, the role is plain.
     #[test]
-    #[should_panic(expected = "it is taken for no relay's")] // Known issue S13.
     fn it_knows_the_role_of_composes_relay() {
         let folder = tempfile::tempdir().unwrap();
         assert_eq!(load(RELAY, folder.path()).unwrap().role, Role::Relay);
@@ -225,5 +225,15 @@ mod tests {
         let error = load(&std::fs::read_to_string(file).unwrap(), folder.path()).err();
         let is_unknown = error.is_some_and(|it| it.to_string().contains("is no sequencer's"));
         assert!(!is_unknown, "it is taken for no relay's");
+    }
+
+    #[test]
+    fn it_loads_composes_relay_and_indexer() {
+        for name in ["relay", "indexer"] {
+            let file =
+                format!("{}/../../../deploy/compose/{name}.toml", env!("CARGO_MANIFEST_DIR"));
+            let (config, folder) = (std::fs::read_to_string(file), tempfile::tempdir().unwrap());
+            assert_eq!(load(&config.unwrap(), folder.path()).unwrap().role, Role::Relay);
+        }
     }
 }

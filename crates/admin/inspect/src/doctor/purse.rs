@@ -11,10 +11,19 @@ use tx_graph::output::KeyOutput;
 use super::finding::{Finding, Findings};
 use super::subject::{Role, Subject};
 
+/// Where a state was read. The genesis says nothing of what has happened since.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Source {
+    Quay,
+    Genesis,
+}
+
+const ASK_AGAIN: &str = "Run this again once a sequencer is ready.";
+
 pub(super) async fn check(
     subject: &Subject,
     secret: &Secret,
-    state: &State,
+    (state, source): (&State, Source),
     running: Option<&Health>,
     findings: &mut Findings,
 ) {
@@ -26,6 +35,12 @@ pub(super) async fn check(
         _ if running.is_some_and(|health| health.waiting_for.contains(super::SEATED)) => {
             let remedy = "docs/operating/membership.md says how to get one.";
             return findings.add("seat", Finding::warning("this key has no seat yet", remedy));
+        }
+        (_, role) if source == Source::Genesis => {
+            let found =
+                format!("this is no founding {}'s key, and Quay can't be read", role.name());
+            let remedy = format!("Check that it is the right key. {ASK_AGAIN}");
+            return findings.add("seat", Finding::failure(found, remedy));
         }
         (_, role) => {
             let remedy =
@@ -41,7 +56,7 @@ pub(super) async fn check(
     };
     findings.add("seat", seat(&name, operator, state.is_suspended(member), state));
     let Some(operator) = operator.filter(|operator| operator.is_sitting()) else { return };
-    findings.add("bond", bond(operator, state));
+    findings.add("bond", bond(operator, state, source));
     // If Keelchain doesn't answer, its own check has said so.
     if let Some(url) = &subject.keelchain_url
         && let Ok(finding) = float(url, keypair.x_only_public_key().0, state).await
@@ -82,15 +97,20 @@ fn seat(name: &str, operator: Option<&Operator>, is_suspended: bool, state: &Sta
     }
 }
 
-fn bond(operator: &Operator, state: &State) -> Finding {
+fn bond(operator: &Operator, state: &State, source: Source) -> Finding {
     let wanted = state.settings().bond;
+    if source == Source::Genesis {
+        let found = format!("Quay can't be read. At the genesis it was {}", coins(operator.bond));
+        let is_full = operator.bond >= wanted;
+        return if is_full { Finding::fine(found) } else { Finding::failure(found, ASK_AGAIN) };
+    }
     if operator.bond >= wanted {
         return Finding::fine(format!("it is full, at {}", coins(operator.bond)));
     }
     let (short, account) = (coins(wanted - operator.bond), state.address_of(operator.account));
     Finding::failure(
         format!("it is short by {short}, so this operator may front nothing"),
-        format!("Once Quay runs, send {short} to {account} on it, and run `ferryd operator bond`."),
+        format!("Send {short} to {account} on Quay, and run `ferryd operator bond`."),
     )
 }
 
@@ -129,3 +149,21 @@ fn stake_outputs(counts: &[StakeOutputCount]) -> Finding {
 
 /// What a newcomer's `/health` waits for.
 pub(super) const SEATED: &str = "seated";
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_quay_can_show_that_a_bond_is_to_be_paid() {
+        let world = testkit::world::World::new();
+        let mut operator = world.seat(0).clone();
+        operator.bond = Amount::ZERO;
+        let says_to_pay = |source| {
+            let told = serde_json::to_string(&bond(&operator, &world.state, source)).unwrap();
+            told.contains("is short") || told.contains("ferryd operator bond")
+        };
+        assert!(says_to_pay(Source::Quay));
+        assert!(!says_to_pay(Source::Genesis), "it tells a bonded operator to pay");
+    }
+}
