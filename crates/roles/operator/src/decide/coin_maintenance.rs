@@ -49,6 +49,9 @@ pub(super) struct CoinMaintenance {
     cut: Option<Coin>,
     /// Since when a payment made before the last restart has been seen in the mempool.
     forgotten_since: Option<KeelHeight>,
+    /// The tip, and the coins that were set aside when it came. Only those are freed, since the
+    /// owner's `send` may be about to spend newer ones.
+    aside_at_tip: Option<(KeelHeight, Vec<Coin>)>,
     pub(super) unposted: upkeep::Unposted,
 }
 
@@ -141,7 +144,11 @@ impl CoinMaintenance {
             }
         }
         let own = turn.context().wallet(turn.keys.id)?;
-        let freeing = || free_forgotten(turn).filter(|it| it.draft(own).is_ok());
+        self.aside_at_tip.take_if(|(height, _)| *height != tip);
+        let (_, aside) = self.aside_at_tip.get_or_insert_with(|| {
+            (tip, turn.wallet.coins().filter(|it| turn.funds.is_aside(it)).collect())
+        });
+        let freeing = || free_forgotten(turn, aside).filter(|it| it.draft(own).is_ok());
         if let Some(payment) = payment.or_else(freeing) {
             self.start(turn, payment);
         }
@@ -222,13 +229,13 @@ fn send(turn: &mut DecisionTurn, payment: &Payment) -> Outcome {
 /// A payment to the wallet itself of the coins that were set aside before a restart, since Payouts
 /// can't use their value until they are spent. It replaces the earlier payment if that is stuck
 /// under the going rate.
-fn free_forgotten(turn: &DecisionTurn) -> Option<Payment> {
+fn free_forgotten(turn: &DecisionTurn, aside: &[Coin]) -> Option<Payment> {
     let is_stuck = |coin: &Coin| match turn.mempool.spendings.get(&coin.outpoint) {
         Some(Spending::Waiting(earlier)) => earlier.mining_rate() < turn.leisurely_rate(),
         _ => false,
     };
     let stuck = Vec::from_iter(turn.wallet.coins().filter(is_stuck));
-    let forgotten = turn.funds.for_fees(&stuck).filter(|coin| turn.funds.is_aside(coin));
+    let forgotten = turn.funds.for_fees(&stuck).filter(|coin| aside.contains(coin));
     let funding: Vec<_> = forgotten.take(*SMALL_COINS.end()).collect();
     let fee_rate = LEISURELY.bid(turn.patient_rate(0), 0);
     (!funding.is_empty()).then_some(Payment { funding, outputs: Vec::new(), fee_rate })

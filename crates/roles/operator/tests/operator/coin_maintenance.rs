@@ -3,7 +3,8 @@
 use bitcoin::{Amount, OutPoint};
 use crew::Crew;
 use keelchain::{Reorg, Strangers};
-use testkit::world::coins;
+use quay_state::bridge::BridgeAction;
+use testkit::world::{By, coins};
 use tx_graph::OperatorId;
 
 /// One operator, and a payment to its wallet that is so large that it will split the coin.
@@ -82,4 +83,23 @@ fn a_split_from_before_a_restart_is_replaced_when_fees_leave_it_behind() {
     let id = crew.world.withdraw(coins(200));
     crew.run(12);
     assert!(crew.wait_blocks(id) <= 4);
+}
+
+#[test]
+fn a_coin_that_the_owner_sets_aside_is_left_alone_until_the_next_block() {
+    let mut crew = Crew::new(4, 0, vec![coins(500); 6], coins(1));
+    crew.keep_only(|id| id == 0);
+    crew.run(8);
+    let gift = crew.world.cast.context.wallet(OperatorId(0)).unwrap().holding(coins(100));
+    let gifts = crew.world.keelchain.faucet(&vec![gift; 8]).unwrap();
+    crew.run(8);
+    crew.work();
+    let is_idle =
+        |it: &OutPoint| fee_of_split(&crew, *it).is_none() && crew.waiting_spender(*it).is_none();
+    let gift = gifts.into_iter().find(is_idle).unwrap();
+    crew.world.ask(By::Operator(0), BridgeAction::SetAside(vec![gift])).unwrap();
+    crew.work();
+    assert!(crew.waiting_spender(gift).is_none(), "the node races its owner's `send`");
+    crew.run(3);
+    assert!(fee_of_split(&crew, gift).is_some());
 }
