@@ -430,3 +430,5 @@ and the two are now one test. N78's keeps its case with the veto on, and is stil
 - **K54's:** as strict for a real bridge. Without the refusal it fails with the same theft.
 - **K53's:** looser on its own. It is the old control, and passes without the fix. The refusal's two tests take its place.
 - **N78's:** as strict. The case that is gone can't be founded, and the expected failure must now come from the veto's case.
+
+For [N196](bugs/N196-node-races-send.md), `forget-a-signed-chore` was remade with the same edits. It applies, and was not run.
