@@ -4,7 +4,7 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::BoxFuture};
 use indexer::Index;
-use node_runtime::{Alarm, Condition, Gauge, Monitor};
+use node_runtime::{Alarm, Condition, Gauge, Monitor, QUAY_CAUGHT_UP};
 use parking_lot::Mutex;
 use quay_client::wire::Code;
 use quay_client::{Blocks, Client, Error, Fork, SnapshotDownload};
@@ -135,7 +135,7 @@ fn start(
         .expect("a replica checks its handovers against the same network");
     let metrics = monitor.metrics();
     let follower = Follower {
-        caught_up: monitor.condition("quay_caught_up"),
+        caught_up: monitor.condition(QUAY_CAUGHT_UP),
         height: metrics.gauge("quay_height", "The newest block that this node has executed"),
         lag: metrics.gauge("quay_lag_blocks", "Blocks known to be confirmed, but not yet executed"),
         falling_behind: Mutex::default(),

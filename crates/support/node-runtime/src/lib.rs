@@ -28,7 +28,7 @@ pub use limiter::{
     worker_place,
 };
 pub use metrics::{Counter, Gauge, Gauges, Histogram, Metrics};
-pub use monitor::{Condition, Health, Monitor};
+pub use monitor::{Condition, Health, Monitor, QUAY_CAUGHT_UP};
 pub use runtime::{Shutdown, panic_text, run, runtime, shutdown_on_signal};
 pub use secret::{Passphrase, Secret, SecretError};
 pub use secure::Certificate;

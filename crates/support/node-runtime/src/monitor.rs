@@ -15,6 +15,8 @@ use crate::{Alarm, Gauge, Gauges, Metrics};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 const WIRE_VERSION: &str = "wire_version";
+/// The name of the condition that a follower's own copy of Quay is up to date.
+pub const QUAY_CAUGHT_UP: &str = "quay_caught_up";
 
 /// The body of `/health`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

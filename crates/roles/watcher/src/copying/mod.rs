@@ -7,6 +7,7 @@ mod tests;
 use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
 use anyhow::Context;
+use node_runtime::{Monitor, QUAY_CAUGHT_UP};
 use quay_state::{
     Blob, Entry, Key, State,
     bridge::{Counters, LotId},
@@ -35,6 +36,15 @@ pub enum Source {
 }
 
 impl Source {
+    /// Whether this is the node's own copy, and that may lack rows only because it is behind Quay.
+    pub(crate) fn is_behind(&self, monitor: &Monitor) -> bool {
+        match self {
+            Self::Proven(_) => false,
+            Self::Own(_) => monitor.health().waiting_for.contains(QUAY_CAUGHT_UP),
+            Self::Chosen(choose) => choose().is_behind(monitor),
+        }
+    }
+
     /// Reads the rows at `keys`, all at one height.
     async fn rows(&self, keys: Vec<Blob>) -> anyhow::Result<Vec<Option<Blob>>> {
         Ok(match self {

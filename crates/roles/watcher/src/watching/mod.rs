@@ -107,6 +107,8 @@ impl Watcher {
         let mut watchdog = monitor.watchdog(Alarm::MirrorStale, OUTAGE_MAX);
         loop {
             let Findings { tip, lacking, .. } = findings.borrow_and_update().clone();
+            // Asked first, since it may catch up just after the step has read it.
+            let was_behind = self.source.is_behind(monitor);
             let copied = copier.step(&lacking).await;
             watchdog.note(&copied);
             let is_complete = match copied {
@@ -125,6 +127,7 @@ impl Watcher {
             }
             match copier.lost(&self.keelchain).await.as_deref() {
                 Ok([]) => monitor.clear(Alarm::GraphLost),
+                Ok(_) if was_behind => {}
                 Ok(lost @ [first, ..]) => {
                     let reason = format!("{} in all, from lot {first} on", lost.len());
                     monitor.raise(Alarm::GraphLost, reason);

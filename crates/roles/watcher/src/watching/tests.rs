@@ -3,12 +3,13 @@
 use std::{num::NonZeroU32, sync::Arc, time::Duration};
 
 use bitcoin::Amount;
-use node_runtime::{Alarm, Monitor};
+use node_runtime::{Alarm, Monitor, QUAY_CAUGHT_UP};
 use parking_lot::RwLock;
 use quay_state::{Forge, State, bridge::LotId};
 use redb::{BackendError, StorageBackend, backends::InMemoryBackend};
 use store::{Store, Table};
 use testkit::world::World;
+use tokio::sync::watch;
 
 use super::{Watcher, challenging::arm};
 use crate::{Guard, Mirror, Source, copying::Copier};
@@ -193,4 +194,45 @@ async fn a_watcher_refuses_the_graphs_of_another_bridge() {
     let refusal = start_and_stop(&real).await.expect_err("it guards the wrong bridge");
     assert!(refusal.to_string().contains("another bridge"), "{refusal:#}");
     start_and_stop(&rehearsal).await.unwrap();
+}
+
+/// Copies from `state` for a few passes, and says whether a graph is then called lost.
+async fn calls_a_graph_lost(state: &State, mirror: &Mirror, monitor: &Monitor) -> bool {
+    const READS_OF_A_FEW_PASSES: u32 = 20;
+    let network = quay_state::Genesis::funded(state.rules().clone(), []).network();
+    let (state, (reads, mut counted)) = (Arc::new(state.clone()), watch::channel(0));
+    let watcher = Watcher {
+        keelchain: keel_client::Client::new(NOBODY),
+        source: Source::Own(Arc::new(move || {
+            reads.send_modify(|reads| *reads += 1);
+            state.clone()
+        })),
+        mirror: mirror.clone(),
+        quay: quay_client::Client::new(network, [NOBODY]).unwrap(),
+        reporter: None,
+    };
+    // With their sender gone, no pass waits for new findings.
+    let (_, findings) = watch::channel(Default::default());
+    tokio::select! {
+        stopped = watcher.copy(findings, monitor) => panic!("{stopped:?}"),
+        _ = counted.wait_for(|reads| *reads > READS_OF_A_FEW_PASSES) => {}
+    }
+    monitor.is_raised(Alarm::GraphLost)
+}
+
+#[tokio::test]
+async fn no_graph_is_called_lost_until_its_own_copy_of_quay_has_caught_up() {
+    let ((mut world, _), folder) = (world_with_a_lot(), tempfile::tempdir().unwrap());
+    let open = || Mirror::open(folder.path(), NonZeroU32::MIN).unwrap();
+    let old = world.state.clone();
+    new_lot(&mut world);
+    copy(&world.state, &open()).await;
+    std::fs::remove_file(folder.path().join("mirror.v1.redb")).unwrap();
+
+    let (mirror, monitor) = (open(), Monitor::new("operator"));
+    let caught_up = monitor.condition(QUAY_CAUGHT_UP);
+    assert!(!calls_a_graph_lost(&old, &mirror, &monitor).await, "Quay has not been asked");
+    caught_up.set(true);
+    assert!(calls_a_graph_lost(&old, &mirror, &monitor).await, "Quay has rolled its lots back");
+    assert!(!calls_a_graph_lost(&world.state, &mirror, &monitor).await);
 }
