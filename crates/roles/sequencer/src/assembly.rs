@@ -144,7 +144,7 @@ impl<E: Runtime> Sequencer<E> {
         let (served, inbox) = (handover_gossip.clone(), snapshots.1);
         duties.spawn("serving", |context| catch_up::serve(context, served, inbox, asked));
 
-        let caught_up = monitor.condition("caught_up");
+        let caught_up = (monitor.clone(), monitor.condition("caught_up"));
         let readiness =
             reporting::readiness(caught_up, chain.status(), replica.clone(), gap_blocks);
         let heights = reporting::show_height(monitor.clone(), chain.status(), replica.clone());

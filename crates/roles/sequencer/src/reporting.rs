@@ -16,7 +16,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 /// Says that the node has caught up, once it has executed a block that was confirmed after it
 /// started, and takes that back whenever it falls `gap_blocks` behind or is replaced.
 pub(crate) async fn readiness(
-    caught_up: Condition,
+    (monitor, caught_up): (Monitor, Condition),
     mut status: watch::Receiver<Status>,
     replica: Replica,
     gap_blocks: u64,
@@ -29,6 +29,8 @@ pub(crate) async fn readiness(
         let target = status.wait_for(Status::has_rejoined).await.ok()?.tip_height;
         heads.wait_for(|head| head.height().0 >= target).await.ok()?;
         if !is_far_behind(&status.borrow()) {
+            // `show_height` may not have seen this head yet.
+            monitor.show("height", replica.head().height().0);
             caught_up.set(true);
             tracing::info!(height = target, "caught up");
             status.wait_for(is_far_behind).await.ok()?;
@@ -144,5 +146,29 @@ impl EvidenceFile {
         file.as_file().sync_all()?;
         file.persist(&self.0)?;
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use quay_state::{AccountKey, Amount, Genesis, Rules};
+
+    use super::*;
+
+    #[test]
+    fn a_sequencer_shows_its_height_before_it_says_that_it_is_ready() {
+        let sequencers = vec![AccountKey::from_seed([1; 32]).id()];
+        let rules = Rules { sequencers, turn_ms: 100, fee: Amount::ONE_SAT, devnet: true };
+        let (genesis, folder) = (Genesis::funded(rules, []), tempfile::tempdir().unwrap());
+        let replica = Replica::open(folder.path(), &genesis, <_>::default()).unwrap();
+        let rejoined = Status { frontier: Some(0), tip_round: (0, 1), ..Status::default() };
+        let ((_sender, status), monitor) = (watch::channel(rejoined), Monitor::new("sequencer"));
+
+        let caught_up = (monitor.clone(), monitor.condition("caught_up"));
+        assert_eq!(readiness(caught_up, status, replica, 1).now_or_never(), None);
+        let health = monitor.health();
+        assert!(health.ready);
+        assert_eq!(health.details.get("height"), Some(&0.into()));
     }
 }
