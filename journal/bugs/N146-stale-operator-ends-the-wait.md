@@ -8,6 +8,9 @@ Tests: `a_stale_operators_answer_does_not_end_the_wait_for_one_that_has_moved_or
 A developer found it by reading, while fixing [N104](N104-operators-that-moved.md). Every sequencer starts from an old disk, and the only operator that they can still reach is as old.
 Its answer ends their wait, before an operator that has moved, and holds newer blocks, has called them.
 
+An independent tester then showed it on real processes, before the fix, in 2 runs of 2. Four sequencers and one operator were restored from backups, and the operator that had moved was paused for their first 3 seconds.
+They made new blocks with no alarm, and a confirmed payment was gone. With the stale operator down they held back.
+
 ## Cause
 
 A sequencer waits only for the operators whose addresses it knows.
