@@ -402,6 +402,8 @@ and count nothing as taken if Keelchain refuses it. The two of [N145](bugs/N145-
 `a_refund_replaces_a_sweep_that_fees_left_behind` lifts its Sweep over the mempool's floor by 90 units a vbyte, where it gave 10,000 units for 111 vbytes. The Refund has more to outbid than before.
 `a_deposit_that_can_not_pay_its_share_does_not_hold_up_its_pool` needs a rate that the least deposit can pay alone, but not in the pool. That is now 380 units a vbyte, and was 400.
 
+**`a_replica_keeps_its_place_though_a_bit_flips_in_its_checkpoint` opens its replica as an operator now does** ([N177](bugs/N177-damaged-checkpoint-distrusts-quay.md)), and is no longer expected to fail. Its damage and its assertions are the same, and it also compares the heads. Nobody else has checked this.
+
 **Three tests of flaws with sealed Takes off changed when [only a devnet could have that](bugs/K54-unsealed-takes-outbid.md).** K54's demands that the lot is kept or that such a genesis is refused. K53's seed is played with sealed Takes, as its control was,
 and the two are now one test. N78's keeps its case with the veto on, and is still expected to fail.
 

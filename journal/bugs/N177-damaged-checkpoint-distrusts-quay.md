@@ -1,7 +1,7 @@
 # N177: One flipped bit in an operator's checkpoint leaves it distrusting an honest Quay
 
-Status: open
-Tests: `a_replica_keeps_its_place_though_a_bit_flips_in_its_checkpoint`
+Status: fixed
+Tests: `a_replica_keeps_its_place_though_a_bit_flips_in_its_checkpoint`, `either_file_of_a_checkpoint_is_made_again_from_the_other`, `no_block_is_dropped_that_the_copy_on_the_disk_needs`, `the_copy_brings_back_no_state_that_its_owner_moved_away_or_that_is_damaged`
 
 ## How it showed
 
@@ -10,11 +10,19 @@ With the veto on, it vetoed another operator's honest Claim, which cost that one
 
 ## Cause
 
-The checkpoint is the only copy of the state under the log. Without it `Replica::open` starts from the genesis, the node is sent a snapshot, and the operator counts every block before that as unchecked. The rest is as in [N68](N68-outage-vetoes-honest-claims.md), with no outage.
+The checkpoint was the only copy of the state under the log. Without it `Replica::open` starts from the genesis, the node is sent a snapshot, and the operator counts every block before that as unchecked. The rest is as in [N68](N68-outage-vetoes-honest-claims.md), with no outage.
 
-## What to try
+## Fix
 
-No fix has been tried yet. The test shows the replica's part alone.
+An operator writes each checkpoint to `checkpoint-copy.v1.redb` too, and prunes its log only up to what both files hold. If the first is damaged, or is missing or too old for the log, a start puts the copy in its place.
+Otherwise a start makes the copy match the first. So the runbook's way to sync again is the same, and a damaged copy is mended too.
 
-- Have an operator's replica write each checkpoint to two files, and load the second if the first is damaged. Prune the log only up to what both hold. Sequencers shouldn't pay for that, and tests that remove the checkpoint to force a snapshot must then remove both.
-- Fetching the state at the damaged checkpoint's root won't do, since no other node keeps that state.
+Fetching the state at the damaged checkpoint's root won't do, since no other node keeps that state.
+
+## Cost
+
+An operator writes and keeps its state twice, and checks both files as it starts. While its disk is full it may hold both in memory. Other nodes keep one file, since they take a snapshot on its certificate.
+
+## What is left
+
+An operator that loses both files has lost the state that it checked, as has one that its owner syncs again. So has one whose first file is deleted between a snapshot and the next block, which looks the same. [N68](N68-outage-vetoes-honest-claims.md) then applies.

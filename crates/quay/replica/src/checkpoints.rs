@@ -1,4 +1,4 @@
-//! The one saved copy of the whole state, replaced now and then so that the log can be pruned.
+//! The saved state, replaced now and then so that the log can be pruned.
 
 use std::{
     hash::{BuildHasher, RandomState},
@@ -7,8 +7,8 @@ use std::{
 };
 
 use quay_proof::{CertifiedHeader, Succession};
-use quay_state::{QuayHeight, State, codec};
-use store::{Store, Table};
+use quay_state::{Header, QuayHeight, State, codec};
+use store::{Row, Store, Table};
 
 use crate::{Head, Options, Restore, StoreError, snapshot::next_chunk};
 
@@ -20,6 +20,8 @@ const HANDOVERS: Table = Table(2);
 
 pub(crate) struct Checkpoints {
     store: Arc<Store>,
+    /// A second file, which is given each checkpoint after the first.
+    pub(crate) copy: Option<Arc<Store>>,
     /// The height of the saved state. With none saved, the genesis serves.
     saved: QuayHeight,
     saving: Option<JoinHandle<Result<QuayHeight, StoreError>>>,
@@ -44,6 +46,7 @@ impl Checkpoints {
         let random = options.background_checkpoints.then(|| RandomState::new().hash_one(()));
         let checkpoints = Self {
             store,
+            copy: None,
             saved: head.as_ref().map_or(QuayHeight::GENESIS, Head::height),
             saving: None,
             logged_bytes: 0,
@@ -77,10 +80,13 @@ impl Checkpoints {
         self.logged_bytes = 0;
         let certified = head.certified().expect("every head after the genesis has a certificate");
         let (store, state) = (self.store.clone(), head.state().clone());
-        let inspect = self.inspect.clone();
+        let (copy, inspect) = (self.copy.clone(), self.inspect.clone());
         let task = move || {
             inspect(&state);
-            write(&store, &certified, &state, &succession)
+            for store in [store].into_iter().chain(copy) {
+                write(&store, &certified, &state, &succession)?;
+            }
+            Ok(certified.header.height)
         };
         if in_background {
             let thread = thread::Builder::new().name("checkpoint".into()).spawn(task);
@@ -118,6 +124,29 @@ pub(crate) fn discard(store: &Store) -> Result<(), StoreError> {
     })?)
 }
 
+/// The header of the state in `store`, unless it holds none or damage has taken any of it.
+pub(crate) fn whole_header(store: &Store) -> Result<Option<Header>, StoreError> {
+    let row = store.get(PARTS, &0u64.to_be_bytes())?;
+    let head = row.and_then(|row| codec::decode::<CertifiedHeader>(&row).ok());
+    Ok(if store.is_whole()? { head.map(|it| it.header) } else { None })
+}
+
+/// Makes `to` hold what `from` does, unless `from` turns out to be damaged.
+pub(crate) fn copy_rows(from: &Store, to: &Store) -> Result<(), StoreError> {
+    let read = |table| from.rows(table, &[]).collect::<Result<Vec<Row>, _>>();
+    let tables = [(PARTS, read(PARTS)?), (HANDOVERS, read(HANDOVERS)?)];
+    if !from.is_whole()? {
+        return Ok(());
+    }
+    Ok(to.write(|batch| {
+        for (table, rows) in &tables {
+            batch.clear(*table)?;
+            rows.iter().try_for_each(|(key, value)| batch.insert(*table, key, value))?;
+        }
+        batch.mark_whole()
+    })?)
+}
+
 /// The handovers that were known when the checkpoint was saved.
 pub(crate) fn handovers(store: &Store) -> Result<Vec<CertifiedHeader>, StoreError> {
     Ok(store.get(HANDOVERS, &[])?.map_or(Ok(Vec::new()), |row| codec::decode(&row))?)
@@ -128,7 +157,7 @@ fn write(
     head: &CertifiedHeader,
     state: &State,
     succession: &Succession,
-) -> Result<QuayHeight, StoreError> {
+) -> Result<(), StoreError> {
     store.write(|batch| {
         batch.clear(PARTS)?;
         batch.insert(HANDOVERS, &[], &codec::encode(&succession.since(0)))?;
@@ -144,7 +173,7 @@ fn write(
         batch.mark_whole()
     })?;
     tracing::debug!(height = %head.header.height, "saved a checkpoint");
-    Ok(head.header.height)
+    Ok(())
 }
 
 fn load(

@@ -33,6 +33,8 @@ pub(crate) struct Shared {
     pub(crate) log: Log,
     pub(crate) old_blocks: OldBlocks,
     pub(crate) checkpoint: Arc<Store>,
+    /// See [`Replica::open_with_copy`].
+    pub(crate) checkpoint_copy: Option<Arc<Store>>,
     pub(crate) writer: Mutex<Writer>,
     pub(crate) history: Mutex<History>,
     pub(crate) forks: Mutex<Forks>,

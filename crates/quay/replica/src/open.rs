@@ -25,24 +25,85 @@ use crate::{
 /// How far a subscriber can fall behind before it is told that it lagged.
 const SUBSCRIPTION_BLOCKS: usize = 256;
 
+#[derive(Clone)]
+struct Files {
+    log: Log,
+    checkpoint: Arc<Store>,
+    /// The checkpoint's copy.
+    copy: Option<Arc<Store>>,
+}
+
+impl Files {
+    fn open(folder: &Path) -> Result<Self, StoreError> {
+        let open = |name| Store::open_in(folder, name, formats::REPLICA).map(Arc::new);
+        Ok(Self { log: Log(open("blocks")?), checkpoint: open("checkpoint")?, copy: None })
+    }
+
+    /// Puts the copy in the checkpoint's place, if that is damaged or too old for the log and the
+    /// copy is better. Says whether it was.
+    fn restore_checkpoint(&self) -> Result<bool, StoreError> {
+        let Some(copy) = &self.copy else { return Ok(false) };
+        let height_of = |store| {
+            checkpoints::whole_header(store)
+                .map(|it| it.map_or(QuayHeight::GENESIS, |it| it.height))
+        };
+        let height = height_of(&self.checkpoint)?;
+        let is_lost = !self.checkpoint.is_whole()? || self.log.begins_above(height.next())?;
+        if !is_lost || height_of(copy)? <= height {
+            return Ok(false);
+        }
+        tracing::warn!("the checkpoint is damaged, missing or old, so its copy takes its place");
+        checkpoints::copy_rows(copy, &self.checkpoint)?;
+        Ok(true)
+    }
+}
+
 impl Replica {
     /// Opens the replica in `folder`, or starts one there from the genesis. If damage has taken
     /// blocks it goes back to its checkpoint, and failing that to the genesis.
     pub fn open(folder: &Path, genesis: &Genesis, options: Options) -> Result<Self, StoreError> {
-        let log = Log(Arc::new(Store::open_in(folder, "blocks", formats::REPLICA)?));
-        let checkpoint = Arc::new(Store::open_in(folder, "checkpoint", formats::REPLICA)?);
-        let start = || {
-            Self::start((log.clone(), checkpoint.clone()), Some(folder), genesis, options.clone())
-        };
+        Self::open_files(Files::open(folder)?, folder, genesis, options)
+    }
+
+    /// Like [`Replica::open`], for a node that can't take another's word for the state. It writes
+    /// each checkpoint to a second file too, and goes on from that if the first is lost.
+    pub fn open_with_copy(
+        folder: &Path,
+        genesis: &Genesis,
+        options: Options,
+    ) -> Result<Self, StoreError> {
+        let files = Files::open(folder)?;
+        let copy = Arc::new(Store::open_in(folder, "checkpoint-copy", formats::REPLICA)?);
+        let files = Files { copy: Some(copy.clone()), ..files };
+        let replica = Self::open_files(files, folder, genesis, options)?;
+        // The copy follows the first file, so an owner who moves that and the log away starts afresh.
+        let first = &replica.0.checkpoint;
+        if checkpoints::whole_header(first)? != checkpoints::whole_header(&copy)?
+            || !copy.is_whole()?
+        {
+            checkpoints::copy_rows(first, &copy)?;
+        }
+        Ok(replica)
+    }
+
+    fn open_files(
+        files: Files,
+        folder: &Path,
+        genesis: &Genesis,
+        options: Options,
+    ) -> Result<Self, StoreError> {
+        let Files { log, checkpoint, .. } = &files;
+        let was_lost = files.restore_checkpoint()?;
+        let start = || Self::start(files.clone(), Some(folder), genesis, options.clone());
         let started = start();
         if !matches!(started, Err(StoreError::Damaged(_)))
-            || log.0.is_whole()? && checkpoint.is_whole()?
+            || !was_lost && log.0.is_whole()? && checkpoint.is_whole()?
         {
             return started;
         }
         let from_checkpoint = log.write(&[], QuayHeight(u64::MAX)).and_then(|()| start());
         from_checkpoint.or_else(|_| {
-            checkpoints::discard(&checkpoint)?;
+            checkpoints::discard(checkpoint)?;
             log.start_again(&[])?;
             start()
         })
@@ -55,16 +116,12 @@ impl Replica {
         genesis: &Genesis,
         options: Options,
     ) -> Result<Self, StoreError> {
-        Self::start(
-            (Log(Arc::new(Store::on(log)?)), Arc::new(Store::on(checkpoint)?)),
-            None,
-            genesis,
-            options,
-        )
+        let (log, checkpoint) = (Log(Arc::new(Store::on(log)?)), Arc::new(Store::on(checkpoint)?));
+        Self::start(Files { log, checkpoint, copy: None }, None, genesis, options)
     }
 
     fn start(
-        (log, checkpoint): (Log, Arc<Store>),
+        Files { log, checkpoint, copy }: Files,
         folder: Option<&Path>,
         genesis: &Genesis,
         options: Options,
@@ -86,6 +143,7 @@ impl Replica {
         let may_be_false = log.is_unchecked()? && log.0.is_whole()? && checkpoint.is_whole()?;
         let (mut checkpoints, saved) =
             Checkpoints::open(checkpoint.clone(), &succession, &options, may_be_false)?;
+        checkpoints.copy = copy.clone();
         let base = saved.map_or_else(|| first_head(genesis, &network), Ok)?;
         if log.begins_above(base.height().next())? {
             tracing::warn!("the checkpoint is missing or old, so the state will be fetched again");
@@ -118,6 +176,7 @@ impl Replica {
             options,
             log,
             checkpoint,
+            checkpoint_copy: copy,
             writer: Mutex::new(Writer::new(checkpoints, logged_rules)),
             history: Mutex::new(history),
             executions: Mutex::default(),

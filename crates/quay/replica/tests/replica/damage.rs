@@ -103,25 +103,99 @@ fn a_replica_whose_checkpoint_is_older_than_its_blocks_starts_from_that() {
     assert_same_head(&open(), &chain.leader);
 }
 
-/// An operator whose replica starts from the genesis is sent a snapshot, and distrusts Quay for it.
-#[test]
-#[should_panic(expected = "it has lost the state that it had checked")] // Known issue N177.
-fn a_replica_keeps_its_place_though_a_bit_flips_in_its_checkpoint() {
-    let (chain, folder) = (Chain::new(10), tempfile::tempdir().unwrap());
-    let open = || Replica::open(folder.path(), &chain.genesis, forgetful()).unwrap();
-    let follower = open();
-    (0..20).for_each(|_| follower.confirm(vec![chain.grow(1, 5)]).unwrap());
-    assert!(follower.oldest() > QuayHeight(1));
-    drop(follower);
+const CHECKPOINTS: [&str; 2] = ["checkpoint.v1.redb", "checkpoint-copy.v1.redb"];
 
+fn open_with_copy(chain: &Chain, folder: &Path) -> Replica {
+    Replica::open_with_copy(folder, &chain.genesis, forgetful()).unwrap()
+}
+
+/// Takes `follower` through enough blocks for checkpoints and for pruning, and closes it.
+fn follow(chain: &Chain, follower: Replica) {
+    let oldest = follower.head().height().next();
+    (0..20).for_each(|_| follower.confirm(vec![chain.grow(1, 5)]).unwrap());
+    assert!(follower.oldest() > oldest);
+}
+
+fn flip_a_row(path: &Path) {
     // The file may still hold earlier copies of the row, in pages that are free.
-    let path = folder.path().join("checkpoint.v1.redb");
-    let (mut bytes, row) = (std::fs::read(&path).unwrap(), account(3).0);
+    let (mut bytes, row) = (std::fs::read(path).unwrap(), account(3).0);
     let places = Vec::from_iter((0..bytes.len()).filter(|&at| bytes[at..].starts_with(&row)));
     assert!(!places.is_empty());
     places.into_iter().for_each(|at| bytes[at] ^= 1);
     std::fs::write(path, bytes).unwrap();
+}
 
-    let height = open().head().height();
+fn assert_keeps_its_place(chain: &Chain, folder: &Path) {
+    let replica = open_with_copy(chain, folder);
+    let height = replica.head().height();
     assert_eq!(height, chain.leader.head().height(), "it has lost the state that it had checked");
+    assert_same_head(&replica, &chain.leader);
+}
+
+/// An operator whose replica starts from the genesis is sent a snapshot, and distrusts Quay for it.
+#[test]
+fn a_replica_keeps_its_place_though_a_bit_flips_in_its_checkpoint() {
+    let (chain, folder) = (Chain::new(10), tempfile::tempdir().unwrap());
+    follow(&chain, open_with_copy(&chain, folder.path()));
+    flip_a_row(&folder.path().join(CHECKPOINTS[0]));
+    assert_keeps_its_place(&chain, folder.path());
+}
+
+#[test]
+fn either_file_of_a_checkpoint_is_made_again_from_the_other() {
+    let (chain, folder) = (Chain::new(10), tempfile::tempdir().unwrap());
+    let paths = CHECKPOINTS.map(|name| folder.path().join(name));
+    follow(&chain, open_with_copy(&chain, folder.path()));
+    let old = std::fs::read(&paths[0]).unwrap();
+    follow(&chain, open_with_copy(&chain, folder.path()));
+    let faults: [&dyn Fn(&Path); 4] = [
+        &flip_a_row,
+        &|path| std::fs::remove_file(path).unwrap(),
+        &|path| std::fs::write(path, []).unwrap(),
+        &|path| std::fs::write(path, &old).unwrap(),
+    ];
+    for fault in faults {
+        for path in paths.iter().chain(&paths) {
+            fault(path);
+            assert_keeps_its_place(&chain, folder.path());
+        }
+    }
+}
+
+#[test]
+fn no_block_is_dropped_that_the_copy_on_the_disk_needs() {
+    let (chain, folder) = (Chain::new(10), tempfile::tempdir().unwrap());
+    let obstacle = folder.path().join("checkpoint-copy.v1.new");
+    std::fs::create_dir(&obstacle).unwrap();
+    let follower = open_with_copy(&chain, folder.path());
+    (0..20).for_each(|_| follower.confirm(vec![chain.grow(1, 5)]).unwrap());
+    assert_eq!(follower.oldest(), QuayHeight(1));
+    assert!(follower.mend().is_err());
+
+    std::fs::remove_dir(obstacle).unwrap();
+    follower.mend().unwrap();
+    follow(&chain, follower);
+    flip_a_row(&folder.path().join(CHECKPOINTS[0]));
+    assert_keeps_its_place(&chain, folder.path());
+}
+
+/// As the runbook has an operator sync again, or as after damage to both files.
+#[test]
+fn the_copy_brings_back_no_state_that_its_owner_moved_away_or_that_is_damaged() {
+    for is_moved_away in [true, false] {
+        let (chain, folder) = (Chain::new(10), tempfile::tempdir().unwrap());
+        let path = |name| folder.path().join(name);
+        follow(&chain, open_with_copy(&chain, folder.path()));
+        if is_moved_away {
+            for name in ["blocks.v1.redb", CHECKPOINTS[0]] {
+                std::fs::remove_file(path(name)).unwrap();
+            }
+        } else {
+            CHECKPOINTS.iter().for_each(|name| flip_a_row(&path(name)));
+        }
+        for _restart in 0..2 {
+            assert_eq!(open_with_copy(&chain, folder.path()).head().height(), QuayHeight::GENESIS);
+            std::fs::write(path(CHECKPOINTS[0]), []).unwrap();
+        }
+    }
 }

@@ -18,7 +18,7 @@ impl Unseated {
     pub(super) fn open(config: Config) -> anyhow::Result<Self> {
         let genesis = follower::read_genesis(&config.genesis_file)?;
         let founders = Founders::of(&genesis)?;
-        let replica = Replica::open(&config.data_dir, &genesis, config.replica.clone())
+        let replica = Replica::open_with_copy(&config.data_dir, &genesis, config.replica.clone())
             .with_context(|| format!("can't open {}", config.data_dir.display()))?;
         let count = founders.roster_version.roster().operators.len();
         anyhow::ensure!(
