@@ -21,6 +21,7 @@ The hash covers the scripts and not the roster's number, which a fork could give
 
 ## Cost
 
+Quay's rules change with no new version, since nothing is released: a bridge from before must be founded again.
 43 vbytes for each Sweep of deposits, so a lone one is 154 and not 111. That is more than a Refund's 145, so a Refund must pay 7% over a waiting lone Sweep's rate to replace it.
 The least deposit is swept at going rates of up to 389 units a vbyte, where it was 540. Planning takes a few more hashes a deposit. Both checkers now allow a Sweep an output that holds nothing. Three ways with no new output were weighed, and none was built:
 

@@ -1,7 +1,7 @@
 # N146: Sequencers that are all restored can drop confirmed blocks, if a stale operator answers before one that has moved
 
 Status: fixed
-Tests: `a_stale_operators_answer_does_not_end_the_wait_for_one_that_has_moved_or_joined`, `an_ordinary_restart_does_not_wait`
+Tests: `a_stale_operators_answer_does_not_end_the_wait_for_one_that_has_moved_or_joined`, `an_ordinary_restart_does_not_wait`, `one_that_restarts_alone_waits_only_for_a_block_that_is_made_meanwhile`
 
 ## How it showed
 
@@ -17,18 +17,20 @@ A sequencer waits only for the operators whose addresses it knows.
 
 ## Fix
 
-A starting sequencer waits out the 5 seconds, but in two cases. Every operator that it knows has answered, and the newest block is under 10 minutes old. Or one has answered, and another sequencer is ready, which has done that waiting already.
+A starting sequencer waits out the 5 seconds, but in two cases. Every operator that it knows has answered, and the newest block is under 10 minutes old. Or one has answered, and Quay has made a block during the wait.
+
+The second case was at first that another sequencer is ready. An independent tester got round that, 2 runs of 2, with an honest one that had been cut off and was still ready at an old height.
 
 The tests hold the rule alone, since the case on real processes is a race against those 5 seconds. That was run by hand, with the moved operator paused for the first 3.5 s.
 Without the fix the sequencers began a second chain, and with it they raised `history_lost`.
 
 ## Cost
 
-When all sequencers start together, Quay goes on up to 5 s later if an operator is down or has moved, or if it has stood still for 10 minutes. One that restarts beside running peers waits no longer than before. It makes one more call to each.
+When all sequencers start together, Quay goes on up to 5 s later if an operator is down or has moved, or if it has stood still for 10 minutes. One that restarts beside running peers while an operator is down waits for Quay's next block, or the 5 s.
 
 ## What is left
 
-[PF4](PF4-old-backups.md)'s limit: a block is dropped if no member that holds it is heard in time. That time is still cut short if a dishonest sequencer claims to be ready while all the others are restored,
+[PF4](PF4-old-backups.md)'s limit: a block is dropped if no member that holds it is heard in time. That time is still cut short if a restored machine's clock is behind the date of its newest block,
 or if every sequencer and every operator that they know is restored to a state of the last 10 minutes.
 
 ## Review

@@ -29,10 +29,10 @@ That is a fault which neither scenario asks for, and which nodes on machines of 
 
 ## Fix
 
-If that is right, the fault was in the rig. On a machine that has room, `scripts/check` now keeps the tests' files in memory, and `scripts/steady_disk.rs` makes each sync take 1.5 ms. No limit, seed, load or fault has changed.
+If that is right, the fault was in the rig. On a machine that has room, `scripts/check` now keeps the tests' files in memory, and `scripts/steady_disk.rs` makes each sync take 1.5 ms, and one in 53 take 12. With 1.5 ms alone Quay had made 2,755 blocks by block 170, as on the disk. No limit, seed, load or fault has changed.
 The tests kill processes, and never cut the power under a filesystem, so a sync decides nothing in them but time. Memory with no delay was tried first, and an independent review found it too easy: kills would seldom land in a sync.
 
-`bad-week` also runs beside the lightest scenario now, the tests in `crowds` have cores of their own, the examples in comments are no longer compiled beside it, and a failure's reason is printed last.
+The four heavy scenarios also run one at a time now, the tests in `crowds` have cores of their own, the examples in comments are no longer compiled beside it, and a failure's reason is printed last.
 
 What the other three failures showed in the nodes is [N151](N151-flood-piles-up-on-a-link.md) and [N152](N152-audit-fails-on-load-shedding.md).
 
@@ -50,3 +50,5 @@ An independent tester read the second form, and timed 400 syncs of each kind. No
 - `bad-week` and the tests in `crowds` compete with less than they did.
 
 No assertion, seed, load or fault is eased. The script now says where the files go, keeps a failed run's logs, and avoids a folder that can't run programs. It still ignores a cgroup's limit on memory.
+
+The slow syncs were added after that review, and the wait now comes after the write.

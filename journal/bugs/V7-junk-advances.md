@@ -1,7 +1,7 @@
 # V7: Junk advances keep withdrawals out for 44 fees a block
 
 Status: fixed
-Tests: `advances_that_are_refused_at_a_glance_hold_up_no_withdrawal`
+Tests: `advances_that_are_refused_at_a_glance_hold_up_no_withdrawal`, `it_advances_no_deposit_that_earns_less_than_the_offer_costs`
 
 ## How it showed
 
@@ -20,7 +20,8 @@ Charging the budget only as far as the first refusal would not have done. The ju
 
 ## Cost
 
-A lender pays a fee for each deposit of an offer, even one that a rival beats. It doesn't weigh that against what it earns, which for the least deposits is less.
+A lender pays a fee for each deposit of an offer, even one that a rival beats.
+An independent tester showed that it then lost 88 units on each least deposit. It now advances none that earns less than that fee, so a deposit of under about 0.0083 coin waits for its mint.
 
 ## Review
 

@@ -90,12 +90,6 @@ impl Client {
         (answers >= needed).then(|| self.floor().next())
     }
 
-    /// Whether the first node gives a true answer to a read. It is asked once, with no timeout.
-    pub async fn is_ready(&self) -> bool {
-        let call = Read { min_height: QuayHeight::GENESIS, keys: Vec::new() };
-        self.core.read_at(0, &call).await.is_ok()
-    }
-
     /// Raises the floor by every node's newest header, and returns how many answered.
     async fn ask_all(&self) -> Result<usize, Error> {
         let (core, call) =

@@ -52,6 +52,11 @@ impl Lender {
         let mut balance = state.balance(&self.account);
         for outpoint in self.within_limits(state) {
             let Ok(quote) = state.advance_quote(&outpoint) else { continue };
+            let Some(row) = state.deposits.get(&outpoint) else { continue };
+            // What it would earn must cover the offer's own fee.
+            if row.value < quote.paid + quote.plan.fee_each + state.rules().fee {
+                continue;
+            }
             let Some(left) = balance.checked_sub(quote.paid + state.rules().fee) else { break };
             balance = left;
             let alike = offers.entry((quote.mined, quote.plan.txid)).or_default();

@@ -107,6 +107,17 @@ fn it_offers_no_more_than_it_has_and_in_requests_that_fit() {
 }
 
 #[test]
+fn it_advances_no_deposit_that_earns_less_than_the_offer_costs() {
+    let mut world = with_float(2);
+    let deposits = world.deposit([100_000, 1_500_000].map(Amount::from_sat));
+    world.sweep(deposits[0]);
+    world.mine(2);
+    assert!(world.state.settings().advance_fee(deposits[0].value, 3) < world.state.rules().fee);
+    lend(&mut world, OWN);
+    assert_eq!(advanced(&world, deposits), [false, true]);
+}
+
+#[test]
 fn a_flood_of_small_deposits_leaves_others_no_worse_off_than_with_no_lender() {
     let mut world = with_float(100);
     let [victim, ..] = swept(&mut world, [2, 1, 1, 1, 1, 1, 1, 1, 1, 1]);

@@ -10,7 +10,7 @@ use std::time::{Duration, SystemTime};
 use axum::{Router, body::Bytes, routing::post};
 use consensus::rejoin::Witnesses;
 use consensus::{Epochs, Finality};
-use futures::{FutureExt, StreamExt, future, stream::FuturesUnordered};
+use futures::{FutureExt, future};
 use parking_lot::Mutex;
 use quay_client::Client;
 use quay_client::wire::{self, Call, Show};
@@ -70,7 +70,6 @@ struct Heard {
     silent_operators: usize,
     /// Whether nobody holds a block.
     is_founding: bool,
-    is_peer_ready: bool,
     /// Of the newest block that anyone holds.
     block_age: Duration,
 }
@@ -82,17 +81,11 @@ impl Heard {
             // Silence doesn't say that there is no block 1.
             return has_all || has_any && waited >= FOUNDING_PATIENCE;
         }
-        // Those that answer may be as stale as the sequencers, so any others get time to call. A peer
-        // that is ready has given them that.
+        // Those that answer may be as stale as the sequencers, so any others get time to call. Once
+        // Quay has made a block during the wait, it is too late for that to matter.
         let may_lack_some = !has_all || self.block_age > RECENT;
-        !may_lack_some || has_any && self.is_peer_ready || waited >= PATIENCE
+        !may_lack_some || has_any && self.block_age < waited || waited >= PATIENCE
     }
-}
-
-/// Whether one of `sequencers` answers a read, which it does only once it is ready.
-async fn is_any_ready(sequencers: &[Client]) -> bool {
-    let reads = FuturesUnordered::from_iter(sequencers.iter().map(Client::is_ready));
-    timeout(PATIENCE, reads.any(future::ready)).await.unwrap_or(false)
 }
 
 #[derive(Clone)]
@@ -133,8 +126,7 @@ impl Members {
                 let answers = future::join_all(clients.iter().map(|it| self.ask_one(it))).await;
                 Vec::from_iter(answers.into_iter().flatten())
             };
-            let (peers, followers, is_peer_ready) =
-                tokio::join!(ask_all(&sequencers), ask_all(&operators), is_any_ready(&sequencers));
+            let (peers, followers) = tokio::join!(ask_all(&sequencers), ask_all(&operators));
             let unasked = self.shown.0.lock().clone();
             let mut heads =
                 Vec::from_iter(peers.iter().chain(&followers).chain([&unasked]).flatten());
@@ -147,7 +139,6 @@ impl Members {
                 operators: followers.len(),
                 silent_operators: operators.len() - followers.len(),
                 is_founding,
-                is_peer_ready,
                 block_age: now.saturating_sub(Duration::from_millis(newest_ms)),
             };
             if heard.is_enough_after(began.elapsed()) {
@@ -212,7 +203,6 @@ mod tests {
         operators: 40,
         silent_operators: 0,
         is_founding: false,
-        is_peer_ready: false,
         block_age: Duration::from_secs(60),
     };
 
@@ -228,7 +218,16 @@ mod tests {
 
     #[test]
     fn an_ordinary_restart_does_not_wait() {
-        let alone = Heard { operators: 1, silent_operators: 39, is_peer_ready: true, ..RESTARTED };
-        assert!(RESTARTED.is_enough_after(Duration::ZERO) && alone.is_enough_after(Duration::ZERO));
+        assert!(RESTARTED.is_enough_after(Duration::ZERO));
+    }
+
+    #[test]
+    fn one_that_restarts_alone_waits_only_for_a_block_that_is_made_meanwhile() {
+        let aged = |block_age| Heard { operators: 1, silent_operators: 39, block_age, ..RESTARTED };
+        assert!(aged(RETRY_PAUSE / 2).is_enough_after(RETRY_PAUSE));
+        assert!(
+            !aged(RETRY_PAUSE * 2).is_enough_after(RETRY_PAUSE),
+            "a stalled peer ends the wait"
+        );
     }
 }
