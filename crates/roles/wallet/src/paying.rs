@@ -10,6 +10,8 @@ use crate::{Error, Keys};
 
 /// A hundred times the normal rate. Above it a wallet would rather wait than take its node's word.
 const FEE_RATE_MAX: FeeRate = FeeRate::from_sat_per_vb_u32(1_000);
+/// A call about this many coins fits in what a relay takes.
+const COINS_A_CALL: usize = 1_000;
 
 /// The rate that the node suggests, up to a cap.
 pub(crate) async fn fee_rate(keelchain: &Client) -> Result<FeeRate, Error> {
@@ -19,7 +21,10 @@ pub(crate) async fn fee_rate(keelchain: &Client) -> Result<FeeRate, Error> {
 pub(crate) async fn coins(keelchain: &Client, keys: &Keys) -> Result<Vec<Coin>, Error> {
     let found = keelchain.scan(&[keys.script()]).await?.unspents;
     let outpoints: Vec<_> = found.iter().map(|unspent| unspent.outpoint).collect();
-    let spenders = keelchain.spenders(&outpoints).await?;
+    let mut spenders = Vec::new();
+    for outpoints in outpoints.chunks(COINS_A_CALL) {
+        spenders.extend(keelchain.spenders(outpoints).await?);
+    }
     let free = found.iter().zip(spenders).filter(|(_, spender)| spender.is_none());
     let mut coins: Vec<_> =
         free.map(|(it, _)| Coin { outpoint: it.outpoint, value: it.output.value }).collect();
