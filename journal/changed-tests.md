@@ -384,7 +384,7 @@ Before the reorg it also restarts Keelchain's node, and there demands the very t
 **`one_that_lists_no_operators_is_vouched_for_by_a_founder` is now `one_that_lists_no_operators_does_not_start`** ([N105](bugs/N105-joiner-asks-for-no-vouch.md)). It was expected to fail, and its configuration is now refused. `one_that_was_down_is_vouched_for_by_one_that_has_restarted` has the same outage with the list.
 Before the reorg it also restarts Keelchain's node, and there demands the very txid. An independent tester read it, and found it as strict.
 **`a_dropped_payment_is_neither_cancelled_by_the_next_nor_taken_for_it` demanded that the next `pay` sends the dropped one again, which is the bug [N197](bugs/N197-declined-payment-sent.md).** That `pay` must now fail and name the dropped txid.
-The user then pays anew, and must get another txid. The payee's totals are the same. Nobody else has checked this.
+The user then pays anew, and must get another txid. The payee's totals are the same.
 **`one_that_lists_no_operators_is_vouched_for_by_a_founder` is now `one_that_lists_no_operators_does_not_start`** ([N105](bugs/N105-joiner-asks-for-no-vouch.md)). It was expected to fail, and its configuration is now refused. `one_that_was_down_is_vouched_for_by_one_that_has_restarted` has the same outage with the list. Nobody else has checked this.
 
 **An advance now pays a fee for each deposit** ([V7](bugs/V7-junk-advances.md)). In `advances_that_are_refused_at_a_glance_hold_up_no_withdrawal` the stranger spends the same 12,000 fees, at the least that Quay admits, and so sends fewer requests. It also tries offers of 16, 1 and no deposits. Three places in `tests/bridge/advances.rs`, the test kit and the simulation pay or expect the new fee. The independent check bounds lenders' fees by those of the offers in Quay's blocks, where it counted one for each offer.
@@ -407,9 +407,9 @@ and count nothing as taken if Keelchain refuses it. The two of [N145](bugs/N145-
 **Three tests of flaws with sealed Takes off changed when [only a devnet could have that](bugs/K54-unsealed-takes-outbid.md).** K54's demands that the lot is kept or that such a genesis is refused. K53's seed is played with sealed Takes, as its control was,
 and the two are now one test. N78's keeps its case with the veto on, and is still expected to fail.
 
-**Three tests in `cluster_operating/books.rs` give `operator send` its new `--no-wait`** ([N194](bugs/N194-dropped-profit.md)). They mine no block until it has ended, and by default it now waits for six. Their assertions are the same. Nobody else has checked this.
+**Three tests in `cluster_operating/books.rs` give `operator send` its new `--no-wait`** ([N194](bugs/N194-dropped-profit.md)). They mine no block until it has ended, and by default it now waits for six. Their assertions are the same.
 
-**`taking_profit_pays_once_if_it_is_interrupted_and_run_again` stops the operator's node, and gives its wallet eight more coins.** The node spends all of its first coins as it starts, and the test mined no block, so `send` had any only if it came first. It failed 11 of 12 runs with "0 coins that the wallet has free now", as it did with an older binary. Its assertions are the same, and a second payment would find coins. Nobody else has checked this.
+**`taking_profit_pays_once_if_it_is_interrupted_and_run_again` stops the operator's node, and gives its wallet eight more coins.** The node spends all of its first coins as it starts, and the test mined no block, so `send` had any only if it came first. It failed 11 of 12 runs with "0 coins that the wallet has free now", as it did with an older binary. Its assertions are the same, and a second payment would find coins.
 
 **An independent tester read the changes for N105, H9, V7, V8, N170, N175, N176, N178 and N179**, and ran none of those tests.
 
@@ -434,3 +434,11 @@ and the two are now one test. N78's keeps its case with the veto on, and is stil
 - **N78's:** as strict. The case that is gone can't be founded, and the expected failure must now come from the veto's case.
 
 For [N196](bugs/N196-node-races-send.md), `forget-a-signed-chore` was remade with the same edits. It applies, and was not run.
+
+**An independent tester read the changes for N194, N197 and N170's last form**, and ran none of those tests.
+
+- **`taking_profit_pays_once_if_it_is_interrupted_and_run_again`:** as strict about paying twice, since a second payment would find coins, but **narrower**. It now runs `withdraw` and `send` with the operator's node stopped, and interrupts only `--no-wait`. No test interrupts a `send` that waits. The tester killed one twice beside a running node, and it paid once each time.
+- **The other two of `books.rs`:** as strict. `--no-wait` is the old behaviour, and their assertions are the same. The one that reads the books still has a running node, but no test has one beside a `send` that waits.
+- **`a_dropped_payment_is_neither_cancelled_by_the_next_nor_taken_for_it`:** as strict. The old one demanded the bug. The next `pay` must still fail and name the txid, and the totals would show a payment lost or doubled.
+- **`a_strangers_dust_keeps_no_coins_from_being_drained`:** as strict. Its first steps only moved into a function.
+- **`scripts/steady_disk.rs`:** stricter than its second form, and still looser than a busy disk. **`.config/nextest.toml`:** looser, since the heavy scenarios get more CPU. [N170's review](bugs/N170-one-disk-for-every-node.md#review) has both.

@@ -52,3 +52,8 @@ An independent tester read the second form, and timed 400 syncs of each kind. No
 No assertion, seed, load or fault is eased. The script now says where the files go, keeps a failed run's logs, and avoids a folder that can't run programs. It still ignores a cgroup's limit on memory.
 
 The slow syncs were added after that review, and the wait now comes after the write.
+
+Another independent tester timed 1,500 syncs under that last form: 1.6 ms at the median, and 28 of 12 ms. No scenario was run.
+
+- **The library is stricter than its second form**, and still faster at the median than the busy disk was. It has no long stalls, and PostgreSQL still gets no delay.
+- **The scheduling is looser.** On 32 cores a heavy scenario now runs beside one other cluster, where it ran beside a second scenario, so its limits are met with more CPU. The two light scenarios go the other way: they get 8 cores, where they had 16. No limit, timeout or retry has changed.

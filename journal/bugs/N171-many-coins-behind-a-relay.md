@@ -18,3 +18,7 @@ It asks about 1,000 at a time.
 ## Cost
 
 One more call for each 1,000 coins.
+
+## Review
+
+An independent tester gave a wallet 5,005 coins on real processes. Through a devnet's web port, `balance` was right and `pay` worked, each within a second. `pay all` is refused, since the transaction would be too large.

@@ -18,3 +18,7 @@ A proposal is dropped if the direction has changed since it was asked for, or if
 ## Cost
 
 A user who swaps while the button is busy must press it again.
+
+## Review
+
+An independent tester read the fix and its test, and found no fault. No browser was run.

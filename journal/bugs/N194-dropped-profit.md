@@ -20,3 +20,8 @@ It keeps the note and waits until the payment is buried, sending it again whenev
 
 The command takes six blocks. A running node may take the coins of a dropped payment back first. The command then fails, and pays anew if it is run once that is buried.
 `--no-wait` ends at once, as before, and says that the payment can still be undone. Nothing follows such a payment.
+
+## Review
+
+An independent tester ran `send` beside a running node, through restarts of Keelchain, a reorg of 2 blocks, a restart of the node, and kills of the command. In all 17 payments the payee was paid once, "Sent" was true, and nothing hung.
+The command sent a dropped payment again only if no block had come meanwhile (3 of 3). Otherwise the node took the coins back (3 of 3), the command failed, and a run 7 blocks later paid. A rise in fees was not tried.

@@ -18,3 +18,8 @@ It frees only coins that were set aside when it first saw the present Keelchain 
 ## Cost
 
 Such a coin may be idle for one more block. If a block comes between the setting aside and the sending, the node can still win, and `send` then fails as before.
+
+## Review
+
+An independent tester ran 8 `send`s, two at a time, beside the only running operator's node, while it paid 4 withdrawals. Each was paid once, and none failed. With no block during a restart of Keelchain, the node left a dropped payment's coins alone, 3 times of 3.
+By reading, the node's other spends can still take a coin that is set aside for their fees. The fix's own test was not run.

@@ -20,3 +20,10 @@ A payment that is given up is never offered again. `status` shows it until a spe
 
 After a new payment has failed, the dropped one must be made anew. A withdrawal to an address that has an unburied payment needs Keelchain's node.
 The wallet can't know that a `send` on Quay, or another wallet, has paid the same person, so `status --yes` would still send that payment. No test answers "no", which needs a terminal; the tester's case does.
+
+## Review
+
+An independent tester reran the first case on real processes, and it passes. The TypeScript wallet was only read. **Two new faults showed at 355f5e7e**, each in 2 runs of 2, and neither before this fix:
+
+- A reorg drops a payment and another that spends its change, and the user makes both anew. `status` then says for good of the second, "to make it, pay anew", since nothing can spend its coin. That invites paying twice.
+- A PSBT that is broadcast again after a drop is sent, but stays given up. The next payment then fails, to say that someone has sent it. If Keelchain drops it once more, the next payment cancels it and says nothing.

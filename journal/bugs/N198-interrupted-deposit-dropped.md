@@ -18,3 +18,7 @@ Only payments whose results had been printed were looked at.
 ## Cost
 
 Two more calls to Keelchain for each interrupted payment, until its command is run again. A new payment only warns, and may spend its coins; `status` then says so.
+
+## Review
+
+An independent tester reran the case on real processes, and it passes. When a later `pay` took the deposit's coin, it warned, `status` showed the drop, and `deposit`, run again, said that nothing was paid and then paid once.

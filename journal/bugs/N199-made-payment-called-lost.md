@@ -18,3 +18,7 @@ A payment is made if the buried spend of its coins has each of its outputs but t
 ## Cost
 
 None.
+
+## Review
+
+An independent tester reran the case on real processes, and it passes, as does its control.

@@ -20,3 +20,7 @@ Both keep such a payment until a spend of its coins is buried. A new payment to 
 
 A little more fee. A payment to someone else may take that coin first. If that one is then dropped too, the old payment can still be mined beside its replacement. A PSBT that was exported before the payment was given up may spend other coins.
 The web wallet shows nothing of a payment that is given up, until the next one to that address finds its coin spent.
+
+## Review
+
+An independent tester made payments anew on the command line after a reorg that barred their txids, and each was paid once. The TypeScript part was only read. [N197's review](N197-declined-payment-sent.md#review) has two faults that came of keeping payments that are given up.

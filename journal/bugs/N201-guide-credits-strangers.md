@@ -18,3 +18,7 @@ It has both conditions. It also says where a replay begins, and that adding a se
 ## Cost
 
 None.
+
+## Review
+
+An independent tester read the new wording, and found that it has both conditions. Nothing was run.

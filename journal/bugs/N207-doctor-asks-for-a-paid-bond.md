@@ -18,3 +18,7 @@ It says that Quay can't be read and what the bond was at the genesis, and asks t
 ## Cost
 
 Both checks still fail then, since nothing shows that they pass. A founder learns the amount and the account from `doctor` only once Quay runs.
+
+## Review
+
+An independent tester ran `doctor` for a bonded operator with every sequencer down. It said that Quay can't be read, and asked for no bond.

@@ -20,3 +20,7 @@ It sends nothing after a rogue seal, or while its own node is more than `burial_
 
 One more call to its Keelchain node whenever it has offers. The tests cover the decision, and not the process's use of it. The simulation's lenders don't make this check.
 An offer that was sent just before a stall can still land after it, within the first limit if its Sweep was unmined.
+
+## Review
+
+An independent tester ran a lender on real processes. It still advanced after a burst of 30 blocks and after a restart of Keelchain. The two refusals were only read, and no fault was found in them.

@@ -18,3 +18,7 @@ When they ask nodes how they are, each lookup has a thread of its own.
 ## Cost
 
 A thread for each name, for as long as its lookup takes. Their client of Quay still looks up sequencers' names on the shared threads.
+
+## Review
+
+An independent tester read the change, and found no fault. No slow name was tried.

@@ -21,3 +21,7 @@ The drop-in `deploy/systemd/tls.conf` adds a group that may read the key, and th
 
 The drop-in gives up the unit's user namespace, in which the capability would not count. systemd scores the exposure at 1.9 of 10.
 **systemd has still never started a unit.** The drop-in is checked only with `systemd-analyze`.
+
+## Review
+
+An independent tester read the fix, and found no fault. Neither compose nor systemd was run. `doctor` still guesses a role from the file alone, so a relay's own file with `upstream` only in the environment is still refused (reasoned).

@@ -29,3 +29,6 @@ An independent tester ran a lender on real processes, before the fix and at 1c67
 **On 40 of 0.001 coin it lost 3,520, where it had gained 380.** At that commit it advanced any deposit under about 0.008 coin at a loss (derived).
 
 No flood was run. By reading, an offer of one deposit costs what it did, and the fee came with no new version of the rules, so this release can't replay an earlier block with a larger offer.
+
+Another independent tester ran the second part, on real processes. Fast deposits of 0.001 and 0.008 coin were minted as usual, and those of 0.009 and more were advanced.
+`deposit --fast` still tells the smaller ones that a lender pays after 1 confirmation, though it adds "if none does", and the users' guide doesn't give the least amount.
