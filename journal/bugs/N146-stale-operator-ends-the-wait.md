@@ -20,6 +20,7 @@ A sequencer waits only for the operators whose addresses it knows.
 A starting sequencer waits out the 5 seconds, but in two cases. Every operator that it knows has answered, and the newest block is under 10 minutes old. Or one has answered, and Quay has made a block during the wait.
 
 The second case was at first that another sequencer is ready. An independent tester got round that, 2 runs of 2, with an honest one that had been cut off and was still ready at an old height.
+The next form went by the block's date alone, and another tester got round that with slow clocks. The block must now also be higher than any of the first round.
 
 The tests hold the rule alone, since the case on real processes is a race against those 5 seconds. That was run by hand, with the moved operator paused for the first 3.5 s.
 Without the fix the sequencers began a second chain, and with it they raised `history_lost`.
@@ -30,7 +31,7 @@ When all sequencers start together, Quay goes on up to 5 s later if an operator 
 
 ## What is left
 
-[PF4](PF4-old-backups.md)'s limit: a block is dropped if no member that holds it is heard in time. That time is still cut short if a restored machine's clock is behind the date of its newest block,
+[PF4](PF4-old-backups.md)'s limit: a block is dropped if no member that holds it is heard in time. That time is still cut short if a restored machine's clock is behind the date of its newest block and a higher stale block is heard late,
 or if every sequencer and every operator that they know is restored to a state of the last 10 minutes.
 
 ## Review

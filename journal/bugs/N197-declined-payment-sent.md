@@ -23,7 +23,7 @@ The wallet can't know that a `send` on Quay, or another wallet, has paid the sam
 
 ## Review
 
-An independent tester reran the first case on real processes, and it passes. The TypeScript wallet was only read. **Two new faults showed at 355f5e7e**, each in 2 runs of 2, and neither before this fix:
+An independent tester reran the first case on real processes, and it passes. The TypeScript wallet was only read. **Two new faults showed at 355f5e7e**, each in 2 runs of 2, and neither before this fix. They are fixed, as [N172](N172-pay-anew-for-ever.md) and [N173](N173-psbt-stays-given-up.md):
 
 - A reorg drops a payment and another that spends its change, and the user makes both anew. `status` then says for good of the second, "to make it, pay anew", since nothing can spend its coin. That invites paying twice.
 - A PSBT that is broadcast again after a drop is sent, but stays given up. The next payment then fails, to say that someone has sent it. If Keelchain drops it once more, the next payment cancels it and says nothing.

@@ -156,3 +156,49 @@ async fn a_replacement_with_its_change_first_has_made_the_payment() {
     controls.mine(7).await.unwrap();
     assert!(alice.run("status").await["dropped"].is_null());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_payment_from_the_change_of_one_that_was_made_anew_is_forgotten_with_it() {
+    let town = Town::with_no_blocks().await;
+    let (alice, bob) = (town.funded_user("alice").await, town.user("bob").await);
+    let controls = &town.bridge.controls;
+    let pay = |coins| format!("pay {coins} {}", bob.keelchain_address());
+    let first = txid_of(&alice.run(&pay(1)).await);
+    controls.mine(1).await.unwrap();
+    let drop = vec![first, txid_of(&alice.run(&pay(2)).await)];
+    controls.mine(1).await.unwrap();
+    controls.reorg(&keel_client::Reorg { depth: 2, drop, ..<_>::default() }).await.unwrap();
+    alice.fail(&pay(1)).await;
+    for coins in [1, 2] {
+        alice.run(&pay(coins)).await;
+        controls.mine(1).await.unwrap();
+    }
+    controls.mine(6).await.unwrap();
+    assert_eq!(alice.run("status").await["dropped"], Value::Null);
+    assert_eq!(units(&bob.run("balance").await["keelchain"]), 300_000_000);
+    alice.edit_memory(|it| assert_eq!([&it["unburied"], &it["given_up"]], [&json!([]); 2]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_psbt_that_is_broadcast_again_after_a_drop_is_no_longer_given_up() {
+    let (town, file) = (Town::with_no_blocks().await, tempfile::NamedTempFile::new().unwrap());
+    let (alice, bob) = (town.funded_user("alice").await, town.user("bob").await);
+    let keelchain = &town.bridge.keelchain;
+    let spent = keelchain.scan(&[alice.script()]).await.unwrap().unspents.remove(0).output;
+    let to_bob = TxOut { value: Amount::ONE_BTC, script_pubkey: bob.script() };
+    let mut payment = wallet::payment(keelchain, &alice.keys(), vec![to_bob]).await.unwrap();
+    let (txid, witness) = (payment.compute_txid(), std::mem::take(&mut payment.input[0].witness));
+    let mut psbt = bitcoin::Psbt::from_unsigned_tx(payment).unwrap();
+    psbt.inputs[0].witness_utxo = Some(spent);
+    psbt.inputs[0].final_script_witness = Some(witness);
+    std::fs::write(&file, psbt.serialize()).unwrap();
+
+    let broadcast = format!("broadcast {}", file.path().display());
+    alice.run(&broadcast).await;
+    lose_the_mempool(&town).await;
+    alice.fail(&broadcast).await;
+    alice.run(&broadcast).await;
+    lose_the_mempool(&town).await;
+    let complaint = alice.fail(&format!("pay 2 {}", alice.keelchain_address())).await;
+    assert!(complaint.contains(&format!("has dropped {txid}")), "{complaint}");
+}

@@ -72,6 +72,8 @@ struct Heard {
     is_founding: bool,
     /// Of the newest block that anyone holds.
     block_age: Duration,
+    /// Whether that block is above any that the first round showed.
+    has_grown: bool,
 }
 
 impl Heard {
@@ -82,9 +84,11 @@ impl Heard {
             return has_all || has_any && waited >= FOUNDING_PATIENCE;
         }
         // Those that answer may be as stale as the sequencers, so any others get time to call. Once
-        // Quay has made a block during the wait, it is too late for that to matter.
+        // Quay has made a block during the wait, it is too late for that to matter. A slow clock
+        // makes any block look new, and a late answer any height, so it takes both.
+        let has_moved = self.has_grown && self.block_age < waited;
         let may_lack_some = !has_all || self.block_age > RECENT;
-        !may_lack_some || has_any && self.block_age < waited || waited >= PATIENCE
+        !may_lack_some || has_any && has_moved || waited >= PATIENCE
     }
 }
 
@@ -120,7 +124,7 @@ impl Members {
     /// The certificates of their newest blocks, newest first.
     async fn ask(self) -> Vec<Finality> {
         let [sequencers, operators] = self.urls().map(|urls| self.clients(urls));
-        let (began, mut has_warned) = (Instant::now(), false);
+        let (began, mut has_warned, mut first_height) = (Instant::now(), false, None);
         loop {
             let ask_all = async |clients: &[Client]| {
                 let answers = future::join_all(clients.iter().map(|it| self.ask_one(it))).await;
@@ -135,7 +139,9 @@ impl Members {
                 && self.replica.succession().epoch() == 0;
             let newest_ms = heads.iter().map(|it| it.header.time_ms).max().unwrap_or_default();
             let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+            let height = heads.iter().map(|it| it.header.height).max();
             let heard = Heard {
+                has_grown: height > *first_height.get_or_insert(height),
                 operators: followers.len(),
                 silent_operators: operators.len() - followers.len(),
                 is_founding,
@@ -204,6 +210,7 @@ mod tests {
         silent_operators: 0,
         is_founding: false,
         block_age: Duration::from_secs(60),
+        has_grown: false,
     };
 
     #[test]
@@ -223,7 +230,15 @@ mod tests {
 
     #[test]
     fn one_that_restarts_alone_waits_only_for_a_block_that_is_made_meanwhile() {
-        let aged = |block_age| Heard { operators: 1, silent_operators: 39, block_age, ..RESTARTED };
+        let aged = |block_age| Heard {
+            operators: 1,
+            silent_operators: 39,
+            block_age,
+            has_grown: true,
+            ..RESTARTED
+        };
+        let slow_clock = Heard { has_grown: false, ..aged(Duration::ZERO) };
+        assert!(!slow_clock.is_enough_after(RETRY_PAUSE), "a slow clock ends the wait");
         assert!(aged(RETRY_PAUSE / 2).is_enough_after(RETRY_PAUSE));
         assert!(
             !aged(RETRY_PAUSE * 2).is_enough_after(RETRY_PAUSE),

@@ -15,7 +15,7 @@ use serde_json::json;
 use super::{Report, Session, coins, record::Made, running::Running};
 use crate::paying::{self, Raise};
 
-const GIVEN_UP: &str = "it is given up; to make it, pay anew";
+const GIVEN_UP: &str = "it is given up; pay anew only if you haven't made it since";
 const NO_TERMINAL: &str = "there is no terminal to ask on; `status --yes` sends it";
 const INTERRUPTED: &str = "its command was interrupted; to make it, run that again";
 
@@ -69,6 +69,9 @@ impl Session {
         }
         let mut news = Vec::new();
         for (standing, versions) in found {
+            if !self.unburied().contains(&versions) {
+                continue;
+            }
             let first = &versions[0];
             let fate = match standing {
                 Standing::Dropped if !self.is_given_up(first) => Some(self.give_up(first)),
@@ -115,7 +118,9 @@ impl Session {
     pub(super) async fn dropped_lines(&mut self) -> Vec<anyhow::Result<Report>> {
         let mut lines = Vec::new();
         for versions in self.unburied().to_vec() {
-            lines.extend(self.line_of_reported(versions).await.transpose());
+            if self.unburied().contains(&versions) {
+                lines.extend(self.line_of_reported(versions).await.transpose());
+            }
         }
         for versions in self.interrupted() {
             lines.extend(self.line_of_interrupted(&versions).await.transpose());
@@ -187,18 +192,42 @@ impl Session {
     fn conclude(&mut self, versions: &[Transaction], standing: Standing) -> Option<Fate> {
         let (first_txid, was_given_up) =
             (versions[0].compute_txid(), self.is_given_up(&versions[0]));
-        let (is_proven, fate) = match standing {
+        let mined = match &standing {
+            Standing::Made(txid) => Some(*txid),
+            Standing::Displaced(spender) => Some(spender.compute_txid()),
+            _ => None,
+        };
+        if let Some(mined) = mined {
+            let txids = versions.iter().map(Transaction::compute_txid);
+            self.forget_heirs(txids.filter(|it| *it != mined).collect());
+        }
+        let fate = match standing {
             Standing::Dropped | Standing::Contested(_) => return None,
-            Standing::Held(txid) => (false, was_given_up.then_some(Fate::Returned(txid))),
+            Standing::Held(txid) => was_given_up.then_some(Fate::Returned(txid)),
             Standing::Made(txid) => {
-                (true, (was_given_up && is_among(txid, versions)).then_some(Fate::Returned(txid)))
+                (was_given_up && is_among(txid, versions)).then_some(Fate::Returned(txid))
             }
-            Standing::Displaced(spender) => (true, Some(Fate::Displaced(spender))),
+            Standing::Displaced(spender) => Some(Fate::Displaced(spender)),
         };
         let memory = self.memory();
         memory.given_up.retain(|it| *it != first_txid);
-        memory.unburied.retain(|it| !(is_proven && it == versions));
+        memory.unburied.retain(|it| !(mined.is_some() && it == versions));
         fate
+    }
+
+    /// Forgets the payments that were given up, and that spend the change of transactions which can
+    /// never be mined. No spend of their own coins could ever prove their outcome.
+    fn forget_heirs(&mut self, mut unminable: Vec<Txid>) {
+        let memory = self.memory();
+        while let Some(parent) = unminable.pop() {
+            let is_heir = |versions: &mut Vec<Transaction>| {
+                memory.given_up.contains(&versions[0].compute_txid())
+                    && versions[0].input.iter().any(|it| it.previous_output.txid == parent)
+            };
+            let heirs = memory.unburied.extract_if(.., is_heir).flatten();
+            unminable.extend(heirs.map(|it| it.compute_txid()));
+            memory.given_up.retain(|it| !unminable.contains(it));
+        }
     }
 
     /// The caller saves.

@@ -53,7 +53,11 @@ impl Session {
         self.confirm(&format!("Pay {}, with a fee of {fee}.", outputs.join(", and ")))?;
         let txid = self.bridge.keelchain.send(&transaction).await?;
         if is_payment {
-            self.memory().unburied.push(vec![transaction]);
+            // It may have been dropped and given up before.
+            let memory = self.memory();
+            memory.given_up.retain(|it| *it != txid);
+            memory.unburied.retain(|it| it[0].compute_txid() != txid);
+            memory.unburied.push(vec![transaction]);
             self.save().with_context(|| format!("{txid} was sent"))?;
         }
         Ok(Report { text: format!("Sent {txid}."), json: json!({ "txid": txid }) })
