@@ -402,7 +402,7 @@ and count nothing as taken if Keelchain refuses it. The two of [N145](bugs/N145-
 `a_refund_replaces_a_sweep_that_fees_left_behind` lifts its Sweep over the mempool's floor by 90 units a vbyte, where it gave 10,000 units for 111 vbytes. The Refund has more to outbid than before.
 `a_deposit_that_can_not_pay_its_share_does_not_hold_up_its_pool` needs a rate that the least deposit can pay alone, but not in the pool. That is now 380 units a vbyte, and was 400.
 
-**`a_replica_keeps_its_place_though_a_bit_flips_in_its_checkpoint` opens its replica as an operator now does** ([N177](bugs/N177-damaged-checkpoint-distrusts-quay.md)), and is no longer expected to fail. Its damage and its assertions are the same, and it also compares the heads. Nobody else has checked this.
+**`a_replica_keeps_its_place_though_a_bit_flips_in_its_checkpoint` opens its replica as an operator now does** ([N177](bugs/N177-damaged-checkpoint-distrusts-quay.md)), and is no longer expected to fail. Its damage and its assertions are the same, and it also compares the heads.
 
 **Three tests of flaws with sealed Takes off changed when [only a devnet could have that](bugs/K54-unsealed-takes-outbid.md).** K54's demands that the lot is kept or that such a genesis is refused. K53's seed is played with sealed Takes, as its control was,
 and the two are now one test. N78's keeps its case with the veto on, and is still expected to fail.
@@ -442,3 +442,9 @@ For [N196](bugs/N196-node-races-send.md), `forget-a-signed-chore` was remade wit
 - **`a_dropped_payment_is_neither_cancelled_by_the_next_nor_taken_for_it`:** as strict. The old one demanded the bug. The next `pay` must still fail and name the txid, and the totals would show a payment lost or doubled.
 - **`a_strangers_dust_keeps_no_coins_from_being_drained`:** as strict. Its first steps only moved into a function.
 - **`scripts/steady_disk.rs`:** stricter than its second form, and still looser than a busy disk. **`.config/nextest.toml`:** looser, since the heavy scenarios get more CPU. [N170's review](bugs/N170-one-disk-for-every-node.md#review) has both.
+
+**An independent tester read the changes for N177, N33 and N146**, and ran none of those tests. The fixes of N185, N187, N188, N193, N202 and N203 only added tests.
+
+- **N177:** as strict. It opens its replica as an operator does, and no test shows that an operator does so, but real processes did.
+- **N33:** as strict. Only the mark of an expected failure is gone.
+- **N146:** the old `an_ordinary_restart_does_not_wait` demanded that a ready peer ends the wait, which was the bug. Its other half is the same, and the new test is stricter about when the wait may end. It allows a lone restart to wait for a block, which is the recorded cost.

@@ -41,3 +41,8 @@ With an operator down, all four were ready 5.8 s after their ports opened, again
 
 **At that commit the tester found a way round, in 3 runs of 3.** Three sequencers and the stale operator were restored. The fourth had been cut off since before the payment, and ran on, so it was still ready.
 That ended the others' wait, and the confirmed payment was dropped with no alarm. When the fourth was restarted too, all raised `history_lost`, in 2 runs of 2.
+
+Another independent tester ran the second form at 355f5e7e. With the fourth sequencer cut off and still ready, the other three now raised `history_lost`, in the one run.
+**That form was worse than the first with slow clocks, in 2 runs of 2.** All four were restored with their clocks 5 s behind their backups, and dropped the confirmed payment with no alarm. They held back with right clocks, and so did the first form with slow ones, in one run each.
+
+The third form was only read. It closes that case, since stale nodes show no higher block. A slow clock and a higher stale block that is heard after the first round still end the wait, where the first form waited.

@@ -26,3 +26,11 @@ An operator writes and keeps its state twice, and checks both files as it starts
 ## What is left
 
 An operator that loses both files has lost the state that it checked, as has one that its owner syncs again. So has one whose first file is deleted between a snapshot and the next block, which looks the same. [N68](N68-outage-vetoes-honest-claims.md) then applies.
+
+## Review
+
+An independent tester ran 4 sequencers and 2 operators at 355f5e7e, with logs of 20 kB, and found nothing that the fix made worse.
+After a kill or a power cut, one file was flipped in a row, removed, emptied, cut in half, overwritten at its start, or flipped in many pages. In all 24 starts the operator went on with no snapshot and no distrust, and took the copy only if the first file was hit.
+It also took the copy after a spell on a full disk, and didn't after the runbook's way to sync again. Damage with the disk still full, damage to both files, and the veto were not run.
+
+Both operators went into quarantine when they were restarted on a disk that was still full, some 200 blocks after it had filled. They did so before the fix too. The cause seems to be that so short a log had dropped blocks which the disk had no room to keep. It was not tried with the default log.

@@ -21,3 +21,8 @@ An operator checks this before it opens its signing log or its standing.
 
 One more row in each file. A mirror from before this fix has no id, and takes that of the first bridge that opens it.
 The signing log and the standing have no id of their own. An owner who deletes only `watcher/` keeps the old ones, and the old standing then raises `quay_untrusted`.
+
+## Review
+
+An independent tester ran it at 355f5e7e, and found no fault. A watcher ended with that message when its `network.json` named another id, and started again under its own.
+With a bit flipped in the id in both files, a watcher and an operator started and were healthy. A watcher with an empty folder on a full disk started, raised `disk_failed`, and mended. An operator's refusal, and a mirror from before the fix, were only read.

@@ -21,3 +21,10 @@ So they now also need mending itself to have failed for 10 seconds, which is wha
 ## Cost
 
 None known. A failure to save a checkpoint is still only logged while blocks can be written.
+
+## Review
+
+An independent tester ran it at 355f5e7e, with two indexers and their webhooks, and found nothing that the fix made worse. One's disk was full until the sequencers had dropped the blocks that it lacked.
+It raised the alarm within 20 s, and cleared it once there was room. It then filled its gap, and its webhook got all 8 payments and no `gap`.
+
+A gap that can't be filled is still reported. With the only other indexer down, the alarm and the `gap` event came after about 65 s, both before the fix and with it. Until then `/health` was 200. PostgreSQL was not run.

@@ -18,3 +18,8 @@ The claim becomes `cancelled` in the block in which its lot goes.
 ## Cost
 
 None. Entries that an index already has stay as they are. A cure for N189 must undo this, since such a claim would then go on to be `slashed`.
+
+## Review
+
+An independent tester ran the first case again on a devnet at 355f5e7e. The claim's timeline was `unapproved`, then `cancelled`. Its operator kept its bond, which is N189.
+By reading, a slashed claim can't be turned into a cancelled one, since slashing drops the suspicion.

@@ -24,3 +24,9 @@ Going by the seat that a peer claims would let a cheat displace an honest one.
 
 An operator with the alarm still fronts, and is repaid once the list is mended. One with so few strays that a quorum answers raises no alarm, and only `doctor` shows that it has less to spare.
 Two lying sequencers can make `doctor` fail, which names them.
+
+## Review
+
+An independent tester ran it at 355f5e7e. A reversed list raised the alarm within 8 s, and the mended one raised none. Nor did an operator that started while two of four sequencers were down, one of which came back empty. `doctor` was only read.
+
+By reading, one false alarm is left. An operator that joined later raises it if it starts while more sequencers than can be cheats are too far behind to know its key. It clears once they have caught up.

@@ -18,3 +18,8 @@ A watcher that reads its node's own copy names lost graphs only if that had caug
 ## Cost
 
 A true loss is reported only once the node has caught up. Until then `/health` fails for `quay_caught_up`.
+
+## Review
+
+An independent tester ran the first case again at 355f5e7e. An operator whose mirror had failed on a full disk was killed and restarted, and raised no `graph_lost`. The mirror failed in only one of two tries.
+That a true loss still raises it was only read: a node that is behind neither raises nor clears the alarm, and is not ready meanwhile.

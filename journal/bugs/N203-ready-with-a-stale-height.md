@@ -18,3 +18,7 @@ The first shows the height too, before it says that the node is ready. A followe
 ## Cost
 
 None.
+
+## Review
+
+An independent tester read the fix and found no fault. In one run at 355f5e7e a sequencer came back with an empty disk, and its first ready answer had a fresh height. It was only 80 blocks behind, so that run says little about the race.
