@@ -29,3 +29,16 @@ The clients' tests and the guide passed at `e70ca1de`. `peak`, `five-times-peak`
 
 At `1c509a99` it passed 1,820 of 1,821 Rust tests, the clients' tests and the guide, in 43 minutes. The one failure was [a test that is expected to fail, and sometimes didn't](../changed-tests.md#january-2027).
 After its correction, the checks of the source and that test's file were run again, but not the whole suite.
+
+## The third set of fixes
+
+CI then failed five tests at `239e57e1`. [N170](../bugs/N170-one-disk-for-every-node.md) has the runs that were made to find out why, and N151 to N153 what else they showed.
+The two tests of N152, unchanged, then passed 10 runs of 10 with steady syncs, while every process was paused for up to 2 s now and then.
+
+- The first form of N170's fix passed its first 297 tests, the six scenarios among them, at a load average of up to 360. It was then stopped, since the code had moved on.
+- At `1c67f301`, 1,846 of 1,847 Rust tests passed. `claim_storm` **failed**, with 5 blocks of slack against a limit of 6. It ran beside `handoff_reorgs` and several builds, at a load average of 90 to 130, and Quay made a third of its usual blocks.
+  It had [missed by as much on 4 cores](fault-scenarios.md). The same code and seed were run once more, with first call on the processors, and had 23. The heavy scenarios now run one at a time.
+- At a load average of 240 to 380, `a_stranger_that_copies_the_history_by_the_thousand_holds_up_only_itself` **failed** its 2 s twice, and now has cores of its own.
+  `a_long_list_says_that_there_is_more_and_an_outage_hides_only_its_own_ledger` **failed** once with "no room", and a test in `halts` timed out. Those two were not traced.
+
+`peak`, `five-times-peak`, the full-size overloads, `scripts/plant-bugs` and the campaigns of seeds were not run after these fixes.

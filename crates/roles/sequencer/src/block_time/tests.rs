@@ -136,6 +136,20 @@ fn a_step_raises_the_alarm_on_a_sequencer_that_was_started_with_a_fast_clock_too
 }
 
 #[test]
+fn a_correction_that_goes_too_far_leaves_no_alarm_once_the_clock_is_right() {
+    for too_far_ms in [3_000, 4_000, 5_000] {
+        let mut wall_errors_ms = [0; 12];
+        wall_errors_ms[0] = HOUR_MS;
+        let mut quay = Quay::start(wall_errors_ms);
+        for error_ms in [HOUR_MS, -too_far_ms, 0] {
+            quay.wall_errors_ms[0] = error_ms;
+            quay.run(60, honestly);
+        }
+        assert_eq!(quay.alarms(), 0);
+    }
+}
+
+#[test]
 fn a_step_back_before_the_first_block_refuses_none_and_leaves_no_trace() {
     for stepped in 1..12 {
         let mut quay = Quay::start([0; 12]);
