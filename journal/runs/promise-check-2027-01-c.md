@@ -5,8 +5,8 @@ A reviewer who wrote none of the code ran [the outside checker](promise-check-20
 **No seeded run lost a user's coin, or gave a wrong balance, outcome or history.** One aimed experiment did lose a confirmed payment: [N146](../bugs/N146-stale-operator-ends-the-wait.md), which had never been run.
 Eleven rows are broken: P3, P5, P9, P10, P11, P18, P44, P62, P63, P66 and P68. P6 and P70, which were left out last time, held. P46 was not checked. Two bugs are new, and both are false reports in `/health`:
 
-- **An operator that restarts with a full disk raises `graph_lost`**, which accuses Quay, until its copy of Quay has caught up.
-- **A sequencer that has just installed a snapshot can be healthy at an old `height`** for an instant. That was seen once, and not repeated.
+- **An operator that restarts with a full disk raises `graph_lost`**, which accuses Quay, until its copy of Quay has caught up ([N202](../bugs/N202-false-graph-lost.md)).
+- **A sequencer that has just installed a snapshot can be healthy at an old `height`** for an instant ([N203](../bugs/N203-ready-with-a-stale-height.md)). That was seen once, and not repeated.
 
 The verdicts are of these runs alone. Reviews of the wallets and the tools, made at the same time, report bugs in rows that held here: P4, P12, P13, P37, P47 and P61.
 The machine's 32 cores were shared, at a load average of 80 to 420.
@@ -134,7 +134,7 @@ it didn't play bribes, floods, thin operators, a forked Quay, or the cases of H3
 | P60 | A relay that is cut off says so | held | `stale_source`; no fork was tried |
 | P61 | Streams reach the newest state | held | 1,046 balances, 19,313 blocks; the stream of crossings was not read |
 | P62 | Quotes | **broken** | K42; and N150, in 14 of 4,744 |
-| P63 | `/health`, `status` and `doctor` | **broken** | N136, N149, and the two new bugs |
+| P63 | `/health`, `status` and `doctor` | **broken** | N136, N149, N202 and N203 |
 | P64 | Statuses and errors | held | No unlisted status; schemas were not checked |
 | P65 | Clients accept no lie | held | The command line only, through 274 flipped bits in 48 commands |
 | P66 | An interrupted payment is made once | **broken** | N148 and K41. `send` and `withdraw` held through 125 kills in 120 payments |
@@ -143,3 +143,72 @@ it didn't play bribes, floods, thin operators, a forked Quay, or the cases of H3
 | P69 | TLS | held | One relay, from two addresses |
 | P70 | The devnet | held | Two restarts with `--keep`, one without |
 | P71 | Keelchain keeps what it showed | held | 8 kills, pauses and losses of power |
+
+## Again, after the fixes
+
+Another reviewer who wrote none of the code ran the same checker on `355f5e7e`, built unchanged, with new seeds. The load average was 4 to 85 when read.
+
+**No seeded run lost a user's coin, or gave a wrong balance, outcome or history.** One aimed experiment again lost a confirmed payment, by a way round N146's fix that a third tester had just found.
+Eight rows are broken: P3, P5, P9, P11, P38, P40, P44 and P62. P6, P20 and P46 were not checked. No bug is new. P10, P18, P63, P66 and P68, which were broken, now held.
+
+| broken | why |
+| --- | --- |
+| P5, P11, P44 | [N146](../bugs/N146-stale-operator-ends-the-wait.md), in `slow_peer`. `27e7e9fd` has since changed that wait, and was not run here. |
+| P9, P38, P40, P44 | [N68](../bugs/N68-outage-vetoes-honest-claims.md), in seed 604. This time two operators stopped, which is enough for a Veto, and stayed so through a restart. No owner consented. 54 honest claims were cancelled, and the other three operators lost 0.757 coin of stakes. The Vetoes were not traced one by one. |
+| P3 | [K17](../bugs/K17-no-block-survives.md): reorgs left 46 withdrawals no block within 12, in seed 601. The checker only counts those. None of 3,089 was late under the README's conditions, and none of 4,053 was lost or paid twice. |
+| P62 | [K42](../bugs/K42-quotes-warn-wrongly.md): 24 blocks after the operators were back, a quote said that nobody pays. |
+
+### The checker's changes
+
+No bound was widened. `dropped_payment` now expects what the guide says: the next payment fails once and names the dropped one. It also counts the payments that are mined.
+Tried first on the older `1c67f301`, it failed, as [N197](../bugs/N197-declined-payment-sent.md) says it should. A new check holds each transfer's `as_payer` against the webhook's accounts.
+`compose_doctor` is new, and `stale_peer` and `slow_peer` are other testers'. The other new formats needed no change.
+
+### The runs
+
+Seeds 601 to 603, and the first two rows of experiments, were one run of the checker's `quick.sh`, which took 11 minutes. Each seeded record was spoilt in 18 ways, and the checker caught them all.
+
+| seed | options | what failed |
+| --- | --- | --- |
+| 601 | `--faults mix,spike,lost_mempools,hung_disks,lights_out,reorgs` | **P3**: K17. And P62's check of fees, below. |
+| 602 | `--sequencers 4 --operators 4 --turn-ms 30000 --faults operators_gone,lights_out_old,damage,full_disks,indexers` | Nothing. |
+| 603 | `--turn-ms 100 --faults upgrade,blackouts,new_members,clocks,hot_backups` | Nothing. `clocks` and `hot_backups` were skipped for time. |
+| 604 | `--set veto_operators=2 --turn-ms 100 --faults keelchain_gone,wipe_then_dark` | **P9, P38, P40, P44**: N68. And P26's check, below. |
+| 608 | `--sequencers 4 --operators 4 --faults escape` | Nothing. |
+
+- **The fees.** 5 of 3,842 were far from their quotes. Each request landed one Keelchain block after its quote, and was charged exactly that block's quote. That is [N150](../bugs/N150-quote-far-from-fee.md), which is not a bug.
+- **P26, in seed 604.** The check failed for 59 deposits, which were refunded while N68 had stopped two operators. With the veto at 2 the row promises nothing while two are away, so they are put down to P9.
+
+| experiment | result |
+| --- | --- |
+| `idle_quote` | **Broken**: K42. The reclaim with no operator held. |
+| `moved_operator`, `false_graph_lost`, `dropped_payment`, `fast_start_step`, `slow_link`, `doctor`, `tls`, `other_version`, `liars`, `odds_and_ends`, `refund_alone` | Held, once each. The first six were broken before. In `moved_operator` the sequencers held back, but had raised no alarm when it ended, after about 15 s. |
+| `slow_peer` | **Broken**, in its one run: N146. The restored sequencers' clocks were 5 s behind their backups. All four were healthy, and the payment was gone. With right clocks they raised `history_lost`. |
+| `stale_peer`, `compose_doctor` | Held: N146 with a cut-off sequencer that is still ready, and S13's `doctor`. |
+| `late_sweep`, `stale_source`, `all_disks_lost`, `whale`, `rotation`, `deep_reorg`, `devnet` | Held. |
+
+The first three scenarios above were run again. Each passed both checkers; the second read the record through a `dump_record` of `1c67f301`.
+
+| scenario | seed | result |
+| --- | --- | --- |
+| Censors, and a storm of claims | 605 | 10,068 false claims were mined, none matured, and the least slack was 19 blocks. The slowest request took 2.5 s. |
+| A captured Quay, with the veto at 2 | 606 | 120 false claims were mined, and none was repaid. |
+| Full lanes, and a burst of transfers | 607 | 5,075 withdrawals found no room, and 10,875 were paid within 4 blocks. |
+
+### The other rows
+
+| verdict | rows | evidence and limits |
+| --- | --- | --- |
+| held | P1, P2, P4, P8, P24, P25, P27 to P31, P33 to P36, P39, P48 | 2,200 mints, 311 Refunds, 606 advances, 223 Takes and Redeems, 6 Escape transactions, 12 reorgs, and 24 operators' books. Median waits were 7 blocks and 1, but 67 for withdrawals in seed 608, which had no operator for most of its load |
+| held | P26 | Where it is promised; see seed 604 |
+| held | P10, P12 to P17, P21 to P23, P47, P71 | 20,043 requests, 22,781 balances, 43,419 answers after restarts. N203 was rare, so its absence shows little |
+| held | P7, P19, P32, P37, P41 | The scenarios, and `deep_reorg` |
+| held | P18, P42, P43, P45, P49 to P51 | One experiment or episode each |
+| held | P52 to P61 | 16,682 pages and 21,541 webhook deliveries. No lasting gap or fork was played, and the stream of crossings was not read |
+| held | P63 to P70 | 22,973 readings of `/health`, and the experiments. Of the clients, only the command line; `send` and `withdraw` held through 37 kills in 120 payments |
+| not checked | P6 | No run had 40 operators |
+| not checked | P20 | Seed 607's report was not seen to show any shed request |
+| not checked | P46 | No log shows a vouch |
+
+*Held* means what it did above, and the known issues still break some of these rows in ways that this check doesn't reach. Another review of the same commit found two bugs in the wallet's dropped payments, which bear on P66.
+`migration_fee` and `fast_clocks_reclaim` were not run again, nor were `bad_links`, `half_restored` and `long_absence`.
