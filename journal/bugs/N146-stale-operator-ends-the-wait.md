@@ -46,3 +46,5 @@ Another independent tester ran the second form at 355f5e7e. With the fourth sequ
 **That form was worse than the first with slow clocks, in 2 runs of 2.** All four were restored with their clocks 5 s behind their backups, and dropped the confirmed payment with no alarm. They held back with right clocks, and so did the first form with slow ones, in one run each.
 
 The third form was only read. It closes that case, since stale nodes show no higher block. A slow clock and a higher stale block that is heard after the first round still end the wait, where the first form waited.
+
+At `27e7e9fd` the testers' two cases, of the cut-off sequencer and of the slow clocks, were each run once more by the fix's author. In both the sequencers held back, and raised `history_lost`.

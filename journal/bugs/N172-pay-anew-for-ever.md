@@ -18,3 +18,7 @@ Once a payment can never be mined, those that spend its change and were given up
 ## Cost
 
 None. A payment that is given up only after its parent was forgotten is still shown for good, with the new advice.
+
+## Review
+
+The tester's case was run again on real processes, and passes. Nobody has attacked the fix.

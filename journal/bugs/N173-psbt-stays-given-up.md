@@ -18,3 +18,7 @@ It replaces the record, and removes the mark.
 ## Cost
 
 None.
+
+## Review
+
+The tester's case was run again on real processes, and passes. Nobody has attacked the fix.
