@@ -41,7 +41,7 @@ pub(super) const LATE_BLOCKS: u32 = Params::PAYOUT_BLOCKS as u32 / 3;
 pub(super) struct Contest {
     pub(super) market: Market,
     /// How much of a spike is believed however young the batch is: what has lasted, or what its users
-    /// have waited long enough for in the queue.
+    /// and the queue behind them have no time left to wait out.
     pub(super) believed_anyway: FeeRate,
     /// Blocks since the batch was made. A reorg doesn't reset this, since the users' 2 hours run
     /// on.
