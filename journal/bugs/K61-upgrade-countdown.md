@@ -1,18 +1,30 @@
 # K61: Cheats can halt Quay at an upgrade that three honest sequencers ignore, or use up its countdown after a halt
 
 Status: open
-Tests: `a_leader_that_hides_how_long_quay_was_down_does_not_use_up_an_upgrades_notice`
+Tests: `a_leader_that_hides_how_long_quay_was_down_does_not_use_up_an_upgrades_notice`, `a_leader_is_refused_only_for_hiding_a_long_halt_during_a_notice`, `a_cheats_signal_starts_no_rules_that_a_quorum_of_honest_sequencers_lacks` (expected to fail)
 
-## How it shows
+## How it showed
 
 The first reviews listed it, from the project's own documents and journal.
-After a halt a leader brings the missed blocks one at a time, and never says how far Keelchain has got. Honest voters agree, and the new rules start with no time passed.
-The halt at an upgrade that honest sequencers ignore is reasoned.
+After a halt a leader brought the missed blocks one at a time, and never said how far Keelchain had got. Honest voters agreed, and the new rules started with no time passed.
 
 ## Cause
 
-Their signals count towards the quorum, and the countdown goes by Keelchain's height alone.
+The countdown starts again only if Quay knows that it is behind, and a leader could leave that out of its facts. Cheats' signals also count towards the quorum.
 
-## What to try
+## Fix
 
-Time it by Quay's clock too. A larger quorum would let them block upgrades.
+The countdown. While a notice runs, a voter that is over 12 Keelchain blocks past a leader's facts refuses them, unless they admit to a lag that starts the notice again. The state's rules are unchanged.
+
+Timing the notice by Quay's clock would not have done. That clock runs on through a halt, and a leader may also hold it at its parent's time.
+
+## Cost
+
+A cheat can still hide 12 blocks of a halt. During a notice, with Quay that far behind, an honest leader whose Keelchain node trails the voters' by 6 blocks or more has its facts refused.
+
+## What is left
+
+Cheats can signal, let the new rules start, and fall silent. Quay then stands still until the honest sequencers that ignored the whole notice install the release.
+
+No threshold cures that. A quorum of 9 honest sequencers is sure to be ready only if all 12 have signalled, and then one cheat blocks every upgrade, even one that mends a theft.
+Going back to the old rules after a silence needs agreement that no block was confirmed under the new ones, which the sequencers that can't execute such a block can't check. Nobody has yet tried to refute this.

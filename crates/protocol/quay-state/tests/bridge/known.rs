@@ -111,7 +111,6 @@ fn a_flood_of_free_openings_hides_no_deposit() {
 
 /// `upgrades.rs` has the control, in which an honest leader catches up.
 #[test]
-#[should_panic(expected = "the new rules started with no notice")] // Known issue K61.
 fn a_leader_that_hides_how_long_quay_was_down_does_not_use_up_an_upgrades_notice() {
     let mut world = World::new();
     world.state.upgrades.insert((), Upgrades::at(1));

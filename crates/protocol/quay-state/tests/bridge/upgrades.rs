@@ -3,7 +3,7 @@
 use params::KeelHeight;
 use quay_state::{
     AccountId, Action, Amount, Forge, NetworkId, Nonce, Rejection,
-    bridge::{BridgeAction, BridgeRefusal, Upgrades},
+    bridge::{BridgeAction, BridgeRefusal, Facts, Member, Upgrades},
 };
 use testkit::world::{By, World};
 
@@ -123,4 +123,36 @@ fn blocks_that_were_mined_while_quay_was_down_are_no_notice() {
     world.mine(1);
     // A proposer that catches up names the block before its newest, which voters may lack.
     assert_starts_in(&mut world, LONG_NOTICE - 1);
+}
+
+/// Whether a voter that is `ahead` of Quay agrees to the next block, from a leader that says that
+/// Keelchain is only `admitted` blocks further.
+fn agrees_to_a_lag(has_notice: bool, ahead: u16, admitted: u16) -> bool {
+    let mut world = under_version_1();
+    signal(&mut world, (0..3).filter(|_| has_notice).map(By::Sequencer), 2);
+    (0..=ahead).for_each(|_| _ = world.keelchain.mine(world.time_ms));
+    world.follow();
+    let facts = world.view.news(&world.state).unwrap().unwrap();
+    let facts = Facts { reached: Some(facts.tip.height + admitted), ..facts };
+    world.view.agrees(&world.state, &facts).unwrap()
+}
+
+#[test]
+fn a_leader_is_refused_only_for_hiding_a_long_halt_during_a_notice() {
+    assert!(!agrees_to_a_lag(true, 13, 6));
+    assert!(agrees_to_a_lag(true, 13, 7), "the notice starts again");
+    assert!(agrees_to_a_lag(true, 12, 0), "its view may only be slow");
+    assert!(agrees_to_a_lag(false, 40, 0), "there is no notice to use up");
+}
+
+/// Sequencer 0 cheats, and stops once the new rules start. Sequencer 3 has ignored the notice.
+#[test]
+#[should_panic(expected = "too few honest sequencers know the new rules")] // Known issue K61.
+fn a_cheats_signal_starts_no_rules_that_a_quorum_of_honest_sequencers_lacks() {
+    let mut world = under_version_1();
+    signal(&mut world, (0..3).map(By::Sequencer), 2);
+    let lacking = world.state.unprepared().filter(|it| matches!(it, Member::Sequencer(_))).count();
+    world.mine(LONG_NOTICE);
+    let able = if world.state.upgrades().version == 2 { 3 - lacking } else { 3 };
+    assert!(able >= world.state.quorum(), "too few honest sequencers know the new rules");
 }

@@ -75,7 +75,7 @@ pub struct Facts {
     /// act on. The next facts have the rest.
     pub is_partial: bool,
     /// If Quay is catching up, a later height that Keelchain has reached. Voters accept any height
-    /// that their own view has reached.
+    /// that their own view has reached, unless it hides a halt during an upgrade's notice.
     pub reached: Option<KeelHeight>,
     /// The timestamp in `tip`'s header.
     pub time_s: u32,

@@ -85,6 +85,9 @@ impl View {
         {
             return Err(Unknown::Behind);
         }
+        if self.tip().is_some_and(|own| state.hides_a_halt(facts, own.height)) {
+            return Ok(false);
+        }
         Ok(Facts { reached: facts.reached, ..self.gather(state, facts.tip)? } == *facts)
     }
 

@@ -3,11 +3,13 @@
 //! Each member signals the newest version that it can execute. Once a quorum of sequencers has
 //! signalled, a long notice period starts, which is cut short if all members signal. Operators
 //! can't block an upgrade, since all but one may cheat. Notice is counted in Keelchain's blocks,
-//! which no leader can hurry.
+//! which no leader can hurry, and starts again if Quay falls far behind them.
 //!
 //! Every release must read these two tables as they are: it is how an old one knows when to stop.
 
-use crate::bridge::{BridgeRefusal, Member, Schedule, Step, Upgrades};
+use params::KeelHeight;
+
+use crate::bridge::{BridgeRefusal, Facts, Member, Schedule, Step, Upgrades};
 use crate::{AccountId, State};
 
 /// The newest version of the rules that this build can execute. It can execute every earlier one.
@@ -53,6 +55,20 @@ impl State {
         }
     }
 
+    /// Whether `facts` would let a notice run on, though Keelchain is so far ahead, at `height`, that
+    /// it must start again. An honest leader's view may trail a voter's, so the margin is doubled.
+    pub(crate) fn hides_a_halt(&self, facts: &Facts, height: KeelHeight) -> bool {
+        let admitted = facts.reached.unwrap_or_default().max(self.keelchain_height());
+        self.upgrades().next.is_some()
+            && height.since(facts.tip.height) > 2 * self.halt_blocks()
+            && admitted.since(facts.tip.height) <= self.halt_blocks()
+    }
+
+    /// Quay was down if it is more than this many blocks behind Keelchain.
+    fn halt_blocks(&self) -> u32 {
+        self.params().burial_blocks.into()
+    }
+
     /// The schedule that the signals now call for, given the one at the last Keelchain block.
     fn next_schedule(&self) -> Option<Schedule> {
         let unprepared = Vec::from_iter(self.unprepared());
@@ -62,7 +78,7 @@ impl State {
         }
         let (params, now) = (self.params(), self.keelchain_height());
         // If Quay was down, nobody could see the notice, so it starts again.
-        let was_down = now.since(self.tip()) > params.burial_blocks.into();
+        let was_down = now.since(self.tip()) > self.halt_blocks();
         let earlier = self.upgrades().next.filter(|_| !was_down);
         let agreed_at = earlier.map_or(now, |it| it.agreed_at);
         let latest = agreed_at + params.escape_blocks;
