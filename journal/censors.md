@@ -23,4 +23,4 @@ We first checked the oldest 16 of each queue, against a fixed 5 s. An independen
 
 - Cheats can use the rule to cut honest turns to 5 s, and by abstaining can make each end in a timeout of 2.4 s (reasoned).
 - An honest leader can lose the rest of its turn over a request that reached it late, or that its block had no budget for (reasoned).
-- A leader that takes only the oldest request of each queue keeps its turn. Its blocks then look like overload, so users may be [turned away](load-shedding.md).
+- A leader that takes only the oldest request of each queue keeps its turn, [if it also fills its blocks](bugs/K19-trickling-leader.md). Its blocks then look like overload, so users may be [turned away](load-shedding.md).

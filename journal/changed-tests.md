@@ -448,3 +448,5 @@ For [N196](bugs/N196-node-races-send.md), `forget-a-signed-chore` was remade wit
 - **N177:** as strict. It opens its replica as an operator does, and no test shows that an operator does so, but real processes did.
 - **N33:** as strict. Only the mark of an expected failure is gone.
 - **N146:** the old `an_ordinary_restart_does_not_wait` demanded that a ready peer ends the wait, which was the bug. Its other half is the same, and the new test is stricter about when the wait may end. It allows a lone restart to wait for a block, which is the recorded cost.
+
+**`a_block_that_takes_one_of_a_hundred_overdue_requests_has_passed_over_the_rest` tells the pool how many requests its block has** ([K19](bugs/K19-trickling-leader.md)), as a voter now does. Its assertions are the same. Nobody else has checked this.

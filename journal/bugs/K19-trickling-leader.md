@@ -1,17 +1,35 @@
 # K19: A leader that takes only a trickle of requests keeps its whole turn
 
 Status: open
-Tests: `a_block_that_takes_one_of_a_hundred_overdue_requests_has_passed_over_the_rest`
+Tests: `a_block_that_takes_one_of_a_hundred_overdue_requests_has_passed_over_the_rest`, `a_leader_that_works_through_a_backlog_in_the_smallest_blocks_keeps_its_turn`, `padding_does_not_excuse_a_trickle` (expected to fail)
 
-## How it shows
+## How it showed
 
 The first reviews listed it, from the project's own documents and journal.
-In the test, voters accept a block that takes one of a hundred overdue requests. By reasoning, three such turns in a row delay a request for 90 seconds.
+Voters accepted a block that took one of a hundred overdue requests. By reasoning, three such turns in a row delay a request for 90 seconds.
 
 ## Cause
 
-A turn ends early only if the oldest request of a queue is passed over.
+A turn ended early only if the oldest request of a queue was passed over.
 
-## What to try
+## Fix
 
-End it when any request has waited while blocks had room.
+In part. A block that had room may leave out no overdue request. It had room if it has under 256 requests, which the slowest leader takes, under half of a block's bytes, and no budget spent.
+For a member's duties it must have under 64, which is all that a leader takes of one member. A block with no room is judged as before, so a leader that works through a backlog is too.
+
+## Cost
+
+An honest leader that lacks a request which voters have held for 5 s loses the rest of its turn, even if that request is not the oldest of its queue.
+
+## What is left
+
+A leader can fill its blocks with its own transfers, or with other cheats' free duties ([K38](K38-free-duties.md)), and take only the oldest request of each queue.
+
+## What was tried
+
+These were argued through, and not built.
+
+- **Demand each queue's share of a full block.** An honest leader on a starved machine takes 256 requests from up to 76 queues, and 128 of those may be bridge work. So the share that it can promise is one or two.
+- **Count only requests that the voter holds, or that are overdue.** The cheat forwards its padding first, and lets it wait.
+
+A padded block is just what an honest, slow leader makes under a flood from the same cheats.

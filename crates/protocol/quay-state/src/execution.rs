@@ -42,6 +42,8 @@ pub struct Effects {
     pub events: Vec<Event>,
     /// Who took a seat as it ended.
     pub successor: Option<Successor>,
+    /// Whether its requests used up a budget, so that others may have had to wait.
+    pub has_spent_a_budget: bool,
 }
 
 /// A block being applied, request by request. It checks everything but signatures.
@@ -240,7 +242,10 @@ impl Execution {
             self.bridge().close(new_tip);
         }
         let writes = Writes::default();
-        let Self { state, outcomes, events, .. } = self;
-        Effects { state, writes, outcomes, events, successor: elected.map(|it| it.successor) }
+        let budgets = [&self.duties_budget, &self.users_budget, &self.nonce_runs_budget];
+        let has_spent_a_budget = budgets.into_iter().any(Budget::is_spent);
+        let (Self { state, outcomes, events, .. }, successor) =
+            (self, elected.map(|it| it.successor));
+        Effects { state, writes, outcomes, events, successor, has_spent_a_budget }
     }
 }

@@ -51,6 +51,7 @@ pub struct Executed {
     pub(crate) tree: LazyTree,
     /// Missing where the state was loaded rather than reached by executing the block.
     pub(crate) applied: Option<Arc<Applied>>,
+    has_spent_a_budget: bool,
 }
 
 /// A proposal.
@@ -65,7 +66,8 @@ pub struct Built {
 
 impl Executed {
     pub(crate) fn loaded(header: Header, state: State, tree: impl Into<LazyTree>) -> Self {
-        Self { digest: header.digest(), header, state, tree: tree.into(), applied: None }
+        let (digest, tree) = (header.digest(), tree.into());
+        Self { digest, header, state, tree, applied: None, has_spent_a_budget: false }
     }
 
     /// The block's header.
@@ -91,6 +93,11 @@ impl Executed {
     /// How many requests the block held, or none if its state was loaded.
     pub fn requests(&self) -> usize {
         self.applied.as_ref().map_or(0, |applied| applied.outcomes.len())
+    }
+
+    /// Whether the block's requests used up a budget. It is false if its state was loaded.
+    pub fn has_spent_a_budget(&self) -> bool {
+        self.has_spent_a_budget
     }
 
     /// The state's trie, if it is the one that the header names. It may have to be hashed first.
@@ -176,7 +183,7 @@ impl Executed {
         tree: LazyTree,
         effects: Effects,
     ) -> Self {
-        let Effects { state, outcomes, events, successor, .. } = effects;
+        let Effects { state, outcomes, events, successor, has_spent_a_budget, .. } = effects;
         let (body_digest, state_root, state_bytes) = match claimed {
             Some(header) => (header.body, header.state_root, header.state_bytes),
             None => {
@@ -198,7 +205,8 @@ impl Executed {
         };
         let block = Block { header: header.clone(), body };
         let applied = Applied { block, outcomes, events, outcome_tree: outcome_tree.into() };
-        Self { digest: header.digest(), header, state, tree, applied: Some(Arc::new(applied)) }
+        let applied = Some(Arc::new(applied));
+        Self { digest: header.digest(), header, state, tree, applied, has_spent_a_budget }
     }
 }
 

@@ -10,10 +10,10 @@ use consensus::{Ancestry, Application, Chain, Opening, Runtime, ViewStage};
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use quay_state::{Blob, Body, Digest, MAX_BLOCK_BYTES, MAX_BODY_BYTES, State};
+use quay_state::{Blob, Body, Digest, MAX_BLOCK_BYTES, MAX_BODY_BYTES, Request, State};
 use replica::{Executed, Replica};
 
-use crate::pool::Budget;
+use crate::pool::{Budget, Filling};
 use crate::{FactSource, Intake, blocks, offload};
 use crate::{block_time::BlockTime, intake::BUSY_REQUESTS};
 
@@ -25,6 +25,9 @@ const BLOCK: Budget = Budget { requests: 4096, bytes: MAX_BODY_BYTES / 2 };
 const FILLING_TIME: Duration = Duration::from_millis(100);
 /// A block may take this many requests even after [`FILLING_TIME`], however slow the machine.
 const REQUESTS_MIN: usize = 256;
+/// Requests that take fewer bytes than this leave room for any other, even for a duty.
+const SHORT_BYTES: usize = BLOCK.bytes / 2;
+const _: () = assert!(quay_state::MAX_REQUEST_BYTES <= BLOCK.bytes / 4);
 const BUSY_GAP: Duration = Duration::from_millis(300);
 /// After a block with this many requests, the gap is shorter. A block's fixed costs are then small
 /// beside them, and a longer gap would only lower the capacity.
@@ -199,13 +202,17 @@ impl<E: Runtime> Proposer<E> {
         {
             return Some(Err("its facts are not what this node saw on Keelchain".to_owned()));
         }
+        let filling = filling(&block.body.requests);
         let (replica, intake) = (self.replica.clone(), self.intake.clone());
         let execute = move || replica.execute(&parent, block, |r| intake.pool().holds(r));
         let executed = match offload(&self.context, execute).await {
             Ok(executed) => executed,
             Err(error) => return Some(Err(error.to_string())),
         };
-        if cutoff.is_some_and(|it| self.intake.pool().has_passed_over(executed.state(), it)) {
+        let filling = if executed.has_spent_a_budget() { Filling::Full } else { filling };
+        if cutoff
+            .is_some_and(|it| self.intake.pool().has_passed_over(executed.state(), it, filling))
+        {
             return Some(Err("its leader has passed over a request for too long".to_owned()));
         }
         Some(Ok(()))
@@ -274,6 +281,13 @@ impl<E: Runtime> Proposer<E> {
         self.block_time.hear_certified(executed.header().time_ms);
         Some(executed)
     }
+}
+
+/// How full a block of these requests is, by their number and size.
+fn filling(requests: &[Request]) -> Filling {
+    let is_short = requests.len() < REQUESTS_MIN
+        && requests.iter().map(Request::size_bytes).sum::<usize>() < SHORT_BYTES;
+    if is_short { Filling::Short(requests.len()) } else { Filling::Full }
 }
 
 /// The requests that there is time for, if each is executed before the next is taken.

@@ -11,8 +11,8 @@ use testkit::world::{By, World};
 
 use super::pace::WAIT;
 use super::{
-    Admitted, Ask, BRIDGE_WORK_FIRST, BridgeAction, Budget, DUTIES_MAX, FRONT_REQUESTS, Pool,
-    Source, Unpooled, cost_bytes,
+    Admitted, Ask, BRIDGE_WORK_FIRST, BridgeAction, Budget, DUTIES_MAX, FRONT_REQUESTS, Filling,
+    Pool, Source, Unpooled, cost_bytes,
 };
 
 const FEE: Amount = Amount::from_sat(10);
@@ -460,17 +460,42 @@ fn after_a_block_of(requests: &[Request], parent: &State) -> State {
 }
 
 #[test]
-#[should_panic(expected = "its leader keeps its turn")] // Known issue K19.
 fn a_block_that_takes_one_of_a_hundred_overdue_requests_has_passed_over_the_rest() {
     let (mut pool, state) = (pool_of(100), rich());
     let requests = Vec::from_iter((0..100).map(|nonce| transfer(1, nonce, 1)));
     for request in &requests {
         pool.insert((Seat(0), NOW), request.clone(), &state).unwrap();
     }
-    let is_refused =
-        |taken| pool.has_passed_over(&after_a_block_of(&requests[..taken], &state), NOW);
+    let is_refused = |taken| {
+        let after = after_a_block_of(&requests[..taken], &state);
+        pool.has_passed_over(&after, NOW, Filling::Short(taken))
+    };
     assert!(is_refused(0) && !is_refused(100), "an empty block is refused, and a whole one is not");
     assert!(is_refused(1), "its leader keeps its turn");
+}
+
+/// Whether a full block is refused that takes `taken` of 1,000 overdue requests, and `padding` others.
+fn is_a_full_block_refused(taken: usize, padding: u64) -> bool {
+    let (mut pool, state) = (pool_of(2_000), rich());
+    let mut requests = Vec::from_iter((0..1_000).map(|nonce| transfer(1, nonce, 1)));
+    for request in &requests {
+        pool.insert((Seat(0), NOW), request.clone(), &state).unwrap();
+    }
+    requests.truncate(taken);
+    requests.extend((0..padding).map(|nonce| transfer(2, nonce, 1)));
+    pool.has_passed_over(&after_a_block_of(&requests, &state), NOW, Filling::Full)
+}
+
+#[test]
+fn a_leader_that_works_through_a_backlog_in_the_smallest_blocks_keeps_its_turn() {
+    assert!(!is_a_full_block_refused(256, 0));
+    assert!(is_a_full_block_refused(0, 256), "it must begin with the oldest");
+}
+
+#[test]
+#[should_panic(expected = "its leader keeps its turn")] // Known issue K19.
+fn padding_does_not_excuse_a_trickle() {
+    assert!(is_a_full_block_refused(1, 255), "its leader keeps its turn");
 }
 
 #[test]
