@@ -30,4 +30,4 @@ None.
 
 An independent review found no way past the saved approvals by reading, for a crash before, during or after the check of an absence, or with a breach.
 It showed that the cost is a bug, which a crash alone brings about: [N68](N68-outage-vetoes-honest-claims.md). The old bug was worse, so the fix stays. The wait of 6 blocks also begins only once the operator has the newer state: see [N69](N69-slow-start-vetoes-honest-claims.md).
-Reasoned, and not tried: each start begins that wait again, so an operator that is restarted every hour spares such a claim until its Take.
+Reasoned, and not tried: each start begins that wait again, so an operator that is restarted every hour spared such a claim until its Take. N69's fix ended that.

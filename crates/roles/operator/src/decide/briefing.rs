@@ -19,6 +19,8 @@ pub struct Briefing {
     /// The approvals that an earlier run checked, while `checked` is only the state that this run
     /// found. Any other approval then spares a claim for just a few blocks.
     pub borne_out: Option<Approvals>,
+    /// Whether the operator has crashed, so that no later briefing is worth waiting for.
+    pub is_last: bool,
     /// Open claims of Quay's that may be older than the vetoer's view.
     pub older: Vec<(ClaimTag, Mined)>,
     /// Operators whose claims are never vetoed. An honest operator has none.
@@ -28,7 +30,8 @@ pub struct Briefing {
 impl Briefing {
     /// The approvals of `checked`, and nothing else.
     pub fn of(checked: &State) -> Self {
-        Self { checked: checked.clone(), borne_out: None, older: Vec::new(), spared: Vec::new() }
+        let (borne_out, is_last, older, spared) = Default::default();
+        Self { checked: checked.clone(), borne_out, is_last, older, spared }
     }
 }
 

@@ -9,7 +9,7 @@ use std::{
 };
 
 use bitcoin::{Transaction, Txid, XOnlyPublicKey};
-use params::KeelHeight;
+use params::{KeelHeight, Params};
 use quay_state::{
     State,
     bridge::{Lot, LotId, LotStatus, Mined, View},
@@ -42,6 +42,39 @@ pub struct Vetoer {
     findings: Findings,
     reviewed: Done,
     reviews: usize,
+    watch: Watch,
+}
+
+/// Since when it has watched Keelchain. After a start or a pause, its operator needs time to catch
+/// up with Quay, which may have approved any claim meanwhile.
+#[derive(Debug, Default)]
+struct Watch {
+    /// The highest tip that it has reviewed, in this run or an earlier one.
+    seen: KeelHeight,
+    /// What it had seen when it was last away.
+    left_at: KeelHeight,
+    /// The tip when it came back.
+    back_at: Option<KeelHeight>,
+}
+
+impl Watch {
+    fn see(&mut self, tip: KeelHeight, params: &Params) {
+        if self.back_at.is_none() || tip.since(self.seen) > params.burial_blocks.into() {
+            (self.left_at, self.back_at) = (self.seen, Some(tip));
+        }
+        self.seen = self.seen.max(tip);
+    }
+
+    fn has_just_returned(&self, params: &Params) -> bool {
+        self.back_at.is_none_or(|at| self.seen.since(at) < params.burial_blocks.into())
+    }
+
+    /// Whether `claim` can wait no longer. Each return begins a new wait, so returns that come one
+    /// after another would otherwise spare it until its Take.
+    fn has_run_out_for(&self, claim: Mined, params: &Params) -> bool {
+        let left_blocks = (claim.height + params.take_blocks).since(self.seen);
+        claim.height <= self.left_at && left_blocks <= 2 * u32::from(params.burial_blocks)
+    }
 }
 
 /// What it remembers of the claims whose Take connectors are unspent.
@@ -84,8 +117,18 @@ struct Verdict {
 impl Vetoer {
     /// A vetoer that has seen no claim.
     pub fn new(keys: Keys, policy: &Policy) -> Self {
-        let (open, findings, reviewed, reviews) = Default::default();
-        Self { keys, policy: policy.clone(), open, findings, reviewed, reviews }
+        let (open, findings, reviewed, reviews, watch) = Default::default();
+        Self { keys, policy: policy.clone(), open, findings, reviewed, reviews, watch }
+    }
+
+    /// Takes back what an earlier run had [seen](Vetoer::seen).
+    pub fn recall(&mut self, seen: KeelHeight) {
+        self.watch.seen = seen;
+    }
+
+    /// The highest tip of Keelchain at which it has judged claims.
+    pub fn seen(&self) -> KeelHeight {
+        self.watch.seen
     }
 
     /// Judges every open claim again, if a ledger has moved or some time has passed, and returns
@@ -102,6 +145,9 @@ impl Vetoer {
             return Vec::new();
         }
         (self.reviewed, self.reviews) = (now, self.reviews + 1);
+        if let Some(tip) = view.tip() {
+            self.watch.see(tip.height, briefing.checked.params());
+        }
         let mut last = std::mem::take(&mut self.open);
         let mut by_lot = BTreeMap::<_, Vec<_>>::new();
         for (tag, claim) in briefing.older.iter().copied().chain(view.claims()) {
@@ -180,7 +226,7 @@ impl Vetoer {
     fn judge(
         &mut self,
         last: &OpenClaims,
-        (view, Briefing { checked, borne_out, spared, .. }): (&View, &Briefing),
+        (view, Briefing { checked, borne_out, is_last, spared, .. }): (&View, &Briefing),
         (tag, claim): (ClaimTag, Mined),
         now_ms: u64,
     ) -> Verdict {
@@ -200,9 +246,17 @@ impl Vetoer {
         if params.veto_is_on() && claim.height.depth_at(tip) >= params.release_blocks.into() {
             let (since_ms, since) = *last.doubted_since.get(&claim.txid).unwrap_or(&(now_ms, tip));
             self.open.doubted_since.insert(claim.txid, (since_ms, since));
-            // An operator that has just started needs time to check an approval.
+            // An operator that was away needs time to fetch an approval, and to check it.
+            let is_awaited = match is_shown {
+                true => tip.since(since) < params.burial_blocks.into(),
+                false => {
+                    self.watch.has_just_returned(params)
+                        && !is_last
+                        && !last.objections.contains_key(&claim.txid)
+                }
+            };
             is_unheard = now_ms - since_ms >= self.policy.doubt_ms
-                && (!is_shown || tip.since(since) >= params.burial_blocks.into());
+                && (!is_awaited || self.watch.has_run_out_for(claim, params));
         }
         Verdict {
             is_condemned: params.veto_is_on()

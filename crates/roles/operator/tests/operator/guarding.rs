@@ -205,9 +205,42 @@ fn an_operator_that_is_sent_to_a_snapshot_vetoes_no_honest_claim() {
 }
 
 #[test]
-#[should_panic(expected = "it vetoes an honest claim")] // Known issue N69.
 fn an_operator_that_takes_a_minute_to_catch_up_vetoes_no_honest_claim() {
     assert!(!vetoes_after_an_outage(false, false, 0), "it vetoes an honest claim");
+}
+
+/// Quay is silent, and a false claim is mined. Returns its depth when operator 0 first vetoes it,
+/// if that is away for the first `away_blocks` and then restarts every `run_blocks`.
+fn depth_of_the_veto(away_blocks: u16, run_blocks: u16) -> Option<u16> {
+    let mut crew = Crew::with_veto(1, 1);
+    let briefing = Briefing::of(&crew.world.state);
+    steal(&mut crew, LOT);
+    crew.world.mine(away_blocks);
+    (away_blocks + 1..briefing.checked.params().take_blocks).find(|depth| {
+        if depth % run_blocks == 0 {
+            let seen = crew.operators[&0].vetoer.seen();
+            crew.restart(0);
+            crew.operators.get_mut(&0).unwrap().vetoer.recall(seen);
+        }
+        let vetoer = &mut crew.operators.get_mut(&0).unwrap().vetoer;
+        let [_, vetoes] = [0, 60_000].map(|later_ms| {
+            let now_ms = u64::from(*depth) * 600_000 + later_ms;
+            vetoer.review(&crew.world.view, &briefing, |_| None, now_ms)
+        });
+        crew.world.mine(1);
+        !vetoes.is_empty()
+    })
+}
+
+#[test]
+fn one_that_was_paused_waits_six_blocks_for_quay_and_then_vetoes() {
+    assert_eq!(depth_of_the_veto(0, u16::MAX), Some(12), "the control");
+    assert_eq!(depth_of_the_veto(14, u16::MAX), Some(21));
+}
+
+#[test]
+fn restarts_that_come_one_after_another_spare_no_claim_until_its_take() {
+    assert_eq!(depth_of_the_veto(0, 4), Some(25));
 }
 
 #[test]
