@@ -28,7 +28,7 @@ It counts as back once it executes a Quay block that brings a Keelchain block hi
 ## What remains
 
 - **One that ran throughout still stops if no sequencer has the blocks**: after 16 GiB of them, which is 64 times as long as before, or sooner if the sequencers' disks are nearly full, or have all been lost since.
-  It is also sent to a snapshot if 9 of the 12 lack a block and say so before another sends it. A flood that pays its fees can still fill 16 GiB in hours (derived), but must last as long as the outage.
+  It asks each sequencer before it takes a snapshot ([N68](N68-outage-vetoes-honest-claims.md)), so one that still has them is enough. A flood that pays its fees can still fill 16 GiB in hours (derived), but must last as long as the outage.
   Captors can show an operator exactly that whenever they like, so paying in the open test means paying in `running_operators_front_no_balance_that_a_snapshot_forged`. Only sequencers that keep every block would close it,
   and no disk can, since members' requests are free. An owner can raise the limit.
 - In quarantine, payouts last only as long as its coins.

@@ -21,4 +21,6 @@ It needs a snapshot, and sequencers now keep 16 GiB of old blocks ([H3](H3-opera
 
 None yet. Taking a vouch from an operator that lacks the landmark would let captors spread a forged state through one that has just started: see [K45](K45-empty-disk-trusts.md).
 
+Since [N68](N68-outage-vetoes-honest-claims.md)'s fix, one sequencer that still has the blocks is enough. Asking the operators for them wouldn't help here: one that has started afresh lacks the blocks as well as the landmark.
+
 ## Review

@@ -1,7 +1,7 @@
-# N68: With the veto on, an operator that was down for longer than Quay keeps blocks vetoes honest claims until its owner consents
+# N68: With the veto on, an operator that missed blocks which no sequencer or operator still holds vetoes honest claims until its owner consents
 
 Status: open
-Tests: `an_operator_that_is_sent_to_a_snapshot_vetoes_no_honest_claim` (expected to fail), `an_operator_that_is_sent_to_a_snapshot_waits_six_blocks_for_its_owner`
+Tests: `an_operator_that_is_sent_to_a_snapshot_vetoes_no_honest_claim` (expected to fail), `an_operator_that_is_sent_to_a_snapshot_waits_six_blocks_for_its_owner`, `with_the_veto_on_it_gets_the_blocks_that_it_missed_from_another_operator`, `blocks_that_the_sequencers_lack_come_from_an_operator_though_another_lies`, `or_from_the_one_sequencer_that_has_them`, `what_it_catches_up_on_is_flushed_at_once`
 
 ## How it showed
 
@@ -10,19 +10,37 @@ So a crash alone breaks two promises: that no honest claim is vetoed, and that a
 
 [The check of the promises](../runs/promise-check-2027-01.md) met it under load, in seed 106, with the veto at 2. Sequencers lost their disks in pairs, and the power failed everywhere after each pair.
 Two operators with `flush = "rarely"` came back behind the oldest block that any sequencer had. In the 75 seconds before their owners consented, six honest claims were vetoed, and 0.067 coins of stakes were lost.
+In seed 604 of [the third check](../runs/promise-check-2027-01-c.md) nobody consented, and 0.757 coin was lost.
 
 ## Cause
 
 An honest snapshot and a forged one look alike, and with the veto on nobody can vouch. A restart used to take the snapshot on trust.
 Since [H10](H10-restart-launders.md)'s fix it trusts no later approval, and since N40's none from its absence.
 
-Sequencers now keep 16 GiB of old blocks ([H3](H3-operator-away.md)), so a crash alone brings this about only past that limit, or if they have lost their disks since, as in that seed.
+Sequencers now keep 16 GiB of old blocks ([H3](H3-operator-away.md)), but one that loses its disk starts from a snapshot. So once each has done that, they hold nothing older than the first of those snapshots.
 `a_long_outage_is_no_breach_and_hides_no_lie` shows the shorter outage with the veto on.
+
+Two faults made crashes enough. An operator first flushed 5 to 10 seconds after a start, so one that lost power more often than that lost the same blocks each time, and fell ever further behind.
+And it took a snapshot as soon as most sequencers said that they lacked a block, though the other operators still had it.
 
 ## Why those fixes stay
 
 Without them, captors who wait for a restart take whole lots from the vault, which is what the veto is for. That is worse than lost stakes and a wait that the owner can end.
 
-## What to try
+## Fix
 
-Fetch the missing blocks from a relay or another operator that still has them, and check them. That is untried. Another operator's word won't do, since the veto is meant to hold when all the others cheat.
+- **An operator flushes what it fetches until it has caught up.** A loss of power then costs it only blocks that came since its last start.
+- **Before it takes a snapshot, it asks every sequencer for the blocks, and with the veto on every operator** (`follower/src/holders.rs`). Those that offer them take turns of 10 s, in random order.
+  It checks and executes what it gets, so it trusts none of them, and H10's and N40's fixes stand as they were.
+
+## What remains
+
+It is still sent to a snapshot if no node that answers within 5 s holds the blocks. An operator holds only its log, 256 MiB by default. So it takes an outage that is longer than that,
+and also longer than the sequencers' old blocks reach. Or every operator that has them is down or cheats. Cheats that send a trickle also take turns from an honest holder, and the search ends after 10 minutes.
+
+No cure for that keeps N40. With the blocks gone, an honest Quay and captors can show an operator the same snapshot, the same Keelchain and the same words from other operators, who may all cheat.
+It must veto the claim in one case and spare it in the other, and nothing that it can see tells them apart.
+
+## Cost
+
+A snapshot comes up to 5 s later while any of those nodes is down, and up to 10 minutes later if some send a trickle. An operator that is catching up flushes after each batch of blocks.

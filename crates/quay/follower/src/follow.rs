@@ -15,6 +15,7 @@ use tokio::time::Instant;
 
 use crate::feeder::Feeder;
 use crate::freshness::{Freshness, Lag, POLL_GAP, has_come_late};
+use crate::holders::{self, OtherNodes, SEARCH_MAX};
 use crate::upkeep::{expect_blocks, heed_rules};
 
 /// The most runs that are confirmed with one write to the disk.
@@ -110,23 +111,24 @@ pub fn follow_into(
     client: Client,
     monitor: &Monitor,
 ) -> impl Future<Output = Stopped> + Send + use<> {
-    start(replica, index, None, client, monitor)
+    start(replica, index, (None, None), client, monitor)
 }
 
-/// As [`follow`], and asks `checks` about each block before the replica has it.
+/// As [`follow`], and asks `checks` about each block before the replica has it. Before it takes a
+/// snapshot, it asks each of `client`'s nodes and of `others` for the blocks.
 pub fn follow_sharing(
     replica: Replica,
     checks: Option<Arc<dyn SignatureChecks>>,
-    client: Client,
+    (client, others): (Client, OtherNodes),
     monitor: &Monitor,
 ) -> impl Future<Output = Stopped> + Send + use<> {
-    start(replica, None, checks, client, monitor)
+    start(replica, None, (checks, Some(others)), client, monitor)
 }
 
 fn start(
     replica: Replica,
     index: Option<Index>,
-    checks: Option<Arc<dyn SignatureChecks>>,
+    (checks, others): (Option<Arc<dyn SignatureChecks>>, Option<OtherNodes>),
     client: Client,
     monitor: &Monitor,
 ) -> impl Future<Output = Stopped> + Send + use<> {
@@ -144,6 +146,7 @@ fn start(
         replica,
         index,
         checks,
+        others,
         client,
     };
     let expecting = expect_blocks(follower.replica.clone(), monitor.clone());
@@ -161,6 +164,7 @@ struct Follower {
     replica: Replica,
     index: Option<Index>,
     checks: Option<Arc<dyn SignatureChecks>>,
+    others: Option<OtherNodes>,
     client: Client,
     monitor: Monitor,
     caught_up: Condition,
@@ -175,15 +179,20 @@ struct Follower {
 impl Follower {
     async fn run(&self) -> Stopped {
         let (mut needs_snapshot, mut freshness) = (false, Freshness::from_now());
+        let mut search_ends = None;
         loop {
             let spell = match needs_snapshot {
-                true => self.jump().await,
+                true => {
+                    let ends = search_ends.get_or_insert_with(|| Instant::now() + SEARCH_MAX);
+                    self.search_or_jump(*ends).await
+                }
                 false => self.follow_and_settle(&freshness).await,
             };
             needs_snapshot = matches!(spell, Err(Trouble::Pruned));
             match spell {
                 Ok(()) => {}
                 Err(Trouble::Pruned) => {
+                    search_ends = search_ends.filter(|_| !self.caught_up.is_met());
                     self.caught_up.set(false);
                     freshness = Freshness::from_now();
                 }
@@ -247,7 +256,7 @@ impl Follower {
         freshness.hear(self.client.refresh().await?);
         let mut blocks = self.client.blocks(self.replica.head().height());
         loop {
-            self.report(freshness);
+            let is_fresh = self.report(freshness);
             let runs = Arc::new(arrived(&mut blocks).await?);
             // Retired keys may have signed these. A snapshot would undo that in the replica, but not in
             // an index, which gets such old blocks only when it mends the gap.
@@ -261,7 +270,23 @@ impl Follower {
             };
             let feeder = self.index.clone().map(|index| Feeder::new(index).keeping(&runs));
             confirm(&self.replica, feeder, Arc::unwrap_or_clone(runs), signed).await?;
+            // A node that loses power again and again would otherwise lose these each time, and fall
+            // ever further behind.
+            if !is_fresh && self.others.is_some() {
+                let replica = self.replica.clone();
+                blocking(move || replica.flush()).await??;
+            }
         }
+    }
+
+    async fn search_or_jump(&self, deadline: Instant) -> Result<(), Trouble> {
+        if let Some(others) = &self.others
+            && holders::fetch(&self.replica, (&self.client, others), deadline).await?
+        {
+            let replica = self.replica.clone();
+            return Ok(blocking(move || replica.flush()).await??);
+        }
+        self.jump().await
     }
 
     /// Replaces the replica's state with a newer one: the index's if it has one, or else a single node's.

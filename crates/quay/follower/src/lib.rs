@@ -9,6 +9,7 @@ mod feeder;
 mod follow;
 mod forward;
 mod freshness;
+mod holders;
 mod mending;
 mod opening;
 mod upkeep;
@@ -17,6 +18,7 @@ pub use follow::{
     SignatureChecks, Stopped, download, download_newest, follow, follow_into, follow_sharing,
 };
 pub use forward::Forwarder;
+pub use holders::OtherNodes;
 pub use mending::{Sources, keep_whole};
 pub use opening::{open_replica, read_genesis};
 pub use upkeep::{expect_blocks, heed_rules};

@@ -4,10 +4,17 @@
 use std::time::Duration;
 
 use quay_client::Client;
+use quay_state::State;
 use replica::Replica;
 
 /// A starting sequencer waits 5 s for word from an operator, and this must come within that.
 const GAP: Duration = Duration::from_secs(1);
+
+/// Where the founders were, and where operators have told Quay that they are.
+pub(super) fn operator_urls(founders: &[String], state: &State) -> Vec<String> {
+    let told = state.operators.iter().filter_map(|(_, it)| it.url.clone());
+    founders.iter().cloned().chain(told).collect()
+}
 
 /// Shows its newest block to sequencers that lack it, since they may not know its address. And asks
 /// one operator at a time who the sequencers are now.
@@ -19,8 +26,7 @@ pub(super) async fn keep_in_touch(replica: Replica, quay: Client, founders: Vec<
         heights = [last, head.height()];
         // Even an idle Quay makes a block in two gaps.
         if older == head.height() {
-            let told = head.state().operators.iter().filter_map(|(_, it)| it.url.clone());
-            let operators = Vec::from_iter(founders.iter().cloned().chain(told));
+            let operators = operator_urls(&founders, head.state());
             let next = Vec::from_iter(operators.get(turn % operators.len().max(1)).cloned());
             turn += 1;
             let show = async {

@@ -1,0 +1,62 @@
+//! Asking every node for blocks before taking a snapshot, for a follower that trusts only blocks.
+//!
+//! Most sequencers may have dropped or lost blocks that one of them, or an operator, still holds.
+//! Blocks are certified and then executed, so it doesn't matter who sends them.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{StreamExt, future::join_all};
+use quay_client::{Client, Holder};
+use quay_state::{QuayHeight, State};
+use replica::Replica;
+use tokio::time::{Instant, timeout};
+
+use crate::follow::{Trouble, confirm};
+
+/// How long one node may be waited on before the next has its turn.
+const TURN: Duration = Duration::from_secs(10);
+/// The most that nodes which send a trickle can put a snapshot off by.
+pub(crate) const SEARCH_MAX: Duration = Duration::from_secs(600);
+
+/// Gives the URLs of the nodes that may hold blocks, beside the sequencers.
+pub type OtherNodes = Arc<dyn Fn(&State) -> Vec<String> + Send + Sync>;
+
+/// Gives a turn to each node that offers the replica's next block, until the replica has all that
+/// `sequencers` knows of or `deadline` has passed. Returns whether the replica gained any.
+pub(crate) async fn fetch(
+    replica: &Replica,
+    (sequencers, others): (&Client, &OtherNodes),
+    deadline: Instant,
+) -> Result<bool, Trouble> {
+    let (before, goal) = (replica.head(), sequencers.floor());
+    // An empty disk has checked nothing, so it would have to execute all of Quay's past.
+    if before.height() == QuayHeight::GENESIS || Instant::now() >= deadline {
+        return Ok(false);
+    }
+    let others = Client::new(replica.network().clone(), others(before.state())).ok();
+    let asking = [sequencers].into_iter().chain(&others).map(|it| it.holders(before.height()));
+    let mut holders = join_all(asking).await.concat();
+    fastrand::shuffle(&mut holders);
+    for holder in holders {
+        let goal = goal.min(holder.height);
+        if Instant::now() < deadline && replica.head().height() < goal {
+            match take_from(&holder, replica, goal).await {
+                Err(Trouble::Passing(trouble)) => tracing::debug!(trouble, "a node's turn failed"),
+                taken => taken?,
+            }
+        }
+    }
+    Ok(replica.head().height() > before.height())
+}
+
+async fn take_from(holder: &Holder, replica: &Replica, goal: QuayHeight) -> Result<(), Trouble> {
+    let mut runs = Box::pin(holder.runs_after(replica.head().height()));
+    let ends = Instant::now() + TURN;
+    while replica.head().height() < goal
+        && let Some(left) = ends.checked_duration_since(Instant::now())
+        && let Ok(Some(run)) = timeout(left, runs.next()).await
+    {
+        confirm(replica, None, vec![run], Vec::new()).await?;
+    }
+    Ok(())
+}
