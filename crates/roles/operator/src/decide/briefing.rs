@@ -75,4 +75,6 @@ pub(super) struct Veto {
     pub(super) lot_value: Amount,
     /// The blocks from the Claim until the lot can be taken.
     pub(super) window_blocks: u16,
+    /// Whether this operator's key is in the lot's covenant, so that the lot is no decoy.
+    pub(super) has_signed_lot: bool,
 }

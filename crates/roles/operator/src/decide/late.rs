@@ -73,6 +73,9 @@ struct Kill<'a> {
     /// Whether it vetoes an Escape. If so it is tracked in the mempool by the Escape connector,
     /// which nothing else can spend during the Escape's long timelock.
     is_of_an_escape: bool,
+    /// Whether it vetoes a claim on a lot that this operator didn't sign. A captured Quay can make
+    /// up any number of those.
+    may_be_decoy: bool,
 }
 
 impl Late {
@@ -182,9 +185,9 @@ impl Kill<'_> {
     }
 }
 
-/// The late Challenges and Vetoes, one for each claim, the most urgent first and then the largest
-/// stakes. A claim's Veto is preferred to its Challenge, which a sealed Release could still
-/// replace.
+/// The late Challenges and Vetoes, one for each claim, those that can't be decoys first, then the
+/// most urgent, and then the largest stakes. A claim's Veto is preferred to its Challenge, which a
+/// sealed Release could still replace.
 fn late_kills<'a>(turn: &DecisionTurn<'a>, vetoes: &'a [Veto]) -> Vec<Kill<'a>> {
     let vetoes = vetoes.iter().map(|it| Kill {
         claim: it.claim.txid,
@@ -194,6 +197,7 @@ fn late_kills<'a>(turn: &DecisionTurn<'a>, vetoes: &'a [Veto]) -> Vec<Kill<'a>> 
         deadline: it.claim.height + it.window_blocks,
         at_risk: Some(it.lot_value),
         is_of_an_escape: it.claimant == Claimant::Quay,
+        may_be_decoy: !it.has_signed_lot,
     });
     let challenges = turn.observation.open_claims.iter().filter_map(|claim| challenge(turn, claim));
     let (mut claims, me) = (BTreeSet::new(), turn.keys.id.0);
@@ -205,7 +209,7 @@ fn late_kills<'a>(turn: &DecisionTurn<'a>, vetoes: &'a [Veto]) -> Vec<Kill<'a>> 
     late.sort_by_key(|kill| {
         let own_order = kill.claim.as_byte_array()[usize::from(me) % 32].wrapping_add(me as u8);
         let deadline = kill.deadline.0 / SAME_DEADLINE_BLOCKS;
-        (kill.at_risk.is_none(), deadline, Reverse(kill.fee), own_order)
+        (kill.at_risk.is_none(), kill.may_be_decoy, deadline, Reverse(kill.fee), own_order)
     });
     late
 }
@@ -227,6 +231,7 @@ fn challenge<'a>(turn: &DecisionTurn, claim: &'a OpenClaim) -> Option<Kill<'a>> 
         deadline: claim.mined + params.take_blocks,
         at_risk: (!is_approved && !params.sealed_takes).then_some(value),
         is_of_an_escape: false,
+        may_be_decoy: false,
     })
 }
 

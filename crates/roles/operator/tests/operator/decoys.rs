@@ -173,16 +173,33 @@ fn many_claims_on_a_lot_with_a_huge_row_delay_no_veto() {
     assert_eq!(reads.get(), 2, "each lot is read once");
 }
 
+fn hold_back(world: &mut World, state: &State, id: LotId, by: Amount) {
+    let graph = state.escape_graph(state.lots.get(&id).unwrap()).unwrap();
+    let veto = graph.veto(&state.graphs.get(&id).unwrap().escape.unwrap()).unwrap();
+    world.keelchain.prioritise(veto.txid(), -by.to_signed().unwrap()).unwrap();
+}
+
+/// It can't tell these from real lots that were made before it joined.
+#[test]
+#[should_panic(expected = "it paid to guard lots that don't exist")] // Known issue K48.
+fn decoys_whose_vetoes_are_held_back_cost_it_no_coins() {
+    let mut crew = Crew::with_veto(0, 1);
+    let forged = claim_decoys(&mut crew.world, 16, sign_as_cheats);
+    for (id, _) in forged.lots.iter() {
+        if !crew.world.state.lots.contains(id) {
+            hold_back(&mut crew.world, &forged, *id, coins(1));
+        }
+    }
+    let had = crew.balance(0);
+    crew.stale = Some(forged);
+    crew.run(36);
+    assert!(crew.balance(0) + coins(1) > had, "it paid to guard lots that don't exist");
+}
+
 /// The real Veto needs a small bump. The decoys' Vetoes are either mined, or held back by the miner
 /// as their covenant's holders could hold them back with a conflicting spend.
 #[test]
-#[should_panic(expected = "the decoys took every bump")] // Known issue K48.
 fn decoys_whose_vetoes_are_held_back_leave_a_bump_for_a_real_lot() {
-    let hold_back = |world: &mut World, state: &State, id: LotId, by: Amount| {
-        let graph = state.escape_graph(state.lots.get(&id).unwrap()).unwrap();
-        let veto = graph.veto(&state.graphs.get(&id).unwrap().escape.unwrap()).unwrap();
-        world.keelchain.prioritise(veto.txid(), -by.to_signed().unwrap()).unwrap();
-    };
     let is_vetoed_in_time = |are_held_back: bool| {
         let mut crew = Crew::with_veto(0, 1);
         let forged = claim_decoys(&mut crew.world, 256, sign_as_cheats);
