@@ -1,19 +1,26 @@
-# K57: With the veto on, an operator that starts with an empty disk can veto honest claims, and absent operators hold up deposits
+# K57: With the veto on, absent operators hold up deposits
 
 Status: open
-Tests: `an_absent_operator_holds_up_no_deposit_with_the_veto_on`
+Tests: `an_absent_operator_holds_up_no_deposit_with_the_veto_on` (expected to fail), `veto_on_it_looks_up_a_lots_spend_before_it_vetoes`
 
 ## How it shows
 
 The first reviews listed it, from the project's own documents and journal.
 With the veto at 1, and one operator accused by every sequencer, a deposit has no plan without that operator after 12 blocks. With the veto off it has one.
-The Veto from an empty disk is reasoned, and no test shows it.
+It was also reasoned that an operator with an empty disk can veto honest claims, and the second test showed it.
 One that kept its disk can veto honest claims too: see [N68](N68-outage-vetoes-honest-claims.md) and [N69](N69-slow-start-vetoes-honest-claims.md).
 
 ## Cause
 
-It judges a Claim without looking up how its lot was spent. The wait is the veto's price.
+The wait is the veto's price.
 
-## What to try
+The vetoer reads from each block only the spends of lots that its mirror holds, and an empty mirror holds none yet. So it could take a spent lot for unspent, and veto a claim that could only take back its stake.
+It also judged by the genesis while it waited for its first snapshot, which was N69.
 
-Look that up first.
+## Fix
+
+Before it sends or shares a new Veto, it asks Keelchain whether the lot's spend is buried, and drops the Veto if so. The wait for deposits is not fixed.
+
+## Cost
+
+A new Veto waits for one more call, and for 5 s at most. If that fails, the Veto is sent.

@@ -188,6 +188,28 @@ async fn veto_on_a_restart_spares_no_claim_that_only_a_snapshot_approved() {
     assert!(!is_spent(honest).await);
 }
 
+/// The lot was spent before the vetoer's view begins, as one may be while an empty mirror doesn't
+/// know it yet. Such a claim can only take back its stake.
+#[tokio::test(flavor = "multi_thread")]
+async fn veto_on_it_looks_up_a_lots_spend_before_it_vetoes() {
+    let captors = Captors::start(1).await;
+    let (bridge, params) = (&captors.bridge, captors.genesis.params());
+    bridge.keelchain.send(&crate::undone_spends::spend_by_the_covenant(&captors)).await.unwrap();
+    bridge.controls.mine((params.refund_blocks + params.take_blocks).into()).await.unwrap();
+    let beaten = mine_sealed_claim(&captors, LOT).await.take_connector().outpoint;
+    let false_claim = mine_sealed_claim(&captors, LotId(1)).await.take_connector().outpoint;
+
+    bridge.cluster.start(&[GUARD], Disk::Kept).unwrap();
+    let is_spent = async |it| bridge.keelchain.spenders(&[it]).await.unwrap()[0].is_some();
+    until("a Veto", async || {
+        bridge.controls.mine(1).await.unwrap();
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        is_spent(false_claim).await
+    })
+    .await;
+    assert!(!is_spent(beaten).await, "it vetoes a claim on a spent lot");
+}
+
 /// With a Veto by several it reads the others' addresses, and this one parses but takes no path.
 #[tokio::test(flavor = "multi_thread")]
 async fn an_operator_outlives_an_address_that_cant_be_called() {

@@ -3,12 +3,12 @@
 
 use std::{
     cell::LazyCell,
-    collections::{BTreeMap, HashMap, HashSet},
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
     panic::{AssertUnwindSafe, catch_unwind},
     sync::Arc,
 };
 
-use bitcoin::{Transaction, Txid, XOnlyPublicKey};
+use bitcoin::{OutPoint, Transaction, Txid, XOnlyPublicKey};
 use params::{KeelHeight, Params};
 use quay_state::{
     State,
@@ -43,6 +43,8 @@ pub struct Vetoer {
     reviewed: Done,
     reviews: usize,
     watch: Watch,
+    /// Lots whose spends are buried, though the view lacks them.
+    spent: HashSet<OutPoint>,
 }
 
 /// Since when it has watched Keelchain. After a start or a pause, its operator needs time to catch
@@ -83,6 +85,8 @@ struct OpenClaims {
     /// All the claims that it condemns. With a limit, decoys that can't be vetoed could fill it.
     objections: BTreeMap<Txid, Objection>,
     impostors: HashMap<LotId, Impostors>,
+    /// The lots of the claims that the last review was the first to condemn.
+    new_lots: BTreeSet<OutPoint>,
     /// Since what time and block each claim has been overdue for an approval.
     doubted_since: HashMap<Txid, (u64, KeelHeight)>,
 }
@@ -117,8 +121,8 @@ struct Verdict {
 impl Vetoer {
     /// A vetoer that has seen no claim.
     pub fn new(keys: Keys, policy: &Policy) -> Self {
-        let (open, findings, reviewed, reviews, watch) = Default::default();
-        Self { keys, policy: policy.clone(), open, findings, reviewed, reviews, watch }
+        let (open, findings, reviewed, reviews, watch, spent) = Default::default();
+        Self { keys, policy: policy.clone(), open, findings, reviewed, reviews, watch, spent }
     }
 
     /// Takes back what an earlier run had [seen](Vetoer::seen).
@@ -186,6 +190,19 @@ impl Vetoer {
         let vetoes = objections.into_iter().filter_map(Objection::veto);
         self.findings.vetoes = vetoes.take(OBJECTIONS_MAX).collect();
         self.findings.vetoes.iter().map(|veto| veto.transaction.clone()).collect()
+    }
+
+    /// The lots of the claims that it has just condemned, to be looked up before it is heeded. A view
+    /// may lack a lot's spend, if that is older or the lot was unknown when its block was read.
+    pub fn take_questions(&mut self) -> Vec<OutPoint> {
+        Vec::from_iter(std::mem::take(&mut self.open.new_lots))
+    }
+
+    /// Drops the Vetoes of claims on `lots`, whose spends are buried. It must then review again.
+    pub fn hear_spent(&mut self, lots: Vec<OutPoint>) {
+        self.spent.extend(lots);
+        self.open.objections.retain(|_, it| !self.spent.contains(&it.lot));
+        self.reviewed = Done::default();
     }
 
     /// What its operator needs to know.
@@ -292,12 +309,16 @@ impl Vetoer {
         };
         // A claim on a spent lot is not vetoed: it can only take back its stake, and may be honest.
         let buried = checked.keelchain().buried.height;
-        let is_spent = view.spender(&lot.output.outpoint).is_some_and(|it| it.height <= buried);
+        let is_spent = view.spender(&lot.output.outpoint).is_some_and(|it| it.height <= buried)
+            || self.spent.contains(&lot.output.outpoint);
         if verdict.is_condemned && !is_spent {
             match derive(|| {
                 Objection::new(&self.keys, (state, lot, signatures), tag.claimant, claim)
             }) {
-                Ok(objection) => _ = self.open.objections.insert(claim.txid, objection),
+                Ok(objection) => {
+                    self.open.new_lots.insert(objection.lot);
+                    self.open.objections.insert(claim.txid, objection);
+                }
                 Err(tx_graph::Error::Signing(BadSignature(_) | SignatureCount { .. })) => {
                     self.open.dismiss(id, claim.txid, judged_by);
                 }

@@ -18,7 +18,7 @@ use crate::{Mempool, Operator, Rival, Spending};
 const RETRY: Duration = Duration::from_secs(1);
 const SCAN_RETRY: Duration = Duration::from_millis(100);
 /// Keeps each call short.
-const CALL_ITEMS: usize = 500;
+pub(super) const CALL_ITEMS: usize = 500;
 
 /// Answers [`Operator::questions`]. A spender that leaves the mempool between two calls is left
 /// unanswered, for the next look. It takes one round trip if the rivals are among those `expected`.
