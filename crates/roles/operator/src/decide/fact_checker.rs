@@ -10,12 +10,12 @@ use std::collections::{HashMap, HashSet, VecDeque};
 use bitcoin::{OutPoint, Txid};
 use quay_state::{
     State,
-    bridge::{Facts, FalseClaim, KeelBlockId, LotId, LotStatus, Mined, Spend, Subject, View},
+    bridge::{Facts, FalseClaim, KeelBlockId, Lot, LotId, LotStatus, Mined, Spend, Subject, View},
 };
 use serde::{Deserialize, Serialize};
 use tx_graph::{ClaimTag, Claimant, OperatorId};
 
-use super::vetoes::claim_id;
+use super::vetoes::{claim_id, derive};
 
 /// The most Quay blocks whose facts may wait to be checked. It lets the operator's Keelchain node
 /// be away for about a week of ten-minute blocks.
@@ -52,6 +52,8 @@ pub enum Breach {
          state yet: it is in quarantine, so it fronts but claims nothing"
     )]
     Quarantined,
+    #[error("Quay took the Sweep {0} as buried, though a graph that it stored for it is false")]
+    FalseGraph(Txid),
 }
 
 /// Holds the buried facts that the view has yet to confirm, and the last Quay state before them.
@@ -250,6 +252,10 @@ impl FactChecker {
                     return;
                 }
             }
+            if let Some(sweep) = self.false_graph(state, spends) {
+                self.breach = Some(Breach::FalseGraph(sweep));
+                return;
+            }
             self.unchecked.pop_front();
             self.settled += 1;
         }
@@ -259,6 +265,20 @@ impl FactChecker {
             self.answers.clear();
             self.claims_mined.clear();
         }
+    }
+
+    /// With the veto on, finds a Sweep among `spends` that funds a lot whose graph is false. Quay leaves
+    /// that check to the Sweep's signers, but if it lies about a deposit, the Sweep needs none of them.
+    fn false_graph(&self, state: &State, spends: &[Spend]) -> Option<Txid> {
+        let buried = HashSet::<_>::from_iter(spends.iter().map(|it| it.by.txid));
+        let is_sound = |id: &LotId, lot: &Lot| {
+            let verify = |signatures| derive(|| state.lot_graph(lot)?.verify(signatures));
+            state.graphs.get(id).is_some_and(|it| verify(it).is_ok())
+        };
+        let lots = state.lots.iter().take_while(|_| self.checked.params().veto_is_on());
+        let mut minted = lots
+            .filter(|(_, lot)| lot.plan().is_none() && buried.contains(&lot.output.outpoint.txid));
+        minted.find(|(id, lot)| !is_sound(id, lot)).map(|(_, lot)| lot.output.outpoint.txid)
     }
 
     /// With the veto on, notes each lot that has a Claim due for a Veto but no published graph.

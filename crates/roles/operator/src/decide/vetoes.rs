@@ -355,6 +355,8 @@ pub(super) fn claim_id(
 
 /// Runs `work`, and turns a panic into an error. A forged snapshot can add a lot with any row at
 /// all, and a claim on that lot must not crash the vetoer and so shield other claims.
-fn derive<T>(work: impl FnOnce() -> Result<T, tx_graph::Error>) -> Result<T, tx_graph::Error> {
+pub(super) fn derive<T>(
+    work: impl FnOnce() -> Result<T, tx_graph::Error>,
+) -> Result<T, tx_graph::Error> {
     catch_unwind(AssertUnwindSafe(work)).unwrap_or(Err(tx_graph::Error::OtherGraph))
 }

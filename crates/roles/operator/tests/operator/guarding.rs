@@ -615,7 +615,6 @@ fn a_captured_quay_cant_mint_for_a_lot_that_was_taken_before_it_published_the_gr
 /// A txid doesn't commit to the scripts that its inputs spend. So cheats can mine the planned Sweep
 /// of a coin that is their own, with no honest signer to check its graph.
 #[test]
-#[should_panic(expected = "it trusts the mint of a lot with no graph")] // Known issue K58.
 fn a_captured_quay_cant_pass_a_cheats_own_coin_off_as_a_deposit() {
     let (mut world, cheat) = (Crew::with_veto(1, 0).world, Purse::new("cheat"));
     world.open().unwrap();
