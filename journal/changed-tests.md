@@ -450,3 +450,7 @@ For [N196](bugs/N196-node-races-send.md), `forget-a-signed-chore` was remade wit
 - **N146:** the old `an_ordinary_restart_does_not_wait` demanded that a ready peer ends the wait, which was the bug. Its other half is the same, and the new test is stricter about when the wait may end. It allows a lone restart to wait for a block, which is the recorded cost.
 
 **`a_block_that_takes_one_of_a_hundred_overdue_requests_has_passed_over_the_rest` tells the pool how many requests its block has** ([K19](bugs/K19-trickling-leader.md)), as a voter now does. Its assertions are the same. Nobody else has checked this.
+## For K50
+
+- **`no_operator_fronts_a_mint_that_it_has_yet_to_check`** lost its mark, and its body moved into a function that it shares with the case that remains. Its steps and assertions are the same.
+- The simulation's operator now stops fronting by `is_betrayed`, as a real one does. It used to ask only for a breach.

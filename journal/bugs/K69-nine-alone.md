@@ -1,7 +1,7 @@
 # K69: The promise against nine sequencers with no operator was weakened
 
 Status: open
-Tests: `no_operator_fronts_a_mint_that_it_has_yet_to_check`, `one_that_starts_with_an_empty_disk_neither_vouches_for_a_snapshot_nor_trusts_it` (expected to fail; shared with K50 and K45)
+Tests: `nor_one_whose_sweep_is_mined_but_not_buried`, `one_that_starts_with_an_empty_disk_neither_vouches_for_a_snapshot_nor_trusts_it` (expected to fail; shared with K50 and K45)
 
 ## How it shows
 

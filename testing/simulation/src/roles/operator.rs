@@ -173,7 +173,7 @@ impl OperatorRole {
             pending: &self.requests.pending(),
             sealed: &Vec::from_iter(self.sealed.keys().copied()),
             is_caught_up: self.heard.is_some(),
-            is_betrayed: self.fact_checker.breach().is_some(),
+            is_betrayed: self.fact_checker.is_betrayed(),
             now_ms: stage.now_ms(),
         };
         // Its mirror holds what its copy of Quay does.

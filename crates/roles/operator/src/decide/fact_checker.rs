@@ -71,6 +71,9 @@ pub struct FactChecker {
     breach: Option<Breach>,
     /// [`Breach::Unvouched`] or [`Breach::Quarantined`], while blocks are missing.
     gap: Option<Breach>,
+    /// Whether Quay has buried a spend that the view doesn't show. That is no breach until the view
+    /// is deep enough to be sure.
+    is_unsupported: bool,
     /// How many entries of `unchecked` have been borne out.
     settled: u64,
 }
@@ -88,6 +91,7 @@ impl FactChecker {
             unguarded,
             breach: None,
             gap: None,
+            is_unsupported: false,
             settled: 0,
         }
     }
@@ -223,6 +227,14 @@ impl FactChecker {
     /// Checks what it can. If nothing is left in doubt, `state` becomes the checked one, so all
     /// the facts that led to it must have been heard.
     pub fn check(&mut self, view: &View, state: &State) {
+        self.settle(view, state);
+        let mut spends = self.unchecked.iter().flat_map(|(_, spends, _)| spends);
+        self.is_unsupported = spends.any(|spend| {
+            spend.outpoints.iter().any(|it| self.is_spent_by(view, *it, spend.by) != Some(true))
+        });
+    }
+
+    fn settle(&mut self, view: &View, state: &State) {
         self.note_unguarded(view, state);
         while self.breach.is_none()
             && let Some((buried, spends, claims)) = self.unchecked.front()
@@ -337,9 +349,9 @@ impl FactChecker {
         self.breach.as_ref().or(self.gap.as_ref())
     }
 
-    /// Whether its breach is one that stops fronting.
+    /// Whether it must not front: for its breach, or for now, since a spend in doubt looks false.
     pub fn is_betrayed(&self) -> bool {
-        self.breach().is_some_and(|breach| *breach != Breach::Quarantined)
+        self.is_unsupported || self.breach().is_some_and(|breach| *breach != Breach::Quarantined)
     }
 
     /// Whether it has missed blocks that nobody has vouched for.
