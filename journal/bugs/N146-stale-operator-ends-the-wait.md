@@ -1,7 +1,7 @@
 # N146: Sequencers that are all restored can drop confirmed blocks, if a stale operator answers before one that has moved
 
 Status: fixed
-Tests: `a_stale_operators_answer_does_not_end_the_wait_for_one_that_has_moved_or_joined`, `an_ordinary_restart_does_not_wait`, `one_that_restarts_alone_waits_only_for_a_block_that_is_made_meanwhile`
+Tests: `a_stale_operators_answer_does_not_end_the_wait_for_one_that_has_moved_or_joined`, `only_a_devnet_takes_recent_answers_from_all_that_it_knows_for_enough`, `one_that_restarts_alone_waits_only_for_a_block_that_is_made_meanwhile`
 
 ## How it showed
 
@@ -31,8 +31,8 @@ When all sequencers start together, Quay goes on up to 5 s later if an operator 
 
 ## What is left
 
-[PF4](PF4-old-backups.md)'s limit: a block is dropped if no member that holds it is heard in time. That time is still cut short if a restored machine's clock is behind the date of its newest block and a higher stale block is heard late,
-or if every sequencer and every operator that they know is restored to a state of the last 10 minutes.
+[PF4](PF4-old-backups.md)'s limit: a block is dropped if no member that holds it is heard in time. That time is still cut short if a restored machine's clock is behind the date of its newest block and a higher stale block is heard late.
+A second case is now fixed, as [N267](N267-recent-backups.md).
 
 ## Review
 

@@ -28,7 +28,7 @@ use crate::{blocks, bridge};
 const PATIENCE: Duration = Duration::from_secs(5);
 /// How long block 1 waits for the other operators, if only some have said that they hold no block.
 const FOUNDING_PATIENCE: Duration = Duration::from_secs(30);
-/// Once the newest block is this old, operators may have joined that no answer tells of.
+/// A devnet waits for operators that no answer tells of only once its newest block is this old.
 const RECENT: Duration = Duration::from_secs(600);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
@@ -70,6 +70,8 @@ struct Heard {
     silent_operators: usize,
     /// Whether nobody holds a block.
     is_founding: bool,
+    /// Whether the coins are only for tests.
+    is_devnet: bool,
     /// Of the newest block that anyone holds.
     block_age: Duration,
     /// Whether that block is above any that the first round showed.
@@ -80,14 +82,16 @@ impl Heard {
     fn is_enough_after(self, waited: Duration) -> bool {
         let (has_any, has_all) = (self.operators > 0, self.silent_operators == 0);
         if self.is_founding {
-            // Silence doesn't say that there is no block 1.
-            return has_all || has_any && waited >= FOUNDING_PATIENCE;
+            // Silence doesn't say that there is no block 1. Nor do the founders, if they have lost
+            // their disks too, so operators that have joined since get time to call.
+            return has_all && (self.is_devnet || waited >= PATIENCE)
+                || has_any && waited >= FOUNDING_PATIENCE;
         }
         // Those that answer may be as stale as the sequencers, so any others get time to call. Once
         // Quay has made a block during the wait, it is too late for that to matter. A slow clock
         // makes any block look new, and a late answer any height, so it takes both.
         let has_moved = self.has_grown && self.block_age < waited;
-        let may_lack_some = !has_all || self.block_age > RECENT;
+        let may_lack_some = !self.is_devnet || !has_all || self.block_age > RECENT;
         !may_lack_some || has_any && has_moved || waited >= PATIENCE
     }
 }
@@ -145,6 +149,7 @@ impl Members {
                 operators: followers.len(),
                 silent_operators: operators.len() - followers.len(),
                 is_founding,
+                is_devnet: self.replica.network().devnet,
                 block_age: now.saturating_sub(Duration::from_millis(newest_ms)),
             };
             if heard.is_enough_after(began.elapsed()) {
@@ -209,6 +214,7 @@ mod tests {
         operators: 40,
         silent_operators: 0,
         is_founding: false,
+        is_devnet: false,
         block_age: Duration::from_secs(60),
         has_grown: false,
     };
@@ -217,15 +223,27 @@ mod tests {
     fn a_stale_operators_answer_does_not_end_the_wait_for_one_that_has_moved_or_joined() {
         let moved = Heard { operators: 39, silent_operators: 1, ..RESTARTED };
         let joined = Heard { block_age: Duration::from_secs(3_600), ..RESTARTED };
-        for heard in [moved, joined] {
+        for (heard, is_devnet) in
+            [moved, joined].into_iter().flat_map(|it| [(it, false), (it, true)])
+        {
+            let heard = Heard { is_devnet, ..heard };
             assert!(!heard.is_enough_after(PATIENCE - RETRY_PAUSE), "it doesn't wait");
             assert!(heard.is_enough_after(PATIENCE));
         }
     }
 
     #[test]
-    fn an_ordinary_restart_does_not_wait() {
-        assert!(RESTARTED.is_enough_after(Duration::ZERO));
+    fn founders_with_empty_disks_do_not_end_the_wait_for_an_operator_that_has_joined() {
+        let heard = Heard { is_founding: true, ..RESTARTED };
+        assert!(!heard.is_enough_after(PATIENCE - RETRY_PAUSE), "it doesn't wait");
+        assert!(heard.is_enough_after(PATIENCE));
+    }
+
+    #[test]
+    fn only_a_devnet_takes_recent_answers_from_all_that_it_knows_for_enough() {
+        assert!(!RESTARTED.is_enough_after(PATIENCE - RETRY_PAUSE), "it doesn't wait");
+        assert!(RESTARTED.is_enough_after(PATIENCE));
+        assert!(Heard { is_devnet: true, ..RESTARTED }.is_enough_after(Duration::ZERO));
     }
 
     #[test]

@@ -90,9 +90,9 @@ impl BlockTime {
         let time_ms = signed(time_ms);
         if time_ms > now_ms + offsets.set_ms + LAG_MS_MAX {
             offsets.set_ms = time_ms - now_ms;
-        } else if offsets.set_ms < 0 && time_ms > now_ms + offsets.set_ms {
-            // The wall clock set it back too far. No leader can push it past where it started.
-            offsets.set_ms = (time_ms - now_ms).min(0);
+        } else {
+            // No leader can push it past both of this machine's clocks.
+            offsets.set_ms = offsets.set_ms.max((time_ms - now_ms).min(offsets.wall_ms.max(0)));
         }
         offsets.is_borne_out |= time_ms + DRIFT_MS_MAX >= now_ms + offsets.set_ms;
         if offsets.slewed(now_ms).is_none_or(|slewed_ms| time_ms > slewed_ms) {

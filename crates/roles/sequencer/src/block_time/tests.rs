@@ -150,6 +150,19 @@ fn a_correction_that_goes_too_far_leaves_no_alarm_once_the_clock_is_right() {
 }
 
 #[test]
+fn a_clock_that_starts_a_little_slow_leaves_no_alarm_once_it_is_right() {
+    for slow_ms in [3_000, 4_000, 5_000] {
+        let mut wall_errors_ms = [0; 12];
+        wall_errors_ms[0] = -slow_ms;
+        let mut quay = Quay::start(wall_errors_ms);
+        quay.run(60, honestly);
+        quay.wall_errors_ms[0] = 0;
+        quay.run(60, honestly);
+        assert_eq!((quay.alarms(), quay.ahead_ms()), (0, 0));
+    }
+}
+
+#[test]
 fn a_step_back_before_the_first_block_refuses_none_and_leaves_no_trace() {
     for stepped in 1..12 {
         let mut quay = Quay::start([0; 12]);

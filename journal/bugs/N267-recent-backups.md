@@ -1,0 +1,20 @@
+# N267: Recent backups of every known member drop a confirmed payment that a newer operator holds
+
+Status: fixed
+Tests: `only_a_devnet_takes_recent_answers_from_all_that_it_knows_for_enough`
+
+## How it showed
+
+An independent tester restored the sequencers and both founding operators from backups that were under 10 minutes old. A third operator had joined since, and was paused for 3 s. The payment was gone in 2 runs of 2.
+
+## Cause
+
+[N146](N146-stale-operator-ends-the-wait.md)'s fix skipped its wait if every known operator had answered and the newest block was recent.
+
+## Fix
+
+Only a devnet skips it.
+
+## Cost
+
+A sequencer that starts waits for Quay's next block, or for 5 s.
