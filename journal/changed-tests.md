@@ -454,3 +454,8 @@ For [N196](bugs/N196-node-races-send.md), `forget-a-signed-chore` was remade wit
 
 - **`no_operator_fronts_a_mint_that_it_has_yet_to_check`** lost its mark, and its body moved into a function that it shares with the case that remains. Its steps and assertions are the same.
 - The simulation's operator now stops fronting by `is_betrayed`, as a real one does. It used to ask only for a breach.
+
+## N260 and N267
+
+`an_ordinary_restart_does_not_wait` asserted the shortcut that [N267](bugs/N267-recent-backups.md) removes. Its replacement asserts it of a devnet, and the wait of any other bridge.
+The stand-in nodes of TypeScript's `dropped.test.ts` and `paying.test.ts` now name the spender of a mined coin, as a real one does. No assertion changed.

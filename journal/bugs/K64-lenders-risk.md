@@ -7,6 +7,7 @@ Tests: `a_double_spend_costs_the_lender_nothing`
 
 The first reviews listed it, from the project's own documents and journal.
 Up to 1,210 coins, even in a shallow reorg that follows a deeper one (derived).
+An honest user can do it too: an independent tester had a reorg bar an advanced deposit's txid, and the wallet then made the deposit again from the same coin.
 
 ## Cause
 

@@ -54,6 +54,8 @@ import type { Deposit, Hex, Page, ReclaimForm, WithdrawalPage } from "./types.ts
 import { type Update, updates } from "./updates.ts";
 
 const QUOTE_ROUNDS = 6;
+const COIN_UNCONFIRMED =
+  "an earlier payment to that address could be mined beside this one; pay after the next block";
 
 export interface Withdrawing {
   address: string;
@@ -90,7 +92,8 @@ export class Wallet {
       bridge.storage,
       `${bridge.network.id}/unburied/${keys.refundKey}`,
       bridge.params.burial_blocks,
-      () => bridge.keelchain.scan([scriptOf(keys.address)]),
+      bridge.keelchain,
+      scriptOf(keys.address),
     );
     this.#rejections = new Rejections(
       bridge.storage,
@@ -442,16 +445,24 @@ export class Wallet {
     const [coins, payee] = [unspents.filter((it) => !it.spender), hex.encode(output.script)];
     const doubted = this.#inDoubt.get()[payee] ?? [];
     const find = (outpoint?: string) => coins.find((it) => `${it.txid}:${it.vout}` === outpoint);
-    const spent = doubted.filter((outpoint) => !find(outpoint));
+    const missing = doubted.filter((outpoint) => !find(outpoint));
+    const spenders = await this.bridge.keelchain.spenders(missing);
+    const spent = missing.filter((_, at) => spenders[at]);
     if (spent.length > 0) {
       throw new MayHaveLandedError(
         this.#onceRead(() => this.#endDoubt(payee, spent)),
         "an earlier payment to that address may have landed after all, so nothing was signed",
       );
     }
+    // A reorg has undone the rest. Spending a coin that they came from keeps them from coming back.
+    for (const outpoint of missing) {
+      if (await this.bridge.keelchain.isUnspent(outpoint)) throw new FerryError(COIN_UNCONFIRMED);
+    }
+    const likeliest = [...this.#unburied.givenUpCoins(payee, amount), ...doubted];
+    const shared = likeliest.flatMap((it) => this.#unburied.lineOf(it)).find(find);
     // Keelchain may refuse for good the txid of one that was given up.
     for (let feeRate = await this.bridge.keelchain.feeRate(); ; feeRate += UNIT_FOR_EACH_VBYTE) {
-      const draft = payment(this.keys, coins, output, feeRate, find(doubted[0]));
+      const draft = payment(this.keys, coins, output, feeRate, find(shared));
       if (!this.#unburied.isGivenUp(txidOf(draft))) return draft;
     }
   }

@@ -202,3 +202,65 @@ async fn a_psbt_that_is_broadcast_again_after_a_drop_is_no_longer_given_up() {
     let complaint = alice.fail(&format!("pay 2 {}", alice.keelchain_address())).await;
     assert!(complaint.contains(&format!("has dropped {txid}")), "{complaint}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deposit_whose_txid_a_reorg_has_barred_is_finished_at_the_speed_now_asked_for() {
+    let town = Town::with_no_blocks().await;
+    let (alice, controls) = (town.funded_user("alice").await, &town.bridge.controls);
+    alice.interrupt("deposit 2", "unreported").await;
+    lose_the_mempool(&town).await;
+    let mut versions = Value::Null;
+    alice.edit_memory(|it| versions = it["unreported"][0]["made"]["on_keelchain"].clone());
+    let [first]: [bitcoin::Transaction; 1] = serde_json::from_value(versions).unwrap();
+    let txid = town.bridge.keelchain.send(&first).await.unwrap();
+    controls.mine(1).await.unwrap();
+    let reorg = keel_client::Reorg { depth: 1, drop: vec![txid], ..Default::default() };
+    controls.reorg(&reorg).await.unwrap();
+
+    let outpoint = alice.run("deposit 2 --fast --no-wait").await["deposit"].take();
+    let second = serde_json::from_value::<OutPoint>(outpoint).unwrap().txid;
+    let second = town.bridge.keelchain.transaction(second).await.unwrap().unwrap().transaction;
+    assert_eq!(second.input[0].previous_output, first.input[0].previous_output);
+    assert_eq!(second.output[0], first.output[0]);
+    assert_eq!(alice.run("deposit").await["fast"], true);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_payment_is_not_made_anew_while_its_coin_is_only_in_the_mempool() {
+    let town = Town::with_no_blocks().await;
+    let (alice, bob) = (town.funded_user("alice").await, town.user("bob").await);
+    let (keelchain, controls) = (&town.bridge.keelchain, &town.bridge.controls);
+    controls
+        .fund(&[TxOut { value: Amount::from_int_btc(3), script_pubkey: alice.script() }])
+        .await
+        .unwrap();
+    let parent = txid_of(&alice.run(&format!("pay 1 {}", alice.keelchain_address())).await);
+    controls.mine(1).await.unwrap();
+    let pay = format!("pay 2 {}", bob.keelchain_address());
+    let child = txid_of(&alice.run(&pay).await);
+    let parent = keelchain.transaction(parent).await.unwrap().unwrap().transaction;
+    let child = keelchain.transaction(child).await.unwrap().unwrap().transaction;
+    controls.reorg(&keel_client::Reorg { depth: 1, ..Default::default() }).await.unwrap();
+    lose_the_mempool(&town).await;
+    keelchain.send(&parent).await.unwrap();
+
+    alice.fail(&pay).await;
+    let complaint = alice.fail(&pay).await;
+    assert!(complaint.contains("after the next block"), "{complaint}");
+    controls.mine(1).await.unwrap();
+    alice.run(&pay).await;
+    controls.mine(1).await.unwrap();
+    keelchain.send(&child).await.unwrap_err();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_payment_is_given_up_only_once_its_user_has_been_told() {
+    let town = Town::with_no_blocks().await;
+    let alice = town.funded_user("alice").await;
+    let pay = |coins| format!("pay {coins} {}", alice.keelchain_address());
+    let txid = txid_of(&alice.run(&pay(1)).await);
+    lose_the_mempool(&town).await;
+    alice.run_unheard(&pay(2)).await;
+    let complaint = alice.fail(&pay(2)).await;
+    assert!(complaint.contains(&format!("has dropped {txid}")), "{complaint}");
+}

@@ -172,16 +172,28 @@ impl User {
         file["networks"].as_object().unwrap().values().next().cloned().unwrap_or_default()
     }
 
+    /// Runs a command that dies as soon as it prints.
+    pub async fn run_unheard(&self, command: &str) {
+        let full = || std::fs::File::create("/dev/full").unwrap();
+        assert!(
+            !self.command(command).stdout(full()).stderr(full()).status().await.unwrap().success()
+        );
+    }
+
     fn start(&self, command: &str) -> Child {
-        Command::new(FERRY)
+        self.command(command).spawn().unwrap()
+    }
+
+    fn command(&self, command: &str) -> Command {
+        let mut ferry = Command::new(FERRY);
+        ferry
             .args(["wallet", "--json", "--yes"].into_iter().chain(command.split(' ')))
             .env("FERRY_WALLET", &self.wallet)
             .env("FERRY_NETWORK", &self.network)
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())
-            .kill_on_drop(true)
-            .spawn()
-            .unwrap()
+            .kill_on_drop(true);
+        ferry
     }
 
     pub async fn attempt(&self, command: &str, input: &str) -> Result<Value, Value> {

@@ -45,6 +45,11 @@ async function inParts<T, A>(items: T[], ask: (part: T[]) => Promise<A>): Promis
   return answers;
 }
 
+function partsOf(outpoint: string) {
+  const [txid, vout] = outpoint.split(":");
+  return { txid, vout: Number(vout) };
+}
+
 const units = (coins: number) => Math.round(coins * UNITS_PER_COIN);
 const descriptors = (scripts: Uint8Array[]) => [
   ...new Set(scripts.map((it) => `raw(${hex.encode(it)})`)),
@@ -101,15 +106,25 @@ export class Keelchain {
     const found = scans
       .flatMap((scan) => scan.unspents)
       .filter((it) => units(it.amount) >= valueMin);
-    const outpoints = found.map(({ txid, vout }) => ({ txid, vout }));
-    const spendersOf = (part: typeof outpoints) =>
-      this.call<{ spendingtxid?: Hex }[]>("gettxspendingprevout", [part]);
-    const spends = (await inParts(outpoints, spendersOf)).flat();
+    const spenders = await this.spenders(found.map(({ txid, vout }) => `${txid}:${vout}`));
     const unspents = found.map(({ txid, vout, amount, height, scriptPubKey }, position) => {
-      const spender = spends[position]?.spendingtxid ?? null;
+      const spender = spenders[position] ?? null;
       return { txid, vout, value: units(amount), script: scriptPubKey, height, spender };
     });
     return { height: scans[0]?.height ?? (await this.height()), unspents };
+  }
+
+  /** What spends each outpoint, in a block or in the mempool. */
+  async spenders(outpoints: string[]): Promise<(Hex | undefined)[]> {
+    const ask = (part: string[]) =>
+      this.call<{ spendingtxid?: Hex }[]>("gettxspendingprevout", [part.map(partsOf)]);
+    return (await inParts(outpoints, ask)).flat().map((it) => it?.spendingtxid);
+  }
+
+  /** Whether a block or the mempool has this output, and neither spends it. */
+  async isUnspent(outpoint: string): Promise<boolean> {
+    const { txid, vout } = partsOf(outpoint);
+    return (await this.call("gettxout", [txid, vout, true])) !== null;
   }
 
   /** A relay answers a large scan in pages. Outputs that were mined after the first are left out. */

@@ -6,7 +6,7 @@ import type { Transaction } from "@scure/btc-signer";
 import { DroppedError, FerryError } from "../errors.ts";
 import { Kept, type Storage } from "../storage.ts";
 import type { Hex } from "../types.ts";
-import type { Unspent } from "./client.ts";
+import type { Keelchain, Unspent } from "./client.ts";
 
 export interface SentPayment {
   txid: Hex;
@@ -22,11 +22,6 @@ export interface SentPayment {
   isGivenUp?: boolean;
 }
 
-interface Scan {
-  height: number;
-  unspents: Unspent[];
-}
-
 export function coinsOf(transaction: Transaction): string[] {
   return Array.from({ length: transaction.inputsLength }, (_, at) => {
     const { txid, index } = transaction.getInput(at);
@@ -37,12 +32,13 @@ export function coinsOf(transaction: Transaction): string[] {
 export class Unburied {
   readonly #kept: Kept<SentPayment[]>;
 
-  /** `scan` finds the payer's coins. */
+  /** `script` is the payer's. */
   constructor(
     storage: Storage,
     key: string,
     private readonly burialBlocks: number,
-    private readonly scan: () => Promise<Scan>,
+    private readonly keelchain: Keelchain,
+    private readonly script: Uint8Array,
   ) {
     this.#kept = new Kept(storage, key, []);
   }
@@ -73,6 +69,21 @@ export class Unburied {
     return this.#kept.get().some((it) => it.txid === txid && it.isGivenUp);
   }
 
+  /** The first coin of each payment of just this amount to `payee` that was given up. */
+  givenUpCoins(payee: Hex, amount: number): string[] {
+    const isEqual = (it: SentPayment) => it.isGivenUp && it.payee === payee && it.amount === amount;
+    return this.#kept
+      .get()
+      .filter(isEqual)
+      .map((it) => it.coins[0]!);
+  }
+
+  /** A coin, and those that its payment and that one's own parents spend, if they are kept here. */
+  lineOf(coin: string): string[] {
+    const parent = this.#kept.get().find((it) => coin.startsWith(it.txid));
+    return [coin, ...(parent?.coins.flatMap((it) => this.lineOf(it)) ?? [])];
+  }
+
   /** Throws if a transaction that was signed elsewhere would replace an earlier payment, or be it. */
   async checkNew(signed: Transaction): Promise<void> {
     const [coins, { unspents, dropped }] = [coinsOf(signed), await this.look()];
@@ -91,26 +102,33 @@ export class Unburied {
 
   /** The payer's coins, and the payments that were dropped. It forgets the buried ones. */
   async look(): Promise<{ unspents: Unspent[]; dropped: SentPayment[] }> {
-    const first = this.#judge(await this.scan());
+    const first = await this.#judge();
     if (first.dropped.length === 0) return first;
     // A scan takes two calls, and a payment that is mined between them shows in neither.
-    const { unspents, dropped } = this.#judge(await this.scan());
+    const { unspents, dropped } = await this.#judge();
     const isSuspect = ({ txid }: SentPayment) => first.dropped.some((it) => it.txid === txid);
     return { unspents, dropped: dropped.filter(isSuspect) };
   }
 
-  #judge({ height, unspents }: Scan) {
-    const free = unspents.filter((coin) => coin.spender === null);
-    const isAmong = (coins: Unspent[]) => {
-      const outpoints = new Set(coins.map(({ txid, vout }) => `${txid}:${vout}`));
-      return (sent: SentPayment) => sent.coins.every((coin) => outpoints.has(coin));
-    };
-    const isUnmined = isAmong(unspents);
+  async #judge() {
+    const { height, unspents } = await this.keelchain.scan([this.script]);
+    const spenders = new Map(unspents.map((it) => [`${it.txid}:${it.vout}`, it.spender]));
+    // A coin that a reorg has undone is missing too, but nothing spends it.
+    const missing = this.#kept
+      .get()
+      .flatMap((it) => it.coins)
+      .filter((it) => !spenders.has(it));
+    const found = await this.keelchain.spenders(missing);
+    const undone = new Set(missing.filter((_, at) => !found[at]));
+    const isUnmined = (sent: SentPayment) =>
+      sent.coins.every((it) => spenders.has(it) || undone.has(it));
+    const isDropped = (sent: SentPayment) =>
+      isUnmined(sent) && !sent.coins.some((it) => spenders.get(it));
     const kept = this.#kept
       .get()
       .map((it) => ({ ...it, spentBy: isUnmined(it) ? undefined : (it.spentBy ?? height) }))
       .filter((it) => height - (it.spentBy ?? height) < this.burialBlocks);
     if (!this.isEmpty) this.#kept.set(kept);
-    return { unspents, dropped: kept.filter(isAmong(free)).filter((it) => !it.isGivenUp) };
+    return { unspents, dropped: kept.filter((it) => isDropped(it) && !it.isGivenUp) };
   }
 }

@@ -21,16 +21,27 @@ async function node(context: TestContext) {
     height: 1,
     coins: [coin(FIRST, 3), coin(SECOND, 2)],
     mempool: new Map<string, string>(),
+    /** The same for blocks. */
+    mined: new Map<string, string>(),
+    /** Transactions whose outputs are only in the mempool. */
+    waiting: new Set<string>(),
     afterScan: () => {},
   };
+  // A block that comes after a scan shows in neither of its calls.
+  let scanned = chain.coins;
+  const spenderOf = (txid: string) =>
+    chain.mempool.get(txid) ??
+    (scanned.some((it) => it.txid === txid) ? undefined : chain.mined.get(txid));
   const methods: Record<string, (first: any) => unknown> = {
     scantxoutset: () => {
       const scan = { height: chain.height, unspents: chain.coins };
+      scanned = chain.coins;
       chain.afterScan();
       return scan;
     },
     gettxspendingprevout: (coins: { txid: string }[]) =>
-      coins.map(({ txid }) => ({ spendingtxid: chain.mempool.get(txid) })),
+      coins.map(({ txid }) => ({ spendingtxid: spenderOf(txid) })),
+    gettxout: (txid: string) => (chain.waiting.has(txid) ? {} : null),
     estimatesmartfee: () => ({ feerate: 0.0001 }),
     sendrawtransaction: (raw: string) => {
       const transaction = Transaction.fromRaw(hex.decode(raw));
@@ -46,6 +57,7 @@ async function node(context: TestContext) {
   const wallet = () => new Bridge({ ...published, keelchain_url }, { storage }).wallet(keys);
   const mine = () => {
     chain.coins = chain.coins.filter((it) => !chain.mempool.has(it.txid));
+    chain.mempool.forEach((txid, coin) => chain.mined.set(coin, txid));
     chain.mempool.clear();
     chain.height += 1;
   };
@@ -85,6 +97,15 @@ test("payments in place of two that were given up spend a coin of each", async (
   assert.deepEqual([...chain.mempool.keys()].sort(), [FIRST, SECOND]);
 });
 
+test("of two that were given up, the second is made anew with its own coin", async (context) => {
+  const { wallet, chain } = await node(context);
+  for (const amount of [1e8, 1.5e8]) await wallet().pay(shop, amount);
+  chain.mempool.clear();
+  for (const payment of await wallet().dropped()) wallet().giveUp(payment);
+  await wallet().pay(shop, 1.5e8);
+  assert.deepEqual([...chain.mempool.keys()], [SECOND]);
+});
+
 test("an equal payment never has the txid of one that was given up", async (context) => {
   const { wallet, chain } = await node(context);
   const outpoints = new Set<string>();
@@ -116,6 +137,47 @@ test("a payment is watched until it is buried, and one that is just mined is not
   chain.height += vectors.parameters.settings.params.burial_blocks;
   await wallet().dropped();
   assert.equal(await afterReorg(), 0);
+});
+
+/** Pays the wallet's own address and then the shop, from that output. A reorg then takes both. */
+async function lostPair(context: TestContext) {
+  const { wallet, chain, mine, receive } = await node(context);
+  const before = chain.coins;
+  const [parent] = (await wallet().pay(keys.address, 2.5e8)).split(":") as [string];
+  mine();
+  const own = { txid: parent, vout: 0, amount: 2.5, height: 2 };
+  chain.coins.push(own);
+  await wallet().pay(shop, 1e8);
+  chain.coins = before;
+  [chain.mined, chain.mempool] = [new Map(), new Map()];
+  receive();
+  return { wallet, chain, own };
+}
+
+test("a payment whose coin a reorg took is dropped, and excluded by the next", async (context) => {
+  const { wallet, chain } = await lostPair(context);
+  await wallet().dropped();
+  chain.height += vectors.parameters.settings.params.burial_blocks;
+  const dropped = await wallet().dropped();
+  assert.deepEqual(
+    dropped.map((it) => it.amount),
+    [2.5e8, 1e8],
+  );
+  for (const payment of dropped) wallet().giveUp(payment);
+  await wallet().pay(shop, 1e8);
+  assert.deepEqual([...chain.mempool.keys()], [FIRST]);
+});
+
+test("a payment is not made anew while its coin is only in the mempool", async (context) => {
+  const { wallet, chain, own } = await lostPair(context);
+  const [parent, child] = await wallet().dropped();
+  await wallet().sendAgain(parent!);
+  chain.waiting.add(own.txid);
+  wallet().giveUp(child!);
+  await assert.rejects(wallet().pay(shop, 1e8), /after the next block/);
+  chain.coins.push(own);
+  await wallet().pay(shop, 1e8);
+  assert.deepEqual([...chain.mempool.keys()], [FIRST, own.txid]);
 });
 
 test("of two PSBTs that spend one coin, only the first is reported as sent", async (context) => {

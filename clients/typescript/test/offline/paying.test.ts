@@ -20,8 +20,11 @@ const TAKEN = { status: 200, json: { result: "44".repeat(32) } };
 async function node(context: TestContext, firstAnswer: Answer | null) {
   const coin = (txid: string, amount: number) => ({ txid, vout: 0, amount, height: 1 });
   const [coins, sent] = [[coin(FIRST, 3), coin(SECOND, 2)], [] as string[][]];
+  const isMined = (txid: string) => !coins.some((it) => it.txid === txid);
   const spenderOf = ({ txid }: { txid: string }) =>
-    firstAnswer === TAKEN && sent.flat().includes(txid) ? { spendingtxid: "44".repeat(32) } : {};
+    isMined(txid) || (firstAnswer === TAKEN && sent.flat().includes(txid))
+      ? { spendingtxid: "44".repeat(32) }
+      : {};
   const keelchain_url = await serve(context, async ({ body }) => {
     const { method, params } = JSON.parse(body);
     const answer = (result: unknown) => ({ status: 200, json: { result } });

@@ -47,7 +47,8 @@ pub async fn run(config_file: &Path, command: Command) -> anyhow::Result<()> {
         let action = Action::transfer(account.on(&network)?, amount);
         let unreported = Unreported::of(&config.data_dir, &format!("send {amount} {account}"));
         let fresh = quay.signer(key).sign(network.fee, action);
-        let sent = quay.submit(unreported.read_or_keep(fresh)?).await;
+        let (request, _running) = unreported.read_or_keep(fresh)?;
+        let sent = quay.submit(request).await;
         if let Outcome::Refused(refusal) = sent.with_context(|| unreported.advice())?.value {
             unreported.forget()?;
             anyhow::bail!("the payment {refusal}");

@@ -30,6 +30,10 @@ pub enum Error {
     #[error("the wallet has {} confirmed on Keelchain, too little for the fee", coins(*.0))]
     NothingToSpend(Amount),
     #[error(
+        "an earlier payment to that address could be mined beside this one; pay after the next block"
+    )]
+    CoinUnconfirmed,
+    #[error(
         "it would cost {}, and only {} is left of the {} that was agreed; run the command again to agree to more",
         coins(*fee), coins(*left), coins(*limit)
     )]

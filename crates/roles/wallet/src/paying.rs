@@ -70,6 +70,24 @@ pub(crate) async fn draft(
     Err(Error::TooFewCoins { held, needed: outputs.iter().map(|output| output.value).sum() })
 }
 
+/// Fails if a `given_up` payment to `payee` spends a coin that is only in the mempool. A new payment
+/// spends confirmed coins, so both could be mined.
+pub(crate) async fn check_excludable(
+    keelchain: &Client,
+    given_up: &[Transaction],
+    payee: &Script,
+) -> Result<(), Error> {
+    for old in given_up.iter().filter(|it| it.output.iter().any(|it| it.script_pubkey == *payee)) {
+        let spent = Vec::from_iter(old.input.iter().map(|input| input.previous_output));
+        if keelchain.coins(&spent, true).await?.iter().all(Option::is_some)
+            && keelchain.coins(&spent, false).await?.iter().any(Option::is_none)
+        {
+            return Err(Error::CoinUnconfirmed);
+        }
+    }
+    Ok(())
+}
+
 /// An unsigned payment of all the user's confirmed coins, less the fee.
 pub(crate) async fn draft_of_all(
     keelchain: &Client,

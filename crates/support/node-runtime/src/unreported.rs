@@ -34,11 +34,18 @@ impl Unreported {
         write().with_context(|| format!("can't write {}", self.0.display()))
     }
 
-    /// What an earlier run kept, or else `fresh`, which is then kept.
-    pub fn read_or_keep<T: Serialize + DeserializeOwned>(&self, fresh: T) -> anyhow::Result<T> {
-        let Some(earlier) = self.read()? else { return self.keep(&fresh).map(|()| fresh) };
+    /// What an earlier run kept, or else `fresh`, which is then kept. With it comes its [`Self::hold`].
+    pub fn read_or_keep<T: Serialize + DeserializeOwned>(
+        &self,
+        fresh: T,
+    ) -> anyhow::Result<(T, std::fs::File)> {
+        let Some(earlier) = self.read()? else {
+            self.keep(&fresh)?;
+            return Ok((fresh, self.hold()?));
+        };
+        let running = self.hold()?;
         eprintln!("An earlier run began this payment. This one finishes it, and makes no other.");
-        Ok(earlier)
+        Ok((earlier, running))
     }
 
     /// Keeps other runs from taking what is kept for their own, while the result lives.
@@ -58,5 +65,20 @@ impl Unreported {
     pub fn advice(&self) -> String {
         let file = self.0.display();
         format!("running this again won't pay twice; to make another such payment, delete {file}")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Unreported;
+
+    #[test]
+    fn a_second_run_takes_up_a_payment_only_once_the_first_has_ended() {
+        let folder = tempfile::tempdir().unwrap();
+        let unreported = Unreported::of(folder.path(), "send");
+        let first = unreported.read_or_keep(1).unwrap();
+        unreported.read_or_keep(2).unwrap_err();
+        drop(first);
+        assert_eq!(unreported.read_or_keep(2).unwrap().0, 1);
     }
 }

@@ -45,7 +45,7 @@ impl OperatorClient {
         let (network, action) =
             (self.quay.network(), BridgeAction::Withdraw { script, amount, fee_max: cap });
         let fresh = self.signer.sign(network.fee, action.into());
-        let (first, mut fee_max) = unreported.read_or_keep((fresh.clone(), cap))?;
+        let ((first, mut fee_max), _running) = unreported.read_or_keep((fresh.clone(), cap))?;
         let mut sent = self.quay.submit(first.clone()).await;
         if matches!(sent, Err(quay_client::Error::Rejected(_))) && fee_max != cap {
             // An earlier run's cap may be too low by now. Under one nonce, only one of the two can land.

@@ -43,6 +43,7 @@ impl Session {
         }
         let (mut versions, mut txid) = match self.resume(payment(output.value))? {
             Some(Made::OnKeelchain(mut versions)) => {
+                self.change_speed(&address, was_fast, fast, false).await?;
                 let txid = self.send_again(&mut versions).await?;
                 (versions, txid)
             }

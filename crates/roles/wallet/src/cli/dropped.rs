@@ -81,6 +81,8 @@ impl Session {
             };
             news.extend(fate.map(|fate| self.dropped_line(first, &fate).text));
         }
+        // Once this is saved, no later payment tells of them.
+        news.iter().for_each(|line| eprintln!("Warning: {line}"));
         self.save()?;
         ensure!(
             news.is_empty(),

@@ -71,6 +71,8 @@ impl Session {
                 (draft.unsigned().output[0].clone(), Ok(draft))
             }
         };
+        let draft =
+            paying::check_excludable(keelchain, &self.given_up_like(&output), to).await.and(draft);
         let reserved = self.coins_reserved_for(&output);
         let takes_reserved = |draft: &Draft| {
             draft.unsigned().input.iter().any(|input| reserved.contains(&input.previous_output))
@@ -145,19 +147,34 @@ impl Session {
                 ),
             }
         }
+        let mut sent = self.send_raised(versions, Raise::IfBehind).await?;
+        if sent.is_err() && held.is_none() {
+            // A reorg may have barred that txid for good.
+            sent = self.send_raised(versions, Raise::Anyway).await?;
+        }
+        sent.or_else(|refusal| held.ok_or(refusal))
+            .context("Keelchain doesn't take the payment now; run the same command again")
+    }
+
+    /// Sends the newest version, after adding a dearer one if `raise` calls for it. The inner error
+    /// is Keelchain's refusal.
+    async fn send_raised(
+        &mut self,
+        versions: &mut Vec<Transaction>,
+        raise: Raise,
+    ) -> anyhow::Result<Result<Txid, keel_client::Error>> {
+        let keelchain = self.bridge.keelchain.clone();
         let last = versions.last().context("a payment has a version")?;
-        if let Some(dearer) = paying::dearer(&keelchain, &self.keys, last, Raise::IfBehind).await? {
+        if let Some(dearer) = paying::dearer(&keelchain, &self.keys, last, raise).await? {
             versions.push(dearer);
             self.note(versions)?;
         }
         let last = versions.last().context("a payment has a version")?;
         match keelchain.send(last).await {
             Ok(_) | Err(keel_client::Error::Refused(Refusal::AlreadyMined, _)) => {
-                Ok(last.compute_txid())
+                Ok(Ok(last.compute_txid()))
             }
-            Err(error @ keel_client::Error::Refused(..)) => held
-                .ok_or(error)
-                .context("Keelchain doesn't take the payment now; run the same command again"),
+            Err(refusal @ keel_client::Error::Refused(..)) => Ok(Err(refusal)),
             Err(error) => Err(error).context(MAY_BE_SENT),
         }
     }

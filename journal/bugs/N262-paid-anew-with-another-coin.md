@@ -1,0 +1,20 @@
+# N262: A payment that is made anew can still be mined beside the one that was given up
+
+Status: fixed
+Tests: `a_payment_is_not_made_anew_while_its_coin_is_only_in_the_mempool`, `a payment is not made anew while its coin is only in the mempool`, `of two that were given up, the second is made anew with its own coin`
+
+## How it showed
+
+An independent tester had a payee paid twice in two ways, each in 2 runs of 2. On the command line, a reorg had put the old payment's coin back in the mempool. In TypeScript, two payments to one address were given up, and only the second was made anew.
+
+## Cause
+
+Both are what [N200](N200-given-up-and-mined.md) left. Wallets spend only confirmed coins, and went on with another if the old one wasn't. TypeScript always took the first payment's coin.
+
+## Fix
+
+Both wallets refuse to pay that address while such a coin is in the mempool. TypeScript prefers the coin of the payment that had the same amount, as the command line does.
+
+## Cost
+
+A wait of one block. Of two payments to one address, a wallet can't know which is meant by a third amount, so it excludes the first.

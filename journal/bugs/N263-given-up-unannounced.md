@@ -1,0 +1,20 @@
+# N263: A command that is killed after it gives a payment up never says so
+
+Status: fixed
+Tests: `a_payment_is_given_up_only_once_its_user_has_been_told`
+
+## How it showed
+
+An independent tester killed `pay` just after its save. The rerun spent the dropped payment's coin and ended well, and only `status` showed that a payee was unpaid. Random kills met it twice in about 700 payments.
+
+## Cause
+
+The wallet saved first, and told its user afterwards.
+
+## Fix
+
+It tells first.
+
+## Cost
+
+The news is printed twice: as a warning, and in the error.
