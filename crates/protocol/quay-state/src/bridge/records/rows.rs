@@ -61,6 +61,8 @@ pub enum Tallied {
     Minted,
     /// The part of its advances whose deposits will never be minted.
     WrittenOff,
+    /// What deposits have repaid of the stake outputs that it lent to Quay.
+    StakeLoansRepaid,
 }
 
 /// One total.
