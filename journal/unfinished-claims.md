@@ -38,5 +38,5 @@ Nothing can beat the Sweep of a deposit that is not on the chain, and Quay can't
 
 ## What is left
 
-- Each operator can claim a lot once, so 39 cheats that win every race for it can hold it for 39 weeks.
+- Each operator can claim a lot once, and each has half as long as the last, so cheats can hold it for three weeks ([K28](bugs/K28-unfinished-claims.md)).
 - The audit's books don't know of lapsed claims. No scenario runs for a week of blocks.

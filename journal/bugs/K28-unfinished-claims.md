@@ -1,7 +1,7 @@
 # K28: Each cheating operator can hold a lot for a week, and with it a leaver's bond or a replacement
 
-Status: open
-Tests: `a_second_cheat_does_not_hold_the_lot_for_a_second_week`
+Status: fixed
+Tests: `a_second_cheat_does_not_hold_the_lot_for_a_second_week`, `nor_do_cheats_that_sign_no_migration_hold_it_for_a_week_each`
 
 ## How it shows
 
@@ -13,6 +13,14 @@ Failed migrations can also leave little time for claims (reasoned).
 
 A lapsed lot can be reserved again at once.
 
-## What to try
+## Fix
 
-Send it to migration first.
+- After its first lapse a lot takes no claim for 12 blocks, so a migration has the first chance, if Quay has a stake output for one. It can be redeemed meanwhile.
+- A cheat that is one of the lot's signers can refuse that migration. So each further claimant of the lot has half as long as the last before its claim lapses, though none lapses within a week of the replacement.
+  Any number of cheats then hold a lot for three weeks at most (derived), where 39 could hold it for 39.
+
+A leaver's bond already waited only a week for others' claims.
+
+## Cost
+
+After four or more claimants, an honest claim on an old lot may lapse before its Take is due. It stays valid, but another operator may claim the lot beside it. The loser pays its fees, and is repaid on Quay.

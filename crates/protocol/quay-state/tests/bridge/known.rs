@@ -78,10 +78,28 @@ fn control_one_unfinished_claim_holds_up_a_replacement_for_a_week() {
 }
 
 #[test]
-#[should_panic(expected = "it is held up again: Err(WouldStrand")] // Known issue K28.
 fn a_second_cheat_does_not_hold_the_lot_for_a_second_week() {
     let answer = replacement_past(2);
     assert!(answer.is_ok(), "it is held up again: {answer:?}");
+}
+
+/// No migration is signed, and each cheat reserves the lot as soon as it can.
+#[test]
+fn nor_do_cheats_that_sign_no_migration_hold_it_for_a_week_each() {
+    let mut world = World::new();
+    let receipts = Vec::from_iter((1..=3).map(|id| (id, world.earn(id, coins(10)))));
+    world.replace(0).unwrap();
+    let start = world.state.tip();
+    for (cheat, receipt) in receipts {
+        while world.release(cheat, LOT, &[receipt]).is_err() {
+            world.mine_with_sequencers(6);
+        }
+    }
+    while world.state.lots.get(&LOT).unwrap().status != LotStatus::Free {
+        world.mine_with_sequencers(6);
+    }
+    let blocks = world.state.tip().since(start);
+    assert!(blocks < 2 * u32::from(WEEK_BLOCKS), "three cheats held it for {blocks} blocks");
 }
 
 /// The table has room for 4 addresses here, and 500,000 in production.
