@@ -17,7 +17,7 @@ The claim becomes `cancelled` in the block in which its lot goes.
 
 ## Cost
 
-None. Entries that an index already has stay as they are. A cure for N189 must undo this, since such a claim would then go on to be `slashed`.
+None. Entries that an index already has stay as they are. The fix of N189 has since replaced this: such a claim goes on to be `slashed`.
 
 ## Review
 

@@ -1,7 +1,7 @@
 # N189: A false Claim that is mined just after its lot was spent costs no bond or seat
 
-Status: open
-Tests: `a_false_claim_that_is_mined_just_after_its_lots_spend_costs_the_bond`
+Status: fixed
+Tests: `a_false_claim_that_is_mined_just_after_its_lots_spend_costs_the_bond`, `but_not_if_a_reorg_removes_it_once_the_lot_has_gone`
 
 ## How it shows
 
@@ -12,8 +12,15 @@ No coins are at risk while the spend stands, since the Claim has no lot to take.
 
 A lot's row goes when its spend is buried. `Survey::false_claims` needs that row to derive the Claim, so it no longer reports it, and `judge` drops the suspicion before the Claim is buried.
 
-## What to try
+## Fix
 
-Keep the Claim's txid and height in `Suspicion`, and report it from those while it stays mined. That changes Quay's rules and a row's format, and was not tried.
-Take care that it can't slash an honest operator: once the row has gone, nothing says whether a Release was approved for the Claim.
-It would not reach a Claim that is first mined after the row has gone. The history's `cancelled` ([N188](N188-false-claim-stays-unapproved.md)) must change with it.
+A `Suspicion` keeps its Claim's txid. Once the lot's row has gone, the facts report the Claim from that, for as long as it is mined.
+If Quay had approved the claim by the time that the row goes, the suspicion goes with it, so no released claim is slashed.
+
+With the veto on, every node now checks a false claim while it is still unburied, since the row may be gone by its burial. Without that the simulation's seed 44 halted Quay.
+
+A Claim that is first mined after the row has gone is not judged. Its lot's spend is buried by then, so it can take nothing.
+
+## Cost
+
+The format of an operator's row has changed. In the history such a claim ends as `slashed`, and no longer as `cancelled` ([N188](N188-false-claim-stays-unapproved.md)). That step has no `value`, since the lot has gone.

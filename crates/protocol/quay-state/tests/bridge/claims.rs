@@ -153,7 +153,6 @@ fn a_buried_false_claim_costs_the_bond_and_pays_the_first_reporter() {
 }
 
 #[test]
-#[should_panic(expected = "the cheat keeps its seat")] // Known issue N189.
 fn a_false_claim_that_is_mined_just_after_its_lots_spend_costs_the_bond() {
     let mut world = World::new();
     let receipt = world.earn(0, coins(12));
@@ -167,6 +166,24 @@ fn a_false_claim_that_is_mined_just_after_its_lots_spend_costs_the_bond() {
     world.mine(12);
     let cheat = world.state.operators.get(&OperatorId(2)).unwrap();
     assert!(cheat.ejected && cheat.bond == Amount::ZERO, "the cheat keeps its seat");
+}
+
+#[test]
+fn but_not_if_a_reorg_removes_it_once_the_lot_has_gone() {
+    let mut world = World::new();
+    let receipt = world.earn(0, coins(12));
+    let ((graph, claim), (_, false_claim)) = (world.claim(0, SMALL_LOT), world.claim(2, SMALL_LOT));
+    let release = world.release(0, SMALL_LOT, &[receipt]).unwrap();
+    world.keelchain.submit_package(vec![claim, release]).unwrap();
+    world.mine(36);
+    world.take(SMALL_LOT, &graph);
+    world.mine(4);
+    world.mine_alone(&false_claim);
+    world.mine(2);
+    assert!(!world.state.lots.contains(&SMALL_LOT) && world.seat(2).suspicion.is_some());
+    world.reorg(Reorg { depth: 3, drop: vec![false_claim.compute_txid()], ..Reorg::default() });
+    world.mine(12);
+    assert_eq!((world.seat(2).bond, &world.seat(2).suspicion), (BOND, &None));
 }
 
 #[test]

@@ -204,7 +204,7 @@ async fn a_false_claim_whose_lot_goes_before_it_is_buried_is_closed(engine: Engi
     served.catch_up().await;
     let claims = served.get("/v1/history/items?kind=claim&order=oldest").await["items"].take();
     let lives = Vec::from_iter(claims.as_array().unwrap().iter().map(states));
-    assert_eq!(lives, ["approved released taken", "unapproved cancelled"]);
+    assert_eq!(lives, ["approved released taken", "unapproved slashed"]);
 }
 
 async fn check_deposits(story: &mut Story) {

@@ -215,31 +215,24 @@ impl Executed<'_> {
                 let state = ClaimStep::Slashed;
                 claims.extend(told.map(|it| Claim { state, bond: Some(bond), reporter, ..it }));
             } else if old_lot != new_lot && !new.ejected {
-                claims.extend(old_lot.and_then(|lot| self.cleared(id, lot)));
+                claims.extend(old.suspicion.as_ref().and_then(|it| self.cleared(id, it)));
                 claims.extend(told.filter(|_| new_lot.is_some()));
             }
-        }
-        // A suspicion outlasts its lot by a block, and then its Claim can no longer be derived.
-        for (&id, operator) in self.after.operators.iter() {
-            let lot = operator.suspicion.as_ref().map(|it| it.lot);
-            let gone = lot.filter(|lot| !self.after.lots.contains(lot));
-            claims.extend(gone.and_then(|lot| self.cleared(id, lot)));
         }
         claims.into_iter().map(|claim| (None, Record::Claim(claim))).collect()
     }
 
     /// What became of a false claim that Quay no longer holds against its operator, unless Quay approved it.
-    fn cleared(&self, operator: OperatorId, id: LotId) -> Option<Claim> {
-        let txid =
-            self.before.claim_graph(self.before.lots.get(&id)?, operator).ok()?.claim().txid();
-        let state = match self.after.lots.get(&id) {
-            Some(lot) if lot.answered.contains(&tx_graph::Claimant::Operator(operator)) => {
-                return None;
-            }
-            Some(_) => ClaimStep::Reorged,
-            None => ClaimStep::Cancelled,
-        };
-        Some(Claim { state, ..Claim::unapproved(self.before, txid, operator, id) })
+    fn cleared(
+        &self,
+        operator: OperatorId,
+        suspicion: &quay_state::bridge::Suspicion,
+    ) -> Option<Claim> {
+        let lot = self.after.lots.get(&suspicion.lot).or(self.before.lots.get(&suspicion.lot));
+        let claimant = tx_graph::Claimant::Operator(operator);
+        let claim = Claim::unapproved(self.before, suspicion.txid, operator, suspicion.lot);
+        let is_approved = lot.is_some_and(|lot| lot.answered.contains(&claimant));
+        (!is_approved).then_some(Claim { state: ClaimStep::Reorged, ..claim })
     }
 
     /// The block's transfers and other requests. Free ones are left out, but for reclaims: anyone

@@ -147,18 +147,18 @@ impl State {
             && (!self.params().veto_is_on() || self.could_eject_for(facts))
     }
 
-    /// Whether each buried false claim really is its operator's Claim, and was never approved. An
+    /// Whether each false claim really is its operator's Claim, and was never approved. An
     /// ejection removes a signer from every later lot, so it is checked here, against the state
-    /// before these facts: no later state can tell.
+    /// before these facts: no later state can tell. One whose lot has gone was checked as a suspicion.
     fn could_eject_for(&self, facts: &Facts) -> bool {
-        let mut buried = facts.false_claims.iter().filter(|it| it.height <= facts.buried.height);
         let is_unapproved = |&FalseClaim { operator, lot, txid, .. }| {
             self.lots.get(&lot).is_some_and(|lot| {
                 !lot.answered.contains(&Claimant::Operator(operator))
                     && self.claim_graph(lot, operator).is_ok_and(|it| it.claim().txid() == txid)
-            })
+            }) || self.outlasts_its_lot(operator, (lot, txid))
         };
-        facts.false_claims.len() <= self.operators.len() && buried.all(is_unapproved)
+        facts.false_claims.len() <= self.operators.len()
+            && facts.false_claims.iter().all(is_unapproved)
     }
 
     /// The highest tip that the next facts may bring. Quay stays at a block until it has acted on all of

@@ -314,6 +314,11 @@ impl Survey<'_> {
                 {
                     unaccused.remove(&operator);
                     claims.push(FalseClaim { operator, lot: LotId(tag.lot), txid: *txid, height });
+                } else if let Claimant::Operator(operator) = tag.claimant
+                    && self.state.outlasts_its_lot(operator, (LotId(tag.lot), *txid))
+                    && unaccused.remove(&operator)
+                {
+                    claims.push(FalseClaim { operator, lot: LotId(tag.lot), txid: *txid, height });
                 }
             }
         }

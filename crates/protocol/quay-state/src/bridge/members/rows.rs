@@ -69,6 +69,8 @@ impl Operator {
 pub struct Suspicion {
     /// The lot claimed.
     pub lot: LotId,
+    /// The Claim, which can't be derived once the lot has left the vault.
+    pub txid: bitcoin::Txid,
     /// Who reported it first.
     pub reporter: Option<AccountId>,
 }

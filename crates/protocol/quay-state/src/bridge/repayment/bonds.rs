@@ -1,11 +1,11 @@
 //! Operators, and what a false claim costs them.
 
-use bitcoin::Amount;
-use tx_graph::OperatorId;
+use bitcoin::{Amount, Txid};
+use tx_graph::{Claimant, OperatorId};
 
 use crate::bridge::{
-    BridgeEvent, BridgeRefusal, Change, FalseClaim, Operator, OperatorStatus, Step, Suspicion,
-    Tallied,
+    BridgeEvent, BridgeRefusal, Change, FalseClaim, Lot, LotId, Operator, OperatorStatus, Step,
+    Suspicion, Tallied,
 };
 use crate::{AccountId, State};
 
@@ -31,6 +31,25 @@ impl State {
             _ if operator.ejected => Err(BridgeRefusal::Ejected),
             OperatorStatus::Sitting | OperatorStatus::Leaving => Ok(operator),
             OperatorStatus::Gone => Err(BridgeRefusal::NotSitting),
+        }
+    }
+
+    /// Whether this is a Claim that Quay held against the operator when its lot's row went.
+    pub(crate) fn outlasts_its_lot(&self, id: OperatorId, (lot, txid): (LotId, Txid)) -> bool {
+        let suspicion = self.operators.get(&id).and_then(|it| it.suspicion.as_ref());
+        suspicion.is_some_and(|it| (it.lot, it.txid) == (lot, txid)) && !self.lots.contains(&lot)
+    }
+
+    /// Drops the suspicion of each claim on `lot` that Quay has since approved. Call it as the lot's
+    /// row goes, after which nothing else could show that.
+    pub(super) fn clear_answered_suspicions(&mut self, lot: &Lot) {
+        for claimant in &lot.answered {
+            if let Claimant::Operator(id) = claimant
+                && let Some(suspicion) = self.operators.get(id).and_then(|it| it.suspicion.as_ref())
+                && suspicion.lot.0 == lot.output.number
+            {
+                self.operators.update(id, |operator| operator.suspicion = None);
+            }
         }
     }
 
@@ -68,7 +87,7 @@ impl Step<'_> {
             let claim = claims.iter().find(|claim| claim.operator == id);
             let old = self.operators.get(&id).and_then(|operator| operator.suspicion.clone());
             let reporter = old.as_ref().and_then(|suspicion| suspicion.reporter);
-            let new = claim.map(|claim| Suspicion { lot: claim.lot, reporter });
+            let new = claim.map(|claim| Suspicion { lot: claim.lot, txid: claim.txid, reporter });
             if let Some(claim) = claim.filter(|claim| self.is_buried(claim.height)) {
                 self.slash(id, reporter);
                 self.note_ejection(claim);
