@@ -1,19 +1,26 @@
-# K21: An honest stake is lost if its Claim is mined alone and its Release is kept out, or forgotten while Quay is down
+# K21: An honest stake is lost if its Claim is mined alone and its Release is kept out of blocks
 
 Status: open
-Tests: `a_floor_between_the_releases_rate_and_the_challenges_costs_no_honest_stake`
+Tests: `a_floor_between_the_releases_rate_and_the_challenges_costs_no_honest_stake` is expected to fail. For what is fixed: `a_release_is_sent_again_after_a_restart_with_quay_down`
 
 ## How it shows
 
 The first reviews listed it, from the project's own documents and journal.
 An honest Claim on 80 coins is mined alone, and traffic fills the blocks at 70% of the Challenge's rate. The Challenge is mined, and the Release isn't. At 5% the Release wins, as it did at 70% for a lot of 10 coins.
-A restart of the operator and of Keelchain's node during a halt does it too (reasoned).
+A restart of the operator and of Keelchain's node during a halt did it too (reasoned).
 
 ## Cause
 
-Sealed Releases are only in memory, and a Release is not sent with its child as a package.
+Sealed Releases were only in memory, and a Release is not sent with its child as a package.
 
-## What to try
+## Fix
 
-Save them, and send packages. Neither has been tried, and neither would pass the test. A Challenge pays the whole stake for 139 vbytes, and a Release has 245 to 411 before its funding.
+An operator keeps its newest sealed Release for each Claim in its standing, until the connector's spend is buried. A task that needs nothing from Quay sends it whenever the connector is mined and unspent (`process/releases.rs`).
+The standing's format has changed. The test has a payment in place of a Release, and no test restarts real processes for this.
+
+## What is left
+
+After such a restart the Release goes at its old fee until Quay is back, and a lost disk still loses it.
+
+Sending packages has not been tried, and would not pass the test. A Challenge pays the whole stake for 139 vbytes, and a Release has 245 to 411 before its funding.
 To meet 70% of that rate it would pay 1.2 to 2.1 stakes or more (derived), so the operator loses less by letting the Challenge win. Only a smaller Release could help there.

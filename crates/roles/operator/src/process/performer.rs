@@ -20,7 +20,7 @@ use replica::{Head, Replica};
 use tokio::sync::{Notify, Semaphore};
 use tx_graph::{Draft, OperatorId};
 
-use super::{Node, accounting};
+use super::{Node, accounting, standing::Standing};
 use crate::Duty;
 
 /// Sends beyond this many at once are dropped. They come up again.
@@ -40,6 +40,7 @@ struct Shared {
     signer: Arc<Signer>,
     keelchain: keel_client::Client,
     sequencers: Peers,
+    standing: Standing,
     /// The operator makes one request at a time about each batch, lot or tree, which bounds this.
     pending: Mutex<Vec<BridgeAction>>,
     answered: Notify,
@@ -60,6 +61,7 @@ impl Performer {
             signer: node.signer.clone(),
             keelchain: node.keelchain.clone(),
             sequencers: node.sequencers.clone(),
+            standing: node.standing.clone(),
             pending: Mutex::default(),
             answered: Notify::new(),
             sends: Arc::new(Semaphore::new(SENDS_MAX)),
@@ -220,6 +222,9 @@ impl Shared {
         let txid = draft.txid();
         let mut drafts = self.sequencers.seal_drafts(head, approval, vec![draft]).await?;
         let transaction = drafts.pop().context("no draft came back")?.finish()?;
+        if matches!(approval, Approval::Release { .. }) {
+            self.standing.keep_release(transaction.clone());
+        }
         let mut sealed = self.sealed.lock();
         sealed.truncate(SEALED_KEPT - 1);
         sealed.push_front((txid, transaction.clone()));
