@@ -1,7 +1,7 @@
-# N29: An operator doesn't front its fee reserve, so it leaves unpaid a withdrawal that is within half a coin of all that it holds
+# N29: An operator keeps about 0.2 coin for fees, and a fiftieth of a large wallet for bumps, so it leaves unpaid a withdrawal that is that near to all that it holds
 
 Status: open
-Tests: `an_operator_that_holds_more_than_a_withdrawal_pays_it` (expected to fail)
+Tests: `so_does_one_that_holds_a_tenth_of_a_coin_more` is expected to fail. For what is fixed: `an_operator_that_holds_more_than_a_withdrawal_pays_it`, `and_can_still_claim_a_lot_for_it`
 
 ## How it showed
 
@@ -11,22 +11,26 @@ A developer found it while fixing K75. The simulation's books stopped excusing t
 
 Only 1.58 of those were float. The rest was its fee reserve, which pays for Releases and for bumping Challenges, and never funds a Payout. The books count the whole wallet, as a user would.
 
-Fronting the reserve would leave the operator unable to claim what it had fronted, or to bump a Challenge. Coins come before time, so that was not tried.
+Fronting all of the reserve would leave the operator unable to claim what it had fronted.
 
 A smaller reserve would pass this test, and fail one with a smaller margin. The reserve can't go to nothing: the Payout needs a fee, and so does the Release that repays it.
 Nor can a fee-reserve coin fund a Payout as it is, since a stranger may hold a signed Bump that spends it, and get the operator barred (as in [O6](O6-kept-child.md)).
 So for any operator there is a withdrawal just under its balance that it can't safely pay.
 
-## What to try
+## Fix
 
-An independent review, which read the code and ran nothing, refuted the claim that nothing can fix this. Some margin is needed, but it is two miners' fees, and not half a coin.
+An independent review refuted the claim that nothing can fix this: some margin is needed, but not half a coin.
 
-- **Front the reserve as a last resort (small to medium).** When a batch has waited and only the reserve is lacking, have Quay set those coins aside, and join all but one into a single coin of float.
-  Once that is mined, no kept Bump can spend it. It costs two or three of the 12 blocks. `coin_maintenance.rs` and `funds.rs` would change, and must not refill the reserve from that coin while the batch waits.
-- The coin that is kept pays for the Release, and the Take refills the reserve.
-- Do it only with sealed Takes and the veto off, where no lot hangs on a bump, and only while none of the operator's own Claims is open.
+When a batch is 4 blocks old and only the fee reserve is lacking, the operator joins all but two of those coins into one of float (`last_resort.rs`). No kept Bump can spend that.
+It doesn't refill the reserve while the batch needs the coins. It does this only with sealed Takes and the veto off, where no lot hangs on a bump.
 
-An operator that holds less than the withdrawal and those fees doesn't have the coins, and nothing can fix that.
+## Cost
+
+The operator has only two coins for fees until it is repaid. A withdrawal of just the right amount can bring that about, and costs it one payment's fee.
+
+## What is left
+
+The two coins, and what the Payout may need for its fee and its baton: about 0.2 coin in all. A wallet of over 100 coins also has a bump reserve, of up to a fiftieth, which is never fronted.
 
 ## Changed tests
 
@@ -38,5 +42,3 @@ The direct test replaces the one that expected that seed to fail, since seeds sh
 An independent review read the changed check, and ran nothing. It leaves out coins of 0.1 or less, which is the operator's own rule for its fee reserve.
 That is stricter than at 776e2693, where a scenario with thin wallets had no check of late payouts. In one with ample wallets it excuses no founder that stays.
 It goes by the seed's number, so the shifting and replacing scenarios of seed 174 get it too.
-
-An independent tester only read this. Its code and its test are unchanged, and it is still open.

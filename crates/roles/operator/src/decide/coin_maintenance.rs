@@ -12,7 +12,7 @@ use super::{
     OpenBatch, Spending, Wallet,
     fees::{Climb, LEISURELY, rate_of, replacing},
     funds::{climb_spend_max, emergency_reserve_value, fee_reserve_value, is_fee_reserve},
-    pieces,
+    last_resort, pieces,
     selection::Need,
     stake_outputs,
     turn::{DecisionTurn, Outcome},
@@ -71,7 +71,7 @@ impl CoinMaintenance {
     /// Starts the payments that must have their coins before Payouts take every one. Returns
     /// whether it started any.
     pub(super) fn go_first(&mut self, turn: &mut DecisionTurn, open: &[OpenBatch]) -> bool {
-        self.fund(turn) | self.cut(turn, open)
+        self.fund(turn) | self.cut(turn, open) | self.join(turn)
     }
 
     /// Starts the payment that the last pass couldn't fund. Otherwise a stream of withdrawals could
@@ -94,6 +94,15 @@ impl CoinMaintenance {
         }
         let Ok(Some(payment)) = pieces::cut(turn, open) else { return false };
         self.cut = payment.funding.first().copied();
+        self.start(turn, payment);
+        true
+    }
+
+    /// Starts a payment that turns the fee reserve into float, for a batch that needs it.
+    fn join(&mut self, turn: &mut DecisionTurn) -> bool {
+        let Some(payment) = last_resort::join(turn).filter(|_| !self.is_busy(turn)) else {
+            return false;
+        };
         self.start(turn, payment);
         true
     }
@@ -252,7 +261,9 @@ fn reserves_lacking(turn: &DecisionTurn) -> Result<Vec<TxOut>, tx_graph::Error> 
     let (worn, mut outputs) = (worn_value(turn), Vec::new());
     let sound_fee_coins =
         turn.wallet.coins().filter(|it| is_fee_reserve(params, it) && it.value > worn);
-    if sound_fee_coins.count() <= FEE_RESERVE_COINS / 2 {
+    let (count, price) =
+        (sound_fee_coins.count(), fee_reserve_value(params) * FEE_RESERVE_COINS as u64);
+    if count <= FEE_RESERVE_COINS / 2 && !last_resort::puts_off_refill(turn, count, price) {
         outputs.extend(vec![own.holding(fee_reserve_value(params)); FEE_RESERVE_COINS]);
     }
     outputs.extend(vec![own.holding(emergency_reserve_value(params)); reserve_lacking(turn)]);

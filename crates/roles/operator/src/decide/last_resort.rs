@@ -1,0 +1,65 @@
+//! Fronting most of the fee reserve, for a late batch that the float alone can't quite pay.
+//!
+//! A stranger may hold a signed Bump of a fee-reserve coin, so no Payout can spend one. They are
+//! joined into a coin of float first. It is done only where no lot hangs on a bump: with sealed
+//! Takes, and the veto off.
+
+use std::cmp::Reverse;
+
+use bitcoin::Amount;
+use tx_graph::{Coin, Payment};
+
+use super::{
+    bidding::LATE_BLOCKS,
+    fees::LEISURELY,
+    funds::{fee_reserve_value, is_fee_reserve, is_float},
+    offers::overhead,
+    stake_outputs::kept_back,
+    turn::DecisionTurn,
+};
+
+/// One pays for the Release that repays the Payout, and one for its Branches.
+const COINS_KEPT: usize = 2;
+
+/// A payment that joins the spare coins of the fee reserve, if that would pay for a late batch.
+pub(super) fn join(turn: &DecisionTurn) -> Option<Payment> {
+    let (params, needs) = (turn.context().params(), late_needs(turn));
+    let least = needs.into_iter().filter(|need| *need > float(turn)).min()?;
+    let mut reserve = Vec::from_iter(turn.funds.idle().filter(|it| is_fee_reserve(params, it)));
+    reserve.sort_by_key(|coin| Reverse(coin.value));
+    // A stranger's dust is not worth its fee.
+    reserve.retain(|coin| coin.value > fee_reserve_value(params) / 4);
+    let funding = Vec::from_iter(reserve.into_iter().skip(COINS_KEPT).take(64));
+    let fee_rate = LEISURELY.bid(turn.patient_rate(0), 0);
+    let payment = Payment { funding, outputs: Vec::new(), fee_rate };
+    let joined: Coin = payment.draft(turn.context().wallet(turn.keys.id).ok()?).ok()?.coin(0)?;
+    (is_float(params, &joined) && float(turn) + joined.value >= least).then_some(payment)
+}
+
+/// Whether to leave the fee reserve at `count` coins, since a late batch needs the `price` of more.
+pub(super) fn puts_off_refill(turn: &DecisionTurn, count: usize, price: Amount) -> bool {
+    let is_tight = |need: Amount| (need..need + price).contains(&float(turn));
+    count >= COINS_KEPT && late_needs(turn).into_iter().any(is_tight)
+}
+
+/// What it would take to pay each late batch, of those for which the reserve may be fronted.
+fn late_needs(turn: &DecisionTurn) -> Vec<Amount> {
+    let (state, params) = (turn.observation.state, turn.context().params());
+    let late = state.batches.iter().map(|(_, batch)| batch).filter(|batch| {
+        params.sealed_takes
+            && !params.veto_is_on()
+            && batch.mined.is_none()
+            && turn.observation.tip().since(batch.made) >= LATE_BLOCKS
+            && turn.observation.may_pay(turn.keys.id, batch)
+    });
+    // Working out what is kept back is slow, so first leave out the batches that are nowhere near.
+    let (float, near) = (float(turn), params.fee_coin_max() * 10);
+    let late = late.filter(|it| it.amount < float + near && float < it.amount + near);
+    let late = late.filter(|it| kept_back(turn, it) == Amount::ZERO);
+    late.map(|batch| batch.amount + overhead(turn)).collect()
+}
+
+fn float(turn: &DecisionTurn) -> Amount {
+    let float = turn.wallet.coins().filter(|coin| is_float(turn.context().params(), coin));
+    float.map(|coin| coin.value).sum()
+}
