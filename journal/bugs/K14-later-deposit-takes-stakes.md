@@ -1,12 +1,12 @@
 # K14: A later deposit can take the stake outputs that an earlier one waits for, which may leave that one to its Refund
 
-Status: open
-Tests: `seed_100212_a_later_deposit_takes_no_stake_outputs_that_an_earlier_one_waits_for` (expected to fail)
+Status: fixed
+Tests: `seed_100212_a_later_deposit_takes_no_stake_outputs_that_an_earlier_one_waits_for`, `nor_does_a_later_deposit_make_it_start_its_wait_again`
 
 ## How it showed
 
 The first reviews listed it, from the project's own documents and journal.
-In [one simulated seed](../new-seeds.md#some-that-still-fail), at the tests' timeout of 48 blocks. It still fails with the fix of [V1](V1-spoiled-plans.md).
+In [one simulated seed](../new-seeds.md#some-that-still-fail), at the tests' timeout of 48 blocks. It still failed with the fix of [V1](V1-spoiled-plans.md).
 
 ## Cause
 
@@ -14,4 +14,10 @@ A stake target doesn't record which deposit asked for it, so a deposit that lose
 
 ## Fix
 
-None has been tried.
+The present stake target shows how many lots were held back earlier in the queue. A pool now waits too if it would leave the oldest target that covers those unable to (`would_put_off_others`).
+
+## Cost
+
+While a burst waits, later deposits have only the reserve, which is twice the recent traffic. Beyond that they wait until the burst is planned, and then for 18 blocks of their own if an operator is short.
+
+The queue goes by the block that holds a deposit. So an older deposit whose address is opened late still goes first, as it is nearer to its Refund.

@@ -1,7 +1,7 @@
 # K71: Some failing cases went into the limits unfixed, while the first trust row says that all five promises hold
 
 Status: open
-Tests: `a_request_that_a_node_sits_on_is_answered_though_the_others_have_no_room_at_all`, `seed_100212_a_later_deposit_takes_no_stake_outputs_that_an_earlier_one_waits_for` (expected to fail; shared with K13 and K14)
+Tests: `a_request_that_a_node_sits_on_is_answered_though_the_others_have_no_room_at_all` (expected to fail; shared with K13)
 
 ## How it shows
 

@@ -92,6 +92,19 @@ fn a_burst_that_waits_holds_up_no_other_deposit() {
     assert!(world.row(burst).plans.is_empty());
 }
 
+/// Everyone has stake outputs for the later deposit, which needs more than the reserve of 8.
+#[test]
+fn nor_does_a_later_deposit_make_it_start_its_wait_again() {
+    let mut world = with_cheats();
+    let [burst] = world.deposit([coins(500 * (STOCK + 2))]);
+    heed_the_stake_targets(&mut world);
+    world.mine(9);
+    let [later] = world.deposit([coins(500 * 10)]);
+    assert_eq!(sweep_when_planned(&mut world, burst), u32::from(LEAD_BLOCKS));
+    assert!(sweep_when_planned(&mut world, later) < 2 * u32::from(LEAD_BLOCKS));
+    assert_eq!(lots_closed_to_the_honest(&world), 0);
+}
+
 /// The price that the obvious cure would have had.
 #[test]
 fn operators_with_no_seeds_do_not_delay_steady_traffic() {
