@@ -22,3 +22,11 @@ pay for a lot, and early enough that it still has float to front them. That thre
 It changes `decide/credit.rs` and the operator's books. Run `thin-capital` with it, since the round trip holds float for 6 blocks.
 
 Less than a lot still can't leave the vault, so the repayment is in coins on Quay, as it is for richer operators.
+
+## What was tried
+
+Cashing idle credit whatever the wallet holds. That passes the test, and fails `an_operator_with_few_coins_still_earns_a_lot_after_a_quiet_day`, so it was taken out.
+There an operator with 700 coins fronts 250 and cashes them. Users then take all but 20 coins in two blocks, and its credit of 430 pays for no lot. With the credit kept, it claims one.
+
+Withdrawing the balance again was not built, since it can't cure that (reasoned). The operator must front that withdrawal itself if no other is honest, and users choose how little float it has left, and when.
+Until it has a lot's credit nobody is paid, whereas kept credit is only idle, and `ferry operator cash` gets it at any time.

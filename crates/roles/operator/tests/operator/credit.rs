@@ -130,6 +130,19 @@ fn credit_is_kept_if_it_is_dust_or_cashing_could_leave_the_operator_unable_to_ea
     }
 }
 
+/// Why K29 is not cured by cashing all idle credit: users can take the float before it is withdrawn.
+#[test]
+fn an_operator_with_few_coins_still_earns_a_lot_after_a_quiet_day() {
+    let mut crew = having_fronted(coins(250), coins(700));
+    crew.run(SMALL_CREDIT_BLOCKS + 6);
+    let float = crew.balance(0) - coins(20);
+    for _ in 0..2 {
+        crew.batch(float / 2);
+    }
+    crew.run(60);
+    assert!(crew.balance(0) > coins(500), "it has {} to front with", crew.balance(0));
+}
+
 #[test]
 fn old_dust_does_not_get_credit_cashed_that_pays_for_a_lot() {
     let mut crew = having_fronted(coins(1) / 1_000, coins(2_000));
