@@ -460,4 +460,3 @@ For [N196](bugs/N196-node-races-send.md), `forget-a-signed-chore` was remade wit
 `an_ordinary_restart_does_not_wait` asserted the shortcut that [N267](bugs/N267-recent-backups.md) removes. Its replacement asserts it of a devnet, and the wait of any other bridge.
 The stand-in nodes of TypeScript's `dropped.test.ts` and `paying.test.ts` now name the spender of a mined coin, as a real one does. No assertion changed.
 - `a_false_claim_whose_lot_goes_before_it_is_buried_is_closed` expects `slashed` in place of `cancelled`, which was [N189](bugs/N189-false-claim-on-a-spent-lot.md). The claim must still be closed.
-- The simulation's last check no longer reports a rotated key whose only exit blockers are Unsweeps that it may have to sign ([N79](bugs/N79-nobody-left-to-unsweep.md)). That is looser, by the wait which the fix adds on purpose. It holds no bond.

@@ -1,7 +1,7 @@
-# N79: If every honest operator of an unmined Sweep's roster gives up its seat within its week, cheats can hold up a sequencer's replacement, and the deposits if it is then mined
+# N79: If every honest key of an unmined Sweep's roster goes within its week, cheats can hold up a sequencer's replacement, and the deposits if it is then mined
 
 Status: open
-Tests: `so_does_one_that_has_given_up_its_seat` is expected to fail. For what is fixed: `a_key_that_has_rotated_stays_until_the_unsweep_is_signed`
+Tests: `a_key_that_has_rotated_stays_until_the_unsweep_is_signed` (expected to fail)
 
 ## How it shows
 
@@ -15,15 +15,13 @@ Before the Unsweep they were minted, against a lot from which only cheats could 
 
 Only a key of the plan's roster is in its lots' scripts.
 
-## Fix
+## What was tried
 
-A key that has rotated stays until the Sweep is ruled out or its Unsweeps are signed, as long as its seat is held (`unsweeps_awaiting`). Such a key has no bond.
+Keeping a rotated key until the plan had ended and its Unsweep was signed. That passed the test, but the key then waits a week, and the simulation requires that it be let go much sooner. Its seeds 90 and 99
+failed while operators come and go, so the wait was taken out.
 
-## Cost
+## What to try
 
-Its owner may have to keep the old node running for a week. The simulation no longer wants a key let go while that is all that it waits for.
+The same wait, if a week is judged acceptable for a key that holds no bond. Or a command that signs an Unsweep with a key that has gone.
 
-## What is left
-
-An operator that gives up its seat doesn't stay for this. A stranger could otherwise hold any leaver's bond for a week, with a deposit that a reorg takes.
-A command that signs an Unsweep with a key that has gone would help an owner who still has it.
+The wait was built a second time, for as long as the key's seat is held. It passed the test, but only with an excuse in the simulation's last check, and a stranger could make any owner keep an old node running for a week. It was undone again.

@@ -48,12 +48,6 @@ impl Params {
         self.urgent_fee(QUAY_STAKE_OUTPUT_VBYTES)
     }
 
-    /// What a small Sweep's deposits pay for their lot's stake output, if Quay had to borrow: its
-    /// value, and a quarter more for its tree's branches.
-    pub fn stake_fee(&self) -> Amount {
-        self.quay_stake_size() * 5 / 4
-    }
-
     fn least_stake_size(&self, lot_value: Amount) -> Amount {
         self.stake(lot_value) + ANCHOR_VALUE
     }

@@ -37,8 +37,6 @@ impl Books<'_> {
                 format!("Quay block {height} says Keelchain block {buried} is buried; it isn't");
             found.add(Promise::Backed, text);
         }
-        let loans = facts.stake_donations.iter().filter_map(|it| Some((it.lender?, it.root.value)));
-        self.stake_loans.extend(loans);
         for spend in facts.spends.iter().filter(|it| it.by.height <= facts.buried.height) {
             self.settle(spend.by, tip, found);
         }
@@ -91,17 +89,8 @@ impl Books<'_> {
             found.add(Promise::MintedOnce, text);
         }
         let share = (lost.to_sat().max(0) as u64).div_ceil(deposits.len() as u64);
-        let net = |value: Amount| value.checked_sub(Amount::from_sat(share)).unwrap_or_default();
-        let payers = deposits.iter().filter(|it| !self.advances.contains_key(&it.deposit));
-        let paying: Amount = payers.map(|it| net(it.value)).sum();
-        let (stake_fee, mut repaid) = (self.stake_fee(sweep, paying).to_sat(), Amount::ZERO);
         for &Swept { deposit, account, value } in deposits {
-            let mut amount = net(value);
-            if stake_fee > 0 && !self.advances.contains_key(&deposit) {
-                let part = u128::from(stake_fee) * u128::from(amount.to_sat());
-                let part = Amount::from_sat(part.div_ceil(paying.to_sat().into()) as u64);
-                (amount, repaid) = (amount - part, repaid + part);
-            }
+            let amount = value.checked_sub(Amount::from_sat(share)).unwrap_or_default();
             if self.mints.insert(deposit, Mint { at: self.height, amount, sweep }).is_some() {
                 found.add(Promise::MintedOnce, format!("deposit {deposit} was minted twice"));
             }
@@ -109,31 +98,6 @@ impl Books<'_> {
             self.accounts.credit(lender.unwrap_or(account), signed(amount));
             self.page.issued += signed(amount);
         }
-        self.repay_stake_loan(repaid);
-    }
-
-    /// What a Sweep of under an eighth of a lot, and of deposits alone, pays the oldest stake loan.
-    /// Those of its deposits that were not advanced are worth `paying`.
-    fn stake_fee(&self, sweep: TransactionIndex, paying: Amount) -> Amount {
-        let (params, sweep) = (&self.founding.settings.params, &self.chain[sweep]);
-        let lots: Amount = sweep.outputs.iter().map(|it| it.value).sum();
-        let is_small = lots < params.lot_max / 8 && signed(lots) == sweep.vault_change;
-        let oldest = self.stake_loans.front().filter(|_| is_small);
-        oldest.map_or(Amount::ZERO, |(_, owed)| params.stake_fee().min(*owed).min(paying * 3 / 4))
-    }
-
-    fn repay_stake_loan(&mut self, amount: Amount) {
-        let Some((donor, owed)) = self.stake_loans.pop_front_if(|_| amount > Amount::ZERO) else {
-            return;
-        };
-        if owed > amount {
-            self.stake_loans.push_front((donor, owed - amount));
-        }
-        let Some(seat) = self.seats.get(&self.rotated_to_at(donor, self.height)) else { return };
-        let account = seat.account;
-        self.accounts.credit(account, signed(amount));
-        self.note_gain(account, "upkeep", signed(amount));
-        self.page.issued += signed(amount);
     }
 
     fn slash(&mut self, claim: &FalseClaim, tip: BlockIndex, found: &mut Violations) {

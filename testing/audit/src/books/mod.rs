@@ -106,8 +106,6 @@ pub struct Books<'a> {
     fast: HashSet<DepositTerms>,
     /// What was advanced on each Keelchain block's deposits.
     advanced: HashMap<BlockIndex, Amount>,
-    /// What each operator that lent Quay stake outputs is still owed, oldest first.
-    stake_loans: std::collections::VecDeque<(OperatorId, Amount)>,
     settled: HashSet<TransactionIndex>,
     nonces: HashSet<(accounts::AccountIndex, u64)>,
 }
@@ -157,7 +155,6 @@ impl<'a> Books<'a> {
             reporters: HashMap::new(),
             fast: HashSet::new(),
             advanced: HashMap::new(),
-            stake_loans: Default::default(),
             settled: HashSet::new(),
             nonces: HashSet::new(),
         }

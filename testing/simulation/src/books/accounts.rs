@@ -199,7 +199,6 @@ impl Accounts {
                 let owner = self.advance(users, deposit, (lender, paid));
                 self.credit(owner.map_err(|reason| Violation::Deposit { deposit, reason })?, paid);
             }
-            BridgeEvent::StakeLoanRepaid { account, amount, .. } => self.credit(account, amount),
             BridgeEvent::Refunded { deposit, .. } => check_refund(stage, buried, deposit)?,
             BridgeEvent::CashedIn { operator, amount } => {
                 *self.cashed.entry(operator).or_default() += amount;

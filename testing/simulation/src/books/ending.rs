@@ -66,7 +66,6 @@ impl Books {
             must_migrate
                 && it.operator_status == OperatorStatus::Leaving
                 && !awaits_withdrawals(&state, **id)
-                && !awaits_unsweeps(&state, **id)
         })?;
         Some(format!("operator {id} waits for {:?}", state.exit_blockers_of(*id)))
     }
@@ -145,13 +144,4 @@ fn awaits_withdrawals(state: &State, exiting_operator: OperatorId) -> bool {
     lots > 0
         && state.exit_blockers_of(exiting_operator)
             == ExitBlockers { lots, receipts, ..ExitBlockers::default() }
-}
-
-/// Whether all that holds a key that has rotated is Sweeps that are not due for a week, which is
-/// longer than a run lasts.
-fn awaits_unsweeps(state: &State, id: OperatorId) -> bool {
-    let lots = state.unsweeps_awaiting(id);
-    lots > 0
-        && state.unsweeps_for(id).next().is_none()
-        && state.exit_blockers_of(id) == ExitBlockers { lots, ..ExitBlockers::default() }
 }

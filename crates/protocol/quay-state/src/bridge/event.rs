@@ -66,8 +66,6 @@ pub enum BridgeEvent {
     Forfeited { operator: OperatorId, receipt: OutPoint, amount: Amount },
     /// `paid` went from `lender` to the deposit's account, and its mint will go to `lender`.
     Advanced { deposit: OutPoint, account: AccountId, lender: AccountId, paid: Amount },
-    /// A Sweep's deposits were minted `amount` less, which repays part of an operator's stake loan.
-    StakeLoanRepaid { operator: OperatorId, account: AccountId, amount: Amount },
 }
 
 /// Proof that a trust assumption failed. Quay keeps each for good.

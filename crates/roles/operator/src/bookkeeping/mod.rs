@@ -114,8 +114,7 @@ impl Bookkeeper {
         let tally = |what| units(state.tally(me.account, what));
         let frozen = state.receipts_of(self.id).filter(|(_, it)| it.hold == Some(Hold::Frozen));
         let frozen: Amount = frozen.map(|(_, it)| it.credit).sum();
-        let repaid = |item| if item == Item::Upkeep { tally(Tallied::StakeLoansRepaid) } else { 0 };
-        let mut lines = Vec::from(INCOME.map(|it| it.line(self.journal.total(it) + repaid(it))));
+        let mut lines = self.lines(&INCOME);
         lines.insert(1, Item::Bounties.line(tally(Tallied::Bounties)));
         lines.push(Item::BondLost.line(-tally(Tallied::BondLost)));
         lines.push(Item::CreditLost.line(-tally(Tallied::CreditForfeited) - units(frozen)));
@@ -146,8 +145,8 @@ impl Bookkeeper {
         vec![
             start,
             format!("A reorg may still change what was mined after block {buried}."),
-            "Bounties, repaid upkeep, a lost bond and lost credit have no date, so only the longest \
-             period counts them. What the owner's own requests to Quay cost counts as taken out."
+            "Bounties, a lost bond and lost credit have no date, so only the longest period counts \
+             them. What the owner's own requests to Quay cost counts as taken out."
                 .to_owned(),
         ]
     }

@@ -3,7 +3,10 @@
 
 use bitcoin::{Amount, TxOut};
 use params::KeelHeight;
-use quay_state::bridge::{Batch, BridgeAction, QUAY_STAKE_OUTPUTS_RESERVED};
+use quay_state::{
+    State,
+    bridge::{Batch, BridgeAction, LOT_PER_LARGE, QUAY_STAKE_OUTPUTS_RESERVED},
+};
 use tx_graph::{Claimant, StakeTree};
 
 use super::{bidding::LATE_BLOCKS, funds::fee_reserve_value, turn::DecisionTurn};
@@ -70,8 +73,8 @@ pub(super) fn kept_back(turn: &DecisionTurn, batch: &Batch) -> Amount {
 }
 
 /// The value of a stake tree to donate to Quay, if Quay is short and this block is this operator's
-/// turn. Quay makes no lot without a stake output of its own for the Escape. Once Quay has had
-/// its share it is given only what the next deposits need, and small deposits repay that.
+/// turn. Quay makes no lot without a stake output of its own for the Escape. Nothing repays a
+/// donation, but unused stake outputs return to Quay's stock, so only a growing vault needs one.
 fn stake_donation(turn: &DecisionTurn) -> Option<Amount> {
     let (state, tip) = (turn.observation.state, turn.observation.tip());
     let params = state.params();
@@ -87,7 +90,7 @@ fn stake_donation(turn: &DecisionTurn) -> Option<Amount> {
     if !is_urgent && !is_turn(seats) {
         return None;
     }
-    let (wanted, ample_count) = if state.has_had_its_share() {
+    let (wanted, ample_count) = if has_had_its_share(state) {
         (needed, needed)
     } else {
         let targets = params.stake_sizes().into_iter().map(|size| state.stake_outputs_wanted(size));
@@ -111,6 +114,17 @@ fn stake_donation(turn: &DecisionTurn) -> Option<Amount> {
     let enough = needed.min(tree.count.into());
     let mut coming = paid.filter_map(|coin| state.stake_donation_at(coin));
     coming.all(|it| u64::from(it.count) < enough).then_some(*value)
+}
+
+/// Whether Quay has been given enough stake outputs for the value in its vault. From then on it is
+/// given only what the next deposits need, since cheats can make small lots for next to nothing.
+fn has_had_its_share(state: &State) -> bool {
+    let fresh = state.stake_trees.range(state.first_fresh_tree()..);
+    let trees = fresh.filter(|(_, tree)| tree.owner == Claimant::Quay);
+    let given: u64 = trees.map(|(_, tree)| u64::from(tree.count)).sum();
+    let vault: Amount = state.lots.iter().map(|(_, lot)| lot.output.value).sum();
+    let full_lots = vault.to_sat() / state.params().lot_max.to_sat();
+    given >= LOT_PER_LARGE * (full_lots + u64::from(state.settings().stake_stock_min))
 }
 
 /// The next tree to buy, of `trees` in rising order. An operator that is all but out of stake

@@ -1,6 +1,6 @@
 //! Meeting Quay's stake targets, and keeping back the coins to do so.
 
-use bitcoin::{Amount, OutPoint};
+use bitcoin::OutPoint;
 use crew::Crew;
 use keelchain::Reorg;
 use quay_state::bridge::BridgeAction;
@@ -121,74 +121,4 @@ fn tiny_lots_cost_operators_little_while_migrations_are_signed() {
     let trees = crew.world.state.stake_trees.iter().filter(|(_, it)| it.owner == Claimant::Quay);
     let stake_outputs: u32 = trees.map(|(_, tree)| tree.count).sum();
     assert!(stake_outputs < 160, "Quay has had {stake_outputs} stake outputs");
-}
-
-/// Operator 0 alone donates. A stranger makes `count` lots of `value`, and no migration is signed.
-fn after_tiny_lots(count: usize, value: Amount) -> Crew {
-    let mut crew = Crew::small();
-    crew.keep_only(|id| id == 0);
-    let stake_size = crew.world.state.params().stake_sizes()[0];
-    for id in 1..4 {
-        let (owner, root) = (Claimant::Operator(OperatorId(id)), OutPoint::null());
-        let imaginary = StakeTree { owner, root, stake_size, count: 1_000 };
-        crew.world.ask(By::Operator(id), BridgeAction::AddStakeOutputs(imaginary)).unwrap();
-    }
-    crew.world.open().unwrap();
-    for _ in 0..count {
-        sweep_alone(&mut crew, value);
-    }
-    crew.run(6);
-    crew
-}
-
-/// Returns how many blocks the deposit waited for its plan.
-fn sweep_alone(crew: &mut Crew, value: Amount) -> u32 {
-    let ([deposit], start) = (crew.world.deposit([value]), crew.world.state.tip());
-    while crew.world.row(deposit).plans.is_empty() {
-        assert!(crew.world.state.tip() < start + 40u32, "it is never planned");
-        crew.run(1);
-    }
-    let waited = crew.world.state.tip().since(start);
-    crew.world.sweep(deposit);
-    crew.work();
-    waited
-}
-
-/// What operator 0 has paid for Quay's stake outputs, less what it has had back.
-fn given(crew: &Crew) -> Amount {
-    let state = &crew.world.state;
-    let trees = state.stake_trees.iter().filter(|(_, it)| it.owner == Claimant::Quay).skip(1);
-    let paid: Amount = trees.map(|(_, it)| it.root_value(state.latest_context()).unwrap()).sum();
-    paid - crew.world.balance(By::Operator(0))
-}
-
-#[test]
-fn tiny_deposits_repay_the_stake_outputs_that_they_make_an_operator_give() {
-    let mut crew = after_tiny_lots(100, coins(1) / 100);
-    let (before, (_, tree)) = (given(&crew), crew.world.state.donated_trees()[0]);
-    for _ in 0..60 {
-        sweep_alone(&mut crew, coins(1) / 100);
-    }
-    crew.run(6);
-    assert!(given(&crew) <= before + tree, "it has given {}, after {before}", given(&crew));
-    assert_eq!(crew.world.margin(), Some(Amount::ZERO));
-}
-
-#[test]
-fn while_a_stake_loan_is_unpaid_every_deposit_is_minted_as_it_was_quoted() {
-    let mut crew = after_tiny_lots(80, coins(1) / 100);
-    let stake_fee = crew.world.state.params().stake_fee();
-    for (value, pays) in [(coins(1) / 1_000, true), (coins(1), true), (coins(70), false)] {
-        let owed = |crew: &Crew| crew.world.state.stake_loans.iter().next().map(|it| it.1.owed);
-        while owed(&crew) < Some(stake_fee * 9) {
-            assert!(crew.world.state.lots.len() < 200, "nothing is lent");
-            sweep_alone(&mut crew, coins(1) / 100);
-        }
-        crew.run(6);
-        let (before, quote) = (crew.world.balance(By::User), crew.world.state.deposit_fee(value));
-        assert!(sweep_alone(&mut crew, value) <= 24);
-        crew.run(6);
-        let fee = before + value - crew.world.balance(By::User);
-        assert_eq!((Ok(fee), fee >= stake_fee.min(value / 2)), (quote, pays), "{value}");
-    }
 }

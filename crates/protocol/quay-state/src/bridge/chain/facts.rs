@@ -49,15 +49,6 @@ pub struct FalseClaim {
     pub height: KeelHeight,
 }
 
-/// The root of a new stake tree for Quay.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct StakeDonation {
-    /// The payment to Quay's stake script.
-    pub root: Coin,
-    /// The operator to repay, if it is a loan: the one whose wallet has the payment's change.
-    pub lender: Option<OperatorId>,
-}
-
 /// What has changed between Quay's record of Keelchain and the chain that ends in `tip`. A
 /// sequencer votes for it only if its own [`super::View`] gives the very same.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,7 +70,7 @@ pub struct Facts {
     /// Operators that double-spent a UTXO under a funding lock.
     pub double_spenders: Vec<OperatorId>,
     /// New roots of stake trees for Quay, in the block that is newly buried.
-    pub stake_donations: Vec<StakeDonation>,
+    pub stake_donations: Vec<Coin>,
     /// Whether there were more spends, or more deposits that a reorg touched, than one block may
     /// act on. The next facts have the rest.
     pub is_partial: bool,
@@ -216,7 +207,7 @@ impl Step<'_> {
         for key in self.keys_to_scan() {
             self.unscanned.remove(&key);
         }
-        facts.stake_donations.iter().for_each(|it| self.accept_stake_donation(*it));
+        facts.stake_donations.iter().for_each(|root| self.accept_stake_donation(*root));
         facts.vanished.iter().for_each(|outpoint| self.lose_deposit(*outpoint));
         facts.arrivals.iter().for_each(|arrival| self.see_deposit(arrival));
         facts.unspent.iter().for_each(|outpoint| self.see_spend(*outpoint, None));

@@ -9,8 +9,7 @@ use tx_graph::{Claimant, Coin, OperatorId};
 
 use super::view::{Output, Place, Summary};
 use crate::bridge::{
-    Arrival, Facts, FalseClaim, KeelBlockId, Lot, LotId, Mined, SCANNED_MAX, Spend, StakeDonation,
-    Subject, View,
+    Arrival, Facts, FalseClaim, KeelBlockId, Lot, LotId, Mined, SCANNED_MAX, Spend, Subject, View,
 };
 use crate::budget::{Budget, DERIVE, WRITE};
 use crate::{OutputKey, State};
@@ -223,7 +222,7 @@ impl Survey<'_> {
         arrivals
     }
 
-    fn stake_donations(&self) -> Vec<StakeDonation> {
+    fn stake_donations(&self) -> Vec<Coin> {
         let paid = self
             .state
             .stake_donation_key()
@@ -234,19 +233,7 @@ impl Survey<'_> {
         priced
             .filter(|coin| self.state.stake_donation_at(*coin).is_some())
             .take(STAKE_DONATIONS_MAX)
-            .map(|root| StakeDonation { root, lender: self.lender_of(root) })
             .collect()
-    }
-
-    /// Only a donation's maker chooses where its change goes, so nobody else can take its repayment.
-    fn lender_of(&self, root: Coin) -> Option<OperatorId> {
-        let has_change = |id: &OperatorId| {
-            let wallet = self.state.latest_context().wallet(*id).ok();
-            let key = wallet.and_then(|it| OutputKey::of(it.script_pubkey()));
-            let mut paid = key.into_iter().flat_map(|key| self.view.payments(self.buried, key));
-            paid.any(|coin| coin.outpoint.txid == root.outpoint.txid)
-        };
-        self.state.would_borrow(root).then(|| self.state.serving_operators().find(has_change))?
     }
 
     /// The deposits that Quay has in a block from `in_doubt` on, and that are no longer mined.

@@ -26,7 +26,7 @@ mod invariants;
 mod rows;
 mod view;
 
-pub use facts::{Arrival, Facts, FalseClaim, Spend, StakeDonation};
+pub use facts::{Arrival, Facts, FalseClaim, Spend};
 pub use gathering::Unknown;
 pub use rows::{KeelBlockId, Keelchain, Mined, Subject, Watch};
 pub use view::View;

@@ -68,7 +68,6 @@ impl State {
             self.needs_every_member(deposit.roster, self.roster_id()).then_some(())?;
             (!self.may_be_unswept(*outpoint, deposit)).then_some(())?;
             let plan = self.likeliest_plan(outpoint, deposit).filter(|it| self.is_stored(it))?;
-            (!self.owes_stake_fee(&plan.sweep)).then_some(())?;
             let fee = self.settings().advance_fee(deposit.value, mined.depth_at(self.tip()));
             let paid = deposit.value.checked_sub(plan.fee_each)?.checked_sub(fee)?;
             (paid > Amount::ZERO).then_some(AdvanceQuote { mined, plan, paid })

@@ -295,8 +295,8 @@ impl Step<'_> {
             .for_each(|(_, coin)| self.sweep_escape_output(coin.outpoint));
         self.bury_migrated(&plan);
         let (sweep, at) = (plan.txid, self.tip());
-        for (deposit, stake_fee) in plan.sweep.deposits.iter().zip(self.collect_stake_fee(&plan)) {
-            let amount = self.less(Row::Plan(id), deposit.coin.value, plan.fee_each + stake_fee);
+        for deposit in &plan.sweep.deposits {
+            let amount = self.less(Row::Plan(id), deposit.coin.value, plan.fee_each);
             let account = self.assign_mint(deposit, amount);
             let deposit = deposit.coin.outpoint;
             self.end_deposit(deposit, DepositStatus::Minted { amount, sweep, at });

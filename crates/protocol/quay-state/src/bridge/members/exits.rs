@@ -15,7 +15,7 @@ use crate::budget::READ;
 pub struct ExitBlockers {
     /// Lots that it could claim, or that can't be migrated without it. Planned ones count until
     /// their deposits have timed out, and those that another key claims until a week after its seat
-    /// was given up. So does each [Unsweep that it may have to sign](State::unsweeps_awaiting).
+    /// was given up.
     pub lots: usize,
     /// Its approved Payouts that could still be mined.
     pub payouts: usize,
@@ -56,24 +56,6 @@ impl State {
         })
     }
 
-    /// How many Unsweeps a key that has rotated may yet have to sign, since its seat's later keys
-    /// can't. It waits for none once the seat is given up, so that this holds no bond.
-    pub fn unsweeps_awaiting(&self, id: OperatorId) -> usize {
-        if self.rotated_to(id) == id || self.check_sitting(self.rotated_to(id)).is_err() {
-            return 0;
-        }
-        let is_its = |roster| {
-            self.roster_version(roster).is_ok_and(|it| it.roster().operators.contains_key(&id))
-        };
-        let to_come = self.plans.iter().filter(|(plan_id, plan)| {
-            self.is_forlorn(**plan_id)
-                && self.mint_deadline(plan).is_some()
-                && self.is_stored(plan)
-                && is_its(plan.signers.roster)
-        });
-        to_come.count() + self.unsweeps_for(id).count()
-    }
-
     /// What still depends on an operator.
     pub fn exit_blockers_of(&self, id: OperatorId) -> ExitBlockers {
         let attempts = self.attempts.iter().map(|(_, attempt)| &attempt.payer);
@@ -85,7 +67,7 @@ impl State {
         let merges = (self.receipt_spends.iter())
             .filter(|(_, it)| matches!(it, ReceiptSpend::Merge { merge, .. } if merge.to == id));
         ExitBlockers {
-            lots: self.lots_tying(id).count() + self.unsweeps_awaiting(id),
+            lots: self.lots_tying(id).count(),
             payouts: payouts.count(),
             receipts: receipts.count(),
             merges: merges.count(),

@@ -61,8 +61,6 @@ pub enum Tallied {
     Minted,
     /// The part of its advances whose deposits will never be minted.
     WrittenOff,
-    /// What deposits have repaid of the stake outputs that it lent to Quay.
-    StakeLoansRepaid,
 }
 
 /// One total.

@@ -2,7 +2,6 @@
 //!
 //! Operators register whole trees of them, and anyone can pay for Quay's (`stake_outputs`). Quay
 //! tells operators how many to hold, long enough ahead for them to buy more (`stake_targets`).
-//! Small deposits repay an operator that gives Quay more than its share (`loans`).
 //!
 //! ```text
 //! in stock --- a plan takes it ---> assigned --- its Sweep is buried ---> in a lot
@@ -23,10 +22,9 @@
 //! - With the veto off, every planned lot has one of Quay's, and so an Escape.
 //! - A new lot leaves out a seated operator only if that was asked for the stake output in good time.
 
-mod loans;
 mod rows;
 mod stake_outputs;
 mod stake_targets;
 
-pub use rows::{StakeAssignment, StakeLoan, StakeOutput, StakeStock, StakeTargets};
+pub use rows::{StakeAssignment, StakeOutput, StakeStock, StakeTargets};
 pub use stake_outputs::{LOT_PER_LARGE, QUAY_STAKE_OUTPUTS_RESERVED};

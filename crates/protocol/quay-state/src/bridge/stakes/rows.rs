@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use bitcoin::Amount;
 use params::KeelHeight;
 use serde::{Deserialize, Serialize};
-use tx_graph::{Claimant, OperatorId};
+use tx_graph::Claimant;
 
 use crate::bridge::TreeId;
 
@@ -25,15 +25,6 @@ pub struct StakeStock {
     pub next: StakeOutput,
     /// How many are left, that one included.
     pub left: u32,
-}
-
-/// A tree of Quay's that its donor is still to be repaid for.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct StakeLoan {
-    /// Who paid for it.
-    pub donor: OperatorId,
-    /// What is left of its price.
-    pub owed: Amount,
 }
 
 /// One lot's stake outputs.
