@@ -460,3 +460,4 @@ For [N196](bugs/N196-node-races-send.md), `forget-a-signed-chore` was remade wit
 `an_ordinary_restart_does_not_wait` asserted the shortcut that [N267](bugs/N267-recent-backups.md) removes. Its replacement asserts it of a devnet, and the wait of any other bridge.
 The stand-in nodes of TypeScript's `dropped.test.ts` and `paying.test.ts` now name the spender of a mined coin, as a real one does. No assertion changed.
 - `a_false_claim_whose_lot_goes_before_it_is_buried_is_closed` expects `slashed` in place of `cancelled`, which was [N189](bugs/N189-false-claim-on-a-spent-lot.md). The claim must still be closed.
+For [K57](bugs/K57-veto-and-absence.md), `veto-a-rolled-claim` was remade with the same edit. It applies, and was not run.

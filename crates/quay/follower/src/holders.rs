@@ -8,10 +8,9 @@ use std::{sync::Arc, time::Duration};
 use futures::{StreamExt, future::join_all};
 use quay_client::{Client, Holder};
 use quay_state::{QuayHeight, State};
-use replica::Replica;
+use replica::{ConfirmError, Replica};
+use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout};
-
-use crate::follow::{Trouble, confirm};
 
 /// How long one node may be waited on before the next has its turn.
 const TURN: Duration = Duration::from_secs(10);
@@ -27,7 +26,7 @@ pub(crate) async fn fetch(
     replica: &Replica,
     (sequencers, others): (&Client, &OtherNodes),
     deadline: Instant,
-) -> Result<bool, Trouble> {
+) -> Result<bool, ConfirmError> {
     let (before, goal) = (replica.head(), sequencers.floor());
     // An empty disk has checked nothing, so it would have to execute all of Quay's past.
     if before.height() == QuayHeight::GENESIS || Instant::now() >= deadline {
@@ -41,7 +40,7 @@ pub(crate) async fn fetch(
         let goal = goal.min(holder.height);
         if Instant::now() < deadline && replica.head().height() < goal {
             match take_from(&holder, replica, goal).await {
-                Err(Trouble::Passing(trouble)) => tracing::debug!(trouble, "a node's turn failed"),
+                Err(error) if !error.is_fatal() => tracing::debug!(%error, "a node's turn failed"),
                 taken => taken?,
             }
         }
@@ -49,14 +48,23 @@ pub(crate) async fn fetch(
     Ok(replica.head().height() > before.height())
 }
 
-async fn take_from(holder: &Holder, replica: &Replica, goal: QuayHeight) -> Result<(), Trouble> {
+async fn take_from(
+    holder: &Holder,
+    replica: &Replica,
+    goal: QuayHeight,
+) -> Result<(), ConfirmError> {
     let mut runs = Box::pin(holder.runs_after(replica.head().height()));
     let ends = Instant::now() + TURN;
     while replica.head().height() < goal
         && let Some(left) = ends.checked_duration_since(Instant::now())
         && let Ok(Some(run)) = timeout(left, runs.next()).await
     {
-        confirm(replica, None, vec![run], Vec::new()).await?;
+        let replica = replica.clone();
+        match spawn_blocking(move || replica.confirm(vec![run])).await {
+            Ok(confirmed) => confirmed?,
+            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            Err(_cancelled) => break,
+        }
     }
     Ok(())
 }
