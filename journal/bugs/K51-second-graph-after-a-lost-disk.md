@@ -20,3 +20,7 @@ An independent review, which read the code and ran nothing, refuted the claim th
    Signers must also refuse a day that is yet to come, and founders need an exemption. It would sign nothing for up to a day, which holds up deposits with the veto on. An old backup would go unnoticed.
 2. **Commit to the graph in the lot's output (medium).** Tweak its key by the hash of all that the graph depends on. Another graph then spends another outpoint. This is the whole cure, and deletes the signing log.
    [The journal](../second-graphs.md#the-commitment-weighed-again) puts it at 80 to 120 lines in about 25 files, and both checkers.
+3. **Commit to the graphs in the Sweep's txid (smaller than 2).** A Sweep of deposits already ends with an `OP_RETURN`. Add to its hash each lot's number, `planned_at`, stake trees and indexes, and the rosters, and have signers check that.
+   Another graph then spends another outpoint, and no lot's script changes. Planning must assign stakes before it derives the txid, and a migration needs that output too, at 43 vbytes.
+
+None of these has been built. The first can't pass the test, whose two empty disks are asked on the same day.

@@ -33,6 +33,8 @@ Without them, captors who wait for a restart take whole lots from the vault, whi
 - **Before it takes a snapshot, it asks every sequencer for the blocks, and with the veto on every operator** (`follower/src/holders.rs`). Those that offer them take turns of 10 s, in random order.
   It checks and executes what it gets, so it trusts none of them, and H10's and N40's fixes stand as they were.
 
+Seed 604 was run again, once, with 74 losses of power and 7 of disks. Every operator mended unaided, and no stake was lost. One quote of 341 was far from its fee, which was that of the next quote, as in [N150](N150-quote-far-from-fee.md).
+
 ## What remains
 
 It is still sent to a snapshot if no node that answers within 5 s holds the blocks. An operator holds only its log, 256 MiB by default. So it takes an outage that is longer than that,
