@@ -56,6 +56,10 @@ impl History {
         QuayHeight(self.oldest.0 + self.summaries.len() as u64)
     }
 
+    pub(crate) fn heights(&self) -> Range<u64> {
+        self.oldest.0..self.end().0
+    }
+
     pub(crate) fn digest(&self, height: QuayHeight) -> Option<Digest> {
         let position = usize::try_from(height.0.checked_sub(self.oldest.0)?).ok()?;
         Some(self.summaries.get(position)?.digest)

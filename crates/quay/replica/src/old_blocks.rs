@@ -1,4 +1,4 @@
-//! Blocks that have left the log, kept for an operator that has yet to check them.
+//! Blocks that the log has dropped or could lose, kept for an operator that has yet to check them.
 //!
 //! Only the blocks themselves show that a state is not forged. There may be gigabytes of them, and a
 //! store is read whole as it opens, and moves into memory when its disk fails. So they are in
@@ -99,10 +99,9 @@ impl OldBlocks {
             first += blocks.len().max(1) as u64;
             self.bundled.store(first - 1, Relaxed);
         }
-        let room_bytes = options.history_bytes.saturating_mul(ROOM_LOGS);
         while let Some((oldest, total_bytes)) = self.oldest() {
             if oldest.last > kept_after && total_bytes <= options.old_blocks_bytes {
-                if free_bytes(folder).is_none_or(|free| free >= room_bytes) {
+                if has_room(folder, options) {
                     break;
                 }
                 tracing::warn!(last = oldest.last, "dropping old blocks: the disk is nearly full");
@@ -112,6 +111,22 @@ impl OldBlocks {
             bundles.total_bytes -= oldest.size_bytes;
             drop(bundles);
             remove(&path_of(folder, oldest));
+        }
+    }
+
+    /// As [`OldBlocks::keep`], for blocks that may stay in the log. So what the disk has no room for
+    /// now is tried again later.
+    pub(crate) fn keep_early(
+        &self,
+        heights: Range<u64>,
+        read: impl Fn(QuayHeight) -> Option<Encoded>,
+        options: &Options,
+    ) {
+        if self.folder.as_deref().and_then(Path::parent).is_some_and(|it| has_room(it, options)) {
+            let before = self.bundled.load(Relaxed);
+            self.keep(heights, read, options);
+            let saved = self.bundles.lock().by_last.last_key_value().map_or(0, |(last, _)| *last);
+            self.bundled.store(before.max(saved), Relaxed);
         }
     }
 
@@ -177,6 +192,8 @@ fn remove(path: &Path) {
     }
 }
 
-fn free_bytes(folder: &Path) -> Option<u64> {
-    rustix::fs::statvfs(folder).ok().map(|disk| disk.f_bavail.saturating_mul(disk.f_frsize))
+fn has_room(folder: &Path, options: &Options) -> bool {
+    let room_bytes = options.history_bytes.saturating_mul(ROOM_LOGS);
+    let disk = rustix::fs::statvfs(folder).ok();
+    disk.is_none_or(|it| it.f_bavail.saturating_mul(it.f_frsize) >= room_bytes)
 }

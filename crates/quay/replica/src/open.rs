@@ -66,7 +66,8 @@ impl Replica {
     }
 
     /// Like [`Replica::open`], for a node that can't take another's word for the state. It writes
-    /// each checkpoint to a second file too, and goes on from that if the first is lost.
+    /// each checkpoint to a second file too, and goes on from that if the first is lost. It also
+    /// keeps a copy of the blocks under each checkpoint that are above [`Options::old_blocks_after`].
     pub fn open_with_copy(
         folder: &Path,
         genesis: &Genesis,

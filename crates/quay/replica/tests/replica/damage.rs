@@ -6,7 +6,7 @@ use std::path::Path;
 
 use quay_proof::Run;
 use quay_state::QuayHeight;
-use replica::{Options, Replica};
+use replica::{HistoryError, Options, Replica};
 
 use crate::chain::*;
 
@@ -198,4 +198,79 @@ fn the_copy_brings_back_no_state_that_its_owner_moved_away_or_that_is_damaged() 
             std::fs::write(path(CHECKPOINTS[0]), []).unwrap();
         }
     }
+}
+
+/// An operator's replica, whose log has room for every block, and whose foothold is block 3.
+fn open_as_operator(chain: &Chain, folder: &Path) -> Replica {
+    let options = Options { history_bytes: 1 << 20, ..forgetful() };
+    let replica = Replica::open_with_copy(folder, &chain.genesis, options).unwrap();
+    replica.keep_blocks_after(QuayHeight(2));
+    replica
+}
+
+fn confirm_each(replica: &Replica, runs: &[Run]) {
+    runs.iter().for_each(|run| replica.confirm(vec![run.clone()]).unwrap());
+}
+
+/// An operator that lacks one of them counts it as missed, and distrusts Quay.
+#[test]
+fn damage_to_any_block_of_the_log_costs_an_operator_none_since_its_foothold() {
+    let chain = Chain::new(10);
+    let runs = Vec::from_iter((0..12).map(|_| chain.grow(1, 5)));
+    for damaged in runs.chunks(1) {
+        let folder = tempfile::tempdir().unwrap();
+        confirm_each(&open_as_operator(&chain, folder.path()), &runs);
+        flip_signatures(folder.path(), damaged);
+        for _restart in 0..2 {
+            let replica = open_as_operator(&chain, folder.path());
+            assert!(replica.head().height() > QuayHeight(3), "its checkpoint is past its foothold");
+            replica.mend().unwrap();
+            confirm_each(&replica, &runs);
+            assert_eq!(replica.runs_after(QuayHeight(2), usize::MAX).unwrap(), runs[2..]);
+        }
+    }
+}
+
+/// The gap is all that tells a later run that the state may be forged.
+#[test]
+fn but_the_blocks_that_a_snapshot_skipped_stay_missing() {
+    for skipped in [1, 5] {
+        let (chain, folder) = (Chain::new(10), tempfile::tempdir().unwrap());
+        let grow = |count| Vec::from_iter((0..count).map(|_| chain.grow(1, 5)));
+        let (replica, before) = (open_as_operator(&chain, folder.path()), grow(10));
+        confirm_each(&replica, &before);
+        grow(skipped);
+        replica.install(chain.download(|_| ()).unwrap()).unwrap();
+        let after = grow(10);
+        confirm_each(&replica, &after);
+        drop(replica);
+        flip_signatures(folder.path(), &after[1..2]);
+
+        let replica = open_as_operator(&chain, folder.path());
+        replica.mend().unwrap();
+        confirm_each(&replica, &chain.leader.runs_after(QuayHeight::GENESIS, usize::MAX).unwrap());
+        assert_same_head(&replica, &chain.leader);
+        assert_eq!(replica.runs_after(QuayHeight(2), usize::MAX).unwrap(), before[2..]);
+        for height in (10..10 + skipped).map(QuayHeight) {
+            assert!(matches!(replica.runs_after(height, 1), Err(HistoryError::Pruned { .. })));
+        }
+    }
+}
+
+#[test]
+fn blocks_that_the_disk_refused_at_a_checkpoint_are_kept_later() {
+    let (chain, folder) = (Chain::new(10), tempfile::tempdir().unwrap());
+    let runs = Vec::from_iter((0..20).map(|_| chain.grow(1, 5)));
+    let obstacle = folder.path().join("old-blocks.v1");
+    std::fs::write(&obstacle, "in the way").unwrap();
+    let replica = open_as_operator(&chain, folder.path());
+    confirm_each(&replica, &runs[..10]);
+    std::fs::remove_file(obstacle).unwrap();
+    confirm_each(&replica, &runs[10..]);
+    drop(replica);
+    flip_signatures(folder.path(), &runs[5..6]);
+
+    let replica = open_as_operator(&chain, folder.path());
+    confirm_each(&replica, &runs);
+    assert_eq!(replica.runs_after(QuayHeight(2), usize::MAX).unwrap(), runs[2..]);
 }

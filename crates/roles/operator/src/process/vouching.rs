@@ -144,7 +144,7 @@ fn has_true_root(head: &Head) -> bool {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use cosigner::Identity;
     use node_runtime::{Monitor, Shutdown};
     use quay_proof::{Certificate, Run};
@@ -157,7 +157,7 @@ mod tests {
     use crate::{founders::Founders, process::standing::Foothold};
 
     /// Confirms an empty block.
-    fn grow(replica: &Replica, time_ms: u64) -> Foothold {
+    pub(in crate::process) fn grow(replica: &Replica, time_ms: u64) -> Foothold {
         let parent = replica.head().executed;
         let block = replica.build(&parent, time_ms, SequencerIndex(0), None, []).unwrap().block;
         let (height, digest) = (block.header.height, block.digest());
