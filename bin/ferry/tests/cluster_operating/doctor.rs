@@ -132,6 +132,12 @@ async fn an_operator_short_of_bond_coins_and_seeds_is_told_so() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_operator_that_lists_too_few_operators_to_start_is_told_so() {
+    let site = Site::found(Blueprint::new(4, 2, 0, 500)).await;
+    assert_eq!(spoiled(&site, OPERATOR, "operators", "[]").await, ["configuration"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_operator_whose_sequencers_are_out_of_order_is_told_so() {
     let site = healthy().await;
     let (cluster, operator) = (&site.bridge.cluster, first(OPERATOR));

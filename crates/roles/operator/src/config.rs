@@ -6,10 +6,10 @@ use std::{
 };
 
 use node_runtime::{Secret, config::ConfigError, logs::LogConfig};
-use quay_state::AccountKey;
+use quay_state::{AccountKey, Genesis};
 use serde::{Deserialize, Serialize};
 
-use crate::Policy;
+use crate::{Policy, founders::Founders};
 
 /// Names the key of the account that signs an operator's requests.
 pub const KEY_PURPOSE: &str = "quay operator";
@@ -87,6 +87,17 @@ impl Config {
             });
         }
         [format!("{scheme}://{own}")].into_iter().chain(self.operators.iter().cloned()).collect()
+    }
+
+    /// Fails if `operators` is too short for the founders of `genesis`, whom it may have to ask to vouch.
+    pub fn check_operators(&self, genesis: &Genesis) -> anyhow::Result<()> {
+        let count = Founders::of(genesis)?.roster_version.roster().operators.len();
+        anyhow::ensure!(
+            self.operators.len() >= count,
+            "`operators` must list all {count} founding operators, by id. They follow the sequencers \
+             in the network file's `quay_urls`"
+        );
+        Ok(())
     }
 
     /// Reads the file, then `FERRY_OPERATOR_*` from the environment.

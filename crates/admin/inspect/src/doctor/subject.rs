@@ -82,6 +82,7 @@ impl Subject {
             Role::Sequencer => Self::sequencer(sequencer::Config::load(&file)?),
             role @ Role::Operator => {
                 let it = operator::Config::load(&file)?;
+                it.check_operators(&follower::read_genesis(&it.genesis_file)?)?;
                 Ok(Self {
                     handover_urls: it.handover_urls(),
                     key_file: Some(it.key_file),

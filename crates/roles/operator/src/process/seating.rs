@@ -20,12 +20,7 @@ impl Unseated {
         let founders = Founders::of(&genesis)?;
         let replica = Replica::open_with_copy(&config.data_dir, &genesis, config.replica.clone())
             .with_context(|| format!("can't open {}", config.data_dir.display()))?;
-        let count = founders.roster_version.roster().operators.len();
-        anyhow::ensure!(
-            config.operators.len() >= count,
-            "`operators` must list all {count} founding operators, by id. They follow the sequencers \
-             in the network file's `quay_urls`"
-        );
+        config.check_operators(&genesis)?;
         let secret = Secret::unlock(&config.key_file, replica.network().devnet)?;
         Ok(Self { config, secret, replica, founders })
     }
