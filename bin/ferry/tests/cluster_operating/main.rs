@@ -11,5 +11,6 @@ mod lending;
 mod monitoring;
 mod site;
 mod status;
+mod stopping;
 mod units;
 mod versions;

@@ -50,8 +50,8 @@ pub async fn run(config: Config, shutdown: Shutdown) -> anyhow::Result<()> {
         let public = Public::new(network, head.state(), Vec::new(), url);
         (documented, site) = (overview, web::site(public));
     }
-    let routes =
-        quay_api::router_with(replica, sink, &monitor, index.clone(), documented).merge(site);
+    let routes = quay_api::router_with(replica.clone(), sink, &monitor, index.clone(), documented)
+        .merge(site);
     node_runtime::serve_with(
         listener,
         certificate,
@@ -59,6 +59,7 @@ pub async fn run(config: Config, shutdown: Shutdown) -> anyhow::Result<()> {
         shutdown,
     )
     .await;
+    follower::flush_last_blocks(replica).await;
     if let Some(index) = index {
         index.close().await?;
     }

@@ -245,6 +245,11 @@ impl Cluster {
         drop(dying);
     }
 
+    /// Sends SIGTERM.
+    pub fn terminate(&self, ids: &[NodeId]) -> anyhow::Result<()> {
+        self.signal(ids, Signal::TERM)
+    }
+
     /// Sends SIGSTOP.
     pub fn pause(&self, ids: &[NodeId]) -> anyhow::Result<()> {
         self.signal(ids, Signal::STOP)

@@ -1,0 +1,25 @@
+# N271: A clean stop throws away an operator's last blocks, so restored sequencers drop a confirmed payment
+
+Status: fixed
+Tests: `a_node_that_is_told_to_stop_keeps_every_block_that_it_has_shown`
+
+## How it showed
+
+An independent tester stopped a whole bridge with SIGTERM just after a payment, and brought every sequencer back from a backup, with the operators started first as the guide says.
+An operator came back short of blocks in 6 of 6 runs. In 3 both did, so the sequencers raised no `history_lost`, and the payment was gone. That takes every sequencer's disk, as in [N146](N146-stale-operator-ends-the-wait.md).
+
+## Cause
+
+Operators, relays and lenders may flush only every 5 to 10 s. The last flush was left to the replica's `Drop`, which doesn't run: the process ends while its tasks still hold the replica.
+
+## Fix
+
+Each of the three roles flushes its replica as its `run` returns. A sequencer needn't, since its consensus engine has flushed each block.
+
+## Cost
+
+One write as a node stops. A disk that hangs holds the stop up by 20 s.
+
+## What is left
+
+SIGKILL or a power cut still costs those blocks, which is what `flush = "lazily"` means. It matters only if every sequencer's disk and every operator's power fail together. `every_block` closes that, and the sequencer's guide says so.
