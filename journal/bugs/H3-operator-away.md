@@ -78,3 +78,6 @@ The tester found one harm: a paused relay or operator now replays old blocks whi
 
 That review found the test with the longer pause eased, so `they_do_after_the_shortest_pause_too` keeps its first form, and is expected to fail. It passed before old blocks were kept:
 an operator that is paused for under 10 s, while every sequencer loses the blocks that it needs, now stops where it used to front in quarantine.
+
+An independent review, which ran nothing, tried the argument for what remains. It stands that an operator with only a snapshot can't tell an honest Quay from captors.
+But keeping every block is not the only cure: a proof of execution, as in [K46](K46-nine-and-an-operator.md), would tell them apart, though that is large. And members' requests needn't be free ([K38](K38-free-duties.md)), so filling a disk could be given a price. The bug stays open.

@@ -25,8 +25,11 @@ Offers are free. So with no honest operator, each cheat can keep the queue short
 An operator that offered, got next to nothing mined, and is back over 12 blocks later isn't believed until its Payouts are mined. A burst in that block is accepted and late. So is one while operators pay under half a round in 6 blocks for over 2 hours.
 
 To Quay, that operator looks just like a cheat that offers and never pays. If Quay believed it every time, the cheat could keep the timeout path narrow for good. So one of the two must give, and coins come before time.
-This argument has yet to be attacked.
 
 ## Review
 
 An independent tester brought an operator back after 8 blocks on real processes. Its first offer brought the limit back, and what Quay then accepted was paid in 2 blocks. When an operator offered and died, the limit was lifted again after 6 blocks. Cheats' offers were not played.
+
+An independent review, which ran nothing, refuted the argument. Quay indeed can't tell the two operators apart, but it needs to only because one limit serves both withdrawals and the timeout path.
+Keep the least limit for withdrawals at all times, and add a request that goes straight onto the timeout path, has no limit, waits behind withdrawals and names no deadline. No offer then needs to be believed, and no cheat can narrow that path.
+It is a medium change, to the rules, the API and the wallets. During an outage a user past the limit would be refused, and have to choose that request. The limit would still be too high while operators pay less than it in 2 hours.

@@ -43,3 +43,8 @@ Such a reorg costs 6 blocks, so a Payout must reach the mempool within 6. On tho
 2. **Save round trips (medium to large).** Let operators lodge funding with Quay ahead of time, so that the block which cuts a batch also approves its Payouts. The operator's signatures and the seal can then be made at once.
 
 No bridge can keep a deadline on links of any slowness, but these links are not shown to be past that bound.
+
+## Review
+
+A second independent review, which ran nothing, tried again, and the argument stood for reorgs that leave no block standing: a payment needs a block that takes it.
+The bug stays open, because the reorg of 5 on slow links has a fix to try.

@@ -33,3 +33,9 @@ These were argued through, and not built.
 - **Count only requests that the voter holds, or that are overdue.** The cheat forwards its padding first, and lets it wait.
 
 A padded block is just what an honest, slow leader makes under a flood from the same cheats.
+
+## Review
+
+An independent review, which ran nothing, agreed that one padded block looks like an honest one, but found a fix that needn't tell them apart.
+Let each sequencer sign a short list of its oldest requests, and require a block to hold the lists of a quorum. At 28 requests a list, even a starved leader's 256 are enough, and at least six of the nine lists are honest (derived).
+A cheat could then slow others only as a flood does under an honest leader. It is a medium to large change, to what makes a block valid.

@@ -24,3 +24,10 @@ After such a restart the Release goes at its old fee until Quay is back, and a l
 
 Sending packages has not been tried, and would not pass the test. A Challenge pays the whole stake for 139 vbytes, and a Release has 245 to 411 before its funding.
 To meet 70% of that rate it would pay 1.2 to 2.1 stakes or more (derived), so the operator loses less by letting the Challenge win. Only a smaller Release could help there.
+
+## Review
+
+An independent review, which ran nothing, refuted the claim that only a smaller Release could help. The sums are right, but the Challenge needn't pay the whole stake as its fee.
+Let it pay a fifth, which is still at least 20 times the normal rate, and put the rest under the seal, for Quay to return if it had approved a Release. A Release could then outbid the Challenge for less than the stake, and one that lost would cost a fifth (derived).
+Censoring a Challenge would be cheaper, which takes nothing while Takes are sealed. It is a medium change, to the graph and to Quay's rules.
+With the veto off, Quay could also approve a Redeem for an operator that still has its Claim. That risks no stake at all, but leaves claims as a fallback only.

@@ -16,3 +16,8 @@ State is priced and not capped.
 ## What to try
 
 Cache only the rosters in use, and end orphaned plans. Accounts must keep their nonces.
+
+## Review
+
+An independent review, which ran nothing, refuted the claim that accounts must keep their nonces. That holds only while a request is valid for ever.
+If requests expired at a height that their sender signs, which [K13](K13-overload.md) wants too, an empty account could be dropped once its last request had expired. That changes every client.

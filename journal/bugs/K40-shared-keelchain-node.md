@@ -14,4 +14,10 @@ The node can't tell callers at one address apart.
 
 ## What to try
 
-Probably nothing in the bridge: give each member a node of its own. That argument has yet to be attacked.
+Probably nothing in the bridge: give each member a node of its own.
+
+## Review
+
+An independent review, which ran nothing, refuted the argument. The node can't tell callers at one address apart only because its calls carry no credential, and `Line` and `Turns` are keyed by address alone.
+Let the node's owner give each member a token, and key both by the token where a call has one. A flood without that token then waits in another queue. That is a small to medium change, to the node, its client and the configuration.
+The test's two callers differ in nothing that the node can see, so the honest one would need a token there. A flood that fills the link itself is beyond any queue.

@@ -15,3 +15,11 @@ A node can't tell a fast clock that was corrected from a right one that was wron
 putting a wrong step right would leave Quay's time slow until a restart, or lose the turns of the leaders that were put right first (reasoned). A cure must avoid both.
 
 A cure for the cancelled claim would let a stranger take an honest bond. No cure was tried for the fee, the signal or the restart.
+
+## Review
+
+An independent review, which ran nothing, refuted the argument about the clock. A node needn't tell the two cases apart. Let a voter drop its higher bound once its wall clock and Quay's time have agreed for an hour, and still follow a step forward at once, as it does now.
+A leader whose clock then steps forward keeps to Quay's time, and dates only the last block of its turn by the new one. That costs one block a turn until a quorum has been put right, and then the block is certified and sets every clock. It is a small to medium change, in `block_time`.
+
+The argument about the cancelled claim stands where someone else's transaction cancels it. It fails for the case that was reported, in which the operator cancels by spending its own receipts.
+An honest operator can bury a spend of its stake output first, after which its Claim can't be mined. So Quay could take the bond for a Claim that is mined after such a cancellation, and no stranger could use that. The other three faults claim no such argument.

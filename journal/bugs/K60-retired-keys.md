@@ -15,3 +15,8 @@ A client or follower that knows no later handover believes the old committee.
 ## What to try
 
 Check for later handovers in every follower. Nothing helps a client that hears no honest node.
+
+## Review
+
+An independent review, which ran nothing, refuted the claim that nothing helps a client that hears no honest node. Let each handover spend one chain of sealed outputs on Keelchain, and name the new committee there.
+Retired keys can't spend such an output again, so a client that can read Keelchain learns the sitting committee with no honest node of Quay. That is large. The claim stands for a client that is cut off from both ledgers.

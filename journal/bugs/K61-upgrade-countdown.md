@@ -27,4 +27,10 @@ A cheat can still hide 12 blocks of a halt. During a notice, with Quay that far 
 Cheats can signal, let the new rules start, and fall silent. Quay then stands still until the honest sequencers that ignored the whole notice install the release.
 
 No threshold cures that. A quorum of 9 honest sequencers is sure to be ready only if all 12 have signalled, and then one cheat blocks every upgrade, even one that mends a theft.
-Going back to the old rules after a silence needs agreement that no block was confirmed under the new ones, which the sequencers that can't execute such a block can't check. Nobody has yet tried to refute this.
+Going back to the old rules after a silence needs agreement that no block was confirmed under the new ones, which the sequencers that can't execute such a block can't check.
+
+## Review
+
+An independent review, which ran nothing, agreed that no threshold of signals cures this, but refuted the claim that the sequencers left behind can check nothing. They can count signatures: of four sequencers that vouch for a block, one is honest.
+At least six honest ones have upgraded, so the rest could go on voting for the order of blocks that six have executed and vouched for. Quay would then need no way back.
+That is large, and it has a price: while three lag, six cheats could certify an invalid block, where it now takes nine. Seals would still wait, unless they were given on the same word.

@@ -22,3 +22,8 @@ An independent review, which read the code and ran nothing, refuted the claim th
    It needs sealed Takes.
 3. **Four absent sequencers (large).** No quorum that is safe against 3 cheats can do without 4 of 12, so Quay must stop. Its users needn't wait for good: a lot's signers could pay out the last certified balances,
    by the command that [K52](K52-six-fork-quay.md) needs.
+
+## Review
+
+A second independent review, which ran nothing, agreed that each of the three has a part that can be fixed, so the bug stays open.
+Two limits stood. No quorum of 12 is both safe against 3 cheats and live with 4 absent, unless messages are timely. And a reorg that removes a minted deposit breaks promise 1 at once, whatever Quay does. A reserve in the vault could make up such a loss afterwards, but only up to its size.

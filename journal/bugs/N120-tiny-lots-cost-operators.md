@@ -27,3 +27,10 @@ That cut the operators' loss to about 0.02 coin a day, and passed neither test a
 
 It was undone, since it moved the loss to users. A stranger could make everyone's lone deposit of 0.01 coin lose three quarters of its value, even after it had been quoted, or wait 12 hours.
 It also broke two promises: that a deposit is minted less only its share of the Sweep's fee, and that a Sweep's mints equal what its lots gain.
+
+## Review
+
+An independent review, which ran nothing, agreed that each lot's Escape needs an outpoint of its own, but refuted the claim that operators must give 0.007 coin for it. `quay_stake_size` is 600,000 units whatever the lot, which is six times the least deposit, and nearly all of it is prepaid fees.
+A small lot's stake output could hold about 1,000 units, with the fees added by CPFP through the anchors that Quay's claim, the Veto and the Escape already have. That cuts the loss several hundred times (derived).
+If the Sweep made that output itself, no donation would be needed and both tests should pass, though its depositors would pay that dust as well as the fee.
+The cost is that an operator pays for such a lot's Veto, and a user for its Escape. It is a medium change, to the graph.

@@ -24,3 +24,8 @@ None yet. Taking a vouch from an operator that lacks the landmark would let capt
 Since [N68](N68-outage-vetoes-honest-claims.md)'s fix, one sequencer that still has the blocks is enough. Asking the operators for them wouldn't help here: one that has started afresh lacks the blocks as well as the landmark.
 
 ## Review
+
+An independent review, which ran nothing, agreed that a bare vouch from an operator that lacks the landmark is unsafe, but found two fixes that don't need one.
+An operator that starts afresh could first get a vouch from one in good standing, and inherit that one's landmarks with it. It could then vouch from them as soundly as their source. This is medium, and goes with [K45](K45-empty-disk-trusts.md)'s fix.
+The limit of four weeks is only `LANDMARKS_MAX`. Keeping every landmark costs about 2 MB a year (derived), though the standing is now written whole at each change.
+The argument stands only when the blocks are gone and no operator's landmarks reach back to the backup, even by inheritance.

@@ -46,3 +46,9 @@ It must veto the claim in one case and spare it in the other, and nothing that i
 ## Cost
 
 A snapshot comes up to 5 s later while any of those nodes is down, and up to 10 minutes later if some send a trickle. An operator that is catching up flushes after each batch of blocks.
+
+## Review
+
+An independent review, which ran nothing, found that the argument stands only for an operator that has nothing but a snapshot and others' words. It doesn't show that the blocks must be gone.
+An operator drops old blocks once it has checked them (`keep_blocks_after`, in `driver.rs` and `assembly.rs`). With the veto on it could keep them up to `old_blocks_bytes`, as sequencers do, which takes a few lines and 16 GiB.
+A sequencer that lost its disk could also fetch the old blocks back. Those only narrow the bug. A proof of execution, as in [K46](K46-nine-and-an-operator.md), would end it, since an honest Quay could prove its snapshot and captors couldn't. That is large.
