@@ -461,3 +461,7 @@ For [N196](bugs/N196-node-races-send.md), `forget-a-signed-chore` was remade wit
 The stand-in nodes of TypeScript's `dropped.test.ts` and `paying.test.ts` now name the spender of a mined coin, as a real one does. No assertion changed.
 - `a_false_claim_whose_lot_goes_before_it_is_buried_is_closed` expects `slashed` in place of `cancelled`, which was [N189](bugs/N189-false-claim-on-a-spent-lot.md). The claim must still be closed.
 For [K57](bugs/K57-veto-and-absence.md), `veto-a-rolled-claim` was remade with the same edit. It applies, and was not run.
+For [N195](bugs/N195-dropped-drain.md), `drain` and `cash` wait for burial.
+
+- **`what_drain_reports_as_sent_outlasts_a_restart_of_keelchain`** needed the command to end before any block. It now loses the mempool while the command waits, then has a rival take a coin, and demands that the report equals what the address holds.
+- **`an_ejected_operator_gets_all_its_coins_out_by_cash_and_drain`, `a_strangers_dust_keeps_no_coins_from_being_drained` and `cluster_membership`'s drain** pass `--no-wait`, which is the old behaviour. The first one's withdrawal moved into a function.

@@ -1,16 +1,24 @@
 # N195: `operator drain` reports coins as sent that Keelchain can still drop
 
-Status: open
-Tests: `what_drain_reports_as_sent_outlasts_a_restart_of_keelchain`
+Status: fixed
+Tests: `what_drain_reports_as_sent_outlasts_a_restart_of_keelchain`, `what_cash_reports_as_cashed_outlasts_a_restart_of_keelchain`
 
 ## How it showed
 
-A search for siblings of [N194](N194-dropped-profit.md). If Keelchain restarts before the next block, the coins stay with the old key. Another `drain` moves them, but an owner who has destroyed the key has lost them.
+A search for siblings of [N194](N194-dropped-profit.md). If Keelchain restarted before the next block, the coins stayed with the old key, and an owner who had destroyed the key had lost them. `operator cash` ended in the same way.
 
 ## Cause
 
-The command ends once the mempool has its transactions. It now tells the owner to keep the key and drain again, which is no fix. By reading, `operator cash` ends in the same way.
+The commands ended once the mempool had their transactions.
 
-## What to try
+## Fix
 
-Nothing has been tried. Wait until the transactions are buried, as `send` does, and drain afresh if one is dropped. A leaving operator's node may spend the same coins meanwhile, which must not fail the command.
+Both wait until their transactions are buried, and report only what is (`cli/burial.rs`). `drain` signs afresh whenever one is dropped or waits under the going rate, so coins that the key's node spends meanwhile don't fail it.
+`cash` sends the same Cash again, since another would need Quay's approval, and says so if a rival has taken its inputs.
+
+Of the other commands that say "sent" or "paid", the ceremony's waits for burial, and those on Quay for a block, which is final. The wallet keeps its Keelchain payments until they are buried ([N148](N148-two-commands-one-txid.md)), and `broadcast` now says, as `pay` does, that one waits for a block.
+
+## Cost
+
+Each takes six blocks. With no node to raise its fee, a Cash that fees have overtaken keeps `cash` waiting. `--no-wait` ends at once, and says that the transaction can still be undone.
+A command that is killed leaves no note, so the next reports only what it moves itself.

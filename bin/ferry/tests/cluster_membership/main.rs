@@ -58,7 +58,7 @@ async fn see_off(crew: &Crew, bond: Amount) -> anyhow::Result<()> {
     ensure!(seat(ROTATED_TO)?.bond == bond, "the rotated-to key lacks its bond");
     crew.bridge.cluster.kill(&[node(EXITING_OPERATOR), node(ROTATOR)]);
     crew.operator(EXITING_OPERATOR, &format!("withdraw {}", bond.to_btc() / 10.0)).await?;
-    crew.operator(ROTATOR, &format!("drain {}", crew.wallet_of(ROTATED_TO)?)).await?;
+    crew.operator(ROTATOR, &format!("drain {} --no-wait", crew.wallet_of(ROTATED_TO)?)).await?;
     let seats = crew.operator(ROTATED_TO, "seats").await?;
     ensure!(seats.contains("operator 2: gone, succeeded by operator 5"), "{seats}");
     Ok(())

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::Context as _;
-use bitcoin::Amount;
+use bitcoin::{Amount, Transaction};
 use params::fee_at;
 use quay_state::{
     bridge::{BridgeAction, Receipt},
@@ -11,6 +11,7 @@ use quay_state::{
 };
 use tx_graph::{Cash, Coin, Context, OperatorId, RosterId, output::KeyOutput};
 
+use super::burial::NOT_FINAL;
 use super::operator_client::{OperatorClient, coins};
 use crate::decide::{RECEIPTS_MAX, is_fee_reserve};
 
@@ -20,7 +21,7 @@ const CASH_VBYTES_MAX: u64 = 5_000;
 impl OperatorClient {
     /// Cashes all of this key's free receipts. Each Cash is signed only once Quay has confirmed its
     /// approval.
-    pub(super) async fn cash(&self) -> anyhow::Result<()> {
+    pub(super) async fn cash(&self, waits: bool) -> anyhow::Result<()> {
         let ((id, operator), context) = (self.seat().await?, self.latest_context().await?);
         let keelchain = keel_client::Client::new(&self.config.keelchain);
         let (free, held): (Vec<_>, Vec<_>) =
@@ -35,6 +36,7 @@ impl OperatorClient {
         wallet.retain(|coin| !operator.is_serving() || is_fee_reserve(&self.settings.params, coin));
         // The fee reserve goes first, so that `drain` needn't wait for a large coin's change.
         wallet.sort_by_key(|coin| (fee_reserve_suffices(coin), coin.value));
+        let mut signed = Vec::new();
         for receipts in free.chunks(RECEIPTS_MAX) {
             let funding = vec![wallet.pop().context(
                 "this key's wallet has no coin for the fee: pay it 0.05 coin, and run this again",
@@ -43,10 +45,28 @@ impl OperatorClient {
             let cash = Cash { operator: id, receipts, funding, fee_rate };
             let draft = cash.draft(&context)?;
             self.ask(Amount::ZERO, BridgeAction::Cash(cash)).await?;
-            keelchain.send(&draft.sign(&self.keypair)?.finish()?).await?;
+            let cash = draft.sign(&self.keypair)?.finish()?;
+            keelchain.send(&cash).await?;
+            signed.push(cash);
         }
         let worth = |all: &[(Coin, Receipt)]| coins(all.iter().map(|(_, it)| it.credit).sum());
-        println!("Cashed {}, which Quay pays once that is buried.", worth(&free));
+        if waits {
+            let again = async || minable(&keelchain, &signed).await;
+            let buried = self.bury(signed.clone(), again).await?;
+            let inputs = Vec::from_iter(buried.iter().flat_map(|it| &it.input));
+            let is_spent =
+                |coin: &Coin| inputs.iter().any(|it| it.previous_output == coin.outpoint);
+            let (cashed, rest): (Vec<_>, Vec<_>) = free.into_iter().partition(|it| is_spent(&it.0));
+            println!("Cashed {}.", worth(&cashed));
+            if !rest.is_empty() {
+                println!(
+                    "For another {}, a rival such as the node's own Cash came first. Run this again once that is buried.",
+                    worth(&rest)
+                );
+            }
+        } else {
+            println!("Cashing {}. {NOT_FINAL}", worth(&free));
+        }
         if !held.is_empty() {
             println!("Another {} are reserved for a claim, or frozen.", worth(&held));
         }
@@ -75,4 +95,19 @@ impl OperatorClient {
         }
         anyhow::bail!("Quay has no roster with any scripts")
     }
+}
+
+/// Those of `signed` whose inputs are all there, and unspent even in the mempool.
+async fn minable(
+    keelchain: &keel_client::Client,
+    signed: &[Transaction],
+) -> anyhow::Result<Vec<Transaction>> {
+    let mut minable = Vec::new();
+    for transaction in signed {
+        let outpoints = Vec::from_iter(transaction.input.iter().map(|it| it.previous_output));
+        if keelchain.coins(&outpoints, true).await?.iter().all(Option::is_some) {
+            minable.push(transaction.clone());
+        }
+    }
+    Ok(minable)
 }

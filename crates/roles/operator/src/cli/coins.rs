@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use bitcoin::{Address, Amount, ScriptBuf, Txid, address::NetworkUnchecked};
+use bitcoin::{Address, Amount, Script, ScriptBuf, Transaction, Txid, address::NetworkUnchecked};
 use node_runtime::Unreported;
 use params::{KeelHeight, fee_at};
 use quay_state::{
@@ -19,6 +19,7 @@ use tx_graph::{
     output::{DepositOutput, KeyOutput},
 };
 
+use super::burial::NOT_FINAL;
 use super::operator_client::{OperatorClient, coins};
 use crate::decide::{COIN_VBYTES, is_fee_reserve};
 
@@ -28,6 +29,17 @@ const INPUTS_MAX: usize = 1_000;
 const FRAME_VBYTES: u64 = 400;
 /// How many outputs that are not worth their fees are drained anyway. An operator makes a few itself.
 const DUST_MAX: usize = 32;
+
+/// What a drain can move just now, and what it must leave.
+struct Drain {
+    transactions: Vec<Transaction>,
+    /// How many outputs are not worth their fees.
+    dust: usize,
+    /// The waiting transactions to which it leaves coins.
+    rivals: BTreeSet<Txid>,
+    has_fees_to_pay: bool,
+    has_young_fees: bool,
+}
 
 impl OperatorClient {
     pub(super) async fn withdraw(
@@ -126,13 +138,62 @@ impl OperatorClient {
         Ok((inputs, has_others))
     }
 
-    /// Sends the coins of a key that has no seat to `address`. An exiting operator keeps its stake
+    /// Sends the coins of a key that has no seat to `address`. While it `waits`, it drains afresh
+    /// whenever a transaction is dropped or stuck, since the node may have taken some of the coins.
+    pub(super) async fn drain(
+        &self,
+        address: Address<NetworkUnchecked>,
+        waits: bool,
+    ) -> anyhow::Result<()> {
+        let script = script_of(address)?;
+        let mut drain = self.sign_drain(&script).await?;
+        let mut sent = std::mem::take(&mut drain.transactions);
+        let worth = |all: &[Transaction]| {
+            coins(all.iter().flat_map(|it| &it.output).map(|output| output.value).sum())
+        };
+        if waits {
+            let again = async || {
+                self.quay.refresh().await?;
+                drain = self.sign_drain(&script).await?;
+                Ok(std::mem::take(&mut drain.transactions))
+            };
+            sent = self.bury(sent, again).await?;
+            println!("Sent {}.", worth(&sent));
+        } else {
+            let keelchain = keel_client::Client::new(&self.config.keelchain);
+            for transaction in &sent {
+                keelchain.send(transaction).await?;
+            }
+            println!("Sending {}. {NOT_FINAL} Keep this key until then.", worth(&sent));
+        }
+        if drain.dust > 0 {
+            println!(
+                "It left {} outputs that would cost more to spend than they hold.",
+                drain.dust
+            );
+        }
+        if drain.has_fees_to_pay {
+            println!(
+                "Its small coins are kept for fees. Drain it again once its credit is cashed."
+            );
+        } else if !drain.rivals.is_subset(&sent.iter().map(Transaction::compute_txid).collect()) {
+            println!("Another transaction spends some coins. Drain it again once that is mined.");
+        }
+        if drain.has_young_fees {
+            println!(
+                "A migration fee is neither swept nor timed out. Drain it again if it times out."
+            );
+        }
+        Ok(())
+    }
+
+    /// Signs away what the key can spare to `script`. An exiting operator keeps its stake
     /// outputs, which a claim may still need, and its fee reserve. A receipt that has credit is
     /// never sent, since that would forfeit the credit.
     ///
     /// A coin that a waiting transaction spends is left to it, unless that is stuck under the going
     /// rate. One that spends a receipt, as a Cash does, is never replaced.
-    pub(super) async fn drain(&self, address: Address<NetworkUnchecked>) -> anyhow::Result<()> {
+    async fn sign_drain(&self, script: &Script) -> anyhow::Result<Drain> {
         let ((id, operator), key) = (self.seat().await?, self.key());
         ensure!(!operator.is_sitting(), "operator {id} still sits, and needs its coins");
         let mut outputs = vec![KeyOutput::wallet(key)];
@@ -150,9 +211,9 @@ impl OperatorClient {
                 || (has_fees_to_pay && is_wallet && is_fee_reserve(&self.settings.params, coin))
         };
         let keelchain = keel_client::Client::new(&self.config.keelchain);
-        let (script, fee_rate) = (script_of(address)?, keelchain.fee_rate().await?);
+        let fee_rate = keelchain.fee_rate().await?;
         let cashes = self.coins_and_spenders(&KeyOutput::receipt(key)).await?;
-        let (mut inputs, mut is_in_use) = (Vec::new(), false);
+        let (mut inputs, mut rivals) = (Vec::new(), BTreeSet::new());
         for output in outputs {
             let mut found = self.coins_and_spenders(&output).await?;
             found.retain(|(coin, _)| !is_kept(&output, coin));
@@ -161,52 +222,30 @@ impl OperatorClient {
                 let is_stuck = entry.is_some_and(|it| it.fee < fee_at(fee_rate, it.vbytes));
                 if !is_stuck || cashes.iter().any(|(_, spender)| *spender == Some(txid)) {
                     found.retain(|(_, spender)| *spender != Some(txid));
-                    is_in_use = true;
+                    rivals.insert(txid);
                 }
             }
             inputs.extend(found.into_iter().map(|(coin, _)| (coin.value, output.spend(coin))));
         }
         let (refunds, has_young_fees) = self.migration_fees(operator.account).await?;
         inputs.extend(refunds);
-        let mut sent = Amount::ZERO;
+        let mut transactions = Vec::new();
         // Anyone can pay these scripts dust, which must neither be paid for nor hold up the rest.
         let (found, fee_each) = (inputs.len(), fee_at(fee_rate, COIN_VBYTES));
         inputs.sort_by_key(|(value, _)| Reverse(*value));
         inputs.truncate(inputs.partition_point(|(value, _)| *value > fee_each) + DUST_MAX);
-        let mut left = found;
+        let mut dust = found;
         for inputs in inputs.chunks(INPUTS_MAX) {
             let value: Amount = inputs.iter().map(|(value, _)| *value).sum();
             if value <= fee_each * inputs.len() as u64 + fee_at(fee_rate, FRAME_VBYTES) {
                 break;
             }
-            left -= inputs.len();
+            dust -= inputs.len();
             let inputs = inputs.iter().map(|(_, input)| input.clone()).collect();
-            let draft = Draft::emptying(inputs, &script, fee_rate)?;
-            sent += draft.unsigned().output.iter().map(|output| output.value).sum();
-            keelchain.send(&draft.sign(&self.keypair)?.finish()?).await?;
+            let draft = Draft::emptying(inputs, script, fee_rate)?;
+            transactions.push(draft.sign(&self.keypair)?.finish()?);
         }
-        println!("Sent {}.", coins(sent));
-        if sent > Amount::ZERO {
-            println!(
-                "Keelchain may yet drop that. Keep this key, and drain it again once that is buried."
-            );
-        }
-        if left > 0 {
-            println!("It left {left} outputs that would cost more to spend than they hold.");
-        }
-        if has_fees_to_pay {
-            println!(
-                "Its small coins are kept for fees. Drain it again once its credit is cashed."
-            );
-        } else if is_in_use {
-            println!("A waiting transaction spends some coins. Drain it again once that is mined.");
-        }
-        if has_young_fees {
-            println!(
-                "A migration fee is neither swept nor timed out. Drain it again if it times out."
-            );
-        }
-        Ok(())
+        Ok(Drain { transactions, dust, rivals, has_fees_to_pay, has_young_fees })
     }
 }
 

@@ -1,6 +1,7 @@
 //! The commands with which an operator looks after its seat. Each is a request signed with its key,
 //! so none needs its node. Each but a payment can be run again after a crash.
 
+mod burial;
 mod cash;
 mod coins;
 mod operator_client;
@@ -68,7 +69,11 @@ pub enum Command {
         stolen: bool,
     },
     /// Turn this key's credit into a balance on Quay. The node of a key that has no seat does so itself.
-    Cash,
+    Cash {
+        /// End before the Cash is buried. Only a node then sends it again if Keelchain drops it.
+        #[arg(long)]
+        no_wait: bool,
+    },
     /// Withdraw from this operator's account on Quay.
     Withdraw {
         /// How many coins.
@@ -81,6 +86,9 @@ pub enum Command {
     Drain {
         /// Where to.
         address: Address<NetworkUnchecked>,
+        /// End before the coins are buried there. They stay with this key if Keelchain drops them.
+        #[arg(long)]
+        no_wait: bool,
     },
 }
 
@@ -109,8 +117,8 @@ pub async fn run(config_file: &Path, command: Command) -> anyhow::Result<()> {
         Command::Rotate { to, url, stolen } => {
             open().await?.rotate(&OperatorClient::open(&to).await?, url, stolen).await
         }
-        Command::Cash => open().await?.cash().await,
+        Command::Cash { no_wait } => open().await?.cash(!no_wait).await,
         Command::Withdraw { coins, address } => open().await?.withdraw(coins, address).await,
-        Command::Drain { address } => open().await?.drain(address).await,
+        Command::Drain { address, no_wait } => open().await?.drain(address, !no_wait).await,
     }
 }

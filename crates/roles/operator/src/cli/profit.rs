@@ -1,6 +1,6 @@
 //! Reading the books, and taking profit without leaving.
 
-use std::{cmp::Reverse, time::Duration};
+use std::cmp::Reverse;
 
 use anyhow::{Context, bail, ensure};
 use bitcoin::{Address, Amount, Transaction, TxOut, address::NetworkUnchecked};
@@ -9,6 +9,7 @@ use node_runtime::Unreported;
 use quay_state::{bridge::BridgeAction, keys};
 use tx_graph::{Coin, OperatorId, Payment, output::KeyOutput};
 
+use super::burial::{LOOK_GAP, NOT_FINAL};
 use super::coins::script_of;
 use super::operator_client::{OperatorClient, coins};
 use crate::Bookkeeper;
@@ -19,8 +20,6 @@ const TRIES: usize = 5;
 /// The most inputs of one payment. The node sets no more aside at once, so that Quay's record of
 /// them lasts until their spend is buried.
 const COINS_MAX: usize = 64;
-/// How often `send` looks at a payment that is not buried yet.
-const LOOK_GAP: Duration = Duration::from_secs(1);
 
 impl OperatorClient {
     /// Works out the books with no console to ask, by downloading Quay's state.
@@ -51,7 +50,7 @@ impl OperatorClient {
             if waits {
                 return self.see_buried(id, payment).await.with_context(|| unreported.advice());
             }
-            println!("Until it is buried, a rise in fees or a restart of Keelchain can undo it.");
+            println!("{NOT_FINAL}");
             Ok(())
         };
         if let Some(earlier) = unreported.read::<Transaction>()? {

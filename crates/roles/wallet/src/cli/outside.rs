@@ -60,7 +60,10 @@ impl Session {
             memory.unburied.push(vec![transaction]);
             self.save().with_context(|| format!("{txid} was sent"))?;
         }
-        Ok(Report { text: format!("Sent {txid}."), json: json!({ "txid": txid }) })
+        Ok(Report {
+            text: format!("Sent {txid}, which waits for a block."),
+            json: json!({ "txid": txid }),
+        })
     }
 
     /// Two PSBTs that were exported before either was sent spend the same coins. The second would
