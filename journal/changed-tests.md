@@ -465,3 +465,6 @@ For [N195](bugs/N195-dropped-drain.md), `drain` and `cash` wait for burial.
 
 - **`what_drain_reports_as_sent_outlasts_a_restart_of_keelchain`** needed the command to end before any block. It now loses the mempool while the command waits, then has a rival take a coin, and demands that the report equals what the address holds.
 - **`an_ejected_operator_gets_all_its_coins_out_by_cash_and_drain`, `a_strangers_dust_keeps_no_coins_from_being_drained` and `cluster_membership`'s drain** pass `--no-wait`, which is the old behaviour. The first one's withdrawal moved into a function.
+
+For [K42](bugs/K42-quotes-warn-wrongly.md), **`a_quote_warns_the_first_user_of_a_bridge_whose_operators_are_gone`** and **`a_quote_stops_warning_once_the_operators_are_back`** now have the sequencers accuse the absent operators, as real ones do and a `Crew` doesn't.
+Their assertions are kept, and the first also demands the warning after 4 blocks. The second's old form is still expected to fail, under a new name, and a test of real processes shows the accusations.

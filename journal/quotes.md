@@ -36,4 +36,4 @@ A miner that dates a block ahead during an outage can start a timeout early by a
 
 ## Limits
 
-The first user of an idle, dead bridge gets no warning, and the first after the operators' return gets a false one. One cheat that pays a batch every third block hides the first flag, until the pace shows it.
+Quotes [now warn](bugs/K42-quotes-warn-wrongly.md) while every operator is suspended. If one answers and doesn't pay, the first user still gets no warning, and the first after it mends gets a false one. One cheat that pays a batch every third block hides the first flag, until the pace shows it.

@@ -1,19 +1,29 @@
-# K42: A quote's warning that nobody pays can be missing or false
+# K42: While some operator answers heartbeats, a quote's warning that nobody pays can be missing or false
 
 Status: open
-Tests: `a_quote_warns_the_first_user_of_a_bridge_whose_operators_are_gone`, `a_quote_stops_warning_once_the_operators_are_back`
+Tests: `a_quote_stops_warning_once_operators_that_answered_throughout_would_pay_again` (expected to fail), `a_quote_warns_the_first_user_of_a_bridge_whose_operators_are_gone`, `a_quote_stops_warning_once_the_operators_are_back`, `no_quote_warns_on_a_cheats_word_or_while_an_operator_is_at_work`, `operators_that_were_there_and_paid_nothing_lift_no_warning_by_going_and_coming`, `a_wallet_is_warned_while_an_idle_bridges_operators_are_down`
 
-## How it shows
+## How it showed
 
 The first reviews listed it, from the project's own documents and journal.
-A day after the operators of an idle bridge have gone, there is no warning. After an outage it still stands 36 blocks after they are back, though the next withdrawal is paid at once.
-One cheat can also hide it (reasoned).
+A day after the operators of an idle bridge had gone, there was no warning. After an outage it still stood 36 blocks after they were back, though the next withdrawal was paid at once.
 
 ## Cause
 
-It goes by blocks since the last Payout.
+It went only by how long withdrawals had waited since the last Payout.
 
-## What to try
+## Fix
 
-Go by the oldest unpaid withdrawal, and by when operators were last heard. Nothing has been tried. Idle operators send Quay nothing, so both tests need a new rule under which they do.
-Such a sign of life must not be all that lifts the warning: a cheat can give it, and so can an operator that has no coins.
+Quay already knows who is down: sequencers accuse an operator that misses their heartbeats, and it asks to return. So no new request is needed.
+Both quotes warn once every sitting operator has been suspended for 4 blocks, which takes more accusers than can cheat. An operator that is at work returns after one.
+
+When one returns, and nothing waits any more, the blocks in which all were suspended stop counting as a wait. Those in which one was there still count, so neither a cheat nor an operator with no coins lifts a warning by going and coming.
+
+## Cost
+
+Three more numbers in the row `delays`, so its format changed. An operator that is back from a real outage with no coins lifts the warning, until a withdrawal has waited 4 blocks.
+
+## What remains
+
+An operator that answers heartbeats may not pay, and one that didn't pay may do so now. No fix seems possible on an idle bridge: a cheat can send whatever an honest operator sends before there is a withdrawal to pay.
+A trial withdrawal wouldn't tell them apart, since a cheat can pay that one.

@@ -1,5 +1,5 @@
 use harness::bridge::{Blueprint, GENESIS_FILE, OPERATOR};
-use harness::cluster::KEY_FILE;
+use harness::cluster::{Disk, KEY_FILE};
 use node_runtime::Secret;
 use quay_state::bridge::LotId;
 use serde_json::Value;
@@ -109,4 +109,23 @@ async fn status_is_content_with_a_healthy_bridge_and_says_what_has_failed() {
     cluster.kill(&cluster.nodes());
     let report = until_concern(&site, "status", "can't read Quay").await;
     assert_eq!(report["nodes"].as_array().unwrap().len(), 6);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wallet_is_warned_while_an_idle_bridges_operators_are_down() {
+    let site = Site::found(Blueprint::new(4, 2, 0, 500)).await;
+    let (bridge, cluster) = (&site.bridge, &site.bridge.cluster);
+    bridge.start_nodes().await.unwrap();
+    let (user, operators) =
+        (wallet::Bridge::new(bridge.public.clone()).unwrap(), cluster.nodes_of(OPERATOR));
+    let mine_and_look = async || {
+        bridge.controls.mine(1).await.unwrap();
+        user.quay.refresh().await.ok()?;
+        Some(user.withdrawal_warnings().await.ok()?.contains(&wallet::Warning::NobodyPays))
+    };
+    cluster.kill(&operators);
+    until(mine_and_look, |is_warned| *is_warned == Some(true)).await;
+    cluster.start(&operators, Disk::Kept).unwrap();
+    cluster.wait_ready(&operators, PATIENCE).await.unwrap();
+    until(mine_and_look, |is_warned| *is_warned == Some(false)).await;
 }

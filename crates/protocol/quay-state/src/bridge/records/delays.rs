@@ -1,13 +1,13 @@
 //! Whether deposits and withdrawals are moving, so that a quote can warn of a bridge that has
 //! stopped.
 //!
-//! Nothing here moves money, though a lasting lag has withdrawals refused. Idle operators show no sign
-//! of life on Quay, so Quay learns that they are down only when a user has had to wait, and that they
-//! are back only when one has been served.
+//! Nothing here moves money, though a lasting lag has withdrawals refused. Sequencers suspend an
+//! operator that misses their heartbeats, so even an idle Quay knows when all are down. That one
+//! which answers doesn't pay, it learns only when a user has had to wait.
 
 use super::rows::STALLED_BLOCKS;
 use crate::State;
-use crate::bridge::{Delays, Payer, Step};
+use crate::bridge::{Delays, Member, Payer, Step};
 
 /// A gap between Keelchain blocks of this many times the usual one counts as a stop. By chance, one
 /// gap in 3,000 is that long.
@@ -55,6 +55,16 @@ impl State {
         self.keelchain_height().since(self.tip())
     }
 
+    /// For how many Keelchain blocks every sitting operator has been suspended, if all are. Any of
+    /// them that is at work may then return after one.
+    fn absent_blocks(&self) -> Option<u32> {
+        let blocks = self.sitting_operators().map(Member::Operator).map(|member| {
+            let absence = self.absences.get(&member).filter(|_| self.is_suspended(member));
+            absence.map(|it| self.tip().since(it.since))
+        });
+        blocks.min().flatten()
+    }
+
     /// Whether Quay has stayed far behind Keelchain. It then frees lanes and cuts batches late,
     /// while a withdrawal's 2 hours run on.
     pub(crate) fn is_lagging(&self) -> bool {
@@ -68,9 +78,20 @@ impl Step<'_> {
     /// Updates the delays when Keelchain's tip rises.
     pub(crate) fn note_delays(&mut self) {
         let (mut delays, tip, now_ms) = (self.delays(), self.tip(), self.slot.time_ms);
-        let count = |blocks: u32, has_moved: bool, is_awaited: bool| match has_moved {
-            true => 0,
-            false => blocks.saturating_add(is_awaited.into()),
+        let absent_blocks = self.absent_blocks();
+        delays.absent_blocks = absent_blocks.unwrap_or(0);
+        // A return takes back only the wait that the absence explains, and only once nobody waits.
+        // An operator that was there and did nothing gains nothing by going and coming.
+        let count = |(blocks, in_absence): (u32, u32), has_moved: bool, is_awaited: bool| {
+            let is_absent = absent_blocks.is_some();
+            match (has_moved, is_awaited) {
+                (true, _) => (0, 0),
+                (_, true) => {
+                    (blocks.saturating_add(1), in_absence.saturating_add(is_absent.into()))
+                }
+                _ if is_absent => (blocks, in_absence),
+                _ => (blocks.saturating_sub(in_absence), 0),
+            }
         };
 
         let is_paid = self.batches.iter().any(|(id, batch)| {
@@ -80,14 +101,16 @@ impl Step<'_> {
         });
         let is_owed = !self.queued.is_empty()
             || self.batches.iter().any(|(_, it)| it.mined.is_none() && !it.withdrawals.is_empty());
-        delays.unpaid_blocks = count(delays.unpaid_blocks, is_paid, is_owed);
+        (delays.unpaid_blocks, delays.unpaid_in_absence) =
+            count((delays.unpaid_blocks, delays.unpaid_in_absence), is_paid, is_owed);
 
         let plans = self.open_plans.iter().filter_map(|(id, _)| self.plans.get(id));
         let sweeps: Vec<_> = plans.map(|plan| self.mined_sweep(plan)).collect();
         let is_swept = sweeps.iter().flatten().any(|by| by.height == tip);
         let is_awaited = sweeps.contains(&None)
             || (!self.unplanned.is_empty() && self.coordinators().is_empty());
-        delays.unswept_blocks = count(delays.unswept_blocks, is_swept, is_awaited);
+        (delays.unswept_blocks, delays.unswept_in_absence) =
+            count((delays.unswept_blocks, delays.unswept_in_absence), is_swept, is_awaited);
 
         if let Some(last_ms) = delays.tip_ms.replace(now_ms).filter(|_| self.blocks_behind() == 0) {
             delays.gaps_seen = GAPS_AVERAGED.min(delays.gaps_seen + 1);

@@ -88,6 +88,12 @@ pub struct Delays {
     pub unpaid_blocks: u32,
     /// Keelchain blocks that deposits have waited since a Sweep was last mined.
     pub unswept_blocks: u32,
+    /// Of `unpaid_blocks`, those in which every operator was suspended.
+    pub(super) unpaid_in_absence: u32,
+    /// The same of `unswept_blocks`.
+    pub(super) unswept_in_absence: u32,
+    /// Keelchain blocks for which every operator has been suspended.
+    pub(super) absent_blocks: u32,
     /// When Quay last learnt of a higher Keelchain block.
     pub(super) tip_ms: Option<u64>,
     pub(super) usual_gap_ms: u64,
@@ -104,11 +110,12 @@ impl Delays {
 
     /// Whether a withdrawal is likely to be paid.
     pub fn are_withdrawals_moving(&self, backlog: &Backlog) -> bool {
-        self.unpaid_blocks < STALLED_BLOCKS && backlog.are_operators_paying()
+        self.unpaid_blocks.max(self.absent_blocks) < STALLED_BLOCKS
+            && backlog.are_operators_paying()
     }
 
     /// Whether a deposit is likely to be swept.
     pub fn are_deposits_moving(&self) -> bool {
-        self.unswept_blocks < STALLED_BLOCKS
+        self.unswept_blocks.max(self.absent_blocks) < STALLED_BLOCKS
     }
 }

@@ -48,8 +48,8 @@ pub(super) struct DepositQuote {
     expected_blocks: u32,
     /// Blocks until it can be refunded, if it is not minted.
     refund_blocks: u16,
-    /// False from when deposits have waited 4 blocks with no Sweep mined, until one is. This one will
-    /// then probably have to be refunded.
+    /// False from when deposits have waited 4 blocks with no Sweep mined, until one is, and while
+    /// every operator is down. This one will then probably have to be refunded.
     operators_signing: bool,
     /// False if Quay is catching up with Keelchain, or has had no block of it for eight times the
     /// usual gap. Nothing is minted, paid or reclaimed until it follows again.
@@ -125,7 +125,8 @@ pub(super) struct WithdrawalQuote {
     /// Blocks within which it is paid if one honest operator is live.
     promised_blocks: u16,
     /// False from when withdrawals have waited 4 blocks with none paid, until one is, or if next to
-    /// nothing has been paid for an hour. This one will then probably be reclaimed.
+    /// nothing has been paid for an hour, and while every operator is down. This one will then
+    /// probably be reclaimed.
     operators_paying: bool,
     /// Blocks until it can be reclaimed, if it is not paid.
     reclaim_blocks: u16,
