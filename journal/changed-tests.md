@@ -468,3 +468,5 @@ For [N195](bugs/N195-dropped-drain.md), `drain` and `cash` wait for burial.
 
 For [K42](bugs/K42-quotes-warn-wrongly.md), **`a_quote_warns_the_first_user_of_a_bridge_whose_operators_are_gone`** and **`a_quote_stops_warning_once_the_operators_are_back`** now have the sequencers accuse the absent operators, as real ones do and a `Crew` doesn't.
 Their assertions are kept, and the first also demands the warning after 4 blocks. The second's old form is still expected to fail, under a new name, and a test of real processes shows the accusations.
+
+For [K60](bugs/K60-retired-keys.md), **`followers_cross_four_handovers_by_blocks_and_by_snapshot`** demanded that a plain follower executes the retired founders' blocks, which is the bug. It now demands that of an operator's follower, and a snapshot of a plain one.

@@ -1,20 +1,30 @@
-# K60: Nine keys of a past committee can stop or deceive a new client, or have a relay execute a made-up past
+# K60: Nine keys of a past committee can stop or deceive a new client, or have an operator that was away execute a made-up past
 
 Status: open
-Tests: `a_follower_that_knows_of_the_handovers_takes_no_block_on_the_word_of_retired_keys`
+Tests: `an_operators_follower_takes_no_block_on_the_word_of_retired_keys` (expected to fail), `a_follower_that_knows_of_the_handovers_takes_no_block_on_the_word_of_retired_keys`
 
-## How it shows
+## How it showed
 
 The first reviews listed it, from the project's own documents and journal.
-In the test, a follower with no index has heard of four handovers, and still executes a payment that the retired founders made up. The rest is reasoned.
+A follower with no index had heard of four handovers, and still executed a payment that the retired founders made up. The rest is reasoned.
 
 ## Cause
 
-A client or follower that knows no later handover believes the old committee.
+Only an indexer refused blocks from a committee that it no longer believed. And a client or follower that knows no later handover believes the old committee.
 
-## What to try
+## Fix
 
-Check for later handovers in every follower. Nothing helps a client that hears no honest node.
+A relay, a lender and a candidate sequencer take a snapshot in place of such blocks, as an indexer does.
+
+## Cost
+
+One that was away while 6 of 12 sequencers were replaced downloads the state, and lacks the blocks between.
+
+## What remains
+
+- **An operator still executes them.** A snapshot would put it in quarantine ([H3](H3-operator-away.md)), which would trade the 2 hours for this. It checks those blocks against Keelchain, as it does a captured Quay's.
+  A cure would read the blocks twice, first to see that they lead to one that it believes, as an indexer does to fill a gap. That is untried.
+- **No fix is possible for a client that hears no honest node.** All that it has is the genesis and what it is sent. Nine old keys can send it exactly what an honest network would in which they had never retired.
 
 ## Review
 

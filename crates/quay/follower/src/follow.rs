@@ -115,7 +115,8 @@ pub fn follow_into(
 }
 
 /// As [`follow`], and asks `checks` about each block before the replica has it. Before it takes a
-/// snapshot, it asks each of `client`'s nodes and of `others` for the blocks.
+/// snapshot, it asks each of `client`'s nodes and of `others` for the blocks. It is for operators,
+/// and executes even blocks that retired keys could have signed.
 pub fn follow_sharing(
     replica: Replica,
     checks: Option<Arc<dyn SignatureChecks>>,
@@ -258,10 +259,11 @@ impl Follower {
         loop {
             let is_fresh = self.report(freshness);
             let runs = Arc::new(arrived(&mut blocks).await?);
-            // Retired keys may have signed these. A snapshot would undo that in the replica, but not in
-            // an index, which gets such old blocks only when it mends the gap.
+            // Retired keys may have signed these, so a snapshot takes their place, and an index gets them
+            // when it mends that gap. Only an operator executes them: it checks blocks against Keelchain,
+            // which it can't do for a snapshot.
             let believed_from = self.client.succession().believed_from();
-            if self.index.is_some() && self.replica.head().height().next() < believed_from {
+            if self.others.is_none() && self.replica.head().height().next() < believed_from {
                 return Err(Trouble::Pruned);
             }
             let signed = match &self.checks {

@@ -68,13 +68,18 @@ async fn a_client_that_slept_through_four_handovers_reads_and_pays() {
 
 #[tokio::test]
 async fn followers_cross_four_handovers_by_blocks_and_by_snapshot() {
-    for history_bytes in [u64::MAX, 2_000] {
+    for (history_bytes, is_operator) in [(u64::MAX, true), (u64::MAX, false), (2_000, false)] {
         let (leader, follower) = (Chain::keeping(history_bytes), Chain::at_genesis());
         leader.turn_over();
         let client = leader.client(&[leader.serve()]);
-        tokio::spawn(follower::follow(follower.replica.clone(), client, &Monitor::new("test")));
+        let (own, monitor) = (follower.replica.clone(), Monitor::new("test"));
+        match is_operator {
+            true => tokio::spawn(follower::follow_sharing(own, None, alone(client), &monitor)),
+            false => tokio::spawn(follower::follow(own, client, &monitor)),
+        };
         reaches(&follower.replica, &leader.replica).await;
-        assert_eq!(follower.replica.oldest() == QuayHeight(1), history_bytes == u64::MAX);
+        let is_by_blocks = is_operator && history_bytes == u64::MAX;
+        assert_eq!(follower.replica.oldest() == QuayHeight(1), is_by_blocks);
 
         let behind = follower.client(&[follower.serve()]);
         assert_eq!(behind.head().await.unwrap().value, *leader.replica.head().header());
@@ -339,10 +344,15 @@ fn a_replica_starts_after_a_crash_that_came_while_a_handover_was_logged_only_in_
     assert!(open().unwrap().head().height() > QuayHeight::GENESIS, "it has dropped its state");
 }
 
+/// The sources of an operator that knows of no other.
+fn alone(client: Client) -> (Client, follower::OtherNodes) {
+    (client, std::sync::Arc::new(|_| Vec::new()))
+}
+
 /// Its one node tells it of every handover, and then gives it blocks that the founders have signed since.
-#[tokio::test]
-#[should_panic(expected = "it has executed a made-up past")] // Known issue K60.
-async fn a_follower_that_knows_of_the_handovers_takes_no_block_on_the_word_of_retired_keys() {
+async fn assert_executes_no_made_up_past<F: Future<Output = follower::Stopped>>(
+    follow: impl FnOnce(replica::Replica, quay_client::Client, &Monitor) -> F,
+) {
     let (real, forged, own) = (Chain::started(), Chain::at_genesis(), Chain::at_genesis());
     real.turn_over();
     forged.grow(vec![forged.pay(0, 99_000_000)]);
@@ -353,9 +363,23 @@ async fn a_follower_that_knows_of_the_handovers_takes_no_block_on_the_word_of_re
     assert_eq!(client.succession().epoch(), 4, "it has heard of every handover");
     let mut head = own.replica.watch();
     tokio::select! {
-        stopped = follower::follow(own.replica.clone(), client, &Monitor::new("test")) => panic!("{stopped}"),
+        stopped = follow(own.replica.clone(), client, &Monitor::new("test")) => panic!("{stopped}"),
         _ = head.wait_for(|it| it.height() > QuayHeight::GENESIS) => {}
     }
     let paid = own.replica.head().state().balance(&SHOP);
     assert!(paid <= Amount::from_sat(40), "it has executed a made-up past");
+}
+
+#[tokio::test]
+async fn a_follower_that_knows_of_the_handovers_takes_no_block_on_the_word_of_retired_keys() {
+    assert_executes_no_made_up_past(follower::follow).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "it has executed a made-up past")] // Known issue K60.
+async fn an_operators_follower_takes_no_block_on_the_word_of_retired_keys() {
+    assert_executes_no_made_up_past(|replica, client, monitor| {
+        follower::follow_sharing(replica, None, alone(client), monitor)
+    })
+    .await;
 }

@@ -47,7 +47,10 @@ impl Unseated {
         );
         let (monitor, waited) = (Monitor::new("operator"), Shutdown::new());
         let _unmet = monitor.condition("seated");
-        let following = follower::follow(self.replica.clone(), quay, &monitor);
+        let founders = self.config.operators.clone();
+        let others: follower::OtherNodes = std::sync::Arc::new(move |_| founders.clone());
+        let following =
+            follower::follow_sharing(self.replica.clone(), None, (quay, others), &monitor);
         let listener = node_runtime::listen(self.config.api_listen)?;
         let certificate = node_runtime::Certificate::load(self.config.tls.as_ref(), &monitor)?;
         let waiting = async {
