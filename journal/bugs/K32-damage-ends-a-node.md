@@ -26,7 +26,7 @@ Each checkpoint holds a certified header for each handover.
 
 ## The rest of the finding
 
-- A sequencer whose files of blocks are damaged still ends, and names the remedy. That part is open, as [Q9](Q9-backup-of-a-running-sequencer.md).
+- A sequencer whose files of blocks are damaged still ends, and names the remedy. One whose files only fall short of their marks now starts ([Q9](Q9-backup-of-a-running-sequencer.md)).
 - A sequencer still ends if it can't save a vote, or read its votes, and names the remedy. That is meant: to go on would be to vote with no memory, and a bug that did so on all at once could fork Quay.
 
 ## Review

@@ -20,7 +20,7 @@ Two narrower cures were weighed, and not built. A trial on an empty folder prove
 
 ## Cost
 
-Q9 is open again: after a torn backup or damage to those files, the owner must move `engine.v1/` away.
+Q9 was open again, until it was fixed in another way. After other damage to those files, the owner must move `engine.v1/` away.
 
 ## Review
 

@@ -1,26 +1,30 @@
 # Q9: A backup that was copied from a running sequencer may not start
 
-Status: open
-Tests: `a_sequencer_starts_from_a_backup_whose_files_were_copied_at_different_moments`
+Status: fixed
+Tests: `a_sequencer_starts_from_a_backup_whose_files_were_copied_at_different_moments`, `a_start_that_fails_for_a_passing_reason_leaves_the_blocks_in_place`
 
-## How it shows
+## How it showed
 
-The first reviews copied a running sequencer file by file. Two of 34 such copies ended with an error from the engine's archive. The message names the remedy, which is to move `engine.v1/` away.
-Other damage to the engine's files of blocks ends the same way ([K32](K32-damage-ends-a-node.md)).
+The first reviews copied a running sequencer file by file. Two of 34 such copies ended with an error from the engine's archive.
 
 ## Cause
 
-An archive's files were copied at different moments, so one speaks of entries that another lacks.
+An archive has marks of how much its other files hold. Those were copied later, so they spoke of entries that the others lacked.
 
-## What was tried
+## Fix
 
-A sequencer first tried to open the engine's blocks, and set them aside if that failed. That could lose confirmed payments ([N124](N124-sound-blocks-set-aside.md)), and was undone.
+Before the engine starts, each archive is opened directly, marshal's caches too (`consensus/src/torn.rs`). Only commonware's `Corruption`, or a read past the end of a file, counts as proof, and any other failure changes nothing.
+A torn archive is copied to a new `torn-blocks-N/`, which nothing deletes, and then loses its marks alone. commonware recovers it as after a crash, so the entries before a missing one stay in use. Peers supply the rest, or a snapshot. Sound archives and the votes are not touched.
 
-## What to try
+A sequencer first tried to open the engine's blocks, and set them all aside if that failed. That could lose confirmed payments ([N124](N124-sound-blocks-set-aside.md)), and was undone.
 
-Set blocks aside only on proof of damage. commonware's marshal drops the cause when one of its caches doesn't open, so each archive would have to be opened directly, where `Corruption` and an I/O error are distinct.
-Never delete what was set aside.
+## Cost
+
+Each start reads the archives' keys twice. The owner must delete a copy. It leans on the names that commonware gives its caches, which the first test checks.
+Damage that is no shortfall, such as a bad header or a bad block behind the marks, still ends the sequencer, which names the remedy ([K32](K32-damage-ends-a-node.md)).
 
 ## Review
+
+This was of the fix that was undone.
 
 An independent tester restored 20 torn backups of an idle network, one at a time, and all started, three by setting their blocks aside. The tester found that the fix also set sound blocks aside when a start failed for another reason, such as a low limit on open files, and deleted them at a second failure. After a crash of all sequencers that halted Quay in 3 runs of 3, and lost confirmed payments in the 2 in which the operators had crashed too.

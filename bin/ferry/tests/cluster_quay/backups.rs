@@ -1,5 +1,6 @@
 //! Sequencers come back from copies that no crash could have left.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -18,10 +19,14 @@ fn entries(folder: &Path) -> Vec<PathBuf> {
     std::fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()).collect()
 }
 
+fn blocks_in(folder: &Path) -> BTreeSet<Vec<u8>> {
+    let files = entries(&folder.join("quay-blocks-values"));
+    files.iter().map(|it| std::fs::read(it).unwrap()).collect()
+}
+
 /// Each store of blocks has a mark of how much its other files hold. Here those were copied first,
 /// when they held nothing, and the marks last.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "ended by itself")] // Known issue Q9.
 async fn a_sequencer_starts_from_a_backup_whose_files_were_copied_at_different_moments() {
     let (quay, traffic) = Quay::under_load(TestbedPlan { sequencers: 4, ..plan() }).await;
     let [restored, other] = [0, 1].map(|index| quay.all()[index]);
@@ -37,8 +42,11 @@ async fn a_sequencer_starts_from_a_backup_whose_files_were_copied_at_different_m
         let stores =
             entries(&engine).into_iter().filter(|it| it.to_str().unwrap().ends_with(ending));
         stores.flat_map(|it| entries(&it)).for_each(|it| std::fs::write(it, []).unwrap());
+        let before = blocks_in(&engine);
         quay.restart(&[restored], Disk::Kept).await.unwrap();
         quay.works().await;
+        let copy = engine.with_file_name("torn-blocks-1");
+        assert!(ending == "-key" || blocks_in(&copy) == before, "it has lost sound blocks");
     }
     quay.cluster.kill(&[other]);
     quay.works().await;

@@ -23,6 +23,8 @@ pub(crate) const MAILBOX_MESSAGES: NonZeroUsize = NZUsize!(256);
 /// Votes and unconfirmed blocks are kept this far behind the last confirmed view: enough for a slow
 /// peer to fetch them, and for a late conflicting vote to be noticed.
 pub(crate) const VIEWS_KEPT: ViewDelta = ViewDelta::new(16);
+/// How the names of an archive's three folders end.
+pub(crate) const ARCHIVE_PARTS: [&str; 3] = ["marks", "keys", "values"];
 
 const PAGE_BYTES: u32 = 4096;
 const PAGES_CACHED: NonZeroUsize = NZUsize!(256);
@@ -106,13 +108,22 @@ impl Stores {
         name: &'static str,
         codec_config: V::Cfg,
     ) -> Result<Archive<E, V>, Error> {
-        let partition = |part: &str| format!("{}-{name}-{part}", self.prefix);
+        let parts = ARCHIVE_PARTS.map(|part| format!("{}-{name}-{part}", self.prefix));
+        self.open_archive(context.child(name), parts, codec_config).await
+    }
+
+    pub async fn open_archive<E: Runtime, V: CodecShared>(
+        &self,
+        context: E,
+        [metadata_partition, key_partition, value_partition]: [String; 3],
+        codec_config: V::Cfg,
+    ) -> Result<Archive<E, V>, Error> {
         let config = prunable::Config {
             translator: EightCap,
-            metadata_partition: partition("marks"),
-            key_partition: partition("keys"),
+            metadata_partition,
+            key_partition,
             key_page_cache: self.page_cache.clone(),
-            value_partition: partition("values"),
+            value_partition,
             compression: None,
             codec_config,
             items_per_section: ITEMS_A_FILE,
@@ -120,6 +131,6 @@ impl Stores {
             value_write_buffer: BUFFER_BYTES,
             replay_buffer: BUFFER_BYTES,
         };
-        Archive::init(context.child(name), config).await
+        Archive::init(context, config).await
     }
 }
