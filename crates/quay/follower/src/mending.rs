@@ -43,7 +43,7 @@ pub struct Sources {
 /// Fills the index's gaps and mends its damaged entries from `sources`, and raises an alarm while it
 /// has any or can't be written. It also keeps the index's copy of Quay and its file up to date.
 pub async fn keep_whole(index: Index, replica: Replica, sources: Sources, monitor: Monitor) {
-    let (pruned, reached) = <_>::default();
+    let (pruned, reached, unfilled) = <_>::default();
     let (mut watchdog, mut place) = (monitor.watchdog(Alarm::IndexIncomplete, PATIENCE), None);
     let mut mender = Mender {
         index: index.clone(),
@@ -52,18 +52,18 @@ pub async fn keep_whole(index: Index, replica: Replica, sources: Sources, monito
         monitor,
         pruned,
         reached,
+        unfilled,
     };
     let mending = async {
-        let (mut leaf, mut lacking_since) = (0, None);
+        let mut leaf = 0;
         loop {
             let scrubbed = index.scrub(place).await.map(|next| place = next);
             let history = mender.mend_history().await.and(scrubbed.map_err(Into::into));
+            index.set_lasting(mender.lasting_gaps());
             let (filled, head) = (mender.mend_archive().await, replica.head());
             let scrubbed = index.scrub_archive(head.state().archive(), leaf).await;
             let scrubbed = scrubbed.map(|next| leaf = next).map_err(Into::into);
             let mended = history.and(filled).and(scrubbed);
-            lacking_since = mended.is_err().then(|| lacking_since.unwrap_or_else(Instant::now));
-            index.set_lasting_lack(lacking_since.is_some_and(|it| it.elapsed() >= PATIENCE));
             watchdog.note(&mended.and(index.check_writes().map_err(anyhow::Error::msg)));
             tokio::time::sleep(PATIENCE / 10).await;
         }
@@ -92,23 +92,39 @@ struct Mender {
     pruned: BTreeMap<String, QuayHeight>,
     /// How far the index's copy of Quay was found to reach, by the first block that was wanted.
     reached: BTreeMap<u64, QuayHeight>,
+    /// The gaps that the last pass failed to fill, each with when that first happened.
+    unfilled: Vec<(Gap, Instant)>,
 }
 
 impl Mender {
     async fn mend_history(&mut self) -> anyhow::Result<()> {
+        // A pass that can't read the index has tried no source, and so starts every wait again.
+        let (before, mut unfilled) = (std::mem::take(&mut self.unfilled), Vec::new());
         let mut trouble = Ok(());
         for gap in self.gaps().await?.into_iter().rev() {
             // A replay from the genesis fills the earlier gaps too.
             if self.gaps().await?.contains(&gap) {
                 let lack =
                     || format!("it lacks blocks {} to {}", gap.first_height, gap.last_height);
-                trouble = trouble.and(self.fetch(gap).await.with_context(lack));
+                let fetched = self.fetch(gap).await.with_context(lack);
+                if fetched.is_err() && self.index.check_writes().is_ok() {
+                    let earlier = before.iter().find(|(it, _)| *it == gap).copied();
+                    unfilled.push(earlier.unwrap_or((gap, Instant::now())));
+                }
+                trouble = trouble.and(fetched);
             }
         }
         for origin in [Origin::Quay, Origin::Keelchain] {
             trouble = trouble.and(self.mend_damage(origin).await);
         }
-        self.gaps().await.and(trouble)
+        self.gaps().await?;
+        self.unfilled = unfilled;
+        trouble
+    }
+
+    fn lasting_gaps(&self) -> Vec<Gap> {
+        let lasting = self.unfilled.iter().filter(|(_, since)| since.elapsed() >= PATIENCE);
+        lasting.map(|(gap, _)| *gap).collect()
     }
 
     /// No block of Quay has what only Keelchain shows. The relay scans for that again by itself.

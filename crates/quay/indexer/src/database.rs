@@ -110,8 +110,8 @@ impl Index {
             log_file = Some(Path::new(&name).into());
         }
         let readers = pool(READERS).connect_lazy_with(options);
-        let (damaged, refusal, has_lasting_lack) = <_>::default();
-        Ok(Self { readers, writer, log_file, damaged, refusal, has_lasting_lack })
+        let (damaged, refusal, lasting_gaps) = <_>::default();
+        Ok(Self { readers, writer, log_file, damaged, refusal, lasting_gaps })
     }
 
     /// Whether the database at `url` can be opened. It changes no table.

@@ -18,7 +18,6 @@ mod writing;
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use quay_state::bridge::Cursor;
@@ -68,7 +67,7 @@ pub struct Index {
     damaged: Arc<Mutex<BTreeSet<history::Position>>>,
     /// Why the latest of the writes that following waits for failed, if it did.
     refusal: Arc<Mutex<Option<String>>>,
-    has_lasting_lack: Arc<AtomicBool>,
+    lasting_gaps: Arc<Mutex<Vec<history::Gap>>>,
 }
 
 impl Index {
@@ -77,14 +76,14 @@ impl Index {
         self.refusal.lock().clone().map_or(Ok(()), Err)
     }
 
-    /// Whether mending has failed for so long that readers should not wait for a gap to be filled.
-    pub fn has_lasting_lack(&self) -> bool {
-        self.has_lasting_lack.load(Ordering::Relaxed)
+    /// Whether filling `gap` has failed for so long that readers should not wait for it.
+    pub fn is_lasting(&self, gap: history::Gap) -> bool {
+        self.lasting_gaps.lock().contains(&gap)
     }
 
-    /// Sets [`Index::has_lasting_lack`].
-    pub fn set_lasting_lack(&self, is_lasting: bool) {
-        self.has_lasting_lack.store(is_lasting, Ordering::Relaxed);
+    /// Sets the gaps of which [`Index::is_lasting`] holds.
+    pub fn set_lasting(&self, gaps: Vec<history::Gap>) {
+        *self.lasting_gaps.lock() = gaps;
     }
 
     /// Keeps the outcome of a write for [`Index::check_writes`].

@@ -209,9 +209,9 @@ impl Hook {
     /// Handles a gap in the history, and returns whether it moved past it. Events wait while the
     /// gap is being filled. If it can't be, the receiver is told.
     async fn report(&self, replays: u64, place: Position, gap: Gap) -> anyhow::Result<bool> {
-        // The alarm alone may be left from a full disk, and the gap that followed it not yet tried.
+        // The alarm alone may be left from an outage, and the gap that followed it not yet tried.
         let is_lasting =
-            self.index.has_lasting_lack() && self.monitor.is_raised(Alarm::IndexIncomplete);
+            self.index.is_lasting(gap) && self.monitor.is_raised(Alarm::IndexIncomplete);
         if is_lasting {
             let now = date_of(SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64);
             let id = format!("gap-{}-{}", gap.first_height, gap.last_height);

@@ -122,3 +122,26 @@ async fn an_index_that_takes_no_blocks_raises_its_alarm_until_it_does() {
     reaches(&own.replica, &real.replica).await;
     alarm_becomes(false).await;
 }
+
+/// Webhooks skip a lasting gap. They may read the database again before mending does.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_outage_of_the_database_makes_no_gap_a_lasting_one() {
+    let real = Chain::started();
+    let Indexer { index, monitor, folder } = Indexer::new(&real).await;
+    index.skip_to(real.replica.head().height()).await.unwrap();
+    let gap = index.coverage().await.unwrap().gaps[0];
+    let options = SqliteConnectOptions::new().filename(folder.path().join("index"));
+    let mut database = options.busy_timeout(Duration::from_secs(60)).connect().await.unwrap();
+    database.execute("ALTER TABLE history_gaps RENAME TO away").await.unwrap();
+
+    let blocks = (vec![real.serve()], real.genesis.clone(), folder.path().join("replay"));
+    let sources = Sources { blocks: Some(blocks), ..Sources::default() };
+    let mending =
+        follower::keep_whole(index.clone(), real.replica.clone(), sources, monitor.clone());
+    let mending = tokio::spawn(mending);
+    while !monitor.is_raised(Alarm::IndexIncomplete) {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    mending.abort();
+    assert!(!index.is_lasting(gap), "a gap that was never tried would be skipped");
+}
