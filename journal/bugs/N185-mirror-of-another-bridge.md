@@ -20,7 +20,7 @@ An operator checks this before it opens its signing log or its standing.
 ## Cost
 
 One more row in each file. A mirror from before this fix has no id, and takes that of the first bridge that opens it.
-The signing log and the standing have no id of their own. An owner who deletes only `watcher/` keeps the old ones, and the old standing then raises `quay_untrusted`.
+The standing got an id of its own in [N225](N225-standing-of-another-bridge.md).
 
 ## Review
 

@@ -65,13 +65,13 @@ mod tests {
             draft.unwrap().sign(&keypair).unwrap().finish().unwrap()
         };
         let folder = tempfile::tempdir().unwrap();
-        let standing = Standing::open(folder.path()).unwrap();
+        let standing = Standing::open(folder.path(), quay_state::NetworkId([0; 32])).unwrap();
         standing.keep_release(paying(2_000));
         standing.keep_release(paying(9_000));
         standing.write_now();
         drop(standing);
 
-        let standing = Standing::open(folder.path()).unwrap();
+        let standing = Standing::open(folder.path(), quay_state::NetworkId([0; 32])).unwrap();
         resend(&standing, &keelchain, 6).await.unwrap();
         let spender = keelchain.spenders(&[outpoint]).await.unwrap().remove(0);
         assert_eq!(spender.map(|it| it.txid), Some(paying(9_000).compute_txid()));

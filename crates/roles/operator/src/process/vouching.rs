@@ -181,7 +181,7 @@ pub(super) mod tests {
             let me = Identity::find(replica.network().id, &world.state, world.cast.operators[id]);
             let peers =
                 Attestations::new(&me.unwrap(), &founders, &[], &replica, &Monitor::new("test"));
-            let standing = Standing::open(disk.path()).unwrap();
+            let standing = Standing::open(disk.path(), quay_state::NetworkId([0; 32])).unwrap();
             landmarks.iter().for_each(|it| standing.advance(*it));
             (Vouching::new(peers.unwrap().unwrap(), standing), disk)
         };
