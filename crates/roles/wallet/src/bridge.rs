@@ -119,10 +119,7 @@ impl Bridge {
         &self,
         scripts: &[ScriptBuf],
     ) -> Result<Vec<(OutPoint, Amount)>, Error> {
-        let activity = self.keelchain.activity(&[], scripts, true).await?;
-        let (made, spent): (Vec<_>, Vec<_>) = activity.iter().partition(|it| it.spent_by.is_none());
-        let unspent = made.iter().filter(|it| spent.iter().all(|by| by.outpoint != it.outpoint));
-        Ok(unspent.map(|it| (it.outpoint, it.output.value)).collect())
+        paying::arriving(&self.keelchain, scripts).await
     }
 
     /// Makes and sends an ordinary payment, as output 0, at the going fee rate.

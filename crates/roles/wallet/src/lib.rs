@@ -25,6 +25,6 @@ pub use error::Error;
 pub use keys::Keys;
 pub use network_file::Public;
 pub use params::coins;
-pub use paying::payment;
+pub use paying::{balance, payment};
 pub use warnings::Warning;
 pub use withdrawals::WithdrawalProgress;

@@ -1,8 +1,8 @@
 //! Ordinary payments on Keelchain, which need no bridge.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, collections::BTreeMap};
 
-use bitcoin::{Amount, FeeRate, OutPoint, Script, Transaction, TxIn, TxOut};
+use bitcoin::{Amount, FeeRate, OutPoint, Script, ScriptBuf, Transaction, TxIn, TxOut};
 use keel_client::Client;
 use tx_graph::{Coin, Draft, Payment};
 
@@ -30,6 +30,27 @@ pub(crate) async fn coins(keelchain: &Client, keys: &Keys) -> Result<Vec<Coin>, 
         free.map(|(it, _)| Coin { outpoint: it.outpoint, value: it.output.value }).collect();
     coins.sort_by_key(|coin| Reverse(coin.value));
     Ok(coins)
+}
+
+pub(crate) async fn arriving(
+    keelchain: &Client,
+    scripts: &[ScriptBuf],
+) -> Result<Vec<(OutPoint, Amount)>, Error> {
+    let activity = keelchain.activity(&[], scripts, true).await?;
+    let (made, spent): (Vec<_>, Vec<_>) = activity.iter().partition(|it| it.spent_by.is_none());
+    let unspent = made.iter().filter(|it| spent.iter().all(|by| by.outpoint != it.outpoint));
+    Ok(unspent.map(|it| (it.outpoint, it.output.value)).collect())
+}
+
+/// What is confirmed and not being spent, and what waits for a block. The mempool is read first, so
+/// that an output which is mined meanwhile is not missed by both reads.
+pub async fn balance(keelchain: &Client, keys: &Keys) -> Result<(Amount, Amount), Error> {
+    let mut arriving = BTreeMap::from_iter(arriving(keelchain, &[keys.script()]).await?);
+    let confirmed = coins(keelchain, keys).await?;
+    for coin in &confirmed {
+        arriving.remove(&coin.outpoint);
+    }
+    Ok((confirmed.iter().map(|it| it.value).sum(), arriving.into_values().sum()))
 }
 
 /// Signs a payment whose first outputs are `outputs`, at the going fee rate, and doesn't send it.

@@ -46,9 +46,7 @@ impl Session {
 
     /// What is confirmed and not being spent, and what waits for a block.
     async fn keelchain_balance(&self) -> anyhow::Result<(Amount, Amount)> {
-        let confirmed = self.bridge.coins(&self.keys).await?.iter().map(|it| it.value).sum();
-        let arriving = self.bridge.arriving(self.keys.script()).await?;
-        Ok((confirmed, arriving.iter().map(|(_, value)| *value).sum()))
+        Ok(crate::balance(&self.bridge.keelchain, &self.keys).await?)
     }
 
     pub(super) async fn status(&mut self, shows_all: bool) -> anyhow::Result<Report> {
