@@ -19,7 +19,7 @@ Both keep such a payment until a spend of its coins is buried. A new payment to 
 ## Cost
 
 A little more fee. A payment to someone else may take that coin first. If that one is then dropped too, the old payment can still be mined beside its replacement. A PSBT that was exported before the payment was given up may spend other coins.
-The web wallet shows nothing of a payment that is given up, until the next one to that address finds its coin spent.
+The web wallet showed nothing of a payment that was given up, until [N224](N224-given-up-payment-unseen.md).
 
 ## Review
 

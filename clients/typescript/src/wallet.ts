@@ -181,6 +181,11 @@ export class Wallet {
     this.#unburied.giveUp(txid);
   }
 
+  /** The payments that were given up, and that a node which kept them could still have mined. */
+  givenUp(): Promise<SentPayment[]> {
+    return this.#unburied.givenUp();
+  }
+
   /** What Keelchain's fee would be if {@link pay} were called now. */
   async paymentFee(address: string, amount: number): Promise<number> {
     return feeOf(await this.#payment(address, amount));

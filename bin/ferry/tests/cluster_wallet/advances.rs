@@ -8,6 +8,8 @@ async fn a_fast_deposit_is_spendable_after_one_block_at_the_quoted_fee_and_is_cr
     alice.until("balance", |balance| units(&balance["keelchain"]) > 0).await;
     let fee = units(&alice.run("deposit 2 --quote").await["advance_fee"]);
     assert_eq!((fee, &alice.run("deposit").await["fast"]), (24_000, &false.into()));
+    assert_eq!(alice.run("deposit 0.008 --quote").await["too_small"], true, "no lender takes it");
+    assert_eq!(alice.run("deposit 0.009 --quote").await["too_small"], false);
 
     alice.run("deposit 2 --fast --no-wait").await;
     mine(1).await;

@@ -27,10 +27,12 @@ export function addressOf(script: Uint8Array): string {
 
 export function scriptOf(address: string): Uint8Array {
   try {
-    return OutScript.encode(ADDRESSES.decode(address));
+    const output = ADDRESSES.decode(address);
+    if (output?.type !== "p2a") return OutScript.encode(output);
   } catch {
     throw new FerryError(`"${address}" is not a Keelchain address: ${whyNot(address)}`);
   }
+  throw new FerryError(`anyone could spend what is paid to "${address}"`);
 }
 
 export function scriptHexOf(address: string): Hex {

@@ -100,6 +100,11 @@ export class Unburied {
     );
   }
 
+  /** The payments that were given up, and whose coins nothing spends yet. */
+  async givenUp(): Promise<SentPayment[]> {
+    return this.#kept.get().some((it) => it.isGivenUp) ? (await this.#judge()).givenUp : [];
+  }
+
   /** The payer's coins, and the payments that were dropped. It forgets the buried ones. */
   async look(): Promise<{ unspents: Unspent[]; dropped: SentPayment[] }> {
     const first = await this.#judge();
@@ -129,6 +134,8 @@ export class Unburied {
       .map((it) => ({ ...it, spentBy: isUnmined(it) ? undefined : (it.spentBy ?? height) }))
       .filter((it) => height - (it.spentBy ?? height) < this.burialBlocks);
     if (!this.isEmpty) this.#kept.set(kept);
-    return { unspents, dropped: kept.filter((it) => isDropped(it) && !it.isGivenUp) };
+    const lost = kept.filter(isDropped);
+    const givenUp = lost.filter((it) => it.isGivenUp);
+    return { unspents, dropped: lost.filter((it) => !it.isGivenUp), givenUp };
   }
 }

@@ -196,3 +196,15 @@ test("of two PSBTs that spend one coin, only the first is reported as sent", asy
   chain.mempool.clear();
   await assert.rejects(other(), DROPPED);
 });
+
+test("a payment that was given up is listed for as long as it could be mined", async (context) => {
+  const { wallet, chain } = await node(context);
+  const listed = async () => (await wallet().givenUp()).map((it) => `${it.txid}:0`);
+  const first = await wallet().pay(shop, 1e8);
+  chain.mempool.clear();
+  assert.deepEqual(await listed(), []);
+  for (const payment of await wallet().dropped()) wallet().giveUp(payment);
+  assert.deepEqual(await listed(), [first]);
+  await wallet().pay(shop, 1e8);
+  assert.deepEqual(await listed(), []);
+});

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { bech32m } from "@scure/base";
 import { accountOf, FerryError, keyOf, Keys, newMnemonic, scriptOf } from "../../src/index.ts";
 
 const DEVNET = { devnet: true };
@@ -35,4 +36,16 @@ test("an address of the wrong kind is not called mistyped", () => {
   assert.throws(() => scriptOf(`bitcoin:${keys.address}`), /a URI/);
   assert.throws(() => scriptOf(accountOf(keys.accountKey, DEVNET)), /a Quay account/);
   assert.throws(() => scriptOf("bc1qw508d6qejxtdg4y5r3zarvary0c5xw7kv8f3t4"), /another chain/);
+});
+
+test("no address is taken that anyone could spend from", () => {
+  assert.throws(() => scriptOf("bcrt1pfeesnyr2tx"), /anyone could spend/);
+  for (const [version, bytes] of [
+    [1, 20],
+    [2, 32],
+    [16, 2],
+  ] as const) {
+    const program = bech32m.toWords(new Uint8Array(bytes).fill(7));
+    assert.throws(() => scriptOf(bech32m.encode("bcrt", [version, ...program])), FerryError);
+  }
 });

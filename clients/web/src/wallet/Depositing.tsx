@@ -27,11 +27,7 @@ export function useDepositing(account: Account, amount: Input<number>): Directio
     await wallet.depositAddress({ fast: isFast });
     account.isFast.refresh();
   };
-  const arrival = (quote: DepositQuote) => {
-    const warning = warningIn(quote);
-    const gets = quote.minted - (isFast ? quote.advance_fee : 0);
-    return { gets, warning, blocks: isFast && !warning ? 1 : quote.expected_blocks };
-  };
+  const arrival = (quote: DepositQuote) => arrivalOf(quote, isFast, parameters.network.fee);
 
   const preview: Direction["preview"] = async (units) => {
     const quote = await bridge.quoteDeposit(units);
@@ -48,15 +44,15 @@ export function useDepositing(account: Account, amount: Input<number>): Directio
       ["Network fee, on top", `about ${coins(await wallet.paymentFee(address, units))}`],
     ];
     if (quote) {
-      const { gets, warning } = arrival(quote);
+      const { gets, warning, isAdvanced } = arrival(quote);
       rows.push(["Bridging fee", `about ${coins(quote.fee)}`]);
       if (isFast) rows.push(["Fast fee", `at most ${coins(quote.advance_fee)}`]);
       if (isFast !== isKeptFast)
         rows.push(["Changing speed", `at most ${coins(parameters.network.fee)}`]);
       rows.push(["You get on Quay", `about ${coins(gets)}`]);
-      if (isFast) rows.push(["Wait, at best", wait(1, blockMs)]);
+      if (isAdvanced) rows.push(["Wait, at best", wait(1, blockMs)]);
       rows.push([
-        isFast ? "With no lender" : "Expected wait",
+        isAdvanced ? "With no lender" : "Expected wait",
         wait(quote.expected_blocks, blockMs),
       ]);
       if (warning) rows.push(["Warning", warning]);
@@ -92,6 +88,13 @@ export function useDepositing(account: Account, amount: Input<number>): Directio
       </FromOutside>
     ),
   };
+}
+
+/** No lender advances a deposit that earns it less than Quay's fee. */
+export function arrivalOf(quote: DepositQuote, isFast: boolean, quayFee: number) {
+  const [warning, isAdvanced] = [warningIn(quote), isFast && quote.advance_fee >= quayFee];
+  const gets = quote.minted - (isFast ? quote.advance_fee : 0);
+  return { gets, warning, isAdvanced, blocks: isAdvanced && !warning ? 1 : quote.expected_blocks };
 }
 
 function warningIn(quote: DepositQuote): string | null {

@@ -21,6 +21,12 @@ export function Troubles({ account }: { account: Account }) {
       {account.keelchain.value?.dropped.map((payment) => (
         <Dropped key={payment.txid} {...{ account, payment }} />
       ))}
+      {account.keelchain.value?.givenUp.map(({ txid, amount }) => (
+        <Notice key={txid} tone="attention" title={`You gave up a payment of ${coins(amount)}.`}>
+          It is {shorten(txid)}. A node that kept it can still have it mined, until its coins are
+          spent. If you make it anew from this wallet, only one of the two can be.
+        </Notice>
+      ))}
       {waiting.map((request) => (
         <Notice
           key={request.signature}

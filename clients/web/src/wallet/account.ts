@@ -59,6 +59,7 @@ interface OnKeelchain {
   arriving: number;
   payments: Payment[];
   dropped: SentPayment[];
+  givenUp: SentPayment[];
   /** By withdrawal, a transaction in the mempool that pays its amount to its address. */
   payouts: Map<number, string>;
 }
@@ -172,12 +173,13 @@ async function readKeelchain(
 ): Promise<OnKeelchain> {
   batched = batched.filter((it) => isSpendable(it.address));
   const addresses = new Set([wallet.keys.address, ...batched.map((it) => it.address)]);
-  const [height, balance, unconfirmed, payments, dropped] = await Promise.all([
+  const [height, balance, unconfirmed, payments, dropped, givenUp] = await Promise.all([
     bridge.keelchain.height(),
     wallet.keelchainBalance(),
     bridge.keelchain.unconfirmed([...addresses].map(scriptOf)).catch(() => []),
     followPayments(bridge, wallet, settled),
     wallet.dropped(),
+    wallet.givenUp(),
   ]);
   const to = (address: string) =>
     unconfirmed.filter((coin) => coin.script === scriptHexOf(address));
@@ -187,7 +189,7 @@ async function readKeelchain(
     const coin = to(address).find((it) => it.value === amount);
     if (coin) payouts.set(id, coin.txid);
   }
-  return { height, balance, arriving, payments, dropped, payouts };
+  return { height, balance, arriving, payments, dropped, givenUp, payouts };
 }
 
 /** Another wallet with the same keys may have withdrawn to an address that this one would refuse. */

@@ -2,8 +2,9 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import type { Bridge, Paging, Wallet } from "@ferrybridge/client";
+import type { Bridge, DepositQuote, Paging, Wallet } from "@ferrybridge/client";
 import { AddressKeeper, readQuay } from "../../src/wallet/account.ts";
+import { arrivalOf } from "../../src/wallet/Depositing.tsx";
 
 test("every open withdrawal is read, however many newer ones there are", async () => {
   // Of 10,000, the newest 150 and the oldest 5 are in the state. Those with odd ids are due.
@@ -41,4 +42,11 @@ test("a deposit address that Quay has evicted is opened again", async () => {
   assert.equal(openings, 1);
   isOpen = false;
   assert.deepEqual([await keeper.renew(), openings], ["address", 2]);
+});
+
+test("a fast deposit that no lender would take is given the standard wait", () => {
+  const quote = { expected_blocks: 7, following_keelchain: true, operators_signing: true };
+  const wait = (advance_fee: number) =>
+    arrivalOf({ ...quote, advance_fee } as DepositQuote, true, 100).blocks;
+  assert.deepEqual([wait(99), wait(100)], [7, 1]);
 });

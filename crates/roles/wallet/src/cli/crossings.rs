@@ -124,13 +124,24 @@ impl Session {
     fn quote_advance(&self, amount: Amount) -> Report {
         let settings = self.bridge.settings();
         let (fee, blocks) = (settings.advance_fee(amount, 1), settings.params.burial_blocks + 1);
+        let is_too_small = fee < self.bridge.quay.network().fee;
+        let json = json!({ "amount": amount, "advance_fee": fee, "too_small": is_too_small });
+        if is_too_small {
+            let text = format!(
+                "A deposit of {} would earn a lender less than Quay's fee, so expect it after \
+                 {blocks} confirmations. If one advances it anyway, it costs up to {} more.",
+                coins(amount),
+                coins(fee),
+            );
+            return Report { text, json };
+        }
         let text = format!(
             "A fast deposit of {} costs up to {} more. A lender then pays you after 1 confirmation \
              instead of {blocks}, or later and for less if it is large. If none does, it costs nothing more.",
             coins(amount),
             coins(fee),
         );
-        Report { text, json: json!({ "amount": amount, "advance_fee": fee }) }
+        Report { text, json }
     }
 
     /// If the change costs something, it asks first, unless it `is_agreed` with a deposit.
