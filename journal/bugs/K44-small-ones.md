@@ -14,7 +14,10 @@ A lender may overcharge a Sweep's fee; a signal can be replayed; a cancelled cla
 A node can't tell a fast clock that was corrected from a right one that was wrongly stepped back, once Quay's time has followed. So if it trusted the lower time from then on,
 putting a wrong step right would leave Quay's time slow until a restart, or lose the turns of the leaders that were put right first (reasoned). A cure must avoid both.
 
-A cure for the cancelled claim would let a stranger take an honest bond. No cure was tried for the fee, the signal or the restart.
+A cure for the cancelled claim would let a stranger take an honest bond. No cure was tried for the fee, the signal or the restart. These were weighed:
+
+- **The signal.** A spare matters only after its node has changed release, and that node withdraws it by the next Keelchain block. Taking signals only in the order of their nonces would need no new format, but nonces follow the clock, so a member whose clock was once fast could not signal. A height in the signal, good for a few blocks, seems safe.
+- **The fee.** The mint could give the depositor whatever the buried Sweep cost less than the one that the advance named. That changes what both checkers expect of a mint.
 
 ## Review
 

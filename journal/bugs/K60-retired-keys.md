@@ -24,7 +24,7 @@ One that was away while 6 of 12 sequencers were replaced downloads the state, an
 
 - **An operator still executes them.** A snapshot would put it in quarantine ([H3](H3-operator-away.md)), which would trade the 2 hours for this. It checks those blocks against Keelchain, as it does a captured Quay's.
   A cure would read the blocks twice, first to see that they lead to one that it believes, as an indexer does to fill a gap. That is untried.
-- **No fix is possible for a client that hears no honest node.** All that it has is the genesis and what it is sent. Nine old keys can send it exactly what an honest network would in which they had never retired.
+- **A client that hears no honest node is still deceived.** Nine old keys can send it exactly what an honest Quay would in which they had never retired. Only Keelchain could tell it otherwise, as the review says.
 
 ## Review
 
