@@ -178,6 +178,9 @@ async fn what_cash_reports_as_cashed_outlasts_a_restart_of_keelchain() {
     let receipts = [receipts.script_pubkey().into()];
     let unspent = async || bridge.keelchain.scan(&receipts).await.unwrap().unspents;
     earn_a_receipt(&site).await;
+    // Its node may have stopped before it made a coin that is small enough to pay fees with.
+    let own = KeyOutput::wallet(public.roster.operators[&OperatorId(0)]);
+    bridge.controls.fund(&[own.holding(Amount::ONE_BTC / 20)]).await.unwrap();
     bridge.controls.mine(public.settings.params.burial_blocks.into()).await.unwrap();
     let row = keys::receipts(&(OperatorId(0), unspent().await[0].outpoint));
     // The command may ask any sequencer, and one that lacks the row would leave it nothing to cash.
