@@ -102,10 +102,10 @@ def count_between(moments, first, last):
 
 
 def read_refusals(run):
-    """Tells whether a read that brought no value may have been refused as overloaded.
+    """Tells whether a read that brought no value was lawfully refused.
 
-    The record doesn't say why a read failed, so it must show every condition that the documents
-    set: a heavy reader, requests being shed, and slow blocks. The refusal must also be prompt.
+    The nodes must have said that they are overloaded, and the record must show every condition that the
+    documents set: a heavy reader, requests being shed, and slow blocks. The refusal must also be prompt.
     """
     reads = sorted(it["sent_ms"] for it in run.lines["read"])
     times = [it["header"]["time_ms"] for it in run.quay]
@@ -113,7 +113,10 @@ def read_refusals(run):
     sheds = sorted((it["sent"]["due_ms"], it["sent"]["ended_ms"]) for it, _ in shed(run))
     shed_until = list(accumulate((ended_ms for _, ended_ms in sheds), max))
 
-    def may_refuse(sent_ms, ended_ms):
+    def may_refuse(read):
+        if not read.get("is_shed"):
+            return False
+        sent_ms, ended_ms = read["sent_ms"], read["ended_ms"]
         # A client leaves a node that refused it alone for a second.
         from_ms = sent_ms - SECOND_MS
         first = times[max(0, bisect.bisect_left(times, from_ms) - SHEDDING_BLOCKS)]
@@ -132,7 +135,7 @@ def all_answered(run):
              for it in run.lines["submission"]]
     may_refuse = read_refusals(run)
     for read in run.lines["read"]:
-        is_refused = not read["proof"] and may_refuse(read["sent_ms"], read["ended_ms"])
+        is_refused = may_refuse(read)
         run.counts["reads refused"] += is_refused
         calls.append((read["sent_ms"], read["ended_ms"], read["proof"] or is_refused))
     for from_ms, until_ms, is_answered in calls:
@@ -144,8 +147,7 @@ def all_answered(run):
 def told(run):
     """Users saw their mints and withdrawals themselves, unless a read was refused while the row was there."""
     may_refuse = read_refusals(run)
-    refusals = sorted(it["ended_ms"] for it in run.lines["read"]
-                      if not it["proof"] and may_refuse(it["sent_ms"], it["ended_ms"]))
+    refusals = sorted(it["ended_ms"] for it in run.lines["read"] if may_refuse(it))
     reached_ms = {it["height"]: it["connected_ms"] for it in reversed(run.blocks)}
     absent_ms = {tuple(row[:2]): it["ended_ms"] for it in run.lines["read"] for row in it["rows"]
                  if row and row[0] in ("deposit", "withdrawal") and not row[2]}
@@ -338,16 +340,21 @@ def given_up_on(run):
     return swap(entry, "sent", {**entry["sent"], "answer": {"Failed": ""}, **times})
 
 
-def refuse_reads(run, reads=2 * STARVED_READS_A_SECOND, wait_ms=1, is_shedding=True, gap_ms=SECOND_MS):
+def refuse_reads(run, reads=2 * STARVED_READS_A_SECOND, wait_ms=1, is_shedding=True, gap_ms=SECOND_MS,
+                 is_shed=True):
     """Puts only refused reads on the record, before its first fault. By default they are all excused."""
     at_ms = run.connected_ms[0] - 3 * WAIT_MS_MAX
-    refused = {"sent_ms": at_ms, "ended_ms": at_ms + wait_ms, "proof": None, "rows": []}
+    refused = {"sent_ms": at_ms, "ended_ms": at_ms + wait_ms, "proof": None, "rows": [], "is_shed": is_shed}
     answer = {"Rejected": {"overloaded": {"retry_seconds": 1}}}
     sheds = [{"sent": {"due_ms": at_ms, "ended_ms": at_ms, "answer": answer}}] if is_shedding else []
     blocks = [{"header": {"time_ms": at_ms + nth * gap_ms}} for nth in range(2)]
     undo = (swap(run.lines, "read", [refused] * reads), swap(run.lines, "submission", sheds),
             swap(vars(run), "quay", blocks))
     return lambda: [it() for it in undo]
+
+
+def reader_failed_otherwise(run):
+    return refuse_reads(run, is_shed=False)
 
 
 def light_reader_refused(run):
@@ -452,6 +459,7 @@ SPOILERS = (
     (had_no_room, turned_away_when_idle),
     (answered_once, landed_twice),
     (all_answered, given_up_on),
+    (all_answered, reader_failed_otherwise),
     (all_answered, light_reader_refused),
     (all_answered, reader_refused_late),
     (all_answered, reader_refused_with_nothing_shed),

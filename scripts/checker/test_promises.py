@@ -71,7 +71,6 @@ class Excuses(unittest.TestCase):
         promises.earned(run)
         self.assertEqual(run.broken, {4: ["take overpays operator 0"]})
 
-    @unittest.expectedFailure  # Known issue K74.
     def test_a_read_that_failed_under_load_is_not_taken_for_a_refusal(self):
         run = blank()
         run.quay = [{"header": {"time_ms": it}} for it in run.connected_ms]
@@ -80,3 +79,8 @@ class Excuses(unittest.TestCase):
         run.lines["read"] = [{"sent_ms": 5_000, "ended_ms": 5_010, "proof": nth > 0} for nth in range(100)]
         terms.all_answered(run)
         self.assertTrue(run.broken, "the read was excused")
+
+        run.broken.clear()
+        run.lines["read"][0]["is_shed"] = True
+        terms.all_answered(run)
+        self.assertFalse(run.broken, "a heavy reader may be refused")

@@ -62,7 +62,13 @@ fn line(entry: Entry) -> Result<Value> {
             let rows = read.keys.iter().zip(values.iter().flatten());
             let rows: Result<Vec<_>> = rows.map(|(key, it)| row(key, it.as_deref())).collect();
             let (sent_ms, ended_ms) = (read.sent_ms, read.ended_ms);
-            json!(["read", {"sent_ms": sent_ms, "ended_ms": ended_ms, "proof": proof, "rows": rows?}])
+            json!(["read", {
+                "sent_ms": sent_ms,
+                "ended_ms": ended_ms,
+                "proof": proof,
+                "rows": rows?,
+                "is_shed": read.is_shed,
+            }])
         }
         Entry::QuayBlocks { run, .. } => {
             let blocks = run.blocks.iter().map(|block| {

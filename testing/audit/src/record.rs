@@ -144,6 +144,8 @@ pub struct Read {
     pub keys: Vec<Blob>,
     /// Their values, if an answer came.
     pub answer: Option<(Proof, Vec<Option<Blob>>)>,
+    /// Whether none came because the nodes said that they are overloaded.
+    pub is_shed: bool,
 }
 
 /// A fault as it was injected. It is written when it ends.

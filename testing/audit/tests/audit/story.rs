@@ -136,8 +136,14 @@ impl Story {
         keys.extend(state.withdrawals.iter().map(|(id, _)| keys::withdrawals(id).bytes().clone()));
         let answer = Some((proof, keys.iter().map(|key| state.read(key)).collect()));
         let (sent_ms, ended_ms) = (now_ms + 1, now_ms + 3);
-        let read =
-            Entry::Read(record::Read { due_ms: Some(sent_ms), sent_ms, ended_ms, keys, answer });
+        let read = Entry::Read(record::Read {
+            due_ms: Some(sent_ms),
+            sent_ms,
+            ended_ms,
+            keys,
+            answer,
+            is_shed: false,
+        });
         let own = sent.filter(|(request, _)| request.account == user);
         let landed = played.body.requests.iter().zip(&played.outcomes);
         let advances =

@@ -1,7 +1,7 @@
 //! Calls to Quay that are tried until the run ends, and written to the record.
 
 use audit::record::{Answer, Entry, Proof, Read, Submission};
-use quay_client::wire::MAX_BATCH;
+use quay_client::wire::{Code, MAX_BATCH};
 use quay_client::{Error, Evidence};
 use quay_state::{Blob, Key, Outcome, Request, codec};
 use serde::de::DeserializeOwned;
@@ -45,7 +45,9 @@ impl Users {
         keys: Vec<Blob>,
     ) -> Option<Vec<Option<Blob>>> {
         let sent_ms = now_ms();
-        let proven = self.insist(|| self.client.quay.read_encoded(keys.clone())).await.ok();
+        let proven = self.insist(|| self.client.quay.read_encoded(keys.clone())).await;
+        let is_shed = matches!(&proven, Err(Error::Refused(it)) if it.code == Code::Overloaded);
+        let proven = proven.ok();
         let rows = proven.as_ref().map(|proven| proven.value.clone());
         let answer = proven.map(|proven| (proof(&proven.evidence), proven.value));
         self.recorder.write(&Entry::Read(Read {
@@ -54,6 +56,7 @@ impl Users {
             ended_ms: now_ms(),
             keys,
             answer,
+            is_shed,
         }));
         rows
     }
