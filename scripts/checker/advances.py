@@ -88,7 +88,8 @@ def stops_at_a_loss(run):
 def repaid(run):
     """A lender gains its mints, less what it paid and Quay's fees. The record doesn't say whose each offer was."""
     gains, least_fee = Counter(), run.founding["least_fee"]
-    fees = {id: fee for block in run.quay for id, fee in zip(block["requests"], block["fees"])}
+    fees = {id: least_fee * max(1, count) for block in run.quay
+            for id, count in zip(block["requests"], block["offered"])}
     offers_fees = sum(fees.get(it["id"], 0) for it in run.lines["outcome"])
     for _, row, advance, _ in advanced(run):
         kind, mint = variant(row["status"])

@@ -3,7 +3,7 @@
 import bisect
 from collections import Counter, defaultdict
 
-from .record import ANCHOR, ENDINGS, tables, variant
+from .record import ANCHOR, ENDINGS, is_commitment, tables, variant
 
 PAYOUT_BLOCKS = 12
 STALL_MS_MAX = 20_000
@@ -71,7 +71,7 @@ def unburied_sweeps(run):
     planned = {(it["output"]["outpoint"], it["output"]["value"]) for it in run.closing["lot"].values()
                if variant(it["status"])[0] == "planned"}
     return {it["txid"] for _, it in run.transactions(run.final[-run.params["burial_blocks"]:])
-            if all((f"{it['txid']}:{vout}", output["value"]) in planned or vout > 0 and output["value"] == 0
+            if all((f"{it['txid']}:{vout}", output["value"]) in planned or vout > 0 and is_commitment(output)
                    for vout, output in enumerate(it["outputs"]))}
 
 

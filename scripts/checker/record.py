@@ -19,6 +19,12 @@ def has_ended(row):
     return variant(row["status"])[0] in ENDINGS
 
 
+def is_commitment(output):
+    """Whether it holds nothing but a hash."""
+    script = output["script_pubkey"]
+    return output["value"] == 0 and script.startswith(f"{OP_RETURN}20") and len(script) == 68
+
+
 def tables(rows):
     found = defaultdict(dict)
     for table, key, value in filter(None, rows):

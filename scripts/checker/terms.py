@@ -6,7 +6,7 @@ from functools import lru_cache
 from itertools import accumulate
 
 from .promises import PAYOUT_BLOCKS, WAIT_MS_MAX, accounted, has_quorum_for
-from .record import ENDINGS, tables, variant
+from .record import ANCHOR, ENDINGS, is_commitment, tables, variant
 
 NO_ROOM = {"Rejected": {"would_be_refused": {"bridge": "no_room"}}}
 NO_ROOM_IN_BLOCK = {"refused": {"bridge": "no_room"}}
@@ -16,6 +16,9 @@ BATCH_WITHDRAWALS = 209
 DEPOSIT_MIN = 100_000
 # How far behind Keelchain the nodes that turn a withdrawal away may be.
 LAG_BLOCKS = 2
+# Quay may refuse every withdrawal once it has been this far behind for this long, by its own clock.
+FAR_BEHIND_BLOCKS = 2
+CATCHING_UP_MS = 4_000
 NEVER = 1 << 32
 RETRY_SECONDS_MAX = 10
 FINISHED_BLOCKS = 12
@@ -49,20 +52,33 @@ def turned_away(run):
         run.expect("forged", entry["id"] not in run.landed, f"{entry['id']} is forged, and landed")
 
 
+def lags(run):
+    """For each Quay block, whether Quay had by then stayed far behind a height that Keelchain really reached."""
+    reached, learnt, since_ms, is_lasting = 0, 0, None, False
+    for block, later in zip(run.quay, [*run.quay[1:], None]):
+        now_ms, reached = block["header"]["time_ms"], max(reached, block["reached"] or 0)
+        if (block["tip"] or 0) > learnt and not block["is_partial"]:
+            learnt = block["tip"]
+            # A leader may keep its parent's time, so Keelchain is asked as of the next block.
+            real = run.tip(later["header"]["time_ms"] if later else run.connected_ms[-1])
+            is_behind = min(reached, real) >= learnt + FAR_BEHIND_BLOCKS
+            since_ms = (since_ms or now_ms) if is_behind else None
+            is_lasting = is_behind and now_ms - since_ms >= CATCHING_UP_MS
+        yield is_lasting
+
+
 def had_no_room(run):
     """A Quay that refused everything would never be late, so a refusal needs a queue behind it.
 
     The least limit is a round and a half. One round of that may be empty batches, which no client
     sees. A batch closes when it is full of withdrawals or half full of coins, or with a block.
-    Or Quay was behind: one of its last blocks was made with two of Keelchain's still to take.
+    Or Quay had stayed far behind Keelchain, as of one of its last blocks.
     """
-    times = [it["header"]["time_ms"] for it in run.quay]
+    times, lagging = [it["header"]["time_ms"] for it in run.quay], list(lags(run))
 
     def was_behind(sent):
         first = max(0, bisect.bisect_left(times, sent["due_ms"]) - SHEDDING_BLOCKS)
-        blocks = run.quay[first:bisect.bisect_right(times, sent["ended_ms"])]
-        return any(it["tip"] is not None and run.tip(it["header"]["time_ms"]) >= it["tip"] + 2
-                   for it in blocks)
+        return any(lagging[first:bisect.bisect_right(times, sent["ended_ms"])])
 
     spans = [(run.tip(sent["ended_ms"]), it["amount"],
               max((height for height, _ in run.paid.get(it["script"], ())), default=NEVER))
@@ -207,6 +223,18 @@ def bounded(run):
         run.expect("bounds", count <= run.founding["deposits_per_sweep"], f"Sweep {txid} is too large")
 
 
+def sweeps_commit(run):
+    """A Sweep of deposits alone ends with a commitment to them. No other output of a Sweep holds nothing."""
+    deposits = run.deposits.keys() | run.seen["deposit"].keys()
+    for _, transaction in run.transactions(run.final):
+        spends, outputs = transaction["spends"], transaction["outputs"]
+        if not deposits.isdisjoint(spends) and transaction["txid"] not in run.refunds:
+            has_commitment = is_commitment(outputs[-1])
+            holds = all(it["value"] for it in outputs[:len(outputs) - has_commitment])
+            holds = holds and (has_commitment or not deposits >= set(spends))
+            run.expect("commitment", holds, f"Sweep {transaction['txid']} has the wrong empty outputs")
+
+
 def as_asked(run):
     """A withdrawal's parts are numbered on from its answer, are its owner's, and add up to it."""
     for sent, fields in run.withdrawals:
@@ -307,7 +335,7 @@ def seats_kept(run):
 
 
 CHECKS = (turned_away, had_no_room, answered_once, bounded, as_asked, final_states, no_skimming,
-          seats_kept, all_answered, fresh_timeouts, shed_fairly, stays_then_goes, told)
+          seats_kept, all_answered, fresh_timeouts, shed_fairly, stays_then_goes, told, sweeps_commit)
 
 
 def swap(holder, key, value):
@@ -416,6 +444,12 @@ def stuffed_block(run):
     return swap(run.quay[-1], "requests", [""] * (BLOCK_REQUESTS_MAX + 1))
 
 
+def sweep_with_an_anchor(run):
+    for outpoint, _, _, _ in sights(run, "deposit", "minted"):
+        sweep = run.spender[outpoint]
+        return swap(sweep, "outputs", sweep["outputs"] + [{"script_pubkey": ANCHOR, "value": 0}])
+
+
 def anothers_withdrawal(run):
     return swap(run.parts[run.withdrawals[0][1]["script"]][0], "account", "thief")
 
@@ -471,6 +505,7 @@ SPOILERS = (
     (stays_then_goes, gone_while_open),
     (stays_then_goes, never_leaves),
     (bounded, stuffed_block),
+    (sweeps_commit, sweep_with_an_anchor),
     (as_asked, anothers_withdrawal),
     (final_states, paid_before_it_was_mined),
     (no_skimming, minted_a_unit_short),

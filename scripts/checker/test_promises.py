@@ -3,7 +3,7 @@
 import unittest
 from collections import Counter, defaultdict
 
-from . import promises, terms
+from . import advances, promises, terms
 from .record import Run
 
 BLOCK_MS = 1_000
@@ -84,3 +84,36 @@ class Excuses(unittest.TestCase):
         run.lines["read"][0]["is_shed"] = True
         terms.all_answered(run)
         self.assertFalse(run.broken, "a heavy reader may be refused")
+
+    def test_a_lag_excuses_no_room_only_once_it_has_lasted_4_seconds(self):
+        for lasted_ms, reached, is_broken in [(3_999, 9, True), (4_000, 9, False), (4_000, None, True)]:
+            run = blank()
+            run.founding, run.params = {"lanes": 32}, {"lot_max": 1_000}
+            run.quay = [{"header": {"time_ms": at_ms}, "tip": tip, "reached": reached, "is_partial": False}
+                        for tip, at_ms in [(1, 10_000), (2, 10_000 + lasted_ms)]]
+            request = {"action": {"bridge": {"withdraw": {"amount": 1}}}}
+            sent = {"due_ms": 15_000, "ended_ms": 15_001, "answer": terms.NO_ROOM, "request": request}
+            run.lines["submission"] = [{"id": 0, "sent": sent}]
+            terms.had_no_room(run)
+            self.assertEqual(bool(run.broken), is_broken)
+
+    def test_a_sweep_has_no_empty_output_but_its_commitment(self):
+        commitment, anchor = ({"script_pubkey": it, "value": 0} for it in ("6a20" + "00" * 32, "51024e73"))
+        for empty, is_broken in [([commitment], False), ([], True), ([anchor], True), ([anchor, commitment], True)]:
+            run, sweep = blank(), transaction("sweep", ["deposit:0"], "lot", 7)
+            sweep["outputs"] += empty
+            run.deposits, run.refunds, run.final[3] = {"deposit:0": {}}, set(), block(3, [sweep])
+            terms.sweeps_commit(run)
+            self.assertEqual(bool(run.broken), is_broken)
+
+    def test_a_lender_pays_one_fee_for_each_deposit_that_it_offers_for(self):
+        for fees, is_broken in [(2, False), (3, True)]:
+            run = blank()
+            run.founding, run.homes = {"least_fee": 10}, defaultdict(list)
+            run.quay, run.lines["outcome"] = [{"requests": [0], "fees": [10 * fees], "offered": [2]}], [{"id": 0}]
+            row = {"advance": {"lender": "lender", "paid": 90}, "status": {"minted": {"amount": 90}}}
+            run.seen["deposit"]["deposit:0"] = [(0, row)]
+            run.opening["account"] = {"lender": {"balance": 100}}
+            run.closing["account"] = {"lender": {"balance": 100 - 10 * fees}}
+            advances.repaid(run)
+            self.assertEqual(bool(run.broken), is_broken)

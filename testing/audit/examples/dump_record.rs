@@ -11,7 +11,7 @@ use anyhow::{Context as _, Result};
 use audit::record::{self, Entry, GENESIS_FILE};
 use bitcoin::{Amount, OutPoint};
 use quay_state::bridge::{self, LaneId, LotId, WithdrawalId};
-use quay_state::{Account, AccountId, Genesis, codec, keys};
+use quay_state::{Account, AccountId, Action, Genesis, codec, keys};
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 use tx_graph::{OperatorId, RosterId};
@@ -77,8 +77,20 @@ fn line(entry: Entry) -> Result<Value> {
                 let (digest, header) = (block.digest(), &block.header);
                 let facts = block.body.facts.as_ref();
                 let facts = facts.and_then(|it| codec::decode::<bridge::Facts>(it).ok());
-                let tip = facts.map(|it| it.tip.height);
-                json!({"digest": digest, "header": header, "requests": requests, "fees": fees, "tip": tip})
+                let offered = block.body.requests.iter().map(|it| match &it.action {
+                    Action::Bridge(bridge::BridgeAction::Advance(offer)) => offer.deposits.len(),
+                    _ => 0,
+                });
+                json!({
+                    "digest": digest,
+                    "header": header,
+                    "requests": requests,
+                    "fees": fees,
+                    "offered": Vec::from_iter(offered),
+                    "tip": facts.as_ref().map(|it| it.tip.height),
+                    "reached": facts.as_ref().and_then(|it| it.reached),
+                    "is_partial": facts.is_some_and(|it| it.is_partial),
+                })
             });
             json!(["quay", blocks.collect::<Vec<_>>()])
         }

@@ -26,7 +26,7 @@ pub struct Notes {
     /// When each deposit's first Refund was due.
     pub refunds_due_ms: HashMap<OutPoint, u64>,
     /// Every deposit address that a user paid or opened.
-    pub addresses: HashMap<ScriptBuf, DepositTerms>,
+    pub addresses: HashMap<ScriptBuf, (RosterId, DepositTerms)>,
     /// The rosters, as far as they follow from the founders by their operators' signatures.
     pub roster_chain: RosterChain,
     /// The scripts of those that have any.
@@ -222,7 +222,10 @@ impl Draft {
             .collect();
         let latest = contexts.keys().next_back().and_then(|id| roster_chain.get(*id)).cloned();
         let address = |(roster, terms): (RosterId, DepositTerms)| {
-            Some((DepositOutput::new(contexts.get(&roster)?, &terms).script_pubkey().into(), terms))
+            Some((
+                DepositOutput::new(contexts.get(&roster)?, &terms).script_pubkey().into(),
+                (roster, terms),
+            ))
         };
         Ok(Notes {
             start: self.start.context("the record has no start")?,

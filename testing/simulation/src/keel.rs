@@ -11,10 +11,12 @@ use keelchain::{
 use operator::{Mempool, Spending};
 use params::{KeelHeight, Params};
 use quay_state::bridge::KeelBlockId;
-use tx_graph::ClaimTag;
+use tx_graph::{ClaimTag, OperatorId};
 
 /// A block that no reorg of the simulation removes. It is not read from the bridge's settings.
 pub(crate) const BURIED_DEPTH: u32 = 6;
+/// An operator believes a going rate of up to 20 times the normal one, however young its batch.
+const BELIEVED_AT_ONCE: FeeRate = FeeRate::from_sat_per_vb_u32(200);
 
 /// What one call sends.
 pub(crate) enum Parcel {
@@ -36,8 +38,11 @@ pub(crate) struct Keel {
     pub(crate) steady_since: KeelHeight,
     /// The highest going rate that an operator was told at each tip.
     pub(crate) quoted: BTreeMap<KeelHeight, FeeRate>,
-    /// The tips at which a node sent a spend of each output, or an operator saw one in the mempool.
-    tried: BTreeMap<OutPoint, BTreeSet<KeelHeight>>,
+    /// The tips at which each operator sent a spend of an output, or saw one in the mempool that paid
+    /// the going rate.
+    tried: BTreeMap<(OperatorId, OutPoint), BTreeSet<KeelHeight>>,
+    /// The tips at which each operator started, and so forgot those.
+    started: BTreeSet<(OperatorId, KeelHeight)>,
     /// The Challenges that a cheat has bid against with the second lock off, each with its lot's value.
     pub(crate) outbid: BTreeMap<Txid, Amount>,
     /// Each with the tick at which it arrives.
@@ -58,6 +63,7 @@ impl Keel {
             steady_since: calm_since,
             quoted,
             tried,
+            started: BTreeSet::new(),
             outbid,
             in_flight,
             heard,
@@ -107,23 +113,40 @@ impl Keel {
     }
 
     /// The answer to an operator's questions.
-    pub(crate) fn mempool(&mut self, questions: &[OutPoint]) -> Mempool {
+    pub(crate) fn mempool(&mut self, operator: OperatorId, questions: &[OutPoint]) -> Mempool {
         let answer = probe::mempool(&self.ledger, questions);
         let highest = self.quoted.entry(self.tip()).or_insert(answer.fee_rate);
         *highest = answer.fee_rate.max(*highest);
-        let waiting = answer.spendings.iter().filter(|(_, it)| matches!(it, Spending::Waiting(_)));
-        waiting.for_each(|(outpoint, _)| self.note_try(*outpoint));
+        let believed = answer.fee_rate.min(BELIEVED_AT_ONCE);
+        for (outpoint, spending) in &answer.spendings {
+            if matches!(spending, Spending::Waiting(it) if it.mining_rate() >= believed) {
+                self.note_try(operator, *outpoint);
+            }
+        }
         answer
     }
 
-    fn note_try(&mut self, outpoint: OutPoint) {
+    pub(crate) fn note_try(&mut self, operator: OperatorId, outpoint: OutPoint) {
         let tip = self.tip();
-        self.tried.entry(outpoint).or_default().insert(tip);
+        self.tried.entry((operator, outpoint)).or_default().insert(tip);
     }
 
-    /// How many blocks up to `tip` came after a try at spending `outpoint`.
-    pub(crate) fn missed_blocks(&self, outpoint: &OutPoint, tip: KeelHeight) -> u32 {
-        self.tried.get(outpoint).map_or(0, |tips| tips.range(..tip).count() as u32)
+    pub(crate) fn note_start(&mut self, operator: OperatorId) {
+        self.started.insert((operator, self.tip()));
+    }
+
+    /// How many blocks up to `tip` came after a try at spending `outpoint` that `operator` remembers.
+    pub(crate) fn missed_blocks(
+        &self,
+        operator: OperatorId,
+        outpoint: OutPoint,
+        tip: KeelHeight,
+    ) -> u32 {
+        let mut starts = self.started.range((operator, KeelHeight(0))..(operator, tip));
+        let since = starts.next_back().map_or(KeelHeight(0), |(_, at)| *at);
+        self.tried
+            .get(&(operator, outpoint))
+            .map_or(0, |tips| tips.range(since..tip).count() as u32)
     }
 
     pub(crate) fn spending(&self, outpoint: &OutPoint) -> Spending {
@@ -131,8 +154,6 @@ impl Keel {
     }
 
     pub(crate) fn post(&mut self, arrival_tick: u32, parcel: Parcel) {
-        let (Parcel::Each(all) | Parcel::Package(all)) = &parcel;
-        all.iter().flat_map(|it| &it.input).for_each(|it| self.note_try(it.previous_output));
         self.in_flight.push((arrival_tick, parcel));
     }
 

@@ -62,7 +62,7 @@ impl Books<'_> {
         }
         self.page.vault += chain[index].vault_change;
         match chain[index].kind {
-            Kind::Sweep { ref deposits, lost } => self.mint(index, deposits, lost, found),
+            Kind::Sweep { ref deposits, lost, .. } => self.mint(index, deposits, lost, found),
             Kind::Payout(_) | Kind::EscapePayout => self.settle_payout(index, found),
             Kind::Take { operator, value, .. } | Kind::Redeem { operator, value, .. }
                 if self.was_asked_for(&chain[index].kind) =>
@@ -86,6 +86,10 @@ impl Books<'_> {
         let transaction = &self.chain[sweep];
         if transaction.outputs.iter().any(|it| it.role != Role::Lot && it.value > Amount::ZERO) {
             let text = format!("{} sends deposited coins outside the vault", transaction.txid);
+            found.add(Promise::MintedOnce, text);
+        }
+        if matches!(transaction.kind, Kind::Sweep { is_committed: false, .. }) {
+            let text = format!("{} doesn't commit to just its deposits", transaction.txid);
             found.add(Promise::MintedOnce, text);
         }
         let share = (lost.to_sat().max(0) as u64).div_ceil(deposits.len() as u64);

@@ -27,7 +27,7 @@ use rayon::prelude::*;
 pub use rows::{Advance, Landed, Part, Seat, Verdict, Withdrawals};
 use tx_graph::{DepositTerms, OperatorId};
 
-use self::{committee::Committee, tariff::Tariff};
+use self::{committee::Committee, room::Lag, tariff::Tariff};
 use crate::chain::{BlockIndex, Chain, Kind, TransactionIndex};
 use crate::findings::{Promise, Violations};
 use crate::record::{self, Entry};
@@ -101,6 +101,7 @@ pub struct Books<'a> {
     tip: quay_state::bridge::KeelBlockId,
     fee_reports: Vec<FeeRate>,
     tariff: Tariff,
+    lag: Lag,
     reporters: HashMap<OperatorId, AccountId>,
     /// The addresses whose owners have ever asked for advances.
     fast: HashSet<DepositTerms>,
@@ -152,6 +153,7 @@ impl<'a> Books<'a> {
             tip: founding.keelchain.tip,
             fee_reports: founding.keelchain.fee_reports.clone(),
             tariff: Tariff::default(),
+            lag: Lag::default(),
             reporters: HashMap::new(),
             fast: HashSet::new(),
             advanced: HashMap::new(),
@@ -243,12 +245,11 @@ impl<'a> Books<'a> {
             found.add(Promise::Final, format!("Quay block {height} drops its confirmed parent"));
         }
         (self.height, self.page.digest) = (height, digest);
-        if let Some(facts) = &block.body.facts {
-            let facts = quay_state::codec::decode(facts);
-            self.enter_facts(
-                &facts.with_context(|| format!("Quay block {height}'s facts"))?,
-                found,
-            );
+        let facts = block.body.facts.as_ref().map(|it| quay_state::codec::decode(it)).transpose();
+        let facts = facts.with_context(|| format!("Quay block {height}'s facts"))?;
+        self.enter_lag(block.header.time_ms, facts.as_ref());
+        if let Some(facts) = &facts {
+            self.enter_facts(facts, found);
         }
         let proposer = self.committee.key(block.header.proposer);
         let proposer = proposer.with_context(|| format!("Quay block {height} has no proposer"))?;

@@ -1,15 +1,49 @@
 //! Withdrawals that were refused because the lanes were full. The books have no lanes, so they take
-//! Quay's word for it, but only while enough withdrawals wait for that to be possible, or Quay is far
-//! behind Keelchain.
+//! Quay's word for it, but only while enough withdrawals wait for that to be possible, or Quay has
+//! stayed far behind Keelchain.
 
 use bitcoin::Amount;
-use quay_state::bridge::WithdrawalId;
+use quay_state::bridge::{Facts, WithdrawalId};
 use quay_state::{AccountId, RequestId};
 
 use super::{Books, tariff::BATCH_WITHDRAWALS};
 use crate::findings::{Promise, Violations};
 
+/// Quay may refuse every withdrawal once it has been this many Keelchain blocks behind,
+const FAR_BEHIND_BLOCKS: u32 = 2;
+/// for this long by its own clock.
+const CATCHING_UP_MS: u64 = 4_000;
+
+/// How far Quay trails Keelchain. It goes by certified blocks, so not by the speed of any machine.
+#[derive(Debug, Default)]
+pub(super) struct Lag {
+    /// The greatest height that any facts have named.
+    reached: u32,
+    /// The newest Keelchain height whose facts are complete.
+    learnt: u32,
+    behind_since_ms: Option<u64>,
+    is_lasting: bool,
+    /// Whether it was lasting before this block, whose requests still meet the old limit.
+    was_lasting: bool,
+}
+
 impl Books<'_> {
+    /// Notes a block's time and facts. A lag counts only if Keelchain really was that far ahead.
+    pub(super) fn enter_lag(&mut self, now_ms: u64, facts: Option<&Facts>) {
+        let lag = &mut self.lag;
+        lag.was_lasting = lag.is_lasting;
+        let Some(facts) = facts else { return };
+        lag.reached = lag.reached.max(facts.reached.unwrap_or_default().0);
+        if !facts.is_partial && facts.tip.height.0 > lag.learnt {
+            lag.learnt = facts.tip.height.0;
+            let real = self.chain.height_at(self.notes.confirmed_ms(self.height));
+            let is_far_behind = lag.reached.min(real) >= lag.learnt + FAR_BEHIND_BLOCKS;
+            lag.behind_since_ms = is_far_behind.then(|| lag.behind_since_ms.unwrap_or(now_ms));
+            lag.is_lasting =
+                lag.behind_since_ms.is_some_and(|it| now_ms.saturating_sub(it) >= CATCHING_UP_MS);
+        }
+    }
+
     /// Whether Quay refused a withdrawal of these parts for want of room. If no client heard the
     /// outcome, the row with the next number tells.
     pub(super) fn had_no_room(
@@ -18,7 +52,7 @@ impl Books<'_> {
         parts: &[(Amount, Amount)],
         found: &mut Violations,
     ) -> bool {
-        let is_crowded = self.could_be_full(parts) || self.is_far_behind();
+        let is_crowded = self.could_be_full(parts) || self.lag.is_lasting || self.lag.was_lasting;
         let Some(&had_no_room) = self.notes.had_no_room.get(&id) else {
             let next = WithdrawalId(self.withdrawals.parts.len() as u64);
             let is_anothers = match self.notes.withdrawers.range(next..).next() {
@@ -32,11 +66,6 @@ impl Books<'_> {
             found.add(Promise::Paid, text);
         }
         had_no_room
-    }
-
-    /// Whether Keelchain had two blocks that Quay had yet to take when this block was confirmed.
-    fn is_far_behind(&self) -> bool {
-        self.chain.height_at(self.notes.confirmed_ms(self.height)) >= self.tip.height.0 + 2
     }
 
     /// There is always room for a round and a half, of which one round may be batches that are

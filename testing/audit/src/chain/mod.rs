@@ -6,7 +6,7 @@ use std::collections::HashMap;
 
 use bitcoin::{Amount, BlockHash, OutPoint, Script, ScriptBuf, SignedAmount, Txid};
 use quay_state::AccountId;
-use tx_graph::{ClaimTag, DepositTerms, OperatorId};
+use tx_graph::{ClaimTag, DepositTerms, OperatorId, RosterId};
 
 /// A block's place in the order of mining.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -64,6 +64,9 @@ pub enum Kind {
     Sweep {
         deposits: Vec<Swept>,
         lost: SignedAmount,
+        /// Whether the outputs that hold nothing are just what it must have: a commitment to its
+        /// deposits, unless it spends coins of the vault.
+        is_committed: bool,
     },
     Refund,
     Payout(OperatorId),
@@ -111,7 +114,7 @@ pub struct Chain {
     by_txid: HashMap<Txid, TransactionIndex>,
     scripts: HashMap<ScriptBuf, ScriptIndex>,
     /// The terms of each deposit address that was paid.
-    terms: HashMap<ScriptIndex, DepositTerms>,
+    terms: HashMap<ScriptIndex, (RosterId, DepositTerms)>,
     /// What spends each deposit, Take connector, lot, receipt and user's coin on the final chain.
     spenders: HashMap<OutPoint, TransactionIndex>,
 }
@@ -148,7 +151,7 @@ impl Chain {
     /// The terms and value of a deposit, on any branch.
     pub fn deposit(&self, outpoint: &OutPoint) -> Option<(DepositTerms, Amount)> {
         let output = self.output(outpoint)?;
-        Some((*self.terms.get(&output.script)?, output.value))
+        Some((self.terms.get(&output.script)?.1, output.value))
     }
 
     /// Nothing, if no transaction of the bridge pays it.

@@ -4,9 +4,10 @@ use std::collections::{HashMap, HashSet};
 use std::path::Path;
 
 use anyhow::{Context as _, ensure};
-use bitcoin::{OutPoint, Script, ScriptBuf, SignedAmount, TxIn, Txid, consensus};
+use bitcoin::hashes::{Hash, sha256};
+use bitcoin::{Amount, OutPoint, Script, ScriptBuf, SignedAmount, TxIn, Txid, consensus};
 use quay_state::AccountId;
-use tx_graph::{ClaimTag, Claimant, Payout};
+use tx_graph::{ClaimTag, Claimant, Payout, output::DepositOutput};
 
 use super::{
     Block, BlockIndex, Chain, Kind, Output, Role, ScriptIndex, Swept, Transaction, TransactionIndex,
@@ -149,7 +150,7 @@ impl<'a> Reader<'a> {
                 _ => {}
             }
         }
-        if let Kind::Sweep { deposits, lost } = &mut kind {
+        if let Kind::Sweep { deposits, lost, .. } = &mut kind {
             *lost = signed(deposits.iter().map(|swept| swept.value).sum()) - vault_change;
         }
         let vbytes = if is_ours { transaction.vsize() as u64 } else { 0 };
@@ -184,7 +185,10 @@ impl<'a> Reader<'a> {
         let spending = |role| spent.iter().filter(move |(_, output)| output.role == role);
         let deposits: Vec<_> = spending(Role::Deposit).filter_map(|it| self.swept(it)).collect();
         if !deposits.is_empty() {
-            return Kind::Sweep { deposits, lost: SignedAmount::ZERO };
+            let empty = transaction.output.iter().filter(|it| it.value == Amount::ZERO);
+            let commitment = self.commitment(spent);
+            let is_committed = empty.map(|it| &it.script_pubkey).eq(&commitment);
+            return Kind::Sweep { deposits, lost: SignedAmount::ZERO, is_committed };
         }
         if spending(Role::Deposit).next().is_some() {
             return Kind::Refund;
@@ -220,9 +224,22 @@ impl<'a> Reader<'a> {
         ClaimTag::read(transaction).filter(spends_own_stake_output).map_or(Kind::Other, Kind::Claim)
     }
 
+    /// The output that commits to these deposits' addresses and amounts, if all are deposits.
+    fn commitment(&self, spent: &[Spent]) -> Option<ScriptBuf> {
+        let mut paid = b"ferrybridge/deposits\0".to_vec();
+        for (_, output) in spent {
+            let (roster, terms) = self.chain.terms.get(&output.script)?;
+            paid.extend(
+                DepositOutput::tweak(self.notes.contexts.get(roster)?, terms).to_byte_array(),
+            );
+            paid.extend(output.value.to_sat().to_le_bytes());
+        }
+        Some(ScriptBuf::new_op_return(sha256::Hash::hash(&paid).to_byte_array()))
+    }
+
     /// Nothing, if the deposit is spent by the timelocked script that names its refund key.
     fn swept(&self, (input, output): &Spent) -> Option<Swept> {
-        let terms = self.chain.terms.get(&output.script)?;
+        let (_, terms) = self.chain.terms.get(&output.script)?;
         let key = terms.refund_key.serialize();
         let leaf = input.witness.taproot_leaf_script().map(|leaf| leaf.script.as_bytes());
         let is_refund = input.sequence.is_relative_lock_time()

@@ -2,7 +2,7 @@
 
 use audit::Promise::{Backed, Earned, Final, MintedOnce, Paid};
 use audit::record::{Entry, Fault, FaultKind};
-use bitcoin::Amount;
+use bitcoin::{Amount, ScriptBuf, TxOut};
 use keelchain::Reorg;
 use quay_state::{
     Forge, ForgeCoins,
@@ -121,6 +121,40 @@ fn promise_2_all_operators_together_send_a_deposit_to_one_of_themselves() {
     world.send(&theft.finish().unwrap());
     world.mine(6);
     assert_broke(&Story::of(&world).audit(), &[MintedOnce], "outside the vault");
+}
+
+#[test]
+fn promise_2_a_sweep_that_commits_to_other_deposits() {
+    let mut world = begin();
+    let [deposit] = world.deposit([coins(2)]);
+    let context = &world.cast.context;
+    let input = DepositOutput::new(context, &world.terms()).spend_by_covenant(deposit);
+    let lot = context.covenant().lot().holding(deposit.value - Amount::from_sat(5_000));
+    let script_pubkey = ScriptBuf::new_op_return([0; 32]);
+    let draft = Draft::v2(vec![input], vec![lot, TxOut { value: Amount::ZERO, script_pubkey }]);
+    world.send(&world.cast.sign_by_covenant(draft.unwrap()).unwrap().finish().unwrap());
+    world.mine(6);
+    let findings = Story::of(&world).audit();
+    assert!(findings.to_string().contains("doesn't commit to just its deposits"), "{findings}");
+}
+
+/// The Sweep is held back for a week, so Quay rightly mints nothing for it.
+#[test]
+#[should_panic(expected = "the audit took it for a mint")] // Known issue K77.
+fn promise_2_an_overdue_sweep_is_not_minted_for() {
+    let mut world = begin();
+    let [deposit] = world.deposit([coins(2)]);
+    let sweep = world.sign_plan(world.plan_of(deposit));
+    world.mine(1_020);
+    world.send(&sweep);
+    world.mine(6);
+    assert!(!has_minted(&world.state));
+    let findings = Story::of(&world).audit();
+    assert_eq!(
+        findings.count(Backed) + findings.count(MintedOnce),
+        0,
+        "the audit took it for a mint"
+    );
 }
 
 #[test]

@@ -2,10 +2,10 @@
 
 use audit::record::{Answer, Entry};
 use quay_state::bridge::{BridgeAction, BridgeRefusal, WithdrawalId};
-use quay_state::{Action, Nonce, Outcome};
+use quay_state::{Action, Body, Nonce, Outcome, codec};
 use testkit::world::{By, coins};
 
-use crate::plays::{both_ways, recorded};
+use crate::plays::{begin, both_ways, recorded};
 use crate::story::{Story, assert_numbers};
 
 fn no_room() -> Outcome {
@@ -58,6 +58,35 @@ fn a_quay_that_claims_no_room_with_nothing_waiting_is_caught() {
         }
     });
     assert!(format!("{:?}", findings.unwrap()).contains("with the lanes idle"));
+}
+
+/// Quay takes one block of a burst, and another when `gap_blocks` more have been mined, a second
+/// apart. It then says that an idle bridge has no room. Returns whether the audit objects.
+fn is_no_room_caught_after_a_lag_of(gap_blocks: usize) -> bool {
+    let mut world = begin();
+    for blocks in [5, gap_blocks] {
+        (0..blocks).for_each(|_| _ = world.keelchain.mine(world.time_ms));
+        world.follow();
+        let facts = world.view.news(&world.state).unwrap().map(|it| codec::encode(&it).into());
+        world.execute(Body { facts, requests: Vec::new() });
+    }
+    world.withdraw(coins(1));
+    let findings = Story::of(&world).audit_doctored(|entries| {
+        for entry in entries {
+            if let Entry::Submission(sent) = entry
+                && let Answer::Confirmed { outcome, .. } = &mut sent.answer
+            {
+                *outcome = no_room();
+            }
+        }
+    });
+    format!("{:?}", findings.unwrap()).contains("with the lanes idle")
+}
+
+#[test]
+fn a_lag_excuses_no_room_only_once_it_has_lasted_4_seconds() {
+    assert!(is_no_room_caught_after_a_lag_of(3));
+    assert!(!is_no_room_caught_after_a_lag_of(4));
 }
 
 /// Under overload many requests land unheard. Their rows are in no read, and soon in no snapshot.

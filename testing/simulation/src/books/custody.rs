@@ -1,6 +1,8 @@
 //! Checks where coins are put: the vault's must be under a valid graph, and an honest operator's
 //! under its own key.
 
+use std::collections::BTreeSet;
+
 use bitcoin::{Amount, Script, TxOut, Txid};
 use keelchain::Verified;
 use params::{KeelHeight, Params, fee_at, scale};
@@ -142,15 +144,25 @@ fn forced_fee(stage: &SimulationStage, id: OperatorId, it: &Verified) -> Option<
     let believed = believed.max().filter(|_| !batch.withdrawals.is_empty());
     let asked = believed.map(|rate| fee_at(scale(rate, BID_PERCENT), vbytes));
     let bids = batch.made.0..stage.keel.tip().0;
-    let rung = bids.map(|tip| rung_at(stage, batch, payer.baton(), KeelHeight(tip))).max();
+    let rung = bids.map(|tip| rung_at(stage, (id, batch), payer.baton(), KeelHeight(tip))).max();
     let share = CLIMB_STEP.pow(MISSES_TO_CEILING.saturating_sub(rung.unwrap_or(0)));
     asked.max(Some((PAYOUT_FEE_MAX / share * BID_PERCENT / 100).min(PAYOUT_FEE_MAX)))
 }
 
 /// How far a bid at `tip` may have climbed. Waiting counts only if blocks have really been missed, and
-/// only for a withdrawal that can still be paid in time.
-fn rung_at(stage: &SimulationStage, batch: &Batch, baton: Coin, tip: KeelHeight) -> u32 {
-    let (state, missed) = (stage.quay.state(), stage.keel.missed_blocks(&baton.outpoint, tip));
+/// only for a withdrawal that can still be paid in time. An empty batch climbs only while one is queued.
+fn rung_at(
+    stage: &SimulationStage,
+    (id, batch): (OperatorId, &Batch),
+    baton: Coin,
+    tip: KeelHeight,
+) -> u32 {
+    let (state, missed) = (stage.quay.state(), stage.keel.missed_blocks(id, baton.outpoint, tip));
+    if batch.withdrawals.is_empty() {
+        let awaited = stage.quay.log.iter().filter(|it| !it.state.queued.is_empty());
+        let tips = BTreeSet::from_iter(awaited.map(|it| it.state.tip()));
+        return missed.min(tips.range(batch.made..=tip).count() as u32);
+    }
     let rows = batch.withdrawals.iter().filter_map(|id| state.withdrawals.get(id));
     let ages = rows.map(|it| tip.since(it.requested));
     let hurried =

@@ -64,6 +64,7 @@ impl OperatorRole {
         if self.life != stage.node(me).life {
             *self =
                 Self { schemer: self.schemer.take(), ..Self::new(stage, id, self.wallet_coins) };
+            stage.keel.note_start(id);
         }
         if self.schemer.is_none() {
             self.watch.step(stage);
@@ -190,7 +191,7 @@ impl OperatorRole {
         let questions =
             self.operator.questions(&observation).filter(|_| stage.reaches_keelchain(self.me));
         let mut duties = Vec::from_iter((!vetoes.is_empty()).then_some(Duty::Send(vetoes)));
-        let mempool = questions.map(|it| stage.keel.mempool(&it));
+        let mempool = questions.map(|it| stage.keel.mempool(self.operator.keys().id, &it));
         duties.extend(self.operator.step(&observation, mempool.as_ref()));
         duties
     }
@@ -211,6 +212,9 @@ impl OperatorRole {
             }
             Duty::SendSealed { approval, draft, claim } => {
                 let Some(sealed) = self.seal(stage, approval, *draft) else { return };
+                for input in &sealed.input {
+                    stage.keel.note_try(self.operator.keys().id, input.previous_output);
+                }
                 match claim {
                     Some(claim) => Parcel::Package(vec![claim, sealed]),
                     None => Parcel::Each(vec![sealed]),

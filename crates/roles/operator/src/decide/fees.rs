@@ -202,7 +202,7 @@ impl Rival {
     /// The rate at which a miner would take it: with its ancestors, or with its descendants if that
     /// is higher. A reorg can give it ancestors that are larger than it and its descendants
     /// together, and then only the ancestors' rate counts.
-    pub(super) fn mining_rate(&self) -> FeeRate {
+    pub fn mining_rate(&self) -> FeeRate {
         let (rate, family) =
             (rate_of(self.fee, self.vbytes), rate_of(self.family_fee, self.family_vbytes));
         if self.vbytes > self.family_vbytes { rate } else { rate.max(family) }
