@@ -1,7 +1,7 @@
 # K75: The simulation still excuses a late payout after a lost mempool, and a stuck deposit or leaver after any fault or cheat
 
 Status: open
-Tests: `one_lost_mempool_excuses_no_late_payout` (expected to fail), `one_reorg_excuses_no_late_payout`, `a_thin_wallet_that_holds_a_batch_excuses_no_late_payout`, `operators_that_pause_in_turn_excuse_no_late_payout`
+Tests: `nor_do_two_shallow_reorgs` (expected to fail), `one_lost_mempool_excuses_no_late_payout`, `one_reorg_excuses_no_late_payout`, `a_thin_wallet_that_holds_a_batch_excuses_no_late_payout`, `operators_that_pause_in_turn_excuse_no_late_payout`
 
 ## How it showed
 
@@ -19,13 +19,19 @@ Each deadline restarted at any disturbance, and two were off altogether in seeds
 
 That found N29 and N30.
 
-These remain, and removing them has not been tried:
+Later, these went too. Only the first has a test of its own.
 
-- A lost mempool or a second reorg restarts the 12 blocks. Any reorg restarts the deadlines of Voids, Refunds, Escapes and stake outputs.
-- Newcomers' stake outputs are not checked.
-- A deposit counts as stuck only after 42 blocks in which no node had a fault.
-- A leaver may wait for ever if anyone cheats, or if wallets are thin.
-- An Escape has no deadline above 30 times the normal fees.
+- One spell of lost mempools counts as one reorg does, and restarts nothing.
+- Neither restarts the deadlines of Voids, Refunds, Escapes or stake outputs.
+- Stake outputs are checked for every honest operator that has sat for 20 blocks, newcomers and new keys included.
+- A deposit counts as stuck after 42 blocks with a quorum of sound sequencers and one sound operator, whatever befell the others.
+- A sequencer that cheats no longer lets a leaver wait for ever.
+
+These remain. Each stands for an open bug or a stated limit of the system, and would fail on that.
+
+- A second reorg, or a reorg and a lost mempool, restart the deadlines from the first ([K17](K17-no-block-survives.md)). That is too kind to shallow ones.
+- A leaver may wait for ever if an operator cheats ([K3](K3-newcomer-and-older-lots.md), [K28](K28-unfinished-claims.md)), or if wallets are thin.
+- An Escape has no deadline above 30 times the normal fees, since its fees are fixed.
 
 ## Cost
 
@@ -37,4 +43,4 @@ The books only became stricter.
 
 ## Review
 
-An independent review compared the old rules with the new by reading, and found nothing that failed before and passes now. Two seeds were still played by the old rule. That switch is gone: see N29 and N30.
+An independent review compared the old rules with the new by reading, and found nothing that failed before and passes now. Two seeds were still played by the old rule. That switch is gone: see N29 and N30. Nobody else has read the later changes.

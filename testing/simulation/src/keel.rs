@@ -34,8 +34,11 @@ pub(crate) struct Keel {
     pub(crate) forgetful_until: u32,
     /// The newest block that a reorg made, or that was mined from a lost mempool.
     pub(crate) calm_since: KeelHeight,
-    /// As `calm_since`, but for the latest reorg: the 2 hours leave room for one.
+    /// As `calm_since`, but for the latest reorg or spell of lost mempools: the 2 hours leave room
+    /// for one.
     pub(crate) steady_since: KeelHeight,
+    /// Whether the newest block was mined from a lost mempool.
+    is_forgetting: bool,
     /// The highest going rate that an operator was told at each tip.
     pub(crate) quoted: BTreeMap<KeelHeight, FeeRate>,
     /// The tips at which each operator sent a spend of an output, or saw one in the mempool that paid
@@ -61,6 +64,7 @@ impl Keel {
             forgetful_until: 0,
             calm_since,
             steady_since: calm_since,
+            is_forgetting: false,
             quoted,
             tried,
             started: BTreeSet::new(),
@@ -214,15 +218,23 @@ impl Keel {
         losers.map(|(_, (_, transaction))| transaction.clone()).collect()
     }
 
+    pub(crate) fn note_reorg(&mut self) {
+        (self.steady_since, self.calm_since) = (self.calm_since, self.tip());
+        self.is_forgetting = false;
+    }
+
     pub(crate) fn mine(&mut self, tick: u32, now_ms: u64) {
         if tick >= self.crowded_until {
             self.ledger.set_strangers(Strangers::NONE);
         }
         if tick < self.forgetful_until {
             self.ledger.clear_mempool();
+            if !self.is_forgetting {
+                self.steady_since = self.calm_since;
+            }
             self.calm_since = self.tip() + 1u32;
-            self.steady_since = self.calm_since;
         }
+        self.is_forgetting = tick < self.forgetful_until;
         self.ledger.mine(now_ms);
         let tip = self.tip();
         self.heard.retain(|_, (sent, _)| tip.since(*sent) <= Params::PAYOUT_BLOCKS.into());

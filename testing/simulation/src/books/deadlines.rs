@@ -57,6 +57,8 @@ pub(super) struct Deadlines {
     uncounted_coin_max: Amount,
     /// Only these are sure to sit, and to be named in every lot's vetoes.
     stayers: BTreeSet<OperatorId>,
+    /// When each other operator was first seen to sit.
+    seated: BTreeMap<OperatorId, KeelHeight>,
 }
 
 impl Deadlines {
@@ -77,6 +79,7 @@ impl Deadlines {
             is_liquid: scenario.is_liquid(),
             uncounted_coin_max: scenario.uncounted_coin_max,
             stayers: scenario.stayers(),
+            seated: BTreeMap::new(),
         }
     }
 
@@ -98,12 +101,16 @@ impl Deadlines {
         if tip.since(operator) >= VETO_BLOCKS {
             self.guarded = tip;
         }
-        self.check_reclaims(stage, books.0, quay.max(keelchain))?;
-        self.check_escapes(stage, quay.max(keelchain))?;
+        let steady = quay.max(stage.keel.steady_since);
+        self.check_reclaims(stage, books.0, steady)?;
+        self.check_escapes(stage, steady)?;
+        for id in stage.quay.state().sitting_operators().filter(|id| !self.stayers.contains(id)) {
+            self.seated.entry(id).or_insert(tip);
+        }
         if !stage.quay.state().sitting_operators().any(|id| self.can_pay(stage, id)) {
             self.unserved = tip;
         }
-        self.check_payouts(stage, books, self.unserved.max(quay).max(stage.keel.steady_since))
+        self.check_payouts(stage, books, self.unserved.max(steady))
     }
 
     /// Whether it is honest, has been live since the last block, and has a batch's worth. A founder
@@ -131,8 +138,9 @@ impl Deadlines {
         self.outlived_keys.extend(outlived.map(|it| it.coin.outpoint));
         // With the veto on, a few cheats may freeze deposits: that is its price.
         let may_freeze = state.params().veto_is_on() && !stage.nodes.values().all(Node::is_honest);
-        let calm =
-            stage.nodes.values().map(|it| it.calm_since).fold(keel.calm_since, KeelHeight::max);
+        let quay = calm_since(stage, |it| matches!(it, Member::Sequencer(_)), state.quorum());
+        let stays = |it| matches!(it, Member::Operator(id) if self.stayers.contains(&id));
+        let calm = quay.max(calm_since(stage, stays, 1)).max(keel.steady_since);
         let jammed = users.deposits.iter().find(|it| {
             let depth = keel.chain().coin(&it.coin.outpoint).map(|(_, mined)| keel.depth(mined));
             depth == Some(JAMMED_BLOCKS)
@@ -155,7 +163,7 @@ impl Deadlines {
         let overdue = users.deposits.iter().find(|it| {
             let Some((_, mined)) = keel.chain().coin(&it.coin.outpoint) else { return false };
             let due = KeelHeight(mined.height) + state.params().refund_blocks;
-            keel.tip().since(due.max(keel.calm_since)) > REFUND_BLOCKS
+            keel.tip().since(due.max(keel.steady_since)) > REFUND_BLOCKS
                 && it.coin.value >= state.settings().deposit_min * 10
         });
         let reason = "is not refunded, though its time is up";
@@ -172,9 +180,10 @@ impl Deadlines {
         let quay = calm_since(stage, |it| matches!(it, Member::Sequencer(_)), state.quorum());
         let is_due = |id: &OperatorId| {
             let calm = stage.node(Member::Operator(*id)).calm_since.max(quay);
+            let is_long_ago = |at: &KeelHeight| state.tip().since(*at) >= STAKE_OUTPUT_BLOCKS;
             stage.is_honest(*id)
-                && self.stayers.contains(id)
-                && state.tip().since(calm.max(stage.keel.calm_since)) >= STAKE_OUTPUT_BLOCKS
+                && (self.stayers.contains(id) || self.seated.get(id).is_some_and(is_long_ago))
+                && is_long_ago(&calm.max(stage.keel.steady_since))
         };
         let new = || state.lots.iter().rev().take_while(|(id, _)| !parent.lots.contains(id));
         let lacks =

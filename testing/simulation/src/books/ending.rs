@@ -59,9 +59,9 @@ impl Books {
 
     fn waiting_exiting_operator(&self, stage: &SimulationStage) -> Option<String> {
         let state = stage.quay.state();
-        // Only a cheat, or an operator too poor to buy stake outputs, can keep a lot from being
+        // Only an operator that cheats, or is too poor to buy stake outputs, can keep a lot from being
         // migrated.
-        let must_migrate = self.is_liquid && stage.nodes.values().all(|node| node.is_honest());
+        let must_migrate = self.is_liquid && stage.operators().all(|id| stage.is_honest(id));
         let (id, _) = state.operators.iter().find(|(id, it)| {
             must_migrate
                 && it.operator_status == OperatorStatus::Leaving

@@ -54,9 +54,16 @@ fn operators_that_pause_in_turn_excuse_no_late_payout() {
 }
 
 #[test]
-#[should_panic(expected = "the 12 blocks were restarted")] // Known issue K75.
 fn one_lost_mempool_excuses_no_late_payout() {
     assert_late(unpaid(24, |block| vec![(12 * block, Fault::Amnesia { ticks: block })]));
+}
+
+/// The two cost a payout four of its blocks at most.
+#[test]
+#[should_panic(expected = "the 12 blocks were restarted")] // Known issue K75.
+fn nor_do_two_shallow_reorgs() {
+    let reorg = Fault::Reorg { depth: 1, remine: true };
+    assert_late(unpaid(24, |block| vec![(8 * block, reorg), (12 * block, reorg)]));
 }
 
 /// The batch is 10 blocks old when operators first see it, but no block has left a Payout out. So the
