@@ -336,7 +336,7 @@ They are `scenarios/lights-out.toml`, `bin/ferry/tests/cluster_machines/load.tom
 **`such_bribes_dont_turn_admission_off`** has larger bribes, since its own no longer hold the lanes for its 6 blocks. A new test keeps the old ones ([N56](bugs/N56-bribes-against-every-lane.md)).
 
 Tests that a fix changed are described in that bug's file in [bugs/](bugs/), with a reviewer's verdict. **One check is looser, and not restored:** the simulation's limit on a late batch's fee
-allows more than its fixes need ([K77](bugs/K77-loosened-tests.md)).
+allows more than its fixes need ([K77](bugs/K77-loosened-tests.md)). It has been restored since.
 
 **Two tests of [K11](bugs/K11-void-outbid.md) gained a step.** In `a_reclaim_ends_at_seventyfold_fees` and `a_void_outbids_a_parked_payout_at_sixty_times_normal_fees`, the user now adds a child to the Void from a coin
 of its own, which is the fix. Their limits and assertions are as they were, and the second also runs at 600 times normal fees. Their controls still run with no child.
@@ -470,3 +470,5 @@ For [K42](bugs/K42-quotes-warn-wrongly.md), **`a_quote_warns_the_first_user_of_a
 Their assertions are kept, and the first also demands the warning after 4 blocks. The second's old form is still expected to fail, under a new name, and a test of real processes shows the accusations.
 
 For [K60](bugs/K60-retired-keys.md), **`followers_cross_four_handovers_by_blocks_and_by_snapshot`** demanded that a plain follower executes the retired founders' blocks, which is the bug. It now demands that of an operator's follower, and a snapshot of a plain one.
+**The checks of [K74](bugs/K74-second-checker-excuses.md), [K75](bugs/K75-simulation-excuses.md) and [K77](bugs/K77-loosened-tests.md) were made stricter.** Those files say how. In one place both checkers allow more, as the rule does:
+"no room" in the Quay block that ends a lasting lag. Nobody else has checked this.

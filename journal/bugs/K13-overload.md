@@ -28,7 +28,7 @@ While Quay lags, nobody can start on the timeout path either. A withdrawal that 
 
 ## Changed tests
 
-The audit and the independent check took "no room" with a short queue for a broken promise. They now allow it if their own record shows that Quay was two blocks behind Keelchain then.
+The audit and the independent check took "no room" with a short queue for a broken promise. They now allow it if their own record shows that Quay had been two blocks behind Keelchain for 4 s.
 
 ## What is left
 
@@ -40,4 +40,4 @@ The audit and the independent check took "no room" with a short queue for a brok
 ## Review
 
 An independent tester mined bursts of blocks under real processes. After 10 no quote was refused; after 240, quotes were refused from the fourth second until Quay had nearly caught up, and there was room again with no further block, even after a loss of power. No overload was run.
-The audit and the independent check are looser than the rule: they allow "no room" as soon as Quay is two blocks behind, without the 4 seconds, which only a unit test guards.
+The audit and the independent check were looser than the rule, and are no longer ([K77](K77-loosened-tests.md)).

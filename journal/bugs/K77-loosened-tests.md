@@ -1,25 +1,32 @@
 # K77: Some tests were loosened and never restored
 
 Status: open
-Tests: none yet
+Tests: `promise_2_an_overdue_sweep_is_not_minted_for` (expected to fail), `a_lag_excuses_no_room_only_once_it_has_lasted_4_seconds`, `promise_2_a_sweep_that_commits_to_other_deposits`, and the last three in `scripts/checker/test_promises.py`
 
-## How it shows
+## How it showed
 
-The first reviews listed it, from the project's own documents and journal.
-[Changed tests](../changed-tests.md) lists them.
-
-The simulation's fee check is also looser than its fixes need: it takes any posted spend of a baton for a missed block, even a cheap one or while the operator was down ([H6](H6-a-bribe-against-a-payout.md)),
-and it lets an empty batch climb though no withdrawal waits ([N59](N59-a-bribe-against-an-empty-batch.md)).
-Two more came with later fixes. `in_any_order_the_books_balance_and_every_crossing_ends_once` checks no amounts for an overdue Sweep, and both checkers allow "no room" as soon as Quay is two blocks behind,
-where the rule also asks for 4 seconds of that. Neither the audit nor the simulation's books know an [Unsweep](../unsweep.md).
-
-Independent testers found these looser too. Both checkers allow a Sweep any output that holds nothing, and don't check [its commitment](N122-unsweep-of-a-vanished-deposit.md). The second checker passes a lender that overpays its fees ([V7](V7-junk-advances.md)).
-The tests' [steady syncs](N170-one-disk-for-every-node.md) are faster at the median than a disk that builds also use, and PostgreSQL's get no delay.
+The first reviews listed it, from the project's own documents and journal, and independent testers added to the list. [Changed tests](../changed-tests.md) has each.
 
 ## Cause
 
-Each followed a failure.
+Each followed a failure or a fix.
 
-## What to try
+## Fix
 
-Make each strict again, and fix what then fails.
+In part. These are strict again.
+
+- **No room.** Both checkers work the rule's 4 seconds out from the times and facts of certified blocks, so no machine's speed comes into it. Keelchain must really have been that far ahead.
+- **A Sweep's outputs.** The only one that may hold nothing is its commitment, and the audit checks the hash.
+- **A lender's fees.** The second checker allows one for each deposit of an offer, and not whatever was paid.
+- **The simulation's fee check.** A block counts as missed only if that operator, since it last started, sent a spend of the baton or saw one that paid the going rate. An empty batch climbs only while a withdrawal is queued. This has no test of its own.
+- **An overdue Sweep** in `in_any_order_the_books_balance_and_every_crossing_ends_once` must pay only its depositors, and all but the fees. None of its usual 4 seeds has one, and the old check would have failed on the commitment. Seeds 4 to 27 reached it 13 times, and passed.
+
+## What is left
+
+- Neither the audit nor the simulation's books know an [Unsweep](../unsweep.md). The audit takes an overdue Sweep for a mint, so it would raise a false alarm. No scenario or seed runs for the week that this takes.
+- The second checker checks a commitment's form, and not its hash.
+- The tests' [steady syncs](N170-one-disk-for-every-node.md) are faster at the median than a disk that builds also use, and PostgreSQL's get no delay. A real disk would make the tests depend on the machine.
+
+## Cost
+
+None to a bridge. Nobody else has read these changes.
