@@ -1,7 +1,7 @@
 # K15: Admission goes by the past pace of payouts, so withdrawals can be accepted and then be late
 
 Status: open
-Tests: `a_burst_just_after_an_outage_is_accepted_only_as_far_as_it_is_paid_in_time`, `so_is_one_after_a_second_outage_with_nothing_paid_between` (expected to fail)
+Tests: `a_burst_just_after_an_outage_is_accepted_only_as_far_as_it_is_paid_in_time`, `so_is_one_after_a_second_outage_with_nothing_paid_between`, `unpaid_offers_leave_the_timeout_path_open_in_ten_blocks_of_twelve`, `and_one_after_a_third_outage_soon_after` (expected to fail)
 
 ## How it showed
 
@@ -14,15 +14,15 @@ While nobody pays, Quay sets no limit, since a withdrawal is the only way onto t
 ## Fix
 
 In part. While nobody counts as paying, an operator's first offer brings back the least limit, a round and a half, for 12 blocks. That covers a return from an outage, a handover and bribes.
-Each operator is believed once, until operators count as paying again.
+Each operator is believed that long once, until operators count as paying again. After that its offer brings the limit back for 2 blocks, in which an honest one's Payouts are mined. Such a retry happens once in 12 blocks, whoever offers.
 
 ## Cost
 
-Offers are free. So with no honest operator, each cheat can keep the queue short for 12 blocks: 39 of them for 468 blocks in all (derived). Withdrawals that fit are still confirmed, and reclaims make room.
+Offers are free. So with no honest operator, each cheat can keep the queue short for 12 blocks: 39 of them for 468 blocks in all (derived). After that they can keep it short in 2 blocks of 12, for good. Withdrawals that fit are still confirmed, and reclaims make room.
 
 ## What is left
 
-An operator that offered, got next to nothing mined, and is back over 12 blocks later isn't believed until its Payouts are mined. A burst in that block is accepted and late. So is one while operators pay under half a round in 6 blocks for over 2 hours.
+An operator that offered, got next to nothing mined, and is back within 12 blocks of a retry, its own or a cheat's, isn't believed until its Payouts are mined. A burst in that block is accepted and late. So is one while operators pay under half a round in 6 blocks for over 2 hours.
 
 To Quay, that operator looks just like a cheat that offers and never pays. If Quay believed it every time, the cheat could keep the timeout path narrow for good. So one of the two must give, and coins come before time.
 

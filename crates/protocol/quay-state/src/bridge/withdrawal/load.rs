@@ -41,18 +41,26 @@ impl State {
             pace.kept_up.truncate(if was_silent && is_paying { 1 } else { PACE_BLOCKS });
             if is_paying {
                 pace.first_offers.clear();
+                pace.retried = None;
             }
         });
     }
 
     /// Notes that an operator has offered a Payout, which may bring the limit back.
     pub(super) fn note_offer(&mut self, operator: OperatorId) {
-        if self.pace.get(&()).is_some_and(|pace| pace.first_offers.contains_key(&operator)) {
+        let (tip, pace) = (self.tip(), self.pace.get(&()));
+        let is_first = pace.is_none_or(|it| !it.first_offers.contains_key(&operator));
+        let retried = pace.and_then(|it| it.retried);
+        let may_retry = retried.is_none_or(|at| tip.since(at) >= PACE_BLOCKS as u32);
+        let is_unlimited = self.waiting().limit().is_none();
+        if is_first {
+            self.pace.upsert((), |pace| _ = pace.first_offers.insert(operator, tip));
+        } else if is_unlimited && may_retry {
+            self.pace.upsert((), |pace| pace.retried = Some(tip));
+        } else {
             return;
         }
-        let tip = self.tip();
-        self.pace.upsert((), |pace| _ = pace.first_offers.insert(operator, tip));
-        if self.waiting().limit().is_none() {
+        if is_unlimited {
             self.count_backlog();
         }
     }
