@@ -37,6 +37,12 @@ The audit and the independent check took "no room" with a short queue for a brok
 - New deposit addresses are never shed, so their wait is bounded only by their queue's memory (reasoned).
 - The full-size scenario has not been run with this rule.
 
+## What was tried
+
+The client was made to report an overload once enough nodes had said so, though another held the request. The test that is expected to fail then passed.
+But in `a_request_that_waits_in_one_queue_outlasts_the_overload_of_the_others` the client called a request rejected that the holder was about to land, so its user might pay twice. It was undone.
+A holder that never lands a request looks just like one that lands it a moment after the verdict, so no client can cure this alone.
+
 ## Review
 
 An independent tester mined bursts of blocks under real processes. After 10 no quote was refused; after 240, quotes were refused from the fourth second until Quay had nearly caught up, and there was room again with no further block, even after a loss of power. No overload was run.

@@ -23,6 +23,11 @@ The attack already has a price. The honest bid climbs with each block that it mi
 So the last block alone costs the cheats more than that ceiling (reasoned), for which a bribe would hold the Payout up too. It also needs the moment of each block, or the honest Payout is sent again in time.
 Only funding that can't be spent without the seal would end it.
 
+## What was tried
+
+The second of those was then built: once an operator with an offer for a batch is barred, nobody new may offer for it. One cheat then offered before the honest operator did, and spent its funding.
+That shut the honest operator out, and the withdrawal waited 32 blocks, where it waits 4 today. One cheat did more than twelve can now, so it was undone.
+
 ## What to try
 
 An independent review, which read the code and ran nothing, refuted the claim that nothing can fix this. Funding that needs the seal needn't be in the sequencers' hands.

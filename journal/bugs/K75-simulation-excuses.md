@@ -30,7 +30,7 @@ Later, these went too. Only the first has a test of its own.
 These remain. Each stands for an open bug or a stated limit of the system, and would fail on that.
 
 - A second reorg, or a reorg and a lost mempool, restart the deadlines from the first ([K17](K17-no-block-survives.md)). That is too kind to shallow ones.
-- A leaver may wait for ever if an operator cheats ([K3](K3-newcomer-and-older-lots.md), [K28](K28-unfinished-claims.md)), or if wallets are thin.
+- A leaver may wait for ever if an operator cheats ([K3](K3-newcomer-and-older-lots.md)), or if wallets are thin.
 - An Escape has no deadline above 30 times the normal fees, since its fees are fixed.
 
 ## Cost

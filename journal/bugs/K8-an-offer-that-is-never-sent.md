@@ -34,6 +34,11 @@ These were argued through, and not built.
 What should work is a Payout that pays only some of its batch, as a rival of those that pay all, with the rest payable from its baton. It gives cheats nothing that a
 bribe doesn't. But a batch would no longer be paid as a whole, which Quay's burials, the API, the indexer and all three wallets assume.
 
+## What was tried
+
+The Void after 4 blocks was then built. The small withdrawal no longer waited 20 blocks. But with a rich honest operator and one reorg of 4, a cheat had the batch voided and the Void mined.
+Its users waited 13 blocks, where they wait 6 today. That makes users late who are in time now, so it was undone.
+
 ## Review
 
 An independent review kept the small withdrawal unpaid by having the cheat reclaim one of its own (N58, fixed). It also read the split that runs while a block's facts are applied: spends that are yet to be applied can only

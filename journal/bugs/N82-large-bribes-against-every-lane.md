@@ -15,3 +15,8 @@ An operator bids over a sixteenth of its ceiling only for a batch that has itsel
 
 With no such limit, the queue was paid in time under bribes of up to 9,000 times. But in the simulation's `--shifting` seed 114, with no cheat, reorgs held up one batch, and the next then bid far over 0.1 coin before it had missed a block.
 A miner could have had that at will. Coins come before time, so the limit stays. The withdrawals are paid or reclaimed in the end.
+
+## What was tried
+
+The limit was raised to a quarter of the ceiling for a batch that had itself missed one block, so that no bid was dear before its batch had been left out. Of the test's 33 withdrawals, 29 were then in time, and 4 still waited 21 blocks.
+Each round needs a block to miss and may be another operator's for one more, and the first round isn't mined until block 7. A miner would also get up to 0.275 coin for leaving a later batch out once. So it was undone.
