@@ -1,18 +1,29 @@
 # K37: Strangers can take every place for handshakes, and an overheard call can be replayed to the limiter
 
-Status: open
-Tests: `over_http::a_stranger_that_replays_a_members_call_costs_it_no_connection` in the cosigner's tests, expected to fail
+Status: fixed
+Tests: `over_http::a_stranger_that_replays_a_members_call_costs_it_no_connection` and `no_call_is_new_twice_though_most_are_forgotten` in `cosigner`, and `handshakes::tests` in `consensus`
 
-## How it shows
+## How it showed
 
 The first reviews listed it, from the project's own documents and journal.
-Reasoned at first. In the test a stranger's replays count as the member's connections, so a full server drops the member's own.
-The places for handshakes are reasoned, and have no test.
+In the test a stranger's replays counted as the member's connections, so a full server dropped the member's own.
+That two subnets could take all 1,024 places for handshakes was reasoned.
 
 ## Cause
 
-No places are kept for known peers, and a signed call has no age.
+Any copy of a signed call proved whose connection it came on. And once the places were taken, it was the newcomer that was turned away.
 
-## What to try
+## Fix
 
-Keep some, and vouch only for a call at a recent height.
+Only a call's first copy, at one of the last 64 heights or later, makes a connection the member's. A node remembers each key's 256 highest calls, and takes any below those for a replay.
+Calls are signed with fresh randomness, so a member's own repeat is new. A replay is still answered, but among the stranger's connections, and it uses none of the member's places for calls.
+
+Past 512 unfinished handshakes, the listener ends the oldest of the subnet that has the most. So a newcomer always has a place, and no peer's address needs to be known.
+
+## Cost
+
+A cheating member can have twice as many calls in flight, by replaying its own. A node keeps some 30 KiB for each key that has called it.
+
+Just after a restart, calls of the last 64 blocks can each be replayed once, until their member has made 256 more. Whoever can deliver a copy before the original can also cut the connection.
+Strangers with over 500 subnets can end a peer's handshake, if they open 512 connections within its round trip. They can't end a link that is up, and either end may dial.
+The listener is tested with made-up connections, and not under a real flood.

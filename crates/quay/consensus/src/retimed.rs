@@ -17,6 +17,7 @@ use rand_core::{TryCryptoRng, TryRng};
 use tokio::runtime;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::handshakes::{FairListener, Half};
 use crate::yielding::{YieldingListener, YieldingStream};
 
 /// The clock of a [`Retimed`] runtime.
@@ -172,15 +173,15 @@ impl<E: Storage, T: Timekeeper> Storage for Retimed<E, T> {
 }
 
 impl<E: Network, T: Timekeeper> Network for Retimed<E, T> {
-    type Listener = YieldingListener<E::Listener>;
+    type Listener = YieldingListener<FairListener<E::Listener>>;
 
     async fn bind(&self, socket: SocketAddr) -> Result<Self::Listener, Error> {
-        self.inner.bind(socket).await.map(YieldingListener)
+        self.inner.bind(socket).await.map(FairListener::new).map(YieldingListener)
     }
 
-    async fn dial(&self, socket: SocketAddr) -> Result<(SinkOf<E>, StreamOf<Self>), Error> {
+    async fn dial(&self, socket: SocketAddr) -> Result<(SinkOf<Self>, StreamOf<Self>), Error> {
         let (sink, stream) = self.inner.dial(socket).await?;
-        Ok((sink, YieldingStream::new(stream)))
+        Ok((Half::dialled(sink), YieldingStream::new(Half::dialled(stream))))
     }
 }
 

@@ -126,6 +126,7 @@ pub fn start(
             // Keys identify peers. Addresses can't, behind a proxy or a NAT.
             bypass_ip_check: true,
             allowed_handshake_rate_per_ip: Quota::per_second(NZU32!(128)),
+            max_concurrent_handshakes: crate::handshakes::PLACES,
             ping_frequency: PING,
             dial_frequency: DIAL_GAP,
             dial_timeout: SILENCE_MAX,

@@ -3,7 +3,7 @@
 
 use bitcoin::{
     hashes::{Hash, sha256},
-    secp256k1::Message,
+    secp256k1::{Message, rand},
 };
 use node_runtime::Secret;
 use quay_state::{NetworkId, QuayHeight, State, bridge::Member, codec};
@@ -42,7 +42,7 @@ pub struct Envelope {
     pub height: QuayHeight,
     /// What it asks.
     pub call: Call,
-    signature: Signature,
+    pub(crate) signature: Signature,
 }
 
 impl Identity {
@@ -55,10 +55,10 @@ impl Identity {
         Some(Self { network, member, keypair })
     }
 
-    /// Signs a call to `recipient`.
+    /// Signs a call to `recipient`. No two signatures are alike, so a repeat is told from a replay.
     pub fn address(&self, recipient: Member, height: QuayHeight, call: Call) -> Envelope {
         let message = self.message(recipient, height, &call);
-        let signature = SECP.sign_schnorr_no_aux_rand(&message, &self.keypair);
+        let signature = SECP.sign_schnorr_with_aux_rand(&message, &self.keypair, &rand::random());
         Envelope { caller: self.member, height, call, signature }
     }
 

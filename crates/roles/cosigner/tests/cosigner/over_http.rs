@@ -215,7 +215,6 @@ async fn post(connection: &mut BufReader<TcpStream>, body: &[u8]) -> Option<()> 
 
 /// A full server drops the oldest connection of the party that has the most.
 #[tokio::test]
-#[should_panic(expected = "the replays count as the member's")] // Known issue K37.
 async fn a_stranger_that_replays_a_members_call_costs_it_no_connection() {
     const CONNECTIONS_MAX: usize = 4;
     let network = Network::start().await;

@@ -211,6 +211,11 @@ impl Caller {
         }
     }
 
+    /// Whether this connection counts as `member`'s.
+    pub fn is_vouched_as(&self, member: impl Display) -> bool {
+        matches!(&self.line.owner.lock().0, Party::Member { name, .. } if **name == member.to_string())
+    }
+
     /// The memory that all of the server's calls hold now.
     pub fn server_held_bytes(&self) -> usize {
         BUDGET_BYTES - self.limiter.budget.available_permits()
