@@ -1,17 +1,30 @@
-# K36: Hundreds of addresses, or several sequencers, can slow a node or grow it past 256 MiB
+# K36: Hundreds of addresses can keep large blocks from a node's followers, and several sequencers can grow it past 256 MiB
 
 Status: open
-Tests: `an_operator_gets_room_for_a_block_however_many_addresses_share_the_budget`
+Tests: `a_follower_gets_room_for_a_block_however_many_addresses_share_the_budget` (expected to fail), `an_operator_gets_room_for_a_block_however_many_addresses_share_the_budget`, `a_member_keeps_its_room_from_strangers_only_while_members_hold_a_quarter_at_most`
 
-## How it shows
+It is fixed for the connections on which members sign and seal.
+
+## How it showed
 
 The first reviews listed it, from the project's own documents and journal.
-In the test, 512 addresses hold 256 KiB each, and an operator that has proved itself gets no room for 1 MiB. The growth is reasoned.
+In the test, 512 addresses held 256 KiB each, and an operator that had proved itself got no room for 1 MiB. The growth is reasoned.
 
 ## Cause
 
-No room is kept for known peers, and the console has a limiter of its own.
+Room was taken only from a far greedier party, and hundreds of addresses can hold all of it with none of them greedy.
 
-## What to try
+## Fix
 
-Reserve room, and use one limiter. A filled link needs a proxy.
+While members together hold at most a quarter of the budget, any stranger gives way to a member, and no member to a stranger. Past that, greed decides as before.
+
+## Cost
+
+Cheating members can sit on 32 MiB, which leaves 96 for everyone else. By holding more they suspend the rule, but are then greedier than a member that holds little.
+
+## What remains
+
+Only a signed call proves whose a connection is, and following Quay takes none. So a follower, even an operator's, is one address among the hundreds.
+An operator could follow on its signed connection (not tried). A watcher has no key to show.
+
+The console has a limiter of its own, on a port that is for its owner. Sequencers' links have queues of their own. A filled link needs a proxy.

@@ -34,6 +34,9 @@ pub use workers::{Job, worker_place};
 
 /// The memory that all connections, calls and answers may hold together.
 const BUDGET_BYTES: usize = 128 << 20;
+/// While members together hold no more than this, any stranger gives way to them, and they to none.
+/// Hundreds of addresses could otherwise share the budget with none of them the greedier.
+const MEMBERS_BYTES: usize = BUDGET_BYTES / 4;
 /// What a connection costs before its first call: its task and its buffers.
 const CONNECTION_BYTES: usize = 24 << 10;
 /// How many refusals may wait for their callers to take them. Each holds a stream and a task.
@@ -115,6 +118,10 @@ pub struct Share {
 }
 
 impl Party {
+    fn is_member(&self) -> bool {
+        matches!(self, Self::Member { .. })
+    }
+
     /// What `amount` of anything weighs against another party's.
     fn weigh(&self, amount: usize) -> usize {
         match self {
@@ -199,7 +206,7 @@ impl Caller {
     /// Counts this connection as `member`'s from now on, once a call on it has proved that.
     /// A member may hold as much as `shares` addresses, so cheats among them can crowd out as many.
     pub fn vouch(&self, member: impl Display, shares: usize) {
-        if matches!(self.line.owner.lock().0, Party::Member { .. }) {
+        if self.line.owner.lock().0.is_member() {
             return;
         }
         let party = Party::Member { name: member.to_string().into(), shares };
@@ -272,7 +279,7 @@ impl Caller {
     }
 
     /// Hangs up on enough connections to free `size_bytes`, if parties far greedier than this
-    /// caller's hold that much. Returns whether it did.
+    /// caller's hold that much, or strangers hold it out of [`MEMBERS_BYTES`]. Returns whether it did.
     fn make_room(&self, size_bytes: usize) -> bool {
         let greed = |party: &Party, it: &Account| party.weigh(it.past_bytes + it.held_bytes());
         let mut accounts = self.limiter.accounts.lock();
@@ -280,8 +287,16 @@ impl Caller {
         let is_connected = |account: &&Account| account.lines.contains_key(&self.line.serial);
         let Some(own) = accounts.get(&party).filter(is_connected) else { return false };
         let own_greed = greed(&party, own);
-        let others = accounts.iter_mut().map(|(party, it)| (greed(party, it), it));
-        let mut greedy = Vec::from_iter(others.filter(|(greed, _)| *greed > GREED * own_greed));
+        let members = accounts.iter().filter(|(party, _)| party.is_member());
+        let is_reserved = members.map(|(_, it)| it.held_bytes()).sum::<usize>() <= MEMBERS_BYTES;
+        let others = accounts.iter_mut().filter(|(other, it)| {
+            if is_reserved && other.is_member() != party.is_member() {
+                party.is_member()
+            } else {
+                greed(other, it) > GREED * own_greed
+            }
+        });
+        let mut greedy = Vec::from_iter(others.map(|(other, it)| (greed(other, it), it)));
         if greedy.iter().map(|(_, account)| account.held_bytes()).sum::<usize>() < size_bytes {
             return false;
         }

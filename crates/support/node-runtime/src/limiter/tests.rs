@@ -98,7 +98,6 @@ async fn a_party_whose_jobs_have_all_of_its_places_holds_up_only_itself() {
 }
 
 #[test]
-#[should_panic(expected = "hundreds of addresses crowd it out")] // Known issue K36.
 fn an_operator_gets_room_for_a_block_however_many_addresses_share_the_budget() {
     let gets_room_beside = |addresses: usize| {
         let limiter = Limiter::new();
@@ -111,6 +110,43 @@ fn an_operator_gets_room_for_a_block_however_many_addresses_share_the_budget() {
         let operator = limiter.admit(MEMBER.into(), 1_000);
         operator.vouch("operator 7", 1);
         operator.reserve(1 << 20).is_some()
+    };
+    assert!(gets_room_beside(16), "a few greedy addresses give way");
+    assert!(gets_room_beside(512), "hundreds of addresses crowd it out");
+}
+
+/// Addresses that share all of the budget that is free.
+fn crowd(limiter: &Arc<Limiter>, addresses: u16) -> Vec<(Share, Caller)> {
+    let each_bytes = limiter.budget.available_permits() / usize::from(addresses);
+    let sit = |[high, low]: [u8; 2]| {
+        let caller = limiter.admit([10, 1, high, low].into(), 1_000);
+        (caller.reserve(each_bytes).unwrap(), caller)
+    };
+    (0..addresses).map(u16::to_be_bytes).map(sit).collect()
+}
+
+#[test]
+fn a_member_keeps_its_room_from_strangers_only_while_members_hold_a_quarter_at_most() {
+    for (held_bytes, is_kept) in [(MEMBERS_BYTES, true), (MEMBERS_BYTES + 1, false)] {
+        let limiter = Limiter::new();
+        let operator = limiter.admit(MEMBER.into(), 1_000);
+        operator.vouch("operator 7", 1);
+        let (_held, _crowd) = (operator.reserve(held_bytes).unwrap(), crowd(&limiter, 512));
+        assert!(!gets(&operator, 1 << 20));
+        assert!(gets(&limiter.admit([10, 0, 0, 2].into(), 1_000), 64 << 10));
+        assert_eq!(hung_up([&operator]), [!is_kept]);
+    }
+}
+
+/// A follower proves nothing of who it is, even if it is an operator's.
+#[test]
+#[should_panic(expected = "hundreds of addresses crowd it out")] // Known issue K36.
+fn a_follower_gets_room_for_a_block_however_many_addresses_share_the_budget() {
+    let gets_room_beside = |addresses| {
+        let limiter = Limiter::new();
+        let _crowd = crowd(&limiter, addresses);
+        (0..SAMPLES_REMEMBERED).for_each(|_| limiter.sample());
+        gets(&limiter.admit(MEMBER.into(), 1_000), 1 << 20)
     };
     assert!(gets_room_beside(16), "a few greedy addresses give way");
     assert!(gets_room_beside(512), "hundreds of addresses crowd it out");
