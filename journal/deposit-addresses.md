@@ -16,7 +16,7 @@ whatever is free can be flooded.
 | A list on Quay, with proof of work | 16 bits is about 10 ms a request: nothing to an attacker, and 25 core-seconds a block to an honest load at five times peak. |
 | **A free list on Quay, bounded, that loses nothing when it overflows** | |
 
-The list holds 500,000 addresses, and the one unused for longest makes room. Opening an address also
+The list holds 500,000 addresses, and the one unused for longest makes room, [unpaid ones first](bugs/K24-floods-hide-deposits.md). Opening an address also
 searches the last `refund_blocks` blocks for payments to it. So a flood can make a user open an address
 again (`ferry wallet status` does), and at worst a user who stays away gets a refund.
 

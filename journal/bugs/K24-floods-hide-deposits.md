@@ -1,18 +1,39 @@
-# K24: A flood of openings or of outputs can keep a deposit from being seen until it is opened again
+# K24: A flood of free openings can close an address that was never paid, and its deposit is then not seen until it is opened again
 
-Status: open
-Tests: `a_flood_of_free_openings_hides_no_deposit`
+Status: no fix possible
+Tests: `a_flood_of_free_openings_hides_no_deposit` (expected to fail), `a_flood_of_larger_outputs_hides_no_deposit`, `free_openings_close_no_address_that_has_had_a_deposit_though_dust_keeps_none_open`
 
-## How it shows
+It is fixed for floods of outputs, and for addresses that have had a deposit.
+
+## How it showed
 
 The first reviews listed it, from the project's own documents and journal.
 With room for 4 addresses, 4 free openings evict a user's, and Quay never sees its deposit. Production has room for 500,000.
-The flood of outputs is reasoned. So is this: anyone can then replay the address's first opening, which may change whether it is `fast`.
+And 16,384 larger outputs pushed a deposit out of the facts, after which only its Refund was left.
 
 ## Cause
 
-The table of addresses evicts by age alone, and a block's arrivals are capped.
+The table of addresses evicted by age alone. And a search for deposits counted as done even if the facts had no room for all that it found.
 
-## What to try
+## Fix
 
-Evict unpaid addresses first, and carry arrivals over.
+Facts that are full of sweepable deposits leave their blocks unread and their addresses unscanned, so the next facts bring the rest.
+
+Unpaid addresses are evicted first. The 125,000 that were paid and used most recently are never evicted, so pushing one out takes as many deposits of 0.001 coin.
+Dust doesn't count as a payment.
+
+## Cost
+
+If paid addresses fill their quarter, an unpaid one lasts 375,000 openings instead of 500,000. A deposit behind a flood of outputs still waits its turn to be read and signed.
+A search looks up each sweepable output that it meets.
+
+## Why the rest has no fix
+
+A new user has nothing on Quay, and has paid nothing on Keelchain. Its opening differs in no way from each of a stranger's, whose keys are free.
+So a bounded list must either drop some of them or refuse some, and the stranger chooses how many. Refusing is worse: a payment to an address that can't be opened can only be refunded.
+Nor can Quay find the payment without the list, since a plain payment shows only a hash of the account.
+
+What is left is to open the address again after the payment, which finds it. `ferry wallet status` does so, and anyone who kept the first opening can replay it. Such a replay also restores that opening's `fast`.
+
+Keeping the addresses of accounts that hold coins would pass the test, whose user has some. But it helps no new user, and an account costs a stranger only one fee.
+A fee or a proof of work [was weighed before](../deposit-addresses.md).

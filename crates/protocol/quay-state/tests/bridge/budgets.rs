@@ -78,6 +78,34 @@ fn sweeps_that_are_too_many_for_one_block_are_minted_before_keelchains_next() {
     assert_eq!(world.state.check_invariants(), Ok(()));
 }
 
+#[test]
+fn a_flood_of_larger_outputs_hides_no_deposit() {
+    for is_opened_late in [false, true] {
+        let mut world = World::new();
+        world.checks_invariants = false;
+        for sequencer in 0..4 {
+            let report = BridgeAction::ReportFeeRate(FeeRate::from_sat_per_vb_u32(1_000));
+            world.ask(By::Sequencer(sequencer), report).unwrap();
+        }
+        if !is_opened_late {
+            world.open().unwrap();
+            world.mine(1);
+        }
+        let least = world.state.settings().deposit_min;
+        pay(&mut world, 17_000, least + Amount::ONE_SAT);
+        let [deposit] = world.deposit([least]);
+        if is_opened_late {
+            world.mine(10);
+            world.open().unwrap();
+        }
+        world.mine(1);
+        assert!(world.state.deposits.contains(&deposit.outpoint), "Quay never saw the deposit");
+        assert_eq!(world.state.deposits.len(), 17_001);
+        assert!(world.state.unread.is_empty() && world.state.unscanned.is_empty());
+        assert_eq!(world.state.check_invariants(), Ok(()));
+    }
+}
+
 /// A deposit that Quay took for mined would spoil every Sweep that it was pooled in.
 #[test]
 fn quay_learns_where_every_deposit_is_after_a_reorg_of_more_than_one_blocks_facts_can_name() {

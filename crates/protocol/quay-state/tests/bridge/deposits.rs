@@ -81,6 +81,27 @@ fn strangers_opening_addresses_make_no_accounts_and_the_list_stays_bounded() {
 }
 
 #[test]
+fn free_openings_close_no_address_that_has_had_a_deposit_though_dust_keeps_none_open() {
+    for (first, is_kept) in [(coins(1), true), (Amount::from_sat(50_000), false)] {
+        let mut world = World::with(|settings| settings.addresses_max = 4);
+        world.open().unwrap();
+        world.deposit([first]);
+        for nth in 0..20 {
+            let refund_key = testkit::keypair(&nth.to_string()).x_only_public_key().0;
+            let opening =
+                BridgeAction::OpenAddress { roster: <_>::default(), refund_key, fast: false };
+            world.ask(By::Stranger, opening).unwrap();
+            if nth == 2 {
+                world.open().unwrap();
+            }
+        }
+        let [second] = world.deposit([coins(1)]);
+        assert_eq!(world.state.deposits.contains(&second.outpoint), is_kept);
+        assert_eq!((world.state.addresses.len(), world.state.address_order.len()), (4, 4));
+    }
+}
+
+#[test]
 fn a_tiny_deposit_and_an_unsigned_one_are_refunded_and_never_minted() {
     let mut world = opened();
     let deposits @ [tiny, _] = world.deposit([Amount::from_sat(50_000), coins(1)]);

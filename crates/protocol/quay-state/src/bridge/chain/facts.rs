@@ -15,6 +15,10 @@ use crate::bridge::{
 };
 use crate::{OutputKey, SequencerIndex, State};
 
+/// With the budget for spends, keeps facts inside a Quay block. A full Keelchain block has fewer deposits
+/// that anyone paid a fair fee for. Those past the limit are left for the next facts, except new
+/// ones that are too small to sweep.
+pub(super) const ARRIVALS_MAX: usize = 16_384;
 /// Reports are capped at a thousand times the normal rate, which keeps fee arithmetic in range.
 const FEE_PERCENT_MAX: u64 = 100_000;
 
@@ -185,7 +189,7 @@ impl Step<'_> {
         let new_tip = facts.tip != self.keelchain().tip;
         let is_higher = facts.tip.height > self.tip();
         let completes_tip = !facts.is_partial && (new_tip || self.has_partial_facts());
-        self.read_deposits(facts.tip.height);
+        self.note_arrivals(facts);
         self.keelchain.update(&(), |it| (it.tip, it.buried) = (facts.tip, facts.buried));
         if new_tip {
             self.tip_time_s.insert((), facts.time_s);
@@ -203,9 +207,6 @@ impl Step<'_> {
         match facts.is_partial {
             true => self.schedule(Task::LearnSpends),
             false => _ = self.agenda.remove(&Task::LearnSpends),
-        }
-        for key in self.keys_to_scan() {
-            self.unscanned.remove(&key);
         }
         facts.stake_donations.iter().for_each(|root| self.accept_stake_donation(*root));
         facts.vanished.iter().for_each(|outpoint| self.lose_deposit(*outpoint));
@@ -229,6 +230,22 @@ impl Step<'_> {
             self.note_delays();
         }
         completes_tip
+    }
+
+    /// Notes which blocks and addresses have been searched for deposits. Facts that are full of
+    /// sweepable ones may have left some out, so their search is made again, along with that of every
+    /// block that a reorg could have brought.
+    fn note_arrivals(&mut self, Facts { arrivals, tip, .. }: &Facts) {
+        let least = self.settings().deposit_min;
+        if arrivals.len() >= ARRIVALS_MAX && arrivals.iter().all(|it| it.value >= least) {
+            let first = self.first_unread().min(self.keelchain().buried.height + 1u32);
+            self.unread.insert((), first);
+            return;
+        }
+        self.read_deposits(tip.height);
+        for key in self.keys_to_scan() {
+            self.unscanned.remove(&key);
+        }
     }
 
     fn see_spend(&mut self, outpoint: OutPoint, new: Option<Mined>) {

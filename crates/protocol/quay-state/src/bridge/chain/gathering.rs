@@ -7,6 +7,7 @@ use bitcoin::{OutPoint, Txid};
 use params::KeelHeight;
 use tx_graph::{Claimant, Coin, OperatorId};
 
+use super::facts::ARRIVALS_MAX;
 use super::view::{Output, Place, Summary};
 use crate::bridge::{
     Arrival, Facts, FalseClaim, KeelBlockId, Lot, LotId, Mined, SCANNED_MAX, Spend, Subject, View,
@@ -14,10 +15,6 @@ use crate::bridge::{
 use crate::budget::{Budget, DERIVE, WRITE};
 use crate::{OutputKey, State};
 
-/// With [`Budget::SPENDS`], keeps facts inside a Quay block. A full Keelchain block has fewer deposits
-/// that anyone paid a fair fee for; a new one past the limit stays refundable. A known one that a
-/// reorg moved or removed is left for the next facts.
-const ARRIVALS_MAX: usize = 16_384;
 /// A stake donation past this many in one block is lost.
 const STAKE_DONATIONS_MAX: usize = 64;
 
@@ -164,6 +161,17 @@ impl Survey<'_> {
             let outpoint = OutPoint::new(block.txid(output.transaction), output.vout);
             (outpoint, Arrival { outpoint, value: output.value, key: output.key, height })
         };
+        // A deposit whose spend is buried has ended, and its row may have left for the archive.
+        let has_ended = |it| self.spend_of(&it).is_some_and(|(_, by)| by.height <= self.buried);
+        // Those that Quay has been told of must make way for the rest. Dust crowds out no deposit,
+        // and there may be too much of it to look up.
+        let may_be_news = |placed: &(KeelHeight, &Summary, &Output)| {
+            placed.2.value < self.state.settings().deposit_min || {
+                let (outpoint, _) = arrival(*placed);
+                let known_at = self.state.deposits.get(&outpoint).and_then(|it| it.mined);
+                known_at != Some(placed.0) && !has_ended(outpoint)
+            }
+        };
         let (mut earlier, unread) = (Vec::new(), self.state.next_unread(self.tip));
         for (height, block) in self.blocks(self.state.first_needed_block()) {
             let placed = |output| (height, block, output);
@@ -177,10 +185,11 @@ impl Survey<'_> {
                     block.outputs.iter().filter(|it| self.is_wanted(it.key, height < unread));
                 found.extend(deposits.map(placed).map(arrival));
             } else if height < self.state.first_unread() {
-                earlier.extend(keys.iter().flat_map(|key| block.paying(*key)).map(placed));
+                let deposits = keys.iter().flat_map(|key| block.paying(*key));
+                earlier.extend(deposits.map(placed).filter(may_be_news));
             } else if height < unread {
                 let deposits = block.outputs.iter().filter(|it| self.is_wanted(it.key, true));
-                earlier.extend(deposits.map(placed));
+                earlier.extend(deposits.map(placed).filter(may_be_news));
             }
             // One address may have been paid in every output of every block, so keep only the
             // largest.
@@ -191,8 +200,6 @@ impl Survey<'_> {
                 earlier.truncate(ARRIVALS_MAX);
             }
         }
-        // A deposit whose spend is buried has ended, and its row may have left for the archive.
-        let has_ended = |it| self.spend_of(&it).is_some_and(|(_, by)| by.height <= self.buried);
         found.extend(earlier.into_iter().map(arrival).filter(|(it, _)| !has_ended(*it)));
         found
     }

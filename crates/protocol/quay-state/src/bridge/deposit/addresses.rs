@@ -2,12 +2,12 @@
 //!
 //! Opening an address is free, because a new user has nothing to pay with. The list is bounded
 //! instead, and being evicted loses nothing: opening the address again finds the payments that were
-//! missed.
+//! missed. Free openings can't evict the addresses that were paid most recently.
 
 use bitcoin::{Amount, OutPoint, XOnlyPublicKey};
 use tx_graph::{DepositTerms, RosterId, output::DepositOutput};
 
-use crate::bridge::{Address, AddressId, BridgeRefusal, Step};
+use crate::bridge::{Address, AddressId, BridgeRefusal, DepositStatus, Step};
 use crate::{AccountId, OutputKey, State};
 
 /// How many of its deposits an address lists.
@@ -16,6 +16,8 @@ pub const DEPOSITS_LISTED: usize = 16;
 /// work, so a flood of addresses must not add to it. It is more than one block's budget can open,
 /// or the addresses that sort last would never be reached.
 pub(crate) const SCANNED_MAX: usize = 3_072;
+/// Added to the place in `address_order` of an address that has had a deposit large enough to sweep.
+const PAID: u64 = 1 << 63;
 
 impl State {
     /// The addresses whose earlier payments the next facts find.
@@ -67,7 +69,7 @@ impl Step<'_> {
         }
         let output = DepositOutput::new(self.context(roster)?, &terms);
         let key = OutputKey::of(output.script_pubkey()).ok_or(BridgeRefusal::Unbuildable)?;
-        let serial = self.enlist(id);
+        let serial = self.enlist(id, false);
         self.addresses
             .insert(id, Address { roster, terms, key, serial, deposits: Vec::new(), fast });
         self.address_keys.insert(key, id);
@@ -82,28 +84,43 @@ impl Step<'_> {
     /// same members give the same script, so the script's key is mapped to the address that was
     /// used last.
     pub(super) fn renew_address(&mut self, id: AddressId, deposit: Option<OutPoint>) {
-        let serial = self.enlist(id);
-        let old = self.addresses.update(&id, |address| {
+        let Some((old, key)) = self.addresses.get(&id).map(|it| (it.serial, it.key)) else {
+            return;
+        };
+        let row = deposit.and_then(|outpoint| self.deposits.get(&outpoint));
+        let is_paid = row.is_some_and(|it| it.status == DepositStatus::Waiting)
+            || self.address_order.contains(&(PAID + old));
+        self.delist(old);
+        let serial = self.enlist(id, is_paid);
+        self.addresses.update(&id, |address| {
             address.deposits.extend(deposit);
             address.deposits.drain(..address.deposits.len().saturating_sub(DEPOSITS_LISTED));
-            (std::mem::replace(&mut address.serial, serial), address.key)
+            address.serial = serial;
         });
-        self.address_order.remove(&old.map_or(serial, |(old, _)| old));
-        if let Some((_, key)) = old.filter(|(_, key)| self.address_keys.get(key) != Some(&id)) {
+        if self.address_keys.get(&key) != Some(&id) {
             self.address_keys.insert(key, id);
         }
     }
 
-    fn enlist(&mut self, id: AddressId) -> u64 {
+    fn enlist(&mut self, id: AddressId, is_paid: bool) -> u64 {
         let serial = self.next_number(|counters| &mut counters.addresses);
-        self.address_order.insert(serial, id);
+        self.address_order.insert(if is_paid { PAID + serial } else { serial }, id);
         serial
     }
 
+    fn delist(&mut self, serial: u64) {
+        let is_paid = self.address_order.contains(&(PAID + serial));
+        self.address_order.remove(&if is_paid { PAID + serial } else { serial });
+    }
+
+    /// Closes the oldest unpaid address, unless it is so new that paid ones must have over a quarter
+    /// of the list. The oldest of those is closed then, or nobody new could deposit.
     fn close_oldest_address(&mut self) {
-        let oldest = self.address_order.iter().next().map(|(_, id)| *id);
+        let (most, opened) = (self.settings().addresses_max, self.next_numbers().addresses);
+        let unpaid = self.address_order.range(..opened.saturating_sub(most - most / 4)).next();
+        let oldest = unpaid.or_else(|| self.address_order.range(PAID..).next()).map(|(_, id)| *id);
         if let Some(address) = oldest.and_then(|id| self.addresses.remove(&id)) {
-            self.address_order.remove(&address.serial);
+            self.delist(address.serial);
             if self.address_keys.get(&address.key) == oldest.as_ref() {
                 self.address_keys.remove(&address.key);
                 self.unscanned.remove(&address.key);
