@@ -1,17 +1,33 @@
-# K38: Cheating members can fill Quay's blocks and pools with free requests
+# K38: Cheating members that still serve can fill most of Quay's blocks with free duties
 
 Status: open
-Tests: `a_graph_for_a_lot_that_does_not_exist_gets_no_free_place_in_a_block`
+Tests: `sitting_cheats_get_little_of_a_block_for_nothing` (expected to fail), `a_graph_for_a_lot_that_does_not_exist_gets_no_free_place_in_a_block`, `a_key_that_has_gone_is_served_but_holds_little_of_a_pool_or_a_block`
 
-## How it shows
+It is fixed for the largest requests, and for keys that have gone.
+
+## How it showed
 
 The first reviews listed it, from the project's own documents and journal.
-In the test, a sequencer's graph for a lot that doesn't exist gets into a block with no fee. By reasoning, they can keep each block busy for 100 ms and add 1.5 MiB to it, which also shortens the history that sequencers keep.
+In a test, a sequencer's graph for a lot that doesn't exist got into a block with no fee. By reasoning, members can keep each block busy for 100 ms and add 1.5 MiB to it, which also shortens the history that sequencers keep.
+And each key that ever sat could hold 4 MiB of every pool.
 
 ## Cause
 
-Members' requests pay no fee, and old accounts keep their queues.
+Members' requests pay no fee, and were admitted on their sender's word alone. Old accounts kept their queues.
 
-## What to try
+## Fix
 
-Give a key that has gone no queue, and drop requests that would be refused.
+An honest sequencer pools and proposes a graph or an Unsweep only while Quay waits for it, and a graph only from its plan's coordinator. Quay's rules are unchanged.
+
+A key that has gone, or was ejected, has 64 KiB of a pool, and 2 places in a block. It keeps a queue of its own, since it may have credit to cash and a shared one could be flooded.
+
+## Cost
+
+A graph that comes too late is rejected, with no outcome in a block. A sequencer that has yet to see a plan drops its graph, until that is forwarded again.
+
+## What remains
+
+Duties of up to 5 KiB, some of which are never refused, still fill three quarters of a block. So can Unsweeps with bad signatures, while one is due. Users keep the other quarter, and each honest member its turn.
+A cheating leader can fill its own blocks with anything that is admitted.
+
+A fee would stop the duties of an operator that has no coins on Quay. A quota for each Keelchain block would have to allow what a lone honest operator needs at the peak, for each of 39 cheats. Neither was tried.

@@ -112,10 +112,26 @@ impl State {
         Ok(())
     }
 
-    /// A node's check of a request that is submitted to it: [`State::admit`], and also that the
+    /// Whether an honest sequencer keeps and proposes `request`: [`State::admit`], less the graphs
+    /// and Unsweeps that Quay isn't waiting for. Those are large, and free even if they are refused.
+    pub fn admit_to_pool(&self, request: &Request) -> Result<(), Rejection> {
+        self.admit(request)?;
+        match &request.action {
+            Action::Bridge(BridgeAction::StoreGraph { lot, .. }) => {
+                self.plan_awaiting(self.sequencer_of(request.account)?, *lot)?;
+            }
+            Action::Bridge(BridgeAction::StoreUnsweep { unsweep, .. }) => {
+                self.unsigned_unsweep(*unsweep)?;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// A node's check of a request that is submitted to it: [`State::admit_to_pool`], and also that the
     /// action isn't sure to be refused, so that a mistake doesn't cost its sender a fee.
     pub fn screen(&self, request: &Request) -> Result<(), Rejection> {
-        self.admit(request)?;
+        self.admit_to_pool(request)?;
         let balance = self.balance(&request.account) - request.fee;
         let amount = match &request.action {
             Action::Transfer { amount, .. } => *amount,

@@ -107,7 +107,7 @@ impl Submission {
             if self.checked.elapsed() >= RECHECK_AFTER {
                 self.checked = Instant::now();
                 self.awaited.retain(|&(position, _)| {
-                    let admit = |head: &Head| head.state().admit(&self.requests[position]);
+                    let admit = |head: &Head| head.state().admit_to_pool(&self.requests[position]);
                     let Some(why) =
                         admit(&newest).err().filter(|_| admit(&self.first_head).is_ok())
                     else {

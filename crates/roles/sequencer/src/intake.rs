@@ -78,10 +78,11 @@ impl Intake {
     }
 
     /// Pools what peers forwarded, and names those that forwarded a forgery. Whether an action is
-    /// hopeless was for the first sequencer to judge, as this one's state may be older.
+    /// hopeless was for the first sequencer to judge, as this one's state may be older. A graph
+    /// is the exception: its signers, this one as a rule among them, have seen its plan.
     pub(crate) fn forwarded(&self, requests: Vec<(Seat, Request)>) -> BTreeSet<Seat> {
         let origins: Vec<_> = requests.iter().map(|(origin, _)| *origin).collect();
-        let results = self.check_and_pool(requests, State::admit, None);
+        let results = self.check_and_pool(requests, State::admit_to_pool, None);
         let is_forged = |result: &_| *result == Err(TurnedAway::Rejected(Rejection::BadSignature));
         origins.into_iter().zip(results).filter(|(_, r)| is_forged(r)).map(|(o, _)| o).collect()
     }
@@ -135,7 +136,9 @@ impl Intake {
                 unchecked.into_iter().zip(signed).zip(places)
             {
                 results[position] = match is_signed {
-                    true if is_stale && let Err(rejection) = latest.state().admit(&request) => {
+                    true if is_stale
+                        && let Err(rejection) = latest.state().admit_to_pool(&request) =>
+                    {
                         Err(TurnedAway::Rejected(rejection))
                     }
                     true => door.enter(pool, origin, request),

@@ -5,9 +5,11 @@ use consensus::Seat;
 use quay_client::wire::Urgency;
 use quay_state::{
     AccountKey, Action, Amount, Body, Execution, Forge, Genesis, NetworkId, Nonce, QuayHeight,
-    Request, Rules, SequencerIndex, Slot, State, bridge::LotId,
+    Request, Rules, SequencerIndex, Slot, State,
+    bridge::{LotId, OperatorStatus},
 };
 use testkit::world::{By, World};
+use tx_graph::OperatorId;
 
 use super::pace::WAIT;
 use super::{
@@ -499,7 +501,6 @@ fn padding_does_not_excuse_a_trickle() {
 }
 
 #[test]
-#[should_panic(expected = "a block carries it for nothing")] // Known issue K38.
 fn a_graph_for_a_lot_that_does_not_exist_gets_no_free_place_in_a_block() {
     let world = World::new();
     let (state, (_, graph)) = (&world.state, world.state.graphs.iter().next().unwrap());
@@ -514,4 +515,42 @@ fn a_graph_for_a_lot_that_does_not_exist_gets_no_free_place_in_a_block() {
     let slot = Slot { height: QuayHeight(1), time_ms: 0, proposer: SequencerIndex(0) };
     let mut execution = Execution::begin(state, slot, None).unwrap();
     assert!(block.iter().all(|it| execution.apply(it).is_err()), "a block carries it for nothing");
+}
+
+/// Offers this many duties of 4.7 KiB from each operator. Returns the pool, and its next block.
+fn after_duties_of(operators: &[u16], each: u64, state: &State) -> (Pool, Vec<Request>) {
+    let mut pool = Pool::new(Seat(0), 16 << 20);
+    for operator in operators {
+        let action = BridgeAction::SetAside(vec![bitcoin::OutPoint::null(); 128]);
+        let key = By::Operator(*operator).key();
+        let request = key.sign(NetworkId([0; 32]), Nonce(0), Amount::ZERO, action.into());
+        for nth in 0..each {
+            let request = Request { nonce: Nonce((1 << 40) + nth), ..request.clone() };
+            state.admit(&request).unwrap();
+            let _may_be_full = pool.insert((Seat(0), NOW), request, state);
+        }
+    }
+    let block = pool.select(state, Budget { requests: 4_096, bytes: 1 << 20 });
+    (pool, block)
+}
+
+#[test]
+fn a_key_that_has_gone_is_served_but_holds_little_of_a_pool_or_a_block() {
+    let mut world = World::new();
+    world.state.operators.update(&OperatorId(1), |it| it.operator_status = OperatorStatus::Gone);
+    let (pool, block) = after_duties_of(&[1], 1_000, &world.state);
+    assert!(
+        pool.len() < 20 && block.len() == 2,
+        "{} wait, and a block takes {}",
+        pool.len(),
+        block.len()
+    );
+}
+
+#[test]
+#[should_panic(expected = "free duties fill most of a block")] // Known issue K38.
+fn sitting_cheats_get_little_of_a_block_for_nothing() {
+    let (_, block) = after_duties_of(&[1, 2, 3], 64, &World::new().state);
+    let bytes: usize = block.iter().map(Request::size_bytes).sum();
+    assert!(bytes < 1 << 19, "free duties fill most of a block");
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use tx_graph::{Draft, GraphSignatures, RosterId};
 
 use crate::bridge::{
-    BridgeEvent, BridgeRefusal, Cooldown, DepositStatus, LotId, Member, Mined, PlanStage,
+    BridgeEvent, BridgeRefusal, Cooldown, DepositStatus, Lot, LotId, Member, Mined, PlanStage,
     RosterVersion, Row, Step, SweepPlan, SweepPlanId, Task,
 };
 use crate::budget::{READ, WRITE};
@@ -116,6 +116,21 @@ impl State {
         first.and_then(|it| self.spender(&it.coin.outpoint)).filter(|by| by.txid == plan.txid)
     }
 
+    /// The plan that waits for this coordinator to store the graph of `lot`, and the lot's row.
+    pub(crate) fn plan_awaiting(
+        &self,
+        by: SequencerIndex,
+        lot: LotId,
+    ) -> Result<(SweepPlanId, &SweepPlan, &Lot), BridgeRefusal> {
+        let row = self.lots.get(&lot).ok_or(BridgeRefusal::Unknown)?;
+        let id = row.plan().ok_or(BridgeRefusal::Unknown)?;
+        let plan = self.plan_being_signed(by, id)?;
+        if self.graphs.contains(&lot) {
+            return Err(BridgeRefusal::AlreadyDone);
+        }
+        Ok((id, plan, row))
+    }
+
     fn plan_being_signed(
         &self,
         by: SequencerIndex,
@@ -136,12 +151,7 @@ impl Step<'_> {
         lot: LotId,
         signatures: &Arc<GraphSignatures>,
     ) -> Result<(), BridgeRefusal> {
-        let row = self.lots.get(&lot).ok_or(BridgeRefusal::Unknown)?;
-        let id = row.plan().ok_or(BridgeRefusal::Unknown)?;
-        let plan = self.plan_being_signed(by, id)?;
-        if self.graphs.contains(&lot) {
-            return Err(BridgeRefusal::AlreadyDone);
-        }
+        let (id, plan, row) = self.plan_awaiting(by, lot)?;
         let is_valid = || self.lot_graph(row).and_then(|graph| graph.verify(signatures)).is_ok();
         if self.needs_an_honest_signer(plan, plan.signers.roster) || is_valid() {
             let is_further = plan.lots.first() != Some(&lot);

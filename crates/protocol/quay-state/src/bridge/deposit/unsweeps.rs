@@ -78,6 +78,12 @@ impl State {
         })
     }
 
+    /// The row of an Unsweep that lacks its signatures.
+    pub(crate) fn unsigned_unsweep(&self, id: UnsweepId) -> Result<&Overdue, BridgeRefusal> {
+        let row = self.unsweeps.get(&id).ok_or(BridgeRefusal::Unknown)?;
+        if row.signatures.is_some() { Err(BridgeRefusal::AlreadyDone) } else { Ok(row) }
+    }
+
     /// The Unsweep by `operator`'s path, unsigned.
     pub fn unsweep_draft(
         &self,
@@ -184,10 +190,7 @@ impl Step<'_> {
         id: UnsweepId,
         given: &UnsweepSignatures,
     ) -> Result<(), BridgeRefusal> {
-        let row = self.unsweeps.get(&id).ok_or(BridgeRefusal::Unknown)?;
-        if row.signatures.is_some() {
-            return Err(BridgeRefusal::AlreadyDone);
-        }
+        let row = self.unsigned_unsweep(id)?;
         let draft = self.unsweep_draft(row, operator)?;
         let key = self.key_of(Member::Operator(operator)).ok_or(BridgeRefusal::NotYours)?;
         let (sealer, sighashes) =
