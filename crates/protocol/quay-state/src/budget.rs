@@ -36,6 +36,11 @@ impl Budget {
         self.0 = self.0.saturating_sub(cost);
     }
 
+    /// How many pieces of work at `cost` each may be started.
+    pub(crate) fn covers(&self, cost: usize) -> usize {
+        self.0.div_ceil(cost.max(1))
+    }
+
     pub(crate) fn is_spent(&self) -> bool {
         self.0 == 0
     }

@@ -96,9 +96,9 @@ impl State {
         let mut end = |plans: Option<&Vec<SweepPlanId>>| -> usize {
             let new = plans.into_iter().flatten().filter(|id| ended.insert(**id));
             let cost = |(id, plan): (SweepPlanId, &SweepPlan)| {
-                let is_verified = plan.txid == by.txid && self.must_verify_graphs(id, plan);
-                self.plan_cost(plan)
-                    + usize::from(is_verified) * plan.lots.len() * self.graph_cost()
+                let graphs =
+                    usize::from(plan.txid == by.txid) * self.unverified_lots(id, plan).len();
+                self.plan_cost(plan) + graphs * self.graph_cost()
             };
             new.filter_map(|id| Some((*id, &**self.plans.get(id)?))).map(cost).sum()
         };

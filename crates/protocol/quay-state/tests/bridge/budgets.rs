@@ -283,7 +283,6 @@ fn a_plan_outlasts_the_turns_of_all_the_cheats_in_production() {
 /// Verifying these graphs costs twice the budget for all of a block's spends. The verdict turns on
 /// the last of them, so the block that gives it has verified them all.
 #[test]
-#[should_panic(expected = "one block verified all 512 graphs")] // Known issue K33.
 fn the_graphs_of_a_huge_withheld_sweep_are_verified_over_several_blocks() {
     const LOTS: u64 = 512;
     let size = Size { lots: vec![coins(100)], lanes: 3, stake_outputs: 1_024 };
@@ -309,6 +308,7 @@ fn the_graphs_of_a_huge_withheld_sweep_are_verified_over_several_blocks() {
         begin_block(&mut world);
         let at_once = is_minted(&world);
         world.mine(1);
+        assert!(world.state.verified_graphs.is_empty() && !world.state.has_partial_facts());
         (at_once, is_minted(&world))
     };
     assert_eq!(is_minted_at_once_and_at_last(spoilt), (false, false));

@@ -214,7 +214,10 @@ impl Step<'_> {
         facts.unspent.iter().for_each(|outpoint| self.see_spend(*outpoint, None));
         for spend @ Spend { by, outpoints, .. } in &facts.spends {
             outpoints.iter().for_each(|outpoint| self.see_spend(*outpoint, Some(*by)));
-            if self.is_buried(by.height) {
+            // A spend that is left unsettled is in the next facts too. Only the last may be, since
+            // a later one could spend its lots.
+            let may_wait = facts.is_partial && facts.spends.last() == Some(spend);
+            if self.is_buried(by.height) && !(may_wait && self.verify_graphs_ahead_of(spend)) {
                 outpoints.iter().for_each(|outpoint| self.bury_spend(*outpoint, spend));
             }
         }

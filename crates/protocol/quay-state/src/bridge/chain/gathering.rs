@@ -287,6 +287,9 @@ impl Survey<'_> {
                 budget.charge(self.state.burial_cost((outpoint, subject), by, &mut ended));
             }
         }
+        // A Sweep with that many graphs has used up the budget, so it is the last.
+        let buried = spends.last().filter(|last| last.by.height <= self.buried);
+        facts.is_partial |= buried.is_some_and(|it| self.state.graphs_ahead_of(it).is_some());
     }
 
     /// Each serving operator's oldest Claim that Quay approved no Release for. Anyone can write a

@@ -10,9 +10,9 @@ use tx_graph::{Draft, GraphSignatures, RosterId};
 
 use crate::bridge::{
     BridgeEvent, BridgeRefusal, Cooldown, DepositStatus, Lot, LotId, Member, Mined, PlanStage,
-    RosterVersion, Row, Step, SweepPlan, SweepPlanId, Task,
+    RosterVersion, Row, Spend, Step, SweepPlan, SweepPlanId, Task,
 };
-use crate::budget::{READ, WRITE};
+use crate::budget::{Budget, READ, WRITE};
 use crate::{SequencerIndex, State};
 
 /// Each stored graph after a plan's first extends its deadline by `signing_ms` divided by this. So
@@ -93,15 +93,34 @@ impl State {
     /// leaves verifying them to the Sweep's signers. It verifies them itself if the Sweep was
     /// withheld until those signers were no longer the present members.
     pub(super) fn has_sound_graphs(&self, id: SweepPlanId, plan: &SweepPlan) -> bool {
-        let is_valid = |lot: &LotId| {
-            let graph = self.lots.get(lot).and_then(|row| self.lot_graph(row).ok());
-            graph.zip(self.graphs.get(lot)).is_some_and(|(graph, it)| graph.verify(it).is_ok())
-        };
-        self.is_stored(plan)
-            && (!self.must_verify_graphs(id, plan) || plan.lots.iter().all(is_valid))
+        self.is_stored(plan) && self.are_graphs_valid(self.unverified_lots(id, plan))
     }
 
-    pub(crate) fn must_verify_graphs(&self, id: SweepPlanId, plan: &SweepPlan) -> bool {
+    fn are_graphs_valid(&self, lots: &[LotId]) -> bool {
+        lots.iter().all(|lot| {
+            let graph = self.lots.get(lot).and_then(|row| self.lot_graph(row).ok());
+            graph.zip(self.graphs.get(lot)).is_some_and(|(graph, it)| graph.verify(it).is_ok())
+        })
+    }
+
+    /// The lots whose graphs Quay has yet to verify before it mints for the plan.
+    pub(crate) fn unverified_lots<'a>(&self, id: SweepPlanId, plan: &'a SweepPlan) -> &'a [LotId] {
+        let verified = self.verified_graphs.get(&id).map_or(0, |count| *count as usize);
+        plan.lots.get(verified..).filter(|_| self.must_verify_graphs(id, plan)).unwrap_or_default()
+    }
+
+    /// If a buried spend is a Sweep with more graphs to verify than one block may: its plan, and the
+    /// lots that are next.
+    pub(crate) fn graphs_ahead_of(&self, spend: &Spend) -> Option<(SweepPlanId, &[LotId])> {
+        let deposit = spend.outpoints.iter().find_map(|outpoint| self.deposits.get(outpoint))?;
+        let mut plans = deposit.plans.iter().filter_map(|id| Some((*id, self.plans.get(id)?)));
+        let (id, plan) = plans.find(|(_, plan)| plan.txid == spend.by.txid)?;
+        let (lots, most) =
+            (self.unverified_lots(id, plan), Budget::SPENDS.covers(self.graph_cost()));
+        (lots.len() > most).then(|| (id, &lots[..most]))
+    }
+
+    fn must_verify_graphs(&self, id: SweepPlanId, plan: &SweepPlan) -> bool {
         !self.open_plans.contains(&id)
             && !self.needs_an_honest_signer(plan, self.roster_id())
             && self.needs_an_honest_signer(plan, plan.signers.roster)
@@ -293,6 +312,16 @@ impl Step<'_> {
         }
     }
 
+    /// Verifies [`State::graphs_ahead_of`] a spend. Returns whether its verdict must wait for more.
+    pub(crate) fn verify_graphs_ahead_of(&mut self, spend: &Spend) -> bool {
+        let valid = self.graphs_ahead_of(spend).filter(|(_, lots)| self.are_graphs_valid(lots));
+        let Some((id, count)) = valid.map(|(id, lots)| (id, lots.len() as u32)) else {
+            return false;
+        };
+        self.verified_graphs.upsert(id, |verified| *verified += count);
+        true
+    }
+
     /// Settles a buried Sweep. This is the only place where coins are minted: exactly what the new
     /// lots gained from deposits.
     pub(super) fn bury_sweep(&mut self, id: SweepPlanId) {
@@ -317,6 +346,9 @@ impl Step<'_> {
 
     fn remove_plan(&mut self, id: SweepPlanId) -> Option<Arc<SweepPlan>> {
         self.open_plans.remove(&id);
+        if self.verified_graphs.contains(&id) {
+            self.verified_graphs.remove(&id);
+        }
         self.plans.remove(&id)
     }
 }
