@@ -473,5 +473,6 @@ For [K60](bugs/K60-retired-keys.md), **`followers_cross_four_handovers_by_blocks
 **The checks of [K74](bugs/K74-second-checker-excuses.md), [K75](bugs/K75-simulation-excuses.md) and [K77](bugs/K77-loosened-tests.md) were made stricter.** Those files say how. In one place both checkers allow more, as the rule does:
 "no room" in the Quay block that ends a lasting lag. Nobody else has checked this.
 **`blocks_with_an_address`, for [M2](bugs/M2-rotations-outrun-announcements.md).** It demanded that Quay accept every rotation. A cheat that is told that it is too early now tries again in each block, and loses none of its rotations. Any other refusal still fails the test, and the assertions are the same.
+`nor_can_a_majority_by_joining_and_leaving` and `nor_do_pools_of_old_addresses_that_give_way` wait out the rest after every eighth new key. The first still demands exactly 40 joins, and now also that it is the day's limit that refuses the next.
 
 **`blocks_for_twelve_duties`, for [K38](bugs/K38-free-duties.md).** The door now turns its junk away, so it is screened against the state before the Unsweep was stored. The same junk is in the pool, and the assertions are the same.

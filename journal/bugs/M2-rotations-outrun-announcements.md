@@ -1,9 +1,9 @@
-# M2: Cheats that rotate their keys one after another can keep wallets from giving out a new deposit address for five days a month
+# M2: Cheats that rotate their keys one after another can keep wallets from giving out a new deposit address for days on end
 
-Status: open
-Tests: `m2_rotations_one_after_another_keep_addresses_from_wallets_for_under_a_day`, `m2_cheats_that_rotate_cant_keep_wallets_from_having_a_deposit_address`, `m2_a_rotation_keeps_addresses_from_wallets_for_twelve_blocks_at_most`
+Status: fixed
+Tests: `m2_rotations_one_after_another_keep_addresses_from_wallets_for_under_a_day`, `m2_cheats_that_rotate_cant_keep_wallets_from_having_a_deposit_address`, `m2_a_rotation_keeps_addresses_from_wallets_for_twelve_blocks_at_most`, `m2_cheats_that_rotate_in_every_block_keep_an_honest_rotation_waiting_under_24_blocks`
 
-They no longer can for good. The first test shows what remains, and is expected to fail.
+The pauses can no longer be joined up for a day. Each new key still makes one, as Cost says.
 
 ## How it showed
 
@@ -21,12 +21,17 @@ or more, and posted the oldest announcement first.
 The newest goes first, and once it has been lacking for one turn of 4 blocks every operator posts it. The same month now has an address
 in 4,302 blocks, and one rotation costs 9.
 
+After the review below, Quay also makes new keys rest. Once keys have been seated at 8 heights, each under 24 blocks after the last, the next waits until 24 have passed.
+So wallets go without an address for 96 blocks at most, and then have one for 12 at least (derived).
+
 ## Cost
 
 If the operator whose turn it is stays idle, each of the others burns 0.001 coin for that roster.
 
 Each new key still pauses new addresses for about 9 blocks. Cheats that spread their 78 rotations and 30 joins a month can so take
 nearly a quarter of the time (derived). Addresses that were given out earlier work throughout.
+
+A join or a rotation can be refused as too early for up to 23 blocks, even if the old key is exposed. Leaving never waits. The 8 heights after a rest are open to all, so cheats can't add to that wait.
 
 ## What was weighed
 
@@ -36,7 +41,7 @@ Wallets could go on giving the older roster's address for a day. But the new key
 
 An independent review found that the pauses can be joined up. With each rotation made just before the last announcement was buried, 16 of them left wallets
 with no address for a whole day, so 78 give five days (derived). No operator can post fast enough, since burial alone takes 6 blocks.
-Quay could seat new keys only at set heights, say in one block of every 36 (not tried).
+Seating keys only in one block of every 36 would make shorter pauses, but every rotation would have to hit that block.
 
 By reading: a reorged announcement is lacking again and is posted again, and an operator's other payment holds one up only until that is mined.
 The test's cheats now each rotate twice at most, which changes nothing in the earlier tests.

@@ -27,7 +27,10 @@ fn one_operator_cant_fill_the_state_with_rosters_by_rotating() {
 fn nor_can_a_majority_by_joining_and_leaving() {
     let mut world = World::new();
     let price = BOND + world.state.rules().fee;
-    let joined = (0..60).take_while(|_| {
+    let joined = (0..60).take_while(|nth| {
+        if [8, 16, 24, 32].contains(nth) {
+            world.mine(23);
+        }
         let (id, newcomer) = world.newcomer();
         world.endow(id, price);
         (0..3).for_each(|operator| _ = world.admit(operator, newcomer.key).unwrap());
@@ -38,7 +41,9 @@ fn nor_can_a_majority_by_joining_and_leaving() {
             world.state.debit(By::Operator(id).key().id(), BOND).unwrap();
             world.state.credit(By::User.key().id(), BOND);
         }
-        !matches!(answer, Err(BridgeRefusal::TooEarly { .. }))
+        let until = world.state.keelchain().founded + 144u32;
+        assert!(answer.is_ok() || answer == Err(BridgeRefusal::TooEarly { until }), "{answer:?}");
+        answer.is_ok()
     });
     assert_eq!(joined.count(), 40);
 }

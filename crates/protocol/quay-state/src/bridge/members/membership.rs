@@ -157,6 +157,7 @@ impl Step<'_> {
         let next = self.latest_roster_version().amend(Change::Admitted { key, consents })?;
         self.debit(from, bond)?;
         self.begin_roster_version(next);
+        self.note_seating();
         let url = Some(newcomer.url.clone());
         self.operators.insert(id, Operator { url, ..Operator::new(from, bond) });
         self.emit(BridgeEvent::Joined { operator: id, account: from, bond });
@@ -177,6 +178,7 @@ impl Step<'_> {
         self.wait_to_rotate(operator)?;
         let (id, account) = (self.latest_roster_version().next_operator(), rotated_to.account);
         self.amend_roster(Change::Rotated { operator, key: rotated_to.key, signature })?;
+        self.note_seating();
         self.begin_leaving(operator, Some(id));
         self.operators.update(&operator, |old| old.bond = Amount::ZERO);
         let url = Some(rotated_to.url.clone());

@@ -17,6 +17,10 @@ const ROTATIONS_A_WINDOW: usize = 2;
 /// This many operators may join from the first day, and one more for each day since.
 const JOINS_AT_FIRST: usize = 40;
 const BLOCKS_A_JOIN: u32 = 144;
+/// Wallets give out no address until a new key's roster is announced and buried, which takes 12 blocks
+/// at most. So once keys have been seated at this many heights in a row, the next waits for a rest.
+const SEATINGS_IN_A_ROW_MAX: u32 = 8;
+const REST_BLOCKS: u32 = 24;
 
 impl State {
     pub(super) fn wait_to_rotate(&self, id: OperatorId) -> Result<(), BridgeRefusal> {
@@ -26,13 +30,29 @@ impl State {
         };
         let earlier = std::iter::successors(Some(id), predecessor).nth(ROTATIONS_A_WINDOW);
         let rotated_at = earlier.and_then(|id| self.operators.get(&id)?.left_at);
-        rotated_at.map_or(Ok(()), |at| self.wait_for(at + ROTATION_WINDOW_BLOCKS))
+        rotated_at.map_or(Ok(()), |at| self.wait_for(at + ROTATION_WINDOW_BLOCKS))?;
+        self.wait_for_a_rest()
     }
 
     pub(super) fn wait_to_join(&self) -> Result<(), BridgeRefusal> {
         let seats = self.operators.iter().filter(|(_, it)| it.rotated_to.is_none()).count();
         let founders = self.founding_context().roster().operators.len();
         let days = (seats + 1).saturating_sub(founders + JOINS_AT_FIRST) as u32;
-        self.wait_for(self.keelchain().founded + days * BLOCKS_A_JOIN)
+        self.wait_for(self.keelchain().founded + days * BLOCKS_A_JOIN)?;
+        self.wait_for_a_rest()
+    }
+
+    /// Any number of keys may be seated at one height, so cheats can't use up another's turn.
+    fn wait_for_a_rest(&self) -> Result<(), BridgeRefusal> {
+        let (last, count) = self.seatings.get(&()).copied().unwrap_or_default();
+        let is_due = count >= SEATINGS_IN_A_ROW_MAX && last != self.tip();
+        if is_due { self.wait_for(last + REST_BLOCKS) } else { Ok(()) }
+    }
+
+    pub(super) fn note_seating(&mut self) {
+        let ((last, count), tip) =
+            (self.seatings.get(&()).copied().unwrap_or_default(), self.tip());
+        let count = if tip < last + REST_BLOCKS { count + u32::from(last != tip) } else { 1 };
+        self.seatings.insert((), (tip, count));
     }
 }
