@@ -13,9 +13,20 @@ Accounts, rosters, stake trees and dust are never removed either. A GiB costs a 
 
 State is priced and not capped.
 
+## Why the test's rows are kept
+
+They are the deposit's row and its [Unsweep](../unsweep.md). The plan, its lots and its graphs go after a week.
+Quay watches the deposit's output, not the coins that paid it, so it can't tell a payment that was double-spent from one that a miner holds back ([H7](H7-vanished-sweep-blocks-replacement.md)).
+A payment that is held back can be mined at any later time, with its signed Sweep, and the Unsweep is then the depositor's only way to its coins. So no timeout may remove these rows.
+
+Each set of them costs its maker a reorg that removes a payment after its Sweep was signed.
+
 ## What to try
 
-Cache only the rosters in use, and end orphaned plans. Accounts must keep their nonces.
+Have the facts name a payment's inputs, and end the deposit once a rival spend of one is buried. That loses no coin and would pass the test. It adds a watch for each input, and misses a payment that is
+held back or whose parent is double-spent, so it would stop no attacker. It was not tried.
+
+Cache only the rosters in use. Accounts must keep their nonces.
 
 ## Review
 
