@@ -26,6 +26,11 @@ Each half is a plan and a lot of its own, so its deposits share fees less and ti
 A smaller deposit can stay pooled with the cheats' until its Refund, which always works. Any pool of old addresses that has failed can wait behind others ([N60](N60-old-address-waits-behind-bait.md)).
 Nothing was tried against signers that are silent in turn, which is reasoned.
 
+## What was tried
+
+Halving a pool whatever it is worth. The small deposit was then minted, and the other tests of pools passed. It was undone for what Cost says: nothing then keeps cheats from making 500 plans,
+each with its stake outputs, out of half a coin (reasoned). Splitting off only a pool's largest deposit would pass the test too, but the cheats choose their deposits' values.
+
 ## What to try
 
 Let the rest of a pool outbid a stuck Sweep with an operator's fee.

@@ -30,6 +30,13 @@ With 78 rosters that can't be sealed and the window at its floor, 1.5 coins unde
 A deposit of 0.1 coin still takes 292 blocks. Excusing every pool's first plans would let one pool, split among many rosters, stop all deposits again.
 A pool that failed only because of another roster's deposit could be served first, if Quay knew whose deposit was at fault (not tried).
 
+## What was tried
+
+Excusing every pool's first three plans, together with [K23](K23-deposit-delayed.md)'s attempt. The small deposit was then minted in time, and M1's tests still passed.
+But in `nor_do_pools_of_old_addresses_that_give_way` the pools split from 39 least deposits no longer gave way, so 0.039 coin buys that many places in the window. It was undone.
+
+Serving the shared half by value only sets the stranger another price. Pooling a failing roster's deposits apart fails against a second such roster, whose pools wait too long to be seen to fail (both reasoned).
+
 ## Review
 
 An independent review read the partial fix, and ran nothing. **With cheating coordinators a deposit needs 1.5 coins, not 0.75** (reasoned).
