@@ -449,7 +449,8 @@ For [N196](bugs/N196-node-races-send.md), `forget-a-signed-chore` was remade wit
 - **N33:** as strict. Only the mark of an expected failure is gone.
 - **N146:** the old `an_ordinary_restart_does_not_wait` demanded that a ready peer ends the wait, which was the bug. Its other half is the same, and the new test is stricter about when the wait may end. It allows a lone restart to wait for a block, which is the recorded cost.
 
-**`a_block_that_takes_one_of_a_hundred_overdue_requests_has_passed_over_the_rest` tells the pool how many requests its block has** ([K19](bugs/K19-trickling-leader.md)), as a voter now does. Its assertions are the same. Nobody else has checked this.
+**`a_block_that_takes_one_of_a_hundred_overdue_requests_has_passed_over_the_rest` tells the pool how many requests its block has** ([K19](bugs/K19-trickling-leader.md)), as a voter now does. Its assertions are the same.
+
 ## For K50
 
 - **`no_operator_fronts_a_mint_that_it_has_yet_to_check`** lost its mark, and its body moved into a function that it shares with the case that remains. Its steps and assertions are the same.
@@ -471,8 +472,17 @@ Their assertions are kept, and the first also demands the warning after 4 blocks
 
 For [K60](bugs/K60-retired-keys.md), **`followers_cross_four_handovers_by_blocks_and_by_snapshot`** demanded that a plain follower executes the retired founders' blocks, which is the bug. It now demands that of an operator's follower, and a snapshot of a plain one.
 **The checks of [K74](bugs/K74-second-checker-excuses.md), [K75](bugs/K75-simulation-excuses.md) and [K77](bugs/K77-loosened-tests.md) were made stricter.** Those files say how. In one place both checkers allow more, as the rule does:
-"no room" in the Quay block that ends a lasting lag. Nobody else has checked this.
+"no room" in the Quay block that ends a lasting lag.
 **`blocks_with_an_address`, for [M2](bugs/M2-rotations-outrun-announcements.md).** It demanded that Quay accept every rotation. A cheat that is told that it is too early now tries again in each block, and loses none of its rotations. Any other refusal still fails the test, and the assertions are the same.
 `nor_can_a_majority_by_joining_and_leaving` and `nor_do_pools_of_old_addresses_that_give_way` wait out the rest after every eighth new key. The first still demands exactly 40 joins, and now also that it is the day's limit that refuses the next.
 
 **`blocks_for_twelve_duties`, for [K38](bugs/K38-free-duties.md).** The door now turns its junk away, so it is screened against the state before the Unsweep was stored. The same junk is in the pool, and the assertions are the same.
+
+## An independent tester's verdict on N147, K19, K61, K15, K74, K75 and K77
+
+By reading.
+
+- **N147, K61, K15 and K74:** as strict. Each test lost the mark of an expected failure, and K74's gained a control.
+- **K19:** as strict. The test tells the pool that its block had room, so it doesn't cover how a voter works that out.
+- **K75:** stricter.
+- **K77:** stricter, but for two places. One is the block that ends a lasting lag. The other is an overdue Sweep, whose depositors' losses are bounded only in sum, so one of them could bear all of the fees.

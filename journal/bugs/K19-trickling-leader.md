@@ -39,3 +39,6 @@ A padded block is just what an honest, slow leader makes under a flood from the 
 An independent review, which ran nothing, agreed that one padded block looks like an honest one, but found a fix that needn't tell them apart.
 Let each sequencer sign a short list of its oldest requests, and require a block to hold the lists of a quorum. At 28 requests a list, even a starved leader's 256 are enough, and at least six of the nine lists are honest (derived).
 A cheat could then slow others only as a flood does under an honest leader. It is a medium to large change, to what makes a block valid.
+
+An independent tester flooded four honest sequencers on real processes, with turns of 30 s: with no fault, with the next leader cut off, with stalls of 6 s, and with a tenth of the peers' packets lost. In 500,000 transfers no block was refused for passing one over.
+Two were refused once leaders were cut off from one peer, as the rule intends. Cheating leaders and links with long delays were not played.

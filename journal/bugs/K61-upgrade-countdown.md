@@ -34,3 +34,6 @@ Going back to the old rules after a silence needs agreement that no block was co
 An independent review, which ran nothing, agreed that no threshold of signals cures this, but refuted the claim that the sequencers left behind can check nothing. They can count signatures: of four sequencers that vouch for a block, one is honest.
 At least six honest ones have upgraded, so the rest could go on voting for the order of blocks that six have executed and vouched for. Quay would then need no way back.
 That is large, and it has a price: while three lag, six cheats could certify an invalid block, where it now takes nine. Seals would still wait, unless they were given on the same word.
+
+An independent tester found, on real processes, that the fix can halt Quay during a notice. With one of four sequencers down, and another's Keelchain node stalled 3 blocks past Quay and 15 behind the rest, no block came in 75 s, in 2 runs of 2.
+The stalled one always proposes facts that the others refuse, and it can't vote for theirs. The old code made 20 blocks in that time, and the new one 17 with no notice, though both with long gaps; Quay went on once the node was mended.

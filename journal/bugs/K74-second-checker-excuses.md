@@ -31,3 +31,5 @@ The check of promise 4 reads the chain once more for each reorg. Records of earl
 ## Review
 
 An independent review compared the old rules with the new by reading, and found nothing that failed before and passes now.
+
+An independent tester read the record of why a read failed, and ran the second checker's unit tests. It excuses no read that it didn't excuse before.

@@ -43,4 +43,6 @@ The books only became stricter.
 
 ## Review
 
-An independent review compared the old rules with the new by reading, and found nothing that failed before and passes now. Two seeds were still played by the old rule. That switch is gone: see N29 and N30. Nobody else has read the later changes.
+An independent review compared the old rules with the new by reading, and found nothing that failed before and passes now. Two seeds were still played by the old rule. That switch is gone: see N29 and N30.
+
+An independent tester read the later changes and ran nothing. None of them moves a deadline later.

@@ -29,4 +29,8 @@ In part. These are strict again.
 
 ## Cost
 
-None to a bridge. Nobody else has read these changes.
+None to a bridge.
+
+## Review
+
+An independent tester read these changes and ran only the second checker's unit tests. The check of an overdue Sweep now bounds its depositors' losses together, and no longer asks that each address gets an output. Nothing else was found looser, but for the block that ends a lasting lag.

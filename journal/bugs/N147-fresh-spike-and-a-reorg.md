@@ -22,3 +22,8 @@ A spike is believed by the age of the batch's users plus the blocks that the bac
 While more than a round waits, operators pay a spike that might have passed in a block or two. They pay no more than a tenth over the going rate for it, and their ceiling is unchanged. With no queue they wait as before.
 
 The simulation's limit on a fee goes by the batch's age alone, so it is stricter than this rule and than N142's.
+
+## Review
+
+An independent tester ran 90 batches of a coin and one operator on real processes, once for each case and with no reorg. Through a lasting spike of 2,000 times normal, the rounds were mined in blocks 1, 3 and 5.
+A spike of one block cost the operator 2.49 coins, against 0.027 before the fix, and saved the users one block. With 20 batches it paid 0.016 before and after.
