@@ -25,3 +25,7 @@ In a storm, a lot that it didn't sign waits behind those that it did, even if it
 
 It still bumps a decoy's Veto when it has bumps to spare, and pays for it. It can't tell a decoy from a lot that was made before it joined or rotated its key. Looking the lot up on Keelchain would; that is untried.
 Memory is as it was: the vetoer would have to be a process of its own.
+
+## Review
+
+An independent tester read the change and ran nothing aimed at it. It found no harm beyond the recorded cost. By reading, an operator also signs the graphs of plans whose Sweep is never mined, so a lot that it signed need not be a real one.

@@ -22,3 +22,7 @@ but for the look-up of spends that are older than the view.
 Captors can call a Sweep buried as soon as it is mined. If a reorg then takes it and its deposit is double-spent, what was fronted is lost. Fronting only from the checked state would end that.
 It wasn't done, since on a slow link the view is always behind Quay, so that the checked state would seldom advance, and payouts would be late with no cheat at all.
 The seating of an attester and the false ejection, with the veto off, are as they were.
+
+## Review
+
+An independent tester ran a loaded bridge with the veto off, through a loss of Keelchain, reorgs up to 5 deep and mixed faults. Every operator mended, and no withdrawal was late within the promise. The false mint itself was only read, and no way past the new check was found beyond what remains above.

@@ -30,3 +30,5 @@ A new Veto waits for one more call, and for 5 s at most. If that fails, the Veto
 An independent review, which ran nothing, tried the claim that the wait is the veto's price. It stands for a Sweep that the depositor takes no part in: any path that does without an absent honest operator lets the others and a captured Quay take the deposit.
 A depositor who is online could guard it instead, by co-signing a Sweep into a lot whose key still includes the absent operator. That lot's graph would be signed on its return.
 This is large, and if the operator never returned the lot would be frozen, where today the deposit is refunded. So it is a trade, and the bug stays open.
+
+An independent tester read the look-up of spends, and ran nothing aimed at it. By reading, a review in which a newly condemned lot turns out spent sends no Veto at all. So captors who add a decoy on a spent output before every review could hold back real Vetoes for as long as they keep that up; this was not tried.

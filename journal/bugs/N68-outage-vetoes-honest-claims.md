@@ -52,3 +52,5 @@ A snapshot comes up to 5 s later while any of those nodes is down, and up to 10 
 An independent review, which ran nothing, found that the argument stands only for an operator that has nothing but a snapshot and others' words. It doesn't show that the blocks must be gone.
 An operator drops old blocks once it has checked them (`keep_blocks_after`, in `driver.rs` and `assembly.rs`). With the veto on it could keep them up to `old_blocks_bytes`, as sequencers do, which takes a few lines and 16 GiB.
 A sequencer that lost its disk could also fetch the old blocks back. Those only narrow the bug. A proof of execution, as in [K46](K46-nine-and-an-operator.md), would end it, since an honest Quay could prove its snapshot and captors couldn't. That is large.
+
+An independent tester of the fix ran seed 604, and a run with three times its lost disks, and then more losses of power and reorgs, at a veto of 2. No operator took a snapshot, and no stake was lost. With the blocks gone from every sequencer, an operator got them from another; when that one was paused for its first 10 seconds, it took a snapshot and stopped, as described above. By reading only, the 10 minutes begin anew only if it was caught up when it met pruned blocks, so one that falls behind first may skip a later search.
