@@ -193,7 +193,9 @@ impl Follower {
             match spell {
                 Ok(()) => {}
                 Err(Trouble::Pruned) => {
-                    search_ends = search_ends.filter(|_| !self.caught_up.is_met());
+                    let is_same_search = |ends: &Instant| ends.elapsed() < SEARCH_MAX;
+                    search_ends =
+                        search_ends.filter(|it| !self.caught_up.is_met() && is_same_search(it));
                     self.caught_up.set(false);
                     freshness = Freshness::from_now();
                 }
