@@ -7,6 +7,7 @@ mod accounts;
 mod advances;
 mod committee;
 mod facts;
+mod lag;
 mod requests;
 mod room;
 mod rows;
@@ -27,7 +28,7 @@ use rayon::prelude::*;
 pub use rows::{Advance, Landed, Part, Seat, Verdict, Withdrawals};
 use tx_graph::{DepositTerms, OperatorId};
 
-use self::{committee::Committee, room::Lag, tariff::Tariff};
+use self::{committee::Committee, lag::Lag, tariff::Tariff};
 use crate::chain::{BlockIndex, Chain, Kind, TransactionIndex};
 use crate::findings::{Promise, Violations};
 use crate::record::{self, Entry};

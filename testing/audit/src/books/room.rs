@@ -14,19 +14,6 @@ const FAR_BEHIND_BLOCKS: u32 = 2;
 /// for this long by its own clock.
 const CATCHING_UP_MS: u64 = 4_000;
 
-/// How far Quay trails Keelchain. It goes by certified blocks, so not by the speed of any machine.
-#[derive(Debug, Default)]
-pub(super) struct Lag {
-    /// The greatest height that any facts have named.
-    reached: u32,
-    /// The newest Keelchain height whose facts are complete.
-    learnt: u32,
-    behind_since_ms: Option<u64>,
-    is_lasting: bool,
-    /// Whether it was lasting before this block, whose requests still meet the old limit.
-    was_lasting: bool,
-}
-
 impl Books<'_> {
     /// Notes a block's time and facts. A lag counts only if Keelchain really was that far ahead.
     pub(super) fn enter_lag(&mut self, now_ms: u64, facts: Option<&Facts>) {
