@@ -488,3 +488,7 @@ By reading.
 - **K77:** stricter, but for two places. One is the block that ends a lasting lag. The other is an overdue Sweep, whose depositors' losses are bounded only in sum, so one of them could bear all of the fees.
 
 An independent tester read the tests that the fixes of N68, N69, K48, K50, K57 and K58 changed, and ran none. Each is as strict as before: four lost the mark of an expected failure, helpers moved or became public, and no limit, seed, workload or assertion was loosened. The simulation's operator now follows the real one's rule.
+
+## Five clusters at a time
+
+Tests that start a cluster now run five at a time on 32 cores, where they ran four, to shorten the whole run. Each has less of the machine, under the same limits.
