@@ -492,3 +492,9 @@ An independent tester read the tests that the fixes of N68, N69, K48, K50, K57 a
 ## Five clusters at a time
 
 Tests that start a cluster now run five at a time on 32 cores, where they ran four, to shorten the whole run. Each has less of the machine, under the same limits.
+
+**An independent tester read the changes for N260, N195 and K42**, and ran none of those tests.
+
+- **N260's stand-in nodes:** as strict as before. They now answer as the real node does.
+- **N195:** the test of a restart is stricter. The three that pass `--no-wait` keep their checks of coins, so the runbook's order with a waiting `drain` has no test.
+- **K42:** the assertions are kept, but both tests now supply the accusations themselves, which is an easier case. The harder form of the second is kept as an expected failure, and a test of real processes covers the first.

@@ -27,3 +27,7 @@ Three more numbers in the row `delays`, so its format changed. An operator that 
 
 An operator that answers heartbeats may not pay, and one that didn't pay may do so now. No fix seems possible on an idle bridge: a cheat can send whatever an honest operator sends before there is a withdrawal to pay.
 A trial withdrawal wouldn't tell them apart, since a cheat can pay that one.
+
+## Review
+
+An independent tester read the fix and found no fault. It did not run this case.

@@ -22,3 +22,7 @@ Of the other commands that say "sent" or "paid", the ceremony's waits for burial
 
 Each takes six blocks. With no node to raise its fee, a Cash that fees have overtaken keeps `cash` waiting. `--no-wait` ends at once, and says that the transaction can still be undone.
 A command that is killed leaves no note, so the next reports only what it moves itself.
+
+## Review
+
+An independent tester ran `drain` and `cash` on real processes through a restart of Keelchain, a spike in fees and a reorg, and killed and reran `cash`. No coin was lost and no report was false. A reorg that barred the txid ended `cash` and its rerun in 2 runs of 2, and `drain` in 1 of 2. Dust at the key's receipt script kept `drain` from raising its fee until a spike was over, in 2 of 2.

@@ -18,3 +18,7 @@ Each gap has its own wait, which counts only while attempts to fill that gap fai
 ## Cost
 
 A gap that grows or shrinks starts its 10 seconds again.
+
+## Review
+
+An independent tester read the fix and found no fault. It did not run this case.

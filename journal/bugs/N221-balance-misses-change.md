@@ -18,3 +18,7 @@ It reads the mempool first, and counts an output that shows in both once.
 ## Cost
 
 None. A payment that another program sends during the read can still hide its change, until the next read.
+
+## Review
+
+An independent tester read the fix and found no fault. It did not run this case.

@@ -18,3 +18,7 @@ Where the lender's is less, they give the standard wait. `deposit --quote --json
 ## Cost
 
 None.
+
+## Review
+
+An independent tester read the fix and found no fault. It did not run this case.

@@ -18,3 +18,7 @@ The library knows that address, unlike those of later witness versions.
 ## Cost
 
 None.
+
+## Review
+
+An independent tester read the fix and found no fault. It did not run this case.

@@ -18,3 +18,7 @@ The client kept such a payment, but had no call that listed it.
 ## Cost
 
 One more scan on each read, while there is such a payment.
+
+## Review
+
+An independent tester called `givenUp()` on real processes, and only read the notice. A payment whose parent can never be mined stayed listed for good, as [N260's review](N260-payment-whose-coin-is-undone.md#review) says.

@@ -18,3 +18,7 @@ It asks what spends such a coin. If nothing does, the payment is dropped. A paym
 ## Cost
 
 One more call while a payment is mined and not yet buried. A payment that is given up, and whose coin never comes back, stays in storage. If the parent was someone else's, no coin of ours can exclude it.
+
+## Review
+
+An independent tester reran the case on real processes, and `dropped()` listed every lost payment. It found two faults, each in 2 runs of 2. A given-up payment from the change of a dropped parent stayed in `givenUp()` after both were made anew and buried. And a payment that a plain reorg left in the mempool with its parent for six blocks was forgotten, so a restart of Keelchain lost it in silence.

@@ -18,3 +18,7 @@ If Keelchain refuses the newest version and holds none, the command tries one de
 ## Cost
 
 A unit for each vbyte at each refusal, up to the wallet's cap on rates.
+
+## Review
+
+An independent tester reran the case on real processes, and the deposit was minted in 3 runs of 3. `deposit all` still failed at every rerun, in 2 of 2, since it has no change to raise its fee from. A rerun with `--fast` took effect, and one with `--slow` failed with a clear error in an account that couldn't pay Quay's fee.

@@ -18,3 +18,7 @@ Both wallets refuse to pay that address while such a coin is in the mempool. Typ
 ## Cost
 
 A wait of one block. Of two payments to one address, a wallet can't know which is meant by a third amount, so it excludes the first.
+
+## Review
+
+An independent tester reran both cases on real processes, and each payee was paid once. The command line checked only after it had chosen its coins, so a `pay` that straddled the awaited block still paid twice: in 2 runs of 2 with a proxy, and 2 of 12 by plain retrying. By reading, TypeScript has no such window.

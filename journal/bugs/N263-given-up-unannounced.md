@@ -18,3 +18,7 @@ It tells first.
 ## Cost
 
 The news is printed twice: as a warning, and in the error.
+
+## Review
+
+An independent tester killed `pay` just after its save, 40 times on real processes. Each time the news had been printed.

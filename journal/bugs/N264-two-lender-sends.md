@@ -18,3 +18,7 @@ The second took the first's note for that of an interrupted run. The lock that [
 ## Cost
 
 None.
+
+## Review
+
+An independent tester ran two equal `lender send` at once, five times on real processes. Each time one paid and the other failed. `operator withdraw` was only read.
