@@ -498,3 +498,5 @@ Tests that start a cluster now run five at a time on 32 cores, where they ran fo
 - **N260's stand-in nodes:** as strict as before. They now answer as the real node does.
 - **N195:** the test of a restart is stricter. The three that pass `--no-wait` keep their checks of coins, so the runbook's order with a waiting `drain` has no test.
 - **K42:** the assertions are kept, but both tests now supply the accusations themselves, which is an easier case. The harder form of the second is kept as an expected failure, and a test of real processes covers the first.
+An independent tester read the changes for M2, K38, K15, K33, K36 and K37. M2's three tests keep their assertions and their numbers of keys, and only add the waits. The last four only lose a mark of expected failure, or gain assertions.
+`blocks_for_twelve_duties` is weaker than before. Its junk is pooled, but `Pool::select` now leaves it out, so none is executed, and the test would pass with [N140](bugs/N140-junk-unsweeps.md)'s fix undone.

@@ -33,3 +33,5 @@ An independent tester brought an operator back after 8 blocks on real processes.
 An independent review, which ran nothing, refuted the argument. Quay indeed can't tell the two operators apart, but it needs to only because one limit serves both withdrawals and the timeout path.
 Keep the least limit for withdrawals at all times, and add a request that goes straight onto the timeout path, has no limit, waits behind withdrawals and names no deadline. No offer then needs to be believed, and no cheat can narrow that path.
 It is a medium change, to the rules, the API and the wallets. During an outage a user past the limit would be refused, and have to choose that request. The limit would still be too high while operators pay less than it in 2 hours.
+
+An independent tester read the retry, and ran nothing against it. Nothing was found beyond the costs above.

@@ -37,3 +37,7 @@ What is left is to open the address again after the payment, which finds it. `fe
 
 Keeping the addresses of accounts that hold coins would pass the test, whose user has some. But it helps no new user, and an account costs a stranger only one fee.
 A fee or a proof of work [was weighed before](../deposit-addresses.md).
+
+## Review
+
+An independent tester sent 17,000 larger outputs in the block of a least deposit, on real processes. The old code never saw that deposit, and the new one minted it after 8 blocks. With two such blocks and reorgs of 2 and 3, the sampled deposits were all minted and the balances fit one mint each. The order of eviction was only read, and nothing was found.

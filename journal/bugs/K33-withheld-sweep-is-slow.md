@@ -20,3 +20,7 @@ It gives the verdict at the last graph, or at the first that is bad.
 ## Cost
 
 A new table. The work is the same in all, and Quay learns of no later spend or Keelchain block until it is done: some 25 of its blocks for the largest Sweep with 40 operators (derived). Requests go on meanwhile.
+
+## Review
+
+An independent tester read the change, and ran nothing against it. No way was found to mint without every graph being verified, or to keep the facts partial for good.

@@ -28,3 +28,7 @@ Only a signed call proves whose a connection is, and following Quay takes none. 
 An operator could follow on its signed connection (not tried). A watcher has no key to show.
 
 The console has a limiter of its own, on a port that is for its owner. Sequencers' links have queues of their own. A filled link needs a proxy.
+
+## Review
+
+An independent tester read the change, and ran nothing against it. Nothing was found beyond the costs above.

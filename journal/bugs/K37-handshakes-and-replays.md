@@ -26,4 +26,8 @@ A cheating member can have twice as many calls in flight, by replaying its own. 
 
 Just after a restart, calls of the last 64 blocks can each be replayed once, until their member has made 256 more. Whoever can deliver a copy before the original can also cut the connection.
 Strangers with over 500 subnets can end a peer's handshake, if they open 512 connections within its round trip. They can't end a link that is up, and either end may dial.
-The listener is tested with made-up connections, and not under a real flood.
+The listener's tests use made-up connections.
+
+## Review
+
+An independent tester flooded the peer ports of four sequencers on real processes with silent connections, from 200 and from 2,000 subnets, while two were restarted or paused. Strangers held about half of the places, where they had held all, and all four had new blocks within 10 s each time. The old code recovered too, except after one of three restarts under the fastest flood. Replayed calls were only read, and nothing was found.

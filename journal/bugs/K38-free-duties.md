@@ -31,3 +31,7 @@ Duties of up to 5 KiB, some of which are never refused, still fill three quarter
 A cheating leader can fill its own blocks with anything that is admitted.
 
 A fee would stop the duties of an operator that has no coins on Quay. A quota for each Keelchain block would have to allow what a lone honest operator needs at the peak, for each of 39 cheats. Neither was tried.
+
+## Review
+
+An independent tester read the change, and saw some 50,000 deposits swept with it on real processes. No junk was sent, and no way was found to keep out an honest graph or Cash. It does leave the test of [N140](N140-junk-unsweeps.md) with no junk to execute.

@@ -47,3 +47,5 @@ By reading: a reorged announcement is lacking again and is posted again, and an 
 The test's cheats now each rotate twice at most, which changes nothing in the earlier tests.
 
 A second review read that change to `blocks_with_an_address`, and found it as strict. In each earlier test the same cheats rotate in the same order, none more than twice.
+
+An independent tester had four seats rotate twice each on real processes. A fifth's `rotate --stolen` was then refused for 23 blocks and accepted at the 24th, as Cost says. By reading, that refusal is in a block, so it warns the thief, who can leave with the bond meanwhile.
