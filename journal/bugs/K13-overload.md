@@ -35,7 +35,7 @@ The audit and the independent check took "no room" with a short queue for a brok
 - Requests still go unanswered. A sound "no" needs requests that expire, at a height that their sender signs. That changes every client, and was not tried. Giving up sooner would only hide the wait.
 - Withdrawals that are confirmed just before a long stall, or in the 4 s after it, can still be late.
 - New deposit addresses are never shed, so their wait is bounded only by their queue's memory (reasoned).
-- The full-size scenario has not been run with this rule.
+- The full-size scenario **still breaks promise 3** with this rule: see [K72](K72-lost-record.md#what-was-tried).
 
 ## What was tried
 

@@ -1,7 +1,7 @@
 # K67: The first trust row asks more of its honest operator than the brief does
 
 Status: open
-Tests: none yet
+Tests: `a_newcomer_that_is_the_only_honest_operator_is_repaid_from_older_lots` (expected to fail; shared with K3)
 
 ## How it shows
 

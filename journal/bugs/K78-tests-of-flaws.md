@@ -1,7 +1,7 @@
 # K78: Some tests pass only while a flaw stands
 
 Status: open
-Tests: none yet
+Tests: `quay_captured_with_one_operator_the_vault_is_robbed_past_all_the_honest_ones` (expected to fail; shared with K46, whose theft the remaining such tests assert)
 
 ## How it shows
 

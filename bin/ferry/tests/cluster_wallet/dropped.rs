@@ -203,12 +203,11 @@ async fn a_psbt_that_is_broadcast_again_after_a_drop_is_no_longer_given_up() {
     assert!(complaint.contains(&format!("has dropped {txid}")), "{complaint}");
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_deposit_whose_txid_a_reorg_has_barred_is_finished_at_the_speed_now_asked_for() {
-    let town = Town::with_no_blocks().await;
-    let (alice, controls) = (town.funded_user("alice").await, &town.bridge.controls);
-    alice.interrupt("deposit 2", "unreported").await;
-    lose_the_mempool(&town).await;
+/// Interrupts a deposit, and has a reorg drop it for good.
+async fn bar(town: &Town, alice: &User, command: &str) -> bitcoin::Transaction {
+    let controls = &town.bridge.controls;
+    alice.interrupt(command, "unreported").await;
+    lose_the_mempool(town).await;
     let mut versions = Value::Null;
     alice.edit_memory(|it| versions = it["unreported"][0]["made"]["on_keelchain"].clone());
     let [first]: [bitcoin::Transaction; 1] = serde_json::from_value(versions).unwrap();
@@ -216,7 +215,23 @@ async fn a_deposit_whose_txid_a_reorg_has_barred_is_finished_at_the_speed_now_as
     controls.mine(1).await.unwrap();
     let reorg = keel_client::Reorg { depth: 1, drop: vec![txid], ..Default::default() };
     controls.reorg(&reorg).await.unwrap();
+    first
+}
 
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "dropped this transaction for good")] // Known issue N268.
+async fn a_deposit_of_all_is_finished_though_a_reorg_has_barred_its_txid() {
+    let town = Town::with_no_blocks().await;
+    let alice = town.funded_user("alice").await;
+    bar(&town, &alice, "deposit all").await;
+    alice.run("deposit all --no-wait").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deposit_whose_txid_a_reorg_has_barred_is_finished_at_the_speed_now_asked_for() {
+    let town = Town::with_no_blocks().await;
+    let alice = town.funded_user("alice").await;
+    let first = bar(&town, &alice, "deposit 2").await;
     let outpoint = alice.run("deposit 2 --fast --no-wait").await["deposit"].take();
     let second = serde_json::from_value::<OutPoint>(outpoint).unwrap().txid;
     let second = town.bridge.keelchain.transaction(second).await.unwrap().unwrap().transaction;

@@ -17,6 +17,11 @@ export interface Unspent extends Coin {
   spender: Hex | null;
 }
 
+export interface Spender {
+  txid: Hex;
+  isMined: boolean;
+}
+
 /** Strangers choose how many announcements and outputs there are, and a relay takes 256 KiB a call. */
 const ITEMS_A_CALL = 1_000;
 
@@ -108,17 +113,23 @@ export class Keelchain {
       .filter((it) => units(it.amount) >= valueMin);
     const spenders = await this.spenders(found.map(({ txid, vout }) => `${txid}:${vout}`));
     const unspents = found.map(({ txid, vout, amount, height, scriptPubKey }, position) => {
-      const spender = spenders[position] ?? null;
+      const spender = spenders[position]?.txid ?? null;
       return { txid, vout, value: units(amount), script: scriptPubKey, height, spender };
     });
     return { height: scans[0]?.height ?? (await this.height()), unspents };
   }
 
   /** What spends each outpoint, in a block or in the mempool. */
-  async spenders(outpoints: string[]): Promise<(Hex | undefined)[]> {
+  async spenders(outpoints: string[]): Promise<(Spender | undefined)[]> {
     const ask = (part: string[]) =>
-      this.call<{ spendingtxid?: Hex }[]>("gettxspendingprevout", [part.map(partsOf)]);
-    return (await inParts(outpoints, ask)).flat().map((it) => it?.spendingtxid);
+      this.call<{ spendingtxid?: Hex; blockhash?: Hex }[]>("gettxspendingprevout", [
+        part.map(partsOf),
+      ]);
+    return (await inParts(outpoints, ask))
+      .flat()
+      .map((it) =>
+        it?.spendingtxid ? { txid: it.spendingtxid, isMined: !!it.blockhash } : undefined,
+      );
   }
 
   /** Whether a block or the mempool has this output, and neither spends it. */

@@ -20,6 +20,8 @@ export interface SentPayment {
   spentBy?: number;
   /** Whether it was dropped, and its payer has chosen not to send it again. */
   isGivenUp?: boolean;
+  /** Whether it spends an output of a payment that can never be mined. */
+  isOrphan?: boolean;
 }
 
 export function coinsOf(transaction: Transaction): string[] {
@@ -117,25 +119,43 @@ export class Unburied {
 
   async #judge() {
     const { height, unspents } = await this.keelchain.scan([this.script]);
+    const { spenders, unmined } = await this.#spendsOfKept(unspents);
+    // Payments whose coins, or whose parents' coins, another has spent: so far, and for good.
+    const [displaced, dead] = [new Set<Hex>(), new Set<Hex>()];
+    const kept: SentPayment[] = [];
+    for (const sent of this.#kept.get()) {
+      const isHeirOf = (txids: Set<Hex>) => sent.coins.some((it) => txids.has(it.split(":")[0]!));
+      const spentBy = sent.coins.every((it) => unmined.has(it))
+        ? undefined
+        : (sent.spentBy ?? height);
+      const isBuried = height - (spentBy ?? height) >= this.burialBlocks;
+      const hasRival = sent.coins.some((it) => (spenders.get(it) ?? sent.txid) !== sent.txid);
+      const isOrphan = sent.isOrphan || isHeirOf(dead);
+      if (hasRival || isHeirOf(displaced)) displaced.add(sent.txid);
+      if ((hasRival && isBuried) || isOrphan) dead.add(sent.txid);
+      if (!isBuried && !(isOrphan && sent.isGivenUp)) kept.push({ ...sent, spentBy, isOrphan });
+    }
+    if (!this.isEmpty) this.#kept.set(kept);
+    const lost = kept.filter((sent) =>
+      sent.coins.every((it) => unmined.has(it) && !spenders.get(it)),
+    );
+    const givenUp = lost.filter((it) => it.isGivenUp && !displaced.has(it.txid));
+    return { unspents, dropped: lost.filter((it) => !it.isGivenUp), givenUp };
+  }
+
+  /** A scan lacks a coin that a block has spent, but also one that a reorg has undone. */
+  async #spendsOfKept(unspents: Unspent[]) {
     const spenders = new Map(unspents.map((it) => [`${it.txid}:${it.vout}`, it.spender]));
-    // A coin that a reorg has undone is missing too, but nothing spends it.
+    const unmined = new Set(spenders.keys());
     const missing = this.#kept
       .get()
       .flatMap((it) => it.coins)
-      .filter((it) => !spenders.has(it));
+      .filter((it) => !unmined.has(it));
     const found = await this.keelchain.spenders(missing);
-    const undone = new Set(missing.filter((_, at) => !found[at]));
-    const isUnmined = (sent: SentPayment) =>
-      sent.coins.every((it) => spenders.has(it) || undone.has(it));
-    const isDropped = (sent: SentPayment) =>
-      isUnmined(sent) && !sent.coins.some((it) => spenders.get(it));
-    const kept = this.#kept
-      .get()
-      .map((it) => ({ ...it, spentBy: isUnmined(it) ? undefined : (it.spentBy ?? height) }))
-      .filter((it) => height - (it.spentBy ?? height) < this.burialBlocks);
-    if (!this.isEmpty) this.#kept.set(kept);
-    const lost = kept.filter(isDropped);
-    const givenUp = lost.filter((it) => it.isGivenUp);
-    return { unspents, dropped: lost.filter((it) => !it.isGivenUp), givenUp };
+    missing.forEach((coin, at) => {
+      spenders.set(coin, found[at]?.txid ?? null);
+      if (!found[at]?.isMined) unmined.add(coin);
+    });
+    return { spenders, unmined };
   }
 }

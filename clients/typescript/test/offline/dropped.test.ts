@@ -29,9 +29,12 @@ async function node(context: TestContext) {
   };
   // A block that comes after a scan shows in neither of its calls.
   let scanned = chain.coins;
-  const spenderOf = (txid: string) =>
-    chain.mempool.get(txid) ??
-    (scanned.some((it) => it.txid === txid) ? undefined : chain.mined.get(txid));
+  const spendOf = (txid: string) => {
+    const mined = scanned.some((it) => it.txid === txid) ? undefined : chain.mined.get(txid);
+    return mined
+      ? { spendingtxid: mined, blockhash: "55".repeat(32) }
+      : { spendingtxid: chain.mempool.get(txid) };
+  };
   const methods: Record<string, (first: any) => unknown> = {
     scantxoutset: () => {
       const scan = { height: chain.height, unspents: chain.coins };
@@ -39,8 +42,7 @@ async function node(context: TestContext) {
       chain.afterScan();
       return scan;
     },
-    gettxspendingprevout: (coins: { txid: string }[]) =>
-      coins.map(({ txid }) => ({ spendingtxid: spenderOf(txid) })),
+    gettxspendingprevout: (coins: { txid: string }[]) => coins.map(({ txid }) => spendOf(txid)),
     gettxout: (txid: string) => (chain.waiting.has(txid) ? {} : null),
     estimatesmartfee: () => ({ feerate: 0.0001 }),
     sendrawtransaction: (raw: string) => {
@@ -151,7 +153,7 @@ async function lostPair(context: TestContext) {
   chain.coins = before;
   [chain.mined, chain.mempool] = [new Map(), new Map()];
   receive();
-  return { wallet, chain, own };
+  return { wallet, chain, own, mine };
 }
 
 test("a payment whose coin a reorg took is dropped, and excluded by the next", async (context) => {
@@ -178,6 +180,27 @@ test("a payment is not made anew while its coin is only in the mempool", async (
   chain.coins.push(own);
   await wallet().pay(shop, 1e8);
   assert.deepEqual([...chain.mempool.keys()], [FIRST, own.txid]);
+});
+
+test("a payment that was given up ends with the parent that was replaced", async (context) => {
+  const { wallet, chain, mine } = await lostPair(context);
+  for (const payment of await wallet().dropped()) wallet().giveUp(payment);
+  await wallet().pay(shop, 1e8);
+  assert.deepEqual(await wallet().givenUp(), []);
+  mine();
+  assert.deepEqual(await wallet().givenUp(), []);
+  chain.height += vectors.parameters.settings.params.burial_blocks;
+  for (let look = 0; look < 2; look++) assert.deepEqual(await wallet().givenUp(), []);
+});
+
+test("a payment that waits behind its parent in the mempool is not forgotten", async (context) => {
+  const { wallet, chain } = await lostPair(context);
+  for (const payment of await wallet().dropped()) await wallet().sendAgain(payment);
+  await wallet().dropped();
+  chain.height += vectors.parameters.settings.params.burial_blocks;
+  await wallet().dropped();
+  chain.mempool.clear();
+  assert.equal((await wallet().dropped()).length, 2);
 });
 
 test("of two PSBTs that spend one coin, only the first is reported as sent", async (context) => {

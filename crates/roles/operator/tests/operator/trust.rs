@@ -184,7 +184,7 @@ fn quay_captured_an_honest_operators_bond_is_taken() {
 }
 
 #[test]
-#[should_panic(expected = "the theft left Quay insolvent")] // Known issue K46.
+#[should_panic(expected = "the theft left Quay insolvent")] // Known issue K46. Known issue K78.
 fn quay_captured_with_one_operator_the_vault_is_robbed_past_all_the_honest_ones() {
     let mut crew = Crew::with_veto(0, THIEF);
     let graph = steal(&mut crew, LOT);

@@ -58,6 +58,9 @@ impl Session {
         to: &Script,
     ) -> Result<(TxOut, anyhow::Result<Draft>), Error> {
         let (keelchain, keys) = (&self.bridge.keelchain, &self.keys);
+        // Asked first, or a block could confirm that coin after another had been chosen.
+        let excludable =
+            paying::check_excludable(keelchain, &self.given_up_like(&TxOut::NULL), to).await;
         let (output, draft) = match size {
             Size::Coins(value) => {
                 let output = TxOut { value, script_pubkey: to.into() };
@@ -71,8 +74,7 @@ impl Session {
                 (draft.unsigned().output[0].clone(), Ok(draft))
             }
         };
-        let draft =
-            paying::check_excludable(keelchain, &self.given_up_like(&output), to).await.and(draft);
+        let draft = excludable.and(draft);
         let reserved = self.coins_reserved_for(&output);
         let takes_reserved = |draft: &Draft| {
             draft.unsigned().input.iter().any(|input| reserved.contains(&input.previous_output))
