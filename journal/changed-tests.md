@@ -500,3 +500,12 @@ Tests that start a cluster now run five at a time on 32 cores, where they ran fo
 - **K42:** the assertions are kept, but both tests now supply the accusations themselves, which is an easier case. The harder form of the second is kept as an expected failure, and a test of real processes covers the first.
 An independent tester read the changes for M2, K38, K15, K33, K36 and K37. M2's three tests keep their assertions and their numbers of keys, and only add the waits. The last four only lose a mark of expected failure, or gain assertions.
 `blocks_for_twelve_duties` is weaker than before. Its junk is pooled, but `Pool::select` now leaves it out, so none is executed, and the test would pass with [N140](bugs/N140-junk-unsweeps.md)'s fix undone.
+
+## Review of the tests that changed for Q9, K60, N225 and N267
+
+An independent tester read these changes, and ran none of the tests.
+
+- **Q9:** stricter. The mark of an expected failure is gone, and it also compares the copy with the torn files.
+- **K60:** as strict. The old demand now holds for an operator's follower, with the same workload, and the case that is still open keeps its mark.
+- **N225:** as strict. The tests only pass the network's id, and share a helper.
+- **N267:** the old test demanded the shortcut that was the bug. Its replacement demands that of a devnet, and the wait of any other bridge.

@@ -30,3 +30,5 @@ One that was away while 6 of 12 sequencers were replaced downloads the state, an
 
 An independent review, which ran nothing, refuted the claim that nothing helps a client that hears no honest node. Let each handover spend one chain of sealed outputs on Keelchain, and name the new committee there.
 Retired keys can't spend such an output again, so a client that can read Keelchain learns the sitting committee with no honest node of Quay. That is large. The claim stands for a client that is cut off from both ledgers.
+
+An independent tester replaced two of four real sequencers. A relay and an indexer that had been away, a new relay and a successor with an empty disk each took a snapshot and were ready within 5 s, and a relay that had stayed up kept its blocks. Lenders were only read, and no made-up past was run.

@@ -18,3 +18,7 @@ It holds the network's id, and an operator that finds another's ends, and says w
 ## Cost
 
 The standing's format changed.
+
+## Review
+
+An independent tester gave a real operator the standing of another bridge. It ended and said why, and `doctor` repeated that.

@@ -18,3 +18,7 @@ They now lift it by any amount, as far as the later of the machine's two clocks.
 ## Cost
 
 None.
+
+## Review
+
+An independent tester reran the slow start on real processes, and N33's two cases, and no alarm stayed. What a cheating leader could do with the new rule was only read, and nothing was found.

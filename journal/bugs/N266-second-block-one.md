@@ -18,3 +18,7 @@ Block 1 waits for those 5 s too, except on a devnet.
 ## Cost
 
 A new bridge starts 5 s later. An operator that is silent for all of that time is still not heard.
+
+## Review
+
+An independent tester reran the case once on real processes, with the operator that had joined paused for 3 s. The sequencers made no block, and raised `history_lost`.

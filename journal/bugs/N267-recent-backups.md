@@ -18,3 +18,7 @@ Only a devnet skips it.
 ## Cost
 
 A sequencer that starts waits for Quay's next block, or for 5 s.
+
+## Review
+
+An independent tester reran the case once on real processes, and the sequencers held back. The cost is more than the above says, since a sequencer that has fetched blocks asks again, and waits another 5 s. Where Quay needed it, the next block came after 6 to 11 s, against 1 to 6 s before, and `history_lost` rose after 18 s, against 10.

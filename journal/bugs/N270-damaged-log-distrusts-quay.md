@@ -33,3 +33,7 @@ Each of these takes a second fault, and ends as before:
 
 - The copy is damaged too, or was not made since the disk had less than 1 GiB free.
 - A running operator meets a damaged block that it has not copied, and has yet to hear it, or stops before it has saved the next foothold.
+
+## Review
+
+An independent tester reran the flipped bit on two real operators, with small checkpoints and the veto off, and neither raised `quay_untrusted`. By reading, a snapshot's gap is still reported before any new foothold can be noted, so a restart launders nothing. No forged snapshot was run.

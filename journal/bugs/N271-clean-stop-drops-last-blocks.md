@@ -23,3 +23,7 @@ One write as a node stops. A disk that hangs holds the stop up by 20 s.
 ## What is left
 
 SIGKILL or a power cut still costs those blocks, which is what `flush = "lazily"` means. It matters only if every sequencer's disk and every operator's power fail together. `every_block` closes that, and the sequencer's guide says so.
+
+## Review
+
+An independent tester reran the case once on real processes: both operators kept every block, and the restored sequencers held back. Operators, relays and a lender were also stopped under load four times, and each ended within a second. A disk that hangs was not tried.

@@ -18,3 +18,7 @@ The node and `doctor` share one check of `operators`. The guide gives the comman
 ## Cost
 
 None.
+
+## Review
+
+An independent tester ran `doctor` on `operators = []`, and it failed as it should. The change to the guide was only read.

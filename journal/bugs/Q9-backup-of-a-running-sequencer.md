@@ -25,6 +25,8 @@ Damage that is no shortfall, such as a bad header or a bad block behind the mark
 
 ## Review
 
-This was of the fix that was undone.
+The first review was of the fix that was undone.
 
 An independent tester restored 20 torn backups of an idle network, one at a time, and all started, three by setting their blocks aside. The tester found that the fix also set sound blocks aside when a start failed for another reason, such as a low limit on open files, and deleted them at a second failure. After a crash of all sequencers that halted Quay in 3 runs of 3, and lost confirmed payments in the 2 in which the operators had crashed too.
+
+An independent tester tried the present fix on real processes. All 30 backups that mixed folders from three moments started, and so did 30 of 32 with a damaged file; the other two had a bad header. After a power cut of every sequencer and operator, starts with too few open files copied nothing and lost nothing. Two cases remain: an archive that lacks a whole folder still ends the sequencer, and one whose blocks are older than the engine's other files, which are at Quay's tip, raises a false `history_lost` until Quay makes a block without it, as it did before this fix.
