@@ -26,4 +26,4 @@ SIGKILL or a power cut still costs those blocks, which is what `flush = "lazily"
 
 ## Review
 
-An independent tester reran the case once on real processes: both operators kept every block, and the restored sequencers held back. Operators, relays and a lender were also stopped under load four times, and each ended within a second. A disk that hangs was not tried.
+An independent tester reran the case once on real processes: both operators kept every block, and the restored sequencers held back. Operators, relays and a lender were also stopped under load three or four times, and each ended within a second. A disk that hangs was not tried.
