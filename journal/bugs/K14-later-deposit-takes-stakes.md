@@ -21,3 +21,7 @@ The present stake target shows how many lots were held back earlier in the queue
 While a burst waits, later deposits have only the reserve, which is twice the recent traffic. Beyond that they wait until the burst is planned, and then for 18 blocks of their own if an operator is short.
 
 The queue goes by the block that holds a deposit. So an older deposit whose address is opened late still goes first, as it is nearer to its Refund.
+
+## Review
+
+An independent tester ran this on real processes with one operator down, and found the fix incomplete. Once a second pool is held back, the rule guards only the target that covers both, so a third deposit can still use up the first's. A burst then waited 32 and 33 blocks, against 33 before the fix and 21 with no second pool. In that last run a deposit of one lot waited 17 blocks, where the old code swept it at once.

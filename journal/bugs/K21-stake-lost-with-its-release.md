@@ -31,3 +31,5 @@ An independent review, which ran nothing, refuted the claim that only a smaller 
 Let it pay a fifth, which is still at least 20 times the normal rate, and put the rest under the seal, for Quay to return if it had approved a Release. A Release could then outbid the Challenge for less than the stake, and one that lost would cost a fifth (derived).
 Censoring a Challenge would be cheaper, which takes nothing while Takes are sealed. It is a medium change, to the graph and to Quay's rules.
 With the veto off, Quay could also approve a Redeem for an operator that still has its Claim. That risks no stake at all, but leaves claims as a fallback only.
+
+An independent tester ran this on real processes: the Claim mined alone, Keelchain's mempool lost, every sequencer down, and the operator killed and restarted. It sent its Release within 2 seconds, and took the lot once Quay was back. The old code sent nothing in 20 seconds. Reading found no harm from the change.

@@ -24,3 +24,7 @@ A leaver's bond already waited only a week for others' claims.
 ## Cost
 
 After four or more claimants, an honest claim on an old lot may lapse before its Take is due. It stays valid, but another operator may claim the lot beside it. The loser pays its fees, and is repaid on Quay.
+
+## Review
+
+An independent tester only read this, and found no way to lose a bond or credit by it. After six or more claimants, claims lapse so soon that several honest operators may claim one lot, and each loser's credit becomes a balance that backs no claim. An operator also doesn't keep the fee coin of a lapsed claim's Release from other uses (`Funds::new`), so it may need a new approval.

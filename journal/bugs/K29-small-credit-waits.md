@@ -30,3 +30,7 @@ There an operator with 700 coins fronts 250 and cashes them. Users then take all
 
 Withdrawing the balance again was not built, since it can't cure that (reasoned). The operator must front that withdrawal itself if no other is honest, and users choose how little float it has left, and when.
 Until it has a lot's credit nobody is paid, whereas kept credit is only idle, and `ferry operator cash` gets it at any time.
+
+## Review
+
+An independent tester only read this. The trial shows that cashing whatever the wallet holds is harmful, but not that 750 coins is the least safe bar. The two tests have about 699 and 450 coins left when they would cash, so a bar between those should pass both (reasoned). That would narrow the bug, and not cure it for a wallet of under one lot.

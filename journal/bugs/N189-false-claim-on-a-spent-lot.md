@@ -24,3 +24,7 @@ A Claim that is first mined after the row has gone is not judged. Its lot's spen
 ## Cost
 
 The format of an operator's row has changed. In the history such a claim ends as `slashed`, and no longer as `cancelled` ([N188](N188-false-claim-stays-unapproved.md)). That step has no `value`, since the lot has gone.
+
+## Review
+
+An independent tester read this, and found no way to slash an operator that claims only after approval. A storm of 10,087 false Claims on real processes broke no promise. That run was not aimed at a lot that goes before its Claim is buried, and had the veto off.

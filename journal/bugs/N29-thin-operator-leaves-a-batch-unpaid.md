@@ -42,3 +42,5 @@ The direct test replaces the one that expected that seed to fail, since seeds sh
 An independent review read the changed check, and ran nothing. It leaves out coins of 0.1 or less, which is the operator's own rule for its fee reserve.
 That is stricter than at 776e2693, where a scenario with thin wallets had no check of late payouts. In one with ample wallets it excuses no founder that stays.
 It goes by the seed's number, so the shifting and replacing scenarios of seed 174 get it too.
+
+An independent tester ran this on real processes, with one operator and a withdrawal 0.3 coin under its float and fee reserve. It was paid in 6 blocks, where the old code left it unpaid. At 10 times normal fees the two coins that were kept paid for three claims, and the Takes refilled the reserve. At 100 times they paid for one, as a full reserve did; that run ended before its Take was due.
