@@ -25,8 +25,8 @@ That also ends what the review of N40 had reasoned: that a restart every hour sp
 After an outage, a Veto against a silent Quay can come 6 blocks later. A claim that was mined during the outage, and is within 6 blocks of its Take at the return, passes. Captors could already have that of a restart, by a snapshot that approves it.
 With the veto on, the standing is written once more for each Keelchain block. Its format has changed under the same version.
 
-Reasoned, and not tried: the wait is counted in blocks, so a Keelchain node that is itself catching up shortens it. And a second restart before it has caught up leaves only `doubt_ms` for claims in their last 12 blocks.
+Reasoned, and not tried: a second restart before it has caught up leaves only `doubt_ms` for claims in their last 12 blocks.
 
 ## Review
 
-An independent tester ran this case on real processes, at a veto of 1: the old programs vetoed the honest claim, and the new did not. **The fix doesn't cover a Keelchain node that is catching up.** When the operator's node was 43 blocks behind and gained one a second, the operator vetoed an honest claim with Quay in reach, twice while it ran and once after a start; the old programs did so too, and a node that was level at once caused no Veto. By reading, its checked state gains no approval while any fact is in doubt, and the node's old blocks use up the wait.
+An independent tester ran this case on real processes, at a veto of 1: the old programs vetoed the honest claim, and the new did not. The fix didn't cover a Keelchain node that is catching up. When the operator's node was 43 blocks behind and gained one a second, the operator vetoed an honest claim with Quay in reach, twice while it ran and once after a start; the old programs did so too, and a node that was level at once caused no Veto. By reading, its checked state gains no approval while any fact is in doubt, and the node's old blocks use up the wait. [N280](N280-syncing-node-vetoes-honest-claims.md) has fixed that.

@@ -67,6 +67,13 @@ impl Client {
         Ok(RpcBlockId { height: info.blocks, hash: info.best_block_hash })
     }
 
+    /// The height of the best header, which is past the tip while the node is catching up.
+    pub async fn header_height(&self) -> Result<u32, Error> {
+        let info: v31::GetBlockchainInfo =
+            self.transport.call("getblockchaininfo", json!([])).await?;
+        Ok(info.into_model().map_err(Error::malformed)?.headers)
+    }
+
     /// The tip, as soon as it isn't `known`, or when `wait` has passed.
     pub async fn wait_for_tip(
         &self,

@@ -53,18 +53,33 @@ pub struct Vetoer {
 struct Watch {
     /// The highest tip that it has reviewed, in this run or an earlier one.
     seen: KeelHeight,
+    /// The best header that its Keelchain node has.
+    headers: KeelHeight,
+    /// How far it knew Keelchain to have got when `seen` last rose.
+    known: KeelHeight,
     /// What it had seen when it was last away.
     left_at: KeelHeight,
-    /// The tip when it came back.
+    /// How far Keelchain had got when it came back. Its node may still have to fetch those blocks.
     back_at: Option<KeelHeight>,
 }
 
 impl Watch {
     fn see(&mut self, tip: KeelHeight, params: &Params) {
-        if self.back_at.is_none() || tip.since(self.seen) > params.burial_blocks.into() {
-            (self.left_at, self.back_at) = (self.seen, Some(tip));
+        let reached = tip.max(self.headers);
+        if self.back_at.is_none() || reached.since(self.known) > params.burial_blocks.into() {
+            if self.backlog_end().is_none() {
+                self.left_at = self.seen;
+            }
+            self.back_at = Some(reached);
         }
-        self.seen = self.seen.max(tip);
+        if tip > self.seen {
+            (self.seen, self.known) = (tip, reached);
+        }
+    }
+
+    /// The last of the blocks that were mined while it was away, until it has seen that one.
+    fn backlog_end(&self) -> Option<KeelHeight> {
+        self.back_at.filter(|at| *at > self.seen)
     }
 
     fn has_just_returned(&self, params: &Params) -> bool {
@@ -127,7 +142,13 @@ impl Vetoer {
 
     /// Takes back what an earlier run had [seen](Vetoer::seen).
     pub fn recall(&mut self, seen: KeelHeight) {
-        self.watch.seen = seen;
+        (self.watch.seen, self.watch.known) = (seen, seen);
+    }
+
+    /// Takes the height of its Keelchain node's best header. Old blocks that the node has yet to
+    /// fetch come fast, so they don't count as time that Quay was given.
+    pub fn hear_headers(&mut self, height: KeelHeight) {
+        self.watch.headers = height;
     }
 
     /// The highest tip of Keelchain at which it has judged claims.
@@ -262,15 +283,13 @@ impl Vetoer {
         let mut is_unheard = false;
         if params.veto_is_on() && claim.height.depth_at(tip) >= params.release_blocks.into() {
             let (since_ms, since) = *last.doubted_since.get(&claim.txid).unwrap_or(&(now_ms, tip));
+            let has_objected = last.objections.contains_key(&claim.txid);
+            let since = self.watch.backlog_end().filter(|_| !has_objected).unwrap_or(since);
             self.open.doubted_since.insert(claim.txid, (since_ms, since));
             // An operator that was away needs time to fetch an approval, and to check it.
             let is_awaited = match is_shown {
                 true => tip.since(since) < params.burial_blocks.into(),
-                false => {
-                    self.watch.has_just_returned(params)
-                        && !is_last
-                        && !last.objections.contains_key(&claim.txid)
-                }
+                false => self.watch.has_just_returned(params) && !is_last && !has_objected,
             };
             is_unheard = now_ms - since_ms >= self.policy.doubt_ms
                 && (!is_awaited || self.watch.has_run_out_for(claim, params));

@@ -243,6 +243,59 @@ fn restarts_that_come_one_after_another_spare_no_claim_until_its_take() {
     assert_eq!(depth_of_the_veto(0, 4), Some(25));
 }
 
+/// Operator 0's Keelchain node stalls while a claim gets 20 blocks deep, and then gains a block a
+/// second. Returns the claim's depth in its view at the first Veto, if no approval is ever borne
+/// out. An operator that `was_down` starts with a state that shows one.
+fn depth_of_the_veto_after_a_stall(was_down: bool, hears_headers: bool) -> Option<usize> {
+    let mut crew = Crew::with_veto(1, 1);
+    let (left, world) = (crew.world.state.clone(), &mut crew.world);
+    let mut views = vec![world.view.clone()];
+    let receipts = [world.earn(1, coins(100))];
+    let (_, claim) = world.claim(1, LOT);
+    let release = world.release(1, LOT, &receipts).unwrap();
+    world.keelchain.submit_package(vec![claim, release]).unwrap();
+    for _ in 0..35 {
+        world.mine(1);
+        views.push(world.view.clone());
+    }
+    let briefing = match was_down {
+        true => Briefing { borne_out: Some(Approvals::of(&left)), ..Briefing::of(&world.state) },
+        false => Briefing::of(&left),
+    };
+    let vetoer = &mut crew.operators.get_mut(&0).unwrap().vetoer;
+    vetoer.review(&views[0], &briefing, |_| None, 60_000);
+    if hears_headers {
+        vetoer.hear_headers(views[20].tip().unwrap().height);
+    }
+    (0..views.len()).find(|depth| {
+        let now_ms = 120_000 + *depth as u64 * 1_000;
+        !vetoer.review(&views[*depth], &briefing, |_| None, now_ms).is_empty()
+    })
+}
+
+#[test]
+fn old_blocks_that_its_node_fetches_one_by_one_use_up_none_of_the_wait_for_quay() {
+    for was_down in [false, true] {
+        assert_eq!(depth_of_the_veto_after_a_stall(was_down, false), Some(20), "the control");
+        assert_eq!(depth_of_the_veto_after_a_stall(was_down, true), Some(26), "{was_down}");
+    }
+}
+
+#[test]
+fn a_node_that_trails_its_headers_for_good_still_vetoes() {
+    let mut crew = Crew::with_veto(1, 1);
+    let briefing = Briefing::of(&crew.world.state);
+    steal(&mut crew, LOT);
+    let vetoer = &mut crew.operators.get_mut(&0).unwrap().vetoer;
+    let depth = (1..36).find(|depth| {
+        vetoer.hear_headers(crew.world.state.tip() + 8u32);
+        let vetoes = vetoer.review(&crew.world.view, &briefing, |_| None, depth * 600_000);
+        crew.world.mine(1);
+        !vetoes.is_empty()
+    });
+    assert_eq!(depth, Some(15));
+}
+
 #[test]
 fn an_operator_cut_off_from_quay_waits_as_long_as_is_safe_and_then_vetoes() {
     let mut crew = Crew::with_veto(1, 1);
