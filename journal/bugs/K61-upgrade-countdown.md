@@ -36,4 +36,4 @@ At least six honest ones have upgraded, so the rest could go on voting for the o
 That is large, and it has a price: while three lag, six cheats could certify an invalid block, where it now takes nine. Seals would still wait, unless they were given on the same word.
 
 An independent tester found, on real processes, that the fix can halt Quay during a notice. With one of four sequencers down, and another's Keelchain node stalled 3 blocks past Quay and 15 behind the rest, no block came in 75 s, in 2 runs of 2.
-The stalled one always proposes facts that the others refuse, and it can't vote for theirs. The old code made 20 blocks in that time, and the new one 17 with no notice, though both with long gaps; Quay went on once the node was mended.
+The stalled one always proposes facts that the others refuse, and it can't vote for theirs. The old code made 20 blocks in that time, and the new one 17 with no notice, though both with long gaps; Quay went on once the node was mended. That is [N281](N281-stalled-node-halts-a-notice.md).

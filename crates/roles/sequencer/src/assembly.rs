@@ -176,6 +176,7 @@ impl<E: Runtime> Sequencer<E> {
             intake: self.intake.clone(),
             block_time: self.block_time.clone(),
             fact_source,
+            last_facts: Default::default(),
             unsent: Arc::default(),
         })
     }

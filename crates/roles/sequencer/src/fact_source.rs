@@ -1,5 +1,6 @@
 //! The trait through which consensus learns what has happened on Keelchain.
 
+use parking_lot::Mutex;
 use quay_state::{Blob, State};
 use tokio::sync::watch;
 
@@ -15,6 +16,21 @@ pub trait FactSource: Send + Sync + 'static {
     /// Whether this node has seen `facts` too, or `None` if it can't tell yet. A block gets no vote
     /// from it until the answer is yes.
     fn agrees(&self, parent: &State, facts: &Blob) -> Option<bool>;
+}
+
+/// The facts in a leader's last block. During an upgrade's notice, voters refuse those of a leader
+/// that is far behind them, and it can't vote for theirs. If each only repeated its own, a quorum
+/// that needs them all would make no block.
+#[derive(Default)]
+pub struct LastFacts(Mutex<Option<Blob>>);
+
+impl LastFacts {
+    /// What to put in the next block: `facts`, unless a notice runs and the last one had the same.
+    pub fn offer(&self, parent: &State, facts: Option<Blob>) -> Option<Blob> {
+        let mut last = self.0.lock();
+        *last = facts.filter(|it| parent.upgrades().next.is_none() || last.as_ref() != Some(it));
+        last.clone()
+    }
 }
 
 /// The fact source of a Quay with no bridge: it sees nothing and agrees to nothing.

@@ -14,7 +14,7 @@ use quay_state::{Blob, Body, Digest, MAX_BLOCK_BYTES, MAX_BODY_BYTES, Request, S
 use replica::{Executed, Replica};
 
 use crate::pool::{Budget, Filling};
-use crate::{FactSource, Intake, blocks, offload};
+use crate::{FactSource, Intake, LastFacts, blocks, offload};
 use crate::{block_time::BlockTime, intake::BUSY_REQUESTS};
 
 /// The most requests and bytes in one block. Half of the body is left for facts.
@@ -55,6 +55,7 @@ pub(crate) struct Proposer<E> {
     pub intake: Intake,
     pub block_time: BlockTime,
     pub fact_source: Arc<dyn FactSource>,
+    pub last_facts: LastFacts,
     /// A block that was finished after its view had ended. If Quay is no further at this node's
     /// next turn, it is ready at once, so no block takes too long to make for Quay to go on.
     pub unsent: Arc<Mutex<Option<consensus::Block>>>,
@@ -127,6 +128,7 @@ impl<E: Runtime> Proposer<E> {
         };
         let has_room = unconfirmed_bytes <= UNCONFIRMED_BYTES_BUILT_ON;
         let (facts, requests) = if has_room { (facts, requests) } else { (None, Vec::new()) };
+        let facts = self.last_facts.offer(parent.state(), facts);
         let clock = self.context.child("filling");
         let (time_ms, unsent) = (self.block_time.now_ms(), self.unsent.clone());
         let (replica, me) = (self.replica.clone(), blocks::index(self.intake.seat()));
