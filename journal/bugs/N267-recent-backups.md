@@ -17,7 +17,7 @@ Only a devnet skips it.
 
 ## Cost
 
-A sequencer that starts waits for Quay's next block, or for 5 s.
+A sequencer that starts waits for Quay's next block, or for 5 s. If Quay needs it and it has blocks to fetch, it waits twice: Quay then resumed in 6 to 11 s, where it had taken 1 to 6.
 
 ## Review
 

@@ -1,7 +1,7 @@
 # Q9: A backup that was copied from a running sequencer may not start
 
-Status: fixed
-Tests: `a_sequencer_starts_from_a_backup_whose_files_were_copied_at_different_moments`, `a_start_that_fails_for_a_passing_reason_leaves_the_blocks_in_place`
+Status: open
+Tests: `a_sequencer_starts_from_a_backup_that_lacks_a_folder` is expected to fail. For what is fixed: `a_sequencer_starts_from_a_backup_whose_files_were_copied_at_different_moments`, `a_start_that_fails_for_a_passing_reason_leaves_the_blocks_in_place`
 
 ## How it showed
 
@@ -22,6 +22,11 @@ A sequencer first tried to open the engine's blocks, and set them all aside if t
 
 Each start reads the archives' keys twice. The owner must delete a copy. It leans on the names that commonware gives its caches, which the first test checks.
 Damage that is no shortfall, such as a bad header or a bad block behind the marks, still ends the sequencer, which names the remedy ([K32](K32-damage-ends-a-node.md)).
+
+## What is left
+
+A backup that lacks a whole folder of an archive doesn't start. And if a backup's blocks are older than the engine's other files, which are at Quay's tip, the sequencer raises a false `history_lost` until Quay makes a block without it.
+No test shows the second. Counting `lacks_history` as stuck in `CatchUp::run` might cure it. Moving `engine.v1/` away gets past the first.
 
 ## Review
 

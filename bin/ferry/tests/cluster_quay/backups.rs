@@ -54,6 +54,21 @@ async fn a_sequencer_starts_from_a_backup_whose_files_were_copied_at_different_m
     quay.passes_audit(traffic).await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "it can't start without that folder")] // Known issue Q9.
+async fn a_sequencer_starts_from_a_backup_that_lacks_a_folder() {
+    let (quay, _traffic) = Quay::under_load(TestbedPlan { sequencers: 4, ..plan() }).await;
+    let restored = quay.all()[0];
+    quay.cluster.kill(&[restored]);
+    quay.restart(&[restored], Disk::Kept).await.unwrap();
+    quay.works().await;
+    quay.cluster.kill(&[restored]);
+    let engine = quay.cluster.folder_of(restored).join(DATA_FOLDER).join("engine.v1");
+    std::fs::remove_dir_all(engine.join("quay-blocks-keys")).unwrap();
+    let started = quay.restart(&[restored], Disk::Kept).await;
+    assert!(started.is_ok(), "it can't start without that folder");
+}
+
 /// While a file stands in for a folder of blocks, reading that folder is an I/O error.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_start_that_fails_for_a_passing_reason_leaves_the_blocks_in_place() {
