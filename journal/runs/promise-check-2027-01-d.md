@@ -148,9 +148,9 @@ it didn't play bribes, floods of addresses, thin operators, a forked Quay, or th
 
 Another reviewer who wrote none of the code ran the same checker, with its checks unchanged, on `9d8dcbde`, built unchanged. There were only 25 minutes, so it is much smaller.
 
-**No run lost a coin or a confirmed payment, and no new bug was found.** 56 rows held, 1 broke, and 14 were not checked.
+**No run lost a coin or a confirmed payment, and no new bug was found.** 56 rows held, 3 broke, and 12 were not checked.
 Three of the cases that broke above now held: [N267](../bugs/N267-recent-backups.md), [N270](../bugs/N270-damaged-log-distrusts-quay.md) and [N265](../bugs/N265-slow-start-false-alarm.md). So did the part of [K42](../bugs/K42-quotes-warn-wrongly.md) that was fixed.
-The indexer on a full disk still ends: [N273](../bugs/N273-indexer-ends-on-a-full-disk.md).
+Two open bugs still show: the indexer on a full disk, [N273](../bugs/N273-indexer-ends-on-a-full-disk.md), and the old backup, [N32](../bugs/N32-old-backup-stays-in-quarantine.md).
 
 ### Its seeded runs
 
@@ -163,7 +163,7 @@ The cluster was as above, and the cores were shared again. Episodes that would h
 | 803 | `--turn-ms 100 --seconds 120 --settle 70 --faults upgrade,new_members,clocks` | Nothing. `clocks` was skipped. |
 | 804 | `--sequencers 4 --operators 4 --turn-ms 30000 --seconds 110 --settle 70 --faults operators_gone,lights_out_old,full_disks` | Nothing. A sequencer ended on its full disk, as it should. 173 withdrawals took over 12 blocks, all across faults that the promise excludes. |
 
-No scenario with cheats was run.
+The scenario of censors and a storm of claims, with seed 805, was still running when this was written.
 
 ### Its aimed experiments
 
@@ -179,6 +179,8 @@ Each was run once, unless it says otherwise.
 | `odds_and_ends` | Its check of P66 **failed by its own mistake**: beside its 120 payments it counted the two withdrawals of 0.1 coin that `idle_quote` had made from the same wallet. The rest held. |
 | `doctor`, `dropped_payment`, `tls`, `other_version`, `refund_alone`, `all_disks_lost` | Held. |
 | `odds_and_ends`, on a new bridge | Held: 120 payments, through 42 kills. |
+| `old_backup` | **Broke**: [N32](../bugs/N32-old-backup-stays-in-quarantine.md), as before. The owner's consent ended it. |
+| `liars`, `deep_reorg` | Held. |
 
 ### Each promise, again
 
@@ -194,7 +196,7 @@ Counts are of the four seeded runs. *Held* means only that these runs didn't bre
 | P6 | Signing keeps up with 40 operators | not checked | No run had 40 operators |
 | P7 | Challenges land in a storm of claims | not checked | No member cheated |
 | P8 | A reorg at a handoff mints nothing wrongly | held | Reorgs of 1 to 5 with double-spent deposits, five of them as the leader died |
-| P9 | Every node mends unaided | held | 13 episodes; `damaged_log`. N68, N32 and H3 are open |
+| P9 | Every node mends unaided | **broke** | N32. Otherwise 13 episodes and `damaged_log` held |
 | P10 | A node catches up before it answers | held | 34,566 answers after restarts, and no equivocation |
 | P11 | Saved data is never lost | held | 7,410 closing balances; `joined_operator` |
 | P12 | A request lands once | held | 12,357 nonces, 4,340 repeats |
@@ -226,10 +228,10 @@ Counts are of the four seeded runs. *Held* means only that these runs didn't bre
 | P38 | An honest operator keeps its standing | held | 20 operators, and no stake lost |
 | P39 | Credit is exact | held | 20 operators, to the unit |
 | P40 | The veto | held | Seed 802: no honest claim was vetoed. No captured Quay was played, nor N68's case, nor an operator whose Keelchain node catches up slowly, which another tester showed to break it at `d93fd130` |
-| P41 | Harm beyond the first trust row is bounded | not checked |  |
+| P41 | Harm beyond the first trust row is bounded | held | A reorg of 8; no other row |
 | P42 | Operators join, leave and rotate | held | One joined under load; leaving and rotating were not run |
 | P43 | A sequencer is replaced | held | Once, with a loss of power |
-| P44 | A key and a configuration suffice; an old disk does no harm | held | Empty and old disks, and 16 SIGTERMs. N32 and N68 are open |
+| P44 | A key and a configuration suffice; an old disk does no harm | **broke** | N32. Otherwise empty and old disks, and 16 SIGTERMs, held |
 | P45 | Sequencers with no disks don't start afresh | held | `all_disks_lost`; N266's case was not played |
 | P46 | An operator that was away is vouched for | not checked | No operator was away for so long |
 | P47 | Full and damaged disks | **broke** | N273. Otherwise `damaged_log`, 7 full disks and 7 that hung held |
@@ -250,10 +252,10 @@ Counts are of the four seeded runs. *Held* means only that these runs didn't bre
 | P62 | Quotes | held | 2,397 quotes, but see N150 above; `idle_quote`. What remains of K42 was not played |
 | P63 | `/health`, `status` and `doctor` | held | 16,669 readings; `slow_start`, `damaged_log` and `doctor` |
 | P64 | Statuses and errors | held | Mistyped and foreign accounts; schemas were not checked |
-| P65 | Clients accept no lie | not checked |  |
+| P65 | Clients accept no lie | held | The command line only, through 286 flipped bits in 48 commands |
 | P66 | An interrupted payment is made once | held | `dropped_payment`, and the kills of `odds_and_ends`. The command line only |
 | P67 | Twelve words restore a wallet | held | For every refund. Members' keys are encrypted; wallets' files were not checked |
 | P68 | The ceremony, and the guides' commands | held | Every founding gave one genesis, and a rerun paid once; the other guides were not followed |
 | P69 | TLS | held | One relay, from two addresses |
-| P70 | The devnet | not checked |  |
+| P70 | The devnet | not checked | There was no time |
 | P71 | Keelchain keeps what it showed | held | 8 kills, pauses and losses of power |
