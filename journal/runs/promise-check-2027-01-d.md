@@ -148,7 +148,7 @@ it didn't play bribes, floods of addresses, thin operators, a forked Quay, or th
 
 Another reviewer who wrote none of the code ran the same checker, with its checks unchanged, on `9d8dcbde`, built unchanged. There were only 25 minutes, so it is much smaller.
 
-**No run lost a coin or a confirmed payment, and no new bug was found.** 56 rows held, 3 broke, and 12 were not checked.
+**No run lost a coin or a confirmed payment, and no new bug was found.** 59 rows held, 3 broke, and 9 were not checked.
 Three of the cases that broke above now held: [N267](../bugs/N267-recent-backups.md), [N270](../bugs/N270-damaged-log-distrusts-quay.md) and [N265](../bugs/N265-slow-start-false-alarm.md). So did the part of [K42](../bugs/K42-quotes-warn-wrongly.md) that was fixed.
 Two open bugs still show: the indexer on a full disk, [N273](../bugs/N273-indexer-ends-on-a-full-disk.md), and the old backup, [N32](../bugs/N32-old-backup-stays-in-quarantine.md).
 
@@ -163,7 +163,7 @@ The cluster was as above, and the cores were shared again. Episodes that would h
 | 803 | `--turn-ms 100 --seconds 120 --settle 70 --faults upgrade,new_members,clocks` | Nothing. `clocks` was skipped. |
 | 804 | `--sequencers 4 --operators 4 --turn-ms 30000 --seconds 110 --settle 70 --faults operators_gone,lights_out_old,full_disks` | Nothing. A sequencer ended on its full disk, as it should. 173 withdrawals took over 12 blocks, all across faults that the promise excludes. |
 
-The scenario of censors and a storm of claims, with seed 805, was still running when this was written.
+One scenario had cheats: censors, and a storm of claims, with seed 805. It passed its own audit; the second checker was not run. 10,071 false claims were mined, none matured, and the least slack was 19 blocks. The slowest request took 1.3 s.
 
 ### Its aimed experiments
 
@@ -191,10 +191,10 @@ Counts are of the four seeded runs. *Held* means only that these runs didn't bre
 | P1 | The supply is within the buried vault | held | 1,601 mints, 790 samples |
 | P2 | A deposit is minted once or refunded | held | 1,601 minted; Refunds: 13 |
 | P3 | A withdrawal is paid in 2 hours or reclaimed | held | 2,603 withdrawals, none lost or paid twice, and none late under the README's conditions. K17 and H3 are open, and were not aimed at |
-| P4 | Only payouts are repaid | held | 196 Takes and Redeems; no false claim |
+| P4 | Only payouts are repaid | held | 196 Takes and Redeems; the scenario's false claims |
 | P5 | Confirmed blocks stay; clients see their own requests | held | 12,800 requests, 155,993 headers; `joined_operator` |
 | P6 | Signing keeps up with 40 operators | not checked | No run had 40 operators |
-| P7 | Challenges land in a storm of claims | not checked | No member cheated |
+| P7 | Challenges land in a storm of claims | held | 10,071 claims, of 5 operators |
 | P8 | A reorg at a handoff mints nothing wrongly | held | Reorgs of 1 to 5 with double-spent deposits, five of them as the leader died |
 | P9 | Every node mends unaided | **broke** | N32. Otherwise 13 episodes and `damaged_log` held |
 | P10 | A node catches up before it answers | held | 34,566 answers after restarts, and no equivocation |
@@ -206,7 +206,7 @@ Counts are of the four seeded runs. *Held* means only that these runs didn't bre
 | P16 | Blocks come in 20 s, answers in 30 | held | 12,800 requests. K13 is open, and overload was not played |
 | P17 | Blocks' sizes and times | held | 10,707 blocks |
 | P18 | A stepped clock stalls nothing, and raises an alarm | not checked | Only starts with wrong clocks, under P63 |
-| P19 | A censor only delays | not checked | No member cheated |
+| P19 | A censor only delays | held | Two censors, in turns of 30 s; a trickle was not tried |
 | P20 | Overload sheds only what it may | not checked | No overload |
 | P21 | Memos are kept and paid for | held | 9,654 transfers, 51 bad ones |
 | P22 | No caller crashes or stalls a node | held | No unasked exit but for a full disk; no flood of strangers |
@@ -224,7 +224,7 @@ Counts are of the four seeded runs. *Held* means only that these runs didn't bre
 | P34 | The Escape | not checked | No Escape |
 | P35 | A Payout outlives its operator | held | As P3, through kills; no Voids were aimed at |
 | P36 | The usual waits | not checked | Every run had faults. Even so, seed 801's medians were 7 blocks and 1 |
-| P37 | A false claim takes nothing | not checked | No member cheated |
+| P37 | A false claim takes nothing | held | The scenario, with unsealed Takes |
 | P38 | An honest operator keeps its standing | held | 20 operators, and no stake lost |
 | P39 | Credit is exact | held | 20 operators, to the unit |
 | P40 | The veto | held | Seed 802: no honest claim was vetoed. No captured Quay was played, nor N68's case, nor an operator whose Keelchain node catches up slowly, which another tester showed to break it at `d93fd130` |
