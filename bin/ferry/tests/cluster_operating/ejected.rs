@@ -2,14 +2,14 @@
 
 use std::process::Stdio;
 
-use bitcoin::{Address, Amount, Txid};
+use bitcoin::{Address, Amount, FeeRate, Txid};
 use harness::bridge::{Blueprint, OPERATOR, SEQUENCER, Wallets};
 use harness::cluster::KEY_FILE;
 use node_runtime::Secret;
 use quay_state::{AccountAddress, AccountKey, Action, bridge::BridgeAction, keys};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
 use tokio::process::{Child, ChildStdout, Command};
-use tx_graph::{Coin, OperatorId, Payment, output::KeyOutput};
+use tx_graph::{Coin, Draft, OperatorId, Payment, output::KeyOutput};
 
 use crate::site::{FERRY, PATIENCE, Site, first, run, until};
 use crate::status::claim_falsely;
@@ -217,6 +217,39 @@ async fn a_strangers_dust_keeps_no_coins_from_being_drained() {
     controls.mine(2).await.unwrap();
     let left = keelchain.scan(&own.map(|it| it.script_pubkey().into())).await.unwrap().unspents;
     assert!(left.iter().all(|it| it.output.value == params::DUST_VALUE), "{said}");
+}
+
+/// The stuck transaction is what `drain` signs for a key that is gone, before fees rise.
+#[tokio::test(flavor = "multi_thread")]
+async fn dust_at_the_receipt_script_keeps_no_stuck_drain_from_being_replaced() {
+    let site = with_one_ejected().await;
+    let (keelchain, controls) = (&site.bridge.keelchain, &site.bridge.controls);
+    let file = site.bridge.cluster.folder_of(first(OPERATOR)).join(KEY_FILE);
+    let keypair = cosigner::keypair(&Secret::unlock(&file, true).unwrap());
+    let key = keypair.x_only_public_key().0;
+    let held = [
+        (KeyOutput::wallet(key), Amount::ONE_BTC),
+        (KeyOutput::receipt(key), Amount::from_sat(1_000)),
+    ];
+    let outputs = Vec::from_iter(held.iter().map(|(output, value)| output.holding(*value)));
+    let outpoints = controls.fund(&outputs).await.unwrap();
+    let inputs = (held.iter().zip(&outpoints)).map(|((output, value), outpoint)| {
+        output.spend(Coin { outpoint: *outpoint, value: *value })
+    });
+    let safe = KeyOutput::wallet(Wallets::refund_key(1).x_only_public_key().0);
+    let low = FeeRate::from_sat_per_kwu(keelchain.fee_rate().await.unwrap().to_sat_per_kwu() / 2);
+    let stuck = Draft::emptying(inputs.collect(), safe.script_pubkey(), low).unwrap();
+    let stuck = stuck.sign(&keypair).unwrap().finish().unwrap();
+    keelchain.send(&stuck).await.unwrap();
+
+    let address = Address::from_script(safe.script_pubkey(), keel_client::NETWORK).unwrap();
+    let mut drain = Command::new(FERRY);
+    drain.args(["operator", "drain", &address.to_string(), "--no-wait", "--config"]);
+    let (is_success, said) = run(drain.arg(site.config(first(OPERATOR)))).await;
+    assert!(is_success, "{said}");
+    let spenders = keelchain.spenders(&outpoints).await.unwrap();
+    let spender = spenders[0].as_ref().unwrap().txid;
+    assert_ne!(spender, stuck.compute_txid(), "it was taken for a Cash: {said}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -192,7 +192,7 @@ impl OperatorClient {
     /// never sent, since that would forfeit the credit.
     ///
     /// A coin that a waiting transaction spends is left to it, unless that is stuck under the going
-    /// rate. One that spends a receipt, as a Cash does, is never replaced.
+    /// rate. One that spends a receipt with credit, as a Cash does, is never replaced.
     async fn sign_drain(&self, script: &Script) -> anyhow::Result<Drain> {
         let ((id, operator), key) = (self.seat().await?, self.key());
         ensure!(!operator.is_sitting(), "operator {id} still sits, and needs its coins");
@@ -212,7 +212,8 @@ impl OperatorClient {
         };
         let keelchain = keel_client::Client::new(&self.config.keelchain);
         let fee_rate = keelchain.fee_rate().await?;
-        let cashes = self.coins_and_spenders(&KeyOutput::receipt(key)).await?;
+        let mut cashes = self.coins_and_spenders(&KeyOutput::receipt(key)).await?;
+        cashes.retain(|(coin, _)| receipts.iter().any(|(receipt, _)| receipt == coin));
         let (mut inputs, mut rivals) = (Vec::new(), BTreeSet::new());
         for output in outputs {
             let mut found = self.coins_and_spenders(&output).await?;

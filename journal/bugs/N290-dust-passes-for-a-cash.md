@@ -1,0 +1,20 @@
+# N290: A stranger's dust keeps `operator drain` from raising its fee
+
+Status: fixed
+Tests: `dust_at_the_receipt_script_keeps_no_stuck_drain_from_being_replaced`
+
+## How it showed
+
+An independent tester of [N195](N195-dropped-drain.md) paid 1,000 units to the receipt script of an operator that was gone. `drain` took that output along, and then waited out a whole spike in fees, in 2 runs of 2. No coin was lost.
+
+## Cause
+
+`drain` never replaces a Cash. It took any transaction that spends an output of the receipt script for one, even its own.
+
+## Fix
+
+Only a receipt that has credit on Quay marks a Cash. Quay keeps that credit until the spend is buried, and `drain` never spends such a receipt.
+
+## Cost
+
+None.
