@@ -510,3 +510,4 @@ An independent tester read these changes, and ran none of the tests.
 - **N225:** as strict. The tests only pass the network's id, and share a helper.
 - **N267:** the old test demanded the shortcut that was the bug. Its replacement demands that of a devnet, and the wait of any other bridge.
 An independent tester read the tests changed for K14, K21, K28, N29 and N189. Four lost their mark as expected failures, and kept their workloads and assertions. The history test that now expects `slashed` is as strict as before.
+So `junk_for_a_signed_unsweep_uses_up_no_budget_by_its_empty_seals` now gives the same junk straight to a block, and demands that all 12 duties fit. It fails with that fix undone.

@@ -79,7 +79,7 @@ impl Intake {
 
     /// Pools what peers forwarded, and names those that forwarded a forgery. Whether an action is
     /// hopeless was for the first sequencer to judge, as this one's state may be older. A graph
-    /// is the exception: its signers, this one as a rule among them, have seen its plan.
+    /// or an Unsweep is the exception: it is dropped unless this state is waiting for it.
     pub(crate) fn forwarded(&self, requests: Vec<(Seat, Request)>) -> BTreeSet<Seat> {
         let origins: Vec<_> = requests.iter().map(|(origin, _)| *origin).collect();
         let results = self.check_and_pool(requests, State::admit_to_pool, None);

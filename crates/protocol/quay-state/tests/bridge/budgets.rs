@@ -191,6 +191,31 @@ fn next_block(world: &World) -> Execution {
     Execution::begin(&world.state, slot, None).unwrap()
 }
 
+/// Honest leaders leave such junk out, so this gives it straight to a block: one request from each
+/// of 39 cheats before each of an honest operator's 12 duties.
+#[test]
+fn junk_for_a_signed_unsweep_uses_up_no_budget_by_its_empty_seals() {
+    let size = Size { lots: vec![coins(500)], lanes: 12, stake_outputs: 64 };
+    let mut world = World::sized(Cast::new(40, 12, 0).unwrap(), |_| {}, &size);
+    world.open().unwrap();
+    let [deposit] = world.deposit([coins(1)]);
+    world.sign_plan(world.plan_of(deposit));
+    world.mine(1_020);
+    world.store_unsweeps(0);
+    let unsweep = *world.state.unsweeps.iter().next().unwrap().0;
+    let seals = vec![tx_graph::InputSeal(Default::default()); 131];
+    let signatures = quay_state::bridge::UnsweepSignatures { signatures: Vec::new(), seals };
+    let junk = BridgeAction::StoreUnsweep { unsweep, signatures };
+    let action_of = |id| if id == 0 { BridgeAction::SetAside(Vec::new()) } else { junk.clone() };
+    let requests_of = |id| many(&world, By::Operator(id), 12, |_| action_of(id));
+    let requests = Vec::from_iter((0..40).rev().map(requests_of));
+    let mut block = next_block(&world);
+    for nth in 0..12 {
+        let answers = Vec::from_iter(requests.iter().map(|all| block.apply(&all[nth])));
+        assert_eq!(answers, vec![Ok(()); 40], "in round {nth}");
+    }
+}
+
 /// Honest leaders put duties first, and take 64 of each member's.
 #[test]
 fn one_sequencers_duties_keep_no_new_address_out() {
