@@ -1,7 +1,9 @@
 # K14: A later deposit can take the stake outputs that an earlier one waits for, which may leave that one to its Refund
 
-Status: fixed
-Tests: `seed_100212_a_later_deposit_takes_no_stake_outputs_that_an_earlier_one_waits_for`, `nor_does_a_later_deposit_make_it_start_its_wait_again`
+Status: open
+Tests: `seed_100212_a_later_deposit_takes_no_stake_outputs_that_an_earlier_one_waits_for`, `nor_does_a_later_deposit_make_it_start_its_wait_again`, `a_burst_keeps_its_turn_while_another_waits_too` (expected to fail)
+
+It is fixed only while a single pool waits.
 
 ## How it showed
 
@@ -25,3 +27,7 @@ The queue goes by the block that holds a deposit. So an older deposit whose addr
 ## Review
 
 An independent tester ran this on real processes with one operator down, and found the fix incomplete. Once a second pool is held back, the rule guards only the target that covers both, so a third deposit can still use up the first's. A burst then waited 32 and 33 blocks, against 33 before the fix and 21 with no second pool. In that last run a deposit of one lot waited 17 blocks, where the old code swept it at once.
+
+## What to try
+
+Guard the oldest covering target for each prefix of the held pools. This changes Quay's rules, and has not been tried.

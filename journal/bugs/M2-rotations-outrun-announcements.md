@@ -1,9 +1,10 @@
 # M2: Cheats that rotate their keys one after another can keep wallets from giving out a new deposit address for days on end
 
-Status: fixed
-Tests: `m2_rotations_one_after_another_keep_addresses_from_wallets_for_under_a_day`, `m2_cheats_that_rotate_cant_keep_wallets_from_having_a_deposit_address`, `m2_a_rotation_keeps_addresses_from_wallets_for_twelve_blocks_at_most`, `m2_cheats_that_rotate_in_every_block_keep_an_honest_rotation_waiting_under_24_blocks`
+Status: open
+Tests: `m2_rotations_one_after_another_keep_addresses_from_wallets_for_under_a_day`, `m2_cheats_that_rotate_cant_keep_wallets_from_having_a_deposit_address`, `m2_a_rotation_keeps_addresses_from_wallets_for_twelve_blocks_at_most`, `m2_cheats_that_rotate_in_every_block_keep_an_honest_rotation_waiting_under_24_blocks`, `the_rotations_of_others_keep_nobody_from_replacing_a_stolen_key` (expected to fail)
 
 The pauses can no longer be joined up for a day. Each new key still makes one, as Cost says.
+It stays open because the fix can keep the owner of a stolen key from rotating, for up to 23 blocks.
 
 ## How it showed
 
@@ -49,3 +50,7 @@ The test's cheats now each rotate twice at most, which changes nothing in the ea
 A second review read that change to `blocks_with_an_address`, and found it as strict. In each earlier test the same cheats rotate in the same order, none more than twice.
 
 An independent tester had four seats rotate twice each on real processes. A fifth's `rotate --stolen` was then refused for 23 blocks and accepted at the 24th, as Cost says. By reading, that refusal is in a block, so it warns the thief, who can leave with the bond meanwhile.
+
+## What to try
+
+`rotate` and `join` could read `seatings`, and send nothing until the rest is over. That has not been tried. It would keep the refusal from warning a thief, but the owner would wait as long.

@@ -105,6 +105,34 @@ fn nor_does_a_later_deposit_make_it_start_its_wait_again() {
     assert_eq!(lots_closed_to_the_honest(&world), 0);
 }
 
+/// A burst waits, and a second deposit uses up the reserve. Then come `later` deposits, a block apart.
+/// Returns how many blocks the burst waited.
+fn blocks_that_a_burst_waits_before(later: &[bitcoin::Amount]) -> u32 {
+    let mut world = with_cheats();
+    let [burst] = world.deposit([coins(500 * (STOCK + 2))]);
+    heed_the_stake_targets(&mut world);
+    world.mine(5);
+    for value in [coins(500 * 8)].iter().chain(later) {
+        let [deposit] = world.deposit([*value]);
+        if !world.row(deposit).plans.is_empty() {
+            world.sweep(deposit);
+        }
+    }
+    sweep_when_planned(&mut world, burst)
+}
+
+#[test]
+fn control_a_burst_keeps_its_turn_while_it_alone_waits() {
+    assert_eq!(blocks_that_a_burst_waits_before(&[coins(400)]), u32::from(LEAD_BLOCKS));
+}
+
+#[test]
+#[should_panic(expected = "its wait began again")] // Known issue K14.
+fn a_burst_keeps_its_turn_while_another_waits_too() {
+    let waited_blocks = blocks_that_a_burst_waits_before(&[coins(500 * 9), coins(400)]);
+    assert_eq!(waited_blocks, u32::from(LEAD_BLOCKS), "its wait began again");
+}
+
 /// The price that the obvious cure would have had.
 #[test]
 fn operators_with_no_seeds_do_not_delay_steady_traffic() {

@@ -23,6 +23,27 @@ fn one_operator_cant_fill_the_state_with_rosters_by_rotating() {
     world.rotate(1);
 }
 
+/// A thief can leave with the bond for as long as the owner is kept waiting.
+#[test]
+#[should_panic(expected = "the owner of a stolen key must wait")] // Known issue M2.
+fn the_rotations_of_others_keep_nobody_from_replacing_a_stolen_key() {
+    let mut world = World::new();
+    for operator in [world.join(), 1, 2, 3] {
+        world.mine(1);
+        let second = world.rotate(operator);
+        if operator != 3 {
+            world.mine(1);
+            world.rotate(second);
+        }
+    }
+    world.mine(1);
+    let (_, rotated_to) = world.rotated_to(0);
+    let answer = world.bequeath(0, rotated_to);
+    let must_wait = matches!(answer, Err(BridgeRefusal::TooEarly { .. }));
+    assert!(!must_wait, "the owner of a stolen key must wait");
+    answer.unwrap();
+}
+
 #[test]
 fn nor_can_a_majority_by_joining_and_leaving() {
     let mut world = World::new();
