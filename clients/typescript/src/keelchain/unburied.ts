@@ -22,6 +22,8 @@ export interface SentPayment {
   isGivenUp?: boolean;
   /** Whether it spends an output of a payment that can never be mined. */
   isOrphan?: boolean;
+  /** Whether it was given up, and an equal payment that shares no coin with it was then made. */
+  isRemade?: boolean;
 }
 
 export function coinsOf(transaction: Transaction): string[] {
@@ -58,7 +60,14 @@ export class Unburied {
       coins: coinsOf(signed),
       transaction: hex.encode(signed.extract()),
     };
-    this.#kept.set([...this.#kept.get().filter((it) => it.txid !== sent.txid), sent]);
+    const others = this.#kept.get().filter((it) => it.txid !== sent.txid);
+    const equals = others.filter(
+      (it) => it.isGivenUp && !it.isRemade && it.payee === sent.payee && it.amount === sent.amount,
+    );
+    const isExcluded = (it: SentPayment) =>
+      it.coins.flatMap((coin) => this.lineOf(coin)).some((coin) => sent.coins.includes(coin));
+    const remade = equals.some(isExcluded) ? undefined : equals[0];
+    this.#kept.set([...others.map((it) => (it === remade ? { ...it, isRemade: true } : it)), sent]);
   }
 
   giveUp(txid: Hex): void {
@@ -139,7 +148,7 @@ export class Unburied {
     const lost = kept.filter((sent) =>
       sent.coins.every((it) => unmined.has(it) && !spenders.get(it)),
     );
-    const givenUp = lost.filter((it) => it.isGivenUp && !displaced.has(it.txid));
+    const givenUp = lost.filter((it) => it.isGivenUp && !it.isRemade && !displaced.has(it.txid));
     return { unspents, dropped: lost.filter((it) => !it.isGivenUp), givenUp };
   }
 

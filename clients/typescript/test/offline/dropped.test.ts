@@ -203,6 +203,17 @@ test("a payment that waits behind its parent in the mempool is not forgotten", a
   assert.equal((await wallet().dropped()).length, 2);
 });
 
+test("a payment from a stranger's undone coin is not offered again once it is made anew", async (context) => {
+  const { wallet, chain } = await node(context);
+  await wallet().pay(shop, 1e8);
+  chain.mempool.clear();
+  chain.coins = chain.coins.filter((it) => it.txid !== FIRST);
+  for (const payment of await wallet().dropped()) wallet().giveUp(payment);
+  assert.equal((await wallet().givenUp()).length, 1);
+  await wallet().pay(shop, 1e8);
+  assert.deepEqual(await wallet().givenUp(), []);
+});
+
 test("of two PSBTs that spend one coin, only the first is reported as sent", async (context) => {
   const { wallet, chain } = await node(context);
   const sign = async (amount: number) => {

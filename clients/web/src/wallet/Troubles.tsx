@@ -24,7 +24,8 @@ export function Troubles({ account }: { account: Account }) {
       {account.keelchain.value?.givenUp.map(({ txid, amount }) => (
         <Notice key={txid} tone="attention" title={`You gave up a payment of ${coins(amount)}.`}>
           It is {shorten(txid)}. A node that kept it can still have it mined, until its coins are
-          spent. If you make it anew from this wallet, only one of the two can be.
+          spent. If you make it anew from this wallet, only one of the two can be, unless a reorg
+          has undone the payment that gave you those coins.
         </Notice>
       ))}
       {waiting.map((request) => (
