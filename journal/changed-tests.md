@@ -511,3 +511,13 @@ An independent tester read these changes, and ran none of the tests.
 - **N267:** the old test demanded the shortcut that was the bug. Its replacement demands that of a devnet, and the wait of any other bridge.
 An independent tester read the tests changed for K14, K21, K28, N29 and N189. Four lost their mark as expected failures, and kept their workloads and assertions. The history test that now expects `slashed` is as strict as before.
 So `junk_for_a_signed_unsweep_uses_up_no_budget_by_its_empty_seals` now gives the same junk straight to a block, and demands that all 12 duties fit. It fails with that fix undone.
+
+## Review of five clusters at a time, and of the remaining changes
+
+An independent tester read these changes, and ran none of the tests.
+
+- **Five clusters at a time:** as strict. No limit, retry, filter or assertion changed, and the heavy scenarios keep their 24 cores. Each test has less of the machine, so a failure from starvation is likelier.
+- **N268 and N269:** as strict. The barred deposit's steps moved into a function unchanged, and TypeScript's stand-in node now names the block of a mined spend. The race on the command line has no test.
+- **K67 and K78:** two marks of expected failure name one more bug, and expect the same message. Neither bug has a test of its own.
+- **N220 to N224, N266, N270 to N273, N280, N281 and N290:** they only add tests, assertions or helpers. So do the later tests for K14, M2 and N140.
+- **The planted bugs `find-an-archived-deposit-again` and `mint-at-3-deep`:** each plants the same fault as before, and expects the same message.

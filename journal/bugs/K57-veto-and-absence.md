@@ -34,3 +34,5 @@ This is large, and if the operator never returned the lot would be frozen, where
 An independent tester read the look-up of spends, and ran nothing aimed at it. By reading, a review in which a newly condemned lot turns out spent sends no Veto at all. So captors who add a decoy on a spent output before every review could hold back real Vetoes for as long as they keep that up; this was not tried.
 
 The vetoer now sends its other Vetoes in that same turn. That change follows from the reading above, and has no test of its own.
+
+An independent tester read that change. A claim that only the second review condemns is vetoed with no look-up, but a ledger would have to move between the two reviews. That was not tried.

@@ -27,3 +27,5 @@ With the veto on, each operator verifies each new lot's graph once more, on its 
 An independent tester ran two loaded bridges with the veto at 2, through reorgs, restarts and lost disks, and no operator took a true graph for false. The attack was only read. By reading, the driver can hear a block that is newer than the state which it then checks with; the lot is still planned in that state, so its graph is never verified. That race was not tried.
 
 The driver now hears no block above the state that it checks against, which closes that race. That change follows from the reading above, and has no test of its own.
+
+An independent tester read that change, and found no fault. Operators with it caught up after restarts on real processes; the race was not tried.

@@ -18,3 +18,8 @@ A payment that is given up ends with its parent. Only a block's spend counts tow
 ## Cost
 
 None.
+
+## Review
+
+An independent tester reran all three cases on real processes, and none showed again: each of 15 retried payments paid once.
+The false notice remains if the parent that was replaced was somebody else's payment to the user, in 2 runs of 2. The wallet keeps no record of such a parent, so it still listed the given-up payment 20 blocks after it had been made anew.

@@ -24,3 +24,9 @@ Both of the tester's cases were run again on real processes, once each, and no c
 N69's cost now also follows a slow sync: against a silent Quay, a Veto comes only 6 blocks after the backlog's last. With the veto on, an operator makes one more call to Keelchain a second.
 
 Reasoned, and not tried: a node that learns each header only with its block, as from a peer that feeds it slowly on purpose, gives no such warning. Nor does one that falls behind while it still gains a block for every 6 that are mined.
+
+## Review
+
+An independent tester ran this on real processes, at a veto of 1. An honest claim that was mined just before the outage was not vetoed during a slow sync.
+But the fix can keep a Veto from coming at all. With Quay out of reach, and a node that got 7 blocks at a time and always ended one short of its best header, a claim reached its Take unvetoed, in 2 runs of 2. The code before the fix vetoed it at depth 27, and so did the new code when each burst ended level.
+By reading, each burst renews the wait, while `left_at` moves only once a backlog has ended, so the limit for a claim's last 12 blocks never applies.

@@ -21,3 +21,7 @@ The tester's case, run again once on real processes, made 37 blocks, and confirm
 
 In that state Quay makes about one block in a leader's turn, and learns nothing of Keelchain, until the node is mended or another sequencer is back.
 During a notice, work that takes the same facts in several blocks goes on in every second block.
+
+## Review
+
+An independent tester read the fix and its place in the proposer, and found no fault. Nothing was run.

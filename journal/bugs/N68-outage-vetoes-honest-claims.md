@@ -56,3 +56,5 @@ A sequencer that lost its disk could also fetch the old blocks back. Those only 
 An independent tester of the fix ran seed 604, and a run with three times its lost disks, and then more losses of power and reorgs, at a veto of 2. No operator took a snapshot, and no stake was lost. With the blocks gone from every sequencer, an operator got them from another; when that one was paused for its first 10 seconds, it took a snapshot and stopped, as described above. By reading only, the 10 minutes begin anew only if it was caught up when it met pruned blocks, so one that falls behind first may skip a later search.
 
 A search's deadline is now forgotten ten minutes after it has passed. That change follows from the reading above, and has no test of its own.
+
+An independent tester read that change, and ran nothing aimed at it. A search that is needed within those ten minutes can still be skipped.
