@@ -521,3 +521,5 @@ An independent tester read these changes, and ran none of the tests.
 - **K67 and K78:** two marks of expected failure name one more bug, and expect the same message. Neither bug has a test of its own.
 - **N220 to N224, N266, N270 to N273, N280, N281 and N290:** they only add tests, assertions or helpers. So do the later tests for K14, M2 and N140.
 - **The planted bugs `find-an-archived-deposit-again` and `mint-at-3-deep`:** each plants the same fault as before, and expects the same message.
+An independent tester read that test, and did not run it. It is as strict on N140's cause as the old one was: the same world, 39 cheats and 131 seals, and all 12 duties must fit in one block. By the old formula one such request cost over 402,000 of a budget of 400,000, so it would fail.
+Each cheat sends 12 requests, not 500, and no pool is involved; the old test keeps that workload. Neither sends junk for an unsigned Unsweep. The fixes of N282 and N290 only add tests.

@@ -18,3 +18,8 @@ Only a receipt that has credit on Quay marks a Cash. Quay keeps that credit unti
 ## Cost
 
 None.
+
+## Review
+
+An independent tester reran the case once on real processes: `drain` took the dust along, and was buried while fees were still high.
+In another run a true Cash was stuck in a spike, with dust at the receipt script and the operator's node paused. Four drains left that Cash alone, and its credit was paid in full. Nothing was found.
