@@ -18,6 +18,10 @@ Sealed Releases were only in memory, and a Release is not sent with its child as
 An operator keeps its newest sealed Release for each Claim in its standing, until the connector's spend is buried. A task that needs nothing from Quay sends it whenever the connector is mined and unspent (`process/releases.rs`).
 The standing's format has changed. The test has a payment in place of a Release, and no test restarts real processes for this.
 
+## Cost
+
+The standing has a new format, and holds a Release for each open claim.
+
 ## What is left
 
 After such a restart the Release goes at its old fee until Quay is back, and a lost disk still loses it.

@@ -17,6 +17,10 @@ An operator fronts from a state whose facts it has yet to check.
 It fronts nothing while Quay has buried a spend that its own view doesn't show. That raises no alarm, and ends as soon as the view shows the spend. It fronted only with Quay's buried block in its view, so an honest Quay never stops it this way,
 but for the look-up of spends that are older than the view.
 
+## Cost
+
+An operator fronts nothing while it looks up a spend that is older than its view.
+
 ## What remains
 
 Captors can call a Sweep buried as soon as it is mined. If a reorg then takes it and its deposit is double-spent, what was fronted is lost. Fronting only from the checked state would end that.

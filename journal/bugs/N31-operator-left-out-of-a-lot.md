@@ -16,6 +16,10 @@ The replacement of sequencers played no part.
 
 That of O1, which lets upkeep go first and use a coin whose race is over. The direct test fails at 51bd7a97 and passes now.
 
+## Cost
+
+That of O1: the coin that buys stake outputs pays no withdrawal for a block.
+
 ## Review
 
 An independent review read the fix, ran nothing, and found no fault. Upkeep may use the coin as soon as Quay sees its race end, which is no later than another Payout may, and each step tries upkeep first.
