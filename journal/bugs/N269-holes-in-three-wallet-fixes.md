@@ -17,7 +17,7 @@ A payment that is given up ends with its parent. Only a block's spend counts tow
 
 ## Cost
 
-None.
+None. A replaced parent that was a stranger's is [N282](N282-notice-that-never-goes.md).
 
 ## Review
 

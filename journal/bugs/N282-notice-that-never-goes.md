@@ -1,7 +1,7 @@
 # N282: The web wallet goes on inviting a payment that was made anew, if a reorg undid the stranger's coin that it had spent
 
 Status: fixed
-Tests: `a payment from a stranger's undone coin is not offered again once it is made anew`
+Tests: `a payment from a stranger's undone coin is not offered again once it is made anew`, `nor is the second of two equal ones`
 
 ## How it showed
 
@@ -13,7 +13,7 @@ Nothing ever spends such a coin, and the wallet knows nothing of a stranger's pa
 
 ## Fix
 
-An equal payment that can't exclude the old one takes it off that list. The notice no longer says that the two always exclude each other.
+An equal payment takes one old one off that list: one that it excludes, if there is any. The first form of this marked only one that it didn't exclude, and a tester showed that the second of two equal payments then stayed. The notice no longer says that the two always exclude each other.
 
 ## Cost
 

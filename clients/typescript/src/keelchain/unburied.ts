@@ -22,7 +22,7 @@ export interface SentPayment {
   isGivenUp?: boolean;
   /** Whether it spends an output of a payment that can never be mined. */
   isOrphan?: boolean;
-  /** Whether it was given up, and an equal payment that shares no coin with it was then made. */
+  /** Whether it was given up, and an equal payment was then made. */
   isRemade?: boolean;
 }
 
@@ -66,7 +66,7 @@ export class Unburied {
     );
     const isExcluded = (it: SentPayment) =>
       it.coins.flatMap((coin) => this.lineOf(coin)).some((coin) => sent.coins.includes(coin));
-    const remade = equals.some(isExcluded) ? undefined : equals[0];
+    const remade = equals.find(isExcluded) ?? equals[0];
     this.#kept.set([...others.map((it) => (it === remade ? { ...it, isRemade: true } : it)), sent]);
   }
 

@@ -214,6 +214,17 @@ test("a payment from a stranger's undone coin is not offered again once it is ma
   assert.deepEqual(await wallet().givenUp(), []);
 });
 
+test("nor is the second of two equal ones", async (context) => {
+  const { wallet, chain, receive } = await node(context);
+  for (let count = 0; count < 2; count++) await wallet().pay(shop, 1e8);
+  chain.mempool.clear();
+  chain.coins = chain.coins.filter((it) => it.txid !== SECOND);
+  receive();
+  for (const payment of await wallet().dropped()) wallet().giveUp(payment);
+  for (let count = 0; count < 2; count++) await wallet().pay(shop, 1e8);
+  assert.deepEqual(await wallet().givenUp(), []);
+});
+
 test("of two PSBTs that spend one coin, only the first is reported as sent", async (context) => {
   const { wallet, chain } = await node(context);
   const sign = async (amount: number) => {

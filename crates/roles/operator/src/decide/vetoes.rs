@@ -67,10 +67,7 @@ impl Watch {
     fn see(&mut self, tip: KeelHeight, params: &Params) {
         let reached = tip.max(self.headers);
         if self.back_at.is_none() || reached.since(self.known) > params.burial_blocks.into() {
-            if self.backlog_end().is_none() {
-                self.left_at = self.seen;
-            }
-            self.back_at = Some(reached);
+            (self.left_at, self.back_at) = (self.seen, Some(reached));
         }
         if tip > self.seen {
             (self.seen, self.known) = (tip, reached);

@@ -297,6 +297,25 @@ fn a_node_that_trails_its_headers_for_good_still_vetoes() {
 }
 
 #[test]
+fn so_does_one_whose_blocks_come_in_bursts_that_end_short_of_its_headers() {
+    let mut crew = Crew::with_veto(1, 1);
+    let briefing = Briefing::of(&crew.world.state);
+    let vetoer = &mut crew.operators.get_mut(&0).unwrap().vetoer;
+    vetoer.hear_headers(crew.world.state.tip() + 1u32);
+    vetoer.review(&crew.world.view, &briefing, |_| None, 0);
+    steal(&mut crew, LOT);
+    let vetoer = &mut crew.operators.get_mut(&0).unwrap().vetoer;
+    let has_vetoed = (1..=4).any(|burst| {
+        crew.world.mine(7);
+        vetoer.hear_headers(crew.world.state.tip() + 1u32);
+        let mut review = |now_ms| vetoer.review(&crew.world.view, &briefing, |_| None, now_ms);
+        review(burst * 600_000);
+        !review(burst * 600_000 + 60_000).is_empty()
+    });
+    assert!(has_vetoed, "the claim is spared until its Take");
+}
+
+#[test]
 fn an_operator_cut_off_from_quay_waits_as_long_as_is_safe_and_then_vetoes() {
     let mut crew = Crew::with_veto(1, 1);
     crew.stale = Some(crew.world.state.clone());

@@ -1,0 +1,20 @@
+# N283: With the veto on, an operator whose Keelchain node gets its blocks in bursts never vetoes a claim that Quay is silent about
+
+Status: fixed
+Tests: `so_does_one_whose_blocks_come_in_bursts_that_end_short_of_its_headers`
+
+## How it showed
+
+An independent tester of [N280](N280-syncing-node-vetoes-honest-claims.md)'s fix gave an operator's node 7 blocks at a time, each burst ending one short of its best header. With Quay out of reach, the Take was mined in 2 runs of 2. Before that fix the claim was vetoed.
+
+## Cause
+
+Each burst began a new wait. The rule that ends all waits near a Take covers claims that were seen before the last absence, and that fix stopped noting absences while a backlog stood.
+
+## Fix
+
+That exception is deleted.
+
+## Cost
+
+An honest claim that is within 12 blocks of its Take can be vetoed during a slow sync, if the headers jump by over 6 meanwhile.
