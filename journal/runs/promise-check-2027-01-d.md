@@ -1,6 +1,6 @@
 # A fourth check of the promises, January 2027
 
-Two checks on one day: [of `ed662da5`](#the-check-of-ed662da5), and a shorter one [of `9d8dcbde`](#the-repeat-at-9d8dcbde), after that day's fixes.
+Three checks on one day: [of `ed662da5`](#the-check-of-ed662da5), a shorter one [of `9d8dcbde`](#the-repeat-at-9d8dcbde) after that day's fixes, and a short one [of `5fd67253`](#the-last-repeat-at-5fd67253) after the last of them.
 
 ## The check of `ed662da5`
 
@@ -259,3 +259,28 @@ Counts are of the four seeded runs. *Held* means only that these runs didn't bre
 | P69 | TLS | held | One relay, from two addresses |
 | P70 | The devnet | not checked | There was no time |
 | P71 | Keelchain keeps what it showed | held | 8 kills, pauses and losses of power |
+
+## The last repeat, at `5fd67253`
+
+An independent tester ran the same checker for six minutes on the day's last code, built unchanged, with every node a process of its own. No member cheated.
+
+**No run lost a coin or a confirmed payment, and none of the checker's 201 checks failed.** 43 rows held, 1 broke, and 27 were not checked.
+The one is P3's two hours: reorgs left 27 withdrawals no block within 12. That is [K17](../bugs/K17-no-block-survives.md), which the README's conditions exclude and the checker only counts. All 27 were paid.
+
+| run | what was played | result |
+| --- | --- | --- |
+| Seed 901 | `--seconds 130 --settle 90 --faults mix,lights_out,reorgs,lost_mempools,hot_backups,damage`; the last two were skipped | 90 checks held, over 3,035 requests, 421 mints, 661 withdrawals and 6 reorgs. K17, as above; 20 more were late across faults that the promise excludes. A node ended on its full disk, and said why. |
+| Seed 902 | `--set veto_operators=2 --seconds 100 --settle 90 --faults keelchain_gone,wipe_then_dark` | 88 checks held, over 2,232 requests, 293 mints and 447 withdrawals. 119 were late, all across faults that the promise excludes. No operator stayed stopped or lost a stake. |
+| Aimed | `doctor`, `dropped_payment`, `slow_start`, `damaged_log` | 21 checks held, controls included. |
+| Aimed | `joined_operator` | It and its control held: the sequencers held back. |
+
+Both seeded runs had 7 sequencers and 5 operators. Each record was then spoilt in 18 ways, and the checker caught them all.
+
+| verdict | rows |
+| --- | --- |
+| held | P1, P2, P4, P5, P8 to P17, P21 to P31, P33, P38, P39, P44, P47, P48, P51 to P57, P61 to P63, P66, P71 |
+| **broke** | P3, by K17 alone |
+| not checked | P6, P7, P18 to P20, P32, P34 to P37, P40 to P43, P45, P46, P49, P50, P58 to P60, P64, P65, P67 to P70 |
+
+*Held* means only that these runs didn't break the row. [N32](../bugs/N32-old-backup-stays-in-quarantine.md) and [N273](../bugs/N273-indexer-ends-on-a-full-disk.md), which broke P9, P44 and P47 above, were not played again.
+Beside these runs, the fixes of [N290](../bugs/N290-dust-passes-for-a-cash.md) and [N282](../bugs/N282-notice-that-never-goes.md) were tried on devnets. The first held, and the second leaves one case; see their reviews.
