@@ -42,3 +42,14 @@ The two tests of N152, unchanged, then passed 10 runs of 10 with steady syncs, w
   `a_long_list_says_that_there_is_more_and_an_outage_hides_only_its_own_ledger` **failed** once with "no room", and a test in `halts` timed out. Those two were not traced.
 
 `peak`, `five-times-peak`, the full-size overloads, `scripts/plant-bugs` and the campaigns of seeds were not run after these fixes.
+
+## The fourth set of fixes
+
+CI passed at `ed662da5`, in 55 minutes. The full-size overload was then run on two seeds, and **broke promise 3** on both: see [K72](../bugs/K72-lost-record.md#what-was-tried).
+
+- A first `scripts/test` ended at a link error, left by an earlier build in the same folder that had been killed. It ran no test.
+- At `5791f0a2`, `bad_week`, `claim_storm`, `handoff_reorgs` and `captured_quay` passed, at a load average of 35 to 110. That run was stopped during `lights_out` and `committee_turns_over`, since the code had moved on.
+  Beside it, all 1,932 other Rust tests passed, with nine clusters at a time.
+- At `50ec408a`, the TypeScript, Python and browser tests passed.
+
+`peak`, `five-times-peak`, `scripts/plant-bugs` and the campaigns of seeds were not run after these fixes.
