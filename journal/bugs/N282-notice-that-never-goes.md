@@ -23,3 +23,5 @@ If it is made anew for another amount, the notice stays. The record stays in sto
 
 An independent tester ran the TypeScript client against a real devnet; the web page was only read. The notice now goes once the payment is made anew, also if that one is dropped and made again, and it stays after a payment to somebody else.
 One case is left, in 2 runs of 2: if two equal payments are given up together, the first from the wallet's own coin and the second from the undone one, and both are made anew, the second stays listed. By reading, the mark goes to the first, which was excluded already. No coin is lost.
+
+That case is now fixed too, and the tester's script passes it.
