@@ -523,3 +523,5 @@ An independent tester read these changes, and ran none of the tests.
 - **The planted bugs `find-an-archived-deposit-again` and `mint-at-3-deep`:** each plants the same fault as before, and expects the same message.
 An independent tester read that test, and did not run it. It is as strict on N140's cause as the old one was: the same world, 39 cheats and 131 seals, and all 12 duties must fit in one block. By the old formula one such request cost over 402,000 of a budget of 400,000, so it would fail.
 Each cheat sends 12 requests, not 500, and no pool is involved; the old test keeps that workload. Neither sends junk for an unsigned Unsweep. The fixes of N282 and N290 only add tests.
+
+An independent tester read the fix of N283 and the second fix of N282. They only add tests.

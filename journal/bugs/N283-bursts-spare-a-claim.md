@@ -18,3 +18,9 @@ That exception is deleted.
 ## Cost
 
 An honest claim that is within 12 blocks of its Take can be vetoed during a slow sync, if the headers jump by over 6 meanwhile.
+
+## Review
+
+An independent tester ran this on real processes, at a veto of 1, once each: with bursts of 7 the claim was vetoed at depth 27, and N280's two slow syncs vetoed no honest claim. The case under Cost was only read.
+**Longer bursts still spare a claim.** With Quay out of reach, a node that showed the claim at depths 9 and 22, and then nothing until its Take was mined, sent no Veto, in 2 runs of 2; `ed662da5` vetoed it, and so did the new code with bursts of 7.
+By reading, each burst renews the wait, and `has_run_out_for` counts from the last block seen, not the best header, so a burst of 13 can step over the last 12 blocks. That dates from [N69](N69-slow-start-vetoes-honest-claims.md)'s fix, whose Cost doesn't name it.

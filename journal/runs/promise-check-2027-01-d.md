@@ -1,6 +1,6 @@
 # A fourth check of the promises, January 2027
 
-Three checks on one day: [of `ed662da5`](#the-check-of-ed662da5), a shorter one [of `9d8dcbde`](#the-repeat-at-9d8dcbde) after that day's fixes, and a short one [of `5fd67253`](#the-last-repeat-at-5fd67253) after the last of them.
+Four checks on one day: [of `ed662da5`](#the-check-of-ed662da5), a shorter one [of `9d8dcbde`](#the-repeat-at-9d8dcbde) after that day's fixes, and short ones [of `5fd67253`](#the-repeat-at-5fd67253) and [of `028454c0`](#the-last-repeat-at-028454c0), the day's last code.
 
 ## The check of `ed662da5`
 
@@ -260,9 +260,9 @@ Counts are of the four seeded runs. *Held* means only that these runs didn't bre
 | P70 | The devnet | not checked | There was no time |
 | P71 | Keelchain keeps what it showed | held | 8 kills, pauses and losses of power |
 
-## The last repeat, at `5fd67253`
+## The repeat at `5fd67253`
 
-An independent tester ran the same checker for six minutes on the day's last code, built unchanged, with every node a process of its own. No member cheated.
+An independent tester ran the same checker for six minutes on that commit, built unchanged, with every node a process of its own. No member cheated.
 
 **No run lost a coin or a confirmed payment, and none of the checker's 201 checks failed.** 43 rows held, 1 broke, and 27 were not checked.
 The one is P3's two hours: reorgs left 27 withdrawals no block within 12. That is [K17](../bugs/K17-no-block-survives.md), which the README's conditions exclude and the checker only counts. All 27 were paid.
@@ -284,3 +284,22 @@ Both seeded runs had 7 sequencers and 5 operators. Each record was then spoilt i
 
 *Held* means only that these runs didn't break the row. [N32](../bugs/N32-old-backup-stays-in-quarantine.md) and [N273](../bugs/N273-indexer-ends-on-a-full-disk.md), which broke P9, P44 and P47 above, were not played again.
 Beside these runs, the fixes of [N290](../bugs/N290-dust-passes-for-a-cash.md) and [N282](../bugs/N282-notice-that-never-goes.md) were tried on devnets. The first held, and the second leaves one case; see their reviews.
+
+## The last repeat, at `028454c0`
+
+An independent tester ran the same checker for five minutes on the day's last code, built unchanged, with every node a process of its own. No member cheated.
+
+**No run lost a coin or a confirmed payment, and none of the checker's 109 checks failed.** 44 rows held, none broke, and 27 were not checked.
+
+| run | what was played | result |
+| --- | --- | --- |
+| Seed 951 | 7 sequencers and 5 operators, with the options of seed 901; `lost_mempools`, `hot_backups` and `damage` were skipped | 86 checks held, over 2,654 requests, 382 mints, 534 withdrawals and 6 reorgs. No withdrawal was late. The record was then spoilt in 18 ways, and the checker caught them all. |
+| Aimed | `doctor`, `dropped_payment`, `slow_start`, `damaged_log`, `joined_operator` | 23 checks held, controls included. |
+
+| verdict | rows |
+| --- | --- |
+| held | P1 to P5, P8 to P17, P21 to P31, P33, P38, P39, P44, P47, P48, P51 to P57, P61 to P63, P66, P71 |
+| not checked | P6, P7, P18 to P20, P32, P34 to P37, P40 to P43, P45, P46, P49, P50, P58 to P60, P64, P65, P67 to P70 |
+
+*Held* means only that these runs didn't break the row. K17, N32 and N273, which broke rows above, were not aimed at. Nothing was reclaimed, so only the timeouts of P33 were checked.
+These runs had the veto off. Beside them, the three cases of N280 and N283 held with it on, but **a new one got no Veto**: see [N283's review](../bugs/N283-bursts-spare-a-claim.md#review).
