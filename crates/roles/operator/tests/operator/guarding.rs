@@ -296,8 +296,8 @@ fn a_node_that_trails_its_headers_for_good_still_vetoes() {
     assert_eq!(depth, Some(15));
 }
 
-#[test]
-fn so_does_one_whose_blocks_come_in_bursts_that_end_short_of_its_headers() {
+/// Whether a vetoer that is cut off from Quay vetoes a theft, if its node gets blocks in `bursts`.
+fn vetoes_within(bursts: &[u16]) -> bool {
     let mut crew = Crew::with_veto(1, 1);
     let briefing = Briefing::of(&crew.world.state);
     let vetoer = &mut crew.operators.get_mut(&0).unwrap().vetoer;
@@ -305,14 +305,25 @@ fn so_does_one_whose_blocks_come_in_bursts_that_end_short_of_its_headers() {
     vetoer.review(&crew.world.view, &briefing, |_| None, 0);
     steal(&mut crew, LOT);
     let vetoer = &mut crew.operators.get_mut(&0).unwrap().vetoer;
-    let has_vetoed = (1..=4).any(|burst| {
-        crew.world.mine(7);
+    (1..).zip(bursts).any(|(burst, blocks)| {
+        crew.world.mine(*blocks);
         vetoer.hear_headers(crew.world.state.tip() + 1u32);
         let mut review = |now_ms| vetoer.review(&crew.world.view, &briefing, |_| None, now_ms);
         review(burst * 600_000);
         !review(burst * 600_000 + 60_000).is_empty()
-    });
-    assert!(has_vetoed, "the claim is spared until its Take");
+    })
+}
+
+#[test]
+fn so_does_one_whose_blocks_come_in_bursts_that_end_short_of_its_headers() {
+    assert!(vetoes_within(&[7; 4]), "the claim is spared until its Take");
+}
+
+/// The next burst would bring the Take.
+#[test]
+#[should_panic(expected = "the claim is spared until its Take")] // Known issue N284.
+fn so_does_one_whose_bursts_are_longer_than_its_last_margin() {
+    assert!(vetoes_within(&[8, 13]), "the claim is spared until its Take");
 }
 
 #[test]
