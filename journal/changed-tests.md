@@ -327,7 +327,7 @@ For [H3](bugs/H3-operator-away.md#changed-tests), the sequencers that tests play
 That number had no limit before, and now must be 0 in every other scenario. No line was removed or altered, so their workloads, faults, timing, seeds and other limits are as they were.
 Someone other than their author read the changes. The limits are calculated, and only the first two files have been played with them.
 
-They are `scenarios/lights-out.toml`, `bin/ferry/tests/cluster_machines/load.toml`, `scenarios/captured-quay-at-peak.toml`, and in `scenarios/check/`: `bank-run`, `batons-drained`,
+They are `scenarios/lights-out.toml`, `bin/ferry/tests/machines/load.toml`, `scenarios/captured-quay-at-peak.toml`, and in `scenarios/check/`: `bank-run`, `batons-drained`,
 `bribes-false-seals-and-a-halt`, `json-under-faults`, `keelchain-far-and-gone`, `last-watcher`, `lenders-in-the-dark`, `lone-operator`, `long-halt`, `peak-blackout`,
 `peak-halt-and-thieves`, `replaced-in-the-dark`, `slow-watcher`, `thin-operators` and `veto-one-halt`.
 

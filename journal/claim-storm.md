@@ -35,7 +35,7 @@ is the most possible. The smaller clusters shared a machine that was overloaded 
 | `scenarios/claim-storm.toml`, before the changes in [pinning.md](pinning.md) | 39 | 1,000,000 | 156,780 | 23 | 9 |
 | the same, cut down, with 1 s blocks | 11 | 300,000 | 44,168 | 21 | 6 |
 | `small-storm.toml` in the tests, a deposit to a Sweep | 4 | 100,000 | 4,072 | 23 | 7 |
-| `bin/ferry/tests/cluster_cheats/rough-storm.toml`, at first | 11 | 200,000 | 22,100 | 15 | **14** |
+| `bin/ferry/tests/cheats/rough-storm.toml`, at first | 11 | 200,000 | 22,100 | 15 | **14** |
 | the same, after the fix below | 11 | 200,000 | 22,103 | 16 | 8 |
 
 No false claim was paid in any of them. `rough-storm` has blocks at random times and a reorg of 4 every 9 blocks. It

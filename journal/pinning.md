@@ -33,7 +33,7 @@ The mempool shows what the miner counts a transaction for. When the operator see
 it pays, it adds the difference to all its bids, up to four times the going rate. It drops that as soon as one is counted
 in full, or after 12 blocks without a sighting.
 
-| `bin/ferry/tests/cluster_cheats/pinned.toml`, one run each | median wait, blocks | longest |
+| `bin/ferry/tests/cheats/pinned.toml`, one run each | median wait, blocks | longest |
 | --- | --- | --- |
 | before | 7 | 10 |
 | after | 2 | 7 |

@@ -88,7 +88,7 @@ has a quorum of its own keys, and one transaction can mix inputs of several comm
 | Every way out of the vault, with real scripts, after one replacement and after all | `ledger/tests/bridge/committee.rs` | pass |
 | Clients and followers that slept through four handovers | `follower/tests/follower/handovers.rs` | pass |
 | The whole bridge under drawn faults and cheats | `simulation --replacing --seeds 0..3000` | 4,457 replacements, no seed failed |
-| A lost sequencer under load, and a lot from before claimed | `ferry/tests/cluster_committee.rs` | passes |
+| A lost sequencer under load, and a lot from before claimed | `ferry/tests/committee.rs` | passes |
 | All four of four, 55 blocks apart, on one 8-core machine | `scenarios/committee-turns-over.toml` | clean audit of 2,843 crossings, and no stall over 0.45 s |
 | Three of twelve, each with a 3-block reorg, on 64 nodes and one quiet 8-core machine | `scenarios/new-sequencers.toml --load 0.1` | clean audit of 9,036 crossings. Quay's longest stall was 1.06 s, and the slowest withdrawal took 6 blocks |
 

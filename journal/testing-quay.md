@@ -1,7 +1,7 @@
 # Testing Quay as real processes
 
 The seeded simulator replays any failure, but it has no sockets, no SIGKILL and no client. The tests in
-`bin/ferry/tests/cluster_quay/` run `ferry` itself, and judge it only by what can be seen from outside.
+`bin/ferry/tests/quay/` run `ferry` itself, and judge it only by what can be seen from outside.
 
 ## The record
 

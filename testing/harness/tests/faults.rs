@@ -1,5 +1,4 @@
 //! The faults really happen: a fault that did nothing would let every fault test pass.
-#![allow(clippy::unwrap_used)]
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};

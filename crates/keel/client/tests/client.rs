@@ -1,10 +1,8 @@
 //! Every call of the client and the controls, against a running node.
 
-mod funded;
-
+use crate::funded::FundedNode;
 use bitcoin::transaction::Version;
 use bitcoin::{Amount, FeeRate, OutPoint, ScriptBuf, Sequence, SignedAmount, Transaction, TxOut};
-use funded::FundedNode;
 use keel_client::{Client, Error, MiningPace, Refusal, Reorg, Spender};
 use keelchain::Config;
 use std::slice::from_ref;

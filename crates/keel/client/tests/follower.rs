@@ -1,13 +1,9 @@
 //! The follower's order of events, through reorgs and restarts of either side.
 
-#![allow(clippy::unwrap_used, reason = "a test's helpers may panic too")]
-
-mod funded;
-
+use crate::funded::FundedNode;
 use bitcoin::Amount;
 use bitcoin::secp256k1::rand::rngs::StdRng;
 use bitcoin::secp256k1::rand::{Rng, SeedableRng};
-use funded::FundedNode;
 use futures::StreamExt;
 use keel_client::{Client, Connected, Error, Event, Follower, Mode, Reorg, RpcBlockId};
 use keelchain::{Config, Purse};

@@ -1,5 +1,4 @@
 //! Making a FROST key and signing with it, with cheats in each round.
-#![allow(clippy::unwrap_used, reason = "a test's helpers may panic too")]
 
 use std::sync::Arc;
 

@@ -1,7 +1,5 @@
 //! What a leader proposes after a block of its own has had too few votes.
 
-#![allow(clippy::unwrap_used, reason = "a test's helpers may panic too")]
-
 use quay_state::{
     Blob, Forge,
     bridge::{BridgeAction, Upgrades, View},

@@ -1,7 +1,5 @@
 //! A purse against a Keelchain node that mines only when asked.
 
-#![allow(clippy::unwrap_used, reason = "a test fails by panicking")]
-
 use std::collections::BTreeMap;
 
 use bitcoin::{Amount, FeeRate, Transaction, TxOut, Witness};

@@ -1,5 +1,4 @@
 //! Flipped bits and truncated files, on stores that are open and on ones that aren't.
-#![allow(clippy::unwrap_used)]
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;

@@ -14,9 +14,11 @@ use rand::seq::SliceRandom;
 use replica::Replica;
 use sequencer::blocks;
 
-use crate::network::Machine;
-use crate::quay::{Conduct, LONG_TURN_MS, SHORT_TURN_MS, SimulatedQuay, honest, simulate};
-use crate::traffic::wallets;
+use crate::simulated::network::Machine;
+use crate::simulated::quay::{
+    Conduct, LONG_TURN_MS, SHORT_TURN_MS, SimulatedQuay, honest, simulate,
+};
+use crate::simulated::traffic::wallets;
 
 pub const CHEATS: [Machine; 3] = [0, 1, 2];
 /// Who leads once a Quay with long turns has been launched.

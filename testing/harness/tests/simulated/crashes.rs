@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::quay::{LONG_TURN_MS, SHORT_TURN_MS, simulate};
+use crate::simulated::quay::{LONG_TURN_MS, SHORT_TURN_MS, simulate};
 
 #[test]
 fn leaders_killed_at_handoffs_lose_nothing() {

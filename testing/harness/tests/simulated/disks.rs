@@ -9,8 +9,8 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use quay_state::QuayHeight;
 
-use crate::network::Machine;
-use crate::quay::{Disk, LONG_TURN_MS, SHORT_TURN_MS, SimulatedQuay, simulate};
+use crate::simulated::network::Machine;
+use crate::simulated::quay::{Disk, LONG_TURN_MS, SHORT_TURN_MS, SimulatedQuay, simulate};
 
 /// Sets the disk of `machine` aside, and has it go on voting from another.
 async fn age_disk(quay: &mut SimulatedQuay, machine: Machine) -> Vec<(Machine, Disk)> {

@@ -15,7 +15,7 @@ use sequencer::FactSource;
 use tokio::sync::watch;
 use tx_graph::{Coin, OperatorId, Roster};
 
-use crate::quay::{SHORT_TURN_MS, simulate_from};
+use crate::simulated::quay::{SHORT_TURN_MS, simulate_from};
 
 const TIP: u32 = 100;
 

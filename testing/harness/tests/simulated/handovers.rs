@@ -12,9 +12,9 @@ use rand::RngExt;
 use rand::seq::IteratorRandom;
 use sequencer::blocks;
 
-use crate::cheats::CHEATS;
-use crate::network::Machine;
-use crate::quay::{
+use crate::simulated::cheats::CHEATS;
+use crate::simulated::network::Machine;
+use crate::simulated::quay::{
     Conduct, LONG_TURN_MS, NEWCOMER, SHORT_TURN_MS, SimulatedQuay, honest, simulate,
 };
 

@@ -18,9 +18,9 @@ use parking_lot::Mutex;
 use quay_state::SequencerIndex;
 use sequencer::{KEY_PURPOSE, Setup, blocks};
 
-use crate::cheats::first_long_leaders;
-use crate::network::Machine;
-use crate::quay::{Conduct, LONG_TURN_MS, NEWCOMER, SimulatedQuay, honest, simulate};
+use crate::simulated::cheats::first_long_leaders;
+use crate::simulated::network::Machine;
+use crate::simulated::quay::{Conduct, LONG_TURN_MS, NEWCOMER, SimulatedQuay, honest, simulate};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Attack {

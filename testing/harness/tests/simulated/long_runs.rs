@@ -23,9 +23,9 @@ use replica::Replica;
 use sequencer::{KEY_PURPOSE, Setup, blocks};
 use tx_graph::{ClaimSignatures, GraphSignatures, OperatorId};
 
-use crate::facts::bridge;
-use crate::network::Network;
-use crate::quay::{Conduct, LONG_TURN_MS, honest, simulate_from};
+use crate::simulated::facts::bridge;
+use crate::simulated::network::Network;
+use crate::simulated::quay::{Conduct, LONG_TURN_MS, honest, simulate_from};
 
 const CHEAT: usize = 0;
 /// As many as a quorum can do without, so that nobody takes the view for lost.

@@ -27,7 +27,7 @@ use parking_lot::Mutex;
 use rand::RngExt;
 use tokio::sync::mpsc;
 
-use crate::record::Record;
+use crate::simulated::record::Record;
 
 /// A machine's number. The first ones are the sequencers in order, and any others are their twins.
 pub type Machine = usize;

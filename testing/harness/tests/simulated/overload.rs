@@ -11,7 +11,7 @@ use quay_state::{Blob, State};
 use sequencer::FactSource;
 use tokio::sync::watch;
 
-use crate::quay::{SHORT_TURN_MS, simulate};
+use crate::simulated::quay::{SHORT_TURN_MS, simulate};
 
 /// Counts the blocks that its leader sets out to make, since each begins with a look at the facts.
 #[derive(Default)]

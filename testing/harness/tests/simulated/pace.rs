@@ -3,8 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::cheats::{CHEATS, Staller, equivocating};
-use crate::quay::{Conduct, LONG_TURN_MS, SHORT_TURN_MS, SimulatedQuay, honest, simulate};
+use crate::simulated::cheats::{CHEATS, Staller, equivocating};
+use crate::simulated::quay::{
+    Conduct, LONG_TURN_MS, SHORT_TURN_MS, SimulatedQuay, honest, simulate,
+};
 
 /// With no cheats, ten seconds hold at most 200 blocks.
 async fn keeps_most_of_its_speed(quay: &mut SimulatedQuay, conduct: Conduct) {

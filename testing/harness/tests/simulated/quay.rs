@@ -18,9 +18,9 @@ use replica::{Flush, Options, Replica};
 use sequencer::{Blind, Sequencer, Setup, Tuning};
 use tempfile::TempDir;
 
-use crate::network::{Machine, Network};
-use crate::record::Record;
-use crate::traffic::{self, Traffic};
+use crate::simulated::network::{Machine, Network};
+use crate::simulated::record::Record;
+use crate::simulated::traffic::{self, Traffic};
 
 /// In simulated time, so a busy machine can't miss it.
 const DEADLINE: Duration = Duration::from_secs(30);

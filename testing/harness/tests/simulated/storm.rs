@@ -3,9 +3,9 @@
 use rand::RngExt;
 use rand::seq::{IteratorRandom, SliceRandom};
 
-use crate::cheats::equivocating;
-use crate::network::Machine;
-use crate::quay::{Disk, LONG_TURN_MS, SHORT_TURN_MS, SimulatedQuay, simulate};
+use crate::simulated::cheats::equivocating;
+use crate::simulated::network::Machine;
+use crate::simulated::quay::{Disk, LONG_TURN_MS, SHORT_TURN_MS, SimulatedQuay, simulate};
 
 const CHEATS: [Machine; 3] = [9, 10, 11];
 /// The most that may lose their disks, if three others cheat.

@@ -12,8 +12,8 @@ use rand::RngExt;
 use rand::seq::IteratorRandom;
 use sequencer::Intake;
 
-use crate::network::Machine;
-use crate::record::Record;
+use crate::simulated::network::Machine;
+use crate::simulated::record::Record;
 
 pub const FEE: Amount = Amount::from_sat(10);
 /// 100 transfers a second. All the sequencers of a test share one thread, and each checks them all.

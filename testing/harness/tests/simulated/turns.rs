@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use commonware_runtime::Clock;
 
-use crate::quay::{LONG_TURN_MS, SHORT_TURN_MS, simulate};
-use crate::record::Confirmed;
+use crate::simulated::quay::{LONG_TURN_MS, SHORT_TURN_MS, simulate};
+use crate::simulated::record::Confirmed;
 
 /// The time from each turn's first block to the next turn's.
 fn turns_ms(blocks: &[Confirmed]) -> Vec<u64> {

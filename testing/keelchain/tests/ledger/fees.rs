@@ -1,6 +1,6 @@
 //! The fee market: who gets mined, who gets replaced, and who gets pinned.
 
-use crate::funded::{FundedLedger, spend};
+use crate::ledger::funded::{FundedLedger, spend};
 use bitcoin::SignedAmount;
 use keelchain::{Rejection, Rules, Strangers};
 

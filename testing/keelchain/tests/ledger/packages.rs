@@ -1,6 +1,6 @@
 //! Version 3, anchors, and a parent with its child.
 
-use crate::funded::{FundedLedger, Spend, spend};
+use crate::ledger::funded::{FundedLedger, Spend, spend};
 use bitcoin::SignedAmount;
 use keelchain::{Rejection, Rules};
 

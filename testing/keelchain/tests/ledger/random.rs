@@ -1,7 +1,7 @@
 //! Seeded storms of spends, replacements, packages and reorgs, checked against a plain model that
 //! reads only the encoded blocks.
 
-use crate::funded::{BLOCK_MS, Coin, FundedLedger, Spend, spend};
+use crate::ledger::funded::{BLOCK_MS, Coin, FundedLedger, Spend, spend};
 use bitcoin::secp256k1::rand::rngs::StdRng;
 use bitcoin::secp256k1::rand::{Rng, SeedableRng};
 use bitcoin::{Amount, Block, BlockHash, OutPoint, Sequence, TxOut};

@@ -1,6 +1,6 @@
 //! Injected reorgs: what is lost, what returns, and what is refused.
 
-use crate::funded::{FundedLedger, spend};
+use crate::ledger::funded::{FundedLedger, spend};
 use bitcoin::Sequence;
 use keelchain::{Rejection, Reorg, ReorgError};
 

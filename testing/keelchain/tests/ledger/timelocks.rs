@@ -1,6 +1,6 @@
 //! The first block at which each kind of lock lets a transaction in, and amounts that never do.
 
-use crate::funded::{Coin, FundedLedger, Spend, spend};
+use crate::ledger::funded::{Coin, FundedLedger, Spend, spend};
 use bitcoin::transaction::Version;
 use bitcoin::{Amount, OutPoint, Sequence, absolute};
 use keelchain::{Purse, Rejection};

@@ -12,7 +12,7 @@ use simulation::{
 };
 use tx_graph::OperatorId;
 
-use crate::{assert_reached, run_both_ways, with_sealed_takes};
+use crate::simulation::{assert_reached, run_both_ways, with_sealed_takes};
 
 const OPERATORS: u16 = 5;
 const SEQUENCERS: u8 = 4;

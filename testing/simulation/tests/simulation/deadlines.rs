@@ -79,5 +79,7 @@ fn a_batch_that_waited_for_its_operators_does_not_multiply_a_spike() {
         let spike = (10 * block, Fault::Fees { times: 250, ticks: 10 * block });
         (0..operators).map(|id| pause(id, block)).chain([spike]).collect()
     });
-    crate::run_all([Scenario { payout_fee_max: Amount::ONE_BTC, ..scenario }].into_iter());
+    crate::simulation::run_all(
+        [Scenario { payout_fee_max: Amount::ONE_BTC, ..scenario }].into_iter(),
+    );
 }

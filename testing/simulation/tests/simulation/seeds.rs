@@ -2,7 +2,7 @@
 
 use simulation::Scenario;
 
-use crate::{assert_reached, run_all, run_both_ways};
+use crate::simulation::{assert_reached, run_all, run_both_ways};
 
 #[test]
 fn a_slice_of_seeds_keeps_every_promise() {
@@ -170,7 +170,7 @@ fn seed_1336_a_challenge_that_is_seen_on_both_its_inputs_is_not_yet_buried() {
 #[test]
 fn seed_20044_one_reorg_makes_no_payout_late() {
     let scenario = variations(20041).find(|it| it.seed == 20_044).unwrap();
-    crate::with_sealed_takes(scenario, false)
+    crate::simulation::with_sealed_takes(scenario, false)
         .run()
         .unwrap_or_else(|violation| panic!("{violation}"));
 }

@@ -6,7 +6,7 @@ use quay_state::bridge::{Member, ReclaimForm};
 use simulation::{Cheat, Deposit, Disk, Fault, Scenario, Seat, Trouble, Withdrawal};
 use tx_graph::OperatorId;
 
-use crate::{assert_reached, run_all};
+use crate::simulation::{assert_reached, run_all};
 
 const SEEDS: std::ops::Range<u64> = 4..7;
 /// Operators claim no lot under half of the largest.

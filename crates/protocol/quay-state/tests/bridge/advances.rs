@@ -12,7 +12,7 @@ use quay_state::{Action, NetworkId, Nonce, Outcome, Refusal, Rejection, Request}
 use testkit::world::{By, RATE, World, coins};
 use tx_graph::{Coin, RosterId, output::DepositOutput};
 
-use crate::deposits::{minted, refund};
+use crate::bridge::deposits::{minted, refund};
 
 const LENDER: By = By::Stranger;
 const FLOAT: Amount = coins(50);
@@ -350,7 +350,7 @@ fn an_advanced_deposit_that_comes_back_late_and_is_refunded_is_written_off_and_l
     world.keelchain.prioritise(txid, bribe).unwrap();
     world.mine(120);
     assert!(world.row(deposit).mined.is_some() && world.state.lender_losses.is_empty());
-    crate::deposits::refund(&mut world, deposit);
+    crate::bridge::deposits::refund(&mut world, deposit);
     world.mine(6);
     assert!(world.state.advanced.is_empty() && !world.state.lender_losses.is_empty());
     world.mine(300);

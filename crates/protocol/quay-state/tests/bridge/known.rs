@@ -253,5 +253,5 @@ fn a_coinbase_that_pays_a_deposit_address_joins_no_pool() {
     let deposit = Coin { outpoint, value: coins(1) };
     world.sweep(deposit);
     world.mine(6);
-    assert!(crate::deposits::minted(&world, deposit) > Amount::ZERO);
+    assert!(crate::bridge::deposits::minted(&world, deposit) > Amount::ZERO);
 }

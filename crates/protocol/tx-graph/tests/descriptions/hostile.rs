@@ -10,7 +10,7 @@ use tx_graph::{
     Payout, Refund, Release, RosterId, StakeTree, Sweep, SweepPath, SweptDeposit, Void,
 };
 
-use crate::{FIRST, cast, plan, terms};
+use crate::descriptions::{FIRST, cast, plan, terms};
 
 /// Values at and beyond every limit, with outpoints that often repeat.
 struct Hostile(StdRng);

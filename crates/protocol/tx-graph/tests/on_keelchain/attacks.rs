@@ -6,7 +6,7 @@ use keel_client::Refusal;
 use params::DUST_VALUE;
 use tx_graph::{Coin, Draft, Input, Lot};
 
-use crate::heist::{CHEAT, Defence, Heist, Part};
+use crate::on_keelchain::heist::{CHEAT, Defence, Heist, Part};
 
 #[derive(Debug, PartialEq, Eq)]
 enum Outcome {

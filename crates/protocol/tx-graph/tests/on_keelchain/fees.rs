@@ -4,7 +4,7 @@ use bitcoin::{Amount, FeeRate, OutPoint, TxOut};
 use keel_client::Refusal;
 use tx_graph::{Bump, Claimant, Release, StakeTree};
 
-use crate::heist::{CHEAT as OPERATOR, Heist};
+use crate::on_keelchain::heist::{CHEAT as OPERATOR, Heist};
 
 const ABOVE_STRANGERS: FeeRate = FeeRate::from_sat_per_vb_u32(120);
 

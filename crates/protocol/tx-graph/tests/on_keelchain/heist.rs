@@ -9,7 +9,7 @@ use tx_graph::{
     output::{DepositOutput, TakeConnector, anchor},
 };
 
-use crate::stage::KeelStage;
+use crate::on_keelchain::stage::KeelStage;
 
 pub const CHEAT: OperatorId = OperatorId(0);
 /// High enough for a Take to replace the cheat's own pin.

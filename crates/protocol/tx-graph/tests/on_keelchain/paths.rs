@@ -4,7 +4,7 @@ use bitcoin::{Amount, Sequence, TapSighashType, Transaction};
 use keel_client::Refusal;
 use testkit::{Cast, Keyring, SignatureSlot, Step, keypair, stories};
 
-use crate::stage::KeelStage;
+use crate::on_keelchain::stage::KeelStage;
 
 #[test]
 fn every_path_with_the_veto_off() {

@@ -5,7 +5,7 @@ use keel_client::Refusal;
 use testkit::{SignatureSlot, forge_seal};
 use tx_graph::{ClaimGraph, Draft, Lot, LotGraph, LotPlan};
 
-use crate::heist::{CHEAT, Heist};
+use crate::on_keelchain::heist::{CHEAT, Heist};
 
 const RATE: FeeRate = FeeRate::from_sat_per_vb_u32(100);
 

@@ -8,7 +8,7 @@ use quay_state::{
     AccountId, Action, Amount, MAX_NONCE_RUNS, Nonce, QuayHeight, Rejection, Request, Signer, keys,
 };
 
-use crate::chain::{Chain, SHOP, payer};
+use crate::follower::chain::{Chain, SHOP, payer};
 
 #[tokio::test]
 async fn a_busy_wallet_has_thousands_in_flight() {
@@ -110,7 +110,7 @@ async fn first_choices_take_the_calls_and_the_rest_serve_when_they_fail() {
     for _ in 0..10 {
         assert_eq!(node_asked([chain.serve(), chain.serve(), chain.serve()]).await, 0);
     }
-    let broken = crate::chain::serve(axum::Router::new());
+    let broken = crate::follower::chain::serve(axum::Router::new());
     assert_ne!(node_asked([broken, chain.serve(), chain.serve()]).await, 0);
 }
 

@@ -10,8 +10,8 @@ use quay_client::wire::{Call, Follow};
 use quay_state::{AccountId, Action, Amount, Nonce, QuayHeight};
 use tokio::sync::mpsc;
 
-use crate::chain::{Chain, FEE, payer, serve};
-use crate::following::reaches;
+use crate::follower::chain::{Chain, FEE, payer, serve};
+use crate::follower::following::reaches;
 
 const ROOM_BYTES: usize = 128 << 20;
 const OPERATORS: u8 = 39;

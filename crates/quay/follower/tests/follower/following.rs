@@ -15,7 +15,7 @@ use quay_proof::SnapshotChunk;
 use quay_state::{AccountId, Action, Amount, Digest, Nonce, QuayHeight};
 use replica::Replica;
 
-use crate::chain::{Chain, FEE, payer, serve};
+use crate::follower::chain::{Chain, FEE, payer, serve};
 
 pub async fn reaches(follower: &Replica, leader: &Replica) {
     let goal = leader.head().certified();

@@ -10,8 +10,8 @@ use quay_client::wire::{Call, Follow};
 use quay_state::{MAX_BODY_BYTES, QuayHeight, codec};
 use tokio::task::JoinSet;
 
-use crate::chain::Chain;
-use crate::following::reaches;
+use crate::follower::chain::Chain;
+use crate::follower::following::reaches;
 
 const GROWTH_BYTES_MAX: usize = 256 << 20;
 

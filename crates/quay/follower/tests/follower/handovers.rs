@@ -12,8 +12,8 @@ use quay_state::{
     AccountKey, Action, Amount, Block, Candidacy, Nonce, QuayHeight, Rejection, SequencerIndex,
 };
 
-use crate::chain::{Chain, SEEDS, SHOP, serve};
-use crate::following::reaches;
+use crate::follower::chain::{Chain, SEEDS, SHOP, serve};
+use crate::follower::following::reaches;
 
 impl Chain {
     /// Has the others replace the founder in `seat`, with a newcomer whose API is at `url`.
@@ -116,7 +116,11 @@ async fn handovers_are_served_as_json_even_by_a_node_that_is_behind() {
     let (chain, monitor) = (Chain::started(), Monitor::new("test"));
     chain.turn_over();
     let _unmet = monitor.condition("caught_up");
-    let url = crate::chain::serve(quay_api::router(chain.replica.clone(), chain.clone(), &monitor));
+    let url = crate::follower::chain::serve(quay_api::router(
+        chain.replica.clone(),
+        chain.clone(),
+        &monitor,
+    ));
     let page = reqwest::get(format!("{url}/v1/handovers?from=1")).await.unwrap();
     let page: Vec<CertifiedHeader> = page.json().await.unwrap();
     assert_eq!(page, chain.replica.succession().since(1));

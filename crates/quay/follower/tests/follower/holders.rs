@@ -8,8 +8,8 @@ use quay_client::wire::{self, Call, Follow};
 use quay_state::QuayHeight;
 use replica::{Flush, Options};
 
-use crate::chain::{Chain, serve};
-use crate::following::reaches;
+use crate::follower::chain::{Chain, serve};
+use crate::follower::following::reaches;
 
 fn follow(follower: &Chain, sequencers: &[String], others: Vec<String>) {
     let sources = (follower.client(sequencers), Arc::new(move |_: &_| others.clone()) as _);

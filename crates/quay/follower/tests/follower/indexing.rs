@@ -11,8 +11,8 @@ use quay_state::QuayHeight;
 use sqlx::{ConnectOptions, Executor, sqlite::SqliteConnectOptions};
 use tempfile::TempDir;
 
-use crate::chain::{Chain, SHOP};
-use crate::following::reaches;
+use crate::follower::chain::{Chain, SHOP};
+use crate::follower::following::reaches;
 
 /// The real chain, on which every founder is replaced and the shop gets 40 payments of one unit, and
 /// a rival that the founders' keys have signed since.
@@ -86,7 +86,7 @@ async fn a_new_indexer_takes_no_block_on_the_word_of_retired_keys() {
             tokio::time::sleep(Duration::from_millis(20)).await;
             next.run(call).await
         });
-        crate::chain::serve(real.router().layer(away))
+        crate::follower::chain::serve(real.router().layer(away))
     };
     let client = real.client(&[forged.serve(), honest(), honest(), honest()]);
     let index = Some(indexer.index.clone());

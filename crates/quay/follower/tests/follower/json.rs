@@ -7,7 +7,7 @@ use quay_state::keys;
 use reqwest::RequestBuilder;
 use serde_json::{Value, json};
 
-use crate::chain::{Chain, SHOP};
+use crate::follower::chain::{Chain, SHOP};
 
 fn http() -> reqwest::Client {
     reqwest::Client::builder().no_proxy().build().unwrap()
@@ -129,7 +129,8 @@ async fn the_openapi_document_names_routes_that_exist_and_schemas_that_it_has() 
 #[tokio::test]
 async fn an_address_that_fills_the_nodes_memory_with_idle_streams_keeps_no_other_out() {
     let (chain, mut idle) = (Chain::started(), Vec::new());
-    let (url, account) = (chain.serve(), chain.replica.network().address_of(crate::chain::SHOP));
+    let (url, account) =
+        (chain.serve(), chain.replica.network().address_of(crate::follower::chain::SHOP));
     // With no room, a call is refused, or its stream is cut off at its first event.
     let is_open = |it: &reqwest::Result<reqwest::Response>| {
         it.as_ref().is_ok_and(|it| it.status().is_success())

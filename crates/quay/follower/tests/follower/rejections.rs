@@ -11,7 +11,7 @@ use quay_client::{Client, Error, Options};
 use quay_state::{AccountKey, Action, Amount, Nonce, Rejection, Request};
 use tokio::sync::mpsc;
 
-use crate::chain::{Chain, FEE, SHOP, payer, serve};
+use crate::follower::chain::{Chain, FEE, SHOP, payer, serve};
 
 /// Takes every request, and leaves it to the test whether one lands.
 struct Holder(mpsc::Sender<Request>);

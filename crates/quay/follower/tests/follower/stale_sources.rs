@@ -10,8 +10,8 @@ use quay_client::wire::{Call, Read};
 use quay_client::{Client, Options};
 use tokio::time::{sleep, timeout};
 
-use crate::chain::{Chain, serve};
-use crate::following::reaches;
+use crate::follower::chain::{Chain, serve};
+use crate::follower::following::reaches;
 
 const HOUR_MS: i64 = 3_600_000;
 

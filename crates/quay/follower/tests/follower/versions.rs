@@ -10,8 +10,8 @@ use quay_proof::Certificate;
 use quay_state::{Forge, Genesis, Network, bridge::Upgrades, keys};
 use replica::{ConfirmError, Options};
 
-use crate::chain::{Chain, SEEDS, serve};
-use crate::following::reaches;
+use crate::follower::chain::{Chain, SEEDS, serve};
+use crate::follower::following::reaches;
 
 /// A node that proves version 2 to be in force, under a certificate of `network`'s founders.
 fn forger(network: &Network) -> String {

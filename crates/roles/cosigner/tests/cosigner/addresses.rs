@@ -8,7 +8,7 @@ use quay_state::{NetworkId, QuayHeight, bridge::SeatAction};
 use testkit::world::World;
 use tokio::time::{sleep, timeout};
 
-use crate::{
+use crate::cosigner::{
     over_http::Network,
     table::{identities, operator, sequencer},
 };

@@ -11,7 +11,7 @@ use quay_state::{
 use testkit::world::{World, coins};
 use tx_graph::{Claimant, OperatorId};
 
-use crate::table::{COORDINATOR, feed_of, identities, operator, sequencer};
+use crate::cosigner::table::{COORDINATOR, feed_of, identities, operator, sequencer};
 
 /// It holds 10 coins.
 const LOT: LotId = LotId(0);

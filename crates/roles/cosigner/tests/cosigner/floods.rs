@@ -8,7 +8,7 @@ use quay_state::bridge::BridgeAction;
 use testkit::world::{By, World, coins};
 use tx_graph::Coin;
 
-use crate::table::{Table, feed_of, operator};
+use crate::cosigner::table::{Table, feed_of, operator};
 
 /// A signer's threads serve the oldest plan first, so whatever its coordinator can make them do
 /// again and again, they do in place of every later plan. A second of that has the signer accused.

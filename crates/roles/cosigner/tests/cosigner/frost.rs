@@ -9,7 +9,7 @@ use testkit::Cast;
 use testkit::world::{By, World, coins};
 use tx_graph::{Draft, RosterId};
 
-use crate::table::{Table, operator, sequencer};
+use crate::cosigner::table::{Table, operator, sequencer};
 
 const SEAL: Part = Part::Seal { sealing: 0, first: 0 };
 

@@ -10,7 +10,7 @@ use quay_state::{
 use testkit::world::{By, World};
 use tx_graph::{OperatorId, RosterId, SweptDeposit};
 
-use crate::table::{Table, operator};
+use crate::cosigner::table::{Table, operator};
 
 /// Operator 3 has left, and the founders' lots are about to be migrated.
 fn after_a_departure() -> Table {

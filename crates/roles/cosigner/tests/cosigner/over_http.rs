@@ -24,7 +24,7 @@ use tokio::{
 };
 use tx_graph::{Coin, OperatorId};
 
-use crate::table::{feed_of, identities, operator, sequencer};
+use crate::cosigner::table::{feed_of, identities, operator, sequencer};
 
 /// Answers at once with a share that is well formed and wrong.
 struct Forger(Identity);

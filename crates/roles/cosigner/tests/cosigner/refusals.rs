@@ -11,7 +11,7 @@ use testkit::Cast;
 use testkit::world::{By, RATE, World, coins};
 use tx_graph::{GraphSignatures, OperatorId, RosterId};
 
-use crate::table::{SWEEP, Table, feed_of, operator, sequencer};
+use crate::cosigner::table::{SWEEP, Table, feed_of, operator, sequencer};
 
 fn stored() -> Table {
     let mut table = Table::new();

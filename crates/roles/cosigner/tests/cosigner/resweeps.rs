@@ -9,7 +9,7 @@ use replica::{Options, Replica};
 use testkit::world::{World, coins};
 use tx_graph::Coin;
 
-use crate::table::{Table, feed_of, identities, sequencer};
+use crate::cosigner::table::{Table, feed_of, identities, sequencer};
 
 /// A plan whose graph is stored, and the old one of its two deposits.
 fn swept_again() -> (Table, Coin) {

@@ -11,7 +11,7 @@ use testkit::{
     world::{Size, World, coins},
 };
 
-use crate::table::{SWEEP, Table, identities, operator, sequencer};
+use crate::cosigner::table::{SWEEP, Table, identities, operator, sequencer};
 
 #[tokio::test]
 async fn no_more_of_an_answer_is_read_than_an_honest_one_takes() {

@@ -10,7 +10,7 @@ use quay_state::bridge::{BridgeAction, LotId, LotStatus, ReclaimForm};
 use testkit::world::{By, World, coins};
 use tx_graph::{Claimant, OperatorId};
 
-use crate::{
+use super::{
     stage::{cast, small_crew},
     stranger::*,
 };

@@ -6,7 +6,7 @@ use keelchain::Strangers;
 use quay_state::bridge::LotId;
 use testkit::world::coins;
 
-use crate::stage::*;
+use super::stage::*;
 
 /// The miner is paid one stake to leave the Challenge out, as the cheats do to Payouts. Its own rate
 /// still looks ample.

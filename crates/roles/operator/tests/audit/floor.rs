@@ -7,7 +7,7 @@ use keelchain::{Floor, Reorg};
 use quay_state::bridge::{LotId, WithdrawalStatus};
 use testkit::world::{World, coins};
 
-use crate::{stage::*, stranger::*};
+use super::{stage::*, stranger::*};
 
 const PARENTS: usize = 510;
 const PARENT_PADDING: usize = 99_800;

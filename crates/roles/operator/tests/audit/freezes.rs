@@ -9,7 +9,7 @@ use quay_state::bridge::{BridgeAction, LotId, Offer, Payer, WithdrawalStatus};
 use testkit::world::{By, World, coins};
 use tx_graph::{Coin, DepositTerms, OperatorId, Payment, output::DepositOutput};
 
-use crate::{floor::Flood, stage::*, stranger::units};
+use super::{floor::Flood, stage::*, stranger::units};
 
 /// A cheating coordinator stores graphs whose signatures are false, so nobody signs the Sweep. A
 /// reorg of one block gives the cheats their deposit back, and Quay keeps the plan.

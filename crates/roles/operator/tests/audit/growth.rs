@@ -5,7 +5,7 @@ use quay_state::{AccountKey, Action, NetworkId, Nonce, bridge::BridgeAction, cod
 use testkit::world::{By, Size, World, coins};
 use tx_graph::Claimant;
 
-use crate::{
+use super::{
     stage::{cast, cast_of, small_crew},
     stranger::*,
 };

@@ -12,7 +12,7 @@ use quay_state::{
 use testkit::world::{By, Size, World, coins};
 use tx_graph::{ClaimTag, output::DepositOutput};
 
-use crate::{
+use super::{
     stage::{cast, cast_of},
     stranger::*,
 };

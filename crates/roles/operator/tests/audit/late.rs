@@ -6,7 +6,7 @@ use quay_state::bridge::{LotId, LotStatus, WithdrawalStatus};
 use testkit::world::coins;
 use tx_graph::{ClaimGraph, OperatorId};
 
-use crate::{floor::Flood, stage::*, stranger::units};
+use super::{floor::Flood, stage::*, stranger::units};
 
 const LOT: LotId = LotId(0);
 const RELEASE_BLOCKS: u32 = 36;

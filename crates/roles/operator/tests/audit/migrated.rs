@@ -6,7 +6,7 @@ use quay_state::bridge::{BridgeAction, LotId, LotStatus, WithdrawalStatus};
 use testkit::world::{By, MIGRATION_FEE, World, coins};
 use tx_graph::{ClaimTag, Claimant, Coin, DepositTerms, output::DepositOutput};
 
-use crate::{stage::*, stranger::*};
+use super::{stage::*, stranger::*};
 
 /// Holds back a transaction by a side payment of twice the normal rate, or lets it go again.
 fn hold_back(world: &mut World, transaction: &Transaction, sign: i64) {

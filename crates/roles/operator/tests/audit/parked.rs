@@ -8,7 +8,7 @@ use quay_state::bridge::{
 use testkit::world::{By, World, coins};
 use tx_graph::{Coin, Draft, OperatorId, Refund};
 
-use crate::{stage::*, stranger::*};
+use super::{stage::*, stranger::*};
 
 /// Fees rise tenfold while a Sweep waits, and stay there. Returns whether its deposit has been spent
 /// either way, 12 blocks after its timeout.

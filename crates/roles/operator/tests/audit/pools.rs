@@ -6,7 +6,7 @@ use quay_state::bridge::{BridgeAction, DepositStatus};
 use testkit::world::{By, Size, World, coins};
 use tx_graph::{Coin, DepositTerms, Draft, RosterId, output::DepositOutput};
 
-use crate::{stage::*, stranger::*};
+use super::{stage::*, stranger::*};
 
 /// Returns how many of 20 honest deposits, one in each block, are minted 16 blocks after the last.
 fn minted_beside(poisoned: usize, open: fn(&mut World, &[XOnlyPublicKey])) -> usize {

@@ -6,7 +6,7 @@ use quay_state::bridge::{BridgeAction, DepositStatus, LotStatus, ReclaimForm, Wi
 use testkit::world::{By, World, coins};
 use tx_graph::{Claimant, OperatorId, Refund, output::DepositOutput};
 
-use crate::{stage::*, stranger::*};
+use super::{stage::*, stranger::*};
 
 const FILLER_VBYTES: u64 = 99_000;
 

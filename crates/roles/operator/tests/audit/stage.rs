@@ -13,7 +13,7 @@ use testkit::{
 };
 use tx_graph::{ClaimGraph, Context, OperatorId};
 
-use crate::stranger::report_fees;
+use super::stranger::report_fees;
 
 pub const CHEAT: u16 = 3;
 const TAKE_VBYTES: u64 = 195;
@@ -29,7 +29,7 @@ pub fn cast(veto_operators: u16) -> Cast {
 }
 
 pub fn cast_of(operators: u16, veto_operators: u16) -> Cast {
-    Cast::new(operators, 4, veto_operators).unwrap().with_sealed_takes(crate::SEALED_TAKES).unwrap()
+    Cast::new(operators, 4, veto_operators).unwrap().with_sealed_takes(super::SEALED_TAKES).unwrap()
 }
 
 /// [`Crew::small`], with the second lock as this test binary has it.
@@ -42,7 +42,7 @@ pub fn production_cast() -> Cast {
 }
 
 fn production_cast_with_veto(veto_operators: u16) -> Cast {
-    let (mut cast, sealed_takes) = (cast(veto_operators), crate::SEALED_TAKES);
+    let (mut cast, sealed_takes) = (cast(veto_operators), super::SEALED_TAKES);
     let params = Params { sealed_takes, veto_operators, ..Params::production() };
     cast.context = Context::new(cast.context.roster().clone(), params).unwrap();
     cast

@@ -5,7 +5,7 @@ use quay_state::bridge::{LotId, LotStatus};
 use testkit::world::coins;
 use tx_graph::{Claimant, OperatorId};
 
-use crate::stage::*;
+use super::stage::*;
 
 const LOT: LotId = LotId(0);
 

@@ -13,7 +13,7 @@ use testkit::world::{By, Size, World, coins};
 use tx_graph::{ClaimGraph, Coin, Draft, Merge, OperatorId, Release};
 use watcher::Guard;
 
-use crate::{
+use super::{
     stage::{cast, production_cast},
     stranger::{report_fees, units},
 };

@@ -9,7 +9,7 @@ use quay_state::{
 use testkit::world::{BOND, By, MIGRATION_FEE, RATE, World, coins};
 use tx_graph::{Claimant, DepositTerms, OperatorId, RosterId, StakeTree, output::DepositOutput};
 
-use crate::{stage::*, stranger::*};
+use super::{stage::*, stranger::*};
 
 const SLANDERER: SequencerIndex = SequencerIndex(3);
 const BLOCK_MS: u64 = 600_000;

@@ -1,4 +1,4 @@
-//! The attacks of `main.rs` with `sealed_takes` off, where the Challenge alone guards the vault.
+//! The attacks of `mod.rs` with `sealed_takes` off, where the Challenge alone guards the vault.
 #![allow(clippy::unwrap_used, reason = "a test's helpers may panic too")]
 
 mod branches;

@@ -17,7 +17,7 @@ use quay_state::{
 use testkit::world::{World, coins};
 use tx_graph::{Claimant, Draft, EscapeSignatures, GraphSignatures, StakeTree};
 
-use crate::{
+use crate::operator::{
     guarding::{LOT, escape, is_spent},
     snapshots::{as_mirrored, installs},
 };

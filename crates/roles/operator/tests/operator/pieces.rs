@@ -10,7 +10,7 @@ use testkit::{
 };
 use tx_graph::OperatorId;
 
-use crate::payouts::{open, rival};
+use crate::operator::payouts::{open, rival};
 
 const LEAST: Amount = Amount::from_sat(10_000);
 /// The withdrawals in a full batch.

@@ -17,9 +17,9 @@ use replica::{ConfirmError, Options, Replica, Restore};
 use testkit::world::{By, World, coins};
 use tx_graph::{Claimant, OperatorId, RosterId};
 
-use crate::guarding::LOT;
+use crate::operator::guarding::LOT;
 
-use crate::guarding::{is_spent, steal};
+use crate::operator::guarding::{is_spent, steal};
 
 const SEEDS: [[u8; 32]; 3] = [[0; 32], [1; 32], [2; 32]];
 

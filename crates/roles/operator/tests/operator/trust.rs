@@ -14,9 +14,9 @@ use testkit::world::{BOND, By, RATE, coins};
 use tx_graph::{ClaimGraph, Draft, OperatorId, Refund};
 use watcher::Guard;
 
-use crate::guarding::LOT;
+use crate::operator::guarding::LOT;
 
-use crate::guarding::{is_spent, steal};
+use crate::operator::guarding::{is_spent, steal};
 
 const THIEF: u16 = 3;
 

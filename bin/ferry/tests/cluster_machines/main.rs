@@ -1,8 +1,0 @@
-//! Disks and clocks that fail under real processes of every role, under load. After each fault an
-//! operator makes false claims, and the one node that could challenge them has been through it.
-#![allow(clippy::unwrap_used, reason = "a test's helpers may panic too")]
-
-mod alarms;
-mod clocks;
-mod disks;
-mod rig;

@@ -1,0 +1,23 @@
+//! Tests on real processes. Each module starts clusters of its own.
+#![allow(clippy::unwrap_used, reason = "a test's helpers may panic too")]
+
+mod admitted;
+mod audit;
+mod bench;
+mod ceremony;
+mod cheats;
+mod committee;
+mod hosts;
+mod keelchain;
+mod links;
+mod machines;
+mod membership;
+mod old_seal;
+mod operating;
+mod quay;
+mod repayment;
+mod scenarios;
+mod signers;
+mod stalls;
+mod trust;
+mod wallet;

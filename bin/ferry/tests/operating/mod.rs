@@ -1,0 +1,14 @@
+//! What someone who runs a node is given: `ferry status`, `ferry doctor`, a watcher that needs
+//! nothing, and the files in `deploy/`.
+
+mod books;
+mod changes;
+mod doctor;
+mod ejected;
+mod lending;
+mod monitoring;
+mod site;
+mod status;
+mod stopping;
+mod units;
+mod versions;

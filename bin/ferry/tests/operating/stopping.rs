@@ -1,0 +1,48 @@
+//! A clean stop, as systemd and Docker make one.
+
+use harness::bridge::{Blueprint, GENESIS_FILE, LENDER, OPERATOR};
+use harness::cluster::{DATA_FOLDER, Disk};
+use harness::quay::RELAY;
+use quay_state::QuayHeight;
+
+use crate::operating::site::{Site, first, until};
+
+/// These roles flush only every few seconds. Sequencers that all come back from backups learn from
+/// an operator's blocks that they lack some.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_is_told_to_stop_keeps_every_block_that_it_has_shown() {
+    let site = Site::found(Blueprint { lenders: 1, ..Blueprint::new(4, 2, 0, 500) }).await;
+    site.start().await;
+    let cluster = &site.bridge.cluster;
+    let genesis_file = site.folder.path().join(GENESIS_FILE);
+    let mut short = Vec::new();
+    for node in [OPERATOR, RELAY, LENDER].map(first) {
+        let height = async || cluster.health(node).await.ok()?.details.get("height")?.as_u64();
+        let before = until(height, Option::is_some).await;
+        let shown = QuayHeight(until(height, |it| *it > before).await.unwrap());
+        cluster.terminate(&[node]).unwrap();
+        until(async || cluster.is_running(node), |is_running| !is_running).await;
+
+        let data_dir = cluster.folder_of(node).join(DATA_FOLDER);
+        let replica = follower::open_replica(&genesis_file, &data_dir, &Default::default());
+        let kept = replica.unwrap().head().height();
+        short.extend((kept < shown).then(|| format!("{node} showed {shown} and kept {kept}")));
+    }
+    assert!(short.is_empty(), "{short:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the indexer has ended")] // Known issue N273.
+async fn an_indexer_starts_again_on_a_full_disk() {
+    let site = Site::found(Blueprint::new(4, 2, 0, 500)).await;
+    site.start().await;
+    let (cluster, indexer) = (&site.bridge.cluster, first(RELAY));
+    cluster.terminate(&[indexer]).unwrap();
+    until(async || cluster.is_running(indexer), |is_running| !is_running).await;
+
+    cluster.set_writable(indexer, false).unwrap();
+    cluster.start(&[indexer], Disk::Kept).unwrap();
+    let is_decided = async || !cluster.is_running(indexer) || cluster.health(indexer).await.is_ok();
+    until(is_decided, |it| *it).await;
+    assert!(cluster.is_running(indexer), "the indexer has ended");
+}

@@ -1,0 +1,176 @@
+//! Sequencers come back from copies that no crash could have left.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use harness::bridge::{Blueprint, Bridge, OPERATOR, SEQUENCER};
+use harness::cluster::{CONFIG_FILE, Cluster, DATA_FOLDER, Disk};
+use harness::quay::TestbedPlan;
+use quay_client::Client;
+use quay_state::QuayHeight;
+use tokio::time::{sleep, timeout};
+
+use crate::quay::setup::{Quay, plan};
+
+const PATIENCE: Duration = Duration::from_secs(90);
+
+fn entries(folder: &Path) -> Vec<PathBuf> {
+    std::fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()).collect()
+}
+
+fn blocks_in(folder: &Path) -> BTreeSet<Vec<u8>> {
+    let files = entries(&folder.join("quay-blocks-values"));
+    files.iter().map(|it| std::fs::read(it).unwrap()).collect()
+}
+
+/// Each store of blocks has a mark of how much its other files hold. Here those were copied first,
+/// when they held nothing, and the marks last.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_sequencer_starts_from_a_backup_whose_files_were_copied_at_different_moments() {
+    let (quay, traffic) = Quay::under_load(TestbedPlan { sequencers: 4, ..plan() }).await;
+    let [restored, other] = [0, 1].map(|index| quay.all()[index]);
+    let engine = quay.cluster.folder_of(restored).join(DATA_FOLDER).join("engine.v1");
+    // The marks trail the files while a node runs, and are brought up to date when it starts.
+    quay.cluster.kill(&[restored]);
+    let is_back = quay.restart(&[restored], Disk::Kept).await.is_ok();
+    assert!(is_back, "it didn't start before the damage");
+    quay.works().await;
+    // The first are opened before the engine runs, and the others after.
+    for ending in ["-keys", "-key"] {
+        quay.cluster.kill(&[restored]);
+        let stores =
+            entries(&engine).into_iter().filter(|it| it.to_str().unwrap().ends_with(ending));
+        stores.flat_map(|it| entries(&it)).for_each(|it| std::fs::write(it, []).unwrap());
+        let before = blocks_in(&engine);
+        quay.restart(&[restored], Disk::Kept).await.unwrap();
+        quay.works().await;
+        let copy = engine.with_file_name("torn-blocks-1");
+        assert!(ending == "-key" || blocks_in(&copy) == before, "it has lost sound blocks");
+    }
+    quay.cluster.kill(&[other]);
+    quay.works().await;
+    quay.restart(&[other], Disk::Kept).await.unwrap();
+    quay.passes_audit(traffic).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "it can't start without that folder")] // Known issue Q9.
+async fn a_sequencer_starts_from_a_backup_that_lacks_a_folder() {
+    let (quay, _traffic) = Quay::under_load(TestbedPlan { sequencers: 4, ..plan() }).await;
+    let restored = quay.all()[0];
+    quay.cluster.kill(&[restored]);
+    quay.restart(&[restored], Disk::Kept).await.unwrap();
+    quay.works().await;
+    quay.cluster.kill(&[restored]);
+    let engine = quay.cluster.folder_of(restored).join(DATA_FOLDER).join("engine.v1");
+    std::fs::remove_dir_all(engine.join("quay-blocks-keys")).unwrap();
+    let started = quay.restart(&[restored], Disk::Kept).await;
+    assert!(started.is_ok(), "it can't start without that folder");
+}
+
+/// While a file stands in for a folder of blocks, reading that folder is an I/O error.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_start_that_fails_for_a_passing_reason_leaves_the_blocks_in_place() {
+    let (quay, _traffic) = Quay::under_load(TestbedPlan { sequencers: 4, ..plan() }).await;
+    let node = quay.all()[0];
+    quay.cluster.kill(&[node]);
+    let folder = quay.cluster.folder_of(node);
+    let engine = folder.join(DATA_FOLDER).join("engine.v1");
+    let (blocks, away) = (engine.join("quay-blocks-values"), folder.join("away"));
+    std::fs::rename(&blocks, &away).unwrap();
+    std::fs::write(&blocks, []).unwrap();
+    let before = entries(&engine);
+
+    let started = quay.restart(&[node], Disk::Kept).await;
+    assert!(started.is_err(), "it went on without its blocks");
+    assert!(before.iter().all(|it| it.exists()), "it moved some of its files");
+
+    std::fs::remove_file(&blocks).unwrap();
+    std::fs::rename(&away, &blocks).unwrap();
+    quay.restart(&[node], Disk::Kept).await.unwrap();
+    quay.works().await;
+}
+
+/// The steps are the runbook's, under `history_lost`.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn sequencers_that_have_all_lost_their_disks_go_on_from_the_operators_copies() {
+    crate::quay::failures::repeat_reasons_last();
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = Cluster::new(env!("CARGO_BIN_EXE_ferry"), folder.path()).unwrap();
+    let (bridge, _) = Bridge::found(cluster, Blueprint::new(4, 2, 0, 2_000), &[]).await.unwrap();
+    bridge.start_nodes().await.unwrap();
+    let cluster = &bridge.cluster;
+    let [sequencers, operators] = [SEQUENCER, OPERATOR].map(|role| cluster.nodes_of(role));
+    let block_1 = async || {
+        let urls = sequencers.iter().map(|&id| cluster.url(id));
+        let client = Client::new(bridge.public.network.clone(), urls).unwrap();
+        client.blocks(QuayHeight::GENESIS).next().await.unwrap().value.blocks[0].digest()
+    };
+    let first = block_1().await;
+    cluster.kill(&sequencers);
+    // Long enough for the operators to have flushed their last blocks.
+    sleep(Duration::from_secs(12)).await;
+    cluster.kill(&operators);
+
+    let data = |id| cluster.folder_of(id).join(DATA_FOLDER);
+    sequencers.iter().for_each(|&id| std::fs::remove_dir_all(data(id)).unwrap());
+    for (&operator, &sequencer) in operators.iter().zip(&sequencers) {
+        let replica = data(sequencer).join("replica");
+        std::fs::create_dir_all(&replica).unwrap();
+        for file in ["blocks.v1.redb", "checkpoint.v1.redb"] {
+            std::fs::copy(data(operator).join(file), replica.join(file)).unwrap();
+        }
+    }
+    let all = [&operators[..], &sequencers[..]].concat();
+    cluster.start(&all, Disk::Kept).unwrap();
+    cluster.wait_ready(&all, PATIENCE).await.unwrap();
+    assert_eq!(timeout(PATIENCE, block_1()).await.unwrap(), first);
+}
+
+/// The operators stay up. That the sequencers have wrong addresses for them stands for their having moved.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn sequencers_with_old_disks_drop_no_block_that_operators_hold_at_addresses_they_lack() {
+    crate::quay::failures::repeat_reasons_last();
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = Cluster::new(env!("CARGO_BIN_EXE_ferry"), folder.path()).unwrap();
+    let (bridge, _) = Bridge::found(cluster, Blueprint::new(4, 2, 0, 2_000), &[]).await.unwrap();
+    bridge.start_nodes().await.unwrap();
+    let cluster = &bridge.cluster;
+    let [sequencers, operators] = [SEQUENCER, OPERATOR].map(|role| cluster.nodes_of(role));
+    sequencers.iter().for_each(|&id| cluster.copy_disk(id).unwrap());
+    let client = |id| Client::new(bridge.public.network.clone(), [cluster.url(id)]).unwrap();
+    let goal = client(sequencers[0]).refresh().await.unwrap().0 + 5;
+    let operator = client(operators[0]);
+    while operator.newest_held().await.unwrap().is_none_or(|it| it.header.height.0 < goal) {
+        sleep(Duration::from_millis(100)).await;
+    }
+    cluster.kill(&sequencers);
+
+    let moves = Vec::from_iter(operators.iter().map(|&id| {
+        (
+            format!("\"{}\"", cluster.url(id)),
+            format!("\"http://{}\"", cluster.new_address().unwrap()),
+        )
+    }));
+    for file in sequencers.iter().map(|&id| cluster.folder_of(id).join(CONFIG_FILE)) {
+        let mut config = std::fs::read_to_string(&file).unwrap();
+        for (old, new) in &moves {
+            assert!(config.contains(old));
+            config = config.replace(old, new);
+        }
+        std::fs::write(file, config).unwrap();
+    }
+    cluster.start(&sequencers, Disk::Old).unwrap();
+    let all_hold_back = async {
+        for &id in &sequencers {
+            while !cluster.health(id).await.is_ok_and(|health| {
+                assert!(!health.ready, "it has begun a second chain");
+                health.alarms.contains_key("history_lost")
+            }) {
+                sleep(Duration::from_millis(100)).await;
+            }
+        }
+    };
+    timeout(PATIENCE, all_hold_back).await.unwrap();
+}

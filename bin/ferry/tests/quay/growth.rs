@@ -1,0 +1,109 @@
+//! How far one caller, or one sequencer, can grow a node. Each attack has a sequencer to itself.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use consensus::{Channel, Seat};
+use harness::cluster::NodeId;
+use harness::quay::TestbedPlan;
+use quay_client::wire::{Call, MAX_BATCH, MAX_CALL_BYTES, Read};
+use quay_state::{Blob, MAX_BLOCK_BYTES, QuayHeight, codec};
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
+
+use crate::quay::setup::{Quay, plan};
+use crate::quay::slow_to_read::take_over;
+
+const GROWTH_BYTES_MAX: u64 = 256 << 20;
+/// Nearly all that a node takes.
+const CONNECTIONS: usize = 4_000;
+
+const DATA: u8 = 0;
+const HEADERS: u8 = 1;
+const SETTINGS: u8 = 4;
+const END_STREAM: u8 = 1;
+const END_HEADERS: u8 = 4;
+/// Entries of HPACK's static table.
+const GET: u8 = 0x82;
+const POST: u8 = 0x83;
+const ACCEPT_ENCODING: u8 = 0x90;
+
+fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
+    let length = (payload.len() as u32).to_be_bytes();
+    [&length[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
+}
+
+/// An HTTP/2 connection that grants no window and makes `count` calls, with `more` headers each.
+/// With no `body`, a POST never ends.
+fn calls(count: u32, (method, path): (u8, &str), more: &[u8], body: Option<&[u8]>) -> Vec<u8> {
+    let head = [&[method, 0x86, 0x04, path.len() as u8], path.as_bytes(), more].concat();
+    let mut bytes = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec();
+    bytes.extend(frame(SETTINGS, 0, 0, &[0, 4, 0, 0, 0, 0]));
+    for stream in (0..count).map(|nth| 2 * nth + 1) {
+        let flags = if method == GET { END_HEADERS | END_STREAM } else { END_HEADERS };
+        bytes.extend(frame(HEADERS, flags, stream, &head));
+        bytes.extend(body.map_or(Vec::new(), |body| frame(DATA, END_STREAM, stream, body)));
+    }
+    bytes
+}
+
+/// Sends `bytes` on each of many connections, and never reads.
+async fn flood(quay: &Quay, target: NodeId, connections: usize, bytes: &[u8]) {
+    let mut held = Vec::new();
+    for _ in 0..connections {
+        let mut stream = TcpStream::connect(quay.cluster.address(target)).await.unwrap();
+        let _the_node_may_hang_up = stream.write_all(bytes).await;
+        held.push(stream);
+    }
+    tokio::time::sleep(Duration::from_secs(3)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_caller_or_single_sequencer_grows_a_node_by_256_mib() {
+    drop(
+        node_runtime::listen(([127, 0, 0, 1], 0).into())
+            .expect("it raises the limit on open files"),
+    );
+    let quay = Quay::start(TestbedPlan { sequencers: 9, wallets: 100, ..plan() }).await;
+    let long_head = [&b"GET /health HTTP/1.1\r\nx: "[..], &[b'x'; 16_000]].concat();
+    let keys = vec![Blob::default(); MAX_BATCH];
+    let read = codec::encode(&Read { min_height: QuayHeight(u64::MAX), keys });
+    let head = format!("POST {} HTTP/1.1\r\ncontent-length: {MAX_CALL_BYTES}\r\n\r\n", Read::PATH);
+    let long_body = [head.into_bytes(), vec![0; MAX_CALL_BYTES - 1]].concat();
+    let attacks = [
+        ("bodies that never end", 1_000, long_body),
+        ("heads that never end", CONNECTIONS, long_head),
+        ("documents on every connection", CONNECTIONS, calls(8, (GET, "/metrics"), &[], None)),
+        ("refusals that nobody takes", 400, calls(1_000, (GET, "/openapi.json"), &[], None)),
+        (
+            "headers of one byte",
+            100,
+            calls(1_000, (POST, Read::PATH), &[ACCEPT_ENCODING; 250], None),
+        ),
+        ("bodies that never begin", CONNECTIONS, calls(32, (POST, Read::PATH), &[], None)),
+        ("reads of empty keys", 1_000, calls(50, (POST, Read::PATH), &[], Some(&read))),
+    ];
+    let peak_bytes = |node| quay.cluster.usage(node).peak_rss_bytes;
+    let mut grown = Vec::new();
+    for ((name, connections, bytes), &target) in attacks.into_iter().zip(&quay.all()[2..]) {
+        let before = peak_bytes(target);
+        flood(&quay, target, connections, &bytes).await;
+        grown.push((name, peak_bytes(target) - before));
+    }
+
+    let (taps, victim) = (take_over(&quay, quay.all()[0]).await, quay.all()[1]);
+    let (before, mut block) = (peak_bytes(victim), quay.quay.network.genesis_block());
+    for round in 0..24 {
+        block.body.facts = Some(vec![round; MAX_BLOCK_BYTES - 2048].into());
+        block.header.body = block.body.digest();
+        let message: Bytes = commonware_codec::Encode::encode(&sequencer::blocks::encode(&block));
+        for channel in [Channel::Blocks, Channel::Requests, Channel::Snapshots, Channel::Votes] {
+            taps.outbox(channel).send(Seat(1), message.clone());
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    grown.push(("a peer's largest messages", peak_bytes(victim) - before));
+
+    grown.iter().for_each(|(name, bytes)| println!("{name}: {} MiB", bytes >> 20));
+    assert!(grown.iter().all(|(_, bytes)| *bytes < GROWTH_BYTES_MAX), "{grown:?}");
+}

@@ -1,0 +1,124 @@
+//! A captured Quay certifies forged requests, and the test answers for the other operator.
+
+use std::time::Duration;
+
+use axum::{Router, routing::get};
+use bitcoin::secp256k1::{Message, Secp256k1};
+use harness::{
+    bridge::{OPERATOR, SEQUENCER},
+    cluster::NodeId,
+};
+use node_runtime::Shutdown;
+use quay_state::{
+    AccountId, Action, Amount, Block, Digest, Nonce, Request, SequencerIndex, Signature,
+    bridge::FalseClaim,
+};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tx_graph::OperatorId;
+
+use crate::trust::{
+    captors::{Captors, GUARD, LOT, secret},
+    guarded,
+};
+
+const ACCOMPLICE: NodeId = NodeId { role: OPERATOR, index: 1 };
+/// The two operators take turns of this many blocks.
+const TURN_BLOCKS: u64 = 8;
+
+/// The next block, in `turn_of`'s turn: a large one, of forged transfers.
+async fn forged_block(captors: &Captors, turn_of: NodeId) -> Block {
+    while (captors.replica.head().height().0 + 1) / TURN_BLOCKS % 2 != turn_of.index as u64 {
+        captors.certify(None, 0);
+    }
+    captors.until_heard().await;
+    let head = captors.replica.head();
+    let richest = head.state().accounts.iter().max_by_key(|(_, account)| account.balance);
+    let (account, fee) = (*richest.unwrap().0, head.state().rules().fee);
+    let action = Action::transfer(AccountId([7; 32]), Amount::ONE_SAT);
+    let signature = Signature([1; 64]);
+    let forged =
+        |it| Request { account, nonce: Nonce(it), fee, action: action.clone(), salt: 0, signature };
+    let built =
+        captors.replica.build(&head.executed, 0, SequencerIndex(0), None, (0..64).map(forged));
+    let block = built.unwrap().block;
+    assert_eq!(block.body.requests.len(), 64);
+    block
+}
+
+/// Certifies that block. `attester` signs that it checked it, and that is served at the accomplice's address.
+async fn forge(captors: &Captors, turn_of: NodeId, attester: NodeId) {
+    let (block, network) = (forged_block(captors, turn_of).await, captors.replica.network());
+    let message = Digest::of("bridge/attestation", &(network.id, block.header.body));
+    let keypair = cosigner::keypair(&secret(&captors.bridge, attester));
+    let signed =
+        Secp256k1::new().sign_schnorr_no_aux_rand(&Message::from_digest(message.0), &keypair);
+    let routes = Router::new()
+        .route("/v1/attestations/{height}", get(async move || signed.serialize().to_vec()));
+    let listener = node_runtime::listen(captors.bridge.cluster.address(ACCOMPLICE)).unwrap();
+    tokio::spawn(node_runtime::serve(listener, routes, Shutdown::new()));
+    captors.replica.confirm(vec![captors.certified(block)]).unwrap();
+}
+
+async fn assert_refused(captors: &Captors) {
+    captors.until_alarm("quay_invalid_block", "signature").await;
+    let (address, height) =
+        (captors.bridge.cluster.address(GUARD), captors.replica.head().height());
+    let asked =
+        tls::client().build().unwrap().get(format!("http://{address}/v1/attestations/{height}"));
+    assert_eq!(asked.timeout(Duration::from_secs(30)).send().await.unwrap().status(), 404);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn twelve_sequencers_pass_no_forged_request_by_attesting_to_it_themselves() {
+    let captors = guarded(0).await;
+    forge(&captors, ACCOMPLICE, NodeId { role: SEQUENCER, index: 0 }).await;
+    assert_refused(&captors).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_honest_operator_attests_to_no_forged_request() {
+    let captors = guarded(0).await;
+    forge(&captors, GUARD, ACCOMPLICE).await;
+    assert_refused(&captors).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn with_one_operator_they_pass_it_unless_the_veto_is_on() {
+    let (without, with) = tokio::join!(guarded(0), guarded(1));
+    forge(&without, ACCOMPLICE, ACCOMPLICE).await;
+    without.until_heard().await;
+    forge(&with, ACCOMPLICE, ACCOMPLICE).await;
+    assert_refused(&with).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_ejected_operators_attestation_counts_for_nothing() {
+    let mut captors = guarded(0).await;
+    let mut facts = captors.mine_and_look().await;
+    let (txid, height) = (bitcoin::OutPoint::null().txid, facts.buried.height);
+    facts.false_claims.push(FalseClaim { operator: OperatorId(1), lot: LOT, txid, height });
+    captors.tell(&facts).await;
+    assert_eq!(captors.replica.head().state().latest_roster_version().roster().operators.len(), 1);
+    forge(&captors, ACCOMPLICE, ACCOMPLICE).await;
+    assert_refused(&captors).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_attester_that_never_ends_its_answer_is_not_waited_for() {
+    let captors = guarded(0).await;
+    let block = forged_block(&captors, ACCOMPLICE).await;
+    let listener =
+        tokio::net::TcpListener::bind(captors.bridge.cluster.address(ACCOMPLICE)).await.unwrap();
+    captors.replica.confirm(vec![captors.certified(block)]).unwrap();
+    let _held_open = loop {
+        let (mut caller, _) = listener.accept().await.unwrap();
+        let mut call = [0; 32];
+        let read_bytes = caller.read(&mut call).await.unwrap();
+        if call[..read_bytes].starts_with(b"GET /v1/attestations") {
+            caller.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 64\r\n\r\n0").await.unwrap();
+            break caller;
+        }
+    };
+    let refused = captors.until_alarm("quay_invalid_block", "signature");
+    tokio::time::timeout(Duration::from_secs(5), refused).await.unwrap();
+}

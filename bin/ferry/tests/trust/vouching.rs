@@ -1,0 +1,336 @@
+//! With the veto off, a running operator fronts from a snapshot only if another executed the blocks
+//! that it skipped.
+
+use std::{
+    net::IpAddr,
+    sync::atomic::Ordering::Relaxed,
+    time::{Duration, Instant},
+};
+
+use bitcoin::{Amount, BlockHash, ScriptBuf, WPubkeyHash, hashes::Hash};
+use futures::TryFutureExt;
+use harness::{
+    bridge::OPERATOR,
+    cluster::{CONFIG_FILE, DATA_FOLDER, Disk, NodeId},
+};
+use quay_state::{
+    Account, AccountKey, Action, Forge, Nonce, Request,
+    bridge::{BridgeAction, Facts, Mined, Spend},
+};
+
+use crate::trust::{
+    absurd_rows::push_forged,
+    captors::{Captors, GUARD, PATIENCE, secret, until},
+};
+
+const OTHER: NodeId = NodeId { role: OPERATOR, index: 1 };
+const STRANGER: [u8; 4] = [127, 0, 1, 1];
+const UNTRUSTED: &str = "quay_untrusted";
+
+fn user() -> AccountKey {
+    AccountKey::from_seed([7; 32])
+}
+
+/// Gives the user other accounts' coins, so that Quay stays solvent.
+fn forge_a_balance(captors: &mut Captors) {
+    push_forged(captors, |state| {
+        let mut balance = Amount::ZERO;
+        for id in Vec::from_iter(state.accounts.iter().map(|(id, _)| *id).take(20)) {
+            state.accounts.update(&id, |it| balance += std::mem::take(&mut it.balance));
+        }
+        state.accounts.insert(user().id(), Account { balance, ..Account::default() });
+    });
+}
+
+/// Captors that take operators' requests, so that no chore of theirs holds their coins.
+async fn captors() -> Captors {
+    let captors = Captors::start(0).await;
+    captors.keep_no_old_blocks();
+    captors.door.is_open.store(true, Relaxed);
+    captors
+}
+
+fn is_offer(request: &Request) -> bool {
+    matches!(request.action, Action::Bridge(BridgeAction::Pay { .. }))
+}
+
+/// Plays true blocks, with every request but offers to pay.
+async fn play(captors: &mut Captors, blocks: u32) {
+    for _ in 0..blocks {
+        let facts = captors.mine_and_look().await;
+        let mut requests = captors.door.requests.lock().unwrap().clone();
+        requests.retain(|request| !is_offer(request));
+        captors.certify_with(Some(&facts), 0, requests);
+        captors.until_heard().await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+}
+
+async fn start(captors: &Captors, node: NodeId) {
+    captors.bridge.cluster.start(&[node], Disk::Kept).unwrap();
+    captors.bridge.cluster.wait_ready(&[node], PATIENCE).await.unwrap();
+}
+
+/// Has the user withdraw, and plays blocks until any operator may pay the batch.
+async fn withdraw(captors: &mut Captors) {
+    let script = ScriptBuf::new_p2wpkh(&WPubkeyHash::all_zeros());
+    let (amount, fee_max) = (Amount::from_int_btc(2), Amount::ONE_BTC);
+    let action = BridgeAction::Withdraw { script, amount, fee_max }.into();
+    let (network, fee) = (captors.replica.network().id, captors.genesis.rules().fee);
+    captors.until_heard().await;
+    captors.certify_with(None, 0, vec![user().sign(network, Nonce(0), fee, action)]);
+    captors.until_heard().await;
+    play(captors, 4).await;
+    assert_eq!(captors.replica.head().state().batches.len(), 1);
+}
+
+fn has_offered(captors: &Captors, node: NodeId) -> bool {
+    let account = operator::account_key(&secret(&captors.bridge, node)).id();
+    captors.door.requests.lock().unwrap().iter().any(|it| it.account == account && is_offer(it))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn running_operators_front_no_balance_that_a_snapshot_forged() {
+    let mut captors = captors().await;
+    start(&captors, OTHER).await;
+    start(&captors, GUARD).await;
+    play(&mut captors, 4).await;
+    forge_a_balance(&mut captors);
+    withdraw(&mut captors).await;
+    assert!(!has_offered(&captors, GUARD) && !has_offered(&captors, OTHER));
+    captors.until_alarm("quay_untrusted", "vouched").await;
+}
+
+/// The one with the empty disk has nothing to compare the snapshot with. It passes that on to nobody.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it trusts the forged state")] // Known issue K45. Known issue K69.
+async fn one_that_starts_with_an_empty_disk_neither_vouches_for_a_snapshot_nor_trusts_it() {
+    let mut captors = captors().await;
+    start(&captors, GUARD).await;
+    play(&mut captors, 4).await;
+    forge_a_balance(&mut captors);
+    start(&captors, OTHER).await;
+    withdraw(&mut captors).await;
+    until("an offer", async || has_offered(&captors, OTHER)).await;
+    assert!(!has_offered(&captors, GUARD));
+    captors.until_alarm("quay_untrusted", "vouched").await;
+    let alarms = captors.bridge.cluster.health(OTHER).await.unwrap().alarms;
+    assert!(alarms.contains_key(UNTRUSTED), "it trusts the forged state");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_that_was_only_cut_off_fronts_again_once_another_vouches() {
+    let mut captors = both_running().await;
+    play(&mut captors, 4).await;
+    let heard = captors.replica.head().height();
+    captors.bridge.cluster.pause(&[GUARD]).unwrap();
+    captors.serve();
+    for _ in 0..100 {
+        captors.certify(None, 0);
+        captors.until_heard_by(OTHER).await;
+    }
+    assert!(captors.replica.oldest() > heard.next());
+    captors.bridge.cluster.resume(&[GUARD]).unwrap();
+    assert_goes_on(&mut captors).await;
+}
+
+/// Both start from a state in which the user has coins, so both believe it.
+async fn both_running() -> Captors {
+    let mut captors = captors().await;
+    forge_a_balance(&mut captors);
+    start(&captors, OTHER).await;
+    start(&captors, GUARD).await;
+    captors
+}
+
+/// Quay goes on for longer than its history, and only the other operator follows.
+async fn cut_off(captors: &mut Captors, blocks: u32, facts: Option<&Facts>) {
+    let heard = captors.replica.head().height();
+    captors.bridge.cluster.pause(&[GUARD]).unwrap();
+    captors.serve();
+    for _ in 0..blocks {
+        captors.certify(facts, 0);
+        let height = captors.replica.head().height().0;
+        while captors.bridge.cluster.health(OTHER).await.unwrap().details["height"] != height {}
+    }
+    assert!(captors.replica.oldest() > heard.next());
+    assert!(!captors.bridge.cluster.health(OTHER).await.unwrap().alarms.contains_key(UNTRUSTED));
+    captors.bridge.cluster.resume(&[GUARD]).unwrap();
+}
+
+async fn assert_goes_on(captors: &mut Captors) {
+    withdraw(captors).await;
+    until("an offer", async || has_offered(captors, GUARD)).await;
+    let alarms = async || captors.bridge.cluster.health(GUARD).await.unwrap().alarms;
+    until("a vouch", async || !alarms().await.contains_key(UNTRUSTED)).await;
+}
+
+/// Honest sequencers vote for facts that say nothing new, so one leader can put them in all its blocks.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_that_repeats_its_facts_makes_nobody_forget_what_it_can_vouch_for() {
+    let mut captors = both_running().await;
+    play(&mut captors, 4).await;
+    let facts = captors.mine_and_look().await;
+    captors.tell(&facts).await;
+    let facts = Facts { arrivals: Vec::new(), spends: Vec::new(), ..facts };
+    assert_eq!(captors.view.agrees(captors.replica.head().state(), &facts), Ok(true));
+    cut_off(&mut captors, 4_100, Some(&facts)).await;
+    assert_goes_on(&mut captors).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_that_is_cut_off_before_its_first_keelchain_block_goes_on() {
+    let mut captors = both_running().await;
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    cut_off(&mut captors, 100, None).await;
+    assert_goes_on(&mut captors).await;
+}
+
+/// Each of the stranger's turns also waits behind its own calls for metrics.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stranger_that_asks_for_vouching_by_the_thousand_holds_up_only_itself() {
+    let mut captors = both_running().await;
+    play(&mut captors, 4).await;
+    let url = captors.bridge.cluster.url(OTHER);
+    let vouch = format!("{url}/v1/vouch/{}", captors.replica.head().height());
+    for url in [vec![vouch.clone(); 8], vec![format!("{url}/metrics"); 2]].concat() {
+        let http = tls::client().http2_prior_knowledge().local_address(IpAddr::from(STRANGER));
+        let call = http.build().unwrap().get(url);
+        for call in (0..1_000).map(|_| call.try_clone().unwrap()) {
+            tokio::spawn(async move {
+                loop {
+                    _ = call.try_clone().unwrap().send().and_then(|it| it.bytes()).await;
+                }
+            });
+        }
+    }
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    let (call, began) = (tls::client().build().unwrap().get(vouch), Instant::now());
+    let status = call.timeout(PATIENCE).send().await.map(|answer| answer.status());
+    let wait = began.elapsed();
+    println!("{status:?} after {wait:?}");
+    assert!(status.is_ok_and(|it| it.is_success()) && wait < Duration::from_secs(5), "{wait:?}");
+}
+
+/// Nobody is left who executed the blocks, and those in quarantine don't vouch for each other.
+#[tokio::test(flavor = "multi_thread")]
+async fn operators_that_were_all_cut_off_front_in_quarantine_until_an_owner_accepts() {
+    front_in_quarantine_after(Duration::from_secs(12)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "never saw an offer")] // Known issue H3.
+async fn they_do_after_the_shortest_pause_too() {
+    front_in_quarantine_after(Duration::ZERO).await;
+}
+
+async fn front_in_quarantine_after(pause: Duration) {
+    let mut captors = both_running().await;
+    play(&mut captors, 4).await;
+    let heard = captors.replica.head().height();
+    captors.bridge.cluster.pause(&[GUARD, OTHER]).unwrap();
+    captors.serve();
+    (0..100).for_each(|_| captors.certify(None, 0));
+    assert!(captors.replica.oldest() > heard.next());
+    tokio::time::sleep(pause).await;
+    captors.bridge.cluster.resume(&[GUARD, OTHER]).unwrap();
+    withdraw(&mut captors).await;
+    until("an offer", async || has_offered(&captors, GUARD) || has_offered(&captors, OTHER)).await;
+    captors.until_alarm(UNTRUSTED, "quarantine").await;
+    captors.bridge.cluster.kill(&[GUARD]);
+    start(&captors, GUARD).await;
+    play(&mut captors, 2).await;
+    captors.until_alarm(UNTRUSTED, "quarantine").await;
+
+    let cluster = &captors.bridge.cluster;
+    cluster.kill(&[GUARD]);
+    std::fs::write(cluster.folder_of(GUARD).join(DATA_FOLDER).join("accept-snapshot"), "").unwrap();
+    start(&captors, GUARD).await;
+    play(&mut captors, 2).await;
+    let alarms = async |node| captors.bridge.cluster.health(node).await.unwrap().alarms;
+    assert!(!alarms(GUARD).await.contains_key(UNTRUSTED));
+    assert!(alarms(OTHER).await.contains_key(UNTRUSTED), "one owner's consent spread");
+}
+
+/// The other has restarted since the landmark, and the asker finds it missing only as it starts.
+#[tokio::test(flavor = "multi_thread")]
+async fn one_that_was_down_is_vouched_for_by_one_that_has_restarted() {
+    let mut captors = both_running().await;
+    play(&mut captors, 3).await;
+    captors.bridge.cluster.kill(&[GUARD]);
+    for _ in 0..2 {
+        let facts = captors.mine_and_look().await;
+        captors.certify(Some(&facts), 0);
+        captors.until_heard_by(OTHER).await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+    captors.bridge.cluster.kill(&[OTHER]);
+    start(&captors, OTHER).await;
+    for _ in 0..100 {
+        captors.certify(None, 0);
+        captors.until_heard_by(OTHER).await;
+    }
+    captors.bridge.cluster.pause(&[OTHER]).unwrap();
+    start(&captors, GUARD).await;
+    captors.until_alarm(UNTRUSTED, "quarantine").await;
+    captors.bridge.cluster.resume(&[OTHER]).unwrap();
+    assert_goes_on(&mut captors).await;
+}
+
+/// It could ask no founder to vouch, and would find that out only after an outage.
+#[tokio::test(flavor = "multi_thread")]
+async fn one_that_lists_no_operators_does_not_start() {
+    let captors = captors().await;
+    let file = captors.bridge.cluster.folder_of(GUARD).join(CONFIG_FILE);
+    let config = std::fs::read_to_string(&file).unwrap();
+    let (before, list) = config.split_once("\noperators = [").unwrap();
+    std::fs::write(&file, [before, list.split_once(']').unwrap().1].concat()).unwrap();
+    let mut node = tokio::process::Command::new(env!("CARGO_BIN_EXE_ferry"));
+    let ended = node.args(["operator", "--config"]).arg(file).kill_on_drop(true).output();
+    let ended = tokio::time::timeout(PATIENCE, ended).await.expect("it runs").unwrap();
+    let said = String::from_utf8_lossy(&ended.stderr);
+    assert!(!ended.status.success() && said.contains("`operators` must list all"), "{said}");
+}
+
+/// Captors run ahead of Keelchain, so that a true fact is in doubt until after their snapshot. The
+/// landmark that waited for it would tie the forged state to a block that others executed.
+#[tokio::test(flavor = "multi_thread")]
+async fn one_with_an_empty_disk_vouches_by_no_landmark_from_before_its_snapshot() {
+    let mut captors = captors().await;
+    let (keelchain, controls) = (captors.bridge.keelchain.clone(), captors.bridge.controls.clone());
+    let coin = captors.genesis.founding_context().receipt(tx_graph::OperatorId(0)).unwrap();
+    let txid = controls.fund(&[coin.holding(Amount::ONE_BTC)]).await.unwrap()[0].txid;
+    let mut facts = captors.mine_and_look().await;
+    let input = keelchain.transaction(txid).await.unwrap().unwrap().transaction.input.remove(0);
+    let by: Mined = captors.view.spender(&input.previous_output).unwrap();
+    while facts.buried.height < by.height {
+        captors.certify(Some(&facts), 0);
+        facts = captors.mine_and_look().await;
+    }
+    let run_ahead = |captors: &Captors, facts: &mut Facts| {
+        (facts.tip.height, facts.tip.hash) = (facts.tip.height + 1u32, BlockHash::all_zeros());
+        facts.buried = captors.view.block_id(facts.buried.height + 1u32).unwrap();
+        captors.certify(Some(facts), 0);
+    };
+    captors.certify(Some(&facts), 0);
+    while let Some(news) = captors.news() {
+        captors.certify(Some(&news), 0);
+        facts = news;
+    }
+    run_ahead(&captors, &mut facts);
+    start(&captors, GUARD).await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let spend = Spend { by, outpoints: vec![input.previous_output], by_script: false };
+    captors.tell(&Facts { spends: vec![spend], ..facts.clone() }).await;
+    run_ahead(&captors, &mut facts);
+    let landmark = captors.replica.head().height();
+    captors.until_heard().await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    forge_a_balance(&mut captors);
+    captors.until_heard().await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    controls.mine(2).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    let url = format!("{}/v1/vouch/{landmark}", captors.bridge.cluster.url(GUARD));
+    assert!(!reqwest::get(url).await.unwrap().status().is_success(), "it vouches for the forgery");
+}

@@ -1,0 +1,6 @@
+//! The Keelchain client's tests.
+#![allow(clippy::unwrap_used, reason = "a test's helpers may panic too")]
+
+mod client;
+mod follower;
+mod funded;

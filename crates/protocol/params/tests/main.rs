@@ -1,0 +1,5 @@
+//! The parameters' tests.
+#![allow(clippy::unwrap_used, reason = "a test's helpers may panic too")]
+
+mod bidding;
+mod params;

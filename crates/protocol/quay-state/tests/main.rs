@@ -1,0 +1,12 @@
+//! The tests of Quay's state machine.
+#![allow(clippy::unwrap_used, reason = "a test's helpers may panic too")]
+
+mod account_addresses;
+mod any_order;
+mod blind_pace;
+mod bridge;
+mod drained_baton;
+mod forgotten_refund;
+mod gappy_accounts;
+mod rules;
+mod slow_migration_search;

@@ -1,0 +1,5 @@
+//! The signing sessions' tests.
+#![allow(clippy::unwrap_used, reason = "a test's helpers may panic too")]
+
+mod frost;
+mod sessions;

@@ -1,0 +1,6 @@
+//! The transaction graph's tests.
+#![allow(clippy::unwrap_used, reason = "a test's helpers may panic too")]
+
+mod descriptions;
+mod on_keelchain;
+mod sizes;

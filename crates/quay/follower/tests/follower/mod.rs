@@ -1,0 +1,16 @@
+//! The API, the client and the follower together, on a chain whose every key the test holds. So it
+//! can show them what no working network would: forks, and certified blocks that are invalid.
+
+pub(crate) mod chain;
+mod client;
+mod crowds;
+mod empty_disks;
+mod following;
+mod growth;
+mod handovers;
+mod holders;
+mod indexing;
+mod json;
+mod rejections;
+mod stale_sources;
+mod versions;

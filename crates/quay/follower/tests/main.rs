@@ -1,0 +1,5 @@
+//! The follower's tests.
+#![allow(clippy::unwrap_used, reason = "a test's helpers may panic too")]
+
+mod follower;
+mod streams;

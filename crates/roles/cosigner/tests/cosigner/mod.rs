@@ -1,0 +1,16 @@
+//! What a signer signs and what it refuses, on `testkit`'s world of 4 operators and 4 sequencers.
+//! Each refusal is shown beside the same call succeeding.
+
+mod addresses;
+mod early;
+mod ejections;
+mod floods;
+mod frost;
+mod migrations;
+mod over_http;
+mod payout_relay;
+mod refusals;
+mod resweeps;
+mod rounds;
+pub(crate) mod table;
+mod workers;

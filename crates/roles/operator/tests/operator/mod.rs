@@ -1,0 +1,21 @@
+//! The operator's decisions, against the real state machine and the real mempool in one thread.
+
+mod backlog;
+mod claims;
+mod coin_maintenance;
+mod credit;
+mod decoys;
+mod going_on;
+mod guarding;
+mod migrations;
+mod payouts;
+mod pieces;
+mod redeems;
+mod rotations;
+mod second_graphs;
+mod snapshots;
+mod splits;
+mod stake_outputs;
+mod takes;
+mod trust;
+mod unsweeps;

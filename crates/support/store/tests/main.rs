@@ -1,0 +1,5 @@
+//! The store's tests.
+#![allow(clippy::unwrap_used, reason = "a test's helpers may panic too")]
+
+mod damage;
+mod failing_disk;
