@@ -117,7 +117,7 @@ export class Quay {
     const id = requestId(request);
     const outcome = await this.nodes.ask("request", async (node) => {
       const status = await node.call("/v1/requests", { min_height: this.floor }, request);
-      return this.#outcome(node, id, status);
+      return this.checkOutcome(node, id, status);
     });
     if (outcome instanceof RefusedError) throw outcome;
     return outcome;
@@ -128,12 +128,13 @@ export class Quay {
     const answers = await this.nodes.askAll(async (node) => {
       const status = await node.call(`/v1/requests/${id}`, { min_height: this.floor });
       if (status === null) throw new NoAnswer("it keeps no block with that request");
-      return this.#outcome(node, id, status);
+      return this.checkOutcome(node, id, status);
     });
     return answers.find((answer) => answer.status === "fulfilled")?.value ?? null;
   }
 
-  async #outcome(node: Node, id: Hex, status: Status): Promise<Confirmed | RefusedError> {
+  /** The outcome that `status` proves for this request. */
+  async checkOutcome(node: Node, id: Hex, status: Status): Promise<Confirmed | RefusedError> {
     const { ancestors, head, outcomes } = status.proof;
     let header = await this.#accept(node, head);
     for (const parent of ancestors.toReversed()) {
