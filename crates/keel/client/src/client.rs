@@ -1,30 +1,42 @@
 //! Reading Keelchain through Bitcoin Core's calls.
 
-use crate::error::found;
+use crate::error::{check, found};
 use crate::transport::Transport;
 use crate::types::Hex;
-use crate::{Activity, Coin, Error, HeaderInfo, Located, RpcBlockId, Scan};
+use crate::{Activity, Coin, Cookie, Error, HeaderInfo, Located, RpcBlockId, Scan};
+use backon::{ExponentialBuilder, Retryable};
 use bitcoin::block::Header;
-use bitcoin::{Amount, Block, BlockHash, OutPoint, ScriptBuf, Transaction, Txid};
+use bitcoin::{Amount, Block, BlockHash, FeeRate, OutPoint, ScriptBuf, Transaction, Txid};
 use corepc_types::v31;
 use serde::Deserialize;
+use serde_json::value::RawValue;
 use serde_json::{Value, json};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::ops::RangeInclusive;
+use std::path::PathBuf;
 use std::time::Duration;
 
 /// Room for 400,000 outputs, and an end to a relay that never stops.
 const SCAN_PAGES_MAX: usize = 100;
+const ANOTHER_BLOCK: &str = "it is another block";
+
+/// The pauses between tries for the node's one scan double from the first to the second.
+const SCAN_PAUSES: [Duration; 2] = [Duration::from_millis(50), Duration::from_secs(1)];
+/// The indexes that the calls here rely on, by the names of Core's options.
+const INDEXES: [&str; 2] = ["txindex", "txospenderindex"];
+/// Keelchain's, while its blocks have room.
+const NORMAL_FEE_RATE: FeeRate = FeeRate::from_sat_per_vb_u32(10);
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 /// Takes a timeout of 5 seconds past 20 minutes, which is enough for a scan of any set of coins.
 pub(crate) const DOUBLINGS_MAX: u32 = 8;
 
-/// A client of one Keelchain node. Clones share their connections. No call is ever repeated here:
-/// that is the caller's choice.
+/// A client of one Keelchain node. Clones share their connections. No call but a scan is ever
+/// repeated here: that is the caller's choice.
 #[derive(Debug, Clone)]
 pub struct Client {
     pub(crate) transport: Transport,
+    pub(crate) normal_fee_rate: FeeRate,
 }
 
 #[derive(Deserialize)]
@@ -35,7 +47,21 @@ struct FoundActivity {
 impl Client {
     /// Connects on first use. `url` may be just a host and a port.
     pub fn new(url: impl ToString) -> Self {
-        Self { transport: Transport::new(url.to_string(), DEFAULT_TIMEOUT) }
+        Self {
+            transport: Transport::new(url.to_string(), DEFAULT_TIMEOUT),
+            normal_fee_rate: NORMAL_FEE_RATE,
+        }
+    }
+
+    /// The going rate while the node has no estimate; 10 units a vbyte unless set.
+    pub fn with_normal_fee_rate(self, normal_fee_rate: FeeRate) -> Self {
+        Self { normal_fee_rate, ..self }
+    }
+
+    /// Logs in with this cookie file, and not with the one that the environment names.
+    pub fn with_cookie_file(mut self, file: PathBuf) -> Self {
+        self.transport.cookie = Cookie::new(&self.transport.url, Some(file));
+        self
     }
 
     /// How long a call may take before it counts as unanswered; 30 s unless set.
@@ -72,6 +98,13 @@ impl Client {
         let info: v31::GetBlockchainInfo =
             self.transport.call("getblockchaininfo", json!([])).await?;
         Ok(info.into_model().map_err(Error::malformed)?.headers)
+    }
+
+    /// The indexes that the node lacks, or has not finished building.
+    pub async fn missing_indexes(&self) -> Result<Vec<&'static str>, Error> {
+        let kept: v31::GetIndexInfo = self.transport.call("getindexinfo", json!([])).await?;
+        let is_missing = |name: &&str| !kept.0.get(*name).is_some_and(|index| index.synced);
+        Ok(INDEXES.into_iter().filter(is_missing).collect())
     }
 
     /// The tip, as soon as it isn't `known`, or when `wait` has passed.
@@ -111,22 +144,28 @@ impl Client {
 
     /// Where a block of any branch stands, if Keelchain knows it.
     pub async fn header_info(&self, hash: BlockHash) -> Result<Option<HeaderInfo>, Error> {
-        found(self.transport.call("getblockheader", json!([hash, true])).await)
+        let info: Option<HeaderInfo> =
+            found(self.transport.call("getblockheader", json!([hash, true])).await)?;
+        check(info.is_none_or(|it| it.id.hash == hash), ANOTHER_BLOCK).map(|()| info)
     }
 
     /// The header of a block of any branch.
     pub async fn header(&self, hash: BlockHash) -> Result<Header, Error> {
-        Ok(self.transport.call::<Hex<_>>("getblockheader", json!([hash, false])).await?.0)
+        header_of(hash, self.transport.call("getblockheader", json!([hash, false])).await?)
     }
 
     /// A block of any branch.
     pub async fn block(&self, hash: BlockHash) -> Result<Block, Error> {
-        Ok(self.transport.call::<Hex<_>>("getblock", json!([hash, 0])).await?.0)
+        let Hex::<Block>(block) = self.transport.call("getblock", json!([hash, 0])).await?;
+        check(block.block_hash() == hash, ANOTHER_BLOCK).map(|()| block)
     }
 
     /// A transaction of the best chain or the mempool.
     pub async fn transaction(&self, txid: Txid) -> Result<Option<Located>, Error> {
-        found(self.transport.call("getrawtransaction", json!([txid, 1])).await)
+        let located: Option<Located> =
+            found(self.transport.call("getrawtransaction", json!([txid, 1])).await)?;
+        let is_it = located.as_ref().is_none_or(|it| it.transaction.compute_txid() == txid);
+        check(is_it, "it is another transaction").map(|()| located)
     }
 
     /// The best chain's blocks at these heights, in one round trip.
@@ -146,7 +185,7 @@ impl Client {
     pub(crate) async fn headers(&self, blocks: &[BlockHash]) -> Result<Vec<Header>, Error> {
         let calls = Vec::from_iter(blocks.iter().map(|hash| json!([hash, false])));
         let answers = self.transport.batch::<Hex<_>>("getblockheader", calls).await?;
-        answers.into_iter().map(|answer| Ok(answer?.0)).collect()
+        blocks.iter().zip(answers).map(|(hash, answer)| header_of(*hash, answer?)).collect()
     }
 
     /// `activity` for each of many blocks, in one round trip.
@@ -198,17 +237,38 @@ impl Client {
     /// The confirmed coins of these scripts. A relay answers a large scan in pages, and a coin that is
     /// spent before its page is read is then left out.
     pub async fn scan(&self, scripts: &[ScriptBuf]) -> Result<Scan, Error> {
-        let (ask, scripts) = (|it| self.transport.call("scantxoutset", it), descriptors(scripts));
-        let ScanPage { mut scan, mut next_after } = ask(json!(["start", scripts])).await?;
+        let asked = descriptors(scripts);
+        let ScanPage { mut scan, mut next_after } = self.scan_page(json!(["start", asked])).await?;
         for _ in 0..SCAN_PAGES_MAX {
-            let Some(after) = next_after else { return Ok(scan) };
-            let page = ask(json!(["start", scripts, after])).await?;
+            let Some(after) = next_after else { return check_scan(&scan, scripts).map(|()| scan) };
+            let page = self.scan_page(json!(["start", asked, after])).await?;
             let tip_height = scan.tip.height;
             scan.unspents
                 .extend(page.scan.unspents.into_iter().filter(|it| it.height <= tip_height));
             next_after = page.next_after;
         }
         Err(Error::malformed("a scan has too many pages"))
+    }
+
+    /// Core runs one scan at a time, and any of its callers can abort that. So this tries again, for
+    /// as long as one call may take.
+    async fn scan_page(&self, params: Value) -> Result<ScanPage, Error> {
+        let attempt = || async {
+            let reply: Box<RawValue> = self.transport.call("scantxoutset", params.clone()).await?;
+            let ScanEnd { success } =
+                serde_json::from_str(reply.get()).map_err(Error::malformed)?;
+            success.then_some(()).ok_or(Error::ScanUnfinished)?;
+            serde_json::from_str(reply.get()).map_err(Error::malformed)
+        };
+        let pauses = ExponentialBuilder::new()
+            .with_min_delay(SCAN_PAUSES[0])
+            .with_max_delay(SCAN_PAUSES[1])
+            .with_jitter()
+            .without_max_times();
+        let started = tokio::time::Instant::now();
+        let goes_on =
+            |error: &Error| *error == Error::ScanUnfinished && started.elapsed() < self.timeout();
+        attempt.retry(pauses).when(goes_on).await
     }
 
     /// The `OP_RETURN` scripts that directly follow an unspent payment of `value_min` or more to
@@ -249,11 +309,29 @@ impl Client {
 }
 
 #[derive(Deserialize)]
+struct ScanEnd {
+    success: bool,
+}
+
+#[derive(Deserialize)]
 struct ScanPage {
     #[serde(flatten)]
     scan: Scan,
     /// What to ask a relay for next. A node never gives it.
     next_after: Option<Value>,
+}
+
+/// A coin that is another's, or is listed twice, would count towards a balance.
+fn check_scan(scan: &Scan, scripts: &[ScriptBuf]) -> Result<(), Error> {
+    let (asked, mut seen) = (HashSet::<_>::from_iter(scripts), HashSet::new());
+    scan.unspents.iter().try_for_each(|it| {
+        check(asked.contains(&it.output.script_pubkey), "a scan has a coin of another script")?;
+        check(seen.insert(it.outpoint), "a scan has a coin twice")
+    })
+}
+
+fn header_of(hash: BlockHash, Hex(header): Hex<Header>) -> Result<Header, Error> {
+    check(header.block_hash() == hash, ANOTHER_BLOCK).map(|()| header)
 }
 
 fn descriptors(scripts: &[ScriptBuf]) -> Vec<String> {

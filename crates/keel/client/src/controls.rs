@@ -37,6 +37,23 @@ pub struct Reorg {
     pub remine: bool,
 }
 
+/// Answers that Bitcoin Core gives when it is new, busy or set up otherwise. The default is none.
+#[derive(Debug, Clone, Default, Serialize)]
+pub struct Quirks {
+    /// `estimatesmartfee` leaves out `feerate`.
+    pub no_estimate: bool,
+    /// As without `-txindex`.
+    pub no_txindex: bool,
+    /// As without `-txospenderindex`.
+    pub no_spender_index: bool,
+    /// Above 0, a scan takes this long, and others are refused meanwhile.
+    pub scan_ms: u64,
+    /// So many of the next scans end with `success: false`.
+    pub aborted_scans: u32,
+    /// A call without this `user:password` gets status 401.
+    pub login: Option<String>,
+}
+
 /// What a reorg did. Both lists start with the oldest block.
 #[derive(Debug, Clone, PartialEq, Eq, Deserialize)]
 pub struct Reorged {
@@ -104,6 +121,11 @@ impl Controls {
     /// The first of them arrive, and the estimate shows them, before this returns.
     pub async fn set_strangers(&self, fill: f64, fee_times: f64) -> Result<(), Error> {
         self.transport.call("setstrangers", json!([fill, fee_times])).await
+    }
+
+    /// Replaces the quirks, until Keelchain restarts.
+    pub async fn set_quirks(&self, quirks: &Quirks) -> Result<(), Error> {
+        self.transport.call("setquirks", json!([quirks])).await
     }
 
     /// Injects a reorg, whole or not at all.

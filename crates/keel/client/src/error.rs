@@ -8,6 +8,12 @@ pub enum Error {
     /// No answer came. The call may or may not have taken effect.
     #[error("Keelchain gave no answer: {0}")]
     Unreachable(String),
+    /// The node asks for a password or a cookie, and got none that it takes.
+    #[error("can't log in to Keelchain: {0}")]
+    Login(String),
+    /// Another scan held the node for all of the timeout, or each of ours was aborted.
+    #[error("Keelchain finished no scan: it runs one at a time, and is busy or aborts them")]
+    ScanUnfinished,
     /// Keelchain refused a transaction.
     #[error("Keelchain refused the transaction: {1}")]
     Refused(Refusal, String),
@@ -77,6 +83,7 @@ const REASONS: [(&str, Refusal); 20] = [
 ];
 
 const NOT_FOUND: i32 = -5;
+const INVALID_PARAMETER: i32 = -8;
 
 impl Refusal {
     /// Sorts one of Keelchain's reasons.
@@ -102,6 +109,7 @@ impl Error {
     pub(crate) fn from_rpc(code: i32, message: String) -> Self {
         match code {
             -27..=-25 => Self::refused(message),
+            INVALID_PARAMETER if message.starts_with("Scan already") => Self::ScanUnfinished,
             _ => Self::Rpc { code, message },
         }
     }
@@ -111,10 +119,16 @@ impl Error {
     }
 }
 
-/// Turns "no such thing" into `None`.
+/// Fails unless an answer is about what was asked for.
+pub(crate) fn check(holds: bool, otherwise: &str) -> Result<(), Error> {
+    holds.then_some(()).ok_or_else(|| Error::malformed(otherwise))
+}
+
+/// Turns "no such thing" into `None`. Core uses the same code to say that it can't tell, because its
+/// index is off or unfinished.
 pub(crate) fn found<T>(outcome: Result<T, Error>) -> Result<Option<T>, Error> {
     match outcome {
-        Err(Error::Rpc { code: NOT_FOUND, .. }) => Ok(None),
+        Err(Error::Rpc { code: NOT_FOUND, message }) if !message.contains("index") => Ok(None),
         outcome => outcome.map(Some),
     }
 }

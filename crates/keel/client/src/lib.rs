@@ -7,15 +7,17 @@ mod client;
 mod controls;
 mod error;
 mod follower;
+mod login;
 mod mempool;
 mod submit;
 mod transport;
 mod types;
 
 pub use client::Client;
-pub use controls::{BestChainTimes, Controls, MiningPace, Reorg, Reorged};
+pub use controls::{BestChainTimes, Controls, MiningPace, Quirks, Reorg, Reorged};
 pub use error::{Error, Refusal};
 pub use follower::{Connected, Event, Follower, Mode};
+pub use login::Cookie;
 pub use mempool::Glance;
 pub use types::{
     Activity, Coin, HeaderInfo, Located, MempoolEntry, RpcBlockId, Scan, Spender, Unspent,

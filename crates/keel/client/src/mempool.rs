@@ -1,6 +1,6 @@
 //! Calls about the mempool: its transactions, the spenders of outputs, and fee rates.
 
-use crate::error::found;
+use crate::error::{check, found};
 use crate::types::rate;
 use crate::{Client, Error, MempoolEntry, Spender};
 use bitcoin::{FeeRate, OutPoint, Txid};
@@ -8,6 +8,7 @@ use corepc_types::v31;
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
+use std::collections::HashMap;
 
 /// The answers to [`Client::glance`].
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -43,29 +44,48 @@ impl Client {
         answers.into_iter().map(found).collect()
     }
 
-    /// The going rate: what should get a transaction into the next block.
-    pub async fn fee_rate(&self) -> Result<FeeRate, Error> {
+    /// What the node thinks will get a transaction into the next block. A new or quiet node has no
+    /// estimate.
+    pub async fn fee_estimate(&self) -> Result<Option<FeeRate>, Error> {
         let (method, params) = estimate_call();
-        going_rate(self.transport.call(method, params).await?)
+        estimate_of(self.transport.call(method, params).await?)
+    }
+
+    /// The going rate: the estimate or, with none, the higher of the normal rate and the mempool's
+    /// floor.
+    pub async fn fee_rate(&self) -> Result<FeeRate, Error> {
+        if let Some(estimate) = self.fee_estimate().await? {
+            return Ok(estimate);
+        }
+        let (method, params) = floor_call();
+        Ok(floor_of(self.transport.call(method, params).await?)?.max(self.normal_fee_rate))
     }
 
     /// What spends each outpoint, in the mempool or the best chain, all at one moment.
     pub async fn spenders(&self, outpoints: &[OutPoint]) -> Result<Vec<Option<Spender>>, Error> {
+        if outpoints.is_empty() {
+            return Ok(Vec::new());
+        }
         let (method, params) = spenders_call(outpoints);
-        spenders_of(self.transport.call(method, params).await?)
+        spenders_of(outpoints, self.transport.call(method, params).await?)
     }
 
     /// The fee rates, the spenders of `outpoints` and then the entries of `txids`, in one round trip.
     pub async fn glance(&self, outpoints: &[OutPoint], txids: &[Txid]) -> Result<Glance, Error> {
-        let mut calls =
-            vec![estimate_call(), ("getmempoolinfo", json!([])), spenders_call(outpoints)];
+        let mut calls = vec![estimate_call(), floor_call()];
+        // Core refuses an empty list.
+        calls.extend((!outpoints.is_empty()).then(|| spenders_call(outpoints)));
         calls.extend(txids.iter().map(entry_call));
         let mut answers = self.transport.mixed_batch(calls).await?.into_iter();
         let mut next = || answers.next().expect("a batch has an answer for each call");
+        let (estimate, floor) = (estimate_of(read(next())?)?, floor_of(read(next())?)?);
         Ok(Glance {
-            fee_rate: going_rate(read(next())?)?,
-            floor: rate(read::<v31::GetMempoolInfo>(next())?.mempool_min_fee),
-            spenders: spenders_of(read(next())?)?,
+            fee_rate: estimate.unwrap_or(floor.max(self.normal_fee_rate)),
+            floor,
+            spenders: match outpoints {
+                [] => Vec::new(),
+                _ => spenders_of(outpoints, read(next())?)?,
+            },
             entries: txids.iter().map(|_| found(read(next()))).collect::<Result<_, _>>()?,
         })
     }
@@ -79,20 +99,38 @@ fn estimate_call() -> (&'static str, Value) {
     ("estimatesmartfee", json!([1]))
 }
 
+fn floor_call() -> (&'static str, Value) {
+    ("getmempoolinfo", json!([]))
+}
+
+/// Unless told otherwise, a node with no spender index answers from its mempool alone, and so calls
+/// a mined spend unspent.
 fn spenders_call(outpoints: &[OutPoint]) -> (&'static str, Value) {
     let asked = outpoints.iter().map(|it| json!({ "txid": it.txid, "vout": it.vout }));
-    ("gettxspendingprevout", Value::Array(vec![asked.collect()]))
+    ("gettxspendingprevout", Value::Array(vec![asked.collect(), json!({ "mempool_only": false })]))
 }
 
-fn going_rate(reply: v31::EstimateSmartFee) -> Result<FeeRate, Error> {
-    reply.fee_rate.map(rate).ok_or_else(|| Error::malformed("it has no estimate of fees"))
+fn estimate_of(reply: v31::EstimateSmartFee) -> Result<Option<FeeRate>, Error> {
+    reply.fee_rate.filter(|coins| *coins > 0.0).map(rate).transpose().map_err(Error::malformed)
 }
 
-fn spenders_of(reply: v31::GetTxSpendingPrevout) -> Result<Vec<Option<Spender>>, Error> {
-    let spendings = reply.into_model().map_err(Error::malformed)?.0.into_iter();
-    let spenders =
-        spendings.map(|it| Some(Spender { txid: it.spending_txid?, block: it.block_hash }));
-    Ok(spenders.collect())
+fn floor_of(reply: v31::GetMempoolInfo) -> Result<FeeRate, Error> {
+    rate(reply.mempool_min_fee).map_err(Error::malformed)
+}
+
+/// Core doesn't promise the order of its answers, so they are matched by outpoint.
+fn spenders_of(
+    asked: &[OutPoint],
+    reply: v31::GetTxSpendingPrevout,
+) -> Result<Vec<Option<Spender>>, Error> {
+    let mut spenders = HashMap::new();
+    for it in reply.into_model().map_err(Error::malformed)?.0 {
+        check(it.spending_txid.is_some() || it.block_hash.is_none(), "a spend has no spender")?;
+        let spender = it.spending_txid.map(|txid| Spender { txid, block: it.block_hash });
+        spenders.insert(it.outpoint, spender);
+    }
+    let answers: Option<_> = asked.iter().map(|it| spenders.get(it).copied()).collect();
+    answers.ok_or_else(|| Error::malformed("it leaves out an outpoint"))
 }
 
 fn read<T: DeserializeOwned>(answer: Result<Box<RawValue>, Error>) -> Result<T, Error> {

@@ -1,8 +1,10 @@
 //! JSON-RPC 2.0 over HTTP.
 
-use crate::Error;
-use serde::Deserialize;
+use crate::login::COOKIE_VARIABLE;
+use crate::{Cookie, Error};
+use reqwest::StatusCode;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer};
 use serde_json::{Value, json};
 use std::time::Duration;
 
@@ -13,16 +15,20 @@ const MAX_BATCH_CALLS: usize = 10_000;
 #[derive(Debug, Clone)]
 pub(crate) struct Transport {
     http: reqwest::Client,
-    url: String,
+    pub url: String,
+    pub cookie: Cookie,
     pub timeout: Duration,
     /// Whether `timeout` bounds each silence, and not the whole call.
     pub is_patient: bool,
 }
 
 #[derive(Deserialize)]
+#[serde(bound = "T: DeserializeOwned")]
 struct Reply<T> {
     id: Option<usize>,
-    result: Option<T>,
+    /// A null result says "spent" or "none", and a missing one says nothing.
+    #[serde(default, deserialize_with = "present")]
+    result: Option<Option<T>>,
     error: Option<Fault>,
 }
 
@@ -37,7 +43,7 @@ impl Transport {
         let builder = tls::client().connect_timeout(CONNECT_TIMEOUT);
         let http = builder.build().expect("its TLS is already set up");
         let url = if url.contains("://") { url } else { format!("http://{url}") };
-        Self { http, url, timeout, is_patient: false }
+        Self { http, cookie: Cookie::from_environment(&url), url, timeout, is_patient: false }
     }
 
     pub async fn call<T: DeserializeOwned>(&self, method: &str, params: Value) -> Result<T, Error> {
@@ -86,16 +92,23 @@ impl Transport {
         body: &(impl serde::Serialize + Sync),
         wait: Duration,
     ) -> Result<T, Error> {
-        let (mut request, limit) =
-            (self.http.post(&self.url).json(body), self.timeout.saturating_add(wait));
+        let (mut request, limit) = (
+            self.cookie.add_to(self.http.post(&self.url).json(body))?,
+            self.timeout.saturating_add(wait),
+        );
         if !self.is_patient {
             request = request.timeout(limit);
         }
         let mut response = within(limit, request.send()).await?;
-        if response.status().is_server_error() {
-            return Err(Error::Unreachable(response.status().to_string()));
-        }
         let status = response.status();
+        if status.is_server_error() || status == StatusCode::TOO_MANY_REQUESTS {
+            return Err(Error::Unreachable(status.to_string()));
+        } else if status == StatusCode::UNAUTHORIZED {
+            return Err(Error::Login(format!(
+                "{status}. Put `user:password@` in its URL or, for a node on this machine, \
+                 set {COOKIE_VARIABLE}"
+            )));
+        }
         let mut bytes = Vec::new();
         while let Some(chunk) = within(limit, response.chunk()).await? {
             bytes.extend_from_slice(&chunk);
@@ -109,10 +122,15 @@ impl<T: DeserializeOwned> Reply<T> {
     fn into_result(self) -> Result<T, Error> {
         match (self.error, self.result) {
             (Some(Fault { code, message }), _) => Err(Error::from_rpc(code, message)),
-            (None, Some(result)) => Ok(result),
-            (None, None) => serde_json::from_value(Value::Null).map_err(Error::malformed),
+            (None, Some(Some(result))) => Ok(result),
+            (None, Some(None)) => serde_json::from_value(Value::Null).map_err(Error::malformed),
+            (None, None) => Err(Error::malformed("it has neither a result nor an error")),
         }
     }
+}
+
+fn present<'de, D: Deserializer<'de>, T: Deserialize<'de>>(from: D) -> Result<Option<T>, D::Error> {
+    T::deserialize(from).map(Some)
 }
 
 fn request(id: usize, method: &str, params: Value) -> Value {

@@ -93,7 +93,7 @@ pub struct Unspent {
 
 /// An output with a watched script was made or spent.
 #[derive(Debug, Clone, PartialEq, Eq, Deserialize)]
-#[serde(from = "WireActivity")]
+#[serde(try_from = "WireActivity")]
 pub struct Activity {
     /// Where the output is.
     pub outpoint: OutPoint,
@@ -149,18 +149,26 @@ fn decode<T: Decodable>(text: &str) -> Result<T, Unreadable> {
     Ok(bitcoin::consensus::deserialize(&const_hex::decode(text)?)?)
 }
 
-/// An amount written in coins. Side payments can make a fee negative, which is read as nothing.
-fn amount(coins: f64) -> Amount {
-    Amount::from_sat((coins * Amount::ONE_BTC.to_sat() as f64).round() as u64)
+/// An amount written in coins.
+fn amount(coins: f64) -> Result<Amount, Unreadable> {
+    if !(0.0..=Amount::MAX_MONEY.to_btc()).contains(&coins) {
+        return Err(format!("{coins} is no amount of coins").into());
+    }
+    Ok(Amount::from_sat((coins * Amount::ONE_BTC.to_sat() as f64).round() as u64))
+}
+
+/// A fee with its side payments, which can take it out of any amount's range.
+fn modified_fee(coins: f64) -> Result<Amount, Unreadable> {
+    amount(coins.clamp(0.0, Amount::MAX_MONEY.to_btc()))
 }
 
 /// Core gives rates in coins for 1,000 vbytes, which are 4,000 units of weight.
-pub(crate) fn rate(coins: f64) -> FeeRate {
-    FeeRate::from_sat_per_kwu(amount(coins).to_sat().div_ceil(4))
+pub(crate) fn rate(coins: f64) -> Result<FeeRate, Unreadable> {
+    Ok(FeeRate::from_sat_per_kwu(amount(coins)?.to_sat().div_ceil(4)))
 }
 
 fn output(coins: f64, script: &str) -> Result<TxOut, Unreadable> {
-    Ok(TxOut { value: amount(coins), script_pubkey: const_hex::decode(script)?.into() })
+    Ok(TxOut { value: amount(coins)?, script_pubkey: const_hex::decode(script)?.into() })
 }
 
 impl TryFrom<v31::GetBlockHeaderVerbose> for HeaderInfo {
@@ -225,11 +233,11 @@ impl TryFrom<v31::MempoolEntry> for MempoolEntry {
         let txids = |texts: &[String]| texts.iter().map(|it| it.parse()).collect::<Result<_, _>>();
         Ok(Self {
             vbytes: reply.vsize.try_into()?,
-            fee: amount(reply.fees.base),
+            fee: amount(reply.fees.base)?,
             ancestor_vbytes: reply.ancestor_size.try_into()?,
-            ancestor_fee: amount(reply.fees.ancestor),
+            ancestor_fee: modified_fee(reply.fees.ancestor)?,
             descendant_vbytes: reply.descendant_size.try_into()?,
-            descendant_fee: amount(reply.fees.descendant),
+            descendant_fee: modified_fee(reply.fees.descendant)?,
             parents: txids(&reply.depends)?,
             children: txids(&reply.spent_by)?,
         })
@@ -255,9 +263,15 @@ struct WireActivity {
     spend_txid: Option<Txid>,
 }
 
-impl From<WireActivity> for Activity {
-    fn from(wire: WireActivity) -> Self {
-        let output = TxOut { value: amount(wire.amount), script_pubkey: wire.output_spk.hex };
-        Self { outpoint: OutPoint::new(wire.txid, wire.vout), output, spent_by: wire.spend_txid }
+impl TryFrom<WireActivity> for Activity {
+    type Error = Unreadable;
+
+    fn try_from(wire: WireActivity) -> Result<Self, Unreadable> {
+        let output = TxOut { value: amount(wire.amount)?, script_pubkey: wire.output_spk.hex };
+        Ok(Self {
+            outpoint: OutPoint::new(wire.txid, wire.vout),
+            output,
+            spent_by: wire.spend_txid,
+        })
     }
 }

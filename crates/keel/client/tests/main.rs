@@ -4,3 +4,4 @@
 mod client;
 mod follower;
 mod funded;
+mod quirks;

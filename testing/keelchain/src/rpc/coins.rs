@@ -51,6 +51,15 @@ pub(super) fn transaction(ledger: &Ledger, call: &Call) -> Answer {
     answer(merge(render::transaction(transaction), place.unwrap_or_default()))
 }
 
+/// Without `-txindex`, a mined transaction is found only in a block that the caller names.
+pub(super) fn transaction_unindexed(ledger: &Ledger, call: &Call) -> Answer {
+    let is_waiting = ledger.mempool().get(&call.required(0, "txid")?).is_some();
+    if is_waiting || call.optional::<BlockHash>(2, "blockhash")?.is_some() {
+        return transaction(ledger, call);
+    }
+    Err(Code::NotFound.because("No such mempool transaction. Use -txindex or provide a block hash"))
+}
+
 pub(super) fn output(ledger: &Ledger, call: &Call) -> Answer {
     let outpoint = OutPoint::new(call.required(0, "txid")?, call.required(1, "n")?);
     let (tip, coin) = (ledger.chain().tip(), ledger.chain().coin(&outpoint));
@@ -83,14 +92,20 @@ struct Spending {
     blockhash: Option<BlockHash>,
 }
 
-/// Answers as a node with `-txospenderindex` does: from the mempool, then from the chain.
-pub(super) fn spenders(ledger: &Ledger, call: &Call) -> Answer {
+/// Answers from the mempool and then, as a node with `-txospenderindex` does, from the chain.
+pub(super) fn spenders(ledger: &Ledger, call: &Call, has_index: bool) -> Answer {
     let prevouts: Vec<Prevout> = call.required(0, "outputs")?;
     let options: SpenderOptions = call.optional(1, "options")?.unwrap_or_default();
     let (chain, mempool) = (ledger.chain(), ledger.mempool());
+    let uses_index = !options.mempool_only.unwrap_or(!has_index);
+    let is_waiting = |it: &Prevout| mempool.spender(&OutPoint::new(it.txid, it.vout)).is_some();
+    if uses_index && !has_index && !prevouts.iter().all(is_waiting) {
+        return Err(Code::Miscellaneous
+            .because("Mempool lacks a relevant spend, and txospenderindex is unavailable."));
+    }
     let describe = |Prevout { txid, vout }| {
         let outpoint = OutPoint::new(txid, vout);
-        let mined = chain.spender(&outpoint).filter(|_| options.mempool_only != Some(true));
+        let mined = chain.spender(&outpoint).filter(|_| uses_index);
         let waiting = mempool.spender(&outpoint).and_then(|txid| mempool.get(&txid));
         let spender = waiting.map(|it| &it.transaction).or(mined.map(|it| &it.transaction));
         let shown = spender.filter(|_| options.return_spending_tx == Some(true));

@@ -37,6 +37,10 @@ pub(super) fn run(service: &Service, call: &Call) -> Answer {
             service.ledger.write().set_strangers(strangers);
             answer(())
         }
+        "setquirks" => {
+            *service.quirks.write() = call.optional(0, "quirks")?.unwrap_or_default();
+            answer(())
+        }
         "reorg" => reorg(service, call.required(0, "reorg")?),
         "history" => history(service),
         _ => Err(Code::UnknownMethod.because("Method not found")),

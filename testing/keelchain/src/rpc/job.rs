@@ -85,7 +85,11 @@ impl Job {
         let call = self.request.calls.get(self.answered)?.as_ref().ok()?;
         let is_allowed = self.port == Port::Core && self.reply.len() <= MAX_REPLY_BYTES;
         let answer = look_up(&call.method).filter(|_| is_allowed)?;
-        Some(move |ledger: &Ledger| answer(ledger, call))
+        let quirks = &self.service.quirks;
+        Some(move |ledger: &Ledger| {
+            let quirk = quirks.read().answer(ledger, call);
+            quirk.unwrap_or_else(|| answer(ledger, call))
+        })
     }
 
     /// The wait for the lock isn't counted, or others' writing would cut every turn to one call.

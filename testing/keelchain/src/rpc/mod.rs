@@ -7,6 +7,7 @@ mod controls;
 mod job;
 mod line;
 mod mempool;
+mod quirks;
 mod render;
 mod request;
 mod scripts;
@@ -33,6 +34,7 @@ use std::sync::Arc;
 use tokio::task::JoinError;
 use turns::{Place, Turns};
 
+pub(crate) use quirks::{Quirks, ScanSlot};
 pub(crate) use request::Port;
 
 /// A full block of transactions in hexadecimal fits four times.
@@ -95,6 +97,9 @@ async fn handle(
     headers: HeaderMap,
     body: Bytes,
 ) -> Response {
+    if server.port == Port::Core && !server.service.quirks.read().admits(&headers) {
+        return StatusCode::UNAUTHORIZED.into_response();
+    }
     let request = Request::parse(&body);
     let writes = request.as_ref().is_ok_and(Request::writes);
     let is_small_send =

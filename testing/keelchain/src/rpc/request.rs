@@ -70,7 +70,7 @@ pub(super) fn look_up(method: &str) -> Option<fn(&Ledger, &Call) -> Answer> {
         "waitfornewblock" => |ledger, call| blocks::new_tip(ledger.chain(), call),
         "getrawtransaction" => coins::transaction,
         "gettxout" => coins::output,
-        "gettxspendingprevout" => coins::spenders,
+        "gettxspendingprevout" => |ledger, call| coins::spenders(ledger, call, true),
         "getmempoolentry" => mempool::entry,
         "getrawmempool" => mempool::list,
         "getmempoolinfo" => |ledger, _| mempool::info(ledger),
@@ -83,6 +83,10 @@ pub(super) fn look_up(method: &str) -> Option<fn(&Ledger, &Call) -> Answer> {
 pub(super) fn run_core(service: &Service, call: &Call) -> Answer {
     match call.method.as_str() {
         "getblock" => blocks::block(service, call),
+        "getindexinfo" => {
+            let height = service.tip.borrow().height;
+            service.quirks.read().indexes(height)
+        }
         "scantxoutset" => scripts::scan(service, call),
         "getdescriptoractivity" => scripts::activity(service, call),
         "submitpackage" => submit::package(service, call),

@@ -10,6 +10,7 @@ use bitcoin::{Address, BlockHash, Network, ScriptBuf};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 #[derive(Deserialize)]
 #[serde(untagged)]
@@ -18,19 +19,20 @@ enum ScanObject {
     Described { desc: String },
 }
 
-/// Reads the script index, so a scan is over as soon as it starts.
+/// Reads the script index, so but for a quirk a scan is over as soon as it starts.
 pub(super) fn scan(service: &Service, call: &Call) -> Answer {
     match call.required::<String>(0, "action")?.as_str() {
         "start" => {}
-        "status" => return answer(Value::Null),
-        "abort" => return answer(false),
+        "status" => return answer(service.scan_slot.is_taken().then(|| json!({ "progress": 0 }))),
+        "abort" => return answer(service.scan_slot.abort()),
         _ => return Err(Code::InvalidParameter.because("`action` is start, status or abort")),
     }
     let scripts = scripts(call)?;
+    let success = runs_to_its_end(service)?;
     let ledger = service.ledger.read();
     let (chain, tip) = (ledger.chain(), ledger.chain().tip());
     let (mut unspents, mut total_units) = (Vec::new(), 0);
-    for (script, descriptor) in &scripts {
+    for (script, descriptor) in scripts.iter().filter(|_| success) {
         for (outpoint, output, mined) in chain.coins_of(script) {
             total_units += output.value.to_sat();
             unspents.push(json!({
@@ -47,7 +49,7 @@ pub(super) fn scan(service: &Service, call: &Call) -> Answer {
         }
     }
     let summary = json!({
-        "success": true,
+        "success": success,
         "txouts": chain.coin_count(),
         "height": tip.height,
         "bestblock": tip.hash,
@@ -55,6 +57,13 @@ pub(super) fn scan(service: &Service, call: &Call) -> Answer {
     });
     drop(ledger);
     answer(merge(summary, json!({ "unspents": unspents })))
+}
+
+fn runs_to_its_end(service: &Service) -> Result<bool, Fault> {
+    let time = Duration::from_millis(service.quirks.read().scan_ms);
+    let was_aborted = !time.is_zero() && !service.scan_slot.hold(time)?;
+    let left = &mut service.quirks.write().aborted_scans;
+    Ok(std::mem::replace(left, left.saturating_sub(1)) == 0 && !was_aborted)
 }
 
 pub(super) fn activity(service: &Service, call: &Call) -> Answer {

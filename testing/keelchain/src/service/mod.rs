@@ -11,6 +11,7 @@ pub(crate) use pace::{BlockPace, Schedule};
 pub(crate) use store::Store;
 
 use crate::chain::{Block, Change, Touch};
+use crate::rpc::{Quirks, ScanSlot};
 use crate::{Candidate, Ledger, NodeError, Rejection, Submission};
 use bitcoin::{Amount, BlockHash, Transaction, Txid};
 use cache::Cache;
@@ -25,6 +26,8 @@ pub(crate) struct Service {
     pub ledger: RwLock<Ledger>,
     pub tip: watch::Sender<Arc<Block>>,
     pub pace: watch::Sender<BlockPace>,
+    pub quirks: RwLock<Quirks>,
+    pub scan_slot: ScanSlot,
     pub blocks: Cache<BlockHash>,
     /// What a block's inputs and outputs at these places did.
     pub activity: Cache<(BlockHash, BTreeSet<Touch>)>,
@@ -39,6 +42,8 @@ impl Service {
             pace: watch::Sender::new(pace),
             ledger: RwLock::new(ledger),
             store: Mutex::new(store),
+            quirks: RwLock::default(),
+            scan_slot: ScanSlot::default(),
             blocks: Cache::new(),
             activity: Cache::new(),
         }

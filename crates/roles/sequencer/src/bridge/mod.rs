@@ -116,7 +116,8 @@ impl Bridge {
             replica,
             feed: Feed::new(state),
             keelchain: keel_client::Client::new(&config.keelchain_url)
-                .with_timeout(KEELCHAIN_TIMEOUT),
+                .with_timeout(KEELCHAIN_TIMEOUT)
+                .with_normal_fee_rate(state.params().normal_fee_rate),
             monitor: node.setup.monitor.clone(),
             funding: Default::default(),
             ejections: Default::default(),

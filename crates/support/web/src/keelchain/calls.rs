@@ -51,6 +51,12 @@ struct Prevout {
     vout: u32,
 }
 
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct SpenderOptions {
+    mempool_only: bool,
+}
+
 /// Core takes a flag, or a level. Levels above 1 add every input's own output.
 #[derive(Serialize, Deserialize)]
 #[serde(try_from = "Value")]
@@ -112,7 +118,7 @@ impl Call {
 /// Nothing here waits for a block, favours a transaction, or gives a whole block or mempool.
 fn parameters_of(method: &str) -> anyhow::Result<&'static [Parse]> {
     Ok(match method {
-        "getbestblockhash" | "getblockchaininfo" | "getblockcount" => &[],
+        "getbestblockhash" | "getblockchaininfo" | "getblockcount" | "getmempoolinfo" => &[],
         "estimatesmartfee" | "getblockhash" => &[parse::<u32>],
         "getblockheader" => &[parse::<BlockHash>, parse::<bool>],
         "getdescriptoractivity" => {
@@ -121,7 +127,7 @@ fn parameters_of(method: &str) -> anyhow::Result<&'static [Parse]> {
         "getmempoolentry" => &[parse::<Txid>],
         "getrawtransaction" => &[parse::<Txid>, parse::<Verbose>, parse::<BlockHash>],
         "gettxout" => &[parse::<Txid>, parse::<u32>, parse::<bool>],
-        "gettxspendingprevout" => &[parse::<Vec<Prevout>>],
+        "gettxspendingprevout" => &[parse::<Vec<Prevout>>, parse::<SpenderOptions>],
         SCAN => &[parse::<ScanAction>, parse::<BTreeSet<Descriptor>>],
         "sendrawtransaction" => &[parse::<String>, parse::<serde_json::Number>],
         "submitpackage" => &[parse::<[String; 2]>, parse::<serde_json::Number>],

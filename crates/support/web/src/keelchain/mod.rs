@@ -30,6 +30,7 @@ const TIMEOUT: Duration = Duration::from_secs(15);
 struct Passage {
     http: reqwest::Client,
     url: String,
+    cookie: keel_client::Cookie,
     requests: Arc<Semaphore>,
     scans: Arc<Semaphore>,
 }
@@ -39,6 +40,7 @@ pub fn keelchain(url: &str) -> Router {
     let passage = Arc::new(Passage {
         http: http::client(),
         url: url.to_owned(),
+        cookie: keel_client::Cookie::from_environment(url),
         requests: Arc::new(Semaphore::new(REQUESTS_AT_ONCE)),
         scans: Arc::new(Semaphore::new(SCANS_AT_ONCE)),
     });
@@ -81,8 +83,9 @@ impl Passage {
     async fn ask(&self, checked: Checked) -> anyhow::Result<Response> {
         let Checked { json, has_scan, is_batch, after } = checked;
         let request = self.http.post(&self.url).header(header::CONTENT_TYPE, "application/json");
-        let answer = request.body(json).timeout(TIMEOUT).send().await?;
+        let answer = self.cookie.add_to(request)?.body(json).timeout(TIMEOUT).send().await?;
         let status = answer.status();
+        anyhow::ensure!(status != StatusCode::UNAUTHORIZED, "it refuses this node's login");
         let reply = if has_scan && !is_batch {
             sifting::sift(answer, after).await?
         } else {
