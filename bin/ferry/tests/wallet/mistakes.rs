@@ -151,7 +151,7 @@ async fn an_address_of_the_wrong_kind_is_called_that() {
         (alice.account(), "that is a Quay account"),
         ("bc1qw508d6qejxtdg4y5r3zarvary0c5xw7kv8f3t4", "for another chain"),
         ("bitcoin:bc1qw508d6qejxtdg4y5r3zarvary0c5xw7kv8f3t4", "for another chain"),
-        ("lightning:bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080", "not a BIP 21 URI"),
+        ("lightning:bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080", "not a bitcoin: link"),
         ("bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt081", "a wrong character"),
     ] {
         let ran = Command::new(FERRY).args(["wallet", "withdraw", "1", address]).output().await;

@@ -4,10 +4,9 @@
 use std::{fmt, str::FromStr};
 
 use bitcoin::{
-    Address, NetworkKind, Psbt, TapLeafHash, Transaction, XOnlyPublicKey, bip32::KeySource,
-    key::Secp256k1,
+    Address, NetworkKind, Psbt, TapLeafHash, XOnlyPublicKey, bip32::KeySource, key::Secp256k1,
 };
-use miniscript::{DescriptorPublicKey, descriptor::checksum, psbt::PsbtExt};
+use miniscript::{DescriptorPublicKey, descriptor::checksum};
 use tx_graph::{Draft, output::KeyOutput};
 
 use crate::Error;
@@ -24,6 +23,11 @@ impl Descriptor {
     /// The key of that address. It also refunds deposits.
     pub fn key(&self) -> XOnlyPublicKey {
         self.key
+    }
+
+    /// The fingerprint of the wallet's master key, and the path from it to that key.
+    pub fn source(&self) -> &KeySource {
+        &self.source
     }
 
     /// A draft for an outside signer, which finds its key and its change by their BIP 32 paths.
@@ -80,16 +84,4 @@ pub(crate) fn watching(address: &Address) -> String {
     let (body, mut engine) = (format!("addr({address})"), checksum::Engine::new());
     engine.input(&body).expect("a descriptor may hold any character of an address");
     format!("{body}#{}", engine.checksum())
-}
-
-/// The transaction in a signed PSBT, which is finalized here if the signer hasn't done so.
-pub(crate) fn finalize(mut psbt: Psbt) -> Result<Transaction, Error> {
-    let secp = Secp256k1::verification_only();
-    for index in 0..psbt.inputs.len() {
-        let input = &psbt.inputs[index];
-        if input.final_script_witness.is_none() && input.final_script_sig.is_none() {
-            psbt.finalize_inp_mut(&secp, index).map_err(|_| Error::Unsigned(index))?;
-        }
-    }
-    psbt.extract_tx().map_err(|_| Error::PsbtFee)
 }

@@ -45,10 +45,6 @@ pub enum Error {
          tr([fingerprint/86h/1h/0h]tpub…/0/*), or its checksum is wrong"
     )]
     Descriptor,
-    #[error("input {0} of the PSBT has no good signature")]
-    Unsigned(usize),
-    #[error("the PSBT doesn't show what it spends, or its fee is absurd")]
-    PsbtFee,
 }
 
 impl From<BridgeRefusal> for Error {

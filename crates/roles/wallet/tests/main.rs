@@ -3,3 +3,4 @@
 
 mod bumps;
 mod fees;
+mod vectors;

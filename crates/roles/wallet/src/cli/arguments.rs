@@ -2,13 +2,13 @@
 
 use std::path::PathBuf;
 
-use anyhow::{bail, ensure};
-use bitcoin::{Address, AddressType, Amount, Denomination, address::NetworkUnchecked};
+use anyhow::{Context, bail, ensure};
+use bitcoin::{Address, Amount, Denomination};
 use clap::{Args, Subcommand};
 use quay_state::AccountAddress;
 
 use super::NetworkOptions;
-use crate::{Descriptor, coins};
+use crate::{Descriptor, Link, coins};
 
 /// The arguments of `ferry wallet`.
 #[derive(Debug, Args)]
@@ -43,7 +43,8 @@ pub struct Arguments {
 pub enum Command {
     /// Make a wallet, and show the twelve words that restore it.
     New(Making),
-    /// Make a wallet from its words, read from standard input.
+    /// Make a wallet from its words, read from standard input. They may be on several lines, and
+    /// numbered.
     Restore(Making),
     /// Lock the wallet's words under a passphrase, or change it.
     Encrypt,
@@ -140,7 +141,7 @@ pub struct Deposit {
     /// Only show what a lender would charge.
     #[arg(long, requires = "amount", group = "instead")]
     pub quote: bool,
-    /// Send nothing, and print a BIP 21 URI with this amount, for another wallet to pay.
+    /// Send nothing, and print a bitcoin: URI with this amount, for another wallet to pay.
     #[arg(long, requires = "amount", group = "instead")]
     pub uri: bool,
     /// Send nothing, and print a PSBT for an outside wallet to sign.
@@ -171,15 +172,14 @@ pub enum Size {
     All,
 }
 
-/// An amount and a Keelchain address. A BIP 21 URI may give both.
+/// An amount and a Keelchain address. A bitcoin: URI may give both.
 #[derive(Debug, Args)]
 pub struct Payee {
-    /// Coins that the address gets, with the fee on top; `all`; or a BIP 21 URI with an amount.
+    /// Coins that the address gets, with the fee on top; `all`; or a bitcoin: URI with an amount.
     #[arg(value_name = "AMOUNT", value_parser = parse_size_or_uri)]
     first: (Size, Option<Address>),
-    /// A Keelchain address, or a BIP 21 URI.
-    #[arg(value_parser = parse_address_or_uri)]
-    to: Option<(Address, Option<Amount>)>,
+    /// A Keelchain address, or a bitcoin: URI.
+    to: Option<Link>,
 }
 
 impl Payee {
@@ -189,20 +189,13 @@ impl Payee {
     }
 
     pub(super) fn resolve(self) -> anyhow::Result<(Size, Option<Address>)> {
-        let Some((address, asked)) = self.to else { return Ok(self.first) };
+        let Some(Link { address, amount: asked }) = self.to else { return Ok(self.first) };
         let (size, None) = self.first else { bail!("the URI names the address already") };
         if let Some(asked) = asked {
             ensure!(size == Size::Coins(asked), "the URI asks for {}; give it alone", coins(asked));
         }
         Ok((size, Some(address)))
     }
-}
-
-/// A BIP 21 URI.
-pub(super) fn uri(address: &Address, amount: Option<Amount>) -> String {
-    let mut uri = bip21::Uri::new(address.clone());
-    uri.amount = amount;
-    uri.to_string()
 }
 
 fn parse_coins(text: &str) -> Result<Amount, String> {
@@ -214,37 +207,12 @@ fn parse_size(text: &str) -> Result<Size, String> {
     if text == "all" { Ok(Size::All) } else { parse_coins(text).map(Size::Coins) }
 }
 
-fn parse_size_or_uri(text: &str) -> Result<(Size, Option<Address>), String> {
+fn parse_size_or_uri(text: &str) -> anyhow::Result<(Size, Option<Address>)> {
     if !text.contains(':') {
-        return Ok((parse_size(text)?, None));
+        return Ok((parse_size(text).map_err(anyhow::Error::msg)?, None));
     }
-    let (address, amount) = parse_address_or_uri(text)?;
-    Ok((Size::Coins(amount.ok_or("that URI has no amount; give one before it")?), Some(address)))
-}
-
-fn parse_address_or_uri(text: &str) -> Result<(Address, Option<Amount>), &'static str> {
-    let (address, amount) = if text.contains(':') {
-        // The parser slices its input by bytes.
-        let uri = text.is_ascii().then(|| text.parse::<bip21::Uri<NetworkUnchecked>>().ok());
-        let uri = uri.flatten().ok_or(
-            "that is not a BIP 21 URI that this wallet can pay; check it for a wrong character",
-        )?;
-        if text.split(['?', '&']).filter(|it| it.starts_with("amount=")).count() > 1 {
-            return Err("that URI has two amounts");
-        }
-        (uri.address, uri.amount)
-    } else if text.parse::<AccountAddress>().is_ok() {
-        return Err("that is a Quay account; pay it with `ferry wallet send`");
-    } else {
-        let mistyped = "that is not a Keelchain address; check it for a wrong character";
-        (text.parse().map_err(|_| mistyped)?, None)
-    };
-    let foreign = "that address is for another chain; Keelchain's begin with bcrt1";
-    let address = address.require_network(keel_client::NETWORK).map_err(|_| foreign)?;
-    match address.address_type() {
-        None | Some(AddressType::P2a) => Err("anyone could spend what is paid to that address"),
-        Some(_) => Ok((address, amount)),
-    }
+    let Link { address, amount } = text.parse()?;
+    Ok((Size::Coins(amount.context("that URI has no amount; give one before it")?), Some(address)))
 }
 
 #[cfg(test)]
@@ -254,15 +222,16 @@ mod tests {
     const ADDRESS: &str = "bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080";
 
     fn resolve(first: &str, to: Option<&str>) -> Option<(Size, Option<Address>)> {
-        let to = to.map(parse_address_or_uri).transpose().ok()?;
+        let to = to.map(str::parse).transpose().ok()?;
         Payee { first: parse_size_or_uri(first).ok()?, to }.resolve().ok()
     }
 
     #[test]
     fn a_uri_gives_the_amount_or_agrees_with_it() {
-        let address = parse_address_or_uri(ADDRESS).unwrap().0;
+        let address = ADDRESS.parse::<Link>().unwrap().address;
         let amount = Amount::from_sat(150_000_001);
-        let (asking, bare) = (uri(&address, Some(amount)), uri(&address, None));
+        let uri = |amount| Link { address: address.clone(), amount }.to_string();
+        let (asking, bare) = (uri(Some(amount)), uri(None));
         assert_eq!(asking, format!("bitcoin:{ADDRESS}?amount=1.50000001"));
         let expected = Some((Size::Coins(amount), Some(address)));
         assert_eq!(resolve(&format!("{asking}&label=Caf%C3%A9&other=1"), None), expected);

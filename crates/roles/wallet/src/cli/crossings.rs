@@ -7,12 +7,10 @@ use serde_json::json;
 use tx_graph::Draft;
 
 use super::{
-    Deposit, Report, Session, Size, Withdraw,
-    arguments::uri,
-    coins,
+    Deposit, Report, Session, Size, Withdraw, coins,
     record::{Made, Payment},
 };
-use crate::{Bridge, DepositAddress, DepositProgress, Warning, WithdrawalProgress};
+use crate::{Bridge, DepositAddress, DepositProgress, Link, Warning, WithdrawalProgress};
 
 impl Session {
     pub(super) async fn deposit(&mut self, asked: Deposit) -> anyhow::Result<Report> {
@@ -81,7 +79,8 @@ impl Session {
         if fast {
             eprintln!("{}", self.fast_terms(amount.unwrap_or(Amount::ONE_BTC)));
         }
-        let (least, uri) = (self.bridge.settings().deposit_min, uri(address, amount));
+        let least = self.bridge.settings().deposit_min;
+        let uri = Link { address: address.clone(), amount }.to_string();
         let text = match amount {
             Some(_) => uri.clone(),
             None => format!(

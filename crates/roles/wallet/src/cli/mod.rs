@@ -15,7 +15,10 @@ mod running;
 mod session;
 mod timeouts;
 
-use std::{io::IsTerminal, path::Path};
+use std::{
+    io::{IsTerminal, Read, read_to_string, stdin},
+    path::Path,
+};
 
 use anyhow::Context;
 pub use arguments::{Arguments, Command, Deposit, Making, Payee, Size, Withdraw};
@@ -27,7 +30,9 @@ use report::Report;
 use serde_json::json;
 use session::Session;
 
-use crate::{Keys, coins};
+use crate::{Keys, coins, words};
+
+const WORDS_BYTES_MAX: u64 = 65_536;
 
 /// Runs one command, and prints its result.
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
@@ -128,11 +133,27 @@ fn set_passphrase(path: &Path, is_wanted: bool) -> anyhow::Result<Report> {
     Ok(Report { text: text.into(), json: json!({ "encrypted": is_wanted }) })
 }
 
-/// Reads a mnemonic from standard input, hidden if that is a terminal.
+/// Reads a mnemonic from all of standard input, hidden if that is a terminal.
 fn read_words() -> anyhow::Result<Mnemonic> {
-    let line = match std::io::stdin().is_terminal() {
-        true => rpassword::prompt_password("Type the wallet's words on one line (hidden): ")?,
-        false => std::io::stdin().lines().next().context("no words were given")??,
+    let text = match stdin().is_terminal() {
+        true => type_words()?,
+        false => read_to_string(stdin().take(WORDS_BYTES_MAX + 1))
+            .context("can't read the words, which must be UTF-8 text")?,
     };
-    line.parse().context("those are not a wallet's words; check each")
+    anyhow::ensure!(text.len() as u64 <= WORDS_BYTES_MAX, "that is far longer than any words");
+    Ok(words::mnemonic_in(&text)?)
+}
+
+/// It takes two empty lines to end the words, since pasted ones may have one between their halves.
+fn type_words() -> std::io::Result<String> {
+    let mut text = String::new();
+    while !text.ends_with("\n\n\n") {
+        let prompt = match words::count_in(&text) {
+            0 => "Type or paste the wallet's words (hidden): ".into(),
+            count if text.ends_with("\n\n") => format!("Press Enter again if it has {count}: "),
+            count => format!("That is {count} so far. Type the rest, or press Enter: "),
+        };
+        text += &(rpassword::prompt_password(prompt)? + "\n");
+    }
+    Ok(text)
 }

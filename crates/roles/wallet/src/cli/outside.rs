@@ -4,13 +4,13 @@ use std::path::Path;
 
 use anyhow::{Context, bail};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use bitcoin::{Address, Psbt, Transaction, TxOut};
+use bitcoin::{Address, Transaction, TxOut};
 use keel_client::Spender;
 use serde_json::json;
 use tx_graph::Draft;
 
 use super::{Report, Session, coins};
-use crate::descriptor;
+use crate::{Signed, descriptor};
 
 impl Session {
     pub(super) async fn descriptors(&mut self) -> anyhow::Result<Report> {
@@ -38,18 +38,15 @@ impl Session {
 
     pub(super) async fn broadcast(&mut self, given: &str) -> anyhow::Result<Report> {
         let bytes = if Path::new(given).is_file() { std::fs::read(given)? } else { given.into() };
-        let bytes = BASE64_STANDARD.decode(bytes.trim_ascii()).unwrap_or(bytes);
-        let psbt = Psbt::deserialize(&bytes).context("that is not a PSBT, or a file with one")?;
-        let transaction = descriptor::finalize(psbt.clone())?;
+        let Signed { transaction, spent, fee } = Signed::in_psbt(&bytes)?;
         // A Refund spends no coin of the wallet's own, and may be meant to replace another.
-        let is_own = |spent: &TxOut| spent.script_pubkey == self.keys.script();
-        let is_payment = psbt.iter_funding_utxos().all(|spent| spent.is_ok_and(is_own));
+        let is_payment = spent.iter().all(|it| it.script_pubkey == self.keys.script());
         if is_payment {
             self.check_none_dropped(None).await?;
             self.check_unspent(&transaction).await?;
         }
         let outputs = Vec::from_iter(transaction.output.iter().map(|it| self.describe(it)));
-        let fee = coins(psbt.fee()?);
+        let fee = coins(fee);
         self.confirm(&format!("Pay {}, with a fee of {fee}.", outputs.join(", and ")))?;
         let txid = self.bridge.keelchain.send(&transaction).await?;
         if is_payment {

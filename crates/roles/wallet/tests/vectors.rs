@@ -1,0 +1,66 @@
+//! The vectors that the TypeScript client is held to as well.
+
+use serde_json::{Value, json};
+use wallet::{Descriptor, Keys, Link, LinkError, PsbtError, Signed, WordsError, mnemonic_in};
+
+/// Holds `read` to each case of a list, in the `fields` that a case may have.
+fn check(list: &str, fields: &[&str], read: impl Fn(&str) -> Value) {
+    let vectors = include_str!("../../../../testing/wallet-vectors.json");
+    let vectors: Value = serde_json::from_str(vectors).unwrap();
+    let mut wrong = Vec::new();
+    for case in vectors[list].as_array().unwrap() {
+        let found = read(case["text"].as_str().unwrap());
+        if fields.iter().chain(&["refused"]).any(|field| found[field] != case[field]) {
+            wrong.push(format!("{}: {found}", case["name"]));
+        }
+    }
+    assert!(wrong.is_empty(), "{}", wrong.join("\n"));
+}
+
+#[test]
+fn words_restore_the_right_wallet_or_name_the_cause() {
+    check("words", &["mnemonic", "address", "position"], |text| match mnemonic_in(text) {
+        Ok(it) => {
+            json!({ "mnemonic": it.to_string(), "address": Keys::from_mnemonic(&it).address() })
+        }
+        Err(WordsError::Word(position)) => json!({ "refused": "word", "position": position }),
+        Err(WordsError::Numbering) => json!({ "refused": "numbering" }),
+        Err(WordsError::Count(_)) => json!({ "refused": "count" }),
+        Err(WordsError::Checksum) => json!({ "refused": "checksum" }),
+    });
+}
+
+#[test]
+fn links_are_read_by_bip_321() {
+    use LinkError::*;
+    check("links", &["address", "amount"], |text| match text.parse::<Link>() {
+        Ok(Link { address, amount }) => json!({ "address": address, "amount": amount }),
+        Err(Address | NoAddress | Account) => json!({ "refused": "address" }),
+        Err(Network) => json!({ "refused": "network" }),
+        Err(Unguarded | OffCurve) => json!({ "refused": "unspendable" }),
+        Err(Amount) => json!({ "refused": "amount" }),
+        Err(Repeated(_)) => json!({ "refused": "repeated" }),
+        Err(Required) => json!({ "refused": "required" }),
+    });
+}
+
+#[test]
+fn descriptors_give_their_first_key_and_its_origin() {
+    check("descriptors", &["key", "fingerprint", "path"], |text| {
+        let Ok(descriptor) = text.parse::<Descriptor>() else {
+            return json!({ "refused": "descriptor" });
+        };
+        let (fingerprint, path) = descriptor.source();
+        json!({ "key": descriptor.key(), "fingerprint": fingerprint, "path": path.to_u32_vec() })
+    });
+}
+
+#[test]
+fn psbts_are_taken_only_with_good_signatures_and_a_sane_fee() {
+    check("psbts", &["txid", "fee"], |text| match Signed::in_psbt(text.as_bytes()) {
+        Ok(it) => json!({ "txid": it.transaction.compute_txid(), "fee": it.fee }),
+        Err(PsbtError::Format) => json!({ "refused": "format" }),
+        Err(PsbtError::Signature(_)) => json!({ "refused": "signature" }),
+        Err(PsbtError::Fee) => json!({ "refused": "fee" }),
+    });
+}
