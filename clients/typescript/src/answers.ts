@@ -107,7 +107,7 @@ const GROUPS = /^(subject|deposits|withdrawals|transfers|wait_blocks)$/;
 const NUMBERS =
   /(^|_)(height|ms|blocks)$|^(value|amount|fees?|minted|advanced|nonce|salt|operator|lot|bond|proposer|requests|count|volume|refunds|reclaims|median|p95|max)$/;
 const TEXTS =
-  /^(kind|type|state|(next_)?cursor|outpoint|account|address|(spend_)?txid|lender|request|from|to|memo|action|refusal|reporter|claim|digest|hash)$/;
+  /^(kind|type|state|(next_)?cursor|outpoint|account|address|(spend_)?txid|lender|request|from|to|memo|action|refusal|reporter|claim|digest|hash|cause|reason|direction)$/;
 const OPTIONAL =
   /^(subject|wait(ed)?_blocks|next_cursor|address|(mined|txid)_height|(spend_)?txid|minted|advanced|lender|request|refusal|operator|value|bond|reporter)$/;
 
@@ -121,6 +121,8 @@ export function checkHistory(answer: unknown): void {
     else if (GROUPS.test(name)) checkHistory(value);
     else if (NUMBERS.test(name)) fits(Number.isInteger(value) && value >= 0);
     else if (TEXTS.test(name)) fits(typeof value === "string");
+    else if (name === "change") fits(Number.isSafeInteger(value));
+    else if (name === "exact_nonce") fits(typeof value === "string" && /^\d{1,20}$/.test(value));
     else if (name === "id") fits("type" in answer ? typeof value === "string" : isWhole(value));
   }
 }

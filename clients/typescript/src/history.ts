@@ -1,14 +1,24 @@
-// An indexer's history. Nothing here is proven but by `prove`: see docs/guides/history.md.
+// An indexer's history. `payments` and `transfers` are proven, and the rest is its word: see docs/guides/history.md.
 
 import { keyOf } from "./accounts.ts";
-import { checkHistory, isWhole } from "./answers.ts";
-import { demand, messageOf, RefusedError, RejectedError, UnreachableError } from "./errors.ts";
+import { checkHistory } from "./answers.ts";
+import {
+  demand,
+  ForkError,
+  messageOf,
+  RefusedError,
+  RejectedError,
+  UnreachableError,
+} from "./errors.ts";
+import { checkGoesOn, paymentsAfter, placeOf } from "./payments.ts";
 import type { Quay } from "./quay/client.ts";
 import { Node } from "./quay/nodes.ts";
 import { requestId } from "./quay/requests.ts";
 import type { Hex, Network } from "./types.ts";
 
 const PATIENCE_MS = 5_000;
+/** How many proven transfers are remembered, for a caller that asks for the newest again and again. */
+const PROVEN_KEPT = 1_024;
 
 /** Which blocks of Quay an answer is drawn from. Unless `gaps` is empty, it may leave something out. */
 export interface Coverage {
@@ -30,6 +40,12 @@ interface Listed<Kind, State = never> {
   time_ms: number;
   /** Oldest first. */
   timeline: { state: State; height: number; time_ms: number }[];
+  /**
+   * On an account's page, oldest first: what this added to the balance, fees included, and why.
+   * `height` and `time_ms` are then those of the change.
+   */
+  change?: number;
+  cause?: "transfer" | "advance" | "mint" | "withdrawal" | "reclaim" | "fee" | "adjustment";
 }
 
 type Changing<Kind, State> = Listed<Kind, State> & { state: State };
@@ -77,6 +93,8 @@ export interface TransferItem extends Listed<"transfer"> {
   amount: number;
   /** Any text that the sender chose. */
   memo: string;
+  /** The nonce in full, if it is too large for a number. */
+  exact_nonce?: string;
   fee: number;
   nonce: number;
   salt: number;
@@ -89,6 +107,14 @@ export interface RequestItem extends Listed<"request"> {
   action: string;
   fee: number;
   refusal: string | null;
+}
+
+/** A change of a balance that is no transfer, crossing or fee of the account's own. */
+export interface AdjustmentItem extends Listed<"adjustment"> {
+  account: string;
+  reason: "genesis" | "fees" | "membership";
+  direction: "in" | "out";
+  amount: number;
 }
 
 type ClaimStep =
@@ -127,7 +153,7 @@ export interface KeelchainBlockItem extends Changing<"keelchain_block", "seen" |
 }
 
 export type Item =
-  | (DepositItem | WithdrawalItem | TransferItem | RequestItem)
+  | (DepositItem | WithdrawalItem | TransferItem | RequestItem | AdjustmentItem)
   | (ClaimItem | ChallengeItem | BlockItem | KeelchainBlockItem);
 
 export type PageType =
@@ -145,6 +171,7 @@ export interface HistoryPage<T = Item> extends Coverage {
 export interface Listing {
   cursor?: string | null;
   limit?: number;
+  /** An account's page, oldest first, has one item for each change of its balance. */
   order?: "newest" | "oldest";
   /** For `items` and an account's page. */
   kind?: Item["kind"][];
@@ -186,30 +213,11 @@ function checkPage<T>(page: HistoryPage<T>): void {
   demand(page.items && page.next_cursor !== undefined, "that is no page");
 }
 
-/** A page, oldest first, that went back or stood still would give a payment twice, or never end. */
-function checkGoesOn(page: HistoryPage<TransferItem>, asked?: string | null): void {
-  checkPage(page);
-  const placeOf = (cursor: string) => {
-    const parts = cursor.split("-").map(Number);
-    demand(
-      /^(0|[1-9]\d*)-(0|[1-9]\d*)$/.test(cursor) && parts.every(isWhole),
-      "a cursor is misspelt",
-    );
-    return parts.map((part) => String(part).padStart(16, "0")).join();
-  };
-  const first = asked ? placeOf(asked) : "";
-  let last = first;
-  for (const { cursor, height } of page.items) {
-    demand(placeOf(cursor) > last && parseInt(cursor) === height, "the page is out of order");
-    last = placeOf(cursor);
-  }
-  const next = page.next_cursor === null ? null : placeOf(page.next_cursor);
-  demand(next === null || (next >= last && next > first), "the next page would repeat this one");
-}
-
 /** Every indexer gives an item the same cursor, so a list can go on at another. */
 export class History {
   readonly #urls: string[];
+  /** The block of each request that was lately proven to be accepted. */
+  readonly #proven = new Map<Hex, number>();
 
   constructor(
     urls: string[],
@@ -243,29 +251,61 @@ export class History {
   }
 
   /**
-   * The transfers to `account` so far, oldest first. Keep the last one's `cursor` for the next call.
-   * It throws rather than pass over a block that no indexer has.
+   * The transfers to `account` so far, oldest block first. Each is proven, and comes once if you keep
+   * the last one's `cursor` for the next call. Every indexer is asked, so one that hides a payment is
+   * made up for by any that has it. It throws rather than pass a block that no indexer has, or a
+   * payment that none can prove.
+   *
+   * With `trustIndexers` nothing is proven. That saves a call for each payment, and lists those whose
+   * proofs are gone. It is off by default because an indexer could then make payments up. Turn it on
+   * only if every one of `index_urls` is yours. See journal/proven-payments.md.
    */
-  async *payments(account: string, cursor?: string | null): AsyncGenerator<TransferItem> {
-    const path = `account/${encodeURIComponent(account)}`;
-    do {
-      const listing = { kind: "transfer", direction: "in", order: "oldest", limit: 100, cursor };
-      const page = await this.#ask<HistoryPage<TransferItem>>(path, listing, (page) =>
-        checkGoesOn(page, listing.cursor),
-      );
-      const since = parseInt(cursor ?? "0");
-      const gap = page.gaps.find((gap) => gap.last_height >= since);
-      for (const item of page.items) {
-        if (gap && item.height >= gap.first_height) break;
-        demand(item.to === account.toLowerCase(), "the indexer lists another account's payment");
-        yield item;
-      }
-      cursor = page.next_cursor;
-      if (gap && (cursor === null || parseInt(cursor) >= gap.first_height)) {
-        const blocks = `${gap.first_height} to ${gap.last_height}`;
-        throw new UnreachableError(`the indexer lacks blocks ${blocks}`);
-      }
-    } while (cursor !== null);
+  async *payments(
+    account: string,
+    cursor?: string | null,
+    { trustIndexers = false } = {},
+  ): AsyncGenerator<TransferItem> {
+    const [path, start] = [`account/${encodeURIComponent(account)}`, placeOf(cursor || "0-0")];
+    const listing = { kind: "transfer", direction: "in", order: "oldest", limit: 100 };
+    const sourceAt = (url: string) => ({
+      page: (cursor: string) => {
+        const check = (page: HistoryPage<TransferItem>) => (
+          checkPage(page),
+          checkGoesOn(page, cursor)
+        );
+        return this.#ask(path, { ...listing, cursor }, check, [url]);
+      },
+      check: async (payment: TransferItem) => {
+        const { to, height, request, amount, change = amount } = payment;
+        demand(to === account.toLowerCase(), "the indexer lists another account's payment");
+        demand(change === amount, "the indexer gives a payment two amounts");
+        if (trustIndexers) return;
+        const doubt = (why: string) =>
+          new UnreachableError(`${why}. Ask an indexer of your own, with \`trustIndexers\``);
+        if (height === start.height && start.number > 0) {
+          throw doubt(`an indexer's cursor doesn't say which payments of block ${height} are new`);
+        }
+        if (!(await this.#prove(payment, url))) throw doubt(`nobody proves payment ${request}`);
+      },
+    });
+    yield* paymentsAfter(this.#urls.map(sourceAt), start);
+  }
+
+  /** The newest transfers from and to `account`, each once. Any that can't be proven is left out. */
+  async transfers(
+    account: string,
+    { limit, direction }: Pick<Listing, "limit" | "direction"> = {},
+  ): Promise<TransferItem[]> {
+    const page = await this.page("account", account, { kind: ["transfer"], limit, direction });
+    const [own, proven] = [account.toLowerCase(), new Map<Hex, TransferItem>()];
+    for (const item of page.items.slice(0, 100)) {
+      demand(item.kind === "transfer", "the indexer lists what is no transfer");
+      const isOwn =
+        (item.to === own && direction !== "out") || (item.from === own && direction !== "in");
+      demand(isOwn, "the indexer lists another account's transfer");
+      if (await this.prove(item)) proven.set(item.request, item);
+    }
+    return [...proven.values()];
   }
 
   /** Where an account's history is, as CSV. */
@@ -276,19 +316,44 @@ export class History {
   }
 
   /**
-   * Checks a transfer's sender, receiver, amount and memo against the sequencers' certificate. False
-   * proves nothing, since nodes forget old blocks. It throws if the transfer is shown to be false.
+   * Checks a transfer's sender, receiver, amount, memo and block against the sequencers' certificate.
+   * False means that nobody has its proof. It throws if the transfer is shown to be false.
    */
-  async prove(transfer: TransferItem): Promise<boolean> {
-    const { request, from, to, amount, memo, fee, nonce, salt } = transfer;
-    // Another client may have signed a nonce that JavaScript can't hold.
-    if (!Number.isSafeInteger(nonce)) return false;
+  prove(transfer: TransferItem): Promise<boolean> {
+    return this.#prove(transfer);
+  }
+
+  async #prove(transfer: TransferItem, firstUrl?: string): Promise<boolean> {
+    const { request, from, to, amount, memo, fee, salt, exact_nonce } = transfer;
+    // The encoding takes either kind of number.
+    const nonce = (exact_nonce ? BigInt(exact_nonce) : transfer.nonce) as number;
     const action = { transfer: { to: keyOf(to, this.network), amount, memo } };
     const id = requestId({ account: keyOf(from, this.network), nonce, fee, action, salt });
     demand(id === request, `the transfer is not what request ${request} says`);
-    const outcome = await this.quay.outcome(id);
-    demand(!(outcome instanceof RefusedError), `request ${id} was refused`);
-    return outcome !== null;
+    let height = this.#proven.get(id);
+    if (height === undefined) {
+      const outcome = await this.#outcome(id, firstUrl);
+      demand(!(outcome instanceof RefusedError), `request ${id} was refused`);
+      if (outcome === null) return false;
+      this.#proven.set(id, (height = outcome.height));
+      if (this.#proven.size > PROVEN_KEPT) this.#proven.delete(this.#proven.keys().next().value!);
+    }
+    demand(height === transfer.height, `request ${id} is in block ${height}`);
+    return true;
+  }
+
+  /** From an indexer, which keeps it for good, or else from a node that still has the block. */
+  async #outcome(id: Hex, firstUrl?: string) {
+    for (const url of new Set(firstUrl ? [firstUrl, ...this.#urls] : this.#urls)) {
+      try {
+        const node = new Node(url, AbortSignal.timeout(PATIENCE_MS));
+        const proof = await node.call(`/v1/history/request/${id}/proof`);
+        if (proof !== null) return await this.quay.checkOutcome(node, id, proof);
+      } catch (error) {
+        if (error instanceof ForkError) throw error;
+      }
+    }
+    return this.quay.outcome(id);
   }
 
   /** The first answer with no gaps, or else the first answer. */
@@ -296,10 +361,11 @@ export class History {
     path: string,
     query: Record<string, unknown>,
     check: (answer: T) => void,
+    urls = this.#urls,
   ): Promise<T> {
     let partial: T | undefined;
     let trouble = "none is known";
-    for (const url of this.#urls) {
+    for (const url of urls) {
       try {
         const node = new Node(url, AbortSignal.timeout(PATIENCE_MS));
         const answer: T | null = await node.call(`/v1/history/${path}`, query);

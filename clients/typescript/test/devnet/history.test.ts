@@ -28,7 +28,7 @@ test("a shop finds who paid it and for what, and proves it", async () => {
   assert.equal(await history.prove(first), true);
   await assert.rejects(history.prove({ ...first, memo: "Rechnung Nº 8" }), ProofError);
   assert.deepEqual((await history.search(sent.id)).matches, [{ type: "request", id: sent.id }]);
-  assert.match(await (await fetch(history.csvUrl(shop))).text(), /,1000,\d+,,Rechnung Nº 7\n/);
+  assert.match(await (await fetch(history.csvUrl(shop))).text(), /,1000,\d+,,Rechnung Nº 7,1000\n/);
 
   const [deposit] = (await history.page("account", wallet.account, { kind: ["deposit"] })).items;
   assert.equal(deposit?.timeline.at(-1)?.state, "minted");

@@ -22,16 +22,16 @@ async function paymentsFrom(context: TestContext, items: object[], next_cursor: 
   const file = { ...vectors.parameters, quay_urls: [], index_urls, keelchain_url: "" };
   const seen: string[] = [];
   await assert.rejects(async () => {
-    for await (const { cursor } of new Bridge(file).history.payments("shop")) {
-      assert.ok(seen.push(cursor) < 10);
-    }
+    const payments = new Bridge(file).history.payments("shop", null, { trustIndexers: true });
+    for await (const { request } of payments) assert.ok(seen.push(request) < 10);
   }, UnreachableError);
   return seen;
 }
 
 test("an indexer can't give a payment twice, page for ever, or give words for an amount", async (context) => {
-  const payment = { height: 3, cursor: "3-1", to: "shop", amount: 5 };
-  assert.deepEqual(await paymentsFrom(context, [payment], "3-1"), ["3-1"]);
+  const payment = { height: 3, cursor: "3-1", to: "shop", amount: 5, request: "a" };
+  const next = { ...payment, height: 4, cursor: "4-1", request: "b" };
+  assert.deepEqual(await paymentsFrom(context, [payment, next], "4-1"), ["a"]);
   assert.deepEqual(await paymentsFrom(context, [payment, payment], null), []);
   assert.deepEqual(await paymentsFrom(context, [{ ...payment, amount: "5" }], null), []);
   assert.deepEqual(await paymentsFrom(context, [], "3-1"), []);

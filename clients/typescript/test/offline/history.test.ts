@@ -1,46 +1,110 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Bridge, ProofError } from "../../src/index.ts";
-import { serve } from "../liar.ts";
-import { vectors } from "../vectors.ts";
+import { messageOf } from "../../src/errors.ts";
+import { type History, ProofError } from "../../src/index.ts";
+import { historyAt, indexer, SHOP, transfer } from "../ledger.ts";
+
+/** A shop that keeps its cursor. It is stopped after each payment, and goes on from there. */
+class Shop {
+  credited: number[] = [];
+
+  constructor(public cursor?: string) {}
+
+  /** Returns the failure that ended it, if any. */
+  async poll(history: History, options = {}): Promise<string | null> {
+    try {
+      for (;;) {
+        const { value } = await history.payments(SHOP, this.cursor, options).next();
+        if (!value) return null;
+        assert.ok(this.credited.push(value.amount) < 20);
+        this.cursor = value.cursor;
+      }
+    } catch (error) {
+      return messageOf(error);
+    }
+  }
+}
 
 test("payments stop at a gap, unless another indexer has those blocks", async (context) => {
-  const indexer = (heights: number[], gaps: unknown[]) => {
-    const items = heights.map((height) => ({ height, cursor: `${height}-1`, to: "shop" }));
-    const json = { items, next_cursor: null, height: 20, gaps };
-    return serve(context, async () => ({ status: 200, json }));
-  };
-  const late = await indexer([3, 12], [{ first_height: 5, last_height: 9 }]);
-  const read = async (...index_urls: string[]) => {
-    const bridge = new Bridge({
-      ...vectors.parameters,
-      quay_urls: [],
-      index_urls,
-      keelchain_url: "",
-    });
-    const seen: unknown[] = [];
-    try {
-      for await (const { height } of bridge.history.payments("shop")) seen.push(height);
-    } catch (error) {
-      seen.push(String(error).replace(/.*lacks /, ""));
-    }
-    return seen;
-  };
-  assert.deepEqual(await read(late), [3, "blocks 5 to 9"]);
-  assert.deepEqual(await read(late, await indexer([3, 7, 12], [])), [3, 7, 12]);
+  const all = [3, 7, 12].map((height) => transfer(`${height}-1`, height));
+  const gaps = [{ first_height: 5, last_height: 9 }];
+  const [late, shop] = [await indexer(context, [all[0]!, all[2]!], all, gaps), new Shop()];
+  assert.equal(await shop.poll(historyAt(late)), "the indexer lacks blocks 5 to 9");
+  assert.deepEqual(shop.credited, [3]);
+  assert.equal(await shop.poll(historyAt(late, await indexer(context, all))), null);
+  assert.deepEqual(shop.credited, [3, 7, 12]);
 });
 
 // Such a transfer is real, so `prove` would vouch for it.
 test("an indexer can't list a transfer to someone else as a payment", async (context) => {
-  const toItself = { height: 3, cursor: "3-1", from: "thief", to: "thief", memo: "invoice 1042" };
-  const json = { items: [toItself], next_cursor: null, height: 20, gaps: [] };
-  const index_urls = [await serve(context, async () => ({ status: 200, json }))];
-  const { history } = new Bridge({
-    ...vectors.parameters,
-    quay_urls: [],
-    index_urls,
-    keelchain_url: "",
-  });
-  await assert.rejects(history.payments("shop").next(), ProofError);
-  assert.deepEqual((await history.payments("THIEF").next()).value, toItself);
+  const paid = transfer("3-1", 5);
+  const history = historyAt(await indexer(context, [paid]));
+  await assert.rejects(history.payments(paid.from).next(), ProofError);
+  assert.equal((await history.payments(SHOP.toUpperCase()).next()).value?.request, paid.request);
+});
+
+test("a payment that is forged, altered or moved to another block is never credited", async (context) => {
+  const paid = transfer("3-1", 5);
+  const lies = [
+    [transfer("5-1", 1_000), /nobody proves/],
+    [{ ...transfer("5-1", 5), amount: 1_000 }, /is not what request/],
+    [{ ...transfer("5-1", 5), memo: "invoice 7" }, /is not what request/],
+    [transfer("5-1", 5), /is in block 3/],
+  ] as const;
+  for (const [lie, complaint] of lies) {
+    const [history, shop] = [historyAt(await indexer(context, [paid, lie], [paid])), new Shop()];
+    assert.match(String(await shop.poll(history)), complaint);
+    assert.deepEqual(shop.credited, [5]);
+  }
+});
+
+test("a block's payments come once each, however an indexer numbers them from poll to poll", async (context) => {
+  const listing = (...amounts: number[]) => amounts.map((it, nth) => transfer(`3-${nth + 1}`, it));
+  const [landed, shop] = [listing(1, 2, 3), new Shop()];
+  for (const amounts of [
+    [1, 2, 3],
+    [3, 2, 1],
+    [1, 2, 3, 1],
+    [2, 3, 1],
+  ]) {
+    await shop.poll(historyAt(await indexer(context, listing(...amounts), landed)));
+    assert.deepEqual(shop.credited.toSorted(), [1, 2, 3], String(amounts));
+  }
+});
+
+test("a payment that one indexer hides or lies about comes from another", async (context) => {
+  const all = [transfer("3-1", 1), transfer("3-2", 2), transfer("5-1", 3), transfer("8-1", 4)];
+  for (const listed of [[all[1]!, all[3]!], [transfer("1-1", 1_000)]]) {
+    const urls = [await indexer(context, listed, all), await indexer(context, all)];
+    const shop = new Shop();
+    assert.equal(await shop.poll(historyAt(...urls)), null);
+    assert.deepEqual(shop.credited.toSorted(), [1, 2, 3, 4]);
+  }
+});
+
+test("a payer's huge nonce doesn't hold up a shop's payments", async (context) => {
+  const [all, shop] = [[transfer("3-1", 1, 2n ** 63n + 1n), transfer("5-1", 2)], new Shop()];
+  assert.equal(await shop.poll(historyAt(await indexer(context, all))), null);
+  assert.deepEqual(shop.credited, [1, 2]);
+});
+
+test("an indexer's own cursor is good at a block's end, and inside one only on trust", async (context) => {
+  const all = [transfer("3-1", 1), transfer("3-2", 2), transfer("3-3", 3), transfer("5-1", 4)];
+  const [history, unproven] = [await indexer(context, all), await indexer(context, all, [])];
+  const [atEnd, inside] = [new Shop("3-3"), new Shop("3-1")];
+  assert.equal(await atEnd.poll(historyAt(history)), null);
+  assert.deepEqual(atEnd.credited, [4]);
+  assert.match(String(await inside.poll(historyAt(history))), /which payments of block 3 are new/);
+  assert.equal(await inside.poll(historyAt(unproven), { trustIndexers: true }), null);
+  assert.deepEqual(inside.credited.toSorted(), [2, 3, 4]);
+});
+
+test("the newest transfers are proven, and listed once", async (context) => {
+  const paid = transfer("3-1", 5);
+  const url = await indexer(context, [transfer("5-1", 1_000), transfer("3-2", 5), paid], [paid]);
+  const listed = await historyAt(url).transfers(SHOP);
+  assert.deepEqual(
+    listed.map((it) => it.request),
+    [paid.request],
+  );
 });

@@ -91,6 +91,12 @@ export function standing(kind: Item["kind"], state: string): Standing {
   return STATES[`${kind} ${state}`] ?? [state, "neutral"];
 }
 
+const ADJUSTMENTS = {
+  genesis: "Opening balance",
+  fees: "A sequencer's fees",
+  membership: "Bond, bounty or credit",
+};
+
 /** A fact with no value is left out. Quoted text is a stranger's. */
 export type Fact = [label: string, value: string | Name | { quoted: string } | null];
 
@@ -167,6 +173,13 @@ export function describe(item: Item): Description {
           ["Why", item.refusal],
           ["Fee", coins(item.fee)],
         ],
+      };
+    case "adjustment":
+      return {
+        title: `${ADJUSTMENTS[item.reason]}: ${coins(item.amount)} ${item.direction}`,
+        name: { type: "account", id: item.account },
+        standing: ["Final", "good"],
+        facts: [],
       };
     case "claim":
       return {

@@ -1,7 +1,7 @@
 //! Passing each block that a replica executes to an index.
 
 use indexer::Index;
-use indexer::history::{Batch, Executed};
+use indexer::history::{Batch, Executed, RunHeaders};
 use quay_proof::Run;
 use quay_state::{State, codec};
 use replica::{Applied, Recorder};
@@ -12,14 +12,17 @@ pub(crate) struct Feeder {
     index: Index,
     runtime: Handle,
     batch: Option<Batch>,
+    runs: Vec<RunHeaders>,
     /// The blocks, for the index's copy of Quay.
     body: Option<Vec<u8>>,
     pub(crate) failure: Option<indexer::Error>,
 }
 
 impl Feeder {
-    pub(crate) fn new(index: Index) -> Self {
-        Self { index, runtime: Handle::current(), batch: None, body: None, failure: None }
+    /// One that is about to be shown the blocks of `runs`.
+    pub(crate) fn new(index: Index, runs: &[Run]) -> Self {
+        let runs = runs.iter().filter_map(RunHeaders::of).collect();
+        Self { index, runtime: Handle::current(), batch: None, runs, body: None, failure: None }
     }
 
     /// Adds `runs`, which it is about to be shown, to the index's copy of Quay in the same write.
@@ -31,7 +34,10 @@ impl Feeder {
 impl Recorder for Feeder {
     fn see(&mut self, before: &State, applied: &Applied, after: &State) {
         let Applied { block, outcomes, events, .. } = applied;
-        Batch::add(&mut self.batch, &Executed { before, after, block, outcomes, events });
+        Batch::add(
+            &mut self.batch,
+            &Executed { before, after, block, outcomes, events, runs: &self.runs },
+        );
     }
 
     fn save(&mut self) -> bool {

@@ -272,7 +272,7 @@ impl Follower {
                 Some(checks) => checks.signed_bodies(&runs).await,
                 None => Vec::new(),
             };
-            let feeder = self.index.clone().map(|index| Feeder::new(index).keeping(&runs));
+            let feeder = self.index.clone().map(|index| Feeder::new(index, &runs).keeping(&runs));
             confirm(&self.replica, feeder, Arc::unwrap_or_clone(runs), signed).await?;
             // A node that loses power again and again would otherwise lose these each time, and fall
             // ever further behind.

@@ -193,7 +193,8 @@ impl Mender {
                 digests.read_exact(&mut digest.0).context("the old blocks run past this node's")?;
                 ensure!(block.digest() == digest, OTHER_CHAIN);
             }
-            confirm(&scratch, Some(Feeder::new(self.index.clone())), runs, Vec::new()).await?;
+            let feeder = Feeder::new(self.index.clone(), &runs);
+            confirm(&scratch, Some(feeder), runs, Vec::new()).await?;
         }
         drop((scratch, digests));
         Ok(std::fs::remove_dir_all(folder)?)

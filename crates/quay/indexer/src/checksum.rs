@@ -13,8 +13,13 @@ pub(crate) fn seal(key: impl Serialize, value: &impl Serialize) -> Vec<u8> {
 
 /// The value in a body, if that is as it was sealed.
 pub(crate) fn unseal<T: DeserializeOwned>(key: impl Serialize, sealed: &[u8]) -> Option<T> {
+    codec::decode(verified(key, sealed)?).ok()
+}
+
+/// The encoded value in a body, if that is as it was sealed.
+pub(crate) fn verified(key: impl Serialize, sealed: &[u8]) -> Option<&[u8]> {
     let (body, sum) = sealed.split_last_chunk::<CHECKSUM_BYTES>()?;
-    checksum(key, body).starts_with(sum).then(|| codec::decode(body).ok())?
+    checksum(key, body).starts_with(sum).then_some(body)
 }
 
 fn checksum(key: impl Serialize, body: &[u8]) -> [u8; 32] {

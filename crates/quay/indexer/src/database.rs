@@ -17,12 +17,13 @@ use tokio::time::timeout;
 use crate::counters::Counter;
 use crate::{Error, Index};
 
-const MIGRATIONS: [(&str, &str); 5] = [
+const MIGRATIONS: [(&str, &str); 6] = [
     ("archive", include_str!("../migrations/1_archive.sql")),
     ("history", include_str!("../migrations/2_history.sql")),
     ("copy", include_str!("../migrations/3_copy.sql")),
     ("counters", include_str!("../migrations/4_counters.sql")),
     ("second copies", include_str!("../migrations/5_second_copies.sql")),
+    ("proofs", include_str!("../migrations/6_proofs.sql")),
 ];
 const READERS: u32 = 4;
 /// How long a call waits for a connection.
@@ -111,7 +112,9 @@ impl Index {
         }
         let readers = pool(READERS).connect_lazy_with(options);
         let (damaged, refusal, lasting_gaps) = <_>::default();
-        Ok(Self { readers, writer, log_file, damaged, refusal, lasting_gaps })
+        let index = Self { readers, writer, log_file, damaged, refusal, lasting_gaps };
+        index.convert_entries().await?;
+        Ok(index)
     }
 
     /// Whether the database at `url` can be opened. It changes no table.

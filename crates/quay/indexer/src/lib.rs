@@ -2,7 +2,7 @@
 //!
 //! - The archive of finished crossings. Every leaf is checked against Quay's peaks before it is stored
 //!   and again before it is served, so an index can lack a crossing but not misstate one.
-//! - The [`history`] of what each block did, with times. It has no proofs, only checksums.
+//! - The [`history`] of what each block did, with times. Its transfers have proofs, and the rest checksums.
 //! - A copy of Quay as of its newest block, from which it goes on whatever becomes of its replica.
 
 mod checksum;

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
-use quay_proof::{Certificate, CertifiedHeader};
+use quay_proof::{Certificate, CertifiedHeader, ProvenOutcome};
 use quay_state::{
     Blob, Block, Body, Digest, Effects, Event, Execution, Header, InvalidBody, NetworkId, Outcome,
     QuayHeight, Rejection, Request, RequestId, SequencerIndex, Slot, State, Writes,
@@ -35,6 +35,12 @@ impl Applied {
     pub(crate) fn outcome_tree(&self) -> &Tree {
         self.outcome_tree.get_or_init(|| outcome_tree(&self.outcomes))
     }
+}
+
+/// The outcome of the request `id` with its Merkle path, given all of its block's `outcomes`.
+pub fn prove_outcome(outcomes: &[(RequestId, Outcome)], id: RequestId) -> Option<ProvenOutcome> {
+    let (_, outcome) = outcomes.iter().find(|(it, _)| *it == id)?.clone();
+    Some(ProvenOutcome { id, outcome, proof: outcome_tree(outcomes).prove(&id.0) })
 }
 
 fn outcome_tree(outcomes: &[(RequestId, Outcome)]) -> Tree {

@@ -31,7 +31,7 @@ mod writer;
 
 pub use confirm::Recorder;
 pub use error::{ConfirmError, HistoryError, InvalidBlock, SnapshotError, StoreError};
-pub use executed::{Applied, Built, Executed, Head};
+pub use executed::{Applied, Built, Executed, Head, prove_outcome};
 pub use handle::Replica;
 pub use lazy_tree::TRIE_KEPT_BLOCKS;
 pub use options::{Flush, Options};

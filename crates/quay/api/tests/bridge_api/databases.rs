@@ -94,9 +94,9 @@ impl Database {
         Index::connect(&self.url, network).await.unwrap()
     }
 
-    pub async fn execute(&self, statement: &'static str) {
+    pub async fn execute(&self, statement: impl Into<String>) {
         let mut write = AnyConnection::connect(&self.url).await.unwrap();
-        sqlx::query(statement).execute(&mut write).await.unwrap();
+        sqlx::query(AssertSqlSafe(statement.into())).execute(&mut write).await.unwrap();
     }
 
     /// Changes the last byte of `text` in each entry that has it.

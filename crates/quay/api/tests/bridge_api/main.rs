@@ -3,6 +3,7 @@
 
 mod archive;
 mod budgets;
+mod changes;
 mod crowds;
 mod databases;
 mod dropped;

@@ -6,7 +6,7 @@ use axum::body::{Body, to_bytes};
 use axum::response::Response;
 use futures::future::BoxFuture;
 use indexer::Index;
-use indexer::history::{Batch, Executed, KeelchainBlockStep, Next, Record};
+use indexer::history::{Batch, Executed, KeelchainBlockStep, Next, Record, RunHeaders};
 use quay_api::{Sink, TurnedAway};
 use quay_proof::{Certificate, Run};
 use quay_state::Request;
@@ -76,11 +76,13 @@ impl Served {
                 self.replica.build(&parent, time_ms, played.proposer, body.facts, body.requests);
             let block = built.unwrap().block;
             let certificate = Certificate::sign(self.replica.network(), &block.digest(), 1, &SEEDS);
-            self.replica.confirm(vec![Run { blocks: vec![block], certificate }]).unwrap();
+            let run = Run { blocks: vec![block], certificate };
+            let runs = &Vec::from_iter(RunHeaders::of(&run));
+            self.replica.confirm(vec![run]).unwrap();
             let (head, applied) = (self.replica.head(), applied.recv().await.unwrap());
             let replica::Applied { block, outcomes, events, .. } = &*applied;
             let (before, after) = (parent.state(), head.state());
-            Batch::add(&mut batch, &Executed { before, after, block, outcomes, events });
+            Batch::add(&mut batch, &Executed { before, after, block, outcomes, events, runs });
         }
         if let Some((index, batch)) = self.index.as_ref().zip(batch) {
             index.record(batch).await.unwrap();

@@ -14,7 +14,7 @@ use quay_state::{Action, Event, Outcome, RequestId, State, codec};
 use tx_graph::OperatorId;
 
 use super::records::*;
-use super::{Entry, Position};
+use super::{CertifiedOutcomes, Entry, Position, RunHeaders};
 
 /// A block that has been executed.
 #[allow(missing_docs, reason = "each field is as its name says")]
@@ -24,12 +24,15 @@ pub struct Executed<'a> {
     pub block: &'a quay_state::Block,
     pub outcomes: &'a [(RequestId, Outcome)],
     pub events: &'a [Event],
+    /// The runs that are being confirmed, one of which has the block.
+    pub runs: &'a [RunHeaders],
 }
 
 /// What some consecutive blocks add to an index.
 pub struct Batch {
     pub(super) heights: RangeInclusive<u64>,
     pub(super) entries: Vec<Entry>,
+    pub(super) proofs: Vec<(u64, CertifiedOutcomes)>,
     pub(super) before: State,
     pub(super) leaves: Vec<quay_state::Entry>,
     pub(super) after: Archive,
@@ -47,13 +50,19 @@ impl Batch {
         let batch = batch.get_or_insert_with(|| Self {
             heights: height..=height,
             entries: Vec::new(),
+            proofs: Vec::new(),
             before: before.clone(),
             leaves: Vec::new(),
             after: Archive::default(),
             body: None,
         });
         batch.heights = *batch.heights.start()..=height;
-        batch.entries.extend(executed.entries());
+        let entries = executed.entries();
+        if entries.iter().any(|it| it.record.kind() == Kind::Transfer) {
+            let proof = CertifiedOutcomes::among(executed.runs, height, executed.outcomes.to_vec());
+            batch.proofs.extend(proof.map(|it| (height, it)));
+        }
+        batch.entries.extend(entries);
         batch.leaves.extend(after.finished_since(before.archive().leaves).unwrap_or_default());
         batch.after.clone_from(after.archive());
     }
@@ -78,13 +87,19 @@ impl Executed<'_> {
             changes.extend(self.withdrawals());
         }
         changes.extend(self.requests().map(|record| (None, record)));
-        let block = (!changes.is_empty()).then(|| (None, self.summary()));
         let header = &self.block.header;
         let entry = |(number, (before, record)): (u32, Change)| {
             let position = Position::new(header.height.0, number);
             Entry::new(position, header.time_ms, before.as_ref(), record)
         };
-        (0..).zip(block.into_iter().chain(changes)).map(entry).collect()
+        let mut entries = Vec::from_iter((1..).zip(changes).map(entry));
+        let adjusted =
+            self.adjustments(&entries).into_iter().map(|it| (None, Record::Adjustment(it)));
+        entries.extend((entries.len() as u32 + 1..).zip(adjusted).map(entry));
+        if !entries.is_empty() {
+            entries.insert(0, entry((0, (None, self.summary()))));
+        }
+        entries
     }
 
     fn summary(&self) -> Record {

@@ -9,7 +9,7 @@ use utoipa::ToSchema;
 
 use super::damage::{Named, named_by};
 use super::store::{EVERY_ENTRY, coverage};
-use super::{Coverage, Entry, Position, Record, Term};
+use super::{Cause, Coverage, Entry, Position, Record, Term};
 use crate::database::numbers;
 use crate::{Error, Index};
 
@@ -44,15 +44,24 @@ pub struct Item {
     #[serde(serialize_with = "as_text")]
     #[schema(value_type = String, example = "81230-4")]
     pub cursor: Position,
-    /// The block of Quay in which it began.
+    /// The block of Quay in which it began, or in which it made its `change`.
     pub height: u64,
     /// That block's time, in milliseconds of Unix time.
     pub time_ms: u64,
     /// Each `state` that it has had, oldest first.
     pub timeline: Vec<Step>,
-    /// In [`Index::page_by_term`], the terms that it came to have at `cursor`.
-    #[serde(skip)]
-    pub gained: Vec<Term>,
+    /// In a list of an account's changes: the units that this one added to the balance, fees included.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub change: Option<i64>,
+    /// In such a list: what made the change.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub cause: Option<Cause>,
+    /// A transfer's nonce as text, if JavaScript would round the number. Its proof needs every digit.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub exact_nonce: Option<String>,
 }
 
 /// A state, and the block of Quay in which it was reached.
@@ -93,19 +102,19 @@ impl Index {
         self.page_of(terms, paging, item).await
     }
 
-    /// Like [`Self::page`], but a thing is listed each time that it comes to have one more of
-    /// `terms`, with the time at which it did.
-    pub async fn page_by_term(&self, terms: &[Term], paging: Paging) -> Result<Page, Error> {
+    /// The changes of a balance that any of `terms` leads to, each with its own cursor and time. A thing
+    /// is listed once for each change that it made. The terms are from [`Term::movements`].
+    pub async fn changes(&self, terms: &[Term], paging: Paging) -> Result<Page, Error> {
         let item = |entry: &Entry, all: &[Entry]| {
-            let is_gained = |term: &Term| {
-                let has_term =
-                    |it: &&Entry| it.record.terms().iter().flatten().any(|it| it == term);
-                terms.contains(term) && all.iter().find(has_term) == Some(entry)
-            };
-            let gained =
-                Vec::from_iter(entry.record.terms().into_iter().flatten().filter(is_gained));
-            let time_ms = entry.time_ms;
-            (!gained.is_empty()).then(|| Item { gained, time_ms, ..Item::of(entry.position, all) })
+            let mut movements = entry.movements();
+            movements.retain(|it| terms.contains(&it.term));
+            Some(Item {
+                cause: Some(movements.last()?.cause),
+                change: movements.iter().map(|it| it.units).sum::<i128>().try_into().ok(),
+                height: entry.position.height(),
+                time_ms: entry.time_ms,
+                ..Item::of(entry.position, all)
+            })
         };
         self.page_of(terms, paging, item).await
     }
@@ -237,7 +246,13 @@ impl Item {
         };
         let timeline = entries.iter().filter_map(step).collect();
         let (height, time_ms) = (first.position.height(), first.time_ms);
-        Self { record, cursor, height, time_ms, timeline, gained: Vec::new() }
+        let exact_nonce = match &record {
+            Record::Transfer(it) if it.nonce >> f64::MANTISSA_DIGITS > 0 => {
+                Some(it.nonce.to_string())
+            }
+            _ => None,
+        };
+        Self { record, cursor, height, time_ms, timeline, change: None, cause: None, exact_nonce }
     }
 }
 

@@ -5,12 +5,16 @@
 //! order it gets the blocks. A crossing has an entry for each step, a reorg's included, and a reader
 //! folds them into one [`Item`].
 
+mod adjustments;
 mod challenges;
 mod changes;
+mod conversion;
 mod damage;
 mod entry;
 mod feed;
 mod lists;
+mod movements;
+mod proofs;
 mod records;
 mod stats;
 mod store;
@@ -21,6 +25,8 @@ pub use damage::Origin;
 pub use entry::{Coverage, Entry, Gap, Position, date_of};
 pub use feed::{Next, Portion};
 pub use lists::{Item, Order, Page, Paging, Step};
+pub use movements::Cause;
+pub use proofs::{CertifiedOutcomes, RunHeaders};
 pub use records::*;
 pub use stats::{Bucket, Period};
 pub use terms::{Direction, Term};

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize, Serializer};
 use strum::{EnumDiscriminants, EnumIter, EnumString, IntoStaticStr};
 use utoipa::ToSchema;
 
+use super::Direction;
 use crate::schema::{Account, Hex32, OutPointText};
 
 /// The network whose addresses Keelchain uses.
@@ -35,6 +36,7 @@ pub enum Record {
     Challenge(Challenge),
     Block(Block),
     KeelchainBlock(KeelchainBlock),
+    Adjustment(Adjustment),
 }
 
 /// The binary encoding can't read a tag that is a field.
@@ -49,6 +51,7 @@ pub(super) enum Stored {
     Challenge(Challenge),
     Block(Block),
     KeelchainBlock(KeelchainBlock),
+    Adjustment(Adjustment),
 }
 
 /// A payment to a deposit address.
@@ -179,6 +182,28 @@ pub struct Request {
     /// Why it changed nothing, if it was refused.
     #[schema(required)]
     pub refusal: Option<String>,
+}
+
+/// A change of a balance that is no transfer, crossing or fee of the account's own.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+#[schema(as = AdjustmentRecord)]
+pub struct Adjustment {
+    #[schema(value_type = Account)]
+    pub account: AccountAddress,
+    pub reason: AdjustmentReason,
+    #[schema(inline)]
+    pub direction: Direction,
+    pub amount: u64,
+}
+
+/// `genesis` is a balance that the account began with, and `fees` is a sequencer's share of its block's.
+/// `membership` is the sum of one block's bonds, bounties, credit that was cashed in, and key rotations.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum AdjustmentReason {
+    Genesis,
+    Fees,
+    Membership,
 }
 
 /// A claim on one of the vault's lots.
@@ -312,7 +337,11 @@ impl Record {
             Self::Withdrawal(it) => Some(it.state.into()),
             Self::Claim(it) => Some(it.state.into()),
             Self::KeelchainBlock(it) => Some(it.state.into()),
-            Self::Transfer(_) | Self::Request(_) | Self::Challenge(_) | Self::Block(_) => None,
+            Self::Transfer(_)
+            | Self::Request(_)
+            | Self::Challenge(_)
+            | Self::Block(_)
+            | Self::Adjustment(_) => None,
         }
     }
 
@@ -329,13 +358,5 @@ impl Record {
             (Self::Claim(it), Self::Claim(old)) => it.value = it.value.or(old.value),
             _ => {}
         }
-    }
-}
-
-impl Withdrawal {
-    /// What its account pays besides its amount. A reclaim gives the operator's fee back.
-    pub fn cost(&self) -> u64 {
-        let operators_fee = if self.state == WithdrawalStep::Reclaimed { 0 } else { self.fee };
-        operators_fee.saturating_add(self.request_fee.unwrap_or(0))
     }
 }

@@ -4,7 +4,8 @@ use std::ops::RangeInclusive;
 
 use sqlx::{AnyConnection, query, query_as, query_scalar};
 
-use super::{Batch, Coverage, Entry, Gap, Position, stats};
+use super::proofs::store_proofs;
+use super::{Batch, Coverage, Entry, Gap, Position, Term, stats};
 use crate::checksum::{seal, unseal};
 use crate::copy::store_body;
 use crate::counters::Counter;
@@ -29,6 +30,7 @@ impl Index {
             if !batch.leaves.is_empty() {
                 store_leaves(&mut write, &batch.before, &batch.leaves, &batch.after).await?;
             }
+            store_proofs(&mut write, &batch.proofs).await?;
             store_blocks(&mut write, batch.heights, batch.entries).await?;
             Ok(write.commit().await?)
         });
@@ -141,7 +143,9 @@ pub(super) async fn insert_entries(
 pub(super) fn terms_of(entries: &[Entry]) -> Vec<(i64, i64)> {
     let mut terms = Vec::new();
     for entry in entries {
-        let keys = entry.indexed_terms().map(|term| term.key()).chain([EVERY_ENTRY]);
+        let moved = entry.movements().into_iter().map(|it| it.term);
+        let credits = moved.filter(|term| matches!(term, Term::Credit(..)));
+        let keys = entry.indexed_terms().chain(credits).map(|term| term.key()).chain([EVERY_ENTRY]);
         terms.extend(keys.map(|key| (key, entry.position.0)));
     }
     terms.sort_unstable();

@@ -42,22 +42,26 @@ pub enum Term {
     MinedAt(u32),
     /// The block of either chain with this hash, in the order that it is written.
     Hash([u8; 32]),
+    /// The entries in which deposits, or withdrawals that were reclaimed, paid this account.
+    Credit(AccountId, Kind),
 }
 
 impl Term {
-    /// Each list that an account has.
-    pub fn lists_of(account: AccountId) -> [Self; 6] {
+    /// The kind and the direction of each list that an account can have.
+    pub const ACCOUNT_LISTS: [(Kind, Direction); 9] = {
         use {Direction::*, Kind::*};
-        let lists = [
+        [
             (Deposit, In),
             (Deposit, Out),
+            (Withdrawal, In),
             (Withdrawal, Out),
             (Transfer, In),
             (Transfer, Out),
             (Request, Out),
-        ];
-        lists.map(|(kind, direction)| Self::Account(account, kind, direction))
-    }
+            (Adjustment, In),
+            (Adjustment, Out),
+        ]
+    };
 
     /// The term's key in the database. Two terms may share a key, so a reader checks what it finds.
     /// Terms that are written together get keys that are close, and so share a page on the disk.
@@ -77,7 +81,9 @@ impl Term {
             }
         };
         match self {
-            Self::Kind(_) | Self::Account(..) | Self::Address(_) => bits | i64::MIN,
+            Self::Kind(_) | Self::Account(..) | Self::Credit(..) | Self::Address(_) => {
+                bits | i64::MIN
+            }
             _ => bits & i64::MAX,
         }
     }
@@ -91,7 +97,11 @@ impl Record {
             Self::Withdrawal(it) => Some(Term::Withdrawal(it.id)),
             Self::Claim(it) => Some(Term::Claim(it.txid)),
             Self::KeelchainBlock(it) => Some(Term::KeelchainBlock(it.keelchain_height)),
-            Self::Transfer(_) | Self::Request(_) | Self::Challenge(_) | Self::Block(_) => None,
+            Self::Transfer(_)
+            | Self::Request(_)
+            | Self::Challenge(_)
+            | Self::Block(_)
+            | Self::Adjustment(_) => None,
         }
     }
 
@@ -146,6 +156,7 @@ impl Record {
             Self::Request(it) => {
                 terms.extend([account(it.account, Out), Some(Request(it.request))])
             }
+            Self::Adjustment(it) => terms.push(account(it.account, it.direction)),
             Self::Claim(it) => {
                 terms.extend([Some(Transaction(it.txid)), it.spend_txid.map(Transaction)])
             }

@@ -6,7 +6,7 @@ use axum::body::Body;
 use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE};
 use axum::response::IntoResponse;
 use futures::TryStreamExt;
-use indexer::history::{Direction, Item, Kind, Order, Paging, Record, Term, date_of};
+use indexer::history::{Cause, Direction, Item, Order, Paging, Record, Term, date_of};
 use node_runtime::Caller;
 use quay_client::wire::{Code, Problem};
 use quay_state::{AccountAddress, AccountId};
@@ -19,7 +19,7 @@ use super::{
     rejected,
 };
 
-const HEADER: &str = "cursor,time,kind,state,id,from,to,amount,fee,txid,memo\n";
+const HEADER: &str = "cursor,time,kind,state,id,from,to,amount,fee,txid,memo,change\n";
 const ROWS_AT_ONCE: usize = 200;
 
 #[derive(Deserialize, IntoParams)]
@@ -40,10 +40,11 @@ pub(super) struct Export {
     allow_gaps: bool,
 }
 
-/// An account's history as CSV, oldest first.
+/// Each change of an account's balance as CSV, oldest first.
 ///
-/// Amounts are in units. `amount` is what `to` gets, and `fee` is what the account pays or is
-/// charged on top. For a withdrawal that is Quay's fee and, unless it was reclaimed, its operator's.
+/// Amounts are in units. `change` adds up to the balance, and `time` is when it was made. `amount` is
+/// what `to` gets, and `fee` is what is charged on top: for a withdrawal, Quay's fee and its
+/// operator's. A withdrawal that is reclaimed gets a second row, whose `state` is `returned`.
 /// A memo that a spreadsheet would run as a formula has a `'` put before it, and so has such a piece
 /// after a semicolon, tab or line break.
 #[utoipa::path(
@@ -63,7 +64,7 @@ pub(super) async fn csv(
     Query(export): Query<Export>,
 ) -> Result<impl IntoResponse, ApiError> {
     let (index, account) = (service.index()?.clone(), address.on(service.replica.network())?);
-    let terms = lists_of(account, export.kind.as_deref(), export.direction)?;
+    let terms = lists_of(account, export.kind.as_deref(), export.direction, Term::movements)?;
     let mut cursor = cursor_of(export.cursor.as_deref())?;
     let since = cursor.unwrap_or_default().height();
     let check = move |gaps: &[indexer::history::Gap]| {
@@ -81,7 +82,7 @@ pub(super) async fn csv(
         yield HEADER.as_bytes().to_vec();
         loop {
             let turn = node_runtime::worker_place().await;
-            let page = index.page_by_term(&terms, Paging { cursor, limit: ROWS_AT_ONCE, order: Order::Oldest }).await?;
+            let page = index.changes(&terms, Paging { cursor, limit: ROWS_AT_ONCE, order: Order::Oldest }).await?;
             drop(turn);
             check(&page.coverage.gaps)?;
             yield rows(&page.items, account).map_err(|error| ApiError::new(Code::Internal, error))?;
@@ -101,58 +102,43 @@ fn rows(items: &[Item], account: AccountId) -> csv::Result<Vec<u8>> {
         let (kind, state): (&str, _) = (item.record.kind().into(), item.record.state());
         let start = (item.cursor.to_string(), date_of(item.time_ms), kind);
         let none = None::<()>;
-        match &item.record {
-            // Its lender paid the advance, and gets the mint.
-            Record::Deposit(it) if it.lender.is_some_and(|lender| lender.id() == account) => {
-                let (id, lender) = (it.outpoint, it.lender);
-                let went = |way| item.gained.contains(&Term::Account(account, Kind::Deposit, way));
-                if went(Direction::Out) {
-                    let (to, paid) = (it.account, it.advanced);
-                    out.serialize((&start, "advanced", id, lender, to, paid, none, none, none))?;
-                }
-                if went(Direction::In) && it.minted.is_some() {
-                    let (from, got) = (&it.address, it.minted);
-                    out.serialize((start, state, id, from, lender, got, none, it.txid, none))?;
-                }
-                Ok(())
+        // Each row's columns from `state` to `memo` have types of their own.
+        macro_rules! row {
+            ($($column:expr),*) => { out.serialize((start, $($column,)* item.change)) };
+        }
+        match (&item.record, item.cause) {
+            (Record::Deposit(it), Some(Cause::Advance))
+                if it.lender.is_some_and(|lender| lender.id() == account) =>
+            {
+                row!("advanced", it.outpoint, it.lender, it.account, it.advanced, none, none, none)
             }
-            Record::Deposit(it) => {
+            (Record::Deposit(it), Some(Cause::Mint)) if it.lender.is_some() => {
+                row!(state, it.outpoint, &it.address, it.lender, it.minted, none, it.txid, none)
+            }
+            (Record::Deposit(it), _) => {
                 let got = it.advanced.or(it.minted);
                 let fee = got.map(|got| it.value.saturating_sub(got));
-                out.serialize((
-                    start,
-                    state,
-                    it.outpoint,
-                    &it.address,
-                    it.account,
-                    got,
-                    fee,
-                    it.txid,
-                    none,
-                ))
+                row!(state, it.outpoint, &it.address, it.account, got, fee, it.txid, none)
             }
-            Record::Withdrawal(it) => out.serialize((
-                start,
-                state,
-                it.id,
-                it.account,
-                &it.address,
-                it.amount,
-                it.cost(),
-                it.txid,
-                none,
-            )),
-            Record::Transfer(it) => {
-                let memo = as_text(&it.memo);
-                out.serialize((
-                    start, none, it.request, it.from, it.to, it.amount, it.fee, none, memo,
-                ))
+            (Record::Withdrawal(it), Some(Cause::Reclaim)) => {
+                let back = it.amount.saturating_add(it.fee);
+                row!("returned", it.id, none, it.account, back, 0, none, none)
             }
-            Record::Request(it) => {
+            (Record::Withdrawal(it), _) => {
+                let fee = it.fee.saturating_add(it.request_fee.unwrap_or(0));
+                row!(state, it.id, it.account, &it.address, it.amount, fee, it.txid, none)
+            }
+            (Record::Transfer(it), _) => {
+                row!(none, it.request, it.from, it.to, it.amount, it.fee, none, as_text(&it.memo))
+            }
+            (Record::Request(it), _) => {
                 let state = if it.refusal.is_some() { "refused" } else { "accepted" };
-                out.serialize((
-                    start, state, it.request, it.account, none, none, it.fee, none, &it.action,
-                ))
+                row!(state, it.request, it.account, none, none, it.fee, none, &it.action)
+            }
+            (Record::Adjustment(it), _) => {
+                let side = |way| (it.direction == way).then_some(it.account);
+                let (from, to) = (side(Direction::Out), side(Direction::In));
+                row!(it.reason, none, from, to, it.amount, 0, none, none)
             }
             _ => Ok(()),
         }?;

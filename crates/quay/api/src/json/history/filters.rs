@@ -18,12 +18,16 @@ pub(super) fn kinds(list: Option<&str>) -> Result<Vec<Kind>, ApiError> {
     Ok(Kind::iter().filter(|kind| named.as_ref().is_none_or(|it| it.contains(kind))).collect())
 }
 
+/// The lists of an account that a filter picks. `term` is [`Term::Account`] or [`Term::movements`].
 pub(super) fn lists_of(
     account: AccountId,
     kind: Option<&str>,
     direction: Option<Direction>,
+    term: fn(AccountId, Kind, Direction) -> Term,
 ) -> Result<Vec<Term>, ApiError> {
     let kinds = kinds(kind)?;
-    let is_wanted = |term: &Term| matches!(term, Term::Account(_, kind, way) if kinds.contains(kind) && direction.is_none_or(|it| it == *way));
-    Ok(Term::lists_of(account).into_iter().filter(is_wanted).collect())
+    let lists = Term::ACCOUNT_LISTS.into_iter();
+    let wanted =
+        lists.filter(|(kind, way)| kinds.contains(kind) && direction.is_none_or(|it| it == *way));
+    Ok(wanted.map(|(kind, way)| term(account, kind, way)).collect())
 }

@@ -1,7 +1,8 @@
-//! An indexer's routes for its history. No answer here has a proof.
+//! An indexer's routes for its history. Only a transfer has a proof.
 
 mod export;
 mod filters;
+mod proofs;
 mod search;
 
 use std::sync::Arc;
@@ -35,6 +36,7 @@ pub(super) fn routes() -> OpenApiRouter<Arc<Service>> {
         .routes(routes!(items))
         .routes(routes!(page))
         .routes(routes!(export::csv))
+        .routes(routes!(proofs::proof))
         .routes(routes!(stats))
         .route_layer(middleware::from_fn(in_turn))
 }
@@ -56,7 +58,8 @@ struct Listing {
     /// The most items to list.
     #[param(minimum = 1, maximum = 100, default = 25)]
     limit: Option<usize>,
-    /// To be told of each new payment once, ask for `oldest`, and pass the last item's `cursor`.
+    /// To be told once of each change of an account's balance, ask for `oldest`, and pass the last
+    /// item's `cursor`.
     #[param(inline)]
     order: Option<Order>,
     /// For `items` and an account: the kinds to list, with commas between.
@@ -91,7 +94,10 @@ async fn items(service: Shared, Query(listing): Query<Listing>) -> Answer<Page> 
 
 /// All that concerns one account, address, transaction, request, block or crossing.
 ///
-/// An account's incoming payments, with their memos, are at `account/{id}?kind=transfer&direction=in`.
+/// An account's page with `order=oldest` is only ever added to. It has one item for each change of the
+/// balance, so a deposit comes when it is credited, and a withdrawal again if it is reclaimed. Their
+/// `change`s add up to the balance. Add `kind=transfer&direction=in` for payments, with their memos.
+///
 /// Each item is as it stands now, so one that a reorg has moved stays on its old block's page too.
 #[utoipa::path(
     get,
@@ -115,7 +121,13 @@ async fn page(
     let (index, paging) = (service.index()?, listing.paging()?);
     let name = Name::parse(page_type, &id, service.replica.network())?;
     let (terms, subject) = match name {
-        Name::Account(it) => (lists_of(it.id(), listing.kind.as_deref(), listing.direction)?, None),
+        Name::Account(it) => {
+            let lists = |term| lists_of(it.id(), listing.kind.as_deref(), listing.direction, term);
+            return Ok(Json(match paging.order {
+                Order::Newest => index.page(&lists(Term::Account)?, paging).await?,
+                Order::Oldest => index.changes(&lists(Term::movements)?, paging).await?,
+            }));
+        }
         _ if listing.kind.is_some() || listing.direction.is_some() => {
             return Err(rejected("only an account's page has a `kind` or a `direction`"));
         }

@@ -1,0 +1,79 @@
+// Transfers in blocks that the vectors' founders certified, and indexers that list what a test likes.
+
+import { sha256 } from "@noble/hashes/sha2.js";
+import { hex } from "@scure/base";
+import type { TestContext } from "node:test";
+import { accountOf, Bridge, type TransferItem } from "../src/index.ts";
+import { join, raw32 } from "../src/quay/codec.ts";
+import { requestId } from "../src/quay/requests.ts";
+import { pathOf } from "../src/quay/trie.ts";
+import { byTheFounders, serve } from "./liar.ts";
+import { vectors } from "./vectors.ts";
+
+const { network } = vectors.parameters;
+const [PAYER_KEY, SHOP_KEY] = network.sequencers as [string, string];
+const ACCEPTED = Uint8Array.of(0, 0);
+export const SHOP = accountOf(SHOP_KEY, network);
+
+/** A transfer to the shop that is true to its id, at an indexer's `cursor`. */
+export function transfer(cursor: string, amount: number, nonce = BigInt(amount)): TransferItem {
+  const terms = { fee: 100, nonce: nonce as unknown as number, salt: 0 };
+  const action = { transfer: { to: SHOP_KEY, amount, memo: "" } };
+  return {
+    ...{ kind: "transfer", cursor, height: parseInt(cursor), time_ms: 0, timeline: [] },
+    ...{ from: accountOf(PAYER_KEY, network), to: SHOP, amount, memo: "", ...terms },
+    ...{ nonce: Number(nonce), exact_nonce: nonce > 2n ** 53n ? String(nonce) : undefined },
+    request: requestId({ account: PAYER_KEY, action, ...terms }),
+  };
+}
+
+/** The root of a trie of accepted requests, and the siblings on the way to the `wanted` one. */
+function trie(paths: Uint8Array[], wanted: Uint8Array, depth = 0): [Uint8Array, string[]] {
+  const node = (left: Uint8Array, right: Uint8Array, mark: number) =>
+    sha256(join(left, right)).map((byte, nth) => (nth === 0 ? (byte & 0x7f) | mark : byte));
+  if (paths.length === 0) return [new Uint8Array(32), []];
+  if (paths.length === 1) return [node(paths[0]!, sha256(ACCEPTED), 0x80), []];
+  const sideOf = (path: Uint8Array) => (path[depth >> 3]! >> (7 - (depth & 7))) & 1;
+  const half = (side: number) => paths.filter((path) => sideOf(path) === side);
+  const [halves, own] = [[0, 1].map((it) => trie(half(it), wanted, depth + 1)), sideOf(wanted)];
+  const siblings = [hex.encode(halves[1 - own]![0]), ...halves[own]![1]];
+  return [node(halves[0]![0], halves[1]![0], 0), siblings];
+}
+
+function proofOf(id: string, landed: TransferItem[]) {
+  const height = landed.find((it) => it.request === id)?.height;
+  if (height === undefined) return null;
+  const block = landed.filter((it) => it.height === height).map((it) => pathOf(raw32(it.request)));
+  const [root, siblings] = trie(block, pathOf(raw32(id)));
+  const zero = "00".repeat(32);
+  const head = byTheFounders(network.id, {
+    ...{ height, parent: zero, time_ms: 0, proposer: 0, body: zero, state_root: zero },
+    ...{ state_bytes: 0, outcomes_root: hex.encode(root), successor: null },
+  });
+  const outcomes = [{ proof: { siblings, other: null } }];
+  return { encoded_outcome: hex.encode(ACCEPTED), proof: { ancestors: [], head, outcomes } };
+}
+
+/** An indexer that lists `listed` two at a time, and can prove `landed`. */
+export function indexer(
+  context: TestContext,
+  listed: TransferItem[],
+  landed = listed,
+  gaps: unknown[] = [],
+) {
+  const rank = (cursor: string) => cursor.split("-").reduce((sum, it) => sum * 1e6 + Number(it), 0);
+  return serve(context, async ({ url }) => {
+    const [, id] = /request\/(\w+)\/proof$/.exec(url.pathname) ?? [];
+    if (id) return { status: proofOf(id, landed) ? 200 : 404, json: proofOf(id, landed) };
+    const cursor = url.searchParams.get("cursor");
+    const rest = listed.filter((it) => !cursor || rank(it.cursor) > rank(cursor));
+    const items = cursor ? rest.slice(0, 2) : rest;
+    const next_cursor = rest.length > items.length ? items.at(-1)!.cursor : null;
+    return { status: 200, json: { items, next_cursor, height: 99, gaps } };
+  });
+}
+
+export function historyAt(...index_urls: string[]) {
+  const file = { ...vectors.parameters, quay_urls: [], index_urls, keelchain_url: "" };
+  return new Bridge(file).history;
+}

@@ -1,0 +1,170 @@
+//! An account's changes of balance, read by cursor, and the proofs of its transfers.
+
+use axum::body::to_bytes;
+use quay_proof::ProvenOutcomes;
+use quay_state::bridge::{BridgeAction, ReclaimForm};
+use quay_state::{AccountId, Action, Nonce};
+use serde_json::{Value, json};
+use testkit::world::{By, World, coins};
+
+use crate::databases::{Engine, on_both};
+use crate::history::{SHOP, Story};
+use crate::pages::address;
+use crate::served::Served;
+
+on_both!(
+    every_accounts_changes_add_up_to_its_balance,
+    an_index_of_schema_5_lists_its_old_credits,
+    a_transfer_is_proven_from_the_index_alone,
+);
+
+/// A reader that keeps its cursors between polls, as an exchange does.
+#[derive(Default)]
+struct Poller {
+    items: Vec<Value>,
+    rows: Vec<csv::StringRecord>,
+}
+
+impl Poller {
+    async fn poll(&mut self, served: &mut Served, account: AccountId, filter: &str) {
+        let path = format!("/v1/history/account/{}", served.replica.network().address_of(account));
+        loop {
+            let cursor = self.items.last().map_or("0-0", |it| it["cursor"].as_str().unwrap());
+            let query = format!("order=oldest&limit=100&cursor={cursor}{filter}");
+            let page = served.get(&format!("{path}?{query}")).await;
+            self.items.extend_from_slice(page["items"].as_array().unwrap());
+            if page["next_cursor"].is_null() {
+                break;
+            }
+        }
+        let cursor = self.rows.last().map_or("0-0", |row| &row[0]);
+        let answer = served.call(&format!("{path}/csv?cursor={cursor}{filter}")).await;
+        let text = to_bytes(answer.into_body(), usize::MAX).await.unwrap();
+        self.rows.extend(csv::Reader::from_reader(&text[..]).records().map(Result::unwrap));
+    }
+
+    /// The sum of the changes, which the JSON and the CSV must agree on one by one.
+    fn sum(&self) -> u64 {
+        let changes = Vec::from_iter(self.items.iter().map(|it| it["change"].as_i64().unwrap()));
+        assert_eq!(
+            changes,
+            Vec::from_iter(self.rows.iter().map(|it| it[11].parse::<i64>().unwrap()))
+        );
+        changes.iter().sum::<i64>().try_into().unwrap()
+    }
+
+    fn causes(&self) -> Vec<&str> {
+        self.items.iter().map(|it| it["cause"].as_str().unwrap()).collect()
+    }
+}
+
+async fn check_every_account(served: &mut Served) {
+    for (account, row) in served.world.state.clone().accounts.iter() {
+        let mut poller = Poller::default();
+        poller.poll(served, *account, "").await;
+        assert_eq!(poller.sum(), row.balance.to_sat());
+        let adjusted = poller.items.iter().filter(|it| it["reason"] == "membership");
+        assert!(*account != By::User.key().id() || adjusted.count() == 0, "a user has no bond");
+    }
+}
+
+async fn every_accounts_changes_add_up_to_its_balance(engine: Engine) {
+    check_every_account(&mut Story::told(engine).await.served).await;
+}
+
+async fn an_index_of_schema_5_lists_its_old_credits(engine: Engine) {
+    let mut served = Story::told(engine).await.served;
+    let database = served.database.take().unwrap();
+    let whole = database.rows().await;
+    let user = By::User.key().id();
+    let mut before = Poller::default();
+    before.poll(&mut served, user, "&kind=deposit,withdrawal&direction=in").await;
+    assert_eq!(before.causes(), ["mint", "advance", "reclaim"]);
+    for item in &before.items {
+        let (height, number) = item["cursor"].as_str().unwrap().split_once('-').unwrap();
+        for table in ["terms", "terms_copy"] {
+            let position = (height.parse::<u64>().unwrap() << 24) + number.parse::<u64>().unwrap();
+            database
+                .execute(format!("DELETE FROM {table} WHERE term < -1 AND position = {position}"))
+                .await;
+        }
+    }
+    for undoing in [
+        "DROP TABLE proofs",
+        "DROP TABLE unconverted",
+        "DELETE FROM _sqlx_migrations WHERE version = 6",
+    ] {
+        database.execute(undoing).await;
+    }
+    assert_ne!(database.rows().await, whole);
+    database.open(served.replica.network().id).await;
+    assert_eq!(database.rows().await, whole);
+}
+
+#[tokio::test]
+async fn polls_between_a_crossings_steps_add_up_to_the_balance_at_each() {
+    let mut served = Served::new().indexed(Engine::Sqlite).await;
+    let (user, mut poller) = (By::User.key().id(), Poller::default());
+    let mut check = async |served: &mut Served| {
+        poller.poll(served, user, "").await;
+        assert_eq!(poller.sum(), served.world.state.balance(&user).to_sat());
+        served.world.time_ms += 60_000;
+    };
+    let [deposit] = served.world.deposit([coins(2)]);
+    check(&mut served).await;
+    served.world.sweep(deposit);
+    check(&mut served).await;
+    let minted_ms = served.world.time_ms;
+    served.world.mine(6);
+    check(&mut served).await;
+    let withdrawal = served.world.withdraw(coins(1));
+    check(&mut served).await;
+    served.world.mine(18);
+    let reclaim = BridgeAction::Reclaim { withdrawal, form: ReclaimForm::OnQuay };
+    served.world.ask(By::User, reclaim).unwrap();
+    served.world.mine_with_sequencers(7);
+    check(&mut served).await;
+    assert!(poller.causes().ends_with(&["mint", "withdrawal", "reclaim"]), "{:?}", poller.causes());
+    assert_eq!(poller.items[poller.items.len() - 3]["time_ms"], minted_ms);
+}
+
+#[tokio::test]
+async fn a_lender_that_advances_its_own_deposit_is_told_of_the_mint() {
+    let mut served = Served::of(World::new()).indexed(Engine::Sqlite).await;
+    let (user, mut poller) = (By::User.key().id(), Poller::default());
+    served.world.open_fast(coins(5));
+    let [fast] = served.world.deposit([coins(3)]);
+    served.world.sweep(fast);
+    let offer = served.world.advance_offer(&[fast]);
+    served.world.ask(By::User, BridgeAction::Advance(offer)).unwrap();
+    poller.poll(&mut served, user, "").await;
+    served.world.mine(6);
+    poller.poll(&mut served, user, "").await;
+    assert_eq!(poller.sum(), served.world.state.balance(&user).to_sat());
+    assert!(poller.causes().ends_with(&["advance", "fee", "mint"]), "{:?}", poller.causes());
+}
+
+async fn a_transfer_is_proven_from_the_index_alone(engine: Engine) {
+    let mut served = Served::new().indexed(engine).await;
+    let network = served.world.genesis.network();
+    let pay = |nonce| {
+        let action = Action::transfer(SHOP.key().id(), coins(1));
+        By::User.key().sign(network.id, Nonce(nonce), network.fee, action)
+    };
+    let requests = vec![pay(1_000_000), pay((1 << 60) + 1)];
+    served.world.land(requests.clone());
+    let path = format!("/v1/history/account/{}?kind=transfer&order=oldest", address(SHOP));
+    let items = served.get(&path).await["items"].take();
+    assert_eq!(
+        [&items[0]["exact_nonce"], &items[1]["exact_nonce"]],
+        [&json!(null), &json!("1152921504606846977")]
+    );
+    for id in requests.iter().map(|it| it.id()) {
+        let proof = served.get(&format!("/v1/history/request/{id}/proof")).await["proof"].take();
+        let proof: ProvenOutcomes = serde_json::from_value(proof).unwrap();
+        let (height, outcomes) = proof.verify(&*served.replica.succession()).unwrap();
+        assert_eq!((json!(height), outcomes[0].0), (items[0]["height"].clone(), id));
+    }
+    let unknown = format!("/v1/history/request/{}/proof", pay(7).id());
+    assert_eq!(served.call(&unknown).await.status(), 404);
+}

@@ -1,0 +1,42 @@
+//! The changes of balances that a block's other entries don't account for. No I/O.
+
+use std::collections::BTreeMap;
+
+use quay_state::{Account, AccountId};
+
+use super::{Adjustment, AdjustmentReason, Direction, Entry, Executed};
+
+impl Executed<'_> {
+    /// What `entries` leave out. The last of them come from comparing balances, so a rule that moves
+    /// coins in a new way can't leave an account's history short of its balance.
+    pub(super) fn adjustments(&self, entries: &[Entry]) -> Vec<Adjustment> {
+        let Self { before, after, block, .. } = *self;
+        let balance = |row: Option<&Account>| row.map_or(0, |it| i128::from(it.balance.to_sat()));
+        let mut all = Vec::new();
+        let mut add = |reason, account, units: i128| {
+            let direction = if units > 0 { Direction::In } else { Direction::Out };
+            let (account, amount) = (after.address_of(account), units.unsigned_abs() as u64);
+            all.extend((units != 0).then_some(Adjustment { account, reason, direction, amount }));
+        };
+        if block.header.height.0 == 1 {
+            for (id, row) in before.accounts.iter() {
+                add(AdjustmentReason::Genesis, *id, balance(Some(row)));
+            }
+        }
+        let changed = after.accounts.changes_since(&before.accounts);
+        let mut rest: BTreeMap<AccountId, i128> =
+            changed.map(|(id, old, new)| (*id, balance(new) - balance(old))).collect();
+        for movement in entries.iter().flat_map(Entry::movements) {
+            *rest.entry(movement.account).or_default() -= movement.units;
+        }
+        let rules = before.rules();
+        if let Some(&proposer) = rules.sequencers.get(usize::from(block.header.proposer.0)) {
+            let kept = block.body.requests.iter().map(|it| it.fee - rules.burned_of(it.fee));
+            let fees = kept.map(|it| i128::from(it.to_sat())).sum();
+            add(AdjustmentReason::Fees, proposer, fees);
+            *rest.entry(proposer).or_default() -= fees;
+        }
+        rest.into_iter().for_each(|(id, units)| add(AdjustmentReason::Membership, id, units));
+        all
+    }
+}
