@@ -19,3 +19,4 @@ pub mod cluster;
 pub mod playground;
 pub mod quay;
 pub mod scenario;
+mod shipped;

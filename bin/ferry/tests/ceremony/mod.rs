@@ -3,6 +3,7 @@
 
 mod party;
 mod secure;
+mod shipped;
 
 use std::time::Duration;
 

@@ -5,14 +5,15 @@ use std::net::SocketAddr;
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
+use anyhow::Context;
 use node_runtime::Secret;
-use node_runtime::logs::LogConfig;
 
 use super::members::Members;
 use super::{
     Blueprint, GENESIS_FILE, KEELCHAIN_NODE, LENDER, OPERATOR, PUBLIC_FILE, SEQUENCER, WATCHER,
 };
 use crate::cluster::{Cluster, DATA_FOLDER, KEY_FILE, NodeId};
+use crate::shipped;
 
 const VETO_KEY_FILE: &str = "veto-key";
 /// Beyond this many, watchers share out the mirroring of graphs and each knows only some of
@@ -94,22 +95,23 @@ impl<'a> Layout<'a> {
             anyhow::Ok(sequencer::Peer { index: peer.index.try_into()?, address })
         };
         let others = peers.iter().filter(|(peer, _)| **peer != id);
+        let shipped = shipped::sequencer()?;
+        let bridge = shipped.bridge.context("the shipped sequencer serves no bridge")?;
         let config = sequencer::Config {
             key_file: KEY_FILE.into(),
             genesis_file: shared(GENESIS_FILE),
             data_dir: DATA_FOLDER.into(),
             api_listen: self.api[&id],
-            tls: None,
             peer_listen: peers[&id],
             peers: others.map(peer).collect::<Result<_, _>>()?,
             bridge: Some(sequencer::bridge::Config {
                 keelchain_url: self.keelchain_url(id)?,
                 sequencer_urls: self.urls(id, &self.sequencers)?,
                 operator_urls: self.urls(id, &self.operators)?,
-                tuning: sequencer::bridge::Tuning::default(),
+                ..bridge
             }),
-            tuning: sequencer::Tuning { rules_max: self.rules_max, ..Default::default() },
-            log: LogConfig::default(),
+            tuning: sequencer::Tuning { rules_max: self.rules_max, ..shipped.tuning },
+            ..shipped
         };
         self.cluster.add(id, self.api[&id], secret, &config)
     }
@@ -120,21 +122,19 @@ impl<'a> Layout<'a> {
         secret: &Secret,
         veto: Option<&Secret>,
     ) -> anyhow::Result<()> {
+        let shipped = shipped::operator()?;
         let config = operator::Config {
             key_file: KEY_FILE.into(),
             veto_key_file: veto.map(|_| VETO_KEY_FILE.into()),
             genesis_file: shared(GENESIS_FILE),
             data_dir: DATA_FOLDER.into(),
             api_listen: self.api[&id],
-            tls: None,
             console_listen: Some(self.cluster.new_address_of(id)?),
             keelchain: self.keelchain_url(id)?,
             sequencers: self.urls(id, &self.sequencers)?,
             operators: self.urls(id, &self.operators)?,
-            threads: operator::Config::default_threads(),
-            policy: operator::Policy::default(),
-            replica: self.replica(),
-            log: LogConfig::default(),
+            replica: replica::Options { rules_max: self.rules_max, ..shipped.replica },
+            ..shipped
         };
         self.cluster.add(id, self.api[&id], secret, &config)?;
         let veto_key_file = self.cluster.folder_of(id).join(VETO_KEY_FILE);
@@ -142,6 +142,7 @@ impl<'a> Layout<'a> {
     }
 
     fn add_lender(&self, id: NodeId, secret: &Secret) -> anyhow::Result<()> {
+        let shipped = shipped::lender()?;
         let config = lender::Config {
             key_file: KEY_FILE.into(),
             genesis_file: shared(GENESIS_FILE),
@@ -150,9 +151,8 @@ impl<'a> Layout<'a> {
             console_listen: Some(self.cluster.new_address_of(id)?),
             keelchain_url: self.keelchain_url(id)?,
             quay_urls: self.urls(id, &self.sequencers)?,
-            policy: lender::Policy::default(),
-            replica: self.replica(),
-            log: LogConfig::default(),
+            replica: replica::Options { rules_max: self.rules_max, ..shipped.replica },
+            ..shipped
         };
         self.cluster.add(id, config.listen, secret, &config)
     }
@@ -174,14 +174,9 @@ impl<'a> Layout<'a> {
             keelchain_url: self.keelchain_url(id)?,
             quay_urls: self.urls(id, &sources.concat())?,
             mirror_one_in,
-            log: LogConfig::default(),
+            ..shipped::watcher()?
         };
         self.cluster.add(id, config.listen, &Secret::generate(), &config)
-    }
-
-    fn replica(&self) -> replica::Options {
-        let (flush, rules_max) = (replica::Flush::Rarely, self.rules_max);
-        replica::Options { flush, rules_max, ..Default::default() }
     }
 
     fn urls(&self, from: NodeId, to: &[NodeId]) -> anyhow::Result<Vec<String>> {

@@ -4,12 +4,11 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use node_runtime::Secret;
-use node_runtime::logs::LogConfig;
 use quay_state::{Amount, Genesis, Network, Rules};
-use replica::Flush;
 use sequencer::{Peer, Tuning};
 
 use crate::cluster::{Cluster, DATA_FOLDER, KEY_FILE, NodeId};
+use crate::shipped;
 
 /// The role of a sequencer. Its index is its place in the genesis.
 pub const SEQUENCER: &str = "sequencer";
@@ -109,7 +108,6 @@ impl Quay {
             genesis_file: genesis_file(),
             data_dir: DATA_FOLDER.into(),
             api_listen: cluster.new_address()?,
-            tls: None,
             peer_listen,
             peers: peers
                 .iter()
@@ -118,7 +116,7 @@ impl Quay {
                 .collect::<Result<_, _>>()?,
             bridge: None,
             tuning: self.tuning,
-            log: LogConfig::default(),
+            ..shipped::sequencer()?
         };
         cluster.add(id, config.api_listen, &self.committee.0[id.index], &config)
     }
@@ -136,17 +134,10 @@ pub fn add_relay(
         genesis_file: genesis_file(),
         data_dir: DATA_FOLDER.into(),
         api_listen: cluster.new_address()?,
-        tls: None,
         upstream,
         index: keelchain_url.is_some(),
-        index_url: None,
-        other_indexers: Vec::new(),
-        trusted_indexers: Vec::new(),
-        webhooks: Vec::new(),
         keelchain_url,
-        threads: relay::Config::default_threads(),
-        replica: replica::Options { flush: Flush::Lazily, ..replica::Options::default() },
-        log: LogConfig::default(),
+        ..shipped::relay()?
     };
     cluster.add(id, config.api_listen, &Secret::generate(), &config)
 }
