@@ -155,4 +155,6 @@ def load(stream):
             lines[kind].append(value)
     if not (lines["state"] and lines["keelchain"]):
         sys.exit("the record is incomplete")
+    if lines["clock_step"]:
+        sys.exit("the wall clock was stepped, so Quay's own times can't be set against the record's")
     return lines

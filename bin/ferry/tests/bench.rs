@@ -116,3 +116,38 @@ fn a_file_that_cant_be_used_starts_nothing() {
     assert_eq!((code, report), (Some(2), None));
     assert!(printed.contains("`flood`"), "{printed}");
 }
+
+#[test]
+fn syncs_are_slowed_and_stalled_beside_other_faults() {
+    let faults = "traffic = [{ transfers = 5 }]
+    fault = [
+        { at_block = 0, do = 'slow_syncs', role = 'sequencer', count = 4, delay_ms = 5 },
+        { at_block = 0, do = 'slow_syncs', role = 'keelchain', delay_ms = 5 },
+        { at_block = 1, for_blocks = 2, do = 'slow_syncs', role = 'sequencer', stall_ms = 50, stall_one_in = 10 },
+        { at_block = 1, for_blocks = 1, do = 'kill', role = 'sequencer' },
+    ]
+    expect_min = { syncs_slowed = 20, syncs_stalled = 1 }";
+    let (code, printed, _) = bench_text(&format!("{TINY}{faults}"));
+    assert_eq!(code, Some(0), "{printed}");
+}
+
+#[test]
+fn the_record_of_a_run_that_failed_is_kept_and_can_be_audited_again() {
+    let [out, kept] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let (file, ferry) = (out.path().join("tiny.toml"), env!("CARGO_BIN_EXE_ferry"));
+    for (processes, code) in [(5, 1), (6, 0)] {
+        std::fs::write(&file, format!("{TINY}expect = {{ processes = {processes} }}")).unwrap();
+        let mut bench = Command::new(ferry);
+        bench.arg("bench").arg(&file).arg("--out").arg(out.path()).env("FERRY_KEEP", kept.path());
+        assert_eq!(bench.output().unwrap().status.code(), Some(code));
+    }
+    let copies = Vec::from_iter(kept.path().read_dir().unwrap().map(|it| it.unwrap().path()));
+    assert_eq!(copies.len(), 1, "a run that passes leaves no copy");
+    for folder in [&copies[0], &out.path().join("failed-1")] {
+        let report: Value =
+            serde_json::from_slice(&std::fs::read(folder.join("report.json")).unwrap()).unwrap();
+        assert_eq!(report["passed"], 0);
+        assert!(folder.join("cluster/sequencer-0/log").exists());
+        assert!(Command::new(ferry).arg("audit").arg(folder).output().unwrap().status.success());
+    }
+}

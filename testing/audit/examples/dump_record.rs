@@ -54,6 +54,8 @@ fn line(entry: Entry) -> Result<Value> {
         Entry::Deposit(deposit) => json!(["deposit", deposit]),
         Entry::Refund { txid, .. } => json!(["refund", txid]),
         Entry::Fault(fault) => json!(["fault", fault]),
+        Entry::Absence { from_ms, until_ms } => json!(["absence", [from_ms, until_ms]]),
+        Entry::ClockStep { at_ms, by_ms } => json!(["clock_step", [at_ms, by_ms]]),
         Entry::Fork(text) => json!(["fork", text]),
         Entry::Outcome(id, outcome) => json!(["outcome", {"id": id, "outcome": outcome}]),
         Entry::Submission(sent) => json!(["submission", {"id": sent.request.id(), "sent": sent}]),

@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 
 use tx_graph::OperatorId;
 
+use crate::pauses::Pauses;
 use crate::record::{Fault, FaultKind};
 
 const SEQUENCER: &str = "sequencer";
@@ -57,9 +58,14 @@ impl Faults {
             && !self.during(KEELCHAIN, span_ms).any(is_cut)
     }
 
-    /// The longest part of the span with a quorum of sound sequencers throughout. What becomes of
-    /// Keelchain is no reason for Quay to stop.
-    pub fn longest_quorum_ms(&self, sequencers: usize, span_ms: RangeInclusive<u64>) -> u64 {
+    /// The longest that the machine ran, within the span, with a quorum of sound sequencers
+    /// throughout. What becomes of Keelchain is no reason for Quay to stop.
+    pub fn longest_quorum_ms(
+        &self,
+        sequencers: usize,
+        span_ms: RangeInclusive<u64>,
+        pauses: &Pauses,
+    ) -> u64 {
         let faults = self.during(SEQUENCER, span_ms.clone());
         let changes =
             faults.flat_map(|it| [Some(it.from_ms), it.until_ms.map(|ms| ms.saturating_add(1))]);
@@ -68,7 +74,7 @@ impl Faults {
         let (mut since_ms, mut longest_ms) = (None, 0);
         for at_ms in moments {
             let began_ms = since_ms.unwrap_or(at_ms);
-            longest_ms = longest_ms.max(at_ms - began_ms);
+            longest_ms = longest_ms.max(pauses.running_ms(began_ms, at_ms));
             since_ms = self.has_quorum_at(sequencers, at_ms).then_some(began_ms);
         }
         longest_ms

@@ -50,6 +50,8 @@ pub const NUMBERS: &[&str] = &[
     "quay_confirm_ms_max",
     "quay_read_ms_p99",
     "quay_stall_ms_max",
+    "machine_paused_ms",
+    "machine_clock_stepped_ms",
     "refund_wait_blocks_max",
     "reclaim_wait_blocks_max",
     "claims_reimbursed",

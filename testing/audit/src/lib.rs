@@ -20,6 +20,7 @@ mod findings;
 mod founding;
 mod notes;
 mod numbers;
+mod pauses;
 pub mod record;
 mod rows;
 mod units;

@@ -15,6 +15,7 @@ use tx_graph::{Context, DepositTerms, RosterId, output::DepositOutput};
 
 use crate::faults::Faults;
 use crate::founding::Founding;
+use crate::pauses::Pauses;
 use crate::record::{self, Answer, Deposit, Entry, Start, Submission};
 use crate::rows::Row;
 
@@ -22,6 +23,9 @@ pub struct Notes {
     pub start: Start,
     pub end_ms: u64,
     pub faults: Faults,
+    pub pauses: Pauses,
+    /// The sizes of the wall clock's steps, together.
+    pub clock_stepped_ms: u64,
     pub deposits: Vec<Deposit>,
     /// When each deposit's first Refund was due.
     pub refunds_due_ms: HashMap<OutPoint, u64>,
@@ -56,6 +60,9 @@ struct Draft {
     start: Option<Start>,
     end_ms: Option<u64>,
     faults: Vec<record::Fault>,
+    absences_ms: Vec<(u64, u64)>,
+    mined_ms: Vec<u64>,
+    clock_stepped_ms: u64,
     deposits: Vec<Deposit>,
     refunds_due_ms: HashMap<OutPoint, u64>,
     addresses: HashSet<(RosterId, DepositTerms)>,
@@ -133,7 +140,10 @@ impl Draft {
             }
             Entry::Outcome(id, outcome) => _ = self.advances.insert(id, outcome.is_accepted()),
             Entry::Fork(_) => self.is_forked = true,
-            Entry::KeelchainBlock(_) | Entry::Snapshot(_) => {}
+            Entry::Absence { from_ms, until_ms } => self.absences_ms.push((from_ms, until_ms)),
+            Entry::ClockStep { by_ms, .. } => self.clock_stepped_ms += by_ms.unsigned_abs(),
+            Entry::KeelchainBlock(block) => self.mined_ms.push(block.connected_ms),
+            Entry::Snapshot(_) => {}
         }
         Ok(())
     }
@@ -227,8 +237,11 @@ impl Draft {
                 (roster, terms),
             ))
         };
+        let start = self.start.context("the record has no start")?;
         Ok(Notes {
-            start: self.start.context("the record has no start")?,
+            pauses: Pauses::among(&self.absences_ms, &self.mined_ms, start.block_ms),
+            clock_stepped_ms: self.clock_stepped_ms,
+            start,
             end_ms: self.end_ms.context("the record has no end")?,
             faults: Faults::new(self.faults),
             deposits: self.deposits,

@@ -2,7 +2,7 @@
 //!
 //! The file is a run of [`Entry`]s, each after its length, in no particular order. It ends with
 //! a length of zero, so that a file cut short can't pass for a shorter run. Every time is in
-//! milliseconds of Unix time on one machine.
+//! milliseconds of one machine's monotonic clock, which starts from Unix time.
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, BufWriter, Read as _, Seek, Write};
@@ -62,6 +62,16 @@ pub enum Entry {
     /// The next leaves of Quay's archive of finished crossings. They come after the snapshots, whose
     /// peaks prove them.
     Finished(Vec<quay_state::Entry>),
+    /// A thread of the harness that only sleeps and wakes was not run for all of this time.
+    Absence {
+        from_ms: u64,
+        until_ms: u64,
+    },
+    /// The machine's wall clock, which the nodes read, was stepped.
+    ClockStep {
+        at_ms: u64,
+        by_ms: i64,
+    },
 }
 
 /// The shape of a run.
@@ -174,6 +184,7 @@ pub enum FaultKind {
     Cheat { how: Vec<String> },
     Reorg { depth: u32 },
     Fees { times: f64 },
+    SlowSyncs { delay_ms: u32, stall_ms: u32 },
 }
 
 /// A Keelchain block of any branch. These are in the order in which they were mined, from genesis.

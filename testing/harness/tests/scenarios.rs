@@ -173,3 +173,14 @@ fn the_leader_can_be_struck_only_if_no_sequencer_is_on_another_machine() {
     assert!(with_sequencers_away(0).is_ok());
     assert!(with_sequencers_away(1).unwrap_err().to_string().contains("`who`"));
 }
+
+#[test]
+fn slowing_every_disk_changes_no_other_faults_victims() {
+    let plain = shipped("bad-week");
+    let slow = "fault = [{ at_block = 0, do = 'slow_syncs', role = 'sequencer', count = 12, delay_ms = 30 }]";
+    let mut slowed = plain.clone();
+    slowed.faults.extend(slow.parse::<Scenario>().unwrap().faults);
+    let [plain, slowed] = [plain, slowed].map(|it| FaultPlan::draw(&it).unwrap());
+    assert_eq!(slowed.nodes_with_slow_syncs().len(), 12);
+    assert_eq!(slowed.occurrences[1..], plain.occurrences);
+}

@@ -11,7 +11,7 @@ use crate::machines::rig::{A_SEQUENCER, Rig, play};
 const STALL_MAX: Duration = Duration::from_secs(3);
 const HOUR_S: i32 = 3_600;
 
-fn libfaketime() -> PathBuf {
+pub fn libfaketime() -> PathBuf {
     let arch = std::env::consts::ARCH;
     let folders = [&format!("/usr/lib/{arch}-linux-gnu"), "/usr/lib64", "/usr/lib"];
     let mut files =

@@ -5,3 +5,4 @@ mod alarms;
 mod clocks;
 mod disks;
 mod rig;
+mod whole;

@@ -111,7 +111,7 @@ impl Answers {
     }
 
     fn count_honest(&mut self, books: &Books, sent: &Submission, landed: Option<Landed>) {
-        let wait_ms = sent.ended_ms.saturating_sub(sent.due_ms) as f64;
+        let wait_ms = books.notes.pauses.running_ms(sent.due_ms, sent.ended_ms) as f64;
         match &sent.answer {
             Answer::Confirmed { outcome, .. } => {
                 self.confirm_waits_ms.push(wait_ms);
@@ -150,7 +150,7 @@ impl Answers {
         found: &mut Violations,
     ) -> anyhow::Result<()> {
         let wait_ms = |due_ms| match read.answer {
-            Some(_) => read.ended_ms.saturating_sub(due_ms) as f64,
+            Some(_) => books.notes.pauses.running_ms(due_ms, read.ended_ms) as f64,
             None => f64::INFINITY,
         };
         self.read_waits_ms.extend(read.due_ms.map(wait_ms));

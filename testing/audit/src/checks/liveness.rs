@@ -19,7 +19,8 @@ pub fn check_liveness(books: &Books, waiting_ms: &[(u64, u64)], found: &mut Viol
     let (notes, sequencers) = (books.notes, books.founding.network.sequencers.len());
     let mut check = |spans: &[(u64, u64)], limit_ms: u64, what: &str| {
         for &(from_ms, until_ms) in spans.iter().filter(|it| it.1.saturating_sub(it.0) > limit_ms) {
-            let sound_ms = notes.faults.longest_quorum_ms(sequencers, from_ms..=until_ms);
+            let sound_ms =
+                notes.faults.longest_quorum_ms(sequencers, from_ms..=until_ms, &notes.pauses);
             if sound_ms > limit_ms {
                 let at_ms = from_ms.saturating_sub(notes.start.at_ms);
                 let text = format!("{what} for {sound_ms} ms with a quorum up, from {at_ms} ms");

@@ -30,8 +30,11 @@ impl Numbers {
         numbers.set_count("unfinished", numbers.unfinished_count);
         numbers.set_count("honest_requests_refused", answers.refused);
         let stalls = stalls_ms(&answers.waiting_ms, books.notes.confirmations_ms());
-        let stall_ms = stalls.iter().map(|(from, until)| until - from).max().unwrap_or_default();
-        numbers.set("quay_stall_ms_max", stall_ms as f64);
+        let pauses = &books.notes.pauses;
+        let stall_ms = stalls.iter().map(|&(from, until)| pauses.running_ms(from, until)).max();
+        numbers.set("quay_stall_ms_max", stall_ms.unwrap_or_default() as f64);
+        numbers.set("machine_paused_ms", pauses.total_ms() as f64);
+        numbers.set("machine_clock_stepped_ms", books.notes.clock_stepped_ms as f64);
         numbers.set_waits("quay_confirm_ms", answers.confirm_waits_ms, &[50, 99, 100]);
         numbers.set_waits("quay_read_ms", answers.read_waits_ms, &[99]);
         numbers

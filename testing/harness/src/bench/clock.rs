@@ -1,8 +1,9 @@
 //! A run's time, counted in blocks of offered load.
 //!
-//! It is the wall clock's, not the chain's: traffic keeps arriving, and faults end, while Keelchain
+//! It is the machine's monotonic clock's, not the chain's: traffic keeps arriving, and faults end, while Keelchain
 //! is down or reorganising.
 
+use std::sync::LazyLock;
 use std::time::{Duration, SystemTime};
 
 use tokio::time::Instant;
@@ -24,7 +25,7 @@ impl Clock {
         Self { block, made: Instant::now(), made_ms: now_ms(), lead_in_blocks }
     }
 
-    /// The moment of `block`, in milliseconds of Unix time.
+    /// The moment of `block`, as [`now_ms`] counts.
     pub fn ms_at(&self, block: f64) -> u64 {
         self.made_ms + self.since_made(block).as_millis() as u64
     }
@@ -47,7 +48,10 @@ impl Clock {
     }
 }
 
-/// Milliseconds of Unix time, which is what Keelchain and the record count in.
+/// The record's time. It starts from Unix time, so that logs can be matched with it, and then runs by
+/// the monotonic clock, so that a step of the wall clock is no part of any wait.
 pub(super) fn now_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+    static ORIGIN: LazyLock<(Duration, Instant)> =
+        LazyLock::new(|| (SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(), Instant::now()));
+    (ORIGIN.0 + ORIGIN.1.elapsed()).as_millis() as u64
 }

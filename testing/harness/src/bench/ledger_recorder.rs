@@ -14,6 +14,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
 use super::clock::now_ms;
+use super::machine::MachineWatch;
 use super::stage::BenchStage;
 use crate::bridge::{Bridge, KEELCHAIN_NODE, SEQUENCER, servers};
 use crate::cluster::Disk;
@@ -27,6 +28,7 @@ const LOOKUP_PAUSE: Duration = Duration::from_millis(200);
 /// done to its links.
 pub(super) struct LedgerRecorder {
     recorder: Arc<Recorder>,
+    machine: Arc<MachineWatch>,
     recorded: watch::Receiver<QuayHeight>,
     /// Who made the newest block that is recorded.
     pub last_proposer: watch::Receiver<SequencerIndex>,
@@ -63,7 +65,16 @@ impl LedgerRecorder {
                 proposer.send_replace(run.evidence.head.header.proposer);
             }
         });
-        Ok(Self { recorder, recorded, last_proposer, task, outcomes, interim: JoinSet::new() })
+        let machine = MachineWatch::start(recorder.clone());
+        Ok(Self {
+            recorder,
+            machine,
+            recorded,
+            last_proposer,
+            task,
+            outcomes,
+            interim: JoinSet::new(),
+        })
     }
 
     /// Records Quay's state at `block`, for the audit to see work that is still under way. A fault
@@ -111,7 +122,8 @@ impl LedgerRecorder {
         self.task.shutdown().await;
         drop(tokio::time::timeout(PATIENCE, self.outcomes.join_all()).await);
 
-        let history = controls.history().await.context("can't read Keelchain's history")?;
+        let mut history = controls.history().await.context("can't read Keelchain's history")?;
+        self.machine.convert(&mut history);
         for &BestChainTimes { id, connected_ms, disconnected_ms, .. } in &history {
             let block = bitcoin::consensus::serialize(&keelchain.block(id.hash).await?).into();
             let entry = KeelchainBlock { height: id.height, connected_ms, disconnected_ms, block };

@@ -2,9 +2,11 @@
 
 mod capacity;
 mod clock;
+mod evidence;
 mod faults;
 mod ledger_recorder;
 mod load;
+mod machine;
 mod meter;
 mod progress;
 mod report;
@@ -49,6 +51,9 @@ pub struct Bench {
     /// Search for the highest load, to within 10%, that keeps the promises and the upper limits
     #[arg(long)]
     capacity: bool,
+    /// End with no report once so many waits are over a limit that the run can't meet it
+    #[arg(long)]
+    fail_fast: bool,
     /// Change `lanes` or one of the bridge's settings, such as deposits_per_sweep=1
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<Override>,
@@ -99,6 +104,7 @@ impl Bench {
         let folder = self.out.clone().unwrap_or_else(|| Path::new(".ferry/bench").join(name));
         let run = Run::new(scenario, &self.set)?.keeping_disks(self.keep_disks);
         let run = run.keeping_timeline(self.timeline).putting_users_first(self.users_first);
+        let run = if self.fail_fast { run.giving_up_early() } else { run };
         match &self.hosts {
             Some(file) => Ok((run.on_hosts(HostList::load(file)?)?, folder)),
             None => Ok((run, folder)),

@@ -19,6 +19,10 @@ pub const REPORT_FILE: &str = "report.json";
 const ENDLESS: f64 = 1e18;
 /// Must be 0, unless a scenario whose faults suspend the two hours gives it a limit.
 const LATE_EXCUSED: &str = "withdrawals_late_excused";
+const MACHINE_EVENTS: [(&str, &str); 2] = [
+    ("machine_paused_ms", "the whole machine stood still for"),
+    ("machine_clock_stepped_ms", "the machine's wall clock was stepped, as after a pause, by"),
+];
 const MIB: f64 = (1 << 20) as f64;
 
 /// What the harness knows of a run that the record doesn't hold.
@@ -30,6 +34,8 @@ pub(super) struct Measured {
     pub faults: (usize, usize),
     /// How often each cheat was tried.
     pub attempts: BTreeMap<Cheat, u64>,
+    /// The syncs that were held up, then those of them that stalled.
+    pub slowed_syncs: (usize, usize),
     pub unfunded: u64,
     pub drained_blocks: u32,
     /// A node that ended by itself.
@@ -134,6 +140,9 @@ impl fmt::Display for Report {
         for (key, number) in &self.numbers {
             writeln!(out, "{key:34} {}", (number * 1e3).round() / 1e3)?;
         }
+        for (key, what) in MACHINE_EVENTS.iter().filter(|(key, _)| self.numbers[*key] > 0.0) {
+            writeln!(out, "NOTE {what} {} ms, which is in no wait", self.numbers[*key])?;
+        }
         self.failures
             .iter()
             .chain(&self.shortfalls)
@@ -162,6 +171,8 @@ fn own_numbers(
         ("processes", reading.processes as f64),
         ("faults_planned", measured.faults.0 as f64),
         ("faults_injected", measured.faults.1 as f64),
+        ("syncs_slowed", measured.slowed_syncs.0 as f64),
+        ("syncs_stalled", measured.slowed_syncs.1 as f64),
         ("cpu_ms_per_crossing", per_crossing(ROLES.map(cpu_ms).iter().sum())),
         ("disk_bytes_per_crossing", per_crossing(reading.disk_bytes as f64)),
         ("block_ms_actual", measured.pace.as_secs_f64() * 1e3),

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use audit::record::{Entry, Recorder, Start};
@@ -13,6 +13,7 @@ use tokio::task::JoinSet;
 use tx_graph::Coin;
 
 use super::clock::{Clock, now_ms};
+use super::evidence::{CLUSTER_FOLDER, Evidence};
 use super::faults::{FaultPlan, Faults};
 use super::ledger_recorder::{LedgerRecorder, record_archive};
 use super::load::{Demand, Users};
@@ -22,12 +23,12 @@ use super::report::{self, Measured, Report};
 use super::stage::BenchStage;
 use super::statements::Statements;
 use super::timeline;
-use crate::bridge::{Blueprint, Bridge, Override};
+use crate::bridge::{Blueprint, Bridge, KEELCHAIN_NODE, Override};
 use crate::cheats::{self, Corruptible};
-use crate::cluster::{Cluster, HostList};
+use crate::cluster::{Cluster, Disk, HostList};
 use crate::scenario::{Effect, Role, Scenario, Victims};
 
-const CLUSTER_FOLDER: &str = "cluster";
+const RESTART_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A scenario that has been found fit to run.
 #[derive(Debug, Clone)]
@@ -122,6 +123,7 @@ impl Run {
         folder: &Path,
         errand: impl AsyncFnOnce(Arc<Bridge>) -> anyhow::Result<()>,
     ) -> anyhow::Result<Report> {
+        let evidence = Evidence::begin(folder)?;
         let demand = Demand::draw(&self.scenario, &self.blueprint.settings);
         let (bridge, coins) = self.found(program, folder, &demand).await?;
         let recorder = Arc::new(Recorder::create(folder)?);
@@ -173,6 +175,9 @@ impl Run {
         };
         let report = Report::make(&stage.scenario, &stage.bridge.blueprint, measured, folder)?;
         report.save(folder)?;
+        if report.passed() {
+            evidence.dismiss()?;
+        }
         Ok(report)
     }
 
@@ -220,7 +225,14 @@ impl Run {
     async fn start_nodes(&self, bridge: &Bridge) -> anyhow::Result<()> {
         let (cluster, began) = (&bridge.cluster, Instant::now());
         self.plan.possible_cheats().into_iter().for_each(|id| Corruptible::recruit(cluster, id));
+        let slow_disks = self.plan.nodes_with_slow_syncs();
+        cluster.preload_slow_syncs(&slow_disks)?;
+        if slow_disks.contains(&KEELCHAIN_NODE) {
+            cluster.start(&[KEELCHAIN_NODE], Disk::Kept)?;
+            cluster.wait_ready(&[KEELCHAIN_NODE], RESTART_TIMEOUT).await?;
+        }
         bridge.start_nodes().await?;
+        cluster.check_slow_syncs_loaded(&slow_disks)?;
         eprintln!("{} nodes ready in {:.1?}", cluster.nodes().len(), began.elapsed());
         cluster.hear_hosts().await;
         Ok(())
@@ -262,6 +274,7 @@ async fn wind_up(
         pace: meter::pace(&history, clock.ms_at(0.0)..clock.ms_at(stage.scenario.blocks.into())),
         faults: faults.counts(),
         attempts: cheats::attempts(cluster),
+        slowed_syncs: cluster.slowed_syncs(),
         unfunded: users.unfunded(),
         crash,
         ..Measured::default()

@@ -25,13 +25,21 @@ pub(super) fn empty(folder: &Path) -> io::Result<()> {
 
 /// Makes `to` a copy of `from`.
 pub(super) fn copy(from: &Path, to: &Path) -> io::Result<()> {
+    copy_without(from, to, &[])
+}
+
+/// As [`copy`], but for whatever has one of these names, at any depth.
+pub(super) fn copy_without(from: &Path, to: &Path, names: &[&str]) -> io::Result<()> {
     let entries = fs::read_dir(from)?;
     empty(to)?;
     for entry in entries {
         let entry = entry?;
         let target = to.join(entry.file_name());
+        if names.iter().any(|name| entry.file_name() == *name) {
+            continue;
+        }
         if entry.file_type()?.is_dir() {
-            copy(&entry.path(), &target)?;
+            copy_without(&entry.path(), &target, names)?;
         } else {
             fs::copy(entry.path(), target)?;
         }

@@ -18,7 +18,7 @@ pub const KEY_FILE: &str = "key";
 pub const DATA_FOLDER: &str = "data";
 /// A node's configuration, in its folder.
 pub const CONFIG_FILE: &str = "config.toml";
-const OLD_DATA_FOLDER: &str = "data.old";
+pub(super) const OLD_DATA_FOLDER: &str = "data.old";
 const LOG_FILE: &str = "log";
 
 /// Names a node, such as `sequencer-3`.
@@ -42,6 +42,8 @@ pub(super) struct Member {
     pub(super) command: Vec<String>,
     /// Whether it runs at a lower priority than this process.
     pub(super) is_nice: bool,
+    /// The variables that it gets besides this process's.
+    pub(super) environment: Vec<(&'static str, OsString)>,
     folder: PathBuf,
     process: Option<Process>,
     paused: bool,
@@ -56,6 +58,7 @@ impl Member {
             http,
             command,
             is_nice: false,
+            environment: Vec::new(),
             folder,
             process: None,
             paused: false,
@@ -76,8 +79,8 @@ impl Member {
         let mut arguments: Vec<OsString> = self.command.iter().map(Into::into).collect();
         arguments.extend(["--config".into(), self.folder.join(CONFIG_FILE).into()]);
         let log = self.folder.join(LOG_FILE);
-        self.process =
-            Some(Process::start(program, &arguments, &log, (self.is_writable, self.is_nice))?);
+        let limits = (self.is_writable, self.is_nice);
+        self.process = Some(Process::start(program, &arguments, &self.environment, &log, limits)?);
         Ok(())
     }
 
@@ -134,6 +137,10 @@ impl Member {
 
     pub(super) fn usage(&self) -> Usage {
         self.earlier_lives.and(self.process.as_ref().map(Process::usage).unwrap_or_default())
+    }
+
+    pub(super) fn mapped_files(&self) -> String {
+        self.process.as_ref().map(Process::mapped_files).unwrap_or_default()
     }
 
     pub(super) fn log(&self) -> String {

@@ -4,12 +4,14 @@
 
 mod addresses;
 mod disk;
+pub(crate) mod evidence;
 mod hosts;
 mod links;
 mod member;
 mod observation;
 mod process;
 mod saved;
+mod slow_syncs;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -30,10 +32,12 @@ use parking_lot::{Mutex, RwLock};
 pub use process::Usage;
 use rustix::process::Signal;
 pub use saved::SavedCluster;
+pub use slow_syncs::SlowSyncs;
 
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// A set of nodes. Dropping it kills them all, and so does the death of this process.
+/// A set of nodes. Dropping it kills them all, and so does the death of this process. If a panic
+/// drops it, its logs are copied to the folder that `FERRY_KEEP` names.
 ///
 /// Methods that take a [`NodeId`] panic if it was never [added](Self::add).
 pub struct Cluster {
@@ -289,6 +293,9 @@ impl Cluster {
 impl Drop for Cluster {
     fn drop(&mut self) {
         self.kill(&self.nodes());
+        if std::thread::panicking() {
+            evidence::keep(&self.folder);
+        }
         if !self.keeps_disks {
             self.members.read().values().for_each(|member| member.lock().delete_disks());
         }

@@ -67,6 +67,7 @@ impl Process {
     pub(super) fn start(
         program: &Path,
         arguments: &[OsString],
+        environment: &[(&'static str, OsString)],
         log: &Path,
         (is_writable, is_nice): (bool, bool),
     ) -> anyhow::Result<Self> {
@@ -79,7 +80,7 @@ impl Process {
         if is_nice {
             command.args(["nice", "-n", "10"]);
         }
-        command.arg(program).args(arguments);
+        command.arg(program).args(arguments).envs(environment.iter().cloned());
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         let (reply, started) = mpsc::sync_channel(1);
         PARENT_THREAD.send((command, reply)).expect("the parent thread never ends");
@@ -111,6 +112,11 @@ impl Process {
             std::fs::read_to_string(thread.path().join("stat"))
                 .map_or(true, |stat| stat.contains(") T ") || stat.contains(") Z "))
         })
+    }
+
+    /// The kernel's list of what is mapped into its memory.
+    pub(super) fn mapped_files(&self) -> String {
+        std::fs::read_to_string(format!("/proc/{}/maps", self.0.id())).unwrap_or_default()
     }
 
     pub(super) fn exit_status(&mut self) -> Option<ExitStatus> {

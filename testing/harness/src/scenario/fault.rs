@@ -7,7 +7,7 @@ use adversary::Cheat;
 use serde::{Deserialize, Serialize};
 
 use crate::bridge::{KEELCHAIN, LENDER, OPERATOR, SEQUENCER, WATCHER};
-use crate::cluster::{Disk, NodeId};
+use crate::cluster::{Disk, NodeId, SlowSyncs};
 
 /// Something that goes wrong, once or again and again.
 #[derive(Debug, Clone)]
@@ -36,6 +36,8 @@ pub enum Effect {
     Cut { keelchain_only: bool, one_way: bool },
     /// Each of the victims' links takes this much longer each way.
     Slow(Duration),
+    /// Each of the victims' syncs takes longer, and some stall.
+    SlowSyncs(SlowSyncs),
     /// The victims run hostile code with their real keys.
     Cheat(Cheating),
     /// A sequencer loses its machine and its key, and the others vote a newcomer into its seat.
@@ -87,6 +89,14 @@ pub enum Role {
     Watcher,
     Lender,
     Keelchain,
+}
+
+impl Effect {
+    /// Whether it keeps other faults off its victims. A node with a slow disk is still sound, and
+    /// can be killed, cut off or corrupted like any other.
+    pub fn is_exclusive(&self) -> bool {
+        !matches!(self, Self::SlowSyncs(_))
+    }
 }
 
 impl Role {

@@ -11,7 +11,7 @@ use super::{
     fault::{Cheating, Effect, Fault, Reorg, Role, Victims},
     ranges::within,
 };
-use crate::cluster::Disk;
+use crate::cluster::{Disk, SlowSyncs};
 
 /// A fault as it is written. Each key is taken out as it is used, and any that remain are errors.
 struct Table(toml::Table);
@@ -51,6 +51,7 @@ impl Table {
                 one_way: self.optional("one_way")?.unwrap_or(false),
             },
             "slow" => Effect::Slow(Duration::from_millis(self.required::<u32>("delay_ms")?.into())),
+            "slow_syncs" => Effect::SlowSyncs(self.slow_syncs()?),
             "cheat" => Effect::Cheat(self.cheat()?),
             "reorg" => {
                 let depth = self.required::<NonZeroU32>("depth")?.get();
@@ -64,8 +65,19 @@ impl Table {
                 within("times", times, 0.0, 10_000.0)?;
                 Effect::Fees { times }
             }
-            _ => bail!("`{verb}` is not kill, pause, cut, slow, cheat, replace, reorg or fees"),
+            _ => bail!(
+                "`{verb}` is not kill, pause, cut, slow, slow_syncs, cheat, replace, reorg or fees"
+            ),
         })
+    }
+
+    fn slow_syncs(&mut self) -> anyhow::Result<SlowSyncs> {
+        let delay_ms = self.optional("delay_ms")?.unwrap_or(0);
+        let stall_ms = self.optional("stall_ms")?.unwrap_or(0);
+        ensure!(delay_ms > 0 || stall_ms > 0, "`slow_syncs` needs `delay_ms` or `stall_ms`");
+        let stall_one_in =
+            if stall_ms > 0 { self.required("stall_one_in")? } else { NonZeroU32::MIN };
+        Ok(SlowSyncs { delay_ms, stall_ms, stall_one_in })
     }
 
     fn cheat(&mut self) -> anyhow::Result<Cheating> {

@@ -7,7 +7,7 @@ use rand::rngs::StdRng;
 
 use super::plan::{self, Occurrence};
 use crate::cheats::{CheatPlan, Order};
-use crate::cluster::{Disk, LinkFault, NodeId};
+use crate::cluster::{Disk, LinkFault, NodeId, SlowSyncs};
 use crate::scenario::Effect;
 
 /// A fault that has started and has not been undone.
@@ -33,9 +33,18 @@ impl InForce {
         Self { active: BTreeMap::new(), random, disks: BTreeMap::new() }
     }
 
-    /// The nodes that are under any fault.
+    /// The nodes that are under any fault but slow syncs.
     pub fn victims(&self) -> BTreeSet<NodeId> {
-        self.active.values().flat_map(|it| &it.victims).copied().collect()
+        let exclusive = self.active.values().filter(|it| it.effect.is_exclusive());
+        exclusive.flat_map(|it| &it.victims).copied().collect()
+    }
+
+    pub fn slow_syncs(&self, node: NodeId) -> Vec<SlowSyncs> {
+        let on_disk = |effect: &Effect| match effect {
+            Effect::SlowSyncs(fault) => Some(*fault),
+            _ => None,
+        };
+        self.effects_on(node).filter_map(on_disk).collect()
     }
 
     pub fn is_paused(&self, node: NodeId) -> bool {
@@ -44,7 +53,8 @@ impl InForce {
 
     /// The victims drawn ahead, with others in place of any that a fault on the leader has hit.
     pub fn choose(&mut self, occurrence: &Occurrence) -> anyhow::Result<Vec<NodeId>> {
-        let mut busy = self.victims();
+        let mut busy =
+            if occurrence.effect.is_exclusive() { self.victims() } else { BTreeSet::new() };
         let (mut victims, lost): (Vec<_>, Vec<_>) =
             occurrence.drawn.iter().partition(|id| plan::is_free(**id, &busy));
         busy.extend(&victims);

@@ -9,6 +9,7 @@ mod replacement;
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -26,7 +27,7 @@ use super::clock::now_ms;
 use super::load::Users;
 use super::stage::BenchStage;
 use crate::bridge::{KEELCHAIN, KEELCHAIN_NODE, USERS};
-use crate::cluster::{Disk, LinkFault, NodeId};
+use crate::cluster::{Disk, LinkFault, NodeId, SlowSyncs};
 use crate::scenario::{Effect, Victims};
 
 /// Faults come this far into their block, so that they don't race the miner.
@@ -99,7 +100,7 @@ impl Faults {
         (self.plan.occurrences.len(), self.injected.lock().len())
     }
 
-    /// The nodes that are under a fault.
+    /// The nodes that are under any fault but slow syncs.
     pub fn victims(&self) -> BTreeSet<NodeId> {
         self.in_force.lock().victims()
     }
@@ -158,6 +159,7 @@ impl Faults {
                 return Ok(Some(cluster.links()?.cut(victims, &others, *one_way)));
             }
             Effect::Slow(delay) => return Ok(Some(cluster.links()?.delay(victims, *delay))),
+            Effect::SlowSyncs(_) => self.publish_slow_syncs(victims)?,
             Effect::Cheat(_) => self.publish_cheat_plan()?,
             Effect::Replace => self.replace(*victims.first().context("it has no victim")?).await?,
             Effect::Reorg(reorg) => self.reorg(*reorg).await?,
@@ -189,6 +191,7 @@ impl Faults {
                 Ok(())
             }
             Effect::Fees { .. } => self.set_strangers().await,
+            Effect::SlowSyncs(_) => self.publish_slow_syncs(victims),
             Effect::Cheat(_) => self.publish_cheat_plan(),
             Effect::Reorg(_) | Effect::Replace => Ok(()),
         }
@@ -216,6 +219,16 @@ impl Faults {
         in_force.cheat_plan().publish(self.stage.bridge.cluster.folder())
     }
 
+    /// Each node has a seed of its own, so that their stalls don't come together.
+    fn publish_slow_syncs(&self, nodes: &[NodeId]) -> anyhow::Result<()> {
+        let in_force = self.in_force.lock();
+        nodes.iter().try_for_each(|&node| {
+            let mut seed = DefaultHasher::new();
+            (self.stage.scenario.seed, node).hash(&mut seed);
+            self.stage.bridge.cluster.slow_syncs(node, &in_force.slow_syncs(node), seed.finish())
+        })
+    }
+
     fn record(&self, active: &Active, until_ms: Option<u64>) {
         self.stage.recorder.write(&Entry::Fault(record::Fault {
             from_ms: active.from_ms,
@@ -234,6 +247,9 @@ fn kind(effect: &Effect) -> FaultKind {
         Effect::Pause => FaultKind::Pause,
         &Effect::Cut { keelchain_only, one_way } => FaultKind::Cut { keelchain_only, one_way },
         Effect::Slow(delay) => FaultKind::Slow { delay_ms: delay.as_millis() as u64 },
+        &Effect::SlowSyncs(SlowSyncs { delay_ms, stall_ms, .. }) => {
+            FaultKind::SlowSyncs { delay_ms, stall_ms }
+        }
         Effect::Cheat(it) => {
             FaultKind::Cheat { how: it.how.iter().map(ToString::to_string).collect() }
         }

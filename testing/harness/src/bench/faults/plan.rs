@@ -71,6 +71,8 @@ impl FaultPlan {
         starts.sort_by_key(|(start, _)| *start);
 
         let mut random = StdRng::seed_from_u64(scenario.seed);
+        // Apart, so that slowing a scenario's disks changes none of its other victims.
+        let mut disks_random = StdRng::seed_from_u64(scenario.seed.rotate_left(32) ^ 1);
         let strikes_leader = scenario.faults.iter().any(|it| it.victims == Victims::Leader);
         let mut occurrences: Vec<Occurrence> = Vec::new();
         for (start, fault) in starts {
@@ -78,12 +80,14 @@ impl FaultPlan {
             let role = fault.victims.role();
             let mut all = role.map_or_else(Vec::new, |role| scenario.nodes_of(role));
             all.retain(|id| in_reach(*id));
-            let busy = occurrences.iter().filter(|it| it.is_on_at(start)).flat_map(|it| &it.drawn);
+            let is_exclusive = fault.effect.is_exclusive();
+            let is_in_the_way =
+                |it: &&Occurrence| is_exclusive && it.effect.is_exclusive() && it.is_on_at(start);
+            let busy = occurrences.iter().filter(is_in_the_way).flat_map(|it| &it.drawn);
+            let random = if is_exclusive { &mut random } else { &mut disks_random };
             let drawn = match fault.victims {
-                Victims::Drawn(_, count) => {
-                    draw(&all, &busy.copied().collect(), count, &mut random)
-                        .map_err(|error| error.context(format!("at block {start}")))?
-                }
+                Victims::Drawn(_, count) => draw(&all, &busy.copied().collect(), count, random)
+                    .map_err(|error| error.context(format!("at block {start}")))?,
                 Victims::Nobody | Victims::Leader => Vec::new(),
             };
             let is_unsure = strikes_leader && role == Some(Role::Sequencer);
@@ -109,6 +113,12 @@ impl FaultPlan {
     pub fn nodes_with_link_faults(&self) -> BTreeSet<NodeId> {
         let on_links = |it: &&Occurrence| matches!(it.effect, Effect::Cut { .. } | Effect::Slow(_));
         self.occurrences.iter().filter(on_links).flat_map(|it| it.possible.clone()).collect()
+    }
+
+    /// The nodes whose syncs may be slowed.
+    pub fn nodes_with_slow_syncs(&self) -> BTreeSet<NodeId> {
+        let on_disks = |it: &&Occurrence| matches!(it.effect, Effect::SlowSyncs(_));
+        self.occurrences.iter().filter(on_disks).flat_map(|it| it.possible.clone()).collect()
     }
 
     /// The nodes that may be told to cheat.
