@@ -17,6 +17,7 @@ export class Journal {
   constructor(private readonly folder: string) {
     fs.mkdirSync(folder, { recursive: true });
     sync(dirname(folder));
+    sync(dirname(dirname(folder)));
   }
 
   read<T>(name: string): T | undefined {

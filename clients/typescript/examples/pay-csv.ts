@@ -4,11 +4,11 @@
 //
 // A request lands once at most, however often it is sent. So each row's signed request goes into a
 // journal before it is sent, and later runs send that one. A row gets a new nonce only when its old
-// one is proven to have been refused.
+// one is proven to have been refused. The journal is the account's, so an id is paid once, whichever
+// file it is in.
 
-import { readFileSync } from "node:fs";
-import { parseArgs } from "node:util";
-import { parse } from "csv-parse/sync";
+import { existsSync, readdirSync, readFileSync, realpathSync } from "node:fs";
+import { isDeepStrictEqual, parseArgs } from "node:util";
 import {
   Bridge,
   type Confirmed,
@@ -18,36 +18,16 @@ import {
   RefusedError,
   RejectedError,
   requestId,
-  scriptOf,
   type SignedRequest,
   type Withdrawing,
 } from "../src/index.ts";
 import { Journal } from "./journal.ts";
+import { nameOf, readRows, type Row } from "./rows.ts";
 
 const USAGE = "usage: FERRY_NETWORK=FILE FERRY_WALLET=FILE pay-csv.js FILE.csv --max-fee COINS";
 
-type Row = Withdrawing & { id: string };
 type Attempt = Withdrawing & { network: string; request: SignedRequest };
 type Ending = { withdrawal: number } | { refused: string };
-
-/** The whole file is checked before anything is paid. */
-function readRows(path: string, feeMax: number): Row[] {
-  const options = { columns: true, trim: true, bom: true, skip_empty_lines: true } as const;
-  const seen = new Set<string>();
-  return parse<Record<string, string>>(readFileSync(path), options).map((record) => {
-    const { id = "", address = "", coins = "" } = record;
-    if (!/^[a-z0-9_-]{1,64}$/.test(id) || seen.has(id)) {
-      throw new Error(`"${id}" must be an id of its own, made of a-z, 0-9, _ and -`);
-    }
-    seen.add(id);
-    try {
-      scriptOf(address);
-      return { id, address, amount: parseCoins(coins), feeMax };
-    } catch (error) {
-      throw new Error(`${id}: ${(error as Error).message}`);
-    }
-  });
-}
 
 class Payer {
   readonly #wallet;
@@ -155,6 +135,18 @@ async function wordsIn(wallet: string): Promise<string> {
   return decryptWords(encrypted_mnemonic, readFileSync(file, "utf8").split(/\r?\n/)[0]!);
 }
 
+/** The first release kept a journal beside each file. Its notes are copied to the account's. */
+function adopt(folder: string, journal: Journal): void {
+  if (!existsSync(folder)) return;
+  const old = new Journal(folder);
+  for (const name of readdirSync(folder).filter((it) => !it.endsWith(".draft"))) {
+    const [id = "", ...rest] = name.split(".");
+    const note = old.read(name);
+    if (!isDeepStrictEqual(journal.writeOnce([nameOf(id), ...rest].join("."), note), note))
+      throw new Error(`${id}: ${folder} and the account's journal have different payouts for it`);
+  }
+}
+
 async function main(): Promise<void> {
   const options = { "max-fee": { type: "string" } } as const;
   const { values, positionals } = parseArgs({ options, allowPositionals: true });
@@ -165,11 +157,18 @@ async function main(): Promise<void> {
   const rows = readRows(path, parseCoins(maxFee));
   const bridge = new Bridge(JSON.parse(readFileSync(FERRY_NETWORK, "utf8")));
   const keys = Keys.fromMnemonic(await wordsIn(FERRY_WALLET));
-  const payer = new Payer(bridge, keys, new Journal(`${path}.journal`));
+  const journal = new Journal(
+    `${realpathSync(FERRY_WALLET)}.payouts/${bridge.network.id}-${keys.accountKey}`,
+  );
+  adopt(`${path}.journal`, journal);
+  const payer = new Payer(bridge, keys, journal);
+  const known = rows.filter((row) => journal.read(`${nameOf(row.id)}.0.request`)).length;
+  if (known > 0) console.log(`${known} of these ids were seen before, and none is paid twice.`);
   await bridge.quay.refresh();
   for (const row of rows) {
     try {
-      console.log(`${row.id}: ${await standingOf(bridge, row, await payer.pay(row))}`);
+      const first = await payer.pay({ ...row, id: nameOf(row.id) });
+      console.log(`${row.id}: ${await standingOf(bridge, row, first)}`);
     } catch (error) {
       fail(`${row.id}: ${(error as Error).message}`);
     }

@@ -31,7 +31,7 @@ class Payouts {
   }
 
   write(coins: string): void {
-    const rows = this.payees.map(({ address }, row) => `row-${row},${address},${coins}`);
+    const rows = this.payees.map(({ address, accountKey }) => `${accountKey},${address},${coins}`);
     writeFileSync(this.path, ["id,address,coins", ...rows].join("\n"));
   }
 
@@ -93,7 +93,7 @@ test("killed again and again, and then run four times at once, it pays each row 
 test("without its journal it does pay twice, so these counts can tell", async () => {
   const file = new Payouts(1);
   await file.succeeds();
-  rmSync(`${file.path}.journal`, { recursive: true });
+  rmSync(`${folder}/wallet.json.payouts`, { recursive: true });
   await file.succeeds();
   assert.deepEqual(await file.counts(), [2]);
 });
