@@ -11,7 +11,9 @@ export function parseCoins(text: string): number {
     throw new FerryError(`"${text}" is not a number of coins, with at most 8 decimal places`);
   }
   const [whole = "", fraction = ""] = text.split(".");
-  return checkUnits(Number(whole + fraction.padEnd(8, "0")));
+  const units = Number(whole + fraction.padEnd(8, "0"));
+  if (!Number.isSafeInteger(units)) throw new FerryError(`${text} is more coins than there are`);
+  return units;
 }
 
 /** 150,000,000 is "1.5". */

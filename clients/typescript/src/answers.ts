@@ -48,6 +48,10 @@ function figures<N extends string, F extends string>(
   return Object.fromEntries([...numbers, ...flags].map((name) => [name, answer[name]])) as any;
 }
 
+function flagOrNull(answer: any, name: string): boolean | null {
+  return answer[name] === null ? null : figures(answer, [], [name])[name]!;
+}
+
 // In the next three, whatever the network file or the question settles is taken from there.
 
 export function limitsIn(answer: unknown, { network, settings }: Public): Limits {
@@ -73,11 +77,16 @@ export function depositQuoteIn(
   const told = figures(
     answer,
     ["amount", "fee", "advance_fee", "fee_rate", "expected_blocks", "keelchain_height"],
-    ["operators_signing", "following_keelchain"],
+    ["following_keelchain"],
   );
   demand(told.amount === amount, "the quote is for another amount");
   demand(Math.max(told.fee, told.advance_fee) <= amount, "a fee is more than the deposit");
-  return { ...told, minted: amount - told.fee, refund_blocks: settings.params.refund_blocks };
+  return {
+    ...told,
+    operators_signing: flagOrNull(answer, "operators_signing"),
+    minted: amount - told.fee,
+    refund_blocks: settings.params.refund_blocks,
+  };
 }
 
 export function withdrawalQuoteIn(
@@ -89,12 +98,13 @@ export function withdrawalQuoteIn(
   const told = figures(
     answer,
     ["amount", "fee", "fee_rate", "keelchain_height", ...waits],
-    ["operators_paying", "following_keelchain"],
+    ["following_keelchain"],
   );
   demand(told.amount === amount, "the quote is for another amount");
   demand(told.fee <= ALL_UNITS, "the fee is more than all the coins there are");
   return {
     ...told,
+    operators_paying: flagOrNull(answer, "operators_paying"),
     request_fee: network.fee,
     total: amount + told.fee + network.fee,
     parts: Math.ceil(amount / settings.batch_max),

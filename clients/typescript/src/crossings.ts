@@ -3,6 +3,7 @@
 import { accountOf } from "./accounts.ts";
 import { isWhole } from "./answers.ts";
 import { demand } from "./errors.ts";
+import type { Payment } from "./keelchain/refunds.ts";
 import { addressOf } from "./keelchain/scripts.ts";
 import * as rows from "./quay/rows.ts";
 import type { Deposit, DepositState, Hex, Public, Withdrawal, WithdrawalState } from "./types.ts";
@@ -63,6 +64,21 @@ export function checkDeposit(told: Deposit, proven: rows.Rows, published: Public
     advanced: row.advance?.paid ?? null,
     advanced_height: row.advance?.at ?? null,
   });
+}
+
+/** A deposit that has timed out and that Quay doesn't have, on Keelchain's word. */
+export function forgottenDeposit(payment: Payment, account: string, burialBlocks: number): Deposit {
+  const { outpoint, value, mined_height, refund_height, spender } = payment;
+  const confirmations = Math.min(spender?.confirmations ?? 0, burialBlocks);
+  const state =
+    confirmations === 0 ? "refundable" : confirmations < burialBlocks ? "refunding" : "refunded";
+  return {
+    ...{ outpoint, account, value, state, mined_height, refund_height, confirmations },
+    reason: "Quay has no record of it, so this is what Keelchain shows",
+    updated_height: refund_height!,
+    txid: confirmations === 0 ? null : spender!.txid,
+    ...{ minted: null, fast: false, advanced: null, advanced_height: null },
+  };
 }
 
 export function checkWithdrawal(

@@ -60,6 +60,16 @@ export class DroppedError extends FerryError {
   }
 }
 
+/** Nothing was signed, because Keelchain's going fee is now well over the payment's `feeMax`. */
+export class FeeRoseError extends FerryError {
+  override name = "FeeRoseError";
+
+  /** `fee` is what the payment would take now. */
+  constructor(readonly fee: number) {
+    super("Keelchain's fee has risen since it was shown, so nothing was signed");
+  }
+}
+
 /** A block holds the request, and it changed nothing but for its fee. This is proven and final. */
 export class RefusedError extends FerryError {
   override name = "RefusedError";

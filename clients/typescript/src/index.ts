@@ -14,9 +14,11 @@ export {
 } from "./encryption.ts";
 export * from "./errors.ts";
 export * from "./history.ts";
+export type { Holdings } from "./keelchain/balance.ts";
 export { Keelchain } from "./keelchain/client.ts";
 export { firstKeyOf } from "./keelchain/descriptors.ts";
-export type { Payment, Refund, UnsignedRefund } from "./keelchain/refunds.ts";
+export type { Payment, Refund, RefundQuote, UnsignedRefund } from "./keelchain/refunds.ts";
+export { spendOf } from "./keelchain/refunds.ts";
 export { scriptHexOf, scriptOf } from "./keelchain/scripts.ts";
 export type { Unsigned } from "./keelchain/transactions.ts";
 export type { SentPayment } from "./keelchain/unburied.ts";
@@ -27,4 +29,5 @@ export { requestId, transferFee, type Action, type SignedRequest } from "./quay/
 export type { Storage } from "./storage.ts";
 export type * from "./types.ts";
 export type { Update } from "./updates.ts";
-export { Wallet, type Withdrawing } from "./wallet.ts";
+export { type Paying, Wallet, type Withdrawing } from "./wallet.ts";
+export { mnemonicIn } from "./words.ts";

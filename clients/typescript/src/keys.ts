@@ -2,7 +2,7 @@ import { ed25519 } from "@noble/curves/ed25519.js";
 import { schnorr } from "@noble/curves/secp256k1.js";
 import { hex } from "@scure/base";
 import { HDKey } from "@scure/bip32";
-import { generateMnemonic, mnemonicToSeedSync, validateMnemonic } from "@scure/bip39";
+import { generateMnemonic, mnemonicToSeedSync } from "@scure/bip39";
 import { wordlist } from "@scure/bip39/wordlists/english.js";
 import { p2tr } from "@scure/btc-signer";
 import { taprootTweakPrivKey } from "@scure/btc-signer/utils.js";
@@ -10,6 +10,7 @@ import { FerryError } from "./errors.ts";
 import { type FirstKey, firstKeyOf, TEST_VERSIONS } from "./keelchain/descriptors.ts";
 import { addressOf } from "./keelchain/scripts.ts";
 import type { Hex } from "./types.ts";
+import { mnemonicIn } from "./words.ts";
 
 /** BIP 86's first account, so that any Bitcoin wallet with the mnemonic sees the same coins. */
 const KEELCHAIN_ACCOUNT = "86'/1'/0'";
@@ -54,11 +55,10 @@ export class Keys {
 
   /** With `signer`, an outside wallet's descriptor, the words give only the Quay account. */
   static fromMnemonic(words: string, signer?: string): Keys {
-    const mnemonic = words.trim().toLowerCase().split(/\s+/).join(" ");
-    if (!validateMnemonic(mnemonic, wordlist)) {
-      throw new FerryError("those words are not a mnemonic: check their spelling and order");
-    }
-    return new Keys(HDKey.fromMasterSeed(mnemonicToSeedSync(mnemonic), TEST_VERSIONS), signer);
+    return new Keys(
+      HDKey.fromMasterSeed(mnemonicToSeedSync(mnemonicIn(words)), TEST_VERSIONS),
+      signer,
+    );
   }
 
   signForQuay(message: Uint8Array): Uint8Array {

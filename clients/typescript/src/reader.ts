@@ -116,6 +116,11 @@ export class Reader {
     );
   }
 
+  /** Whether Quay has stopped following Keelchain, because a block that it had buried is gone. */
+  async hasDeepReorg(): Promise<boolean> {
+    return (await this.quay.get(rows.deepReorg)) !== null;
+  }
+
   async balance(account: string): Promise<number> {
     return (await this.quay.get(rows.account(keyOf(account, this.network))))?.balance ?? 0;
   }

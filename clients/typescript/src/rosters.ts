@@ -33,7 +33,15 @@ export class Rosters {
 
   /** Those of the rosters that have been checked so far. */
   get announcements(): RosterAnnouncement[] {
-    return this.#rosterChain.rosters.flatMap((_, id) => this.#announcement(id) ?? []);
+    return this.numbered.map(([, announcement]) => announcement);
+  }
+
+  /** The same, each with its roster's id. */
+  get numbered(): [number, RosterAnnouncement][] {
+    return this.#rosterChain.rosters.flatMap((_, id) => {
+      const announcement = this.#announcement(id);
+      return announcement ? [[id, announcement]] : [];
+    });
   }
 
   /** Catches up with Quay, which says what the changes were but can't forge their signatures. */

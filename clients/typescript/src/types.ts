@@ -85,8 +85,8 @@ export interface DepositQuote {
   fee_rate: number;
   expected_blocks: number;
   refund_blocks: number;
-  /** If not, the deposit will probably have to be refunded. */
-  operators_signing: boolean;
+  /** If false, the deposit will probably have to be refunded. Null on an idle bridge. */
+  operators_signing: boolean | null;
   /** If not, nothing is minted, paid or reclaimed until Quay follows it again. */
   following_keelchain: boolean;
   /** The newest Keelchain block that Quay has acted on. */
@@ -103,8 +103,8 @@ export interface WithdrawalQuote {
   expected_blocks: number;
   final_blocks: number;
   promised_blocks: number;
-  /** If not, the withdrawal will probably have to be reclaimed. */
-  operators_paying: boolean;
+  /** If false, the withdrawal will probably have to be reclaimed. Null on an idle bridge. */
+  operators_paying: boolean | null;
   reclaim_blocks: number;
   /** If not, nothing is minted, paid or reclaimed until Quay follows it again. */
   following_keelchain: boolean;

@@ -8,6 +8,8 @@ import { UnreachableError } from "./errors.ts";
 import type { Deposit, Withdrawal } from "./types.ts";
 
 const UNPROMPTED_MS = 5_000;
+/** How often Keelchain is asked for payments to an address that Quay has closed. */
+const REOPEN_MS = 10_000;
 const RECONNECT_MS = 1_000;
 /** However often the bell rings. */
 const BETWEEN_READS_MS = 100;
@@ -39,10 +41,17 @@ async function listen(url: () => string, ring: () => void, signal: AbortSignal):
   }
 }
 
+async function repeat(work: () => Promise<void>, signal: AbortSignal): Promise<void> {
+  while ((await sleep(REOPEN_MS, signal), !signal.aborted)) {
+    // The reads report an outage of Quay, and need no Keelchain node.
+    await work().catch(() => {});
+  }
+}
+
 /** The newest `limit` crossings of each kind as they are now, and then each that changes. */
 export async function* updates(
   bridge: Reader,
-  { account, limit }: { account: string; limit: number },
+  { account, limit, reopen }: { account: string; limit: number; reopen?: () => Promise<void> },
   signal: AbortSignal,
 ): AsyncGenerator<Update> {
   const ended = new AbortController();
@@ -53,6 +62,7 @@ export async function* updates(
     () => bell.abort(),
     ended.signal,
   );
+  if (reopen) void repeat(reopen, ended.signal);
   try {
     while (!signal.aborted) {
       bell = new AbortController();

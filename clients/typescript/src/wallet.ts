@@ -1,19 +1,25 @@
 import { hex } from "@scure/base";
-import type { Transaction } from "@scure/btc-signer";
 import { accountOf, keyOf } from "./accounts.ts";
-import { checkUnits } from "./amounts.ts";
+import { forgottenDeposit } from "./crossings.ts";
 import type { Paging, Reader } from "./reader.ts";
 import {
   demand,
-  DroppedError,
   FerryError,
   MayHaveLandedError,
   RefusedError,
   RejectedError,
   UnansweredError,
 } from "./errors.ts";
+import { type Holdings, holdingsOf } from "./keelchain/balance.ts";
 import { withChecksum } from "./keelchain/descriptors.ts";
-import { Deposits, type Payment, type Refund, type UnsignedRefund } from "./keelchain/refunds.ts";
+import { Payer } from "./keelchain/payer.ts";
+import {
+  Deposits,
+  type Payment,
+  type Refund,
+  type RefundQuote,
+  type UnsignedRefund,
+} from "./keelchain/refunds.ts";
 import {
   type DepositOutput,
   depositOutput,
@@ -21,19 +27,16 @@ import {
   scriptOf,
   type RosterAnnouncement,
 } from "./keelchain/scripts.ts";
+import { finalized } from "./keelchain/psbts.ts";
 import {
-  type Coin,
   exported,
   feeOf,
-  finalized,
-  payment,
-  paymentMax,
-  signed,
-  txidOf,
-  UNIT_FOR_EACH_VBYTE,
+  outpointOf,
+  refund,
+  total,
   type Unsigned,
 } from "./keelchain/transactions.ts";
-import { coinsOf, type SentPayment, Unburied } from "./keelchain/unburied.ts";
+import type { SentPayment } from "./keelchain/unburied.ts";
 import type { Keys } from "./keys.ts";
 import type { Confirmed } from "./quay/client.ts";
 import { Rejections } from "./quay/rejections.ts";
@@ -49,13 +52,16 @@ import {
 } from "./quay/requests.ts";
 import * as rows from "./quay/rows.ts";
 import { Kept } from "./storage.ts";
-import { inTurn } from "./turns.ts";
 import type { Deposit, Hex, Page, ReclaimForm, WithdrawalPage } from "./types.ts";
 import { type Update, updates } from "./updates.ts";
 
 const QUOTE_ROUNDS = 6;
-const COIN_UNCONFIRMED =
-  "an earlier payment to that address could be mined beside this one; pay after the next block";
+const [TRIAL_UNITS, TRIAL_FEE_RATE] = [100_000, 1_000];
+
+export interface Paying {
+  /** The most to pay miners, such as a `paymentFee` that a person has seen. */
+  feeMax?: number;
+}
 
 export interface Withdrawing {
   address: string;
@@ -72,9 +78,7 @@ export class Wallet {
   /** The signatures of the pending requests that a call is waiting for. */
   readonly #awaited = new Set<Hex>();
   readonly #rejections: Rejections;
-  /** By the payee's script, a coin of each Keelchain payment that was given up, or not seen to be taken. */
-  readonly #inDoubt: Kept<Record<Hex, string[] | undefined>>;
-  readonly #unburied: Unburied;
+  readonly #payer: Payer;
   /** Deriving one takes a while, and anyone can post announcements. */
   readonly #outputs = new WeakMap<RosterAnnouncement, DepositOutput>();
   readonly #salt = newSalt();
@@ -87,14 +91,11 @@ export class Wallet {
   ) {
     this.account = accountOf(keys.accountKey, bridge.network);
     this.#pending = new Kept(bridge.storage, `${bridge.network.id}/pending/${keys.accountKey}`, []);
-    this.#inDoubt = new Kept(bridge.storage, `${bridge.network.id}/doubted/${keys.refundKey}`, {});
-    this.#unburied = new Unburied(
-      bridge.storage,
-      `${bridge.network.id}/unburied/${keys.refundKey}`,
-      bridge.params.burial_blocks,
-      bridge.keelchain,
-      scriptOf(keys.address),
-    );
+    this.#payer = new Payer(bridge, {
+      keys,
+      isAdvanced: (payment) => this.#isAdvanced(payment),
+      isHeard: () => !this.#isAbandoned,
+    });
     this.#rejections = new Rejections(
       bridge.storage,
       `${bridge.network.id}/rejected/${keys.accountKey}`,
@@ -108,7 +109,13 @@ export class Wallet {
 
   /** What is mined at the user's own address, and not being spent. */
   async keelchainBalance(): Promise<number> {
-    return (await this.#coins()).reduce((sum, coin) => sum + coin.value, 0);
+    const { unspents } = await this.bridge.keelchain.scan([scriptOf(this.keys.address)]);
+    return total(unspents.filter((coin) => coin.spender === null));
+  }
+
+  /** That balance and what is on its way to it, at one moment. */
+  keelchainHoldings(): Promise<Holdings> {
+    return holdingsOf(this.bridge.keelchain, scriptOf(this.keys.address));
   }
 
   /**
@@ -148,68 +155,120 @@ export class Wallet {
     return (await this.#opened(roster))?.fast ?? false;
   }
 
+  /** What Quay would charge for {@link depositAddress} with this `fast`. */
+  async speedFee(fast: boolean): Promise<number> {
+    const { quay, rosters, announcementReader, network } = this.bridge;
+    const opened = await this.#opened((await rosters.toPay(quay, announcementReader)).roster);
+    if (!opened || opened.fast === fast) return 0;
+    const hasSigned = (await quay.get(rows.account(this.keys.accountKey)))?.spentNonces.length;
+    return fast && !hasSigned ? 0 : network.fee;
+  }
+
   /** Whether Quay still looks out for the address under `roster`. Newer addresses evict it. */
   async isOpen(roster: number): Promise<boolean> {
     return (await this.#opened(roster)) !== null;
   }
 
   /**
-   * Pays an address from the user's Keelchain coins, and returns the payment's outpoint. After a
-   * failure, the next payment to that address spends one of the same coins, so only one can be mined.
-   * A program's payments from one key are made in turn, since a coin shows as free until it is sent.
+   * Opens again each address that Keelchain shows paid and Quay has evicted, so that Quay finds the
+   * deposit. {@link updates} does this by itself.
    */
-  pay(address: string, amount: number): Promise<string> {
-    return inTurn(this.keys.address, async () => {
-      const transaction = signed(this.keys, await this.#payment(address, amount));
-      return `${await this.#send(transaction)}:0`;
+  async reopenPaid(): Promise<void> {
+    const { keelchain, params, quay, rosters } = this.bridge;
+    await rosters.newest(quay);
+    // Rosters with the same members have one address, which the newest stands for.
+    const byScript = new Map(
+      rosters.numbered.map(([id, it]) => [hex.encode(this.#outputOf(it).script), id]),
+    );
+    const { height, unspents } = await keelchain.scan(
+      [...byScript.keys()].map((it) => hex.decode(it)),
+    );
+    const inTime = unspents.filter((it) => height - it.height! < params.refund_blocks);
+    for (const [script, roster] of byScript) {
+      const newest = inTime
+        .filter((it) => it.script === script)
+        .sort((a, b) => b.height! - a.height!)[0];
+      if (!newest || (await quay.get(rows.deposit(outpointOf(newest))))) continue;
+      const twins = rosters.numbered.filter(
+        ([, it]) => hex.encode(this.#outputOf(it).script) === script,
+      );
+      if ((await Promise.all(twins.map(([id]) => this.isOpen(id)))).includes(true)) continue;
+      const open_address = { roster, refund_key: this.keys.refundKey, fast: false };
+      await this.#toQuay(this.sign({ bridge: { open_address } }));
+    }
+  }
+
+  /**
+   * Pays an address from the user's Keelchain coins, and returns the payment's outpoint. It conflicts
+   * with any payment to that address that failed or was given up, so only one of them can be mined.
+   */
+  pay(address: string, amount: number, { feeMax }: Paying = {}): Promise<string> {
+    return this.#payer.inTurn(async (payer) => {
+      return `${await payer.signAndSend(await payer.draft(address, amount, feeMax))}:0`;
     });
   }
 
   /** The payments that Keelchain took and has lost. No other is made until each is sent or given up. */
-  async dropped(): Promise<SentPayment[]> {
-    return this.#unburied.isEmpty ? [] : (await this.#unburied.look()).dropped;
+  dropped(): Promise<SentPayment[]> {
+    return this.#payer.inTurn((payer) => payer.lost(false));
   }
 
   /** Sends a dropped payment again, unchanged. If its fee is now too low, give it up and pay anew. */
-  async sendAgain({ transaction }: SentPayment): Promise<void> {
-    await this.bridge.keelchain.call("sendrawtransaction", [transaction]);
+  sendAgain(payment: SentPayment): Promise<void> {
+    return this.#payer.inTurn((payer) => payer.sendAgain(payment));
   }
 
-  /** A node may have kept it, so the next payment to its address spends one of the same coins. */
-  giveUp({ txid, payee, coins }: SentPayment): void {
-    this.#doubt(payee, coins[0]!);
-    this.#unburied.giveUp(txid);
+  /**
+   * Cancels a dropped payment, by spending its coin back to the user. Returns the cancellation's
+   * txid, or null if no coin was left to spend. It refuses a deposit that a lender has advanced.
+   */
+  giveUp(payment: SentPayment, { feeMax }: Paying = {}): Promise<Hex | null> {
+    return this.#payer.inTurn(async (payer) => {
+      const draft = await payer.giveUp(payment, feeMax);
+      return draft && payer.signAndSend(draft);
+    });
   }
 
-  /** The payments that were given up, and that a node which kept them could still have mined. */
+  /** What Keelchain's fee would be if {@link giveUp} were called now. */
+  async giveUpFee(payment: SentPayment): Promise<number> {
+    const draft = await this.#payer.inTurn((payer) => payer.cancellation(payment));
+    return draft ? feeOf(draft) : 0;
+  }
+
+  /** As {@link giveUp}, but it returns the cancellation for an outside wallet to sign. */
+  async giveUpPsbt(payment: SentPayment, { feeMax }: Paying = {}): Promise<Unsigned | null> {
+    const draft = await this.#payer.inTurn((payer) => payer.giveUp(payment, feeMax));
+    return draft && exported(this.keys, draft);
+  }
+
+  /** The payments that failed or were given up, and that nothing keeps from being mined yet. */
   givenUp(): Promise<SentPayment[]> {
-    return this.#unburied.givenUp();
+    return this.#payer.inTurn((payer) => payer.lost(true));
   }
 
   /** What Keelchain's fee would be if {@link pay} were called now. */
   async paymentFee(address: string, amount: number): Promise<number> {
-    return feeOf(await this.#payment(address, amount));
+    return feeOf(await this.#payer.inTurn((payer) => payer.draft(address, amount)));
   }
 
-  /** The most that {@link pay} could pay now. */
-  async paymentMax(address: string): Promise<number> {
-    const [coins, feeRate] = await Promise.all([this.#coins(), this.bridge.keelchain.feeRate()]);
-    return paymentMax(this.keys, coins, scriptOf(address), feeRate);
+  /** The most that {@link pay} could pay now. It leaves coins that are worth less than their fee. */
+  paymentMax(address: string): Promise<number> {
+    return this.#payer.inTurn((payer) => payer.max(address));
   }
 
   /** What {@link pay} would send, for an outside wallet to sign. */
-  async paymentPsbt(address: string, amount: number): Promise<Unsigned> {
-    return exported(this.keys, await this.#payment(address, amount));
+  async paymentPsbt(address: string, amount: number, { feeMax }: Paying = {}): Promise<Unsigned> {
+    const draft = await this.#payer.inTurn((payer) => payer.draft(address, amount, feeMax));
+    return exported(this.keys, draft);
   }
 
   /** Sends the transaction that was exported as `txid`, now that its PSBT is signed. */
   async broadcast(txid: Hex, psbt: string | Uint8Array): Promise<Hex> {
-    const transaction = finalized(psbt);
-    if (transaction.id !== txid) throw new FerryError("that PSBT is of another transaction");
-    return inTurn(this.keys.address, async () => {
-      await this.#unburied.checkNew(transaction);
-      return this.#send(transaction);
-    });
+    const transaction = signedAs(txid, psbt);
+    const isRefund = transaction.getInput(0).sequence === this.bridge.params.refund_blocks;
+    if (!isRefund) return this.#payer.inTurn((payer) => payer.sendSigned(transaction));
+    await this.bridge.keelchain.send(hex.encode(transaction.extract()));
+    return txid;
   }
 
   /** With these another wallet can watch this one. Never pay a deposit address taken from here. */
@@ -222,9 +281,9 @@ export class Wallet {
   }
 
   /** Pays the deposit address, unless the amount is one that would not be minted. */
-  async deposit(amount: number, choice: { fast?: boolean } = {}): Promise<string> {
+  async deposit(amount: number, choice: Paying & { fast?: boolean } = {}): Promise<string> {
     await this.bridge.quoteDeposit(amount);
-    return this.pay(await this.depositAddress(choice), amount);
+    return this.pay(await this.depositAddress(choice), amount, choice);
   }
 
   /** Anyone can read `memo`. It takes at most 256 bytes, and each adds to the fee. */
@@ -268,13 +327,25 @@ export class Wallet {
     return this.bridge.deposits(this.account, paging);
   }
 
+  /** As `bridge.deposit`, but one that Quay has forgotten is followed on Keelchain to its Refund. */
+  async findDeposit(outpoint: string): Promise<Deposit | null> {
+    const listed = await this.bridge.deposit(outpoint);
+    if (listed) return listed;
+    const payment = await (await this.#onKeelchain()).deposits.timedOut(outpoint.toLowerCase());
+    return payment && forgottenDeposit(payment, this.account, this.bridge.params.burial_blocks);
+  }
+
   withdrawals(paging?: Paging): Promise<WithdrawalPage> {
     return this.bridge.withdrawals(this.account, paging);
   }
 
   /** The newest crossings as they are, and then as they change, until `signal` or a `break`. */
   updates(signal = new AbortController().signal, limit = 25): AsyncGenerator<Update> {
-    return updates(this.bridge, { account: this.account, limit }, signal);
+    return updates(
+      this.bridge,
+      { account: this.account, limit, reopen: () => this.reopenPaid() },
+      signal,
+    );
   }
 
   /** Deposits that are not yet swept or refunded, on Keelchain's word alone. */
@@ -283,16 +354,38 @@ export class Wallet {
   }
 
   /**
-   * Takes back every deposit that has timed out. It makes no call to Quay. It pays the going rate,
-   * or `unitsAVbyte`: a higher one replaces a Refund or a Sweep that is stuck.
+   * Takes back every deposit that has timed out, or only `outpoint`. It makes no call to Quay. It pays
+   * the going rate, or `unitsAVbyte`: a higher one replaces a Refund or a Sweep that is stuck.
    */
-  refund(unitsAVbyte?: number): Promise<Refund[]> {
-    return this.#refunds((deposits) => deposits.refund(this.keys, unitsAVbyte));
+  refund(unitsAVbyte?: number, outpoint?: string): Promise<Refund[]> {
+    return this.#refunds((deposits) => deposits.refund(this.keys, { unitsAVbyte, outpoint }));
   }
 
   /** What {@link refund} would send, for an outside wallet to sign. */
-  refundPsbts(unitsAVbyte?: number): Promise<UnsignedRefund[]> {
-    return this.#refunds((deposits) => deposits.refundPsbts(this.keys, unitsAVbyte));
+  refundPsbts(unitsAVbyte?: number, outpoint?: string): Promise<UnsignedRefund[]> {
+    return this.#refunds((deposits) => deposits.refundPsbts(this.keys, { unitsAVbyte, outpoint }));
+  }
+
+  /**
+   * The Refund of a deposit that doesn't exist. Some devices won't sign for a leaf, and could never
+   * take a deposit back, so have an outside wallet sign this before its address is paid.
+   */
+  trialRefundPsbt(): Unsigned {
+    const { params, rosters } = this.bridge;
+    const coin = { txid: "ff".repeat(32), vout: 0, value: TRIAL_UNITS };
+    const output = this.#outputOf(rosters.announcements[0]!);
+    const draft = refund(this.keys, { coin, output, blocks: params.refund_blocks }, TRIAL_FEE_RATE);
+    return exported(this.keys, draft);
+  }
+
+  /** Throws unless `psbt` is that trial, with a good signature. */
+  checkTrialRefund(psbt: string | Uint8Array): void {
+    signedAs(this.trialRefundPsbt().txid, psbt);
+  }
+
+  /** What each Refund would pay at the going rate. Give {@link refund} that rate to pay just that. */
+  refundFees(outpoint?: string): Promise<RefundQuote[]> {
+    return this.#refunds((deposits) => deposits.refundFees(this.keys, { outpoint }));
   }
 
   /**
@@ -443,59 +536,18 @@ export class Wallet {
     return refunds;
   }
 
-  async #payment(address: string, amount: number) {
-    const output = { script: scriptOf(address), value: checkUnits(amount) };
-    const { unspents, dropped } = await this.#unburied.look();
-    if (dropped[0]) throw new DroppedError(dropped[0].txid);
-    const [coins, payee] = [unspents.filter((it) => !it.spender), hex.encode(output.script)];
-    const doubted = this.#inDoubt.get()[payee] ?? [];
-    const find = (outpoint?: string) => coins.find((it) => `${it.txid}:${it.vout}` === outpoint);
-    const missing = doubted.filter((outpoint) => !find(outpoint));
-    const spenders = await this.bridge.keelchain.spenders(missing);
-    const spent = missing.filter((_, at) => spenders[at]);
-    if (spent.length > 0) {
-      throw new MayHaveLandedError(
-        this.#onceRead(() => this.#endDoubt(payee, spent)),
-        "an earlier payment to that address may have landed after all, so nothing was signed",
-      );
-    }
-    // A reorg has undone the rest. Spending a coin that they came from keeps them from coming back.
-    for (const outpoint of missing) {
-      if (await this.bridge.keelchain.isUnspent(outpoint)) throw new FerryError(COIN_UNCONFIRMED);
-    }
-    const likeliest = [...this.#unburied.givenUpCoins(payee, amount), ...doubted];
-    const shared = likeliest.flatMap((it) => this.#unburied.lineOf(it)).find(find);
-    // Keelchain may refuse for good the txid of one that was given up.
-    for (let feeRate = await this.bridge.keelchain.feeRate(); ; feeRate += UNIT_FOR_EACH_VBYTE) {
-      const draft = payment(this.keys, coins, output, feeRate, find(shared));
-      if (!this.#unburied.isGivenUp(txidOf(draft))) return draft;
-    }
+  async #isAdvanced({ txid, payee }: SentPayment): Promise<boolean> {
+    const { outputs } = (await this.#onKeelchain()).deposits;
+    if (!outputs.some((it) => hex.encode(it.script) === payee)) return false;
+    await this.bridge.quay.refresh();
+    return !!(await this.bridge.quay.get(rows.deposit(`${txid}:0`)))?.advance;
   }
 
-  /** A node may have taken a transaction though it said no, or said nothing. */
-  async #send(transaction: Transaction): Promise<Hex> {
-    const [coins, payee] = [coinsOf(transaction), hex.encode(transaction.getOutput(0).script!)];
-    this.#doubt(payee, coins[0]!);
-    const sent = await this.bridge.keelchain.send(transaction);
-    this.#unburied.add(transaction);
-    if (!this.#isAbandoned) this.#endDoubt(payee, coins);
-    return sent;
-  }
-
-  #doubt(payee: Hex, coin: string): void {
-    const all = this.#inDoubt.get();
-    this.#inDoubt.set({ ...all, [payee]: [...new Set(all[payee]).add(coin)] });
-  }
-
-  #endDoubt(payee: Hex, coins: string[]): void {
-    const all = this.#inDoubt.get();
-    const left = all[payee]?.filter((coin) => !coins.includes(coin));
-    this.#inDoubt.set({ ...all, [payee]: left?.length ? left : undefined });
-  }
-
-  async #coins(): Promise<Coin[]> {
-    const { unspents } = await this.bridge.keelchain.scan([scriptOf(this.keys.address)]);
-    return unspents.filter((coin) => coin.spender === null);
+  #outputOf(announcement: RosterAnnouncement): DepositOutput {
+    const output =
+      this.#outputs.get(announcement) ?? depositOutput(announcement, this.bridge.params, this.keys);
+    this.#outputs.set(announcement, output);
+    return output;
   }
 
   /** Anyone can flood the announcement script, so the rosters that this client knows don't depend on it. */
@@ -505,16 +557,16 @@ export class Wallet {
     const posted = await announcementReader
       .read()
       .catch((error) => ((announcementError = error), []));
-    const outputs = [...rosters.announcements, ...posted.map((it) => it.announcement)].map(
-      (announcement) => {
-        const output =
-          this.#outputs.get(announcement) ?? depositOutput(announcement, params, this.keys);
-        this.#outputs.set(announcement, output);
-        return output;
-      },
-    );
-    return { deposits: new Deposits(keelchain, outputs, params.refund_blocks), announcementError };
+    const announcements = [...rosters.announcements, ...posted.map((it) => it.announcement)];
+    const outputs = announcements.map((it) => this.#outputOf(it));
+    return { deposits: new Deposits(keelchain, outputs, params), announcementError };
   }
+}
+
+function signedAs(txid: Hex, psbt: string | Uint8Array) {
+  const transaction = finalized(psbt);
+  if (transaction.id === txid) return transaction;
+  throw new FerryError("that PSBT is of another transaction");
 }
 
 function withdrawalAction({ address, amount, feeMax }: Withdrawing): Action {

@@ -2,8 +2,6 @@
 // addresses of every roster while Quay is down. Anyone can post one, so never take an address to
 // *pay* from here.
 
-import { hex } from "@scure/base";
-import { RawTx } from "@scure/btc-signer";
 import type { Hex, Public } from "../types.ts";
 import type { Keelchain } from "./client.ts";
 import { announcementScript, isPoint, type RosterAnnouncement, announcementOf } from "./scripts.ts";
@@ -52,7 +50,6 @@ export class AnnouncementReader {
   }
 
   async #fetch(txid: Hex): Promise<(RosterAnnouncement | null)[]> {
-    const encoded = await this.keelchain.call<Hex>("getrawtransaction", [txid, 0]);
-    return RawTx.decode(hex.decode(encoded)).outputs.map(announcementIn);
+    return (await this.keelchain.transaction(txid)).outputs.map(announcementIn);
   }
 }

@@ -1,12 +1,13 @@
 // Keelchain, through Bitcoin Core's JSON-RPC. The node is trusted to say what is mined.
 
 import { hex } from "@scure/base";
-import type { Transaction } from "@scure/btc-signer";
-import { UNITS_PER_COIN } from "../amounts.ts";
+import { RawTx } from "@scure/btc-signer";
+import * as v from "valibot";
 import { jsonOf } from "../answers.ts";
-import { KeelchainError, messageOf } from "../errors.ts";
-import type { Hex } from "../types.ts";
-import type { Coin } from "./transactions.ts";
+import { KeelchainError } from "../errors.ts";
+import type { Hex, Params } from "../types.ts";
+import { type Answer, ANSWERS, type Method } from "./rpc.ts";
+import { type Coin, outpointOf } from "./transactions.ts";
 
 /** An output that no block has spent. */
 export interface Unspent extends Coin {
@@ -30,16 +31,12 @@ const ANSWER_BYTES_MAX = 128 << 20;
 
 /** As many outputs through a relay, and an end to one that never stops. */
 const SCAN_PAGES_MAX = 100;
+const SCAN_PAUSE_MS = 200;
 
-interface ScanPage {
-  height: number;
-  unspents: { txid: Hex; vout: number; amount: number; height: number; scriptPubKey: Hex }[];
-  /** What to ask a relay for next. A node never gives it. */
-  next_after?: unknown;
-}
-
-/** A hundred times the normal rate. Above it a wallet would rather wait than take its node's word. */
-const FEE_RATE_MAX = 1_000_000;
+/** Above this many times the normal rate, a wallet would rather wait than take its node's word. */
+const FEE_RATE_TIMES_MAX = 100;
+/** The least that nodes relay, in units for 1,000 vbytes. */
+const FEE_RATE_MIN = 1_000;
 
 /** Asks about a part of `items` at a time. */
 async function inParts<T, A>(items: T[], ask: (part: T[]) => Promise<A>): Promise<A[]> {
@@ -51,11 +48,10 @@ async function inParts<T, A>(items: T[], ask: (part: T[]) => Promise<A>): Promis
 }
 
 function partsOf(outpoint: string) {
-  const [txid, vout] = outpoint.split(":");
+  const [txid = "", vout] = outpoint.split(":");
   return { txid, vout: Number(vout) };
 }
 
-const units = (coins: number) => Math.round(coins * UNITS_PER_COIN);
 const descriptors = (scripts: Uint8Array[]) => [
   ...new Set(scripts.map((it) => `raw(${hex.encode(it)})`)),
 ];
@@ -71,8 +67,9 @@ export class Keelchain {
     this.#url = /^(https?:\/)?\//.test(url) ? url : `http://${url}`;
   }
 
+  /** Any call. Unlike the methods below, it doesn't check the shape of the result. */
   async call<T>(method: string, params: unknown[] = []): Promise<T> {
-    let answer;
+    let [answer, status] = [undefined as any, 0];
     try {
       const response = await fetch(this.#url, {
         method: "POST",
@@ -80,26 +77,66 @@ export class Keelchain {
         body: JSON.stringify({ jsonrpc: "2.0", id: 0, method, params }),
         signal: AbortSignal.timeout(this.timeoutMs),
       });
+      status = response.status;
       answer = await jsonOf(response, ANSWER_BYTES_MAX);
-    } catch (error) {
-      throw new KeelchainError(`Keelchain gave no answer at ${this.#url}: ${messageOf(error)}`);
+    } catch (cause) {
+      const how =
+        status === 0
+          ? "doesn't answer"
+          : status === 401
+            ? "asks for a password"
+            : `gave no JSON-RPC answer, with HTTP status ${status}`;
+      throw new KeelchainError(`the Keelchain node at ${this.#url} ${how}`, { cause });
     }
     if (answer?.result !== undefined && !answer.error) return answer.result;
-    throw new KeelchainError(`Keelchain refused ${method}: ${(answer?.error ?? answer)?.message}`);
+    const reason = (answer?.error ?? answer)?.message ?? `HTTP status ${status}`;
+    throw new KeelchainError(`Keelchain refused ${method}: ${reason}`);
+  }
+
+  async #ask<M extends Method>(method: M, params: unknown[] = []): Promise<Answer<M>> {
+    const parsed = v.safeParse(ANSWERS[method], await this.call(method, params), {
+      abortEarly: true,
+    });
+    if (parsed.success) return parsed.output as Answer<M>;
+    const field = v.getDotPath(parsed.issues[0]) ?? "its result";
+    throw new KeelchainError(`Keelchain's answer to ${method} is malformed, at ${field}`);
   }
 
   height(): Promise<number> {
-    return this.call("getblockcount");
+    return this.#ask("getblockcount");
   }
 
-  /** What gets into the next block, in units for 1,000 vbytes, up to a cap. */
-  async feeRate(): Promise<number> {
-    const { feerate } = await this.call<{ feerate: number }>("estimatesmartfee", [1]);
-    return Math.min(units(feerate), FEE_RATE_MAX);
+  /**
+   * What gets into the next block, in units for 1,000 vbytes, up to a cap. If the node has no
+   * estimate, it is the bridge's normal rate, or the least that the mempool takes if that is more.
+   */
+  async feeRate({ normal_fee_rate }: Pick<Params, "normal_fee_rate">): Promise<number> {
+    // The network file gives the rate for 1,000 weight units.
+    const normal = 4 * normal_fee_rate;
+    const feerate =
+      (await this.#ask("estimatesmartfee", [1])).feerate ??
+      Math.max(normal, (await this.#ask("getmempoolinfo")).mempoolminfee);
+    return Math.min(Math.max(feerate, FEE_RATE_MIN), FEE_RATE_TIMES_MAX * normal);
   }
 
-  send(transaction: Transaction): Promise<Hex> {
-    return this.call("sendrawtransaction", [hex.encode(transaction.extract())]);
+  /** What a transaction in the mempool pays with its ancestors, in units for 1,000 vbytes. */
+  async feeRatePaidBy(txid: Hex): Promise<number> {
+    const { fees, ancestorsize } = await this.#ask("getmempoolentry", [txid]);
+    return (1_000 * fees.ancestor) / ancestorsize;
+  }
+
+  async send(transaction: Hex): Promise<void> {
+    await this.#ask("sendrawtransaction", [transaction]);
+  }
+
+  /** A transaction in a block or in the mempool. */
+  async transaction(txid: Hex) {
+    const found = await this.#ask("getrawtransaction", [txid, 1]);
+    try {
+      return { ...RawTx.decode(hex.decode(found.hex)), confirmations: found.confirmations };
+    } catch (cause) {
+      throw new KeelchainError(`what Keelchain gives for ${txid} is no transaction`, { cause });
+    }
   }
 
   /** The mined outputs of these scripts, from `valueMin` up, and a height that the chain had reached. */
@@ -108,64 +145,76 @@ export class Keelchain {
     valueMin = 0,
   ): Promise<{ height: number; unspents: Unspent[] }> {
     const scans = await inParts(descriptors(scripts), (part) => this.#scanPages(part));
-    const found = scans
-      .flatMap((scan) => scan.unspents)
-      .filter((it) => units(it.amount) >= valueMin);
-    const spenders = await this.spenders(found.map(({ txid, vout }) => `${txid}:${vout}`));
+    const found = scans.flatMap((scan) => scan.unspents).filter((it) => it.amount >= valueMin);
+    const spenders = await this.spenders(found.map(outpointOf));
     const unspents = found.map(({ txid, vout, amount, height, scriptPubKey }, position) => {
       const spender = spenders[position]?.txid ?? null;
-      return { txid, vout, value: units(amount), script: scriptPubKey, height, spender };
+      return { txid, vout, value: amount, script: scriptPubKey, height, spender };
     });
     return { height: scans[0]?.height ?? (await this.height()), unspents };
   }
 
   /** What spends each outpoint, in a block or in the mempool. */
   async spenders(outpoints: string[]): Promise<(Spender | undefined)[]> {
+    // Unless told, a node with no index of spenders looks only in its mempool, and doesn't say so.
     const ask = (part: string[]) =>
-      this.call<{ spendingtxid?: Hex; blockhash?: Hex }[]>("gettxspendingprevout", [
-        part.map(partsOf),
-      ]);
-    return (await inParts(outpoints, ask))
-      .flat()
-      .map((it) =>
-        it?.spendingtxid ? { txid: it.spendingtxid, isMined: !!it.blockhash } : undefined,
-      );
+      this.#ask("gettxspendingprevout", [part.map(partsOf), { mempool_only: false }]);
+    const told = new Map((await inParts(outpoints, ask)).flat().map((it) => [outpointOf(it), it]));
+    return outpoints.map((outpoint) => {
+      const it = told.get(outpoint);
+      if (!it) throw new KeelchainError(`Keelchain didn't say what spends ${outpoint}`);
+      return it.spendingtxid ? { txid: it.spendingtxid, isMined: !!it.blockhash } : undefined;
+    });
   }
 
-  /** Whether a block or the mempool has this output, and neither spends it. */
-  async isUnspent(outpoint: string): Promise<boolean> {
+  /** This output, if a block or the mempool has it and neither spends it. */
+  async unspent(outpoint: string): Promise<(Coin & { script: Hex }) | null> {
     const { txid, vout } = partsOf(outpoint);
-    return (await this.call("gettxout", [txid, vout, true])) !== null;
+    const found = await this.#ask("gettxout", [txid, vout, true]);
+    return found && { txid, vout, value: found.value, script: found.scriptPubKey.hex };
   }
 
   /** A relay answers a large scan in pages. Outputs that were mined after the first are left out. */
-  async #scanPages(part: string[]): Promise<ScanPage> {
-    let page = await this.call<ScanPage>("scantxoutset", ["start", part]);
+  async #scanPages(part: string[]) {
+    let page = await this.#scanPage(["start", part]);
     const { height, unspents } = page;
     for (let pages = 1; page.next_after; pages++) {
       if (pages === SCAN_PAGES_MAX) throw new KeelchainError("A scan has too many pages");
-      page = await this.call<ScanPage>("scantxoutset", ["start", part, page.next_after]);
+      page = await this.#scanPage(["start", part, page.next_after]);
       for (const found of page.unspents) if (found.height <= height) unspents.push(found);
     }
-    return { height, unspents };
+    const [asked, outpoints] = [new Set(part), new Set(unspents.map(outpointOf))];
+    if (
+      outpoints.size === unspents.length &&
+      unspents.every((it) => asked.has(`raw(${it.scriptPubKey})`))
+    )
+      return { height, unspents };
+    throw new KeelchainError("Keelchain's scan repeats an output, or has one of another script");
+  }
+
+  /** Core runs one scan at a time, and anyone who shares the node can abort that. */
+  async #scanPage(params: unknown[]): Promise<Answer<"scantxoutset">> {
+    for (const deadline = Date.now() + this.timeoutMs; Date.now() < deadline;) {
+      const page = await this.#ask("scantxoutset", params).catch((error) => {
+        if (!/Scan already in progress/i.test(error.message)) throw error;
+      });
+      if (page?.success) return page;
+      await new Promise((resolve) => setTimeout(resolve, SCAN_PAUSE_MS * (0.5 + Math.random())));
+    }
+    throw new KeelchainError("Keelchain finished no scan in time: it is busy with another");
   }
 
   /** Payments to these scripts that wait in the mempool. */
   async unconfirmed(scripts: Uint8Array[]): Promise<Unspent[]> {
-    type Entry = {
-      type: string;
-      txid: Hex;
-      vout: number;
-      amount: number;
-      output_spk: { hex: Hex };
-    };
     const answers = await inParts(descriptors(scripts), (part) =>
-      this.call<{ activity: Entry[] }>("getdescriptoractivity", [[], part, true]),
+      this.#ask("getdescriptoractivity", [[], part, true]),
     );
     const activity = answers.flatMap((answer) => answer.activity);
     const received = activity.filter((entry) => entry.type === "receive");
-    return received.map(({ txid, vout, amount, output_spk: { hex: script } }) => {
-      return { txid, vout, value: units(amount), script, height: null, spender: null };
+    const spenders = await this.spenders(received.map(outpointOf));
+    return received.map(({ txid, vout, amount, output_spk: { hex: script } }, at) => {
+      const spender = spenders[at]?.txid ?? null;
+      return { txid, vout, value: amount, script, height: null, spender };
     });
   }
 }

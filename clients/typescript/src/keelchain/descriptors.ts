@@ -1,4 +1,4 @@
-// Output descriptors (BIP 380 and 386), by which wallets tell each other of their keys.
+// Output descriptors (BIP 380, 386 and 389), by which wallets tell each other of their keys.
 
 import { HDKey } from "@scure/bip32";
 import { bip32Path } from "@scure/btc-signer";
@@ -11,7 +11,8 @@ const INPUT_CHARACTERS =
   "0123456789()[],'/*abcdefgh@:$%{}IJKLMNOPQRSTUVWXYZ&+-.;<=>?!^_|~ijklmnopqrstuvwxyzABCDEFGH`#\"\\ ";
 const CHECKSUM_CHARACTERS = "qpzry9x8gf2tvdw0s3jn54khce6mua7l";
 const GENERATOR = [0xf5dee51989n, 0xa9fdca3312n, 0x1bab10e32dn, 0x3706b1677an, 0x644d626ffdn];
-const SINGLE_KEY = /^tr\(\[([0-9a-f]{8})((?:\/\d+['h]?)*)\](tpub\w+)\/(?:0|<0;1>)\/\*\)$/;
+const SINGLE_KEY =
+  /^tr\((?:\[([0-9a-fA-F]{8})((?:\/\d+['h]?)*)\])?(tpub\w+)((?:\/\d+)*(?:\/<\d+(?:;\d+)+>(?:\/\d+)*)?(?:\/\*)?)\)$/;
 
 /** The first receiving key of a single-key taproot wallet, and where that wallet finds it. */
 export interface FirstKey {
@@ -21,15 +22,19 @@ export interface FirstKey {
 }
 
 export function firstKeyOf(text: string): FirstKey {
-  const [body = "", checksum] = text.trim().split("#");
-  const [, fingerprint = "", path = "", xpub = ""] = body.match(SINGLE_KEY) ?? [];
+  const [body = "", ...checksums] = text.trim().split("#");
+  const [, fingerprint, toKey = "", xpub = "", fromKey = ""] = body.match(SINGLE_KEY) ?? [];
   try {
     const descriptor = withChecksum(body);
+    const first = fromKey.replace(/<(\d+).*>/, "$1").replace("*", "0");
+    const parent = HDKey.fromExtendedKey(xpub, TEST_VERSIONS);
     // A key that is derived from a public one has its point.
-    const point = HDKey.fromExtendedKey(xpub, TEST_VERSIONS).derive("m/0/0").publicKey!;
-    const steps = bip32Path(`m${path.replaceAll("h", "'")}/0/0`);
-    const origin = { fingerprint: parseInt(fingerprint, 16), path: steps };
-    if (checksum === undefined || descriptor === `${body}#${checksum}`) {
+    const point = parent.derive(`m${first}`).publicKey!;
+    const origin = {
+      fingerprint: fingerprint ? parseInt(fingerprint, 16) : parent.fingerprint,
+      path: bip32Path(`m${toKey.replaceAll("h", "'")}${first}`),
+    };
+    if (checksums.length === 0 || descriptor === text.trim()) {
       return { descriptor, key: point.slice(1), origin };
     }
   } catch {

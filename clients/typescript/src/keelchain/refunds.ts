@@ -1,13 +1,21 @@
 // Finding deposits and taking them back, with nothing but a Keelchain node.
 
 import { hex } from "@scure/base";
-import { RawTx } from "@scure/btc-signer";
-import { messageOf } from "../errors.ts";
+import { equalBytes } from "@scure/btc-signer/utils.js";
+import { FerryError, messageOf } from "../errors.ts";
 import type { Keys } from "../keys.ts";
-import type { Hex } from "../types.ts";
+import type { Hex, Params } from "../types.ts";
 import type { Keelchain, Unspent } from "./client.ts";
 import type { DepositOutput } from "./scripts.ts";
-import { type Draft, exported, refund, signed, type Unsigned } from "./transactions.ts";
+import {
+  type Draft,
+  exported,
+  feeOf,
+  outpointOf,
+  refund,
+  signed,
+  type Unsigned,
+} from "./transactions.ts";
 
 /** A payment to a deposit address that no block has swept or refunded. */
 export interface Payment {
@@ -19,20 +27,27 @@ export interface Payment {
   refundable: boolean;
   /** What spends it in the mempool. */
   spender: { txid: Hex; is_refund: boolean; confirmations: number } | null;
+  /** Whether it waits in the mempool at less than the going rate, so that no wait can be given. */
+  is_fee_too_low: boolean;
 }
 
 type Attempt<T> = { outpoint: string } & (T | { error: string });
 export type Refund = Attempt<{ txid: Hex }>;
 export type UnsignedRefund = Attempt<Unsigned>;
+export type RefundQuote = Attempt<{ fee: number; unitsAVbyte: number }>;
 
-const outpointOf = ({ txid, vout }: Unspent) => `${txid}:${vout}`;
+interface Refunding {
+  unitsAVbyte?: number;
+  /** The one deposit to take back. */
+  outpoint?: string;
+}
 
 /** One user's deposit addresses, under every roster that is known. */
 export class Deposits {
   constructor(
     private readonly keelchain: Keelchain,
     readonly outputs: DepositOutput[],
-    private readonly refundBlocks: number,
+    private readonly params: Params,
   ) {}
 
   async list(): Promise<Payment[]> {
@@ -48,37 +63,75 @@ export class Deposits {
       refund_height: this.#due(coin),
       refundable: height >= (this.#due(coin) ?? Infinity),
       spender: await this.#spender(coin),
+      is_fee_too_low: await this.#isUnderpaying(coin),
     }));
     return Promise.all(described);
   }
 
+  /** A deposit that has timed out, whether or not a Refund has spent it. A swept one is null. */
+  async timedOut(outpoint: string): Promise<Payment | null> {
+    const [txid = "", vout] = outpoint.split(":");
+    const found = await this.keelchain.transaction(txid).catch((error) => {
+      if (!/No such mempool or blockchain/.test(error.message)) throw error;
+    });
+    const output = found?.outputs[Number(vout)];
+    if (!found || !output || found.confirmations < this.params.refund_blocks) return null;
+    if (!this.outputs.some((it) => equalBytes(it.script, output.script))) return null;
+    const [spent] = await this.keelchain.spenders([outpoint]);
+    const spender = spent ? await spendOf(this.keelchain, spent.txid, this.params) : null;
+    if (spender && !spender.is_refund) return null;
+    const height = (await this.keelchain.height()) - found.confirmations + 1;
+    const [value, refund_height] = [Number(output.amount), this.#due({ height })];
+    const heights = { mined_height: height, refund_height };
+    return {
+      outpoint,
+      value,
+      ...heights,
+      refundable: !spent?.isMined,
+      spender,
+      is_fee_too_low: false,
+    };
+  }
+
   /** Sends a Refund for each deposit that has timed out. */
-  refund(keys: Keys, unitsAVbyte?: number): Promise<Refund[]> {
-    return this.#eachDue(keys, unitsAVbyte, async (draft, coin) => {
+  refund(keys: Keys, refunding: Refunding): Promise<Refund[]> {
+    return this.#eachDue(keys, refunding, async (draft, coin) => {
       const transaction = signed(keys, draft);
       const isWaiting = coin.spender === transaction.id;
-      return { txid: isWaiting ? transaction.id : await this.keelchain.send(transaction) };
+      if (!isWaiting) await this.keelchain.send(hex.encode(transaction.extract()));
+      return { txid: transaction.id };
     });
   }
 
-  refundPsbts(keys: Keys, unitsAVbyte?: number): Promise<UnsignedRefund[]> {
-    return this.#eachDue(keys, unitsAVbyte, async (draft) => exported(keys, draft));
+  refundPsbts(keys: Keys, refunding: Refunding): Promise<UnsignedRefund[]> {
+    return this.#eachDue(keys, refunding, async (draft) => exported(keys, draft));
+  }
+
+  async refundFees(keys: Keys, { outpoint }: Refunding): Promise<RefundQuote[]> {
+    const unitsAVbyte = (await this.keelchain.feeRate(this.params)) / 1_000;
+    const quote = async (draft: Draft) => ({ fee: feeOf(draft), unitsAVbyte });
+    return this.#eachDue(keys, { unitsAVbyte, outpoint }, quote);
   }
 
   /** One that fails holds up no other. */
   async #eachDue<T>(
     keys: Keys,
-    unitsAVbyte: number | undefined,
+    { unitsAVbyte, outpoint: only }: Refunding,
     use: (draft: Draft, coin: Unspent) => Promise<T>,
   ) {
+    if (unitsAVbyte !== undefined && !(unitsAVbyte >= 1))
+      throw new FerryError(`${unitsAVbyte} is no fee rate: give 1 unit a vbyte or more`);
     const { height, unspents } = await this.keelchain.scan(this.outputs.map((it) => it.script));
-    const feeRate = unitsAVbyte ? unitsAVbyte * 1_000 : await this.keelchain.feeRate();
+    const feeRate = unitsAVbyte
+      ? Math.round(unitsAVbyte * 1_000)
+      : await this.keelchain.feeRate(this.params);
     const attempts: Attempt<T>[] = [];
     for (const coin of unspents.filter((coin) => height >= (this.#due(coin) ?? Infinity))) {
       const outpoint = outpointOf(coin);
+      if (outpoint !== (only?.toLowerCase() ?? outpoint)) continue;
       const output = this.outputs.find(({ script }) => hex.encode(script) === coin.script)!;
       try {
-        const draft = refund(keys, { coin, output, blocks: this.refundBlocks }, feeRate);
+        const draft = refund(keys, { coin, output, blocks: this.params.refund_blocks }, feeRate);
         attempts.push({ outpoint, ...(await use(draft, coin)) });
       } catch (error) {
         attempts.push({ outpoint, error: messageOf(error) });
@@ -87,18 +140,31 @@ export class Deposits {
     return attempts;
   }
 
-  #due({ height }: Unspent): number | null {
-    return height === null ? null : height + this.refundBlocks - 1;
+  #due({ height }: Pick<Unspent, "height">): number | null {
+    return height === null ? null : height + this.params.refund_blocks - 1;
   }
 
-  /** Of the ways to spend a deposit, only the Refund has a timelock. */
   async #spender({ spender: txid }: Unspent): Promise<Payment["spender"]> {
-    if (txid === null) return null;
-    type Found = { hex: Hex; confirmations?: number };
-    const found = await this.keelchain.call<Found>("getrawtransaction", [txid, 1]).catch(() => {});
-    if (!found) return null;
-    const { inputs } = RawTx.decode(hex.decode(found.hex));
-    const is_refund = inputs.some((input) => input.sequence === this.refundBlocks);
-    return { txid, is_refund, confirmations: found.confirmations ?? 0 };
+    return txid === null ? null : spendOf(this.keelchain, txid, this.params).catch(() => null);
   }
+
+  /** Whether a payment in the mempool offers less than the next block takes. */
+  async #isUnderpaying({ txid, height }: Unspent): Promise<boolean> {
+    if (height !== null) return false;
+    const rates = [
+      this.keelchain.feeRatePaidBy(txid),
+      this.keelchain.feeRate(this.params),
+    ] as const;
+    // It may have been mined since it was listed.
+    return Promise.all(rates).then(
+      ([paid, going]) => paid < going,
+      () => false,
+    );
+  }
+}
+
+/** Of the ways to spend a deposit, only the Refund has a timelock. */
+export async function spendOf(keelchain: Keelchain, txid: Hex, { refund_blocks }: Params) {
+  const { inputs, confirmations } = await keelchain.transaction(txid);
+  return { txid, is_refund: inputs.some((it) => it.sequence === refund_blocks), confirmations };
 }

@@ -19,7 +19,7 @@ const EVEN = Uint8Array.of(2);
 const SHALLOW_RESCUERS = 2;
 
 export function addressOf(script: Uint8Array): string {
-  // Quay pays any 32 bytes as taproot, and the library takes only a point.
+  // Quay once paid any 32 bytes as taproot, and the library takes only a point.
   if (script.length === 34 && script[0] === 0x51 && script[1] === 32)
     return bech32m.encode("bcrt", [1, ...bech32m.toWords(script.slice(2))]);
   return ADDRESSES.encode(OutScript.decode(script));
@@ -42,7 +42,9 @@ export function scriptHexOf(address: string): Hex {
 function whyNot(address: string): string {
   if (address.includes(":")) return "it is a URI, so give only the address in it";
   if (/^t?quay1/i.test(address)) return "it is a Quay account";
-  if (/^(bc1|tb1|[13])/i.test(address)) return "it is for another chain";
+  if (/^(bc1|tb1|[13])/i.test(address)) return "it is for another chain or network";
+  if (bech32m.decodeUnsafe(address)?.prefix === "bcrt")
+    return "what it is paid would be unspendable, since it names no key or script that can sign";
   return "check it for a wrong character";
 }
 

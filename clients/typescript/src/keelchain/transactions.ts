@@ -6,23 +6,27 @@ import { SigHash, TaprootControlBlock, Transaction } from "@scure/btc-signer";
 import { tapLeafHash } from "@scure/btc-signer/payment.js";
 import type { TransactionInputUpdate } from "@scure/btc-signer/psbt.js";
 import { equalBytes } from "@scure/btc-signer/utils.js";
-import { formatCoins } from "../amounts.ts";
 import { FerryError } from "../errors.ts";
 import type { Keys } from "../keys.ts";
 import type { Hex } from "../types.ts";
 import { type DepositOutput, scriptOf, TAPSCRIPT } from "./scripts.ts";
 
-/** The least that a taproot output may hold. */
-const DUST = 330;
-/** As a fee rate, which is in units for 1,000 vbytes. */
-export const UNIT_FOR_EACH_VBYTE = 1000;
+/** Rounded up, as a transaction's size is. */
+const KEY_INPUT_VBYTES = 58;
+/** As many as fit in the 100,000 vbytes that nodes relay. */
+const INPUTS_MAX = 1_700;
 const REPLACEABLE = 0xfffffffd;
 const BLANK_SIGNATURE = new Uint8Array(64);
+const BLANK_COIN = { txid: "11".repeat(32), value: 21e14 };
 
 export interface Coin {
   txid: Hex;
   vout: number;
   value: number;
+}
+
+export function outpointOf({ txid, vout }: { txid: Hex; vout: number }): string {
+  return `${txid}:${vout}`;
 }
 
 interface Output {
@@ -42,6 +46,8 @@ interface Spending {
 export interface Draft {
   from: Spending;
   outputs: Output[];
+  /** A height long past. It gives a payment that equals an earlier one a txid of its own. */
+  lockTime?: number;
 }
 
 /** A transaction for an outside wallet to sign. */
@@ -51,8 +57,12 @@ export interface Unsigned {
   txid: Hex;
 }
 
-function unsigned({ from: { coins, script, sequence }, outputs }: Draft): Transaction {
-  const transaction = new Transaction({ allowUnknownInputs: true });
+function unsigned({
+  from: { coins, script, sequence },
+  outputs,
+  lockTime = 0,
+}: Draft): Transaction {
+  const transaction = new Transaction({ allowUnknownInputs: true, lockTime });
   for (const { txid, vout, value } of coins) {
     const witnessUtxo = { script, amount: BigInt(value) };
     transaction.addInput({ txid: hex.decode(txid), index: vout, sequence, witnessUtxo });
@@ -112,26 +122,20 @@ export function exported(keys: Keys, draft: Draft): Unsigned {
   return { psbt: base64.encode(transaction.toPSBT()), txid: transaction.id };
 }
 
-/** The transaction in a signed PSBT. Signers that finalize it and signers that don't both do. */
-export function finalized(psbt: string | Uint8Array): Transaction {
-  try {
-    const bytes = typeof psbt === "string" ? base64.decode(psbt.replace(/\s/g, "")) : psbt;
-    const transaction = Transaction.fromPSBT(bytes, { allowUnknownInputs: true });
-    for (let at = 0; at < transaction.inputsLength; at++) {
-      if (!transaction.getInput(at).finalScriptWitness) transaction.finalizeIdx(at);
-    }
-    return transaction;
-  } catch (error) {
-    throw new FerryError("that is not a PSBT in which every input is signed", { cause: error });
-  }
-}
-
 /** `feeRate` is in units for 1,000 vbytes. */
-function feeAt(feeRate: number, from: Spending, outputs: Output[]): number {
-  return Math.ceil((build({ from, outputs }, () => BLANK_SIGNATURE).vsize * feeRate) / 1000);
+export function feeAt(feeRate: number, { from, outputs }: Draft): number {
+  // Inputs are all of one size, so a wallet with thousands needn't build each larger draft.
+  const blank = (count: number) => {
+    const coins = Array.from({ length: count }, (_, vout) => ({ ...BLANK_COIN, vout }));
+    return build({ from: { ...from, coins }, outputs }, () => BLANK_SIGNATURE).weight;
+  };
+  const [one, { length }] = [blank(1), from.coins];
+  const longCount = length < 0xfd ? 0 : 8;
+  const weight = one + (length - 1) * (blank(2) - one) + longCount;
+  return Math.ceil((Math.ceil(weight / 4) * feeRate) / 1000);
 }
 
-function total(items: { value: number }[]): number {
+export function total(items: { value: number }[]): number {
   return items.reduce((sum, item) => sum + item.value, 0);
 }
 
@@ -140,35 +144,59 @@ export function feeOf({ from, outputs }: Draft): number {
   return total(from.coins) - total(outputs);
 }
 
-/** Pays `output` first and any change second, from `first` and then the largest of `coins`. */
-export function payment(
-  keys: Keys,
-  coins: Coin[],
-  output: Output,
-  feeRate: number,
-  first?: Coin,
-): Draft {
-  const script = scriptOf(keys.address);
-  const from: Spending = { coins: [], script, sequence: REPLACEABLE };
-  const others = coins.filter((it) => it !== first).sort((one, other) => other.value - one.value);
-  for (const coin of first ? [first, ...others] : others) {
-    from.coins.push(coin);
-    const spare = total(from.coins) - output.value;
-    if (spare <= 0 || spare < feeAt(feeRate, from, [output])) continue;
-    const value = spare - feeAt(feeRate, from, [output, { script, value: 0 }]);
-    return { from, outputs: value >= DUST ? [output, { script, value }] : [output] };
-  }
-  throw new FerryError(
-    `the wallet has ${formatCoins(total(coins))} confirmed on Keelchain, ` +
-      `too little for ${formatCoins(output.value)} and the fee`,
-  );
+/** The least that nodes relay to `script`: three units a vbyte for the output and for spending it. */
+export function dustOf(script: Uint8Array): number {
+  const isWitness = script[0] === 0 || script[0] === 0x51;
+  return 3 * (9 + script.length + (isWitness ? 67 : 148));
 }
 
-/** The most that a {@link payment} from `coins` can pay to `to`. */
-export function paymentMax(keys: Keys, coins: Coin[], to: Uint8Array, feeRate: number): number {
-  if (coins.length === 0) return 0;
-  const from = { coins, script: scriptOf(keys.address), sequence: REPLACEABLE };
-  return Math.max(0, total(coins) - feeAt(feeRate, from, [{ script: to, value: 0 }]));
+/** What a payment may spend. */
+export interface Funds {
+  /** The payer's script, which takes the change. */
+  script: Uint8Array;
+  /** It spends all of these, so as to conflict with earlier payments. */
+  required: Coin[];
+  others: Coin[];
+  /** In units for 1,000 vbytes. */
+  feeRate: number;
+}
+
+/** The required coins, and then from the largest down those that are worth more than their fee. */
+function worthSpending({ required, others, feeRate }: Funds): Coin[] {
+  const taken = new Set(required.map(outpointOf));
+  const rest = others
+    .filter((it) => !taken.has(outpointOf(it)) && it.value > (KEY_INPUT_VBYTES * feeRate) / 1000)
+    .sort((one, other) => other.value - one.value);
+  return [...required, ...rest].slice(0, INPUTS_MAX);
+}
+
+/**
+ * Pays `outputs` first and any change last, or is null if the coins are too few. With no outputs,
+ * it moves as few coins as it can back to the payer. Change never makes the fee exceed `feeMax`.
+ */
+export function payment(funds: Funds, outputs: Output[], feeMax = Infinity): Draft | null {
+  const { script, required, feeRate } = funds;
+  const from: Spending = { coins: [], script, sequence: REPLACEABLE };
+  const fee = (outputs: Output[]) => Math.min(feeAt(feeRate, { from, outputs }), feeMax);
+  let spare = -total(outputs);
+  for (const coin of worthSpending(funds)) {
+    from.coins.push(coin);
+    spare += coin.value;
+    if (spare <= 0 || from.coins.length < required.length) continue;
+    const value = spare - fee([...outputs, { script, value: 0 }]);
+    if (value >= dustOf(script)) return { from, outputs: [...outputs, { script, value }] };
+    if (outputs.length > 0 && spare >= fee(outputs)) return { from, outputs };
+  }
+  return null;
+}
+
+/** The most that a {@link payment} can pay to `to`. */
+export function paymentMax(funds: Funds, to: Uint8Array): number {
+  const from = { coins: worthSpending(funds), script: funds.script, sequence: REPLACEABLE };
+  if (from.coins.length === 0) return 0;
+  const fee = feeAt(funds.feeRate, { from, outputs: [{ script: to, value: 0 }] });
+  const most = total(from.coins) - fee;
+  return most < dustOf(to) ? 0 : most;
 }
 
 /** Takes a deposit back to the user's own address. Keelchain takes it once `blocks` have passed. */
@@ -179,7 +207,8 @@ export function refund(
 ): Draft {
   const from = { coins: [coin], script: output.script, sequence: blocks, deposit: output };
   const to = { script: scriptOf(keys.address), value: 0 };
-  to.value = coin.value - feeAt(feeRate, from, [to]);
-  if (to.value < DUST) throw new FerryError("the deposit is too small to pay its own fee just now");
+  to.value = coin.value - feeAt(feeRate, { from, outputs: [to] });
+  if (to.value < dustOf(to.script))
+    throw new FerryError("the deposit is too small to pay its own fee just now");
   return { from, outputs: [to] };
 }

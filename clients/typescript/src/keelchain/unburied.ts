@@ -1,12 +1,12 @@
-// Payments that Keelchain took, and that its mempool or a reorg can still drop. Were one forgotten,
-// the next payment would spend its coins: it would cancel it or, if equal, be the same transaction.
+// The payments that were signed, each until a spend of its coins is buried. Anyone who saw one can
+// have it mined up to then, so whatever replaces it must conflict with it.
 
 import { hex } from "@scure/base";
-import type { Transaction } from "@scure/btc-signer";
-import { DroppedError, FerryError } from "../errors.ts";
+import { RawTx, type Transaction } from "@scure/btc-signer";
 import { Kept, type Storage } from "../storage.ts";
 import type { Hex } from "../types.ts";
-import type { Keelchain, Unspent } from "./client.ts";
+import type { Keelchain, Spender, Unspent } from "./client.ts";
+import { outpointOf } from "./transactions.ts";
 
 export interface SentPayment {
   txid: Hex;
@@ -18,153 +18,160 @@ export interface SentPayment {
   transaction: Hex;
   /** A height by which a block had spent one of its coins. */
   spentBy?: number;
-  /** Whether it was dropped, and its payer has chosen not to send it again. */
+  /** Whether its payer takes it as not made: it was given up, or no node was seen to take it. */
   isGivenUp?: boolean;
-  /** Whether it spends an output of a payment that can never be mined. */
-  isOrphan?: boolean;
-  /** Whether it was given up, and an equal payment was then made. */
-  isRemade?: boolean;
+  /** Whether its payer has been told that nothing can conflict with it. */
+  isExcused?: boolean;
 }
 
-export function coinsOf(transaction: Transaction): string[] {
-  return Array.from({ length: transaction.inputsLength }, (_, at) => {
-    const { txid, index } = transaction.getInput(at);
+export function sentPaymentOf(signed: Transaction): SentPayment {
+  const { script, amount } = signed.getOutput(0);
+  const coins = Array.from({ length: signed.inputsLength }, (_, at) => {
+    const { txid, index } = signed.getInput(at);
     return `${hex.encode(txid!)}:${index}`;
   });
+  const [payee, transaction] = [hex.encode(script!), hex.encode(signed.extract())];
+  return { txid: signed.id, amount: Number(amount), payee, coins, transaction };
+}
+
+const makerOf = (coin: string) => coin.split(":")[0]!;
+
+/** Storage of the first release kept only the payee and one coin of a payment that had no answer. */
+const UNKNOWN = "unknown ";
+
+/** Where the kept payments stood at one look at Keelchain. */
+export class Standing {
+  constructor(
+    readonly height: number,
+    /** The payer's mined outputs. */
+    readonly unspents: Unspent[],
+    /** Parents come before their children. */
+    readonly payments: SentPayment[],
+    private readonly spenders: Map<string, Spender | undefined>,
+  ) {}
+
+  /** Whether a block or the mempool has it. */
+  isPresent({ txid, coins }: SentPayment): boolean {
+    const spender = this.spenders.get(coins[0]!)?.txid;
+    if (!spender || !txid.startsWith(UNKNOWN)) return spender === txid;
+    return !this.payments.some((it) => it.txid === spender);
+  }
+
+  /** The transactions that spend its coins, or those of its kept ancestors, in their place. */
+  rivalsOf(sent: SentPayment): Spender[] {
+    const family = this.#familyOf(sent).filter((it) => !this.isPresent(it));
+    return family.flatMap(({ coins }) => coins.flatMap((it) => this.spenders.get(it) ?? []));
+  }
+
+  /** Those that are neither present nor replaced. */
+  get lost(): SentPayment[] {
+    return this.payments.filter((it) => !this.isPresent(it) && this.rivalsOf(it).length === 0);
+  }
+
+  /** The outpoints that it and its kept ancestors spend, its own first. */
+  lineOf(sent: SentPayment): string[] {
+    return this.#familyOf(sent).flatMap((it) => it.coins);
+  }
+
+  /**
+   * A transaction that spends one of these can't be mined beside `sent`: they are the coins of its
+   * line, and the outputs of its rivals and of their kept descendants.
+   */
+  excluding(sent: SentPayment): string[] {
+    const [family, coins] = [this.#familyOf(sent), new Set(this.lineOf(sent))];
+    const rivals = new Set(this.rivalsOf(sent).map((it) => it.txid));
+    for (const coin of this.unspents) if (rivals.has(coin.txid)) coins.add(outpointOf(coin));
+    for (const other of this.payments.filter((it) => it.transaction && !family.includes(it))) {
+      if (!other.coins.some((it) => coins.has(it) || rivals.has(makerOf(it)))) continue;
+      const { outputs } = RawTx.decode(hex.decode(other.transaction));
+      outputs.forEach((_, vout) => coins.add(`${other.txid}:${vout}`));
+    }
+    return [...coins];
+  }
+
+  #familyOf(sent: SentPayment): SentPayment[] {
+    const family = new Set([sent]);
+    for (const { coins } of family) {
+      const makers = coins.map(makerOf);
+      for (const it of this.payments) if (makers.includes(it.txid)) family.add(it);
+    }
+    return [...family];
+  }
 }
 
 export class Unburied {
   readonly #kept: Kept<SentPayment[]>;
 
-  /** `script` is the payer's. */
+  /** `script` is the payer's, and `keyOf` names its values in storage. */
   constructor(
     storage: Storage,
-    key: string,
+    keyOf: (name: string) => string,
     private readonly burialBlocks: number,
     private readonly keelchain: Keelchain,
     private readonly script: Uint8Array,
   ) {
-    this.#kept = new Kept(storage, key, []);
+    this.#kept = new Kept(storage, keyOf("unburied"), []);
+    this.#convert(new Kept(storage, keyOf("doubted"), {}));
+  }
+
+  #convert(doubted: Kept<Record<Hex, string[]>>): void {
+    const entries = Object.entries(doubted.get());
+    for (const [payee, coins] of entries) {
+      for (const coin of coins) {
+        const known = this.#kept.get().filter((it) => it.payee === payee && it.coins[0] === coin);
+        const bare = { txid: UNKNOWN + coin, amount: 0, payee, coins: [coin], transaction: "" };
+        if (!known.some((it) => it.isGivenUp)) this.put({ ...(known[0] ?? bare), isGivenUp: true });
+      }
+    }
+    if (entries.length > 0) doubted.set({});
   }
 
   get isEmpty(): boolean {
     return this.#kept.get().length === 0;
   }
 
-  add(signed: Transaction): void {
-    const { script, amount } = signed.getOutput(0);
-    const sent = {
-      txid: signed.id,
-      amount: Number(amount),
-      payee: hex.encode(script!),
-      coins: coinsOf(signed),
-      transaction: hex.encode(signed.extract()),
-    };
-    const others = this.#kept.get().filter((it) => it.txid !== sent.txid);
-    const equals = others.filter(
-      (it) => it.isGivenUp && !it.isRemade && it.payee === sent.payee && it.amount === sent.amount,
-    );
-    const isExcluded = (it: SentPayment) =>
-      it.coins.flatMap((coin) => this.lineOf(coin)).some((coin) => sent.coins.includes(coin));
-    const remade = equals.find(isExcluded) ?? equals[0];
-    this.#kept.set([...others.map((it) => (it === remade ? { ...it, isRemade: true } : it)), sent]);
+  /** Adds a payment, or changes the one with its txid. */
+  put(sent: SentPayment): void {
+    const kept = this.#kept.get();
+    const at = kept.findIndex((it) => it.txid === sent.txid);
+    this.#kept.set(at < 0 ? [...kept, sent] : kept.with(at, sent));
   }
 
-  giveUp(txid: Hex): void {
+  mark(payments: SentPayment[], change: Pick<SentPayment, "isGivenUp" | "isExcused">): void {
+    const txids = payments.map((it) => it.txid);
     this.#kept.set(
-      this.#kept.get().map((it) => (it.txid === txid ? { ...it, isGivenUp: true } : it)),
+      this.#kept.get().map((it) => (txids.includes(it.txid) ? { ...it, ...change } : it)),
     );
   }
 
-  isGivenUp(txid: Hex): boolean {
-    return this.#kept.get().some((it) => it.txid === txid && it.isGivenUp);
-  }
-
-  /** The first coin of each payment of just this amount to `payee` that was given up. */
-  givenUpCoins(payee: Hex, amount: number): string[] {
-    const isEqual = (it: SentPayment) => it.isGivenUp && it.payee === payee && it.amount === amount;
-    return this.#kept
-      .get()
-      .filter(isEqual)
-      .map((it) => it.coins[0]!);
-  }
-
-  /** A coin, and those that its payment and that one's own parents spend, if they are kept here. */
-  lineOf(coin: string): string[] {
-    const parent = this.#kept.get().find((it) => coin.startsWith(it.txid));
-    return [coin, ...(parent?.coins.flatMap((it) => this.lineOf(it)) ?? [])];
-  }
-
-  /** Throws if a transaction that was signed elsewhere would replace an earlier payment, or be it. */
-  async checkNew(signed: Transaction): Promise<void> {
-    const [coins, { unspents, dropped }] = [coinsOf(signed), await this.look()];
-    const lost = dropped.find((it) => it.coins.some((coin) => coins.includes(coin)));
-    if (lost) throw new DroppedError(lost.txid);
-    const spent = unspents.find((it) => it.spender && coins.includes(`${it.txid}:${it.vout}`));
-    if (!spent) return;
-    const how =
-      spent.spender === signed.id
-        ? "is this very transaction, and was sent before"
-        : "spends the same coins";
-    throw new FerryError(
-      `no new payment was made: ${spent.spender} ${how}. To make another, export a new PSBT`,
-    );
-  }
-
-  /** The payments that were given up, and whose coins nothing spends yet. */
-  async givenUp(): Promise<SentPayment[]> {
-    return this.#kept.get().some((it) => it.isGivenUp) ? (await this.#judge()).givenUp : [];
-  }
-
-  /** The payer's coins, and the payments that were dropped. It forgets the buried ones. */
-  async look(): Promise<{ unspents: Unspent[]; dropped: SentPayment[] }> {
-    const first = await this.#judge();
-    if (first.dropped.length === 0) return first;
-    // A scan takes two calls, and a payment that is mined between them shows in neither.
-    const { unspents, dropped } = await this.#judge();
-    const isSuspect = ({ txid }: SentPayment) => first.dropped.some((it) => it.txid === txid);
-    return { unspents, dropped: dropped.filter(isSuspect) };
-  }
-
-  async #judge() {
+  /** Looks at Keelchain, and forgets the payments that are settled for good. */
+  async look(): Promise<Standing> {
     const { height, unspents } = await this.keelchain.scan([this.script]);
-    const { spenders, unmined } = await this.#spendsOfKept(unspents);
-    // Payments whose coins, or whose parents' coins, another has spent: so far, and for good.
-    const [displaced, dead] = [new Set<Hex>(), new Set<Hex>()];
-    const kept: SentPayment[] = [];
-    for (const sent of this.#kept.get()) {
-      const isHeirOf = (txids: Set<Hex>) => sent.coins.some((it) => txids.has(it.split(":")[0]!));
-      const spentBy = sent.coins.every((it) => unmined.has(it))
-        ? undefined
-        : (sent.spentBy ?? height);
-      const isBuried = height - (spentBy ?? height) >= this.burialBlocks;
-      const hasRival = sent.coins.some((it) => (spenders.get(it) ?? sent.txid) !== sent.txid);
-      const isOrphan = sent.isOrphan || isHeirOf(dead);
-      if (hasRival || isHeirOf(displaced)) displaced.add(sent.txid);
-      if ((hasRival && isBuried) || isOrphan) dead.add(sent.txid);
-      if (!isBuried && !(isOrphan && sent.isGivenUp)) kept.push({ ...sent, spentBy, isOrphan });
-    }
-    if (!this.isEmpty) this.#kept.set(kept);
-    const lost = kept.filter((sent) =>
-      sent.coins.every((it) => unmined.has(it) && !spenders.get(it)),
-    );
-    const givenUp = lost.filter((it) => it.isGivenUp && !it.isRemade && !displaced.has(it.txid));
-    return { unspents, dropped: lost.filter((it) => !it.isGivenUp), givenUp };
-  }
+    const asked = this.#kept.get();
+    const coins = [...new Set(asked.flatMap((it) => it.coins))];
+    const found = await this.keelchain.spenders(coins);
+    const spenders = new Map(coins.map((coin, at) => [coin, found[at]]));
+    const standing = new Standing(height, unspents, asked, spenders);
 
-  /** A scan lacks a coin that a block has spent, but also one that a reorg has undone. */
-  async #spendsOfKept(unspents: Unspent[]) {
-    const spenders = new Map(unspents.map((it) => [`${it.txid}:${it.vout}`, it.spender]));
-    const unmined = new Set(spenders.keys());
-    const missing = this.#kept
+    const unexpected = asked.filter((it) => it.isGivenUp && standing.isPresent(it));
+    const judged = new Map(
+      asked.map((sent) => {
+        const rivals = standing.rivalsOf(sent);
+        const own = standing.isPresent(sent) ? [spenders.get(sent.coins[0]!)!] : [];
+        const isMined = [...own, ...rivals].some((it) => it.isMined);
+        const spentBy = isMined ? (sent.spentBy ?? height) : undefined;
+        const isBuried = height - (spentBy ?? height) >= this.burialBlocks;
+        // One that was made unexpectedly stays until its payer has been told.
+        return [sent.txid, isBuried && !unexpected.includes(sent) ? null : { spentBy }];
+      }),
+    );
+    // Other calls may have changed the list during the look.
+    const kept = this.#kept
       .get()
-      .flatMap((it) => it.coins)
-      .filter((it) => !unmined.has(it));
-    const found = await this.keelchain.spenders(missing);
-    missing.forEach((coin, at) => {
-      spenders.set(coin, found[at]?.txid ?? null);
-      if (!found[at]?.isMined) unmined.add(coin);
-    });
-    return { spenders, unmined };
+      .filter((it) => judged.get(it.txid) !== null)
+      .map((it) => ({ ...it, ...judged.get(it.txid) }));
+    if (asked.length > 0) this.#kept.set(kept);
+    const left = kept.filter((it) => judged.has(it.txid));
+    return new Standing(height, unspents, left, spenders);
   }
 }

@@ -101,6 +101,9 @@ export const depositSpender = (deposit: string) =>
     return from.option(() => mined(from));
   });
 
+/** Present after a reorg deeper than burial, which stops all crossings. */
+export const deepReorg = row(152, [], (from) => from.number());
+
 export const rosterId = row(20, [], (from) => from.number());
 
 /** Present while Quay looks out for the address. */

@@ -1,255 +1,336 @@
-// A Keelchain node that takes payments, and can lose its mempool or a block.
+// A Keelchain node that takes payments, and can lose its mempool or a block. Miners keep it all.
 
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
-import { base64, hex } from "@scure/base";
-import { Transaction } from "@scure/btc-signer";
-import { Bridge, Keys, newMnemonic } from "../../src/index.ts";
-import { memoryStorage } from "../../src/storage.ts";
-import { serve } from "../liar.ts";
+import { FerryError, MayHaveLandedError, Quay, type Wallet } from "../../src/index.ts";
+import { announcementOf, depositOutput } from "../../src/keelchain/scripts.ts";
+import { type Chain, keys, node, params, shop, signedElsewhere } from "../keelchain.ts";
 import { vectors } from "../vectors.ts";
 
-const keys = Keys.fromMnemonic(newMnemonic());
-const shop = Keys.fromMnemonic(newMnemonic()).address;
-const [FIRST, SECOND, LARGER] = ["11".repeat(32), "22".repeat(32), "33".repeat(32)];
 const DROPPED = { name: "DroppedError" };
 
-/** `chain.mempool` has the txid that spends each coin. `wallet` makes a new one on the same storage. */
-async function node(context: TestContext) {
-  const coin = (txid: string, amount: number) => ({ txid, vout: 0, amount, height: 1 });
-  const chain = {
-    height: 1,
-    coins: [coin(FIRST, 3), coin(SECOND, 2)],
-    mempool: new Map<string, string>(),
-    /** The same for blocks. */
-    mined: new Map<string, string>(),
-    /** Transactions whose outputs are only in the mempool. */
-    waiting: new Set<string>(),
-    afterScan: () => {},
-  };
-  // A block that comes after a scan shows in neither of its calls.
-  let scanned = chain.coins;
-  const spendOf = (txid: string) => {
-    const mined = scanned.some((it) => it.txid === txid) ? undefined : chain.mined.get(txid);
-    return mined
-      ? { spendingtxid: mined, blockhash: "55".repeat(32) }
-      : { spendingtxid: chain.mempool.get(txid) };
-  };
-  const methods: Record<string, (first: any) => unknown> = {
-    scantxoutset: () => {
-      const scan = { height: chain.height, unspents: chain.coins };
-      scanned = chain.coins;
-      chain.afterScan();
-      return scan;
-    },
-    gettxspendingprevout: (coins: { txid: string }[]) => coins.map(({ txid }) => spendOf(txid)),
-    gettxout: (txid: string) => (chain.waiting.has(txid) ? {} : null),
-    estimatesmartfee: () => ({ feerate: 0.0001 }),
-    sendrawtransaction: (raw: string) => {
-      const transaction = Transaction.fromRaw(hex.decode(raw));
-      chain.mempool.set(hex.encode(transaction.getInput(0).txid!), transaction.id);
-      return transaction.id;
-    },
-  };
-  const keelchain_url = await serve(context, async ({ body }) => {
-    const { method, params } = JSON.parse(body);
-    return { status: 200, json: { result: methods[method]!(params[0]) } };
-  });
-  const [published, storage] = [{ ...vectors.parameters, quay_urls: [] }, memoryStorage()];
-  const wallet = () => new Bridge({ ...published, keelchain_url }, { storage }).wallet(keys);
-  const mine = () => {
-    chain.coins = chain.coins.filter((it) => !chain.mempool.has(it.txid));
-    chain.mempool.forEach((txid, coin) => chain.mined.set(coin, txid));
-    chain.mempool.clear();
-    chain.height += 1;
-  };
-  return { wallet, chain, mine, receive: () => chain.coins.push(coin(LARGER, 9)) };
+async function giveUpAll(wallet: Wallet): Promise<void> {
+  for (const payment of await wallet.dropped()) await wallet.giveUp(payment);
 }
+
+/** Whether any miner, starting from the first `height` blocks, could mine both payments. */
+function canBothBeMined(chain: Chain, height: number, outpoints: string[]): boolean {
+  const needed = new Set(outpoints.map((it) => it.split(":")[0]));
+  for (const tx of chain.seen.toReversed())
+    if (needed.has(tx.txid)) tx.coins.forEach((it) => needed.add(it.split(":")[0]));
+  const { blocks, mempool } = chain;
+  chain.blocks = blocks.map((it, at) => it.filter((tx) => at < height || tx.coins.length === 0));
+  chain.mineKept(chain.seen.filter((it) => needed.has(it.txid)));
+  const mined = chain.blocks.flat().map((it) => `${it.txid}:0`);
+  Object.assign(chain, { blocks, mempool });
+  return outpoints.every((it) => mined.includes(it));
+}
+
+test("two payments that are both meant can both be mined, so the check can tell", async (context) => {
+  const { wallet, chain } = await node(context);
+  assert(canBothBeMined(chain, 1, [await wallet().pay(shop, 1e8), await wallet().pay(shop, 1e8)]));
+});
 
 test("a dropped payment is neither cancelled by the next nor taken for it", async (context) => {
   const { wallet, chain } = await node(context);
   const first = await wallet().pay(shop, 1e8);
-  chain.mempool.clear();
+  chain.mempool = [];
   await assert.rejects(wallet().pay(shop, 1e8), DROPPED);
   await assert.rejects(wallet().pay(keys.address, 2e8), DROPPED);
 
   for (const payment of await wallet().dropped()) await wallet().sendAgain(payment);
   const second = await wallet().pay(shop, 1e8);
-  const waiting = [...chain.mempool.values()].map((txid) => `${txid}:0`);
-  assert.deepEqual(waiting, [first, second]);
+  assert.deepEqual(
+    chain.mempool.map((it) => `${it.txid}:0`),
+    [first, second],
+  );
+});
+
+test("giving a payment up spends its coin back to the payer, for the fee that was shown", async (context) => {
+  const { wallet, chain, first } = await node(context);
+  await wallet().pay(shop, 1e8);
+  chain.mempool = [];
+  const [payment] = await wallet().dropped();
+  const feeMax = await wallet().giveUpFee(payment!);
+  await wallet().giveUp(payment!, { feeMax });
+  assert.deepEqual(
+    chain.mempool.map((it) => it.coins),
+    [[first]],
+  );
+  assert.deepEqual(await wallet().givenUp(), []);
+  chain.mine();
+  chain.mineKept(chain.seen);
+  assert.deepEqual([chain.paidTo(shop), await wallet().keelchainBalance()], [[], 5e8 - feeMax]);
 });
 
 test("a payment in place of one that was given up spends its coin", async (context) => {
-  const { wallet, chain, receive } = await node(context);
-  await wallet().pay(shop, 1e8);
-  chain.mempool.clear();
-  receive();
-  for (const payment of await wallet().dropped()) wallet().giveUp(payment);
-  await wallet().pay(shop, 2e8);
-  assert.deepEqual([...chain.mempool.keys()], [FIRST]);
+  const { wallet, chain } = await node(context);
+  const old = await wallet().pay(shop, 1e8);
+  chain.mempool = [];
+  chain.give([9e8]);
+  await giveUpAll(wallet());
+  assert(!canBothBeMined(chain, 1, [old, await wallet().pay(shop, 2e8)]));
 });
 
 test("payments in place of two that were given up spend a coin of each", async (context) => {
-  const { wallet, chain, receive } = await node(context);
-  for (const amount of [1e8, 1.5e8]) await wallet().pay(shop, amount);
-  chain.mempool.clear();
-  receive();
-  for (const payment of await wallet().dropped()) wallet().giveUp(payment);
-  for (const amount of [1e8, 1.5e8]) await wallet().pay(shop, amount);
-  assert.deepEqual([...chain.mempool.keys()].sort(), [FIRST, SECOND]);
+  for (const amount of [1e8, 1.5e8, 0.7e8]) {
+    const { wallet, chain } = await node(context);
+    const old = [await wallet().pay(shop, 1e8), await wallet().pay(shop, 1.5e8)];
+    chain.mempool = [];
+    chain.give([9e8]);
+    await giveUpAll(wallet());
+    const fresh = [await wallet().pay(shop, amount), await wallet().pay(shop, 1e8)];
+    for (const one of old)
+      for (const other of fresh) assert(!canBothBeMined(chain, 1, [one, other]), `${amount}`);
+  }
 });
 
-test("of two that were given up, the second is made anew with its own coin", async (context) => {
+test("a payment to another, which takes the coin and is dropped, lets no old one back", async (context) => {
   const { wallet, chain } = await node(context);
-  for (const amount of [1e8, 1.5e8]) await wallet().pay(shop, amount);
-  chain.mempool.clear();
-  for (const payment of await wallet().dropped()) wallet().giveUp(payment);
-  await wallet().pay(shop, 1.5e8);
-  assert.deepEqual([...chain.mempool.keys()], [SECOND]);
+  const old = await wallet().pay(shop, 1e8);
+  chain.mempool = [];
+  await giveUpAll(wallet());
+  chain.mine();
+  await wallet().pay(keys.address, 2.5e8);
+  const fresh = await wallet().pay(shop, 1e8);
+  assert(!canBothBeMined(chain, 1, [old, fresh]));
+});
+
+test("with no coin left that conflicts, that payee waits until the rival is buried", async (context) => {
+  const { wallet, chain } = await node(context, [3e8]);
+  await wallet().pay(shop, 1e8);
+  chain.mempool = [];
+  await giveUpAll(wallet());
+  chain.mine();
+  const elsewhere = "bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080";
+  await wallet().pay(elsewhere, await wallet().paymentMax(elsewhere));
+  chain.give([9e8]);
+  await assert.rejects(wallet().pay(shop, 1e8), /blocks deep/);
+  chain.mine(params.burial_blocks);
+  await wallet().pay(shop, 1e8);
+});
+
+test("a payment that is mined in place of its cancellation is not made again unawares", async (context) => {
+  const { wallet, chain } = await node(context);
+  await wallet().pay(shop, 1e8);
+  chain.mempool = [];
+  await giveUpAll(wallet());
+  await wallet().pay(shop, 1e8);
+  chain.mineKept(chain.seen);
+  for (let look = 0; look < 3; look++) {
+    assert.deepEqual(await wallet().dropped(), []);
+    chain.mine(params.burial_blocks);
+  }
+  await assert.rejects(wallet().pay(shop, 1e8), MayHaveLandedError);
+  assert.deepEqual(chain.paidTo(shop), [1e8]);
 });
 
 test("an equal payment never has the txid of one that was given up", async (context) => {
   const { wallet, chain } = await node(context);
-  const outpoints = new Set<string>();
-  for (let round = 0; round < 3; round++) {
-    outpoints.add(await wallet().pay(shop, 1e8));
-    chain.mempool.clear();
-    for (const payment of await wallet().dropped()) wallet().giveUp(payment);
-  }
-  assert.equal(outpoints.size, 3);
+  const all = await wallet().paymentMax(shop);
+  chain.meddle = (method, carryOut) =>
+    method === "sendrawtransaction" ? (carryOut(), (chain.mempool = []), null) : undefined;
+  for (let round = 0; round < 3; round++) await assert.rejects(wallet().pay(shop, all), /answer/);
+  assert.equal(new Set(chain.seen.map((it) => it.txid)).size, 3);
 });
 
 test("a payment is watched until it is buried, and one that is just mined is not dropped", async (context) => {
-  const { wallet, chain, mine } = await node(context);
-  const before = chain.coins;
+  const { wallet, chain } = await node(context);
   const afterReorg = async () => {
-    const { coins } = chain;
-    chain.coins = before;
+    const { blocks } = chain;
+    chain.blocks = blocks.map((it, at) => (at === 0 ? it : []));
     const { length } = await wallet().dropped();
-    chain.coins = coins;
+    chain.blocks = blocks;
     return length;
   };
   await wallet().pay(shop, 1e8);
-  chain.afterScan = mine;
+  chain.meddle = (method, carryOut) => {
+    const answer = carryOut();
+    if (method === "scantxoutset") chain.mine();
+    return answer;
+  };
   assert.deepEqual(await wallet().dropped(), []);
-  chain.afterScan = () => {};
+  chain.meddle = () => undefined;
   assert.equal(await afterReorg(), 1);
 
   await wallet().dropped();
-  chain.height += vectors.parameters.settings.params.burial_blocks;
+  chain.mine(params.burial_blocks);
   await wallet().dropped();
   assert.equal(await afterReorg(), 0);
 });
 
 /** Pays the wallet's own address and then the shop, from that output. A reorg then takes both. */
 async function lostPair(context: TestContext) {
-  const { wallet, chain, mine, receive } = await node(context);
-  const before = chain.coins;
-  const [parent] = (await wallet().pay(keys.address, 2.5e8)).split(":") as [string];
-  mine();
-  const own = { txid: parent, vout: 0, amount: 2.5, height: 2 };
-  chain.coins.push(own);
-  await wallet().pay(shop, 1e8);
-  chain.coins = before;
-  [chain.mined, chain.mempool] = [new Map(), new Map()];
-  receive();
-  return { wallet, chain, own, mine };
+  const { wallet, chain } = await node(context);
+  await wallet().pay(keys.address, 2.5e8);
+  chain.mine();
+  const old = await wallet().pay(shop, 1e8);
+  chain.reorg(1);
+  chain.give([9e8]);
+  return { wallet, chain, old };
 }
 
 test("a payment whose coin a reorg took is dropped, and excluded by the next", async (context) => {
-  const { wallet, chain } = await lostPair(context);
+  const { wallet, chain, old } = await lostPair(context);
   await wallet().dropped();
-  chain.height += vectors.parameters.settings.params.burial_blocks;
+  chain.mine(params.burial_blocks);
   const dropped = await wallet().dropped();
   assert.deepEqual(
     dropped.map((it) => it.amount),
     [2.5e8, 1e8],
   );
-  for (const payment of dropped) wallet().giveUp(payment);
-  await wallet().pay(shop, 1e8);
-  assert.deepEqual([...chain.mempool.keys()], [FIRST]);
+  await giveUpAll(wallet());
+  assert(!canBothBeMined(chain, 1, [old, await wallet().pay(shop, 1e8)]));
 });
 
-test("a payment is not made anew while its coin is only in the mempool", async (context) => {
-  const { wallet, chain, own } = await lostPair(context);
+test("a payment whose coin is only in the mempool is excluded by the next", async (context) => {
+  const { wallet, chain, old } = await lostPair(context);
   const [parent, child] = await wallet().dropped();
   await wallet().sendAgain(parent!);
-  chain.waiting.add(own.txid);
-  wallet().giveUp(child!);
-  await assert.rejects(wallet().pay(shop, 1e8), /after the next block/);
-  chain.coins.push(own);
-  await wallet().pay(shop, 1e8);
-  assert.deepEqual([...chain.mempool.keys()], [FIRST, own.txid]);
+  await wallet().giveUp(child!);
+  assert(!canBothBeMined(chain, 1, [old, await wallet().pay(shop, 1e8)]));
 });
 
 test("a payment that was given up ends with the parent that was replaced", async (context) => {
-  const { wallet, chain, mine } = await lostPair(context);
-  for (const payment of await wallet().dropped()) wallet().giveUp(payment);
+  const { wallet, chain } = await lostPair(context);
+  await giveUpAll(wallet());
   await wallet().pay(shop, 1e8);
-  assert.deepEqual(await wallet().givenUp(), []);
-  mine();
-  assert.deepEqual(await wallet().givenUp(), []);
-  chain.height += vectors.parameters.settings.params.burial_blocks;
-  for (let look = 0; look < 2; look++) assert.deepEqual(await wallet().givenUp(), []);
+  for (const blocks of [0, 1, params.burial_blocks, 1]) {
+    chain.mine(blocks);
+    assert.deepEqual([await wallet().givenUp(), await wallet().dropped()], [[], []]);
+  }
 });
 
 test("a payment that waits behind its parent in the mempool is not forgotten", async (context) => {
   const { wallet, chain } = await lostPair(context);
   for (const payment of await wallet().dropped()) await wallet().sendAgain(payment);
   await wallet().dropped();
-  chain.height += vectors.parameters.settings.params.burial_blocks;
+  for (let count = 0; count < params.burial_blocks; count++) chain.blocks.push([]);
   await wallet().dropped();
-  chain.mempool.clear();
+  chain.mempool = [];
   assert.equal((await wallet().dropped()).length, 2);
 });
 
 test("a payment from a stranger's undone coin is not offered again once it is made anew", async (context) => {
   const { wallet, chain } = await node(context);
+  chain.give([9e8]);
   await wallet().pay(shop, 1e8);
-  chain.mempool.clear();
-  chain.coins = chain.coins.filter((it) => it.txid !== FIRST);
-  for (const payment of await wallet().dropped()) wallet().giveUp(payment);
+  chain.reorg(1);
+  await giveUpAll(wallet());
   assert.equal((await wallet().givenUp()).length, 1);
-  await wallet().pay(shop, 1e8);
+  const again = wallet().pay(shop, 0.9e8);
+  await assert.rejects(again, /can be mined beside this one/);
+  await again.catch((error) => error.dismiss());
+  await wallet().pay(shop, 0.9e8);
   assert.deepEqual(await wallet().givenUp(), []);
 });
 
 test("nor is the second of two equal ones", async (context) => {
-  const { wallet, chain, receive } = await node(context);
+  const { wallet, chain } = await node(context);
+  chain.give([2.5e8]);
   for (let count = 0; count < 2; count++) await wallet().pay(shop, 1e8);
-  chain.mempool.clear();
-  chain.coins = chain.coins.filter((it) => it.txid !== SECOND);
-  receive();
-  for (const payment of await wallet().dropped()) wallet().giveUp(payment);
+  chain.reorg(1);
+  await giveUpAll(wallet());
+  await wallet()
+    .paymentFee(shop, 1e8)
+    .catch((error) => error.dismiss());
   for (let count = 0; count < 2; count++) await wallet().pay(shop, 1e8);
   assert.deepEqual(await wallet().givenUp(), []);
 });
 
+async function exportedPayment(wallet: Wallet, amount: number) {
+  const { psbt, txid } = await wallet.paymentPsbt(shop, amount);
+  return () => wallet.broadcast(txid, signedElsewhere(psbt));
+}
+
 test("of two PSBTs that spend one coin, only the first is reported as sent", async (context) => {
   const { wallet, chain } = await node(context);
-  const sign = async (amount: number) => {
-    const { psbt, txid } = await wallet().paymentPsbt(shop, amount);
-    const transaction = Transaction.fromPSBT(base64.decode(psbt));
-    transaction.updateInput(0, { finalScriptWitness: [new Uint8Array(64)] }, true);
-    return () => wallet().broadcast(txid, transaction.toPSBT());
-  };
+  const sign = (amount: number) => exportedPayment(wallet(), amount);
   const [first, equal, other] = [await sign(1e8), await sign(1e8), await sign(2e8)];
   const txid = await first();
   await assert.rejects(equal(), /was sent before/);
   await assert.rejects(other(), /spends the same coins/);
-  assert.deepEqual([...chain.mempool.values()], [txid]);
-  chain.mempool.clear();
+  assert.deepEqual(
+    chain.mempool.map((it) => it.txid),
+    [txid],
+  );
+  chain.mempool = [];
   await assert.rejects(other(), DROPPED);
+});
+
+test("a PSBT that was exported before a payment was given up is not sent beside it", async (context) => {
+  const { wallet, chain } = await node(context);
+  await wallet().pay(shop, 1e8);
+  const early = await exportedPayment(wallet(), 1e8);
+  chain.mempool = [];
+  await giveUpAll(wallet());
+  await assert.rejects(early(), /could be mined beside/);
 });
 
 test("a payment that was given up is listed for as long as it could be mined", async (context) => {
   const { wallet, chain } = await node(context);
   const listed = async () => (await wallet().givenUp()).map((it) => `${it.txid}:0`);
   const first = await wallet().pay(shop, 1e8);
-  chain.mempool.clear();
+  chain.mempool = [];
   assert.deepEqual(await listed(), []);
-  for (const payment of await wallet().dropped()) wallet().giveUp(payment);
+  const { txid, psbt } = (await wallet().giveUpPsbt((await wallet().dropped())[0]!))!;
   assert.deepEqual(await listed(), [first]);
-  await wallet().pay(shop, 1e8);
+  await wallet().broadcast(txid, signedElsewhere(psbt));
   assert.deepEqual(await listed(), []);
+  chain.mempool = [];
+  assert.deepEqual(await listed(), [first]);
+});
+
+test("a deposit that a lender has advanced is neither given up nor made again from its coin", async (context) => {
+  const { wallet, chain, second } = await node(context);
+  const { address } = depositOutput(
+    announcementOf(vectors.parameters.roster, params),
+    params,
+    keys,
+  );
+  context.mock.method(Quay.prototype, "refresh", async () => {});
+  context.mock.method(Quay.prototype, "get", async () => ({ advance: { paid: 1e8 } }));
+  await wallet().pay(address, 1e8);
+  chain.mine();
+  chain.reorg(1);
+  const [deposit] = await wallet().dropped();
+  await assert.rejects(wallet().giveUp(deposit!), /a lender has paid you/);
+  await wallet().pay(address, 1e8);
+  assert.deepEqual(
+    chain.mempool.map((it) => it.coins),
+    [[second]],
+  );
+  await wallet().sendAgain(deposit!);
+});
+
+test("however payments are lost, given up and made anew, none can be mined beside its successor", async (context) => {
+  for (let seed = 1; seed <= 12; seed++) {
+    const { wallet, chain } = await node(context, [3e8, 2e8, 1e8]);
+    let state = seed;
+    const draw = (count: number) => (state = (state * 48_271) % 2_147_483_647) % count;
+    const givenUp: string[] = [];
+    const acts = [
+      async () => {
+        const fresh = await wallet().pay(shop, (1 + draw(9)) * 1e7);
+        for (const old of givenUp) assert(!canBothBeMined(chain, 1, [old, fresh]), `seed ${seed}`);
+      },
+      async () => {
+        for (const payment of await wallet().dropped()) {
+          await wallet().giveUp(payment);
+          if (payment.amount < 1e8 && payment.amount % 1e7 === 0) givenUp.push(`${payment.txid}:0`);
+        }
+      },
+      () => wallet().pay(keys.address, (10 + draw(20)) * 1e7),
+      () => (chain.mempool = []),
+    ];
+    // Nothing is buried, so every payment stays open to a miner.
+    for (let step = 0; step < 20; step++) {
+      if (step % 5 === 4) chain.mine();
+      try {
+        await acts[draw(acts.length)]!();
+      } catch (error) {
+        if (!(error instanceof FerryError)) throw error;
+      }
+    }
+  }
 });

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { schnorr } from "@noble/curves/secp256k1.js";
 import { hex } from "@scure/base";
-import { RawTx } from "@scure/btc-signer";
+import { RawTx, Transaction } from "@scure/btc-signer";
 import { Bridge, KeelchainError, Keys, newMnemonic } from "../../src/index.ts";
 import { POSTING_PRICE } from "../../src/keelchain/announcements.ts";
 import { announcementScript, depositOutput, announcementOf } from "../../src/keelchain/scripts.ts";
@@ -50,12 +50,13 @@ async function wallet(
   const posting = RawTx.encode({ version: 2, lockTime: 0, segwitFlag: false, inputs, outputs });
   const results: Record<string, (given: any[]) => unknown> = {
     scantxoutset: ([, asked]) => ({
+      success: true,
       height: 10_000,
       unspents: coins.filter((coin) => asked.includes(`raw(${coin.scriptPubKey})`)),
     }),
     gettxspendingprevout: ([outpoints]) => outpoints,
     getdescriptoractivity: () => ({ activity: [] }),
-    getrawtransaction: () => hex.encode(posting),
+    getrawtransaction: () => ({ hex: hex.encode(posting) }),
     estimatesmartfee: () => ({ feerate }),
     sendrawtransaction: ([encoded]) => (sent.push(encoded), "33".repeat(32)),
   };
@@ -76,10 +77,13 @@ const floods = {
 
 for (const [flood, [paid, posted]] of Object.entries(floods)) {
   test(`a deposit is found and refunded despite ${flood}`, async (context) => {
-    const victim = await wallet(context, paid, posted);
+    const sent: string[] = [];
+    const victim = await wallet(context, paid, { ...posted, sent });
     const listed = (await victim.payments()).map((payment) => payment.outpoint);
     assert.deepEqual(listed, [`${DEPOSIT}:0`]);
-    assert.deepEqual(await victim.refund(), [{ outpoint: `${DEPOSIT}:0`, txid: "33".repeat(32) }]);
+    const refunds = await victim.refund();
+    const txid = Transaction.fromRaw(hex.decode(sent[0]!), { allowUnknownInputs: true }).id;
+    assert.deepEqual(refunds, [{ outpoint: `${DEPOSIT}:0`, txid }]);
   });
 }
 

@@ -8,11 +8,17 @@ import { Keelchain } from "../../src/keelchain/client.ts";
 function relayWith(pages: number): Keelchain {
   const keelchain = new Keelchain("relay");
   keelchain.call = async (method: string, params: any[] = []): Promise<any> => {
-    if (method !== "scantxoutset") return [];
+    if (method !== "scantxoutset") return params[0];
     const vout = params[2] ? params[2].vout + 1 : 0;
-    const found = { txid: "11", vout, amount: 1, height: vout === 2 ? 11 : 9, scriptPubKey: "51" };
-    const next_after = vout + 1 < pages ? { txid: "11", vout } : undefined;
-    return { height: 10 + vout, unspents: [found], next_after };
+    const found = {
+      txid: "11".repeat(32),
+      vout,
+      amount: 1,
+      height: vout === 2 ? 11 : 9,
+      scriptPubKey: "51",
+    };
+    const next_after = vout + 1 < pages ? { txid: "11".repeat(32), vout } : undefined;
+    return { success: true, height: 10 + vout, unspents: [found], next_after };
   };
   return keelchain;
 }

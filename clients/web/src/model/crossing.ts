@@ -37,8 +37,15 @@ export interface Crossing {
   facts: [string, string | Name][];
 }
 
-/** `unknown` while Quay is down, and `late` once operators have left it for too long. */
-export type Left = { blocks: number; mayBeSooner?: boolean } | "late" | "unknown";
+/** Blocks, or why no wait can be given. */
+export type Left = { blocks: number; mayBeSooner?: boolean } | keyof typeof NO_ESTIMATE;
+
+const NO_ESTIMATE = {
+  late: "Taking longer than usual",
+  underpaid: "Waiting for fees to fall",
+  down: "Waiting for Quay",
+  halted: "Stopped by a deep reorg",
+};
 
 /** Quay's own quotes warn of operators after as many. */
 export const LATE_BLOCKS = 4;
@@ -49,10 +56,28 @@ export interface Clock {
   burialBlocks: number;
   /** Whether lenders may advance a deposit that Quay has yet to see. */
   isFast?: boolean;
+  /** What Quay charges for a request. */
+  quayFee: number;
 }
 
 export function nameOf({ kind, value }: Crossing): string {
   return `${kind === "deposit" ? "Deposit" : "Withdrawal"} of ${coins(value)}`;
+}
+
+/** A crossing as it stands while the bridge does no work. It keeps only what Keelchain does by itself. */
+export function stopped(crossing: Crossing, why: "down" | "halted"): Crossing {
+  const { kind, done, steps, exit, left } = crossing;
+  const isFrozen = kind === "withdrawal" && !crossing.hasArrived && !isFinished(crossing);
+  if (left === undefined && !isFrozen) return crossing;
+  const isOnKeelchain = kind === "deposit" && done === 0;
+  const detail = "The bridge has stopped, so nobody is working on it.";
+  return {
+    ...crossing,
+    left: left && why,
+    steps: isOnKeelchain || !left ? steps : steps.with(done, { ...steps[done]!, detail }),
+    // A withdrawal times out by the blocks that Quay has seen.
+    exit: isFrozen && (why === "halted" || !exit?.open) ? null : exit,
+  };
 }
 
 export function isUnderWay(crossing: Crossing): boolean {
@@ -62,8 +87,7 @@ export function isUnderWay(crossing: Crossing): boolean {
 /** Blocks come at random, so the time since the last tells nothing, and this falls only with each. */
 export function timeLeft({ left }: Crossing, blockMs: number | null): string | null {
   if (left === undefined) return null;
-  if (left === "unknown") return "Waiting for Quay";
-  if (left === "late") return "Taking longer than usual";
+  if (typeof left === "string") return NO_ESTIMATE[left];
   if (left.blocks <= 0) return "Any moment now";
   const time = about(left.blocks, blockMs).replace("a", "A");
   return `${time} left${left.mayBeSooner ? ", or less" : ""}`;

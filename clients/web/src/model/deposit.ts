@@ -35,7 +35,15 @@ function paymentOf(row: Deposit): Payment {
   const is_refund = state === "refunding" || state === "refunded";
   const spender = txid ? { txid, is_refund, confirmations: row.confirmations } : null;
   const refundable = state === "refundable";
-  return { outpoint, value, mined_height, refund_height, refundable, spender };
+  return {
+    outpoint,
+    value,
+    mined_height,
+    refund_height,
+    refundable,
+    spender,
+    is_fee_too_low: false,
+  };
 }
 
 function crossing(payment: Payment, row: Deposit | null, clock: Clock): Crossing {
@@ -91,6 +99,19 @@ function crossing(payment: Payment, row: Deposit | null, clock: Clock): Crossing
   }
   const steps = minting(spender, clock);
   const after = (blocks: number) => ({ blocks, mayBeSooner: row?.fast ?? clock.isFast });
+  if (payment.is_fee_too_low) {
+    const detail =
+      "It offers less than the next block takes, so nobody can say when it will be mined.";
+    const status = "Fee too low";
+    return {
+      ...common,
+      status,
+      tone: "attention",
+      steps: steps.with(0, { ...PAID, detail }),
+      done: 0,
+      left: "underpaid",
+    };
+  }
   if (mined_height === null && !spender?.confirmations) {
     return {
       ...common,
@@ -137,7 +158,7 @@ function minting(sweep: Spend | null, { burialBlocks }: Clock): Step[] {
     PAID,
     {
       title: "Moved into the bridge's vault",
-      detail: "The bridge's operators are signing for it.",
+      detail: "Waiting for the bridge's operators to sign for it.",
     },
     { title: "Confirmed", depth: [sweep?.confirmations ?? 0, burialBlocks] },
     { title: "Arrived on Quay", detail: "Waiting for Quay to see the last block." },

@@ -44,6 +44,11 @@ export function explain(error: unknown): string {
     const reason = error.message.replace(/[^ -~]|"/g, "").slice(0, REASON_CHARACTERS_MAX);
     return `It was turned down. The node's reason, which nothing checks: "${reason}".`;
   }
+  // The browser's own words, such as "Failed to fetch", say nothing that a user can act on.
+  if ([TypeError, SyntaxError, DOMException].some((kind) => error instanceof kind)) {
+    console.error(error);
+    return "An answer didn't come, or couldn't be read. Check your connection, and try again.";
+  }
   const message = error instanceof Error ? error.message : String(error);
   return message.charAt(0).toUpperCase() + message.slice(1).replace(/\.?$/, ".");
 }

@@ -24,9 +24,9 @@ export function shorten(name: string): string {
   return name.length > 20 ? `${name.slice(0, 8)}…${name.slice(-6)}` : name;
 }
 
-/** In the reader's own time zone. */
+/** In the reader's own time zone, which it names. */
 export function date(timeMs: number): string {
-  return new Date(timeMs).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "medium" });
+  return new Date(timeMs).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "long" });
 }
 
 export function duration(ms: number): string {

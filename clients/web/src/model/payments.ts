@@ -1,7 +1,7 @@
 // Following a deposit on Keelchain alone. A scan lists only what is unspent, so without this a
 // refund would vanish from the page as soon as it was mined, if Quay were down.
 
-import type { Bridge, Payment, Wallet } from "@ferrybridge/client";
+import { type Bridge, type Payment, spendOf, type Wallet } from "@ferrybridge/client";
 
 const REMEMBERED_MAX = 50;
 
@@ -23,21 +23,17 @@ export async function followPayments(
   return all;
 }
 
-/** Null if it has been replaced, or was spent long ago. */
+/** Null if it has been replaced, or was swept long ago. Quay may never list a late Refund, so that stays. */
 async function withSpender(
   { keelchain, params }: Bridge,
   payment: Payment,
 ): Promise<Payment | null> {
-  const [paid, vout] = payment.outpoint.split(":");
-  const asked = [[{ txid: paid, vout: Number(vout) }]];
-  const [spend] = await keelchain.call<{ spendingtxid?: string }[]>("gettxspendingprevout", asked);
-  const txid = spend?.spendingtxid;
+  const { outpoint, spender: known } = payment;
+  if (known?.is_refund && known.confirmations > params.refund_blocks) return payment;
+  const [spend] = await keelchain.spenders([outpoint]);
   // A reorg between the look at the mempool and the scan hides a payment from both.
-  if (!txid) return (await keelchain.call("gettxout", [paid, Number(vout), true])) ? payment : null;
-  type Found = { vin: { sequence: number }[]; confirmations?: number };
-  const { vin, confirmations = 0 } = await keelchain.call<Found>("getrawtransaction", [txid, 1]);
-  if (confirmations > params.refund_blocks) return null;
-  // Of the ways to spend a deposit, only the Refund has a timelock.
-  const is_refund = vin.some((input) => input.sequence === params.refund_blocks);
-  return { ...payment, refundable: false, spender: { txid, is_refund, confirmations } };
+  if (!spend) return (await keelchain.unspent(outpoint)) ? payment : null;
+  const spender = await spendOf(keelchain, spend.txid, params);
+  if (!spender.is_refund && spender.confirmations > params.refund_blocks) return null;
+  return { ...payment, refundable: false, is_fee_too_low: false, spender };
 }

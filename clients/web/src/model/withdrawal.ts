@@ -8,10 +8,13 @@ const REQUESTED: Step = { title: "Accepted on Quay" };
 
 /** `sent` is a transaction in the mempool that pays it. */
 export function withdrawalCrossing(row: Withdrawal, clock: Clock, sent?: string): Crossing {
+  // Quay charges once for all the parts of a request, and a reclaim gives back only the rest.
+  const fee =
+    (row.state === "reclaimed" ? 0 : row.fee) + (row.parts_after === 0 ? clock.quayFee : 0);
   const facts: Crossing["facts"] = [
     ["Number", { type: "withdrawal", id: row.id }],
     ["To", { type: "address", id: row.address }],
-    ["Fee", coins(row.fee)],
+    ["Fee", coins(fee)],
   ];
   const payout = row.txid ?? (row.state === "batched" ? sent : undefined);
   if (payout) facts.push(["Payout", { type: "transaction", id: payout }]);
@@ -70,7 +73,7 @@ function reclaiming(row: Withdrawal): Step[] {
           detail: "If an operator returns, they come back on Quay.",
         }
       : {
-          title: "Back on Quay, with the fee",
+          title: "Back on Quay, with the payout's fee",
           detail: "Quay first makes sure that nobody can still pay it.",
         },
   ];

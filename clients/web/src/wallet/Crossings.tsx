@@ -1,4 +1,4 @@
-import { type Clock, type Crossing, isFinished, isUnderWay } from "../model/crossing.ts";
+import { type Clock, type Crossing, isFinished, isUnderWay, stopped } from "../model/crossing.ts";
 import { depositCrossings, isMinted } from "../model/deposit.ts";
 import { hashOf } from "../model/explorer.ts";
 import { coins } from "../model/format.ts";
@@ -7,6 +7,7 @@ import { useSite } from "../site.ts";
 import { Button, Card, Loading, Notice } from "../ui/parts.tsx";
 import type { Account } from "./account.ts";
 import { Timeline } from "./Timeline.tsx";
+import { Transfer } from "./Transfer.tsx";
 import { NotifyMe } from "./UnderWay.tsx";
 
 /** A refund or a reclaim that is due is announced above everything else, so that it is found. */
@@ -27,7 +28,7 @@ export function Due({ crossings }: { crossings: Crossing[] }) {
 
 export function Crossings(props: { account: Account; crossings: Crossing[]; clock: Clock }) {
   const { account, crossings, clock } = props;
-  const quay = account.quay.value;
+  const [quay, transfers] = [account.quay.value, account.transfers.value ?? []];
   const height = clock.height > 0 && <span class="hint">Keelchain block {clock.height}</span>;
   return (
     <Card
@@ -40,16 +41,23 @@ export function Crossings(props: { account: Account; crossings: Crossing[]; cloc
         </>
       }
     >
-      {crossings.length > 0 ? (
+      {crossings.length + transfers.length > 0 ? (
         <ul class="crossings">
           {crossings.map((crossing) => (
             <Timeline key={crossing.id} crossing={crossing} account={account} />
+          ))}
+          {transfers.map((item) => (
+            <Transfer key={item.request} item={item} own={account.wallet.account} />
           ))}
         </ul>
       ) : quay || account.quay.error ? (
         <p class="empty">
           <strong>
-            {quay ? "Nothing has moved lately" : "No deposit is waiting on Keelchain"}
+            {!quay
+              ? "No deposit is waiting on Keelchain"
+              : account.transfers.value && quay.balance === 0
+                ? "Nothing has moved lately"
+                : "No deposit or withdrawal lately"}
           </strong>
           Each deposit and withdrawal gets a timeline here.
         </p>
@@ -60,9 +68,12 @@ export function Crossings(props: { account: Account; crossings: Crossing[]; cloc
       {quay && !quay.hasArchive && (
         <p class="hint">No indexer has it all, so older activity may be missing.</p>
       )}
+      {quay && account.transfers.error !== undefined && (
+        <p class="hint">No indexer answers, so payments on Quay may be missing.</p>
+      )}
       <p class="more">
         <a href={hashOf({ name: { type: "account", id: account.wallet.account } })}>
-          See payments too, with dates
+          See the whole history, with dates
         </a>
       </p>
     </Card>
@@ -70,11 +81,13 @@ export function Crossings(props: { account: Account; crossings: Crossing[]; cloc
 }
 
 export function useCrossings(account: Account) {
-  const burialBlocks = useSite().parameters.settings.params.burial_blocks;
+  const { settings, network } = useSite().parameters;
+  const burialBlocks = settings.params.burial_blocks;
   const [quay, keelchain] = [account.quay.value, account.keelchain.value];
   const clock = {
     height: Math.max(keelchain?.height ?? 0, quay?.keelchainHeight ?? 0),
     burialBlocks,
+    quayFee: network.fee,
     isFast: account.isFast.value,
   };
   const isQuayFresher = account.keelchain.error !== undefined && !account.isQuayDown;
@@ -88,8 +101,8 @@ export function useCrossings(account: Account) {
     ),
     ...depositCrossings(quay?.deposits ?? [], payments, clock),
   ].sort(inOrderOfInterest);
-  if (account.isQuayDown) crossings.filter(isUnderWay).forEach((it) => (it.left = "unknown"));
-  return { crossings, clock };
+  const why = quay?.hasDeepReorg ? "halted" : account.isQuayDown ? "down" : null;
+  return { crossings: why ? crossings.map((it) => stopped(it, why)) : crossings, clock };
 }
 
 function inOrderOfInterest(one: Crossing, other: Crossing): number {

@@ -1,7 +1,7 @@
 import { type DepositQuote, uriOf } from "@ferrybridge/client";
 import type { ComponentChildren } from "preact";
 import { useId, useState } from "preact/hooks";
-import { explain } from "../model/errors.ts";
+import { explain, toBeShown } from "../model/errors.ts";
 import { about, coins, wait } from "../model/format.ts";
 import { useSite } from "../site.ts";
 import type { Input } from "../ui/Form.tsx";
@@ -11,8 +11,8 @@ import { Button, Copyable, Loading, Notice, Outcome } from "../ui/parts.tsx";
 import { QrCode } from "../ui/QrCode.tsx";
 import type { Account } from "./account.ts";
 import { type Direction, QUAY_BEHIND } from "./direction.ts";
-import { checkAffordable } from "./inputs.ts";
 import { payOnKeelchain, type Proposal } from "./Review.tsx";
+import { TrialRefund } from "./Trial.tsx";
 
 export function useDepositing(account: Account, amount: Input<number>): Direction {
   const { bridge, parameters, blockMs } = useSite();
@@ -22,8 +22,17 @@ export function useDepositing(account: Account, amount: Input<number>): Directio
   const [choice, choose] = useState<boolean | null>(null);
   const isKeptFast = account.isFast.value === true;
   const isFast = choice ?? isKeptFast;
+  const speedFee = async () => {
+    const fee = choice === null || isQuayDown ? 0 : await wallet.speedFee(isFast);
+    if (fee === 0 || fee <= (await wallet.balance())) return fee;
+    throw new Error(
+      `changing the speed costs ${coins(fee)} on Quay, and you have less there. ` +
+        `Make a ${isFast ? "standard" : "fast"} deposit first`,
+    );
+  };
   const keepChoice = async () => {
     if (choice === null || isQuayDown || isFast === (await wallet.isFast())) return;
+    await speedFee();
     await wallet.depositAddress({ fast: isFast });
     account.isFast.refresh();
   };
@@ -36,19 +45,19 @@ export function useDepositing(account: Account, amount: Input<number>): Directio
     return { gets, warning, wait: about(blocks, blockMs), fees };
   };
   const propose = async (units: number): Promise<Proposal> => {
+    if (account.trial.isDue) throw new Error("have your other wallet sign the trial refund first");
     const address = await account.addressToPay();
-    checkAffordable(units, account, "Keelchain");
+    const [feeMax, changeFee] = [await wallet.paymentFee(address, units), await speedFee()];
     const quote = isQuayDown ? null : await bridge.quoteDeposit(units);
     const rows: Proposal["rows"] = [
       ["You pay", coins(units)],
-      ["Network fee, on top", `about ${coins(await wallet.paymentFee(address, units))}`],
+      ["Network fee, on top", `about ${coins(feeMax)}`],
     ];
     if (quote) {
       const { gets, warning, isAdvanced } = arrival(quote);
       rows.push(["Bridging fee", `about ${coins(quote.fee)}`]);
       if (isFast) rows.push(["Fast fee", `at most ${coins(quote.advance_fee)}`]);
-      if (isFast !== isKeptFast)
-        rows.push(["Changing speed", `at most ${coins(parameters.network.fee)}`]);
+      if (changeFee > 0) rows.push(["Changing speed", coins(changeFee)]);
       rows.push(["You get on Quay", `about ${coins(gets)}`]);
       if (isAdvanced) rows.push(["Wait, at best", wait(1, blockMs)]);
       rows.push([
@@ -64,9 +73,8 @@ export function useDepositing(account: Account, amount: Input<number>): Directio
       await keepChoice();
       return payOnKeelchain(
         wallet,
-        await account.addressToPay(),
-        units,
-        `Your deposit of ${coins(units)} is on its way.`,
+        { to: await account.addressToPay(), units, feeMax },
+        `Your deposit of ${coins(units)} was sent.`,
       );
     };
     return { rows, carryOut };
@@ -78,11 +86,13 @@ export function useDepositing(account: Account, amount: Input<number>): Directio
     usualWait: about(isFast ? 1 : params.burial_blocks + 1, blockMs),
     terms: [isQuayDown, isFast].join(),
     // Any taproot address costs the same to pay.
-    max: () => wallet.paymentMax(account.keys.address),
+    max: () => wallet.paymentMax(account.address.value ?? account.keys.address).catch(toBeShown),
     preview,
     propose,
     options: <Speed isFast={isFast} choose={choose} />,
-    footer: (
+    footer: account.trial.isDue ? (
+      <TrialRefund wallet={wallet} trial={account.trial} />
+    ) : (
       <FromOutside account={account} units={amount.value}>
         {isFast !== isKeptFast && !isQuayDown && <KeepSpeed {...{ isFast, keepChoice }} />}
       </FromOutside>
@@ -99,7 +109,7 @@ export function arrivalOf(quote: DepositQuote, isFast: boolean, quayFee: number)
 
 function warningIn(quote: DepositQuote): string | null {
   if (!quote.following_keelchain) return QUAY_BEHIND;
-  return quote.operators_signing
+  return quote.operators_signing !== false
     ? null
     : "No deposit is getting through. You will probably have to refund this.";
 }

@@ -1,4 +1,4 @@
-import type { Unsigned, Wallet } from "@ferrybridge/client";
+import { FeeRoseError, type Unsigned, type Wallet } from "@ferrybridge/client";
 import type { ComponentChildren } from "preact";
 import { useEffect, useRef, useState } from "preact/hooks";
 import { isUnanswered, toBeShown } from "../model/errors.ts";
@@ -22,10 +22,17 @@ interface Handover {
   outcome: string;
 }
 
-export async function payOnKeelchain(wallet: Wallet, to: string, units: number, outcome: string) {
-  if (!wallet.keys.canSign)
-    return { wallet, unsigned: await wallet.paymentPsbt(to, units).catch(toBeShown), to, outcome };
-  await wallet.pay(to, units).catch(toBeShown);
+/** `feeMax` is the fee that the review showed. */
+export async function payOnKeelchain(
+  wallet: Wallet,
+  { to, units, feeMax }: { to: string; units: number; feeMax: number },
+  outcome: string,
+) {
+  if (!wallet.keys.canSign) {
+    const unsigned = await wallet.paymentPsbt(to, units, { feeMax }).catch(toBeShown);
+    return { wallet, unsigned, to, outcome };
+  }
+  await wallet.pay(to, units, { feeMax }).catch(toBeShown);
   return outcome;
 }
 
@@ -72,19 +79,21 @@ export function Review({ account, noun, propose, onDone, holdsWhile, children, f
   }, [holdsWhile]);
 
   const confirm = (proposal: Proposal) => async () => {
+    let next: Proposal | null = null;
     try {
       const outcome = await proposal.carryOut();
       if (typeof outcome !== "string") return setHandover(outcome);
       onDone();
       return outcome;
     } catch (error) {
+      if (error instanceof FeeRoseError) next = await propose().catch(toBeShown);
       if (!isUnanswered(error) || account.wallet.unanswered.length === 0) throw error;
       onDone();
       throw new MayStillLand(
         `Quay gave no proven answer. Don't repeat the ${noun}: it may still land`,
       );
     } finally {
-      setProposal(null);
+      setProposal(next);
     }
   };
   const onSent = (outcome: string) => () => {

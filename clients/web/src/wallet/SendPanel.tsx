@@ -5,7 +5,7 @@ import { useSite } from "../site.ts";
 import { Field, useInput } from "../ui/Form.tsx";
 import { type Account, balanceOn, type Ledger } from "./account.ts";
 import { AmountField } from "./Amounts.tsx";
-import { checkAffordable, checkQuayIsUp, takingUris, useAmount } from "./inputs.ts";
+import { checkAffordable, checkCanCross, checkQuayIsUp, takingUris, useAmount } from "./inputs.ts";
 import { payOnKeelchain, type Proposal, Review } from "./Review.tsx";
 
 const MEMO_BYTES_MAX = 256;
@@ -28,7 +28,7 @@ export function SendPanel({ account }: { account: Account }) {
   const quayFee = transferFee(network.fee, memo.value ?? "");
   const onQuay = (to: string, units: number, note: string): Proposal => {
     checkQuayIsUp(account);
-    checkAffordable(units + quayFee, account, "Quay");
+    checkAffordable(units + quayFee, account);
     const carryOut = async () => {
       await wallet.send(to, units, note).catch(toBeShown);
       return `Sent ${coins(units)} to ${shorten(to)}. The sequencers' certificate was checked.`;
@@ -42,10 +42,10 @@ export function SendPanel({ account }: { account: Account }) {
     };
   };
   const onKeelchain = async (to: string, units: number): Promise<Proposal> => {
-    checkAffordable(units, account, "Keelchain");
+    checkCanCross(to, units, account, parameters.settings.deposit_min);
     const fee = await wallet.paymentFee(to, units);
     const carryOut = () =>
-      payOnKeelchain(wallet, to, units, `Sent ${coins(units)} to ${shorten(to)}.`);
+      payOnKeelchain(wallet, { to, units, feeMax: fee }, `Sent ${coins(units)} to ${shorten(to)}.`);
     return {
       rows: [
         ["Fee", `about ${coins(fee)}`],
@@ -72,7 +72,7 @@ export function SendPanel({ account }: { account: Account }) {
   };
   const max = async () =>
     recipient.value?.ledger === "Keelchain"
-      ? wallet.paymentMax(recipient.value.to)
+      ? wallet.paymentMax(recipient.value.to).catch(toBeShown)
       : Math.max(0, (balanceOn(account, "Quay") ?? 0) - quayFee);
   const onDone = () => {
     [amount, recipient, memo].forEach((input) => input.setText(""));

@@ -1,4 +1,5 @@
 import type { Unsigned, Wallet } from "@ferrybridge/client";
+import type { ComponentChildren } from "preact";
 import { Field, Form, useInput } from "../ui/Form.tsx";
 import { useFocus, useTask } from "../ui/hooks.ts";
 import { Button, Copyable, Outcome } from "../ui/parts.tsx";
@@ -9,17 +10,22 @@ interface Props {
   unsigned: Unsigned;
   /** The address that the other wallet must show. */
   to: string;
-  onSent: () => void;
-  onCancel: () => void;
+  onSent?: () => void;
+  onCancel?: () => void;
+  /** If given, the signed PSBT goes here and is not sent. */
+  check?: (psbt: string) => void;
+  children?: ComponentChildren;
 }
 
 /** Hands a PSBT to the wallet that has the key, and sends what comes back. */
-export function SignElsewhere({ wallet, unsigned, to, onSent, onCancel }: Props) {
+export function SignElsewhere(props: Props) {
+  const { wallet, unsigned, to, onSent, onCancel, check, children } = props;
   const [task, signed] = [useTask(), useInput((text) => text)];
   const send = () =>
     task.run(async () => {
+      if (check) return check(signed.text);
       await wallet.broadcast(unsigned.txid, signed.text);
-      onSent();
+      onSent?.();
     });
   const save = () => {
     const bytes = Uint8Array.from(atob(unsigned.psbt), (it) => it.charCodeAt(0));
@@ -27,16 +33,17 @@ export function SignElsewhere({ wallet, unsigned, to, onSent, onCancel }: Props)
   };
   const load = async ({ currentTarget: { files } }: { currentTarget: HTMLInputElement }) => {
     if (!files?.[0]) return;
-    const text = Array.from(new Uint8Array(await files[0].arrayBuffer()), (it) =>
-      String.fromCharCode(it),
-    ).join("");
-    signed.setText(text.startsWith("psbt") ? btoa(text) : text);
+    const bytes = new Uint8Array(await files[0].arrayBuffer());
+    const text = new TextDecoder().decode(bytes);
+    const binary = Array.from(bytes, (it) => String.fromCharCode(it)).join("");
+    signed.setText(text.startsWith("psbt") ? btoa(binary) : text);
   };
   return (
     <Form onSubmit={send}>
-      <h2 tabIndex={-1} ref={useFocus()}>
+      <h2 tabIndex={-1} ref={useFocus(!check)}>
         Sign this in your other wallet
       </h2>
+      {children && <p>{children}</p>}
       <p class="hint">
         Check there that it pays <code>{to}</code>
       </p>
@@ -55,11 +62,13 @@ export function SignElsewhere({ wallet, unsigned, to, onSent, onCancel }: Props)
       <input type="file" aria-label="Signed PSBT file" onChange={load} />
       <div class="row">
         <Button isPrimary isBusy={task.isBusy}>
-          Send it
+          {check ? "Check it" : "Send it"}
         </Button>
-        <Button isOff={task.isBusy} onClick={onCancel}>
-          Cancel
-        </Button>
+        {onCancel && (
+          <Button isOff={task.isBusy} onClick={onCancel}>
+            Cancel
+          </Button>
+        )}
       </div>
       <Outcome task={task} />
     </Form>

@@ -1,4 +1,3 @@
-import type { Unsigned } from "@ferrybridge/client";
 import { useRef, useState } from "preact/hooks";
 import { shown } from "../explorer/Entry.tsx";
 import {
@@ -15,7 +14,7 @@ import { useTask } from "../ui/hooks.ts";
 import { Icon } from "../ui/Icon.tsx";
 import { Badge, Button, Facts, Notice, Outcome } from "../ui/parts.tsx";
 import type { Account } from "./account.ts";
-import { SignElsewhere } from "./SignElsewhere.tsx";
+import { Refunding } from "./Refunding.tsx";
 
 export function Timeline({ crossing, account }: { crossing: Crossing; account: Account }) {
   const [wasUnderWay] = useState(!isFinished(crossing));
@@ -82,7 +81,6 @@ function Exit(props: { crossing: Crossing; account: Account; onTaken: () => void
   const { crossing, account } = props;
   const { blockMs, parameters } = useSite();
   const task = useTask();
-  const [unsigned, setUnsigned] = useState<Unsigned | null>(null);
   const { wallet } = account;
   const isDeposit = crossing.kind === "deposit";
   if (crossing.exit?.open === false) {
@@ -93,56 +91,23 @@ function Exit(props: { crossing: Crossing; account: Account; onTaken: () => void
       </p>
     );
   }
-  const take = (work: () => Promise<unknown>) => () =>
+  if (isDeposit) {
+    const isBump = crossing.mayBump === true;
+    return <Refunding {...{ account, isBump }} outpoint={crossing.id} onTaken={props.onTaken} />;
+  }
+  const reclaim = (form: "on_quay" | "from_vault") => () =>
     task.run(async () => {
-      await work();
+      await wallet.reclaim(Number(crossing.id), form);
       props.onTaken();
       account.refresh();
     });
-  const refund = async () => {
-    const refunds = await (wallet.keys.canSign ? wallet.refund() : wallet.refundPsbts());
-    const own = refunds.find((it) => it.outpoint === crossing.id);
-    if (!own)
-      throw new Error("Keelchain doesn't let it be refunded just now. Try after the next block");
-    if ("error" in own) throw new Error(own.error);
-    if ("psbt" in own) setUnsigned(own as Unsigned);
-  };
-  if (unsigned) {
-    const close = take(async () => setUnsigned(null));
-    return (
-      <SignElsewhere
-        {...{ wallet, unsigned }}
-        to={wallet.keys.address}
-        onSent={close}
-        onCancel={close}
-      />
-    );
-  }
-  if (crossing.mayBump) {
-    return (
-      <>
-        <div class="row">
-          <Button isBusy={task.isBusy} onClick={take(refund)}>
-            Send it again at today's fee
-          </Button>
-        </div>
-        <Outcome task={task} />
-      </>
-    );
-  }
-  const reclaim = (form: "on_quay" | "from_vault") =>
-    take(() => wallet.reclaim(Number(crossing.id), form));
   const { escape_blocks, veto_operators } = parameters.settings.params;
-  const mayEscape = !isDeposit && veto_operators === 0;
+  const mayEscape = veto_operators === 0;
   return (
     <>
       <div class="row">
-        <Button
-          isPrimary
-          isBusy={task.isBusy}
-          onClick={isDeposit ? take(refund) : reclaim("on_quay")}
-        >
-          {isDeposit ? "Refund to my Keelchain address" : "Reclaim on Quay"}
+        <Button isPrimary isBusy={task.isBusy} onClick={reclaim("on_quay")}>
+          Reclaim on Quay
         </Button>
         {mayEscape && (
           <Button isOff={task.isBusy} onClick={reclaim("from_vault")}>

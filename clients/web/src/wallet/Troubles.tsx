@@ -1,10 +1,10 @@
-import { accountOf, type Network, type SentPayment, type SignedRequest } from "@ferrybridge/client";
+import { accountOf, type Network, type SignedRequest } from "@ferrybridge/client";
 import { explain, isLie } from "../model/errors.ts";
 import { coins, shorten } from "../model/format.ts";
 import { useSite } from "../site.ts";
-import { useTask } from "../ui/hooks.ts";
-import { Button, Notice, Outcome } from "../ui/parts.tsx";
+import { Button, Notice } from "../ui/parts.tsx";
 import type { Account } from "./account.ts";
+import { Dropped } from "./Dropped.tsx";
 
 const ENDINGS = {
   made: "was made.",
@@ -18,15 +18,8 @@ export function Troubles({ account }: { account: Account }) {
   return (
     <>
       <Reach account={account} />
-      {account.keelchain.value?.dropped.map((payment) => (
+      {account.keelchain.value?.lost.map((payment) => (
         <Dropped key={payment.txid} {...{ account, payment }} />
-      ))}
-      {account.keelchain.value?.givenUp.map(({ txid, amount }) => (
-        <Notice key={txid} tone="attention" title={`You gave up a payment of ${coins(amount)}.`}>
-          It is {shorten(txid)}. A node that kept it can still have it mined, until its coins are
-          spent. If you make it anew from this wallet, only one of the two can be, unless a reorg
-          has undone the payment that gave you those coins.
-        </Notice>
       ))}
       {waiting.map((request) => (
         <Notice
@@ -51,34 +44,6 @@ export function Troubles({ account }: { account: Account }) {
   );
 }
 
-function Dropped({ account, payment }: { account: Account; payment: SentPayment }) {
-  const task = useTask();
-  const sendAgain = async () => {
-    await account.wallet.sendAgain(payment);
-    account.refresh();
-  };
-  const giveUp = () => {
-    account.wallet.giveUp(payment);
-    account.refresh();
-  };
-  return (
-    <>
-      <Notice
-        tone="attention"
-        title={`Keelchain has dropped your payment of ${coins(payment.amount)}.`}
-      >
-        It is {shorten(payment.txid)}, and its coins are still yours. If its fee is now too low,
-        give it up and make it anew.{" "}
-        <Button isBusy={task.isBusy} onClick={() => task.run(sendAgain)}>
-          Send it again
-        </Button>{" "}
-        <Button onClick={giveUp}>Give it up</Button>
-      </Notice>
-      <Outcome task={task} />
-    </>
-  );
-}
-
 function describe({ action }: SignedRequest, network: Network): string {
   if ("transfer" in action) {
     const { amount, to } = action.transfer;
@@ -95,6 +60,14 @@ function Reach({ account: { quay, keelchain, address, isQuayDown } }: { account:
     return (
       <Notice tone="bad" title="This node is lying.">
         {explain(lie)}
+      </Notice>
+    );
+  }
+  if (quay.value?.hasDeepReorg && !quay.error) {
+    return (
+      <Notice tone="bad" title="A deep reorg of Keelchain has stopped the bridge.">
+        Nothing is minted, paid or reclaimed until its members mend that, and nobody can say when.
+        Deposits that are not in the vault can still be refunded.
       </Notice>
     );
   }

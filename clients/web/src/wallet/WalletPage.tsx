@@ -1,5 +1,5 @@
 import { isEncrypted } from "@ferrybridge/client";
-import { useMemo, useState } from "preact/hooks";
+import { useEffect, useMemo, useState } from "preact/hooks";
 import { DevnetControls } from "../DevnetControls.tsx";
 import { forgetWords, keysIn, replaceWords, savedWords, saveWords } from "../model/saved.ts";
 import { useSite } from "../site.ts";
@@ -29,9 +29,20 @@ function fromStorage(): Held {
   return { saved, secret: saved === null || isEncrypted(saved) ? null : saved };
 }
 
+/** Anyone on the way could change a page that came without TLS, and have it give away the words. */
 export function WalletPage() {
+  if (isSecureContext) return <HeldWallet />;
+  return (
+    <Notice tone="bad" title="The wallet doesn't open over plain HTTP.">
+      Anyone between you and this site could steal your words. Use its https:// address, or run{" "}
+      <code>ferry web</code> on your own computer.
+    </Notice>
+  );
+}
+
+function HeldWallet() {
   const [{ saved, secret }, setHeld] = useState(() =>
-    lastHeld?.secret ? lastHeld : fromStorage(),
+    lastHeld?.secret && lastHeld.saved === savedWords() ? lastHeld : fromStorage(),
   );
   const [isFresh, setFresh] = useState(false);
   const [isTaken, setTaken] = useState(false);
@@ -39,6 +50,12 @@ export function WalletPage() {
     setHeld((lastHeld = held));
     setFresh(true);
   };
+  // Another tab may encrypt the wallet, change its passphrase or remove it.
+  useEffect(() => {
+    const follow = () => saved !== null && saved !== savedWords() && hold(fromStorage());
+    addEventListener("storage", follow);
+    return () => removeEventListener("storage", follow);
+  }, [saved]);
   const open = (held: { saved: string; secret: string }, isForGood: boolean) => {
     const isSaved = saveWords(held.saved, isForGood);
     setTaken(!isSaved);

@@ -1,4 +1,4 @@
-import { firstKeyOf, Keys, newMnemonic } from "@ferrybridge/client";
+import { firstKeyOf, mnemonicIn, newMnemonic } from "@ferrybridge/client";
 import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
 import { secretOf } from "../model/saved.ts";
@@ -106,15 +106,7 @@ function Create({ onOpen, onBack }: { onOpen: OnOpen; onBack: () => void }) {
 }
 
 function Restore({ onOpen, onBack }: { onOpen: OnOpen; onBack: () => void }) {
-  const input = useInput((text) => {
-    const words = text.toLowerCase().split(/\s+/).join(" ");
-    try {
-      Keys.fromMnemonic(words);
-    } catch {
-      throw new Error("those are not a wallet's words. Check the spelling and order of each");
-    }
-    return words;
-  });
+  const input = useInput(mnemonicIn);
   return (
     <Opening title="Restore a wallet" action="Restore" take={input.take} {...{ onOpen, onBack }}>
       <p>This brings back both balances, your recent activity, and any refund that is due.</p>

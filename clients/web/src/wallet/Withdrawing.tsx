@@ -5,7 +5,7 @@ import { useSite } from "../site.ts";
 import { Field, type Input, useInput } from "../ui/Form.tsx";
 import { type Account, balanceOn } from "./account.ts";
 import { type Direction, QUAY_BEHIND } from "./direction.ts";
-import { checkAffordable, checkQuayIsUp, takingUris } from "./inputs.ts";
+import { checkAffordable, checkCanCross, checkQuayIsUp, takingUris } from "./inputs.ts";
 import type { Proposal } from "./Review.tsx";
 
 export function useWithdrawing(account: Account, amount: Input<number>): Direction {
@@ -29,14 +29,15 @@ export function useWithdrawing(account: Account, amount: Input<number>): Directi
     const address = recipient.take();
     if (address === null) return null;
     checkQuayIsUp(account);
+    checkCanCross(address, units, account, parameters.settings.deposit_min);
     const quote = await bridge.quoteWithdrawal(units, address);
-    checkAffordable(units + quote.fee + requestFee, account, "Quay");
+    checkAffordable(units + quote.fee + requestFee, account);
     // The same room for a rise in fees as the command line leaves, if the balance has it.
     const spare = (balanceOn(account, "Quay") ?? Infinity) - units - requestFee;
     const feeMax = Math.min(quote.fee + Math.floor(quote.fee / 4), spare);
     const carryOut = async () => {
       await account.wallet.withdraw({ address, amount: units, feeMax }).catch(toBeShown);
-      return `Your withdrawal of ${coins(units)} is on its way.`;
+      return `Your withdrawal of ${coins(units)} was accepted.`;
     };
     const rows: Proposal["rows"] = [
       ["To", <code>{address}</code>],
@@ -76,7 +77,7 @@ export function useWithdrawing(account: Account, amount: Input<number>): Directi
 
 function warningIn(quote: WithdrawalQuote): string | null {
   if (!quote.following_keelchain) return QUAY_BEHIND;
-  return quote.operators_paying
+  return quote.operators_paying !== false
     ? null
     : "No operator is paying. You will probably have to reclaim this.";
 }

@@ -9,6 +9,7 @@ import {
   scriptHexOf,
   scriptOf,
   type SentPayment,
+  type TransferItem,
   UnreachableError,
   type Wallet,
   type Withdrawal,
@@ -18,6 +19,7 @@ import { followPayments } from "../model/payments.ts";
 import { useSite } from "../site.ts";
 import { type Live, sleep, useLive } from "../ui/hooks.ts";
 import { type Resending, useResending } from "./resending.ts";
+import { type Trial, useTrial } from "./Trial.tsx";
 
 const PAGE_SIZE = 20;
 const PAGE_SIZE_MAX = 100;
@@ -30,6 +32,8 @@ export interface Account {
   wallet: Wallet;
   quay: Live<OnQuay>;
   keelchain: Live<OnKeelchain>;
+  /** The newest payments on Quay, each proven. Only an indexer lists them. */
+  transfers: Live<TransferItem[]>;
   /** The deposit address, once Quay is looking out for it. */
   address: Live<string>;
   /** The address to pay now. It throws if there is none. */
@@ -39,6 +43,7 @@ export interface Account {
   /** Whether Quay has stopped answering, or has stopped following Keelchain. */
   isQuayDown: boolean;
   resending: Resending;
+  trial: Trial;
   refresh: () => void;
   showOlder: () => void;
 }
@@ -51,6 +56,7 @@ interface OnQuay {
   /** Whether crossings that have left Quay's state are listed too. */
   hasArchive: boolean;
   keelchainHeight: number;
+  hasDeepReorg?: boolean;
 }
 
 interface OnKeelchain {
@@ -58,8 +64,8 @@ interface OnKeelchain {
   balance: number;
   arriving: number;
   payments: Payment[];
-  dropped: SentPayment[];
-  givenUp: SentPayment[];
+  /** Payments that were dropped, or that failed and are not cancelled. */
+  lost: SentPayment[];
   /** By withdrawal, a transaction in the mempool that pays its amount to its address. */
   payouts: Map<number, string>;
 }
@@ -71,7 +77,13 @@ export function useAccount(keys: Keys): Account {
   // A hidden tab goes on reading for as long as it may have something to notify of.
   const isAwaited = useRef(false);
   const quay = useLive(
-    () => readQuay(wallet, pages.current),
+    async () => {
+      const [read, hasDeepReorg] = await Promise.all([
+        readQuay(wallet, pages.current),
+        bridge.hasDeepReorg(),
+      ]);
+      return { ...read, hasDeepReorg };
+    },
     pollMs,
     [wallet],
     () => isAwaited.current,
@@ -89,12 +101,16 @@ export function useAccount(keys: Keys): Account {
     [...(quay.value?.deposits ?? []), ...(quay.value?.withdrawals ?? [])].some((it) =>
       AWAITED.includes(it.state),
     );
+  const readTransfers = () => bridge.history.transfers(wallet.account, { limit: PAGE_SIZE });
+  const transfers = useLive(readTransfers, 12 * pollMs, [wallet]);
+  useEffect(transfers.refresh, [quay.value?.balance]);
   const keeper = useMemo(() => new AddressKeeper(bridge, wallet), [wallet]);
   const address = { ...useLive(() => keeper.renew(), 4 * pollMs, [wallet]), value: keeper.address };
   const isFast = useLive(() => wallet.isFast(), 4 * pollMs, [wallet, address.value]);
   // Reads stay with a node for as long as its proofs hold, and an old block's hold for ever.
   useLive(() => bridge.quay.refresh(), 12 * pollMs);
   const resending = useResending(wallet);
+  const trial = useTrial(wallet);
 
   const ended = quay.value?.deposits.filter((it) => ["minted", "refunded"].includes(it.state));
   settled.current = new Set(ended?.map((deposit) => deposit.outpoint));
@@ -121,11 +137,13 @@ export function useAccount(keys: Keys): Account {
     wallet,
     quay,
     keelchain,
+    transfers,
     address,
     addressToPay,
     isFast,
     isQuayDown,
     resending,
+    trial,
     refresh,
     showOlder,
   };
@@ -172,24 +190,21 @@ async function readKeelchain(
   batched: Withdrawal[],
 ): Promise<OnKeelchain> {
   batched = batched.filter((it) => isSpendable(it.address));
-  const addresses = new Set([wallet.keys.address, ...batched.map((it) => it.address)]);
-  const [height, balance, unconfirmed, payments, dropped, givenUp] = await Promise.all([
-    bridge.keelchain.height(),
-    wallet.keelchainBalance(),
-    bridge.keelchain.unconfirmed([...addresses].map(scriptOf)).catch(() => []),
+  const [holdings, unconfirmed, payments, dropped, givenUp] = await Promise.all([
+    wallet.keelchainHoldings(),
+    bridge.keelchain.unconfirmed(batched.map((it) => scriptOf(it.address))).catch(() => []),
     followPayments(bridge, wallet, settled),
     wallet.dropped(),
     wallet.givenUp(),
   ]);
   const to = (address: string) =>
     unconfirmed.filter((coin) => coin.script === scriptHexOf(address));
-  const arriving = to(wallet.keys.address).reduce((sum, coin) => sum + coin.value, 0);
   const payouts = new Map<number, string>();
   for (const { id, address, amount } of batched) {
     const coin = to(address).find((it) => it.value === amount);
     if (coin) payouts.set(id, coin.txid);
   }
-  return { height, balance, arriving, payments, dropped, givenUp, payouts };
+  return { ...holdings, payments, lost: [...dropped, ...givenUp], payouts };
 }
 
 /** Another wallet with the same keys may have withdrawn to an address that this one would refuse. */

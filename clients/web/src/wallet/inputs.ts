@@ -3,7 +3,7 @@
 import { formatCoins, parseCoins, payeeIn } from "@ferrybridge/client";
 import { coins } from "../model/format.ts";
 import { type Input, useInput } from "../ui/Form.tsx";
-import { type Account, balanceOn, type Ledger } from "./account.ts";
+import { type Account, balanceOn } from "./account.ts";
 
 /** An amount of at least `least` units. */
 export function useAmount(least: number): Input<number> {
@@ -36,11 +36,23 @@ export function checkQuayIsUp(account: Account): void {
   if (account.isQuayDown) throw new Error("Quay can't be used just now, so nothing was signed");
 }
 
-export function checkAffordable(total: number, account: Account, ledger: Ledger): void {
-  const balance = balanceOn(account, ledger);
+/** Less than `depositMin` at one's own deposit address can only be refunded. */
+export function checkCanCross(
+  to: string,
+  units: number,
+  account: Account,
+  depositMin: number,
+): void {
+  if (to !== account.address.value || units >= depositMin) return;
+  throw new Error(
+    `that is your own deposit address, and less than ${coins(depositMin)} is too small to cross`,
+  );
+}
+
+/** On Keelchain the wallet itself says what is lacking, since it knows which coins it can spend. */
+export function checkAffordable(total: number, account: Account): void {
+  const balance = balanceOn(account, "Quay");
   if (balance !== undefined && total > balance) {
-    throw new Error(
-      `that takes ${coins(total)} in all, and you have ${coins(balance)} on ${ledger}`,
-    );
+    throw new Error(`that takes ${coins(total)} in all, and you have ${coins(balance)} on Quay`);
   }
 }

@@ -70,8 +70,15 @@ test("a timeline follows its crossing through a fee bump and a reorg", (t) =>
 
     // Paying again from the same coin, at a higher fee, is what a wallet's "bump" does.
     const first = await deposit.locator("dt:text-is('Payment') + dd").innerText();
-    const bumped = payment(keys, unspents, output, 3 * (await keelchain.feeRate()));
-    const second = `${await keelchain.send(signed(keys, bumped))}:0`;
+    const funds = {
+      script: scriptOf(keys.address),
+      required: [],
+      others: unspents,
+      feeRate: 30_000,
+    };
+    const bumped = signed(keys, payment(funds, [output])!);
+    await keelchain.send(bumped.hex);
+    const second = `${bumped.id}:0`;
     await deposit.getByText(first).waitFor({ state: "detached" });
     await user.sees(second, deposit);
 

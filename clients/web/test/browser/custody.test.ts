@@ -85,7 +85,7 @@ async function moveAll(user: User, from: "Quay" | "Keelchain", noun: string): Pr
   const promised = Number(await figure.getAttribute("value"));
   await user.press(`Review ${noun}`);
   await user.press(`Confirm ${noun}`);
-  await user.sees(/is on its way/);
+  await user.sees(/^Your .* was (sent|accepted)/);
   return promised;
 }
 
@@ -112,6 +112,13 @@ test("an outside wallet signs a deposit and its refund, with a key that the page
     await user.sees(/^Every operator is down/);
     await user.moveFrom("Keelchain");
     await user.type("Amount", "2");
+    await user.press("Review deposit");
+    await user.sees("Have your other wallet sign the trial refund first.");
+    assert.equal(await user.page.getByText("Pay from another wallet").count(), 0);
+    await checkAccessible(user.page);
+    await user.type("Signed PSBT", signPsbt(await user.read("Unsigned PSBT"), outsideWords));
+    await user.press("Check it");
+    await user.sees("Pay from another wallet");
     await user.press("Review deposit");
     await user.press("Confirm deposit");
     const unsigned = await user.read("Unsigned PSBT");

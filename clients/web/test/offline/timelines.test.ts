@@ -2,17 +2,18 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import type { Deposit, Payment, Withdrawal } from "@ferrybridge/client";
+import { type Deposit, parseCoins, type Payment, type Withdrawal } from "@ferrybridge/client";
 import { ticks } from "../../src/model/chart.ts";
-import { news, setback, timeLeft } from "../../src/model/crossing.ts";
+import { news, setback, stopped, timeLeft } from "../../src/model/crossing.ts";
 import { depositCrossings, isMinted } from "../../src/model/deposit.ts";
-import { amount, wait } from "../../src/model/format.ts";
+import { explain } from "../../src/model/errors.ts";
+import { amount, date, wait } from "../../src/model/format.ts";
 import { withdrawalCrossing } from "../../src/model/withdrawal.ts";
 
-const CLOCK = { height: 100, burialBlocks: 6 };
+const CLOCK = { height: 100, burialBlocks: 6, quayFee: 100 };
 const COMMON = { account: "a", reason: "", updated_height: 99, txid: null, confirmations: 0 };
 const MINED = { outpoint: "p:0", value: 5, mined_height: 60, refund_height: 107 };
-const PAYMENT: Payment = { ...MINED, refundable: false, spender: null };
+const PAYMENT: Payment = { ...MINED, refundable: false, spender: null, is_fee_too_low: false };
 const SLOW = { fast: false, advanced: null, advanced_height: null };
 const ROW: Deposit = { ...COMMON, ...MINED, ...SLOW, state: "signing", minted: null };
 const WITHDRAWAL: Withdrawal = {
@@ -127,4 +128,43 @@ test("a payment stops waiting for its mint once Quay is past it, even with no ro
   assert.ok(!isMinted({ ...PAYMENT, spender }, 25, 6), "Quay is behind");
   assert.ok(!isMinted({ ...PAYMENT, spender: { ...spender, is_refund: true } }, 0, 6));
   assert.ok(!isMinted(PAYMENT, 0, 6));
+});
+
+test("a deposit whose fee is too low is given no wait", () => {
+  const stuck = { ...PAYMENT, mined_height: null, is_fee_too_low: true };
+  const [crossing] = depositCrossings([], [stuck], CLOCK);
+  assert.deepEqual(
+    [crossing!.status, timeLeft(crossing!, 2_000)],
+    ["Fee too low", "Waiting for fees to fall"],
+  );
+});
+
+test("after a deep reorg nothing counts down but a refund", () => {
+  const withdrawal = stopped(
+    withdrawalCrossing({ ...WITHDRAWAL, requested_height: 100 }, CLOCK),
+    "halted",
+  );
+  assert.deepEqual(
+    [timeLeft(withdrawal, 600_000), withdrawal.exit],
+    ["Stopped by a deep reorg", null],
+  );
+  const deposit = stopped(depositCrossings([ROW], [], CLOCK)[0]!, "halted");
+  assert.match(deposit.steps[deposit.done]!.detail!, /has stopped/);
+  assert.deepEqual(deposit.exit, { open: false, inBlocks: 7 });
+});
+
+test("a withdrawal's fee is what the balance lost", () => {
+  const fee = (row: Partial<Withdrawal>) =>
+    new Map(withdrawalCrossing({ ...WITHDRAWAL, fee: 900, ...row }, CLOCK).facts).get("Fee");
+  assert.equal(fee({ state: "paid" }), "0.00001 coins");
+  assert.equal(fee({ state: "paid", parts_after: 1 }), "0.000009 coins");
+  assert.equal(fee({ state: "reclaimed" }), "0.000001 coins");
+});
+
+test("a time names its zone, and no error is shown in the browser's own words", (context) => {
+  assert.match(date(0), /\d\d:\d\d:\d\d \S+$/);
+  context.mock.method(console, "error", () => {});
+  for (const error of [new TypeError("Failed to fetch"), new SyntaxError("Unexpected token")])
+    assert.match(explain(error), /^An answer didn't come/);
+  assert.throws(() => parseCoins("99999999"), /99999999 is more coins than there are/);
 });

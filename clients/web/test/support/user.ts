@@ -133,7 +133,7 @@ export class User {
     await this.type("Amount", coins);
     await this.press("Review deposit");
     await this.press("Confirm deposit");
-    await this.sees(/^Your deposit of .* is on its way/);
+    await this.sees(/^Your deposit of .* was sent/);
   }
 
   async reviewPayment(coins: string, account: string): Promise<void> {

@@ -1,0 +1,278 @@
+// Paying from the user's own Keelchain coins, so that no payment is ever made twice.
+
+import { hex } from "@scure/base";
+import type { Transaction } from "@scure/btc-signer";
+import { checkUnits, formatCoins } from "../amounts.ts";
+import { DroppedError, FeeRoseError, FerryError, MayHaveLandedError } from "../errors.ts";
+import type { Keys } from "../keys.ts";
+import type { Storage } from "../storage.ts";
+import { inTurn } from "../turns.ts";
+import type { Hex, Network, Params } from "../types.ts";
+import type { Keelchain } from "./client.ts";
+import { scriptOf } from "./scripts.ts";
+import {
+  type Coin,
+  type Draft,
+  dustOf,
+  feeAt,
+  feeOf,
+  type Funds,
+  outpointOf,
+  payment,
+  paymentMax,
+  signed,
+  total,
+  txidOf,
+} from "./transactions.ts";
+import { type SentPayment, sentPaymentOf, type Standing, Unburied } from "./unburied.ts";
+
+/** A payment is signed with its `feeMax` until the going fee is this many times that. */
+const FEE_RISE_MAX = 1.25;
+
+interface Context {
+  keelchain: Keelchain;
+  storage: Storage;
+  network: Network;
+  params: Params;
+}
+
+/** What a payer needs to know from its wallet. */
+interface Owner {
+  keys: Keys;
+  /** Whether a lender has paid early for this payment. */
+  isAdvanced: (payment: SentPayment) => Promise<boolean>;
+  /** Whether anybody still reads the results of calls. */
+  isHeard: () => boolean;
+}
+
+export class Payer {
+  readonly #unburied: Unburied;
+  readonly #script: Uint8Array;
+
+  constructor(
+    private readonly bridge: Context,
+    private readonly owner: Owner,
+  ) {
+    const { storage, network, params, keelchain } = bridge;
+    const keyOf = (name: string) => `${network.id}/${name}/${owner.keys.refundKey}`;
+    this.#script = scriptOf(owner.keys.address);
+    this.#unburied = new Unburied(storage, keyOf, params.burial_blocks, keelchain, this.#script);
+  }
+
+  /** A coin shows as free until its payment is sent, so all else here is called within a turn. */
+  inTurn<T>(work: (payer: Payer) => Promise<T>): Promise<T> {
+    return inTurn(this.owner.keys.address, () => work(this));
+  }
+
+  signAndSend(draft: Draft): Promise<Hex> {
+    return this.#send(signed(this.owner.keys, draft));
+  }
+
+  /** Sends what an outside wallet signed, if it is as safe now as when it was exported. */
+  async sendSigned(transaction: Transaction): Promise<Hex> {
+    const sent = sentPaymentOf(transaction);
+    const standing = await this.#unburied.look();
+    const earlier = standing.payments.find((it) => it.txid === sent.txid);
+    const spenders = await this.bridge.keelchain.spenders(sent.coins);
+    const spender = spenders.find((it) => it)?.txid;
+    if (spender === sent.txid && earlier?.isGivenUp) {
+      this.#ifHeard(() => this.#unburied.mark([sent], { isGivenUp: false }));
+      return sent.txid;
+    }
+    if (spender) {
+      const how =
+        spender === sent.txid
+          ? "is this very transaction, and was sent before"
+          : "spends the same coins";
+      throw outdated(`${spender} ${how}`);
+    }
+    const isCancellation =
+      sent.payee === hex.encode(this.#script) &&
+      standing.lost.some((it) => it.isGivenUp && excludes(sent, it, standing));
+    if (isCancellation) return this.#send(transaction);
+    const { reserved, replaced } = await this.#check(sent.payee);
+    if (sent.coins.some((it) => reserved.has(it))) throw new FerryError(ADVANCED);
+    const missed = replaced.find((it) => it.txid !== sent.txid && !excludes(sent, it, standing));
+    if (missed) throw outdated(`it could be mined beside the earlier ${missed.txid}`);
+    return this.#send(transaction);
+  }
+
+  async draft(address: string, amount: number, feeMax = Infinity): Promise<Draft> {
+    const output = { script: scriptOf(address), value: checkUnits(amount) };
+    const least = dustOf(output.script);
+    if (amount < least)
+      throw new FerryError(
+        `the least that this address can be paid is ${formatCoins(least)} coins`,
+      );
+    const { funds, standing } = await this.#fundsFor(output.script);
+    const draft = payment(funds, [output], feeMax);
+    if (!draft) throw await this.#shortfall(funds, amount);
+    return withNewTxid(withinFee(draft, funds, feeMax), standing);
+  }
+
+  async max(address: string): Promise<number> {
+    const script = scriptOf(address);
+    return paymentMax((await this.#fundsFor(script)).funds, script);
+  }
+
+  /** The payments that were lost: those that were given up, or the others. */
+  async lost(isGivenUp: boolean): Promise<SentPayment[]> {
+    if (this.#unburied.isEmpty) return [];
+    const { lost } = await this.#unburied.look();
+    return lost.filter((it) => !!it.isGivenUp === isGivenUp && !it.isExcused && it.transaction);
+  }
+
+  async sendAgain(sent: SentPayment): Promise<void> {
+    await this.bridge.keelchain.send(sent.transaction);
+    this.#ifHeard(() => this.#unburied.mark([sent], { isGivenUp: false }));
+  }
+
+  /** Returns the {@link cancellation}, which is yet to be sent. */
+  async giveUp(sent: SentPayment, feeMax?: number): Promise<Draft | null> {
+    const draft = await this.cancellation(sent, feeMax);
+    this.#unburied.mark([sent], { isGivenUp: true });
+    return draft;
+  }
+
+  /**
+   * What spends a payment's coin back to the payer. It is null if a rival does so already, or if a
+   * reorg has undone all of its coins.
+   */
+  async cancellation({ txid }: SentPayment, feeMax = Infinity): Promise<Draft | null> {
+    const standing = await this.#unburied.look();
+    const sent = standing.payments.find((it) => it.txid === txid);
+    if (!sent || standing.isPresent(sent))
+      throw new FerryError("that payment is no longer dropped, so it can't be given up");
+    const reserved = await this.#reserved(standing, (error) => Promise.reject(error));
+    const [isReplaced, line] = [standing.rivalsOf(sent).length > 0, standing.lineOf(sent)];
+    const coin = isReplaced ? null : await this.#firstFree(line);
+    if ((coin ? [outpointOf(coin)] : sent.coins).some((it) => reserved.has(it)))
+      throw new FerryError(ADVANCED);
+    if (!coin) return null;
+    const funds = await this.#funds(standing, [coin], reserved);
+    const draft = payment(funds, [], feeMax);
+    if (!draft) throw new FerryError("its coins are too small to pay for cancelling it");
+    return withNewTxid(withinFee(draft, funds, feeMax), standing);
+  }
+
+  /** A node may have taken a transaction though it said no, or said nothing. */
+  async #send(transaction: Transaction): Promise<Hex> {
+    const sent = sentPaymentOf(transaction);
+    this.#unburied.put({ ...sent, isGivenUp: true });
+    await this.sendAgain(sent);
+    return sent.txid;
+  }
+
+  #ifHeard(forget: () => void): void {
+    if (this.owner.isHeard()) forget();
+  }
+
+  /**
+   * Throws unless `payee` may be paid. Returns the earlier payments to it that the new one must
+   * conflict with, and the coins that it may not spend.
+   */
+  async #check(payee: Hex) {
+    const standing = await this.#unburied.look();
+    const reserved = await this.#reserved(standing, () => false);
+    const isOpen = (sent: SentPayment) => !sent.coins.some((it) => reserved.has(it));
+    const dropped = standing.lost.find((it) => !it.isGivenUp && isOpen(it));
+    if (dropped) throw new DroppedError(dropped.txid);
+    const earlier = standing.payments.filter((it) => it.payee === payee);
+    const landed = earlier.filter((it) => it.isGivenUp && standing.isPresent(it));
+    if (landed.length > 0) {
+      throw new MayHaveLandedError(
+        () => this.#ifHeard(() => this.#unburied.mark(landed, { isGivenUp: false })),
+        "an earlier payment to that address has landed after all, so nothing was signed",
+      );
+    }
+    const replaced = earlier.filter((it) => it.isGivenUp && isOpen(it));
+    return { standing, reserved, replaced };
+  }
+
+  async #fundsFor(script: Uint8Array) {
+    const { standing, reserved, replaced } = await this.#check(hex.encode(script));
+    const required: Coin[] = [];
+    for (const sent of replaced) {
+      const coins = standing.excluding(sent).filter((it) => !reserved.has(it));
+      if (required.some((it) => coins.includes(outpointOf(it)))) continue;
+      const coin = await this.#firstFree(coins);
+      if (coin) required.push(coin);
+      else if (!sent.isExcused) throw this.#noConflict(sent, standing);
+    }
+    return { standing, funds: await this.#funds(standing, required, reserved) };
+  }
+
+  #noConflict(sent: SentPayment, standing: Standing): FerryError {
+    if (standing.rivalsOf(sent).length > 0) {
+      return new FerryError(
+        "a reorg could still bring back an earlier payment to that address, so nothing was " +
+          `signed. Pay once what replaced it is ${this.bridge.params.burial_blocks + 1} blocks deep`,
+      );
+    }
+    return new MayHaveLandedError(
+      () => this.#ifHeard(() => this.#unburied.mark([sent], { isExcused: true })),
+      "an earlier payment to that address spends coins that a reorg has undone. If they come " +
+        "back it can be mined beside this one, so nothing was signed",
+    );
+  }
+
+  async #funds({ unspents }: Standing, required: Coin[], reserved: Set<string>): Promise<Funds> {
+    const others = unspents.filter((it) => !it.spender && !reserved.has(outpointOf(it)));
+    const feeRate = await this.bridge.keelchain.feeRate(this.bridge.params);
+    return { script: this.#script, required, others, feeRate };
+  }
+
+  /** The first of these that is the payer's and unspent, in a block or in the mempool. */
+  async #firstFree(outpoints: string[]): Promise<Coin | null> {
+    for (const outpoint of outpoints) {
+      const coin = await this.bridge.keelchain.unspent(outpoint);
+      if (coin?.script === hex.encode(this.#script)) return coin;
+    }
+    return null;
+  }
+
+  /** The coins of lost deposits that were advanced. To spend one would rob the lender. */
+  async #reserved(standing: Standing, ifUnknown: (error: unknown) => boolean | Promise<boolean>) {
+    const { lost } = standing;
+    const asked = lost.map((it) => this.owner.isAdvanced(it).catch(ifUnknown));
+    const areAdvanced = await Promise.all(asked);
+    return new Set(lost.filter((_, at) => areAdvanced[at]).flatMap((it) => standing.lineOf(it)));
+  }
+
+  async #shortfall({ required, others }: Funds, amount: number): Promise<FerryError> {
+    const coins = new Map([...required, ...others].map((it) => [outpointOf(it), it]));
+    const held = total([...coins.values()]);
+    const waiting = await this.bridge.keelchain.unconfirmed([this.#script]).catch(() => []);
+    const arriving = total(waiting.filter((it) => !it.spender && !coins.has(outpointOf(it))));
+    return new FerryError(
+      `the wallet can spend ${formatCoins(held)} on Keelchain now, ` +
+        `too little for ${formatCoins(amount)} and the fee` +
+        (arriving > 0 ? `. Wait for the next block, which brings ${formatCoins(arriving)}` : ""),
+    );
+  }
+}
+
+const ADVANCED =
+  "a lender has paid you early for the deposit that spends those coins, so it can only be sent again";
+
+function outdated(why: string): FerryError {
+  return new FerryError(`no new payment was made: ${why}. To make another, export a new PSBT`);
+}
+
+function excludes(sent: SentPayment, earlier: SentPayment, standing: Standing): boolean {
+  return standing.excluding(earlier).some((it) => sent.coins.includes(it));
+}
+
+function withinFee(draft: Draft, { feeRate }: Funds, feeMax: number): Draft {
+  const [fee, going] = [feeOf(draft), feeAt(feeRate, draft)];
+  if (fee <= feeMax && going <= FEE_RISE_MAX * feeMax) return draft;
+  throw new FeeRoseError(Math.max(fee, going));
+}
+
+/** Keelchain may refuse for good the txid of an earlier payment. */
+function withNewTxid(draft: Draft, { payments }: Standing): Draft {
+  for (let lockTime = 0; ; lockTime++) {
+    const txid = txidOf({ ...draft, lockTime });
+    if (!payments.some((it) => it.txid === txid)) return { ...draft, lockTime };
+  }
+}

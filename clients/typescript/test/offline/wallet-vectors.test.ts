@@ -1,0 +1,44 @@
+// What `ferry wallet` accepts and refuses, this client must too.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { hex } from "@scure/base";
+import { FerryError, firstKeyOf, Keys, mnemonicIn, newMnemonic, payeeIn } from "../../src/index.ts";
+import { finalized } from "../../src/keelchain/psbts.ts";
+
+const path = new URL("../../../../../testing/wallet-vectors.json", import.meta.url);
+const vectors = JSON.parse(readFileSync(path, "utf8"));
+
+const READERS: Record<string, (text: string) => object> = {
+  words: (text) => ({ mnemonic: mnemonicIn(text), address: Keys.fromMnemonic(text).address }),
+  links: payeeIn,
+  descriptors: (text) => {
+    const { key, origin } = firstKeyOf(text);
+    const fingerprint = origin.fingerprint.toString(16).padStart(8, "0");
+    const { address } = Keys.fromMnemonic(newMnemonic(), text);
+    return { key: hex.encode(key), address, fingerprint, path: origin.path };
+  },
+  psbts: (text) => {
+    const { id, fee } = finalized(text);
+    assert.equal(finalized(new TextEncoder().encode(text)).id, id);
+    return { txid: id, fee: Number(fee) };
+  },
+};
+
+/** Where a message doesn't use the cause's own name. */
+const CAUSES: Record<string, RegExp> = {
+  address: /wrong character|a URI|no Keelchain address/,
+  unspendable: /unspendable|anyone could spend/,
+};
+
+for (const [kind, read] of Object.entries(READERS)) {
+  for (const { name, text, refused, position, ...expected } of vectors[kind]) {
+    test(`${kind}: ${name}`, () => {
+      if (!refused) return assert.deepEqual(read(text), expected);
+      assert.throws(() => read(text), FerryError);
+      const cause = CAUSES[refused] ?? RegExp(position ? `word ${position} ` : refused);
+      assert.throws(() => read(text), cause);
+    });
+  }
+}

@@ -1,0 +1,37 @@
+import type { TransferItem } from "@ferrybridge/client";
+import { shown } from "../explorer/Entry.tsx";
+import { coins, date, shorten } from "../model/format.ts";
+import { Icon } from "../ui/Icon.tsx";
+import { Badge, Facts } from "../ui/parts.tsx";
+
+/** A proven payment on Quay, from or to the account `own`. */
+export function Transfer({ item, own }: { item: TransferItem; own: string }) {
+  const isSent = item.from === own;
+  const [status, side, other] = isSent ? ["Sent", "To", item.to] : ["Received", "From", item.from];
+  const rows: Parameters<typeof Facts>[0]["rows"] = [[side, shown({ type: "account", id: other })]];
+  if (item.memo) rows.push(["Memo", <q dir="auto">{item.memo}</q>]);
+  if (isSent) rows.push(["Fee", coins(item.fee)]);
+  rows.push(["When", date(item.time_ms)]);
+  return (
+    <li aria-label={`${status} payment of ${coins(item.amount)}`}>
+      <details>
+        <summary>
+          <span class={`direction ${isSent ? "withdrawal" : "deposit"}`}>
+            <Icon name={isSent ? "up" : "down"} />
+          </span>
+          <span class="what">
+            <strong>{coins(item.amount)}</strong>
+            <span class="hint">
+              {side} {shorten(other)}
+            </span>
+          </span>
+          <Badge tone={isSent ? "neutral" : "good"}>{status}</Badge>
+          <Icon name="chevron" />
+        </summary>
+        <div class="stack">
+          <Facts rows={rows} />
+        </div>
+      </details>
+    </li>
+  );
+}
