@@ -9,6 +9,7 @@ mod coming_back;
 mod crashes;
 mod disks;
 mod failures;
+mod far_apart;
 mod growth;
 mod hostile;
 mod liars;

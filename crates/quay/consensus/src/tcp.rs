@@ -7,11 +7,11 @@ use std::path::Path;
 use std::time::Duration;
 
 use commonware_consensus::marshal::{self, standard::Standard};
-use commonware_cryptography::ChaCha20Poly1305;
+use commonware_cryptography::{ChaCha20Poly1305, Signer};
 use commonware_p2p::authenticated::lookup::{self, Network};
-use commonware_p2p::{Address, AddressableManager, Ingress};
+use commonware_p2p::{Address, Ingress};
 use commonware_runtime::tokio;
-use commonware_runtime::{Quota, Runner, Supervisor};
+use commonware_runtime::{Quota, Runner, Spawner, Supervisor};
 use commonware_stream::cups::{self, Cups};
 use commonware_stream::sake::{self, Sake};
 use commonware_utils::ordered::Map;
@@ -20,6 +20,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, select};
 use params::PeerAddress;
 
+use crate::dialling::{Peers, take_turns};
 use crate::monotonic::Monotonic;
 use crate::queues::InTurn;
 use crate::retimed::Retimed;
@@ -146,9 +147,11 @@ pub fn start(
         };
         let (thread, aside) = LinksThread::start(context.child("links"))?;
         let queues = aside.child("queues");
-        let (mut network, peers) = Network::new(aside, links);
-        let (mut tracker, me) = (peers.clone(), config.member.seat);
-        let mut changes = 0;
+        let (mut network, tracker) = Network::new(aside, links);
+        let (peers, blocker, me) = (Peers::default(), tracker.clone(), config.member.seat);
+        let (own_key, admitted) = (key.public_key(), peers.admitted.subscribe());
+        context.child("dialling").spawn(|clock| take_turns(clock, own_key, admitted, tracker));
+        let linked = peers.clone();
         let admit = move |committees: &[&Committee]| {
             let seats = committees.iter().flat_map(|it| it.seats().map(move |seat| (it, seat)));
             let listed = seats.filter_map(|(committee, seat)| {
@@ -156,10 +159,9 @@ pub fn start(
                 let address = (seat == me).then_some(addresses.listen.into()).or_else(theirs)?;
                 Some((committee.key(seat)?.clone(), address))
             });
-            tracker.track(changes, Map::from_iter_dedup(listed));
-            changes += 1;
+            linked.admit(Map::from_iter_dedup(listed));
         };
-        let links = Links::open(peers.clone(), peers, admit, |channel| {
+        let links = Links::open(peers, blocker, admit, |channel| {
             let (sender, receiver) = network.register(channel as u64, channel.quota());
             let sorting = queues.child("channel").with_attribute("channel", channel as u8);
             std::future::ready((sender, InTurn::start(sorting, receiver, channel)))

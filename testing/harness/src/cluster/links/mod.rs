@@ -62,6 +62,11 @@ impl Links {
         self.add(Rule::Delay { victims: self.ends(victims), delay })
     }
 
+    /// Holds up every new connection, as TCP's own handshake does for a round trip.
+    pub fn delay_connecting(&self, delay: Duration) -> LinkFault {
+        self.add(Rule::DelayConnecting(delay))
+    }
+
     /// Closes every connection between `these` and `those`, now and until it is undone.
     pub fn sever(&self, these: &[NodeId], those: &[NodeId]) -> LinkFault {
         self.add(Rule::Sever { these: self.ends(these), those: self.ends(those) })

@@ -95,6 +95,10 @@ async fn accept(listener: TcpListener, target: SocketAddr, outward: Direction) {
 
 async fn connect(caller: TcpStream, target: SocketAddr, mut outward: Direction) -> io::Result<()> {
     outward.until_open().await?;
+    let delay = outward.rules.borrow().connecting_delay();
+    if !delay.is_zero() {
+        tokio::time::sleep(delay).await;
+    }
     let callee = TcpStream::connect(target).await?;
     caller.set_nodelay(true)?;
     callee.set_nodelay(true)?;
