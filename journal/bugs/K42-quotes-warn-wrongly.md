@@ -1,7 +1,7 @@
 # K42: While some operator answers heartbeats, a quote's warning that nobody pays can be missing or false
 
-Status: open
-Tests: `a_quote_stops_warning_once_operators_that_answered_throughout_would_pay_again` (expected to fail), `a_quote_warns_the_first_user_of_a_bridge_whose_operators_are_gone`, `a_quote_stops_warning_once_the_operators_are_back`, `no_quote_warns_on_a_cheats_word_or_while_an_operator_is_at_work`, `operators_that_were_there_and_paid_nothing_lift_no_warning_by_going_and_coming`, `a_wallet_is_warned_while_an_idle_bridges_operators_are_down`
+Status: fixed
+Tests: `a_quote_stops_warning_once_operators_that_answered_throughout_would_pay_again`, `a_quote_warns_the_first_user_of_a_bridge_whose_operators_are_gone`, `a_quote_stops_warning_once_the_operators_are_back`, `no_quote_warns_on_a_cheats_word_or_while_an_operator_is_at_work`, `operators_that_were_there_and_paid_nothing_lift_no_warning_by_going_and_coming`, `a_wallet_is_warned_while_an_idle_bridges_operators_are_down`
 
 ## How it showed
 
@@ -31,3 +31,12 @@ A trial withdrawal wouldn't tell them apart, since a cheat can pay that one.
 ## Review
 
 An independent tester read the fix and found no fault. It did not run this case.
+
+## The second fix: say what is known
+
+The argument above was right that nobody can tell, and wrong to conclude that nothing could be fixed. The fault was a field with two values for a question with three answers.
+`operators_paying` and `operators_signing` are now true only if such work was mined in the last 6 blocks, false only while work waits or every operator is down, and otherwise null.
+Quotes also give the blocks since the last Payout or Sweep, and in how many of them somebody waited. `expected_blocks` no longer counts a wait that has ended.
+
+Keeping the two booleans beside new fields would have broken no program, but every one that read them would still be told that an idle bridge with no working operator is paying.
+The cost is that a program which tests the field for truth now sees an idle bridge as a doubtful one.

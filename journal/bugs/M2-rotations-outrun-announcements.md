@@ -1,10 +1,10 @@
 # M2: Cheats that rotate their keys one after another can keep wallets from giving out a new deposit address for days on end
 
-Status: open
-Tests: `m2_rotations_one_after_another_keep_addresses_from_wallets_for_under_a_day`, `m2_cheats_that_rotate_cant_keep_wallets_from_having_a_deposit_address`, `m2_a_rotation_keeps_addresses_from_wallets_for_twelve_blocks_at_most`, `m2_cheats_that_rotate_in_every_block_keep_an_honest_rotation_waiting_under_24_blocks`, `the_rotations_of_others_keep_nobody_from_replacing_a_stolen_key` (expected to fail)
+Status: fixed
+Tests: `m2_rotations_one_after_another_keep_addresses_from_wallets_for_under_a_day`, `m2_cheats_that_rotate_cant_keep_wallets_from_having_a_deposit_address`, `m2_a_rotation_keeps_addresses_from_wallets_for_twelve_blocks_at_most`, `m2_cheats_that_rotate_in_every_block_keep_an_honest_rotation_waiting_under_24_blocks`, `the_rotations_of_others_keep_nobody_from_replacing_a_stolen_key`, `a_seat_is_kept_for_a_nominee_for_a_day_after_the_rest_and_no_longer`
 
 The pauses can no longer be joined up for a day. Each new key still makes one, as Cost says.
-It stays open because the fix can keep the owner of a stolen key from rotating, for up to 23 blocks.
+The first fix could keep the owner of a stolen key from rotating for 23 blocks, while its thief left with the bond. The last section ends that.
 
 ## How it showed
 
@@ -51,6 +51,16 @@ A second review read that change to `blocks_with_an_address`, and found it as st
 
 An independent tester had four seats rotate twice each on real processes. A fifth's `rotate --stolen` was then refused for 23 blocks and accepted at the 24th, as Cost says. By reading, that refusal is in a block, so it warns the thief, who can leave with the bond meanwhile.
 
-## What to try
+## A seat is kept for its nominee
 
-`rotate` and `join` could read `seatings`, and send nothing until the rest is over. That has not been tried. It would keep the refusal from warning a thief, but the owner would wait as long.
+The loss came from a refusal that was public and changed nothing. A rotation that arrives during a rest is now checked in full and accepted as a nomination: until a day after the rest,
+the seat can go to that key alone, and `leave` is refused. `rotate` waits, and asks again when the rest ends.
+
+| option | why not |
+| --- | --- |
+| Send nothing until the rest is over | It warns no thief, but one that needs no warning has 23 blocks in which to leave. |
+| Never make a rotation wait | The rest exists because of cheats' 78 rotations a month. |
+| Queue the rotation, and have Quay seat it when the rest ends | A seat would change in a block with no request for it. The audit, which keeps its own books of seats by requests, and every reader of outcomes would need a second path, to save one repeated request. |
+| Keep the seat for good | A nominee's key that is lost would hold the seat and its bond for ever. |
+
+A nomination seats no key, so it pauses no address. The thief can still spend the old key's coins and balance during the wait, as it could before the owner noticed.

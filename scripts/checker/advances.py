@@ -18,14 +18,16 @@ def advanced(run):
 
 
 def asked_for(run):
-    """An advance never changes, and is on an address that its owner asked to be fast."""
+    """An advance changes only by rising at its mint, and is on an address that its owner asked to be fast."""
     openings = (it["sent"]["request"] for it in run.lines["submission"] if it["id"] in run.landed)
     fast = {(it["account"], str(fields["refund_key"])) for it in openings
             if (fields := it["action"].get("bridge", {}).get("open_address")) and fields["fast"]}
     for outpoint, versions in run.seen["deposit"].items():
         shown, terms = [it["advance"] for _, it in versions], versions[-1][1]["terms"]
         if advance := next(filter(None, shown), None):
-            stays = all(it == advance for it in shown[shown.index(advance):])
+            raised = {**advance, "paid": max(advance["paid"], (shown[-1] or advance)["paid"])}
+            stays = all(row["advance"] == advance or row["advance"] == raised and variant(row["status"])[0] == "minted"
+                        for _, row in versions[shown.index(advance):])
             holds = stays and (bytes(terms["account"]).hex(), str(terms["refund_key"])) in fast
             run.expect("advances", holds, f"{outpoint} has an advance that changed, or wasn't asked for")
 

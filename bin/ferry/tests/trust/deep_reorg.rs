@@ -1,4 +1,5 @@
-//! `signers::` shows the alarms and that Quay learns nothing more. This adds the seals.
+//! `signers::` shows the alarms and that Quay learns nothing more. This adds the seals,
+//! and new withdrawals.
 
 use bitcoin::{Amount, FeeRate};
 use cosigner::{CallError, Identity, Peers, Refusal, SealError};
@@ -27,7 +28,9 @@ async fn deep_reorg_stops_the_sealing_of_a_payout_that_quay_approved() {
     let outpoint = bridge.controls.fund(&[wallet.holding(Amount::ONE_BTC)]).await.unwrap()[0];
     let withdraw =
         BridgeAction::Withdraw { script: wallet.script_pubkey().into(), amount, fee_max: amount };
-    quay.submit(quay.signer(Wallets::key(0)).sign(network.fee, withdraw.into())).await.unwrap();
+    quay.submit(quay.signer(Wallets::key(0)).sign(network.fee, withdraw.clone().into()))
+        .await
+        .unwrap();
     let catch_up = async |blocks| {
         bridge.controls.mine(blocks).await.unwrap();
         let tip = bridge.keelchain.tip().await.unwrap().height;
@@ -65,4 +68,13 @@ async fn deep_reorg_stops_the_sealing_of_a_payout_that_quay_approved() {
         panic!("it was sealed")
     };
     assert!(answers.iter().all(|(_, it)| matches!(it, CallError::Refused(Refusal::DeepReorg))));
+
+    // Such a withdrawal could be neither paid nor reclaimed.
+    until("Quay to know", async || replica.head().state().has_deep_reorg()).await;
+    let (user, balance) = (Wallets::key(0).id(), |id| replica.head().state().balance(id));
+    let before = balance(&user);
+    let request = quay.signer(Wallets::key(0)).sign(network.fee, withdraw.into());
+    let error = quay.submit(request).await.unwrap_err().to_string();
+    assert!(error.contains("reorg"), "{error}");
+    assert_eq!(balance(&user), before);
 }

@@ -53,7 +53,10 @@ impl Books<'_> {
         self.debit(id, payer, paid).then_some(()).ok_or("with coins that its lender lacks")?;
         self.accounts.credit(AccountId(terms.account), signed(paid));
         let (at, expected) = (self.height, (offer.sweep, minted));
-        self.advances.insert(deposit, Advance { at, lender, paid, block, confirmations, expected });
+        self.advances.insert(
+            deposit,
+            Advance { at, lender, paid, block, confirmations, expected, surplus: None },
+        );
         let total = self.advanced.entry(block).or_default();
         *total += paid;
         (*total <= offer.limit).then_some(()).ok_or("past its lender's limit")
@@ -74,18 +77,23 @@ impl Books<'_> {
         is_recent.then_some((block, confirmations)).ok_or("which is too old")
     }
 
-    /// The lender that a mint goes to. The Sweep now shows whether the depositor was charged fairly.
+    /// Gives a lender its part of a mint, and returns the depositor's. The Sweep now shows whether
+    /// the depositor was charged fairly.
     pub(super) fn repay_advance(
-        &self,
+        &mut self,
         deposit: OutPoint,
         (sweep, minted): (Txid, Amount),
         found: &mut Violations,
-    ) -> Option<AccountId> {
-        let Advance { lender, expected, .. } = *self.advances.get(&deposit)?;
+    ) -> Amount {
+        let Some(advance) = self.advances.get_mut(&deposit) else { return minted };
+        let Advance { lender, expected, .. } = *advance;
+        let surplus = minted.checked_sub(expected.1).unwrap_or_default();
+        advance.surplus = Some((self.height, surplus));
         if expected.0 == sweep && expected.1 != minted {
             let text = format!("the advance on {deposit} misstated its share of the Sweep's fee");
             found.add(Promise::MintedOnce, text);
         }
-        Some(lender)
+        self.accounts.credit(lender, signed(minted - surplus));
+        surplus
     }
 }

@@ -98,8 +98,8 @@ impl Books<'_> {
             if self.mints.insert(deposit, Mint { at: self.height, amount, sweep }).is_some() {
                 found.add(Promise::MintedOnce, format!("deposit {deposit} was minted twice"));
             }
-            let lender = self.repay_advance(deposit, (transaction.txid, amount), found);
-            self.accounts.credit(lender.unwrap_or(account), signed(amount));
+            let own = self.repay_advance(deposit, (transaction.txid, amount), found);
+            self.accounts.credit(account, signed(own));
             self.page.issued += signed(amount);
         }
     }

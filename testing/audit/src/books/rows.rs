@@ -19,6 +19,16 @@ pub struct Advance {
     pub confirmations: u32,
     /// The Sweep that it was priced by, and what that would mint.
     pub(super) expected: (Txid, Amount),
+    /// When it was minted, and how much more than expected. That much is the depositor's too.
+    pub(super) surplus: Option<(QuayHeight, Amount)>,
+}
+
+impl Advance {
+    /// All that the depositor had had from the lender after the block at `height`.
+    pub fn paid_by(&self, height: QuayHeight) -> Amount {
+        let surplus = self.surplus.filter(|(at, _)| *at <= height);
+        self.paid + surplus.map_or(Amount::ZERO, |(_, amount)| amount)
+    }
 }
 
 /// A request in a block.

@@ -273,7 +273,7 @@ impl<'a> Flows<'a> {
         let own = books.advances.iter().filter(|(_, it)| it.lender == account && it.at <= at);
         let tip = books.pages[at.0 as usize].tip;
         for (deposit, advance) in own {
-            let paid = signed(advance.paid);
+            let paid = signed(advance.paid_by(at));
             add(&mut found, "advanced", paid);
             let mined = books.chain.find(&deposit.txid).zip(books.chain.block(&tip));
             let is_mined =

@@ -103,7 +103,9 @@ impl Accounts {
             if let BridgeEvent::Escrowed { account, amount, fee, .. } = *event {
                 debits.push((account, amount + fee));
             }
-            if let BridgeEvent::Advanced { lender, paid, .. } = *event {
+            if let BridgeEvent::Advanced { lender, paid, .. }
+            | BridgeEvent::FeeReturned { lender, amount: paid, .. } = *event
+            {
                 debits.push((lender, paid));
             }
             if let BridgeEvent::Joined { account, .. } = *event {
@@ -198,6 +200,13 @@ impl Accounts {
             BridgeEvent::Advanced { deposit, lender, paid, .. } => {
                 let owner = self.advance(users, deposit, (lender, paid));
                 self.credit(owner.map_err(|reason| Violation::Deposit { deposit, reason })?, paid);
+            }
+            BridgeEvent::FeeReturned { deposit, lender, amount, .. } => {
+                let made = users.deposits.iter().find(|it| it.coin.outpoint == deposit);
+                let made = made.filter(|_| self.lenders.get(&deposit) == Some(&lender));
+                let reason = "had a fee returned by someone who didn't advance it";
+                let made = made.ok_or(Violation::Deposit { deposit, reason })?;
+                self.credit(user_account(made.plan.user), amount);
             }
             BridgeEvent::Refunded { deposit, .. } => check_refund(stage, buried, deposit)?,
             BridgeEvent::CashedIn { operator, amount } => {

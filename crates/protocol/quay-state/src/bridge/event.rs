@@ -66,6 +66,9 @@ pub enum BridgeEvent {
     Forfeited { operator: OperatorId, receipt: OutPoint, amount: Amount },
     /// `paid` went from `lender` to the deposit's account, and its mint will go to `lender`.
     Advanced { deposit: OutPoint, account: AccountId, lender: AccountId, paid: Amount },
+    /// The deposit's Sweep cost `amount` less than its advance had deducted, so that much of the mint
+    /// went on from `lender` to the deposit's account.
+    FeeReturned { deposit: OutPoint, account: AccountId, lender: AccountId, amount: Amount },
 }
 
 /// Proof that a trust assumption failed. Quay keeps each for good.

@@ -79,6 +79,12 @@ pub enum BridgeRefusal {
     NotAdvanceable,
     #[error("would take the advances on one Keelchain block past its own limit")]
     OverLimit,
+    #[error(
+        "can't be granted, since a Keelchain reorg has removed a block that Quay took as final, and nothing crosses until that is resolved"
+    )]
+    DeepReorg,
+    #[error("comes from an operator that waits to rotate to another key")]
+    RotationPending,
 }
 
 /// Drops the error's detail: outcomes are hashed, so they must not depend on a library's wording. A

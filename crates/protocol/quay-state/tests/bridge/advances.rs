@@ -356,3 +356,34 @@ fn an_advanced_deposit_that_comes_back_late_and_is_refunded_is_written_off_and_l
     world.mine(300);
     assert!(!world.state.deposits.contains(&deposit.outpoint));
 }
+
+/// Its first Sweep is signed but held back, and the lender prices it by the second, which is dearer.
+#[test]
+fn a_depositor_gets_back_what_an_advance_deducted_for_a_dearer_sweep_than_was_buried() {
+    let mut world = fast();
+    let [deposit] = world.deposit([coins(2)]);
+    let cheap = world.sign_plan(world.plan_of(deposit));
+    for seat in world.state.sequencers().collect::<Vec<_>>() {
+        let report = BridgeAction::ReportFeeRate(FeeRate::from_sat_per_vb_u32(100));
+        world.ask(world.holder(seat), report).unwrap();
+    }
+    world.time_ms += 60_000;
+    world.mine(1);
+    world.sign_plan(world.plan_of(deposit));
+    let quote = world.state.advance_quote(&deposit.outpoint).unwrap();
+    let (advanced, earned, deducted) = (quote.paid, quote.fee, quote.plan.fee_each);
+    let [user, lender] = balances(&world);
+    world.advance(&[deposit]).unwrap();
+    world.send(&cheap);
+    world.mine(6);
+
+    let minted = minted(&world, deposit);
+    assert!(coins(2) - minted < deducted && paid(&world, deposit) > advanced);
+    assert_eq!(paid(&world, deposit), minted - earned);
+    assert_eq!(
+        balances(&world),
+        [user + minted - earned, lender + earned - world.state.rules().fee]
+    );
+    assert!(world.state.advance_fees.is_empty() && world.state.advanced.is_empty());
+    assert_eq!(world.margin(), Some(Amount::ZERO));
+}

@@ -11,6 +11,7 @@ mod claims;
 mod committee;
 mod coordinators;
 mod credit;
+mod deep_reorg;
 mod deposits;
 mod ejections;
 mod escape_outputs;

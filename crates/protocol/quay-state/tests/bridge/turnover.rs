@@ -23,10 +23,8 @@ fn one_operator_cant_fill_the_state_with_rosters_by_rotating() {
     world.rotate(1);
 }
 
-/// A thief can leave with the bond for as long as the owner is kept waiting.
-#[test]
-#[should_panic(expected = "the owner of a stolen key must wait")] // Known issue M2.
-fn the_rotations_of_others_keep_nobody_from_replacing_a_stolen_key() {
+/// Others have just seated keys at so many heights that new ones must rest.
+fn resting() -> World {
     let mut world = World::new();
     for operator in [world.join(), 1, 2, 3] {
         world.mine(1);
@@ -37,11 +35,35 @@ fn the_rotations_of_others_keep_nobody_from_replacing_a_stolen_key() {
         }
     }
     world.mine(1);
-    let (_, rotated_to) = world.rotated_to(0);
-    let answer = world.bequeath(0, rotated_to);
-    let must_wait = matches!(answer, Err(BridgeRefusal::TooEarly { .. }));
-    assert!(!must_wait, "the owner of a stolen key must wait");
-    answer.unwrap();
+    world
+}
+
+#[test]
+fn the_rotations_of_others_keep_nobody_from_replacing_a_stolen_key() {
+    let mut world = resting();
+    let (id, owners) = world.rotated_to(0);
+    assert_eq!(world.bequeath(0, owners.clone()), Ok(None));
+    let (_, thiefs) = world.rotated_to(0);
+    for _ in 0..2 {
+        assert_eq!(world.leave(0), Err(BridgeRefusal::RotationPending));
+        assert_eq!(world.bequeath(0, thiefs.clone()), Err(BridgeRefusal::RotationPending));
+        world.mine(23);
+    }
+    assert_eq!(world.bequeath(0, owners), Ok(Some(id.into())));
+    assert_eq!(world.state.operators.get(&OperatorId(id)).unwrap().bond, BOND);
+    assert!(world.state.nominees.is_empty());
+}
+
+#[test]
+fn a_seat_is_kept_for_a_nominee_for_a_day_after_the_rest_and_no_longer() {
+    let mut world = resting();
+    let (_, lost) = world.rotated_to(0);
+    world.bequeath(0, lost).unwrap();
+    let rest_ends = world.state.nominees.get(&OperatorId(0)).unwrap().from;
+    world.mine(rest_ends.since(world.state.tip()) as u16 + 143);
+    assert_eq!(world.leave(0), Err(BridgeRefusal::RotationPending));
+    world.mine(1);
+    world.leave(0).unwrap();
 }
 
 #[test]

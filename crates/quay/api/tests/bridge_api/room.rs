@@ -15,7 +15,7 @@ const QUOTE: &str =
 async fn a_full_backlog_shows_beforehand_and_so_does_a_bridge_on_which_nobody_pays() {
     let mut served = Served::of(World::with(|settings| settings.batch_max = coins(5)));
     assert_eq!(served.get("limits").await["withdrawal_room"], coins(30).to_sat());
-    assert_eq!(served.get(QUOTE).await["operators_paying"], true);
+    assert_eq!(served.get(QUOTE).await.get("operators_paying"), Some(&serde_json::Value::Null));
 
     served.world.withdraw(coins(30));
     let limits = served.get("limits").await;
@@ -96,6 +96,7 @@ async fn one_crossing_that_nobody_serves_shows_in_the_quotes_until_the_next_is_s
     served.world.mine(1);
     let quote = served.get(QUOTE).await;
     assert!(quote["operators_paying"] == true && quote["expected_blocks"] == 1);
+    assert!(quote["blocks_since_payout"] == 0 && quote["unpaid_blocks"] == 0, "{quote}");
 }
 
 #[tokio::test]

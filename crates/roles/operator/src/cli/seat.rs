@@ -6,9 +6,10 @@ use anyhow::{Context, bail, ensure};
 use bitcoin::{Amount, XOnlyPublicKey};
 use quay_state::{
     AccountId,
-    bridge::{BridgeAction, Newcomer, SeatAction, Statement},
+    bridge::{BridgeAction, Newcomer, Nominee, SeatAction, Statement},
     keys,
 };
+use tx_graph::OperatorId;
 
 use super::operator_client::{OperatorClient, coins};
 use crate::bookkeeping::standing;
@@ -100,7 +101,12 @@ impl OperatorClient {
             let newcomer = rotated_to.as_newcomer(url, |it| Statement::Succeed(self.key(), it))?;
             let (acceptance, rotated_to) =
                 (newcomer.acceptance(&rotated_to.account), Box::new(newcomer));
-            self.ask_free(SeatAction::Rotate { rotated_to, signature, acceptance }).await?;
+            let rotation = SeatAction::Rotate { rotated_to, signature, acceptance };
+            self.ask_free(rotation.clone()).await?;
+            while self.seat().await?.1.is_sitting() {
+                self.wait_out_the_rest(id).await?;
+                self.ask_free(rotation.clone()).await?;
+            }
         }
         let ((id, operator), roster_version) = (self.seat().await?, self.roster_version().await?);
         let new = roster_version
@@ -110,6 +116,27 @@ impl OperatorClient {
         println!(
             "The new key is operator {new}. Start its node, and keep operator {id}'s running."
         );
+        Ok(())
+    }
+
+    /// Waits until new keys may be seated, after Quay has kept this seat for its nominee.
+    async fn wait_out_the_rest(&self, id: OperatorId) -> anyhow::Result<()> {
+        let nominee = self.quay.read(&keys::nominees(&id)).await?.value;
+        let Nominee { from, until, .. } = nominee.context("Quay has kept the seat for no key")?;
+        eprintln!(
+            "Many keys have joined lately, so the next must wait for Keelchain block {from}. Until block \
+             {until} the old key can neither leave nor rotate to another. Waiting; if you stop this, run \
+             it again between those blocks."
+        );
+        while self
+            .quay
+            .read(&keys::keelchain(&()))
+            .await?
+            .value
+            .is_some_and(|it| it.tip.height < from)
+        {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
         Ok(())
     }
 

@@ -9,7 +9,7 @@ mod tests;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 /// How far a block's time may be ahead of the voter's clock.
 const DRIFT_MS_MAX: i64 = 2_000;
@@ -24,6 +24,9 @@ const SLEW: i64 = 10;
 const STALE_MS: i64 = 30_000;
 /// Longer than the turns of all the leaders that may cheat.
 const FAST_FOR_MS: i64 = 120_000;
+/// Once Quay's time has agreed with the wall clock for this long, a monotonic clock that is far ahead
+/// of both is taken to have started from a wrong time. It is longer than the turns of all the leaders.
+const AGREED_FOR_MS: i64 = 600_000;
 
 /// One sequencer's idea of Quay's time. Clones share it.
 #[derive(Clone)]
@@ -45,6 +48,10 @@ struct Offsets {
     slew_from: Option<(i64, i64)>,
     /// The first and last of an unbroken run of certified times that looked stale.
     stale: Option<(i64, i64)>,
+    /// Since when certified times have agreed with a wall clock that is far behind the monotonic one.
+    agreed_since_ms: Option<i64>,
+    /// What is added to the monotonic clock, to correct the time that it started from.
+    base_ms: i64,
 }
 
 impl Offsets {
@@ -52,6 +59,20 @@ impl Offsets {
         self.wall_ms = wall_ms;
         if !self.is_borne_out && wall_ms + DRIFT_MS_MAX < self.set_ms {
             self.set_ms = wall_ms;
+        }
+    }
+
+    /// Starts afresh from the wall clock once Quay has long agreed with it, as a restart would. The
+    /// old, fast clock would otherwise let a leader date a block that far ahead, which would make every
+    /// request under way expire.
+    fn note_agreement(&mut self, now_ms: i64, time_ms: i64) {
+        let is_far_ahead = self.set_ms.max(0) - self.wall_ms > STALE_MS;
+        let agrees = (time_ms - now_ms - self.wall_ms).abs() <= DRIFT_MS_MAX;
+        let since_ms = self.agreed_since_ms.unwrap_or(now_ms);
+        self.agreed_since_ms = (is_far_ahead && agrees).then_some(since_ms);
+        if self.agreed_since_ms.is_some_and(|since_ms| now_ms - since_ms >= AGREED_FOR_MS) {
+            let base_ms = self.base_ms + self.wall_ms;
+            *self = Self { base_ms, is_borne_out: true, ..Self::default() };
         }
     }
 
@@ -66,9 +87,15 @@ impl BlockTime {
         Self { monotonic: Arc::new(monotonic), offsets: Arc::default() }
     }
 
+    /// The corrected monotonic clock, and the offsets from it.
+    fn read(&self) -> (i64, MutexGuard<'_, Offsets>) {
+        let offsets = self.offsets.lock();
+        (unix_ms((self.monotonic)()) + offsets.base_ms, offsets)
+    }
+
     /// What a block made now is dated.
     pub fn now_ms(&self) -> u64 {
-        let (now_ms, offsets) = (unix_ms((self.monotonic)()), self.offsets.lock());
+        let (now_ms, offsets) = self.read();
         let latest_ms = now_ms + offsets.set_ms;
         let slewed_ms = offsets.slewed(now_ms).unwrap_or(latest_ms);
         slewed_ms.max(now_ms + offsets.wall_ms).min(latest_ms).max(0).cast_unsigned()
@@ -77,7 +104,7 @@ impl BlockTime {
     /// Refuses a time that is too far ahead of both of this node's clocks. No step back makes it
     /// refuse more, since that step may be the mistake.
     pub fn check(&self, time_ms: u64) -> Result<(), String> {
-        let (now_ms, offsets) = (unix_ms((self.monotonic)()), self.offsets.lock());
+        let (now_ms, offsets) = self.read();
         match signed(time_ms) - now_ms - offsets.set_ms.max(offsets.wall_ms).max(0) {
             ..=DRIFT_MS_MAX => Ok(()),
             ahead_ms => Err(format!("its time is {ahead_ms} ms ahead of this node's clock")),
@@ -86,7 +113,7 @@ impl BlockTime {
 
     /// Takes the time of a block that a quorum has voted for.
     pub fn hear_certified(&self, time_ms: u64) {
-        let (now_ms, mut offsets) = (unix_ms((self.monotonic)()), self.offsets.lock());
+        let (now_ms, mut offsets) = self.read();
         let time_ms = signed(time_ms);
         if time_ms > now_ms + offsets.set_ms + LAG_MS_MAX {
             offsets.set_ms = time_ms - now_ms;
@@ -102,14 +129,16 @@ impl BlockTime {
         let is_stale = time_ms > 0 && time_ms + STALE_MS < now_ms + offsets.wall_ms;
         let first_ms = offsets.stale.map_or(time_ms, |(first_ms, _)| first_ms);
         offsets.stale = is_stale.then_some((first_ms, time_ms));
+        offsets.note_agreement(now_ms, time_ms);
     }
 
     /// Takes the wall clock's time, and says so if that is at odds with Quay's.
     pub fn hear_wall_clock(&self, wall: SystemTime) -> Result<(), String> {
         let wall_ms = unix_ms(wall);
-        let ahead_ms = wall_ms - unix_ms((self.monotonic)());
-        self.offsets.lock().follow_wall(ahead_ms);
-        let stale = self.offsets.lock().stale.filter(|(first, last)| last - first > FAST_FOR_MS);
+        let (now_ms, mut offsets) = self.read();
+        offsets.follow_wall(wall_ms - now_ms);
+        let stale = offsets.stale.filter(|(first, last)| last - first > FAST_FOR_MS);
+        drop(offsets);
         let quay_ms = stale.map_or_else(|| signed(self.now_ms()), |(_, last_ms)| last_ms);
         let (gap_ms, side) =
             (wall_ms - quay_ms, if wall_ms > quay_ms { "ahead of" } else { "behind" });

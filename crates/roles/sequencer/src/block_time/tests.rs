@@ -174,7 +174,6 @@ fn a_step_back_before_the_first_block_refuses_none_and_leaves_no_trace() {
 }
 
 #[test]
-#[should_panic(expected = "nodes that allow a block an hour ahead")] // Known issue K44.
 fn a_node_whose_fast_clock_was_corrected_refuses_blocks_that_are_as_far_ahead() {
     let mut quay = Quay::start([HOUR_MS; 12]);
     quay.run(10, honestly);

@@ -15,6 +15,7 @@
 mod block_duties;
 mod config;
 mod coordinator;
+mod deep_reorg;
 mod early;
 mod fact_source;
 mod gauges;

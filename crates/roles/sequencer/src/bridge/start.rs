@@ -5,8 +5,8 @@ use std::sync::Arc;
 use cosigner::SignerService;
 
 use super::{
-    Bridge, block_duties, config::Config, coordinator, early, gauges, heartbeats, payout_relay,
-    takes,
+    Bridge, block_duties, config::Config, coordinator, deep_reorg, early, gauges, heartbeats,
+    payout_relay, takes,
 };
 use crate::Node;
 
@@ -21,6 +21,7 @@ impl Bridge {
         monitor.spawn("coordinating plans", coordinator::run(bridge.clone()));
         monitor.spawn("heartbeats", heartbeats::run(bridge.clone()));
         monitor.spawn("chores", block_duties::run(bridge.clone()));
+        monitor.spawn("reporting a deep reorg", deep_reorg::run(bridge.clone()));
         monitor.spawn("carrying Payouts", payout_relay::run(bridge.clone()));
         monitor.spawn("early Takes", early::run(bridge.clone()));
         monitor.spawn("sealing Takes", takes::run(bridge.clone()));

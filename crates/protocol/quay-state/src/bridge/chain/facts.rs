@@ -189,6 +189,7 @@ impl Step<'_> {
         let new_tip = facts.tip != self.keelchain().tip;
         let is_higher = facts.tip.height > self.tip();
         let completes_tip = !facts.is_partial && (new_tip || self.has_partial_facts());
+        self.forget_deep_reorg();
         self.note_arrivals(facts);
         self.keelchain.update(&(), |it| (it.tip, it.buried) = (facts.tip, facts.buried));
         if new_tip {

@@ -20,6 +20,7 @@
 //! - Facts depend only on Quay's state and on the chain up to their tip, so every honest voter works
 //!   out the same ones. The exception is [`Facts::reached`], which need only be true.
 
+mod deep_reorg;
 mod facts;
 mod gathering;
 mod invariants;

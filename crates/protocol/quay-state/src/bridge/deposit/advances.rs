@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bitcoin::{Amount, OutPoint};
+use bitcoin::{Amount, OutPoint, Txid};
 use params::KeelHeight;
 use tx_graph::SweptDeposit;
 
@@ -28,6 +28,8 @@ pub struct AdvanceQuote<'a> {
     pub plan: &'a SweepPlan,
     /// What its depositor would get.
     pub paid: Amount,
+    /// What its lender would earn.
+    pub fee: Amount,
 }
 
 impl AdvanceOffer {
@@ -70,7 +72,7 @@ impl State {
             let plan = self.likeliest_plan(outpoint, deposit).filter(|it| self.is_stored(it))?;
             let fee = self.settings().advance_fee(deposit.value, mined.depth_at(self.tip()));
             let paid = deposit.value.checked_sub(plan.fee_each)?.checked_sub(fee)?;
-            (paid > Amount::ZERO).then_some(AdvanceQuote { mined, plan, paid })
+            (paid > Amount::ZERO).then_some(AdvanceQuote { mined, plan, paid, fee })
         };
         quote().ok_or(BridgeRefusal::NotAdvanceable)
     }
@@ -80,26 +82,15 @@ impl State {
         self.advanced.get(&block).copied().unwrap_or_default()
     }
 
-    /// The account that gets a swept deposit's mint of `amount`: its lender's, if it was advanced,
-    /// and otherwise its depositor's. Updates the lender's tallies.
-    pub(super) fn assign_mint(&mut self, swept: &SweptDeposit, amount: Amount) -> AccountId {
-        let advance = self.deposits.get(&swept.coin.outpoint).and_then(|row| row.advance);
-        let Some(Advance { lender, paid, .. }) = advance else {
-            return AccountId(swept.terms.account);
-        };
-        self.add_to_tally(lender, Tallied::AdvancesRepaid, paid);
-        self.add_to_tally(lender, Tallied::Minted, amount);
-        lender
-    }
-
     fn likeliest_plan(&self, outpoint: &OutPoint, deposit: &Deposit) -> Option<&SweepPlan> {
         let spender = self.spender(outpoint);
         let mut plans = deposit.plans.iter().rev().filter_map(|id| self.plans.get(id));
         plans.find(|plan| spender.is_none_or(|by| by.txid == plan.txid)).map(AsRef::as_ref)
     }
 
-    /// What each of an offer's deposits is paid.
-    fn price_advances(&self, offer: &AdvanceOffer) -> Result<Vec<Amount>, BridgeRefusal> {
+    /// What each of an offer's deposits is paid, and its lender's fee.
+    fn price_advances(&self, offer: &AdvanceOffer) -> Result<Vec<(Amount, Amount)>, BridgeRefusal> {
+        self.check_no_deep_reorg()?;
         if offer.deposits.len() > ADVANCES_MAX {
             return Err(BridgeRefusal::TooMany);
         } else if self.has_rogue_seal() {
@@ -109,7 +100,7 @@ impl State {
         }
         let (mut named, mut totals) = (BTreeSet::new(), BTreeMap::new());
         let price = |outpoint| {
-            let AdvanceQuote { mined, plan, paid } = self.advance_quote(outpoint)?;
+            let AdvanceQuote { mined, plan, paid, fee } = self.advance_quote(outpoint)?;
             let total = totals.entry(mined).or_insert_with(|| self.advanced_on(mined));
             *total = total.checked_add(paid).unwrap_or(Amount::MAX);
             if !named.insert(outpoint) {
@@ -119,7 +110,7 @@ impl State {
             } else if *total > offer.limit.min(Amount::MAX_MONEY) {
                 Err(BridgeRefusal::OverLimit)
             } else {
-                Ok(paid)
+                Ok((paid, fee))
             }
         };
         offer.deposits.iter().map(price).collect()
@@ -165,11 +156,11 @@ impl Step<'_> {
         offer: &AdvanceOffer,
     ) -> Result<(), Refusal> {
         let prices = self.price_advances(offer)?;
-        let total = prices.iter().copied().sum();
+        let total = prices.iter().map(|(paid, _)| *paid).sum();
         self.debit(lender, total)?;
         self.add_to_tally(lender, Tallied::Advanced, total);
         let at = self.tip();
-        for (&deposit, paid) in offer.deposits.iter().zip(prices) {
+        for (&deposit, (paid, fee)) in offer.deposits.iter().zip(prices) {
             let account = self.change_deposit(deposit, |state| {
                 state.deposits.update(&deposit, |row| {
                     row.advance = Some(Advance { lender, paid, at });
@@ -177,9 +168,45 @@ impl Step<'_> {
                 })
             });
             let account = account.expect("it has just been priced");
+            self.advance_fees.insert(deposit, fee);
             self.credit(account, paid);
             self.emit(BridgeEvent::Advanced { deposit, account, lender, paid });
         }
         Ok(())
+    }
+
+    /// Mints `amount` for a swept deposit: to its lender if it was advanced, and otherwise to its
+    /// depositor.
+    pub(super) fn mint(&mut self, swept: &SweptDeposit, amount: Amount, sweep: Txid) {
+        let (deposit, owner) = (swept.coin.outpoint, AccountId(swept.terms.account));
+        let advance = self.deposits.get(&deposit).and_then(|row| row.advance);
+        let returned = advance.map_or(Amount::ZERO, |it| self.settle_advance(deposit, it, amount));
+        let account = advance.map_or(owner, |it| it.lender);
+        self.end_deposit(deposit, DepositStatus::Minted { amount, sweep, at: self.tip() });
+        self.credit(account, amount - returned);
+        self.emit(BridgeEvent::Minted { deposit, account, amount, sweep });
+        if returned > Amount::ZERO {
+            self.credit(owner, returned);
+            let (lender, account, amount) = (account, owner, returned);
+            self.emit(BridgeEvent::FeeReturned { deposit, account, lender, amount });
+        }
+    }
+
+    /// Returns the part of a mint that is over its advance and the lender's fee. An advance deducts
+    /// the fee of one Sweep, and a cheaper one may be buried in its place. That part is the depositor's.
+    fn settle_advance(&mut self, deposit: OutPoint, advance: Advance, minted: Amount) -> Amount {
+        let Advance { lender, paid, .. } = advance;
+        let due = self.advance_fees.get(&deposit).map(|fee| paid + *fee);
+        let returned = due.and_then(|due| minted.checked_sub(due)).unwrap_or_default();
+        if returned > Amount::ZERO {
+            let advance = Some(Advance { paid: paid + returned, ..advance });
+            self.change_deposit(deposit, |it| {
+                it.deposits.update(&deposit, |row| row.advance = advance)
+            });
+            self.add_to_tally(lender, Tallied::Advanced, returned);
+        }
+        self.add_to_tally(lender, Tallied::AdvancesRepaid, paid + returned);
+        self.add_to_tally(lender, Tallied::Minted, minted);
+        returned
     }
 }

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use tx_graph::{Draft, GraphSignatures, RosterId};
 
 use crate::bridge::{
-    BridgeEvent, BridgeRefusal, Cooldown, DepositStatus, Lot, LotId, Member, Mined, PlanStage,
-    RosterVersion, Row, Spend, Step, SweepPlan, SweepPlanId, Task,
+    BridgeRefusal, Cooldown, Lot, LotId, Member, Mined, PlanStage, RosterVersion, Row, Spend, Step,
+    SweepPlan, SweepPlanId, Task,
 };
 use crate::budget::{Budget, READ, WRITE};
 use crate::{SequencerIndex, State};
@@ -333,14 +333,9 @@ impl Step<'_> {
             .iter()
             .for_each(|(_, coin)| self.sweep_escape_output(coin.outpoint));
         self.bury_migrated(&plan);
-        let (sweep, at) = (plan.txid, self.tip());
         for deposit in &plan.sweep.deposits {
             let amount = self.less(Row::Plan(id), deposit.coin.value, plan.fee_each);
-            let account = self.assign_mint(deposit, amount);
-            let deposit = deposit.coin.outpoint;
-            self.end_deposit(deposit, DepositStatus::Minted { amount, sweep, at });
-            self.credit(account, amount);
-            self.emit(BridgeEvent::Minted { deposit, account, amount, sweep });
+            self.mint(deposit, amount, plan.txid);
         }
     }
 

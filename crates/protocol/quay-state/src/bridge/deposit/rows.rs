@@ -96,7 +96,7 @@ impl Deposit {
 pub struct Advance {
     /// Who gets the mint.
     pub lender: AccountId,
-    /// What the depositor got, for good.
+    /// What the depositor got, for good. It rises at the mint if the Sweep cost less than expected.
     pub paid: Amount,
     /// The newest Keelchain block that Quay had seen by then.
     pub at: KeelHeight,

@@ -98,6 +98,9 @@ impl State {
 impl Step<'_> {
     pub(super) fn begin_leaving(&mut self, id: OperatorId, rotated_to: Option<OperatorId>) {
         self.consents.remove(&id);
+        if self.nominees.contains(&id) {
+            self.nominees.remove(&id);
+        }
         let leaving = (OperatorStatus::Leaving, rotated_to, Some(self.tip()));
         self.operators.update(&id, |it| (it.operator_status, it.rotated_to, it.left_at) = leaving);
     }

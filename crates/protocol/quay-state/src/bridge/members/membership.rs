@@ -90,7 +90,8 @@ fn check_url(url: &str) -> Result<(), BridgeRefusal> {
 }
 
 impl Step<'_> {
-    /// Executes a request about a seat. Returns the new operator's id, after a join or a rotation.
+    /// Executes a request about a seat. Returns the new operator's id, after a join or a rotation
+    /// that didn't have to wait.
     pub(crate) fn act_on_seat(
         &mut self,
         from: AccountId,
@@ -104,11 +105,12 @@ impl Step<'_> {
                 if !is_signed_digest(rotated_to.account, rotated_to.offer(), acceptance) {
                     return Err(BridgeRefusal::BadStatement.into());
                 }
-                return Ok(Some(self.rotate(operator, rotated_to, *signature)?));
+                return Ok(self.rotate(operator, rotated_to, *signature)?);
             }
             SeatAction::Admit { key, consent } => self.consent(sender?, *key, *consent)?,
             SeatAction::Leave(signature) => {
                 let operator = sender?;
+                self.check_nominee(operator, None)?;
                 self.amend_roster(Change::Left { operator, signature: *signature })?;
                 self.begin_leaving(operator, None);
             }
@@ -169,15 +171,22 @@ impl Step<'_> {
         operator: OperatorId,
         rotated_to: &Newcomer,
         signature: Signature,
-    ) -> Result<OperatorId, BridgeRefusal> {
+    ) -> Result<Option<OperatorId>, BridgeRefusal> {
         let Operator { account: old_account, bond, barred_until, .. } =
             *self.check_sitting(operator)?;
         let old_key =
             self.key_of(Member::Operator(operator)).ok_or(BridgeRefusal::NotAnOperator)?;
         self.check_newcomer(rotated_to, Statement::Succeed(old_key, rotated_to.account))?;
+        self.check_nominee(operator, Some(rotated_to.key))?;
         self.wait_to_rotate(operator)?;
+        let change = Change::Rotated { operator, key: rotated_to.key, signature };
+        if let Some(rest_ends) = self.rest_ends() {
+            self.latest_roster_version().amend(change)?;
+            self.nominate(operator, rotated_to.key, rest_ends);
+            return Ok(None);
+        }
         let (id, account) = (self.latest_roster_version().next_operator(), rotated_to.account);
-        self.amend_roster(Change::Rotated { operator, key: rotated_to.key, signature })?;
+        self.amend_roster(change)?;
         self.note_seating();
         self.begin_leaving(operator, Some(id));
         self.operators.update(&operator, |old| old.bond = Amount::ZERO);
@@ -186,7 +195,7 @@ impl Step<'_> {
         let balance = self.accounts.update(&old_account, |old| std::mem::take(&mut old.balance));
         self.credit(account, balance.unwrap_or_default());
         self.emit(BridgeEvent::Rotated { operator, rotated_to: id, account });
-        Ok(id)
+        Ok(Some(id))
     }
 
     fn add_to_bond(&mut self, id: OperatorId, amount: Amount) -> Result<(), Refusal> {

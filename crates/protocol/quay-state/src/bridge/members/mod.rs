@@ -51,7 +51,8 @@ pub use requests::{Newcomer, SeatAction};
 pub use roster_chain::RosterChain;
 pub use roster_version::{Change, RosterVersion, Statement};
 pub use rows::{
-    Absence, Member, Operator, OperatorStatus, Schedule, Signers, Suspicion, UnknownRules, Upgrades,
+    Absence, Member, Nominee, Operator, OperatorStatus, Schedule, Signers, Suspicion, UnknownRules,
+    Upgrades,
 };
 pub(crate) use upgrades::REJECTS_UNSPENDABLE;
 pub use upgrades::RULES_VERSION;

@@ -44,7 +44,8 @@ pub enum SeatAction {
     /// A sitting operator: its [`super::Statement::Leave`].
     Leave(Signature),
     /// A sitting operator: its [`super::Statement::Rotate`] to `rotated_to`, and the rotated-to
-    /// key's [`Newcomer::acceptance`].
+    /// key's [`Newcomer::acceptance`]. While new keys rest, this only keeps the seat for that key, and
+    /// its outcome has no number. Ask again after the rest.
     Rotate {
         #[serde(rename = "heir")]
         rotated_to: Box<Newcomer>,

@@ -206,3 +206,14 @@ impl Signers {
         operators.chain(self.substitutes.iter().copied().map(Member::Sequencer))
     }
 }
+
+/// The key that an operator asked to rotate to while new keys were resting.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Nominee {
+    /// Its Keelchain key.
+    pub key: bitcoin::XOnlyPublicKey,
+    /// When the rest ends.
+    pub from: KeelHeight,
+    /// Below this height the seat can go to no other key, and its operator can't leave.
+    pub until: KeelHeight,
+}

@@ -5,9 +5,11 @@
 //! operator that misses their heartbeats, so even an idle Quay knows when all are down. That one
 //! which answers doesn't pay, it learns only when a user has had to wait.
 
+use params::KeelHeight;
+
 use super::rows::STALLED_BLOCKS;
 use crate::State;
-use crate::bridge::{Delays, Member, Payer, Step};
+use crate::bridge::{Delays, LastMined, Member, Mined, Payer, Step};
 
 /// A gap between Keelchain blocks of this many times the usual one counts as a stop. By chance, one
 /// gap in 3,000 is that long.
@@ -16,6 +18,8 @@ const USUAL_GAPS_MAX: u64 = 8;
 const GAP_MS_MIN: u64 = 30_000;
 /// The usual gap is the mean of about this many.
 const GAPS_AVERAGED: u64 = 32;
+/// Work that was mined in this many newest blocks shows that the operators are at work.
+const RECENT_BLOCKS: u32 = 6;
 /// Quay is far behind once it knows of this many Keelchain blocks that it has yet to act on.
 const FAR_BEHIND_BLOCKS: u32 = 2;
 /// After a mere stall, Quay catches up in less than this. If it doesn't, it can't keep up.
@@ -27,22 +31,73 @@ impl State {
         self.delays.get(&()).copied().unwrap_or_default()
     }
 
-    /// Whether a withdrawal is likely to be paid.
+    /// When a Payout and a Sweep were last mined.
+    pub fn last_mined(&self) -> LastMined {
+        self.last_mined.get(&()).copied().unwrap_or_default()
+    }
+
+    /// Whether operators are paying withdrawals, if Quay can tell.
+    pub fn are_operators_paying(&self) -> Option<bool> {
+        let is_stalled = self.owes_a_payout() && !self.are_withdrawals_moving();
+        self.judge_work(is_stalled, self.last_mined().payout)
+    }
+
+    /// Whether operators are signing for deposits, if Quay can tell.
+    pub fn are_operators_signing(&self) -> Option<bool> {
+        let is_stalled = self.awaits_a_sweep() && !self.are_deposits_moving();
+        self.judge_work(is_stalled, self.last_mined().sweep)
+    }
+
+    /// On an idle bridge a cheat can do all that an honest operator does, so only recent work, or
+    /// work that waits now, shows anything.
+    fn judge_work(&self, is_stalled: bool, last_mined: Option<KeelHeight>) -> Option<bool> {
+        if is_stalled || self.delays().absent_blocks >= STALLED_BLOCKS || self.has_deep_reorg() {
+            return Some(false);
+        }
+        last_mined
+            .is_some_and(|at| self.keelchain_height().since(at) < RECENT_BLOCKS)
+            .then_some(true)
+    }
+
+    /// Whether some withdrawal waits for its Payout to be mined.
+    pub fn owes_a_payout(&self) -> bool {
+        !self.queued.is_empty()
+            || self.batches.iter().any(|(_, it)| it.mined.is_none() && !it.withdrawals.is_empty())
+    }
+
+    /// Whether some deposit waits for signers, or for its Sweep to be mined.
+    pub fn awaits_a_sweep(&self) -> bool {
+        let can_coordinate =
+            |seat| !self.is_suspended(Member::Sequencer(seat)) && self.signers_for(seat).is_some();
+        self.open_sweeps().any(|mined| mined.is_none())
+            || (!self.unplanned.is_empty() && !self.sequencers().any(can_coordinate))
+    }
+
+    /// Where each open plan's Sweep is mined.
+    fn open_sweeps(&self) -> impl Iterator<Item = Option<Mined>> {
+        let plans = self.open_plans.iter().filter_map(|(id, _)| self.plans.get(id));
+        plans.map(|plan| self.mined_sweep(plan))
+    }
+
+    /// See [`Delays::are_withdrawals_moving`].
     pub fn are_withdrawals_moving(&self) -> bool {
         self.delays().are_withdrawals_moving(&self.waiting())
     }
 
-    /// Whether a deposit is likely to be swept.
+    /// See [`Delays::are_deposits_moving`].
     pub fn are_deposits_moving(&self) -> bool {
         self.delays().are_deposits_moving()
     }
 
-    /// False if Quay is catching up with Keelchain, or has had no block of it for far too long.
+    /// False if Quay is catching up with Keelchain, has had no block of it for far too long, or can
+    /// take no more after a deep reorg.
     pub fn is_following_keelchain(&self, now_ms: u64) -> bool {
         let Delays { tip_ms, usual_gap_ms, gaps_seen, .. } = self.delays();
         let gap_ms_max = usual_gap_ms.saturating_mul(USUAL_GAPS_MAX).max(GAP_MS_MIN);
         let is_overdue = tip_ms.is_some_and(|at_ms| now_ms.saturating_sub(at_ms) > gap_ms_max);
-        self.blocks_behind() < STALLED_BLOCKS && !(gaps_seen > 0 && is_overdue)
+        self.blocks_behind() < STALLED_BLOCKS
+            && !(gaps_seen > 0 && is_overdue)
+            && !self.has_deep_reorg()
     }
 
     /// Quay's time when it last learnt of a higher Keelchain block.
@@ -99,18 +154,21 @@ impl Step<'_> {
             let attempt = mined.and_then(|by| self.attempts.get(&(*id, by.txid)));
             attempt.is_some_and(|it| matches!(it.payer, Payer::Operator(..)))
         });
-        let is_owed = !self.queued.is_empty()
-            || self.batches.iter().any(|(_, it)| it.mined.is_none() && !it.withdrawals.is_empty());
+        let is_owed = self.owes_a_payout();
         (delays.unpaid_blocks, delays.unpaid_in_absence) =
             count((delays.unpaid_blocks, delays.unpaid_in_absence), is_paid, is_owed);
 
-        let plans = self.open_plans.iter().filter_map(|(id, _)| self.plans.get(id));
-        let sweeps: Vec<_> = plans.map(|plan| self.mined_sweep(plan)).collect();
-        let is_swept = sweeps.iter().flatten().any(|by| by.height == tip);
-        let is_awaited = sweeps.contains(&None)
-            || (!self.unplanned.is_empty() && self.coordinators().is_empty());
+        let is_swept = self.open_sweeps().flatten().any(|by| by.height == tip);
+        let is_awaited = self.awaits_a_sweep();
         (delays.unswept_blocks, delays.unswept_in_absence) =
             count((delays.unswept_blocks, delays.unswept_in_absence), is_swept, is_awaited);
+
+        if is_paid || is_swept {
+            self.last_mined.upsert((), |last| {
+                last.payout = is_paid.then_some(tip).or(last.payout);
+                last.sweep = is_swept.then_some(tip).or(last.sweep);
+            });
+        }
 
         if let Some(last_ms) = delays.tip_ms.replace(now_ms).filter(|_| self.blocks_behind() == 0) {
             delays.gaps_seen = GAPS_AVERAGED.min(delays.gaps_seen + 1);

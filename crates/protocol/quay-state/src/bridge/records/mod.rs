@@ -21,4 +21,6 @@ mod tallies;
 
 pub use archive::{Archive, ArchiveNode, Archived, Stretch};
 pub use history::{Cursor, Finished};
-pub use rows::{CrossingId, Delays, FinishedCounts, FinishedPage, Record, Tallied, Tally};
+pub use rows::{
+    CrossingId, Delays, FinishedCounts, FinishedPage, LastMined, Record, Tallied, Tally,
+};

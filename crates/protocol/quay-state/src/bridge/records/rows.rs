@@ -81,6 +81,15 @@ pub struct FinishedCounts {
     pub withdrawals: u64,
 }
 
+/// The Keelchain heights at which Quay last saw the operators' work mined.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LastMined {
+    /// An operator's Payout.
+    pub payout: Option<KeelHeight>,
+    /// A Sweep.
+    pub sweep: Option<KeelHeight>,
+}
+
 /// How long each kind of work has stood still.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Delays {
@@ -108,13 +117,13 @@ impl Delays {
         (self.gaps_seen > 0).then_some(self.usual_gap_ms)
     }
 
-    /// Whether a withdrawal is likely to be paid.
+    /// False if the withdrawals that waited last were left unpaid, or every operator is down.
     pub fn are_withdrawals_moving(&self, backlog: &Backlog) -> bool {
         self.unpaid_blocks.max(self.absent_blocks) < STALLED_BLOCKS
             && backlog.are_operators_paying()
     }
 
-    /// Whether a deposit is likely to be swept.
+    /// False if the deposits that waited last were left unswept, or every operator is down.
     pub fn are_deposits_moving(&self) -> bool {
         self.unswept_blocks.max(self.absent_blocks) < STALLED_BLOCKS
     }

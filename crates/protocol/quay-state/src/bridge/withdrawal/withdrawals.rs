@@ -27,6 +27,7 @@ impl State {
         amount: Amount,
         fee_max: Amount,
     ) -> Result<Amount, BridgeRefusal> {
+        self.check_no_deep_reorg()?;
         let fee =
             self.settings().quote(self.keelchain().fee_rate, self.traffic(), script, amount)?;
         self.waiting().check_room(self.settings(), script, amount)?;

@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use axum::Json;
 use bitcoin::{Address, FeeRate};
-use params::Params;
+use params::{KeelHeight, Params};
 use quay_client::wire::Problem;
 use quay_state::bridge::BridgeRefusal;
 use quay_state::{Amount, QuayHeight, State};
@@ -48,11 +48,18 @@ pub(super) struct DepositQuote {
     expected_blocks: u32,
     /// Blocks until it can be refunded, if it is not minted.
     refund_blocks: u16,
-    /// False from when deposits have waited 4 blocks with no Sweep mined, until one is, and while
-    /// every operator is down. This one will then probably have to be refunded.
-    operators_signing: bool,
-    /// False if Quay is catching up with Keelchain, or has had no block of it for eight times the
-    /// usual gap. Nothing is minted, paid or reclaimed until it follows again.
+    /// True if a Sweep was mined in the last 6 blocks. False while deposits wait and none has been
+    /// swept for 4 blocks of waiting, and while every operator is down. Otherwise null: an idle bridge
+    /// shows neither.
+    #[schema(required)]
+    operators_signing: Option<bool>,
+    /// Keelchain blocks since a Sweep was last mined, or null if Quay has noted none.
+    #[schema(required)]
+    blocks_since_sweep: Option<u32>,
+    /// In how many of the blocks since then a deposit was waiting for one.
+    unswept_blocks: u32,
+    /// False if Quay is catching up with Keelchain, has had no block of it for eight times the
+    /// usual gap, or has met a deep reorg. Nothing is minted, paid or reclaimed until it follows again.
     following_keelchain: bool,
     /// The newest Keelchain block that Quay has acted on. Compare it with your own node's.
     keelchain_height: u32,
@@ -75,6 +82,8 @@ pub(super) async fn deposit_quote(
 ) -> Answer<DepositQuote> {
     let head = head_from(&service, QuayHeight::GENESIS).await?;
     let (state, params) = (head.state(), head.state().params());
+    let unswept_blocks = state.delays().unswept_blocks;
+    let stalled_blocks = if state.awaits_a_sweep() { unswept_blocks } else { 0 };
     let fee = state.deposit_fee(Amount::from_sat(amount)).map_err(refused)?.to_sat();
     Ok(Json(DepositQuote {
         amount,
@@ -84,10 +93,12 @@ pub(super) async fn deposit_quote(
         fee_rate: per_kilo_vbyte(state.keelchain().fee_rate),
         expected_blocks: until_buried(
             params,
-            until_mined(state, state.delays().unswept_blocks.max(SWEEP_BLOCKS), 0),
+            until_mined(state, stalled_blocks.max(SWEEP_BLOCKS), 0),
         ),
         refund_blocks: params.refund_blocks,
-        operators_signing: state.are_deposits_moving(),
+        operators_signing: state.are_operators_signing(),
+        blocks_since_sweep: blocks_since(state, state.last_mined().sweep),
+        unswept_blocks,
         following_keelchain: is_following(&service, &head),
         keelchain_height: state.tip().0,
     }))
@@ -124,10 +135,16 @@ pub(super) struct WithdrawalQuote {
     final_blocks: u32,
     /// Blocks within which it is paid if one honest operator is live.
     promised_blocks: u16,
-    /// False from when withdrawals have waited 4 blocks with none paid, until one is, or if next to
-    /// nothing has been paid for an hour, and while every operator is down. This one will then
-    /// probably be reclaimed.
-    operators_paying: bool,
+    /// True if a Payout was mined in the last 6 blocks. False while withdrawals wait and none has been
+    /// paid for 4 blocks of waiting, or next to nothing for an hour, and while every operator is down.
+    /// Otherwise null: an idle bridge shows neither.
+    #[schema(required)]
+    operators_paying: Option<bool>,
+    /// Keelchain blocks since a Payout was last mined, or null if Quay has noted none.
+    #[schema(required)]
+    blocks_since_payout: Option<u32>,
+    /// In how many of the blocks since then a withdrawal was waiting for one.
+    unpaid_blocks: u32,
     /// Blocks until it can be reclaimed, if it is not paid.
     reclaim_blocks: u16,
     /// False if Quay is catching up with Keelchain, or has had no block of it for eight times the
@@ -144,7 +161,7 @@ pub(super) struct WithdrawalQuote {
     params(Withdrawing),
     responses(
         (status = 200, body = WithdrawalQuote),
-        (status = 422, body = Problem, description = "The amount or the address can't be paid, or not in time"),
+        (status = 422, body = Problem, description = "The amount or the address can't be paid, or not in time, or a deep reorg has stopped the bridge"),
         (status = "default", body = Problem),
     ),
 )]
@@ -154,6 +171,7 @@ pub(super) async fn withdrawal_quote(
 ) -> Answer<WithdrawalQuote> {
     let head = head_from(&service, QuayHeight::GENESIS).await?;
     let (state, params) = (head.state(), head.state().params());
+    state.check_no_deep_reorg().map_err(refused)?;
     let to = asked.address.parse::<Address<_>>().and_then(|it| it.require_network(ADDRESSES));
     let script = to.map_err(|_| rejected("that is not a Keelchain address"))?.script_pubkey();
     let (amount, fee_rate) = (asked.amount, state.keelchain().fee_rate);
@@ -164,8 +182,9 @@ pub(super) async fn withdrawal_quote(
     let fee = parts.iter().map(|(_, fee)| fee.to_sat()).sum();
     let request_fee = state.rules().fee.to_sat();
     let queue_blocks = backlog.blocks_ahead(state.settings(), &script, Amount::from_sat(amount));
-    let expected_blocks =
-        until_mined(state, state.delays().unpaid_blocks.max(PAYOUT_BLOCKS), queue_blocks);
+    let unpaid_blocks = state.delays().unpaid_blocks;
+    let stalled_blocks = if state.owes_a_payout() { unpaid_blocks } else { 0 };
+    let expected_blocks = until_mined(state, stalled_blocks.max(PAYOUT_BLOCKS), queue_blocks);
     Ok(Json(WithdrawalQuote {
         amount,
         fee,
@@ -176,7 +195,9 @@ pub(super) async fn withdrawal_quote(
         expected_blocks,
         final_blocks: until_buried(params, expected_blocks),
         promised_blocks: Params::PAYOUT_BLOCKS,
-        operators_paying: state.are_withdrawals_moving(),
+        operators_paying: state.are_operators_paying(),
+        blocks_since_payout: blocks_since(state, state.last_mined().payout),
+        unpaid_blocks,
         reclaim_blocks: params.reclaim_blocks,
         following_keelchain: is_following(&service, &head),
         keelchain_height: state.tip().0,
@@ -188,6 +209,10 @@ pub(super) async fn withdrawal_quote(
 /// again.
 fn until_mined(state: &State, own_blocks: u32, queue_blocks: u32) -> u32 {
     own_blocks.saturating_add(queue_blocks).saturating_add(state.blocks_behind())
+}
+
+fn blocks_since(state: &State, height: Option<KeelHeight>) -> Option<u32> {
+    height.map(|height| state.keelchain_height().since(height))
 }
 
 fn until_buried(params: &Params, mining_blocks: u32) -> u32 {
