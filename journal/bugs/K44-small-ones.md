@@ -1,28 +1,40 @@
-# K44: Five small faults of lenders, signals and clocks
+# K44: A Claim that its operator has cancelled costs its stake, but not its bond
 
 Status: open
-Tests: `a_node_whose_fast_clock_was_corrected_refuses_blocks_that_are_as_far_ahead`
+Tests: `a_claim_that_its_operator_cancelled_by_spending_the_receipt_costs_the_bond` (expected to fail), `a_depositor_gets_back_what_an_advance_deducted_for_a_dearer_sweep_than_was_buried`, `a_node_whose_fast_clock_was_corrected_refuses_blocks_that_are_as_far_ahead`
 
-## How it shows
+This began as eight small faults. Three were fixed as [N208](N208-offers-that-can-only-lose.md) and [N209](N209-names-on-shared-threads.md), and three more below. Neither of the two that are left loses a coin or gives a wrong answer.
 
-The first reviews listed eight, from the project's own documents and journal. Three are fixed, as [N208](N208-offers-that-can-only-lose.md) and [N209](N209-names-on-shared-threads.md).
-The test shows one of the rest: ten hours after their fast clocks were corrected, sequencers still allow a block that is an hour ahead. The others are reasoned.
-A lender may overcharge a Sweep's fee; a signal can be replayed; a cancelled claim's Claim costs no bond; and a starved sequencer's restart stalls Quay for seconds.
+## An advance overcharged its Sweep's fee: fixed
 
-## What to try
+An advance deducts the fee of the deposit's newest Sweep. If an older, cheaper one was buried instead, the lender kept the difference, and a lender with a coordinator's help could arrange that.
 
-A node can't tell a fast clock that was corrected from a right one that was wrongly stepped back, once Quay's time has followed. So if it trusted the lower time from then on,
-putting a wrong step right would leave Quay's time slow until a restart, or lose the turns of the leaders that were put right first (reasoned). A cure must avoid both.
+| option | why not |
+| --- | --- |
+| Deduct the least fee among the deposit's Sweeps | A first Sweep that failed stays possible for a week, so honest lenders would lose on every second try. It also misses a later, cheaper Sweep. |
+| A new field in the deposit's row | That row is a leaf of the archive, so every old proof would need a second decoder. |
+| **Keep the lender's fee in a table until the mint, and give the depositor all that is over** | |
 
-A cure for the cancelled claim would let a stranger take an honest bond. No cure was tried for the fee, the signal or the restart. These were weighed:
+The row's `paid` rises by the difference, so whoever reads it as what the depositor got, or the mint less it as what the lender earned, stays right. A dearer Sweep is still the lender's risk.
+An advance that was made before the upgrade has no such fee on record, and is settled as it was priced.
 
-- **The signal.** A spare matters only after its node has changed release, and that node withdraws it by the next Keelchain block. Taking signals only in the order of their nonces would need no new format, but nonces follow the clock, so a member whose clock was once fast could not signal. A height in the signal, good for a few blocks, seems safe.
-- **The fee.** The mint could give the depositor whatever the buried Sweep cost less than the one that the advance named. That changes what both checkers expect of a mint.
+## A corrected clock went on allowing blocks that were as far ahead: fixed
 
-## Review
+Ten hours after their fast clocks were corrected, sequencers still allowed a block that was an hour ahead. That was harmless while nothing hung on Quay's time. Now that requests expire, one cheating leader could have ended every request under way.
 
-An independent review, which ran nothing, refuted the argument about the clock. A node needn't tell the two cases apart. Let a voter drop its higher bound once its wall clock and Quay's time have agreed for an hour, and still follow a step forward at once, as it does now.
-A leader whose clock then steps forward keeps to Quay's time, and dates only the last block of its turn by the new one. That costs one block a turn until a quorum has been put right, and then the block is certified and sets every clock. It is a small to medium change, in `block_time`.
+We had argued that a node can't tell a fast clock that was corrected from a right one that was wrongly stepped back. An independent review pointed out that it needn't.
+Once Quay's time has agreed with its wall clock for ten minutes, a node whose monotonic clock is over 30 s ahead of both starts afresh from the wall clock, as a restart would.
+If that was the wrong clock after all, the cure is the same as for a slow start: correct it, and restart one sequencer.
 
-The argument about the cancelled claim stands where someone else's transaction cancels it. It fails for the case that was reported, in which the operator cancels by spending its own receipts.
-An honest operator can bury a spend of its stake output first, after which its Claim can't be mined. So Quay could take the bond for a Claim that is mined after such a cancellation, and no stranger could use that. The other three faults claim no such argument.
+The first try counted a block as agreeing if it was up to 30 s old. A node that had started fast and was then stepped 5 s ahead took that step for the truth, and dropped its alarm. An older test caught it, and agreement is now within 2 s either way.
+
+## A signal could be replayed: ended by expiry
+
+A signed signal that had not landed stayed valid for ever, so a leader could keep one until its node had changed release. It now [expires](../replay-protection.md) like any other request.
+
+## What is open
+
+An operator can reserve a lot, cancel that by spending its own receipts, and claim the lot later. The Challenge kills the Claim and burns the stake, but Quay takes no bond, since it once approved a Release.
+Taking the bond for every cancelled Claim would let a stranger take an honest one. Quay could take it where the operator's own spend did the cancelling. It would have to keep that for each lot, and with the veto on prove it for the ejection.
+
+A starved sequencer's restart can also stall Quay for seconds (reasoned).

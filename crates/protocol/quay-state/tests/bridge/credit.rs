@@ -344,3 +344,19 @@ fn after_a_rogue_seal_a_batch_that_the_harbour_was_to_pay_is_voided() {
         world.state.escape_outputs.iter().all(|(_, escape_output)| escape_output.batch.is_none())
     );
 }
+
+/// The Challenge kills such a Claim and burns its stake, so it takes nothing.
+#[test]
+#[should_panic(expected = "it keeps its seat and bond")] // Known issue K44.
+fn a_claim_that_its_operator_cancelled_by_spending_the_receipt_costs_the_bond() {
+    let mut world = World::new();
+    let receipt = world.earn(0, coins(12));
+    let (_, claim) = world.claim(0, LOT);
+    world.release(0, LOT, &[receipt]).unwrap();
+    let unapproved = merge(&[receipt], RATE).draft(&world.cast.context).unwrap();
+    world.send(&world.signed(unapproved, 0).finish().unwrap());
+    world.mine(6);
+    world.mine_alone(&claim);
+    world.mine(12);
+    assert_eq!(world.seat(0).bond, Amount::ZERO, "it keeps its seat and bond");
+}
