@@ -26,8 +26,8 @@ fn signed_transaction() -> (Transaction, Vec<TxOut>) {
 #[test]
 fn every_sighash_type_verifies_and_binds_its_amount() {
     let (transaction, prevouts) = signed_transaction();
-    // Input 2 spends a legacy script, which Keelchain doesn't have.
-    assert_eq!(verify(&transaction, &prevouts).unwrap_err().input, 2);
+    assert_eq!(verify(&transaction, &prevouts), Ok(()));
+    // Input 2 spends a P2PKH, whose signature covers no amount.
     for input in [0, 1, 3, 4, 5, 6, 7, 8] {
         assert_eq!(verify_inputs(&transaction, &prevouts, input..input + 1), Ok(()));
         let mut richer = prevouts.clone();

@@ -154,6 +154,17 @@ fn arithmetic_and_bare_scripts_cannot_be_spent() {
 }
 
 #[test]
+fn arithmetic_is_refused_in_older_scripts_too() {
+    let sum = Builder::new().push_opcode(OP_ADD).push_int(5).push_opcode(OP_EQUAL).into_script();
+    let (mut transaction, prevouts) = spending(sum.to_p2wsh());
+    transaction.input[0].witness = Witness::from_slice(&[vec![2], vec![3], sum.into_bytes()]);
+    assert_eq!(
+        verify(&transaction, &prevouts).unwrap_err().reason,
+        Reason::Opcode("OP_ADD".into())
+    );
+}
+
+#[test]
 fn an_anchor_takes_an_empty_witness_only() {
     let (mut transaction, prevouts) = spending(ScriptBuf::new_p2a());
     assert_eq!(verify(&transaction, &prevouts), Ok(()));

@@ -7,6 +7,7 @@
 mod cast;
 mod forge;
 pub mod founding;
+mod ordinary_spends;
 mod size_table;
 mod stories;
 mod story;
@@ -15,6 +16,7 @@ pub mod world;
 
 pub use cast::{Cast, keypair};
 pub use forge::{Keyring, SignatureSlot, forge_seal};
+pub use ordinary_spends::{Argument, OrdinarySpend, Wrapping};
 pub use size_table::size_table;
 pub use stories::{first_sweep, stories};
 pub use story::{Faucet, Step, Story, imaginary_faucet};

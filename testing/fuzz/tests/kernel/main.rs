@@ -4,6 +4,7 @@
 mod judges;
 mod leaves;
 mod mutations;
+mod ordinary;
 mod spend;
 
 use std::collections::BTreeMap;
@@ -82,12 +83,7 @@ fn keelchain_accepts_no_mutant_that_the_kernel_refuses() {
         }
         judge(&spend)
     };
-    let mut tally = BTreeMap::new();
-    for verdict in (0..MUTANTS).into_par_iter().map(judge_mutant).collect::<Vec<_>>() {
-        assert!(!matches!(verdict, Verdict::Lenient(_)), "{verdict:?}");
-        *tally.entry(verdict).or_insert(0_u64) += 1;
-    }
-    println!("{tally:#?}");
+    let tally = tally((0..MUTANTS).into_par_iter().map(judge_mutant).collect());
 
     // Mutants that all died on a broken signature would prove little.
     assert!(tally[&Verdict::BothAccept] >= MUTANTS / 20);
@@ -97,6 +93,17 @@ fn keelchain_accepts_no_mutant_that_the_kernel_refuses() {
             "{trap:?} was hardly reached"
         );
     }
+}
+
+/// Counts each verdict, and fails on a lenient one.
+fn tally(verdicts: Vec<Verdict>) -> BTreeMap<Verdict, u64> {
+    let mut tally = BTreeMap::new();
+    for verdict in verdicts {
+        assert!(!matches!(verdict, Verdict::Lenient(_)), "{verdict:?}");
+        *tally.entry(verdict).or_insert(0) += 1;
+    }
+    println!("{tally:#?}");
+    tally
 }
 
 fn judge(spend: &Spend) -> Verdict {

@@ -12,6 +12,9 @@ use crate::{AccountId, State};
 
 /// Parts of a withdrawal that can be priced in the time of one [`READ`].
 const PARTS_A_READ: u64 = 16;
+/// Checking that a withdrawal's taproot key is on the curve, which is done for its escrow and again
+/// for its parts.
+const POINT: usize = 2 * 16 * READ;
 /// Bytes of a member's request that can be hashed and gone through in that time.
 const BYTES_A_READ: usize = 8;
 
@@ -27,12 +30,13 @@ impl State {
         let parts = |amount: Amount| amount.to_sat() / self.settings().batch_max.to_sat();
         let own = match action {
             Reclaim { .. } | ReportClaim { .. } => return 0,
-            Withdraw { amount, .. } => {
+            Withdraw { script, amount, .. } => {
                 // A withdrawal that the sender can't afford is charged only for pricing its parts.
                 // Otherwise overdrafts could use up the block's budget.
                 let priced = parts(*amount).min(PARTS_MAX);
                 let made = if *amount <= self.balance(&from) { priced } else { 0 };
-                return READ * (priced / PARTS_A_READ) as usize + 4 * WRITE * made as usize;
+                let point = POINT * usize::from(script.is_p2tr());
+                return point + READ * (priced / PARTS_A_READ) as usize + 4 * WRITE * made as usize;
             }
             StoreGraph { lot, .. } => {
                 let plan = self.lots.get(lot).and_then(|lot| self.plans.get(&lot.plan()?));

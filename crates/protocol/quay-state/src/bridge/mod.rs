@@ -65,7 +65,7 @@ pub use numbers::{BatchId, Counters, LaneId, LotId, SweepPlanId, TreeId, Withdra
 pub use records::*;
 pub use refusal::BridgeRefusal;
 pub use repayment::*;
-pub use settings::Settings;
+pub use settings::{Settings, is_payable};
 pub use stakes::*;
 pub(crate) use step::Step;
 pub use task::Task;

@@ -35,6 +35,11 @@ fn a_withdrawal_needs_a_standard_address_a_sane_amount_and_a_high_enough_cap() {
         ask(ScriptBuf::new_op_return([1]), coins(1), coins(1)),
         Err(BridgeRefusal::UnpayableScript)
     );
+    // One key is past the field's size, and the other is in the field but on no point.
+    for key in ["ff".repeat(32), format!("{:064x}", 5)] {
+        let burnt = ScriptBuf::from_hex(&format!("5120{key}")).unwrap();
+        assert_eq!(ask(burnt, coins(1), coins(1)), Err(BridgeRefusal::UnpayableScript));
+    }
     for amount in [Amount::ONE_SAT, Amount::MAX] {
         assert!(matches!(
             ask(good.clone(), amount, Amount::MAX),
@@ -442,4 +447,18 @@ fn a_clock_that_is_years_ahead_of_keelchains_puts_a_timeout_off_by_a_week_at_mos
     assert_eq!(world.state.withdrawals.get(&withdrawal).unwrap().requested, height + 1_008u32);
     let reclaim = BridgeAction::Reclaim { withdrawal, form: ReclaimForm::OnQuay };
     assert!(world.ask(By::User, reclaim).is_ok());
+}
+
+#[test]
+fn keelchain_lets_a_payee_spend_every_kind_of_script_that_quay_pays() {
+    let mut kinds = std::collections::HashSet::new();
+    for spend in testkit::OrdinarySpend::all() {
+        let (mut transaction, prevouts) = (spend.signed(), [spend.prevout()]);
+        assert_eq!(keelchain::script::verify(&transaction, &prevouts), Ok(()), "{spend:?}");
+        transaction.output[0].value /= 2;
+        keelchain::script::verify(&transaction, &prevouts).unwrap_err();
+        let script = &prevouts[0].script_pubkey;
+        kinds.extend(quay_state::bridge::is_payable(script).then(|| script.len()));
+    }
+    assert_eq!(kinds.len(), 4, "P2PKH, P2SH, P2WPKH and P2WSH");
 }

@@ -1,19 +1,19 @@
 //! Whether a transaction's witnesses satisfy the outputs that it spends.
 //!
-//! Four kinds of spend exist: a taproot key path, a taproot leaf that is exactly Miniscript,
-//! pay-to-witness-key-hash and pay-to-anchor. Whatever is accepted here is valid in Bitcoin too.
+//! A taproot output is spent by its key or by a leaf that is exactly Miniscript. Older kinds of output
+//! run on a small stack machine. Whatever is accepted here is valid in Bitcoin too.
 //!
 //! `miniscript`'s interpreter explains spends that are known to be valid; it is not a validator.
 //! The rules that it leaves out are checked around it, each with an error of its own.
+
+mod ecdsa;
+mod machine;
 
 use bitcoin::hashes::Hash;
 use bitcoin::secp256k1::{Message, Secp256k1, VerifyOnly};
 use bitcoin::sighash::{Prevouts, SighashCache};
 use bitcoin::taproot::{ControlBlock, LeafVersion};
-use bitcoin::{
-    CompressedPublicKey, Script, ScriptBuf, TapLeafHash, Transaction, TxIn, TxOut, XOnlyPublicKey,
-    ecdsa, taproot,
-};
+use bitcoin::{Script, TapLeafHash, Transaction, TxIn, TxOut, XOnlyPublicKey, taproot};
 use miniscript::interpreter::{Interpreter, KeySigPair, SatisfiedConstraint};
 use miniscript::{Miniscript, Tap};
 use rayon::prelude::*;
@@ -48,10 +48,16 @@ pub struct ScriptError {
 pub enum Reason {
     #[error("there must be exactly one spent output for each input")]
     PrevoutCount,
-    #[error("only taproot, witness-key-hash and anchor outputs can be spent")]
+    #[error("no output of this kind can be spent")]
     Unspendable,
-    #[error("the script signature must be empty")]
+    #[error("the script signature holds something other than the pushes that its output needs")]
     ScriptSignature,
+    #[error("the script is not the one that the output commits to")]
+    AnotherScript,
+    #[error("{0} is beyond signatures, hashlocks and timelocks")]
+    Opcode(String),
+    #[error("the script or its stack is too large")]
+    TooLarge,
     #[error("the witness has the wrong number of items")]
     WitnessItems,
     #[error("an annex is not supported")]
@@ -60,7 +66,7 @@ pub enum Reason {
     ControlBlock,
     #[error("the leaf is not Miniscript: {0}")]
     NotMiniscript(String),
-    #[error("the leaf is not in Miniscript's one encoding")]
+    #[error("the script is not in its one minimal encoding")]
     NonMinimalScript,
     #[error("the default sighash type must be left out of a signature, not written as 0x00")]
     ExplicitDefaultSighash,
@@ -70,7 +76,7 @@ pub enum Reason {
     RelativeLockInVersionOne,
     #[error("an absolute timelock needs a sequence that is not final")]
     AbsoluteLockWithFinalSequence,
-    #[error("the witness does not satisfy the leaf: {0}")]
+    #[error("the witness does not satisfy the script: {0}")]
     Unsatisfied(String),
 }
 
@@ -118,7 +124,9 @@ impl Spend<'_> {
     fn check(&mut self, index: usize) -> Result<(), Reason> {
         let input = &self.transaction.input[index];
         let script = &self.prevouts[index].script_pubkey;
-        if !input.script_sig.is_empty() {
+        if script.is_p2sh() || script.is_p2pkh() || script.is_p2pk() {
+            self.check_legacy(index, script)
+        } else if !input.script_sig.is_empty() {
             Err(Reason::ScriptSignature)
         } else if script.is_p2tr() {
             match input.witness.len() {
@@ -126,10 +134,8 @@ impl Spend<'_> {
                 2..=MAX_WITNESS_ITEMS => self.check_leaf(index, input),
                 _ => Err(Reason::WitnessItems),
             }
-        } else if script.is_p2wpkh() {
-            require(input.witness.len() == 2, Reason::WitnessItems)?;
-            self.check_key_hash(index, &input.witness[0], &input.witness[1])
-                .ok_or(Reason::Signature)
+        } else if script.is_p2wpkh() || script.is_p2wsh() {
+            self.check_version_zero(index, script)
         } else if is_anchor(script) {
             require(input.witness.is_empty(), Reason::WitnessItems)
         } else {
@@ -178,19 +184,6 @@ impl Spend<'_> {
             }
         }
         Ok(())
-    }
-
-    fn check_key_hash(&mut self, index: usize, signature: &[u8], key: &[u8]) -> Option<()> {
-        let prevout = &self.prevouts[index];
-        let parsed = CompressedPublicKey::from_slice(key).ok()?;
-        let script = ScriptBuf::new_p2wpkh(&parsed.wpubkey_hash());
-        (key == parsed.to_bytes() && script == prevout.script_pubkey).then_some(())?;
-        let signature = ecdsa::Signature::from_slice(signature).ok()?;
-        let sighash = self
-            .sighashes
-            .p2wpkh_signature_hash(index, &script, prevout.value, signature.sighash_type)
-            .ok()?;
-        SECP.verify_ecdsa(&sighash.into(), &signature.signature, &parsed.0).ok()
     }
 
     fn signs(
