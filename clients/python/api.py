@@ -3,6 +3,7 @@
 import hashlib
 import json
 import os
+import secrets
 import time
 import urllib.error
 import urllib.request
@@ -53,14 +54,15 @@ def blob(data):
 
 def open_address(key, roster, refund_key):
     """The signed request that makes Quay look out for an address."""
-    account, nonce = bytes(key.verify_key), time.time_ns() // 1000
+    account, nonce, expiry_s = bytes(key.verify_key), secrets.randbits(52), int(time.time()) + 120
     action = b"\x01\x00" + varint(roster) + refund_key + b"\x00"  # No advances.
-    fields = blob(account) + varint(nonce) + varint(0) + action
-    request_id = hashlib.sha256(blob(b"quay/request") + fields).digest()
+    fields = blob(account) + varint(nonce) + varint(expiry_s) + varint(0) + action
+    request_id = hashlib.sha256(blob(b"quay/request/2") + fields).digest()
     message = blob(b"ferrybridge/quay/request") + bytes.fromhex(PUBLIC["network"]["id"]) + request_id
     return {
         "account": account.hex(),
         "nonce": nonce,
+        "expiry_s": expiry_s,
         "fee": 0,
         "action": {"bridge": {"open_address": {"roster": roster, "refund_key": refund_key.hex()}}},
         "signature": key.sign(message).signature.hex(),

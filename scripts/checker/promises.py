@@ -221,7 +221,9 @@ def live(run):
     sent = [it["sent"] for it in run.lines["submission"]]
     told = sorted(it["ended_ms"] for it in sent if "Confirmed" in it["answer"])
     for it in sent:
-        if it["hostile"] or "Rejected" in it["answer"]:
+        rejection = it["answer"].get("Rejected")
+        has_expired = isinstance(rejection, dict) and "expired" in rejection
+        if it["hostile"] or (rejection and not has_expired):
             continue
         due_ms, ended_ms = it["due_ms"], it["ended_ms"]
         is_left_out = has_quorum_for(run, due_ms, ended_ms, WAIT_MS_MAX)
@@ -310,10 +312,10 @@ def final(run):
                 run.expect(5, holds, f"account {account} doesn't show its own request")
 
 
-def is_spent(steps, nonce):
-    """Spent nonces are written as runs: the distance from the last run, and the length less one."""
-    start = 0
-    for gap, span in steps:
+def is_spent(nonces, nonce):
+    """Spent nonces are written as runs: the distance from the last run, the length less one, and an expiry."""
+    start, (_known_from, steps) = 0, nonces or (0, [])
+    for gap, span, _expiry in steps:
         if start + gap <= nonce <= start + gap + span:
             return True
         start += gap + span

@@ -111,6 +111,9 @@ def answered_once(run):
             holds = all(answer[it] == first[it] for it in ("height", "outcome"))
             holds = holds and run.landed[entry["id"]] == 1
             run.expect("once", holds, f"request {entry['id']} has two places or outcomes")
+        rejection = entry["sent"]["answer"].get("Rejected")
+        if isinstance(rejection, dict) and "expired" in rejection:
+            run.expect("once", not run.landed[entry["id"]], f"request {entry['id']} landed, though it was called expired")
 
 
 def count_between(moments, first, last):

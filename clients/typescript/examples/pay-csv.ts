@@ -4,8 +4,8 @@
 //
 // A request lands once at most, however often it is sent. So each row's signed request goes into a
 // journal before it is sent, and later runs send that one. A row gets a new nonce only when its old
-// one is proven to have been refused. The journal is the account's, so an id is paid once, whichever
-// file it is in.
+// one is proven to have been refused, and a new expiry only while none of its requests has landed.
+// The journal is the account's, so an id is paid once, whichever file it is in.
 
 import { existsSync, readdirSync, readFileSync, realpathSync } from "node:fs";
 import { isDeepStrictEqual, parseArgs } from "node:util";
@@ -14,9 +14,9 @@ import {
   type Confirmed,
   decryptWords,
   Keys,
+  MayHaveLandedError,
   parseCoins,
   RefusedError,
-  RejectedError,
   requestId,
   type SignedRequest,
   type Withdrawing,
@@ -47,9 +47,12 @@ class Payer {
     const earlier = last && this.journal.read<Ending>(`${row.id}.${last.request.nonce}.ending`);
     if (earlier && "withdrawal" in earlier) return earlier.withdrawal;
 
-    if (!last || earlier || last.feeMax !== row.feeMax) {
-      // A new cap keeps the old nonce, so that only one of the two requests can land.
-      const request = this.#wallet.signWithdrawal(row, earlier ? undefined : last?.request.nonce);
+    // A new cap or expiry keeps the old nonce, so that only one of the row's requests can land.
+    const nonce = earlier ? undefined : last?.request.nonce;
+    const rivals = attempts.filter(({ request }) => request.nonce === nonce);
+    if (await this.#needsSigning(row, rivals)) {
+      const expiry = Math.max(this.bridge.quay.usualExpiry(), last?.request.expiry_s ?? 0);
+      const request = this.#wallet.signWithdrawal(row, nonce, expiry);
       const attempt = { ...row, network: this.bridge.network.id, request };
       this.journal.writeOnce(`${row.id}.${attempts.length}.request`, attempt);
     }
@@ -58,6 +61,13 @@ class Payer {
     const ending = this.journal.writeOnce(name, await this.#send(requests));
     if ("refused" in ending) throw new Error(`${ending.refused}; run again to retry`);
     return ending.withdrawal;
+  }
+
+  /** Whether none of these has landed, and the newest has expired or has another cap. */
+  async #needsSigning(row: Row, rivals: Attempt[]): Promise<boolean> {
+    const fates = await Promise.all(rivals.map((it) => this.bridge.quay.fate(it.request)));
+    if (fates.includes("nonceSpent") || fates.includes("forgotten")) return false;
+    return fates.at(-1) !== "open" || rivals.at(-1)!.feeMax !== row.feeMax;
   }
 
   #attempts(row: Row): Attempt[] {
@@ -84,22 +94,17 @@ class Payer {
       return endingOf(await quay.submit(newest));
     } catch (error) {
       if (error instanceof RefusedError) return endingOf(error);
-      if (!(error instanceof RejectedError)) throw error;
-      await quay.refresh();
-      if (!(await quay.isSpent(newest.account, newest.nonce))) {
-        throw new Error(`${error.message}; run again to retry`);
+      if (!(error instanceof MayHaveLandedError)) {
+        throw new Error(`${(error as Error).message}; run again to retry`);
       }
     }
     for (const request of requests.filter(({ nonce }) => nonce === newest.nonce)) {
       const outcome = await quay.outcome(requestId(request));
       if (outcome) return endingOf(outcome);
     }
-    const guess = (await quay.mayHaveLapsed(newest.account, newest.nonce))
-      ? "may have lapsed unpaid"
-      : "was most likely paid";
     throw new Error(
-      `its nonce is spent, but no node still has its outcome. It ${guess}, and won't ` +
-        "be sent again: see whether its address was paid, since a list of withdrawals can lack it",
+      "it may or may not have been paid, as no node still has its outcome. It won't be sent " +
+        "again: see whether its address was paid, since a list of withdrawals can lack it",
     );
   }
 }

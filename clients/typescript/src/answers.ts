@@ -115,7 +115,7 @@ export function withdrawalQuoteIn(
 const LISTS = /^(items|gaps|matches|buckets|timeline)$/;
 const GROUPS = /^(subject|deposits|withdrawals|transfers|wait_blocks)$/;
 const NUMBERS =
-  /(^|_)(height|ms|blocks)$|^(value|amount|fees?|minted|advanced|nonce|salt|operator|lot|bond|proposer|requests|count|volume|refunds|reclaims|median|p95|max)$/;
+  /(^|_)(height|ms|blocks)$|^(value|amount|fees?|minted|advanced|nonce|salt|expiry_s|operator|lot|bond|proposer|requests|count|volume|refunds|reclaims|median|p95|max)$/;
 const TEXTS =
   /^(kind|type|state|(next_)?cursor|outpoint|account|address|(spend_)?txid|lender|request|from|to|memo|action|refusal|reporter|claim|digest|hash|cause|reason|direction)$/;
 const OPTIONAL =

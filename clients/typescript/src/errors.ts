@@ -12,23 +12,33 @@ export class ForkError extends FerryError {
 }
 
 /**
- * Nodes kept a request out of blocks, at no cost. Nothing proves that, and its signature stays
- * good: it could still land if the reason passes.
+ * Nodes kept a request out of blocks, at no cost. Nothing proves that, and until its expiry it could
+ * still land if the reason passes. `quay.settle` waits for the final answer.
  */
 export class RejectedError extends FerryError {
   override name = "RejectedError";
 }
 
+/** No block holds the request, and none ever will. This is proven, so signing it anew is safe. */
+export class ExpiredError extends FerryError {
+  override name = "ExpiredError";
+
+  constructor() {
+    super("the request expired without being executed, and cost nothing");
+  }
+}
+
 /**
- * A payment with no known outcome has had its nonce or its coin spent. Sending it again fails like
- * this, and so does every new payment to that payee, with nothing signed, until `dismiss` is called.
+ * A payment can't land any more, and nothing shows whether it did: count it neither as paid nor as
+ * unpaid. In a wallet, every new payment to that payee fails like this too, with nothing signed,
+ * until `dismiss` is called.
  */
 export class MayHaveLandedError extends FerryError {
   override name = "MayHaveLandedError";
 
   /** Call `dismiss` once a person has been told, or the balance has been checked. */
   constructor(
-    readonly dismiss: () => void,
+    public dismiss: () => void,
     doubt = "an earlier request to that payee, which a node turned down, may have landed after " +
       "all, so nothing was signed",
   ) {

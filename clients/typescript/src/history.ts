@@ -98,6 +98,8 @@ export interface TransferItem extends Listed<"transfer"> {
   fee: number;
   nonce: number;
   salt: number;
+  /** 0 for a request from before requests had one. */
+  expiry_s: number;
 }
 
 /** A reclaim, or a request that paid a fee and made no transfer or withdrawal. */
@@ -324,11 +326,18 @@ export class History {
   }
 
   async #prove(transfer: TransferItem, firstUrl?: string): Promise<boolean> {
-    const { request, from, to, amount, memo, fee, salt, exact_nonce } = transfer;
+    const { request, from, to, amount, memo, fee, salt, expiry_s, exact_nonce } = transfer;
     // The encoding takes either kind of number.
     const nonce = (exact_nonce ? BigInt(exact_nonce) : transfer.nonce) as number;
     const action = { transfer: { to: keyOf(to, this.network), amount, memo } };
-    const id = requestId({ account: keyOf(from, this.network), nonce, fee, action, salt });
+    const id = requestId({
+      account: keyOf(from, this.network),
+      nonce,
+      expiry_s,
+      fee,
+      action,
+      salt,
+    });
     demand(id === request, `the transfer is not what request ${request} says`);
     let height = this.#proven.get(id);
     if (height === undefined) {

@@ -4,6 +4,7 @@ import { forgottenDeposit } from "./crossings.ts";
 import type { Paging, Reader } from "./reader.ts";
 import {
   demand,
+  ExpiredError,
   FerryError,
   MayHaveLandedError,
   RefusedError,
@@ -43,9 +44,7 @@ import { Rejections } from "./quay/rejections.ts";
 import {
   type Action,
   firstNonce,
-  newSalt,
   payeeOf,
-  requestId,
   type SignedRequest,
   signRequest,
   transferFee,
@@ -70,7 +69,7 @@ export interface Withdrawing {
   feeMax: number;
 }
 
-/** One user on one bridge. Keep it: each new one leaves a gap in the account's nonces. */
+/** One user on one bridge. Keep it: each new one begins a run in the account's nonces. */
 export class Wallet {
   /** The user's Quay account, to give to whoever pays it. */
   readonly account: string;
@@ -81,7 +80,6 @@ export class Wallet {
   readonly #payer: Payer;
   /** Deriving one takes a while, and anyone can post announcements. */
   readonly #outputs = new WeakMap<RosterAnnouncement, DepositOutput>();
-  readonly #salt = newSalt();
   #nextNonce = firstNonce();
   #isAbandoned = false;
 
@@ -134,13 +132,18 @@ export class Wallet {
     const fast = choice.fast ?? (await this.#opened(roster))?.fast ?? false;
     const action = { bridge: { open_address: { roster, refund_key: refundKey, fast } } };
     try {
-      await this.#toQuay(this.sign(action));
+      await quay.submit(this.sign(action));
     } catch (error) {
       const opened = error instanceof RejectedError ? await this.#opened(roster) : null;
       if (!opened) throw error;
       if (choice.fast !== undefined && opened.fast !== fast) {
-        const paid = { nonce: this.#nextNonce++, fee: network.fee, action };
-        await this.#toQuay(signRequest(this.keys, network.id, paid));
+        const paid = {
+          nonce: this.#nextNonce++,
+          expiry_s: quay.usualExpiry(),
+          fee: network.fee,
+          action,
+        };
+        await quay.submit(signRequest(this.keys, network.id, paid));
       }
     }
     return depositOutput(announcement, this.bridge.params, this.keys).address;
@@ -194,7 +197,7 @@ export class Wallet {
       );
       if ((await Promise.all(twins.map(([id]) => this.isOpen(id)))).includes(true)) continue;
       const open_address = { roster, refund_key: this.keys.refundKey, fast: false };
-      await this.#toQuay(this.sign({ bridge: { open_address } }));
+      await this.bridge.quay.submit(this.sign({ bridge: { open_address } }));
     }
   }
 
@@ -389,20 +392,26 @@ export class Wallet {
   }
 
   /**
-   * Two requests with one nonce can't both land. Each gets a new one and this wallet's salt, unless
-   * a nonce is given: any wallet then signs the very same request.
+   * Two requests with one nonce can't both land, so each gets a new one unless one is given. It expires
+   * in two minutes, or at `expiry_s`: seconds of Unix time, at most 30 days ahead.
    */
-  sign(action: Action, nonce?: number, salt = nonce === undefined ? this.#salt : 0): SignedRequest {
-    nonce ??= this.#nextNonce++;
+  sign(
+    action: Action,
+    nonce = this.#nextNonce++,
+    expiry_s = this.bridge.quay.usualExpiry(),
+  ): SignedRequest {
+    if (!Number.isInteger(expiry_s) || expiry_s <= 0 || expiry_s >= 2 ** 32) {
+      throw new FerryError("an expiry must be whole seconds of Unix time");
+    }
     const isFree = payeeOf(action) === null;
     const { id } = this.bridge.network;
     const memo = "transfer" in action ? action.transfer.memo : "";
     const fee = transferFee(this.bridge.network.fee, memo);
-    return signRequest(this.keys, id, { nonce, fee: isFree ? 0 : fee, action, salt });
+    return signRequest(this.keys, id, { nonce, expiry_s, fee: isFree ? 0 : fee, action });
   }
 
-  signWithdrawal(withdrawing: Withdrawing, nonce?: number): SignedRequest {
-    return this.sign(withdrawalAction(withdrawing), nonce);
+  signWithdrawal(withdrawing: Withdrawing, nonce?: number, expiry_s?: number): SignedRequest {
+    return this.sign(withdrawalAction(withdrawing), nonce, expiry_s);
   }
 
   /** Sends a request, which stays in storage for {@link resume} until it has an answer. */
@@ -440,35 +449,23 @@ export class Wallet {
 
   /** Sends one again. If it is confirmed, it stays unanswered until {@link dismiss} is called. */
   async resend(request: SignedRequest): Promise<Confirmed> {
+    const { nonce, action } = request;
     try {
-      const confirmed = await this.#toQuay(request).catch((error) => {
-        if (!(error instanceof RejectedError) || payeeOf(request.action) === null) throw error;
-        return this.#checkRejection(request, error);
-      });
-      this.#rejections.settle(request.nonce);
+      const confirmed = await this.bridge.quay.submit(request);
+      this.#rejections.settle(nonce);
       return confirmed;
     } catch (error) {
-      if (error instanceof RejectedError || error instanceof MayHaveLandedError)
+      if (error instanceof RejectedError) this.#rejections.note(request);
+      else if (error instanceof RefusedError) this.#rejections.settle(nonce);
+      else if (error instanceof ExpiredError) this.#rejections.expire(request);
+      else if (error instanceof MayHaveLandedError) {
         this.#rejections.note(request);
-      else if (error instanceof RefusedError) this.#rejections.settle(request.nonce);
-      else throw error;
+        const payee = payeeOf(action)!;
+        error.dismiss = this.#onceRead(() => this.#rejections.dismiss({ nonce, payee }));
+      } else throw error;
       this.dismiss(request);
       throw error;
     }
-  }
-
-  /** Nodes also reject a payment that has landed, if they lack its block, even at its first attempt. */
-  async #checkRejection(request: SignedRequest, rejection: RejectedError): Promise<Confirmed> {
-    const [{ quay }, { account, nonce, action }] = [this.bridge, request];
-    await quay.refresh();
-    if (!(await quay.isSpent(account, nonce))) throw rejection;
-    const outcome = await quay.outcome(requestId(request));
-    if (outcome instanceof RefusedError) throw outcome;
-    if (outcome) return outcome;
-    throw new MayHaveLandedError(
-      this.#onceRead(() => this.#rejections.dismiss({ nonce, payee: payeeOf(action)! })),
-      "the payment may have been made: its nonce is spent, and no node shows by which request",
-    );
   }
 
   /** What forgets an outcome. It does nothing in an abandoned wallet, whose outcomes nobody reads. */
@@ -490,37 +487,31 @@ export class Wallet {
     this.#isAbandoned = true;
   }
 
-  /** Other programs with this key may have spent the nonces ahead, so a "no" moves the count on. */
-  async #toQuay(request: SignedRequest): Promise<Confirmed> {
-    try {
-      return await this.bridge.quay.submit(request);
-    } catch (error) {
-      if (error instanceof RejectedError) this.#nextNonce = Math.max(this.#nextNonce, firstNonce());
-      throw error;
-    }
-  }
-
   #pendingBut({ signature }: SignedRequest): SignedRequest[] {
     return this.pending.filter((it) => it.signature !== signature);
   }
 
   /**
    * Pays nobody whose last payment may have been made unawares. It signs with the nonce of a rejected
-   * request, if there is one, so that only one can land.
+   * request that hasn't expired, if there is one, so that only one can land.
    */
   async #spend(action: Action): Promise<Confirmed> {
-    const payee = payeeOf(action)!;
+    const [payee, { quay }] = [payeeOf(action)!, this.bridge];
     // Other calls change things while this one waits, so each wait is followed by a new look.
-    for (let unspent: number | undefined; ;) {
+    for (let open: number | undefined; ;) {
       if (this.unanswered.some((it) => payeeOf(it.action) === payee)) throw new UnansweredError();
       const earlier = this.#rejections.toReplace(action, this.pending);
-      if (earlier?.isSpent)
+      if (!earlier) return this.submit(this.sign(action));
+      if (earlier.isSpent)
         throw new MayHaveLandedError(this.#onceRead(() => this.#rejections.dismiss(earlier)));
-      if (!earlier || earlier.nonce === unspent)
-        return this.submit(this.sign(action, earlier?.nonce, this.#salt));
-      const isSpent = await this.bridge.quay.isSpent(this.keys.accountKey, earlier.nonce);
-      if (isSpent) this.#rejections.markSpent(earlier.nonce);
-      else unspent = earlier.nonce;
+      if (earlier.nonce === open) {
+        const expiry = Math.max(quay.usualExpiry(), this.#rejections.latestExpiry(open));
+        return this.submit(this.sign(action, open, expiry));
+      }
+      const fate = await quay.fate({ account: this.keys.accountKey, ...earlier });
+      if (fate === "open") open = earlier.nonce;
+      else if (fate === "neverExecuted") this.#rejections.expire(earlier);
+      else this.#rejections.markSpent(earlier.nonce);
     }
   }
 

@@ -17,7 +17,7 @@ export const SHOP = accountOf(SHOP_KEY, network);
 
 /** A transfer to the shop that is true to its id, at an indexer's `cursor`. */
 export function transfer(cursor: string, amount: number, nonce = BigInt(amount)): TransferItem {
-  const terms = { fee: 100, nonce: nonce as unknown as number, salt: 0 };
+  const terms = { fee: 100, nonce: nonce as unknown as number, salt: 0, expiry_s: 1_800_000_000 };
   const action = { transfer: { to: SHOP_KEY, amount, memo: "" } };
   return {
     ...{ kind: "transfer", cursor, height: parseInt(cursor), time_ms: 0, timeline: [] },

@@ -72,8 +72,17 @@ impl Quay {
         };
         let nonce = self.nonces.entry(account).or_default();
         (*nonce, self.posted) = (*nonce + 1, self.posted + 1);
-        let (nonce, signature) = (Nonce(*nonce), Signature([0; 64]));
-        let request = Request { account, nonce, fee, action, salt: 0, signature };
+        // A request that expires is one that is lost, which the network plays. One that never does
+        // can also land at any later time, which is harder on the bridge.
+        let (nonce, signature) = (Nonce(*nonce), Signature([0; 64]).into());
+        let request = Request {
+            account,
+            nonce,
+            expiry_s: quay_state::Expiry::LATEST,
+            fee,
+            action,
+            signature,
+        };
         self.pool.insert((arrival_tick, RequestNumber(self.posted)), request);
         RequestNumber(self.posted)
     }

@@ -35,20 +35,21 @@ async fn bad_requests_get_a_reason_and_change_nothing() {
     let (fee, one, fresh) = (network.fee, Amount::ONE_SAT, Nonce(1 << 40));
     let landed = quay.transfer(9, one);
     let height = traffic.send(landed.clone()).await.unwrap();
+    let fresh = (fresh, landed.expiry_s);
 
     let cases = [
         (
-            Request { action: pay(one * 2), ..key.sign(network.id, fresh, fee, pay(one)) },
+            Request { action: pay(one * 2), ..key.sign_until(network.id, fresh, fee, pay(one)) },
             "signature",
         ),
-        (key.sign(NetworkId([0; 32]), fresh, fee, pay(one)), "another network"),
-        (key.sign(network.id, landed.nonce, fee, pay(one * 2)), "is spent"),
-        (key.sign(network.id, fresh, fee, pay(Amount::MAX_MONEY)), "but has"),
-        (key.sign(network.id, fresh, fee, pay(Amount::MAX)), "but has"),
-        (key.sign(network.id, fresh, Amount::MAX, pay(Amount::MAX)), "can't pay the fee"),
-        (key.sign(network.id, fresh, Amount::ZERO, pay(one)), "fee must be"),
+        (key.sign_until(NetworkId([0; 32]), fresh, fee, pay(one)), "another network"),
+        (key.sign(network.id, fresh.0, fee, pay(one)), "too far ahead"),
+        (key.sign_until(network.id, fresh, fee, pay(Amount::MAX_MONEY)), "but has"),
+        (key.sign_until(network.id, fresh, fee, pay(Amount::MAX)), "but has"),
+        (key.sign_until(network.id, fresh, Amount::MAX, pay(Amount::MAX)), "can't pay the fee"),
+        (key.sign_until(network.id, fresh, Amount::ZERO, pay(one)), "fee must be"),
         (
-            AccountKey::from_seed([1; 32]).sign(network.id, fresh, fee, pay(one)),
+            AccountKey::from_seed([1; 32]).sign_until(network.id, fresh, fee, pay(one)),
             "can't pay the fee",
         ),
     ];

@@ -36,8 +36,14 @@ async fn forged_block(captors: &Captors, turn_of: NodeId) -> Block {
     let (account, fee) = (*richest.unwrap().0, head.state().rules().fee);
     let action = Action::transfer(AccountId([7; 32]), Amount::ONE_SAT);
     let signature = Signature([1; 64]);
-    let forged =
-        |it| Request { account, nonce: Nonce(it), fee, action: action.clone(), salt: 0, signature };
+    let forged = |it| Request {
+        account,
+        nonce: Nonce(it),
+        expiry_s: quay_state::Expiry::LATEST,
+        fee,
+        action: action.clone(),
+        signature: signature.into(),
+    };
     let built =
         captors.replica.build(&head.executed, 0, SequencerIndex(0), None, (0..64).map(forged));
     let block = built.unwrap().block;

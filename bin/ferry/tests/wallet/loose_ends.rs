@@ -125,9 +125,9 @@ async fn a_command_for_all_with_again_does_not_pass_over_its_own_rejected_paymen
     alice.fail(&format!("send 3 {} --again", bob.account())).await;
     alice.edit_memory(|memory| memory["asked"][0][1]["is_all"] = true.into());
     let quay = wallet::Bridge::new(town.bridge.public.clone()).unwrap().quay;
-    let (network, nonce) = (quay.network(), alice.rejected_nonce());
+    let (network, slot) = (quay.network(), (alice.rejected_nonce(), super::user::soon()));
     let action = quay_state::Action::transfer(bob.key().id(), Amount::ONE_SAT);
-    quay.submit(alice.key().sign(network.id, nonce, network.fee, action)).await.unwrap();
+    quay.submit(alice.key().sign_until(network.id, slot, network.fee, action)).await.unwrap();
 
     let send = format!("send all {} --again", bob.account());
     for _ in 0..2 {

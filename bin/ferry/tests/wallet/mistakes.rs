@@ -84,7 +84,8 @@ async fn a_payment_that_may_have_landed_long_ago_is_made_again_only_when_asked()
     let quay = wallet::Bridge::new(town.bridge.public.clone()).unwrap().quay;
     let (network, amount) = (quay.network(), bitcoin::Amount::from_sat(10_000_000));
     let action = quay_state::Action::transfer(bob.key().id(), amount);
-    let sign = |fee| alice.key().sign(network.id, quay_state::Nonce(7), fee, action.clone());
+    let slot = (quay_state::Nonce(7), super::user::soon());
+    let sign = |fee| alice.key().sign_until(network.id, slot, fee, action.clone());
     assert!(quay.submit(sign(network.fee * 2)).await.unwrap().value.is_accepted());
     alice.edit_memory(|memory| memory["pending"] = serde_json::json!(sign(network.fee)));
 

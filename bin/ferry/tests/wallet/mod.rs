@@ -121,7 +121,13 @@ async fn of_a_rejected_payment_and_the_next_only_one_lands() {
     // What nodes could do with a good request that they had falsely said no to.
     let land_after_all = async |nonce| {
         let action = quay_state::Action::transfer(bob.key().id(), Amount::ONE_SAT);
-        quay.submit(alice.key().sign(quay.network().id, nonce, quay.network().fee, action)).await
+        quay.submit(alice.key().sign_until(
+            quay.network().id,
+            (nonce, user::soon()),
+            quay.network().fee,
+            action,
+        ))
+        .await
     };
 
     alice.fail(&send("3")).await;

@@ -205,3 +205,8 @@ impl User {
         if output.status.success() { Ok(printed) } else { Err(printed) }
     }
 }
+
+/// The expiry of a request that a test signs by hand.
+pub fn soon() -> quay_state::Expiry {
+    quay_state::Expiry::after(quay_client::wall_clock_ms(), quay_state::USUAL_LIFETIME)
+}

@@ -1,18 +1,29 @@
 // Quay, believed only as far as it proves itself.
 
 import { hex } from "@scure/base";
-import { demand, ForkError, RefusedError } from "../errors.ts";
+import {
+  demand,
+  ExpiredError,
+  ForkError,
+  MayHaveLandedError,
+  RefusedError,
+  RejectedError,
+} from "../errors.ts";
 import { Kept, type Storage } from "../storage.ts";
 import type { CertifiedHeader, Header, Hex, Network } from "../types.ts";
 import { raw32, Reader } from "./codec.ts";
 import { Committees, headerDigest, quorum } from "./committees.ts";
+import { type Fate, fateIn, rowsOfFate, type Slot } from "./fate.ts";
 import { NoAnswer, type Node, Nodes, wordsIn } from "./nodes.ts";
-import { requestId, type SignedRequest } from "./requests.ts";
+import { requestId, type SignedRequest, spendsNonce, USUAL_LIFETIME_S } from "./requests.ts";
 import * as rows from "./rows.ts";
 import { type Proof, shows } from "./trie.ts";
 
 /** How many blocks are remembered, to notice a rival to one of them. */
 const DIGESTS_KEPT = 1_024;
+
+/** The pause between two looks at a request whose fate is open. */
+const LOOK_EVERY_MS = 1_000;
 
 /** A request that took effect, for good. */
 export interface Confirmed {
@@ -42,6 +53,8 @@ export class Quay {
   readonly #surveys = new Map<number, Promise<CertifiedHeader[][]>>();
   readonly #followsSeats: boolean;
   #fork?: ForkError;
+  /** The date of the block at the floor, once this client has checked one. */
+  #timeMs = 0;
 
   constructor(
     network: Network,
@@ -97,30 +110,61 @@ export class Quay {
     return new rows.Rows(header, keys, read.values);
   }
 
-  /** Whether a request of this account with this nonce has landed, or now never can. */
-  async isSpent(account: Hex, nonce: number): Promise<boolean> {
-    const spent = (await this.get(rows.account(account)))?.spentNonces ?? [];
-    return spent.some(({ first, last }) => first <= nonce && nonce <= last);
+  /** The expiry of a request that is signed now: by this machine's clock, or Quay's if that is ahead. */
+  usualExpiry(): number {
+    return Math.ceil(Math.max(Date.now(), this.#timeMs) / 1000) + USUAL_LIFETIME_S;
+  }
+
+  /** What Quay's state proves now of a payment, a withdrawal or a reclaim. */
+  async fate(request: Slot): Promise<Fate> {
+    return fateIn(await this.read(rowsOfFate(request)), request);
   }
 
   /**
-   * Whether a spent nonce may be one that nobody used. An account that has 2,048 runs of nonces
-   * closes its lowest gap. Late requests can join many runs since, so half as many are enough.
+   * Sends a request until a block holds it. Sending it again gives its first outcome. One that can't
+   * land any more gets the final answer of {@link settle}.
    */
-  async mayHaveLapsed(account: Hex, nonce: number): Promise<boolean> {
-    const spent = (await this.get(rows.account(account)))?.spentNonces ?? [];
-    return spent.length >= 1_024 && nonce <= spent[0]!.last;
-  }
-
-  /** Sends a request until a block holds it. Sending it again gives its first outcome. */
   async submit(request: SignedRequest): Promise<Confirmed> {
     const id = requestId(request);
-    const outcome = await this.nodes.ask("request", async (node) => {
+    const ask = async (node: Node) => {
       const status = await node.call("/v1/requests", { min_height: this.floor }, request);
       return this.checkOutcome(node, id, status);
+    };
+    const outcome = await this.nodes.ask("request", ask).catch(async (error) => {
+      if (!(error instanceof RejectedError) || !spendsNonce(request)) throw error;
+      // Nodes also turn away a request that has landed, if they lack its block.
+      await this.refresh();
+      const fate = await this.fate(request);
+      if (fate === "open") throw error;
+      return this.#verdict(request, fate);
     });
     if (outcome instanceof RefusedError) throw outcome;
     return outcome;
+  }
+
+  /**
+   * Waits, without sending the request, until it can't land any more, which is at its expiry at the
+   * latest. It then returns its outcome, or throws a `RefusedError`, an `ExpiredError` or a
+   * `MayHaveLandedError`.
+   */
+  async settle(request: SignedRequest): Promise<Confirmed> {
+    for (;;) {
+      const fate = await this.fate(request);
+      if (fate !== "open") return this.#verdict(request, fate);
+      await new Promise((resolve) => setTimeout(resolve, LOOK_EVERY_MS));
+    }
+  }
+
+  async #verdict(request: SignedRequest, fate: Fate): Promise<Confirmed> {
+    if (fate === "neverExecuted" && spendsNonce(request)) throw new ExpiredError();
+    const outcome = await this.outcome(requestId(request));
+    if (outcome instanceof RefusedError) throw outcome;
+    if (outcome) return outcome;
+    const why = fate === "nonceSpent" ? "its nonce is spent" : "it has expired";
+    throw new MayHaveLandedError(
+      () => {},
+      `the request may or may not have been carried out: ${why}, and no node has its outcome`,
+    );
   }
 
   /** An earlier request's outcome. Null proves nothing: nodes forget old blocks. */
@@ -161,6 +205,7 @@ export class Quay {
     this.#remember(header.height - 1, header.parent.toLowerCase());
     this.#remember(header.height, digest);
     if (header.height > this.floor) this.#floor.set(header.height);
+    if (header.height === this.floor) this.#timeMs = header.time_ms;
     return header;
   }
 

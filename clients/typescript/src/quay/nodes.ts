@@ -63,7 +63,8 @@ export class Node {
     if (wire >= 0 && wire !== WIRE) throw new OtherWire(wire);
     if (status === 404) return null;
     const message = wordsIn(answer?.message);
-    if ([400, 413, 422].includes(status)) throw new RejectedError(message);
+    const isClosed = status === 410 && answer?.code !== "pruned";
+    if (isClosed || [400, 413, 422].includes(status)) throw new RejectedError(message);
     throw new NoAnswer(status === 202 ? "the request has not landed yet" : message);
   }
 }

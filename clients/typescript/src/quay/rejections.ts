@@ -1,5 +1,5 @@
-// Payments that nodes turned down. Nothing proves a "no": a liar may have passed the request on, or
-// may hold it until the user has tried again. So the next try takes over its nonce.
+// Payments that nodes turned down. Nothing proves a "no" before a request expires: a liar may hold it
+// until the user has tried again. So a try within that time takes over its nonce.
 
 import { Kept, type Storage } from "../storage.ts";
 import type { Hex } from "../types.ts";
@@ -8,6 +8,7 @@ import { type Action, payeeOf, type SignedRequest } from "./requests.ts";
 /** A signed payment that could still land, or that may have. Several may share a nonce. */
 interface Rejection {
   nonce: number;
+  expiry_s?: number;
   payee: Hex;
   terms: string;
   isSpent?: true;
@@ -19,7 +20,7 @@ function termsOf(action: Action): string {
   return "withdraw" in action.bridge ? `${action.bridge.withdraw.amount}` : "";
 }
 
-/** Each is kept until its nonce has a proven outcome, or until it is dismissed by name. */
+/** Each is kept until it or its nonce has a proven ending, or until it is dismissed by name. */
 export class Rejections {
   readonly #kept: Kept<Rejection[]>;
 
@@ -27,12 +28,24 @@ export class Rejections {
     this.#kept = new Kept(storage, key, []);
   }
 
-  note({ nonce, action }: SignedRequest): void {
+  note({ nonce, expiry_s, action }: SignedRequest): void {
     const [payee, terms, kept] = [payeeOf(action), termsOf(action), this.#kept.get()];
     const isKept = kept.some(
-      (it) => it.nonce === nonce && it.payee === payee && it.terms === terms,
+      (it) =>
+        it.nonce === nonce && it.expiry_s === expiry_s && it.payee === payee && it.terms === terms,
     );
-    if (payee !== null && !isKept) this.#kept.set([...kept, { nonce, payee, terms }]);
+    if (payee !== null && !isKept) this.#kept.set([...kept, { nonce, expiry_s, payee, terms }]);
+  }
+
+  /** Those with this nonce and this expiry are proven never to have been executed. */
+  expire({ nonce, expiry_s }: Pick<Rejection, "nonce" | "expiry_s">): void {
+    this.#kept.set(this.#kept.get().filter((it) => it.nonce !== nonce || it.expiry_s !== expiry_s));
+  }
+
+  /** Whatever takes over a nonce must live this long, or the account could forget it too soon. */
+  latestExpiry(nonce: number): number {
+    const rivals = this.#kept.get().filter((it) => it.nonce === nonce);
+    return Math.max(0, ...rivals.map((it) => it.expiry_s ?? 0));
   }
 
   /** A request with this nonce has a proven outcome, so no other with it can have landed. */

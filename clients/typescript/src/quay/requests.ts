@@ -16,17 +16,25 @@ export type Action =
 export interface SignedRequest {
   account: Hex;
   nonce: number;
+  /** Seconds of Unix time. Only a block that is dated earlier may hold the request. */
+  expiry_s: number;
   fee: number;
   action: Action;
-  /** Tells equal requests of two programs apart, if they pick the same nonce. 0 is none. */
-  salt?: number;
   signature: Hex;
 }
+
+/** How long a request lives unless its signer says otherwise. */
+export const USUAL_LIFETIME_S = 120;
 
 /** The account or script that an action pays, or null if it moves no coins. */
 export function payeeOf(action: Action): Hex | null {
   if ("transfer" in action) return action.transfer.to.toLowerCase();
   return "withdraw" in action.bridge ? action.bridge.withdraw.script : null;
+}
+
+/** A free opening of an address leaves no trace in its account. */
+export function spendsNonce({ fee, action }: SignedRequest): boolean {
+  return fee > 0 || !("bridge" in action && "open_address" in action.bridge);
 }
 
 /** The least fee for a transfer with `memo`, where one with none costs `fee`. */
@@ -51,17 +59,18 @@ function encode(action: Action): Uint8Array {
   return join(byte(1), byte(2), varint(withdrawal), byte(["on_quay", "from_vault"].indexOf(form)));
 }
 
-export function requestId(request: Omit<SignedRequest, "signature">): Hex {
-  const { account, nonce, fee, action, salt } = request;
-  const fields = [id32(account), varint(nonce), varint(fee), encode(action)];
-  if (salt) fields.push(varint(salt));
-  return hex.encode(digest("quay/request", ...fields));
+export function requestId(request: Omit<SignedRequest, "signature"> & { salt?: number }): Hex {
+  const { account, nonce, expiry_s, fee, action, salt } = request;
+  const [slot, terms] = [join(id32(account), varint(nonce)), join(varint(fee), encode(action))];
+  if (expiry_s) return hex.encode(digest("quay/request/2", slot, varint(expiry_s), terms));
+  // No node takes a request with no expiry, but histories hold those that landed when they did.
+  return hex.encode(digest("quay/request", slot, terms, ...(salt ? [varint(salt)] : [])));
 }
 
 export function signRequest(
   keys: Keys,
   network: Hex,
-  terms: { nonce: number; fee: number; action: Action; salt?: number },
+  terms: { nonce: number; expiry_s: number; fee: number; action: Action },
 ): SignedRequest {
   const request = { account: keys.accountKey, ...terms };
   const namespace = utf8ToBytes("ferrybridge/quay/request");
@@ -69,14 +78,7 @@ export function signRequest(
   return { ...request, signature: hex.encode(keys.signForQuay(message)) };
 }
 
-/**
- * The time in microseconds, which no earlier run can have counted up to. The clock shows only
- * milliseconds, so chance picks the rest. A program that is still running may count up to it later.
- */
+/** Random, so that programs that share a key all but never meet, with room to count up. */
 export function firstNonce(): number {
-  return Date.now() * 1000 + (new DataView(randomBytes(2).buffer).getUint16(0) % 1000);
-}
-
-export function newSalt(): number {
-  return new DataView(randomBytes(4).buffer).getUint32(0) || 1;
+  return Number(new DataView(randomBytes(8).buffer).getBigUint64(0) >> 12n);
 }

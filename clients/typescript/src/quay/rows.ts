@@ -83,13 +83,17 @@ export const account = (id: Hex) =>
   row(1, [id32(id)], (from) => {
     const balance = from.number();
     let last = 0n;
-    const spentNonces = from.list(() => {
+    const run = () => {
       const first = last + from.bigint();
       last = first + from.bigint();
-      return { first, last };
-    });
-    return { balance, spentNonces };
+      return { first, last, expiryS: from.number() };
+    };
+    const nonces = from.option(() => ({ knownFromS: from.number(), spentNonces: from.list(run) }));
+    return { balance, knownFromS: 0, spentNonces: [], ...nonces };
   });
+
+/** `knownFromS` for every account that has no row. */
+export const deletedAccounts = row(93, [], (from) => from.number());
 
 /** The newest Keelchain block that Quay has seen. */
 export const keelchainHeight = row(11, [], (from) => from.number());

@@ -5,6 +5,8 @@ import { test } from "node:test";
 import {
   Bridge,
   type Confirmed,
+  ExpiredError,
+  type Fate,
   Keys,
   MayHaveLandedError,
   newMnemonic,
@@ -14,36 +16,51 @@ import {
 import { serve } from "../liar.ts";
 import { vectors } from "../vectors.ts";
 
-async function unanswered(isSpent: () => Promise<boolean>, outcome: Confirmed | null = null) {
+async function unanswered(fate: () => Promise<Fate>, outcome: Confirmed | null = null) {
   const bridge = new Bridge({ ...vectors.parameters, quay_urls: [], keelchain_url: "" });
   const wallet = bridge.wallet(Keys.fromMnemonic(newMnemonic()));
-  bridge.quay.submit = () => Promise.reject(new UnreachableError("no answer"));
+  bridge.quay.nodes.ask = () => Promise.reject(new UnreachableError("no answer"));
   await assert.rejects(wallet.send(wallet.account, 5), UnreachableError);
+  bridge.quay.nodes.ask = () => Promise.reject(new RejectedError("no"));
   Object.assign(bridge.quay, {
-    submit: () => Promise.reject(new RejectedError("no")),
     refresh: async () => {},
     outcome: async () => outcome,
-    isSpent,
+    fate,
   });
   return wallet;
 }
 
 test("a payment that may have landed in a dropped block is not called rejected", async () => {
-  let isSpent = true;
-  const wallet = await unanswered(async () => isSpent);
+  let fate: Fate = "nonceSpent";
+  const wallet = await unanswered(async () => fate);
   const [request] = wallet.unanswered;
   const [outcome] = await wallet.resume();
   assert.ok(outcome instanceof MayHaveLandedError, String(outcome));
   await assert.rejects(wallet.submit(request!), MayHaveLandedError);
   await assert.rejects(wallet.send(wallet.account, 5), MayHaveLandedError);
   outcome.dismiss();
-  isSpent = false;
+  fate = "open";
   await assert.rejects(wallet.send(wallet.account, 5), RejectedError, "a new one is signed");
+});
+
+test("one that expired unexecuted is said to have, and its payee can be paid at once", async () => {
+  let fate: Fate = "neverExecuted";
+  const wallet = await unanswered(async () => fate);
+  assert.ok((await wallet.resume())[0] instanceof ExpiredError);
+  assert.deepEqual(wallet.pending, []);
+  fate = "open";
+  await assert.rejects(wallet.send(wallet.account, 5), RejectedError, "a new one is signed");
+});
+
+test("one that Quay has forgotten is called neither paid nor unpaid", async () => {
+  const wallet = await unanswered(async () => "forgotten");
+  assert.ok((await wallet.resume())[0] instanceof MayHaveLandedError);
+  await assert.rejects(wallet.send(wallet.account, 5), MayHaveLandedError);
 });
 
 test("it is confirmed if any node still proves its outcome", async () => {
   const confirmed = { id: "", height: 1, number: null };
-  const wallet = await unanswered(async () => true, confirmed);
+  const wallet = await unanswered(async () => "nonceSpent", confirmed);
   assert.deepEqual([await wallet.resume(), wallet.pending], [[confirmed], []]);
 });
 
@@ -51,7 +68,7 @@ test("it is rejected only once its nonce is shown to be unspent", async () => {
   let isDown = true;
   const wallet = await unanswered(async () => {
     if (isDown) throw new UnreachableError("no answer");
-    return false;
+    return "open";
   });
   assert.ok((await wallet.resume())[0] instanceof UnreachableError);
   isDown = false;
@@ -68,12 +85,12 @@ test("a send that loses an answer and is then told no is not called rejected", a
   Object.assign(bridge.quay, {
     refresh: async () => {},
     outcome: async () => null,
-    isSpent: async () => true,
+    fate: async () => "nonceSpent",
   });
   const error = await wallet.send(wallet.account, 5).catch((error) => error);
   assert.ok(error instanceof MayHaveLandedError, String(error));
   error.dismiss();
-  bridge.quay.isSpent = async () => false;
+  bridge.quay.fate = async () => "open";
   await assert.rejects(wallet.send(wallet.account, 5), RejectedError, "its nonce is unspent");
 });
 
@@ -85,7 +102,7 @@ test("nor is a first attempt that lands in a block that its node skips", async (
   Object.assign(bridge.quay, {
     refresh: async () => {},
     outcome: async () => null,
-    isSpent: async () => true,
+    fate: async () => "nonceSpent",
   });
   await assert.rejects(wallet.send(wallet.account, 5), MayHaveLandedError);
 

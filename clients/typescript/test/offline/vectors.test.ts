@@ -22,8 +22,8 @@ test("a mnemonic gives the same keys", () => {
 
 test("each action gives the same id and signature", () => {
   for (const { request, id } of vectors.requests) {
-    const { action, nonce, salt } = request;
-    assert.deepEqual(bridgeAt("").wallet(keys).sign(action, nonce, salt), request);
+    const { action, nonce, expiry_s } = request;
+    assert.deepEqual(bridgeAt("").wallet(keys).sign(action, nonce, expiry_s), request);
     assert.equal(requestId(request), id);
   }
 });

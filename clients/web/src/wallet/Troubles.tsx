@@ -9,6 +9,7 @@ import { Dropped } from "./Dropped.tsx";
 const ENDINGS = {
   made: "was made.",
   "turned down": "was turned down.",
+  expired: "expired. It was not made, and cost nothing.",
   unknown: "may have been made. No node can say, so check your balance.",
 };
 

@@ -1,6 +1,7 @@
 // Requests that had no answer. Each is sent again until it has one, which is shown until it is read.
 
 import {
+  ExpiredError,
   MayHaveLandedError,
   RefusedError,
   RejectedError,
@@ -13,8 +14,8 @@ import { useLive } from "../ui/hooks.ts";
 
 export interface Ending {
   request: SignedRequest;
-  /** It is `unknown` if its nonce may be spent, and no node shows by which request. */
-  outcome: "made" | "turned down" | "unknown";
+  /** It is `unknown` if it can't land any more, and no node shows whether it did. */
+  outcome: "made" | "turned down" | "expired" | "unknown";
 }
 
 export interface Resending {
@@ -57,6 +58,7 @@ async function outcomeOf(
     return "made";
   } catch (error) {
     if (error instanceof RefusedError || error instanceof RejectedError) return "turned down";
+    if (error instanceof ExpiredError) return "expired";
     return error instanceof MayHaveLandedError ? "unknown" : null;
   }
 }

@@ -1,14 +1,20 @@
 //! Which requests may enter a block, and at what fee.
 
+use std::time::Duration;
+
 use bitcoin::Amount;
 use params::coins;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Action, MAX_MEMO_BYTES, MAX_REQUEST_BYTES, Nonce, Refusal, Request, State,
+    Action, Expiry, MAX_LIFETIME, MAX_MEMO_BYTES, MAX_NONCE_RUNS, MAX_REQUEST_BYTES, Nonce,
+    Refusal, Request, State,
     bridge::{BridgeAction, BridgeRefusal, REJECTS_UNSPENDABLE},
     transfer_fee,
 };
+
+/// A sender's clock is always somewhat ahead of a node's newest block.
+const CLOCK_SLACK: Duration = Duration::from_secs(60);
 
 /// Why a request is kept out of blocks. It costs nothing and changes nothing.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -34,6 +40,16 @@ pub enum Rejection {
     MemoTooLong,
     #[error("nobody could ever spend from the receiver's account: check where its key came from")]
     Unspendable,
+    #[error("it expired at {expiry_s}, in seconds of Unix time by Quay's clock")]
+    Expired { expiry_s: Expiry },
+    /// A node's own verdict, like `Overloaded`.
+    #[error("its expiry is too far ahead: the latest that is taken now is {latest_s}")]
+    ExpiresTooLate { latest_s: Expiry },
+    #[error(
+        "the account has {MAX_NONCE_RUNS} separate runs of unexpired nonces: use a nonce next to a \
+         spent one, or wait until some expire"
+    )]
+    TooManyNonceRuns,
 }
 
 impl Rejection {
@@ -46,6 +62,7 @@ impl Rejection {
                 | Self::NonceSpent { .. }
                 | Self::MemoTooLong
                 | Self::Unspendable
+                | Self::Expired { .. }
         )
     }
 }
@@ -76,7 +93,7 @@ impl State {
             Action::Transfer { memo, .. } => Ok(transfer_fee(self.rules().fee, memo)),
             Action::Bridge(action) => {
                 let fee = self.bridge_fee(request.account, action)?;
-                // Any fee spends a nonce, which is stored for good, so it must be the full fee.
+                // Any fee spends a nonce, which is stored, so it must be the full fee.
                 let spends_nonce = action.is_open_to_strangers() && request.fee > Amount::ZERO;
                 Ok(if spends_nonce { self.rules().fee } else { fee })
             }
@@ -100,6 +117,14 @@ impl State {
         let account = self.accounts.get(&request.account);
         if account.is_some_and(|account| account.nonces.is_spent(request.nonce)) {
             return Err(Rejection::NonceSpent { nonce: request.nonce });
+        }
+        if request.expiry_s.has_passed(self.time_ms) {
+            return Err(Rejection::Expired { expiry_s: request.expiry_s });
+        }
+        if account.is_some_and(|it| !it.nonces.has_room_for(request.nonce, self.time_ms))
+            && !request.is_free_to_strangers()
+        {
+            return Err(Rejection::TooManyNonceRuns);
         }
         let required = self.required_fee(request)?;
         if request.fee < required {
@@ -129,7 +154,8 @@ impl State {
     }
 
     /// A node's check of a request that is submitted to it: [`State::admit_to_pool`], and also that the
-    /// action isn't sure to be refused, so that a mistake doesn't cost its sender a fee.
+    /// action isn't sure to be refused, so that a mistake doesn't cost its sender a fee, and that its
+    /// expiry isn't so far ahead that a mistake would leave its sender with no verdict.
     pub fn screen(&self, request: &Request) -> Result<(), Rejection> {
         self.admit_to_pool(request)?;
         let balance = self.balance(&request.account) - request.fee;
@@ -142,6 +168,10 @@ impl State {
         };
         if amount > balance {
             return Err(Rejection::WouldBeRefused(Refusal::Overdraft { balance, amount }));
+        }
+        let latest_s = Expiry::after(self.time_ms, MAX_LIFETIME + CLOCK_SLACK);
+        if self.time_ms > 0 && request.expiry_s > latest_s {
+            return Err(Rejection::ExpiresTooLate { latest_s });
         }
         Ok(())
     }

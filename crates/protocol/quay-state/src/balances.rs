@@ -27,7 +27,7 @@ impl State {
     /// Keelchain can hold, so that would mean that coins had been forged.
     pub(crate) fn credit(&mut self, account: AccountId, amount: Amount) {
         if amount > Amount::ZERO {
-            self.accounts.upsert(account, |account| account.balance += amount);
+            self.change_account(account, |account| account.balance += amount);
         }
     }
 

@@ -29,8 +29,8 @@ impl Budget {
     pub(crate) const USERS: Self = Self(600_000);
 
     /// For the accounts with many gaps in their nonces that a block's requests write. It counts runs
-    /// of nonces, which take about 10 bytes each at most.
-    pub(crate) const NONCE_RUNS: Self = Self(3_000_000);
+    /// of nonces, which take about 14 bytes each at most.
+    pub(crate) const NONCE_RUNS: Self = Self(2_900_000);
 
     pub(crate) fn charge(&mut self, cost: usize) {
         self.0 = self.0.saturating_sub(cost);

@@ -77,7 +77,7 @@ impl Execution {
         let proposer = parent.rules().sequencers.get(usize::from(slot.proposer.0));
         let room_bytes = MAX_BODY_BYTES.checked_sub(codec::encoded_bytes(&facts));
         let mut execution = Self {
-            state: parent.clone(),
+            state: State { time_ms: slot.time_ms, ..parent.clone() },
             slot,
             new_tip: false,
             fee_account: *proposer.ok_or(InvalidBody::UnknownProposer(slot.proposer))?,
@@ -151,8 +151,8 @@ impl Execution {
         }
 
         if !request.is_free_to_strangers() {
-            self.state.accounts.upsert(request.account, |account| {
-                account.nonces.spend(request.nonce);
+            self.state.change_account(request.account, |account| {
+                account.nonces.spend(request.nonce, request.expiry_s, self.slot.time_ms);
                 account.balance -= request.fee;
             });
         }

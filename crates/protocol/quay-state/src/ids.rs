@@ -70,7 +70,7 @@ hex_array! {
     Digest, 32
 }
 hex_array! {
-    /// An account's ed25519 public key.
+    /// An account's name, which is the ed25519 public key that it began with.
     AccountId, 32
 }
 hex_array! {

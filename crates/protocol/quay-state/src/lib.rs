@@ -11,6 +11,7 @@ mod account_address;
 mod account_key;
 mod accounts;
 mod admission;
+mod authorization;
 mod balances;
 mod block;
 pub mod bridge;
@@ -19,6 +20,7 @@ mod candidacy;
 pub mod codec;
 mod committee;
 mod execution;
+mod expiry;
 #[cfg(feature = "forge")]
 mod forge;
 mod genesis;
@@ -36,18 +38,20 @@ pub use account_address::{AccountAddress, BadAccount};
 pub use account_key::AccountKey;
 pub use accounts::Account;
 pub use admission::Rejection;
+pub use authorization::Authorization;
 pub use bitcoin::Amount;
 pub use block::{Block, Body, Header, MAX_BLOCK_BYTES, MAX_BODY_BYTES, Slot};
 pub use candidacy::{Candidacy, CommitteeRefusal, Successor};
 pub use codec::Blob;
 pub use execution::{Effects, Execution, InvalidBody};
+pub use expiry::{Expiry, Fate, MAX_LIFETIME, USUAL_LIFETIME};
 #[cfg(feature = "forge")]
 pub use forge::{Forge, ForgeCoins};
 pub use genesis::{Genesis, GenesisBuilder, GenesisError, Network};
 pub use ids::{
     AccountId, Digest, NetworkId, OutputKey, QuayHeight, RequestId, SequencerIndex, Signature,
 };
-pub use nonces::{MAX_NONCE_RUNS, Nonce, Nonces};
+pub use nonces::{MAX_NONCE_RUNS, NONCE_RUNS_KEPT, Nonce, Nonces};
 pub use outcome::{Event, Outcome, Refusal};
 pub use request::{Action, MAX_MEMO_BYTES, MAX_REQUEST_BYTES, Request, transfer_fee};
 pub use rules::Rules;

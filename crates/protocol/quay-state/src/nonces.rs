@@ -2,113 +2,187 @@
 //!
 //! An account remembers the nonces it has used as runs of consecutive numbers. A wallet that
 //! counts upwards has one run, however much it has sent; each request that is late or lost leaves
-//! a gap. See `journal/replay-protection.md`.
+//! a gap. A run can be forgotten once all of its requests have expired, since none of them can land
+//! again. See `journal/replay-protection.md` and `journal/expiry.md`.
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error as _};
 
-/// The most runs an account keeps. Past it the oldest gap closes, and a request in that gap can
-/// never land. Twice this many consecutive nonces can arrive in any order without that happening.
-pub const MAX_NONCE_RUNS: usize = 2048;
+use crate::{Expiry, MAX_LIFETIME};
+
+/// The most runs an account keeps. While none of them has expired, it can't begin another.
+pub const MAX_NONCE_RUNS: usize = 8192;
+
+/// An account with fewer runs than this forgets none, however old.
+pub const NONCE_RUNS_KEPT: usize = 16;
 
 /// A number that an account uses once.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Nonce(pub u64);
 
+impl Nonce {
+    /// Where a new signer starts, given random bits. Two signers of one key then all but never meet,
+    /// and JavaScript's numbers hold all that they count up to.
+    pub fn first(random: u64) -> Self {
+        Self(random >> 12)
+    }
+}
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 struct Run {
     first: u64,
     last: u64,
+    /// The latest of its requests' expiries.
+    expiry: Expiry,
 }
 
-/// The nonces that an account can no longer use. The set only ever grows.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
-pub struct Nonces {
-    /// Ascending, with a gap between neighbours. Shared, because tables clone their values.
-    runs: Runs,
+struct Record {
+    known_from: Expiry,
+    /// Ascending, with a gap between neighbours.
+    runs: Vec<Run>,
 }
 
-/// A compact form of the runs, because a write to one account clones its neighbours in the table
-/// too. Nearly all accounts have one run or none, and those are copied without touching other
+/// The nonces of the requests that an account has executed.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Nonces(Packed);
+
+/// A compact form of a [`Record`], because a write to one account clones its neighbours in the table
+/// too. Nearly all accounts have one short run or none, and those are copied without touching other
 /// memory. At 16 bytes, a node of accounts fits in a kibibyte.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
-enum Runs {
+enum Packed {
     #[default]
     None,
     One {
         first: u64,
-        extent: u32,
+        extent: u16,
+        expiry: Expiry,
     },
-    Many(Arc<Vec<Run>>),
+    Many(Arc<Record>),
 }
 
-impl From<Vec<Run>> for Runs {
-    fn from(runs: Vec<Run>) -> Self {
-        match *runs {
-            [] => Self::None,
-            [Run { first, last }] if let Ok(extent) = u32::try_from(last - first) => {
-                Self::One { first, extent }
+const _: () = assert!(size_of::<Nonces>() == 16);
+
+impl Packed {
+    fn inline(Record { known_from, runs }: &Record) -> Option<Self> {
+        match (known_from, &**runs) {
+            (Expiry(0), []) => Some(Self::None),
+            (Expiry(0), &[Run { first, last, expiry }]) => {
+                Some(Self::One { first, extent: (last - first).try_into().ok()?, expiry })
             }
-            _ => Self::Many(runs.into()),
+            _ => None,
         }
     }
 }
 
-impl Runs {
-    fn read<T>(&self, read: impl FnOnce(&[Run]) -> T) -> T {
-        match *self {
-            Self::None => read(&[]),
-            Self::One { first, extent } => read(&[Run { first, last: first + u64::from(extent) }]),
-            Self::Many(ref runs) => read(runs),
-        }
+impl From<Record> for Nonces {
+    fn from(record: Record) -> Self {
+        Self(Packed::inline(&record).unwrap_or_else(|| Packed::Many(record.into())))
     }
 }
 
 impl Nonces {
-    /// Whether `nonce` was used, or given up on.
-    pub fn is_spent(&self, nonce: Nonce) -> bool {
-        self.runs
-            .read(|runs| runs.get(position(runs, nonce)).is_some_and(|run| run.first <= nonce.0))
+    /// Those of a new account, which may once have executed requests that expired before `known_from`.
+    pub(crate) fn none_from(known_from: Expiry) -> Self {
+        Record { known_from, runs: Vec::new() }.into()
     }
 
-    /// The highest nonce used so far. Every one above it is free.
+    fn read<T>(&self, read: impl FnOnce(&[Run]) -> T) -> T {
+        match self.0 {
+            Packed::None => read(&[]),
+            Packed::One { first, extent, expiry } => {
+                read(&[Run { first, last: first + u64::from(extent), expiry }])
+            }
+            Packed::Many(ref record) => read(&record.runs),
+        }
+    }
+
+    /// Every executed request with this expiry or a later one has its nonce here.
+    pub fn known_from(&self) -> Expiry {
+        match &self.0 {
+            Packed::Many(record) => record.known_from,
+            _ => Expiry(0),
+        }
+    }
+
+    /// Whether a request with `nonce` was executed, as far as the account remembers.
+    pub fn is_spent(&self, nonce: Nonce) -> bool {
+        self.read(|runs| runs.get(position(runs, nonce)).is_some_and(|run| run.first <= nonce.0))
+    }
+
+    /// The highest nonce that is spent. Every one above it is free.
     pub fn highest(&self) -> Option<Nonce> {
-        self.runs.read(|runs| runs.last().map(|run| Nonce(run.last)))
+        self.read(|runs| runs.last().map(|run| Nonce(run.last)))
     }
 
     /// How many runs it keeps, which sets its size.
     pub(crate) fn run_count(&self) -> usize {
-        self.runs.read(<[Run]>::len)
+        self.read(<[Run]>::len)
     }
 
-    /// Marks `nonce` as spent.
-    pub fn spend(&mut self, nonce: Nonce) {
-        if !self.is_spent(nonce) {
-            self.runs = self.runs.read(|runs| with_spent(runs, nonce)).into();
+    /// Whether a block dated `time_ms` can spend `nonce` within [`MAX_NONCE_RUNS`].
+    pub(crate) fn has_room_for(&self, nonce: Nonce, time_ms: u64) -> bool {
+        self.read(|runs| {
+            runs.len() < MAX_NONCE_RUNS
+                || neighbours(runs, nonce) != (None, None)
+                || runs.iter().any(|run| run.expiry.has_passed(time_ms))
+        })
+    }
+
+    /// Spends the nonce of a request that is admitted to a block dated `time_ms`.
+    pub fn spend(&mut self, nonce: Nonce, expiry: Expiry, time_ms: u64) {
+        debug_assert!(!self.is_spent(nonce));
+        let run = Run { first: nonce.0, last: nonce.0, expiry };
+        if let Packed::Many(record) = &mut self.0 {
+            Arc::make_mut(record).add(run, time_ms);
+            if let Some(inline) = Packed::inline(record) {
+                self.0 = inline;
+            }
+        } else {
+            let mut record = Record { known_from: Expiry(0), runs: self.read(<[Run]>::to_vec) };
+            record.add(run, time_ms);
+            *self = record.into();
         }
     }
 }
 
-/// `runs` with `nonce` added, which must be in none of them.
-fn with_spent(runs: &[Run], nonce: Nonce) -> Vec<Run> {
-    let (mut before, mut after) = runs.split_at(position(runs, nonce));
-    let mut run = Run { first: nonce.0, last: nonce.0 };
-    if let [rest @ .., below] = before
-        && below.last + 1 == nonce.0
-    {
-        (run.first, before) = (below.first, rest);
+impl Record {
+    fn add(&mut self, mut run: Run, time_ms: u64) {
+        let nonce = Nonce(run.first);
+        let (below, above) = neighbours(&self.runs, nonce);
+        if (below, above) == (None, None) {
+            self.make_room(time_ms);
+        }
+        for joined in below.iter().chain(&above) {
+            run.first = run.first.min(joined.first);
+            run.last = run.last.max(joined.last);
+            run.expiry = run.expiry.max(joined.expiry);
+        }
+        let at = position(&self.runs, nonce);
+        let joined = at - usize::from(below.is_some())..at + usize::from(above.is_some());
+        self.runs.splice(joined, [run]);
     }
-    if let [above, rest @ ..] = after
-        && above.first - 1 == nonce.0
-    {
-        (run.last, after) = (above.last, rest);
+
+    /// Forgets runs before a new one is added. They usually stay for [`MAX_LIFETIME`] after their
+    /// expiry, so that a sender who was away still gets its proof. A full account can't wait for
+    /// that, and forgets those of its older half that have expired.
+    fn make_room(&mut self, time_ms: u64) {
+        let expired_by_ms = match self.runs.len() {
+            ..NONCE_RUNS_KEPT => return,
+            NONCE_RUNS_KEPT..MAX_NONCE_RUNS => {
+                time_ms.saturating_sub(MAX_LIFETIME.as_secs() * 1_000)
+            }
+            count => {
+                let mut expiries = Vec::from_iter(self.runs.iter().map(|run| run.expiry));
+                time_ms.min(expiries.select_nth_unstable(count / 2).1.time_ms())
+            }
+        };
+        for run in self.runs.extract_if(.., |run| run.expiry.has_passed(expired_by_ms)) {
+            self.known_from = self.known_from.max(Expiry(run.expiry.0.saturating_add(1)));
+        }
     }
-    let mut runs = [before, &[run], after].concat();
-    if runs.len() > MAX_NONCE_RUNS {
-        runs[0].first = runs.remove(0).first;
-    }
-    runs
 }
 
 /// The index of the first run that doesn't end below `nonce`.
@@ -116,28 +190,50 @@ fn position(runs: &[Run], nonce: Nonce) -> usize {
     runs.partition_point(|run| run.last < nonce.0)
 }
 
-/// Each run is encoded as (distance from the last run, length less one). Nonces are large and
-/// distances small, so a gap takes two or three bytes where its bounds would take sixteen.
-impl Serialize for Nonces {
+/// The runs that end just below an unspent `nonce`, and that begin just above it.
+fn neighbours(runs: &[Run], nonce: Nonce) -> (Option<Run>, Option<Run>) {
+    let (before, after) = runs.split_at(position(runs, nonce));
+    let below = before.last().filter(|run| run.last + 1 == nonce.0);
+    let above = after.first().filter(|run| run.first - 1 == nonce.0);
+    (below.copied(), above.copied())
+}
+
+/// A run as it is stored: its distance from the last run, its length less one, and its expiry.
+/// Nonces are large and distances small, so a gap takes two bytes where its bounds would take sixteen.
+type Step = (u64, u64, Expiry);
+
+struct Steps<'a>(&'a [Run]);
+
+impl Serialize for Steps<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let mut last = 0;
-        let step =
-            |run: &Run| (run.first - std::mem::replace(&mut last, run.last), run.last - run.first);
-        self.runs.read(|runs| serializer.collect_seq(runs.iter().map(step)))
+        serializer.collect_seq(self.0.iter().map(|run| -> Step {
+            (run.first - std::mem::replace(&mut last, run.last), run.last - run.first, run.expiry)
+        }))
+    }
+}
+
+/// `known_from` and the runs, or nothing for an account that has only ever received coins.
+impl Serialize for Nonces {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self.0 {
+            Packed::None => serializer.serialize_none(),
+            _ => self.read(|runs| serializer.serialize_some(&(self.known_from(), Steps(runs)))),
+        }
     }
 }
 
 impl<'de> Deserialize<'de> for Nonces {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let steps = Vec::<(u64, u64)>::deserialize(deserializer)?;
-        let mut last = 0u64;
-        let runs = steps.into_iter().map(|(distance, extent)| {
+        let stored = Option::<(Expiry, Vec<Step>)>::deserialize(deserializer)?;
+        let ((known_from, steps), mut last) = (stored.unwrap_or_default(), 0u64);
+        let runs = steps.into_iter().map(|(distance, extent, expiry)| {
             let first = last.checked_add(distance)?;
             last = first.checked_add(extent)?;
-            Some(Run { first, last })
+            Some(Run { first, last, expiry })
         });
         let runs = runs.collect::<Option<Vec<_>>>();
-        runs.map(|runs| Self { runs: runs.into() })
+        runs.map(|runs| Record { known_from, runs }.into())
             .ok_or_else(|| D::Error::custom("a nonce overflows"))
     }
 }

@@ -4,7 +4,8 @@ use bitcoin::Amount;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Candidacy, Digest, Nonce, RequestId, Signature, bridge::BridgeAction, codec,
+    AccountId, Authorization, Candidacy, Digest, Expiry, Nonce, RequestId, bridge::BridgeAction,
+    codec,
 };
 
 /// The largest encoded request: an action of 256 KiB, and room for the fields around it.
@@ -63,28 +64,23 @@ pub struct Request {
     pub account: AccountId,
     /// Any nonce that the account hasn't spent. Consecutive ones keep the account small.
     pub nonce: Nonce,
+    /// From when no block may hold it. A request that was saved without one has expired.
+    #[serde(default)]
+    pub expiry_s: Expiry,
     /// Paid whether the action is accepted or refused. Some is burned, and the proposer gets the rest.
     pub fee: Amount,
     /// What to do.
     pub action: Action,
-    /// A signer's own random number, or 0. Two programs that share a key can pick the same nonce
-    /// for equal payments. Without this those would be one request, and each be told that it landed.
-    #[serde(default)]
-    pub salt: u32,
     /// Over the network's id and the request's.
-    pub signature: Signature,
+    pub signature: Authorization,
 }
 
 impl Request {
     /// The request's name. It leaves the signature out, so having checked one request with this id
     /// says nothing about another's signature.
     pub fn id(&self) -> RequestId {
-        let Self { account, nonce, fee, action, salt, signature: _ } = self;
-        let terms = (account, nonce, fee, action);
-        RequestId(match salt {
-            0 => Digest::of("quay/request", &terms).0,
-            _ => Digest::of("quay/request", &(terms, salt)).0,
-        })
+        let Self { account, nonce, expiry_s, fee, action, signature: _ } = self;
+        RequestId(Digest::of("quay/request/2", &(account, nonce, expiry_s, fee, action)).0)
     }
 
     /// Whether it is a free request that anyone may send. That spends no nonce, so it neither

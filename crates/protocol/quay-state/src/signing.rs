@@ -3,14 +3,14 @@
 //! Checks follow ZIP 215, under which a batch and a single check accept exactly the same
 //! signatures. Otherwise a crafted one could split the sequencers.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bitcoin::Amount;
 use ed25519_zebra::batch;
 
 use crate::{
-    AccountId, Action, NetworkId, Nonce, Nonces, Request, Signature, account_key::AccountKey,
+    AccountId, Action, Authorization, Expiry, NetworkId, Nonce, Request, Signature, USUAL_LIFETIME,
+    account_key::AccountKey,
 };
 
 /// A signed message starts with the length of this, in one byte, and then this.
@@ -20,37 +20,24 @@ fn signed_message(network: NetworkId, request: &Request) -> Vec<u8> {
     [&[REQUEST_NAMESPACE.len() as u8], REQUEST_NAMESPACE, &request.signed_bytes(network)].concat()
 }
 
-/// A key that numbers its own requests, and needs neither a disk nor a read to do so.
+/// A key that numbers and dates its own requests, and needs neither a disk nor a read to do so.
 pub struct Signer {
     key: AccountKey,
     network: NetworkId,
     next_nonce: AtomicU64,
-    salt: u32,
-    least_nonce: Arc<AtomicU64>,
+    now_ms: Box<dyn Fn() -> u64 + Send + Sync>,
 }
 
 impl Signer {
-    /// Counts up from the clock. Signing takes longer than a microsecond, so an earlier run of the
-    /// program can't have got this far. Keep one signer for as long as possible: each new one
-    /// leaves a gap in the account's nonces.
-    pub fn new(key: AccountKey, network: NetworkId, unix_time_micros: u64) -> Self {
-        let next_nonce = AtomicU64::new(unix_time_micros);
-        Self { key, network, next_nonce, salt: 0, least_nonce: Arc::default() }
-    }
-
-    /// Makes it fit to run beside other signers for its key, which can spend the nonces that it has
-    /// yet to reach. Its requests carry `salt`, and it goes on from `least_nonce` once that is raised.
-    pub fn among_others(self, salt: u32, least_nonce: Arc<AtomicU64>) -> Self {
-        Self { salt, least_nonce, ..self }
-    }
-
-    /// Goes on above all of the account's `nonces`, if its next one is among them.
-    pub fn skip_spent(&self, nonces: &Nonces) {
-        if let Some(highest) = nonces.highest()
-            && nonces.is_spent(Nonce(self.next_nonce.load(Ordering::Relaxed)))
-        {
-            self.next_nonce.fetch_max(highest.0.saturating_add(1), Ordering::Relaxed);
-        }
+    /// Counts up from `first`, which should be [random](Nonce::first). `now_ms` gives Quay's time.
+    /// Keep one signer for as long as possible: each new one begins a run in the account's nonces.
+    pub fn new(
+        key: AccountKey,
+        network: NetworkId,
+        first: Nonce,
+        now_ms: impl Fn() -> u64 + Send + Sync + 'static,
+    ) -> Self {
+        Self { key, network, next_nonce: AtomicU64::new(first.0), now_ms: Box::new(now_ms) }
     }
 
     /// The account that signs.
@@ -58,17 +45,22 @@ impl Signer {
         self.key.id()
     }
 
-    /// Makes a request with the next nonce. To retry, send that request again: signing the action
-    /// again makes a second request, and both may land.
+    /// Makes a request with the next nonce and the [`USUAL_LIFETIME`]. To retry, send that request
+    /// again: signing the action again makes a second request, and both may land.
     pub fn sign(&self, fee: Amount, action: Action) -> Request {
-        self.next_nonce.fetch_max(self.least_nonce.load(Ordering::Relaxed), Ordering::Relaxed);
+        self.sign_until(Expiry::after((self.now_ms)(), USUAL_LIFETIME), fee, action)
+    }
+
+    /// The same, with an expiry of the caller's choice, such as for a request that waits for approval.
+    pub fn sign_until(&self, expiry: Expiry, fee: Amount, action: Action) -> Request {
         let nonce = Nonce(self.next_nonce.fetch_add(1, Ordering::Relaxed));
-        self.key.sign_salted(self.network, (nonce, self.salt), fee, action)
+        self.key.sign_until(self.network, (nonce, expiry), fee, action)
     }
 }
 
 fn batch_item(network: NetworkId, request: &Request) -> batch::Item {
-    let signature = ed25519_zebra::Signature::from_bytes(&request.signature.0);
+    let Authorization::Key(signature) = request.signature;
+    let signature = ed25519_zebra::Signature::from_bytes(&signature.0);
     (request.account.0.into(), signature, &signed_message(network, request)).into()
 }
 
@@ -96,22 +88,23 @@ pub fn all_signed<'a>(network: NetworkId, requests: impl IntoIterator<Item = &'a
 }
 
 impl AccountKey {
-    /// Makes a request with a nonce of the caller's choice.
-    pub fn sign(&self, network: NetworkId, nonce: Nonce, fee: Amount, action: Action) -> Request {
-        self.sign_salted(network, (nonce, 0), fee, action)
-    }
-
-    /// The same, with a [salt](Request::salt).
-    pub fn sign_salted(
+    /// Makes a request with a nonce and an expiry of the caller's choice.
+    pub fn sign_until(
         &self,
         network: NetworkId,
-        (nonce, salt): (Nonce, u32),
+        (nonce, expiry_s): (Nonce, Expiry),
         fee: Amount,
         action: Action,
     ) -> Request {
-        let signature = Signature([0; 64]);
-        let mut request = Request { account: self.id(), nonce, fee, action, salt, signature };
-        request.signature = self.sign_bytes(&signed_message(network, &request));
+        let signature = Signature([0; 64]).into();
+        let mut request = Request { account: self.id(), nonce, expiry_s, fee, action, signature };
+        request.signature = self.sign_bytes(&signed_message(network, &request)).into();
         request
+    }
+
+    /// For tests and benchmarks that make their own blocks, at any date. The request has the
+    /// [latest](Expiry::LATEST) expiry, so a running node turns it away.
+    pub fn sign(&self, network: NetworkId, nonce: Nonce, fee: Amount, action: Action) -> Request {
+        self.sign_until(network, (nonce, Expiry::LATEST), fee, action)
     }
 }

@@ -6,6 +6,7 @@ mod any_order;
 mod blind_pace;
 mod bridge;
 mod drained_baton;
+mod expiry;
 mod forgotten_refund;
 mod gappy_accounts;
 mod rules;

@@ -110,11 +110,12 @@ fn a_signature_covers_every_field_and_the_network() {
         Request { account: key(1).id(), ..good.clone() },
         Request { account: AccountId([0xfe; 32]), ..good.clone() },
         Request { nonce: Nonce(1), ..good.clone() },
+        Request { expiry_s: Expiry(1), ..good.clone() },
         Request { fee: Amount::ZERO, ..good.clone() },
         Request { action: transfer(0, 0, 2, 1).action, ..good.clone() },
     ];
     let verdicts = requests.each_ref().map(|request| request.is_signed(NETWORK));
-    assert_eq!(verdicts, [true, false, false, false, false, false]);
+    assert_eq!(verdicts, [true, false, false, false, false, false, false]);
     assert!(all_signed(NETWORK, [&good, &transfer(1, 0, 0, 1)]));
     assert!(!all_signed(NETWORK, [&good, &requests[3]]));
     assert!(!good.is_signed(NetworkId([8; 32])));
@@ -143,6 +144,7 @@ fn a_request_survives_json_and_the_binary_encoding() {
     let request = transfer(0, 3, 1, 5);
     let json = serde_json::to_value(&request).unwrap();
     assert_eq!(json["account"], request.account.to_string());
+    assert_eq!(json["signature"].as_str().map(str::len), Some(128));
     assert_eq!(json["action"]["transfer"]["amount"], 5);
     assert_eq!(serde_json::from_value::<Request>(json).unwrap(), request);
     assert_eq!(codec::decode::<Request>(&codec::encode(&request)).unwrap(), request);
@@ -158,52 +160,7 @@ fn entries_resume_after_any_key() {
     }
 }
 
-#[test]
-fn thousands_of_nonces_land_in_the_worst_order_and_shrink_to_one_run() {
-    let count = 2 * MAX_NONCE_RUNS as u64;
-    let mut nonces = Nonces::default();
-    for nonce in (0..count).step_by(2).chain((1..count).step_by(2)).map(Nonce) {
-        assert!(!nonces.is_spent(nonce));
-        nonces.spend(nonce);
-    }
-    assert_eq!(nonces.highest(), Some(Nonce(count - 1)));
-    assert_eq!(codec::encoded_bytes(&nonces), 4);
-}
-
-#[test]
-fn a_run_outgrows_32_bits() {
-    let (first, last) = (5, 5 + u64::from(u32::MAX));
-    let mut nonces: Nonces = codec::decode(&codec::encode(&vec![(first, last - first)])).unwrap();
-    nonces.spend(Nonce(last + 1));
-    let spent = [first - 1, first, last, last + 1, last + 2].map(|it| nonces.is_spent(Nonce(it)));
-    assert_eq!(spent, [false, true, true, true, false]);
-    assert_eq!(codec::encode(&nonces), codec::encode(&vec![(first, last + 1 - first)]));
-}
-
-#[test]
-fn lost_requests_block_nothing_and_the_oldest_are_given_up() {
-    let mut nonces = Nonces::default();
-    for nonce in (0..20_000).step_by(2).map(Nonce) {
-        assert!(!nonces.is_spent(nonce));
-        nonces.spend(nonce);
-    }
-    assert!((0..20_000).step_by(2).all(|nonce| nonces.is_spent(Nonce(nonce))));
-    assert!(nonces.is_spent(Nonce(1)) && !nonces.is_spent(Nonce(19_997)));
-    assert!(codec::encoded_bytes(&nonces) < 3 * MAX_NONCE_RUNS);
-}
-
 proptest! {
-    #[test]
-    fn nonces_behave_as_a_set(spent in prop::collection::vec(0..40u64, 0..60), offset in 0..2u64) {
-        let nonce = |small| Nonce(small + offset * (u64::MAX - 39));
-        let mut nonces = Nonces::default();
-        spent.iter().for_each(|&small| nonces.spend(nonce(small)));
-        let nonces: Nonces = codec::decode(&codec::encode(&nonces)).unwrap();
-        for small in 0..40 {
-            prop_assert_eq!(nonces.is_spent(nonce(small)), spent.contains(&small));
-        }
-    }
-
     #[test]
     fn coins_are_conserved_nothing_lands_twice_and_writes_describe_the_change(
         transfers in prop::collection::vec(
@@ -255,7 +212,8 @@ fn nobody_spends_from_an_account_that_anyone_could_sign_for() {
         bytes[31] ^= sign;
         let (account, mut state) = (AccountId(bytes), start());
         state.credit(account, Amount::from_sat(50));
-        let theft = Request { account, signature: Signature([0; 64]), ..transfer(0, 0, 5, 30) };
+        let theft =
+            Request { account, signature: Signature([0; 64]).into(), ..transfer(0, 0, 5, 30) };
         assert!(theft.is_signed(NETWORK));
         assert_eq!(state.admit(&theft), Err(Rejection::BadSignature));
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use quay_state::{AccountKey, Network, QuayHeight, Signer};
+use quay_state::{AccountKey, Network, Nonce, QuayHeight, Signer};
 use tokio::sync::mpsc;
 
 use crate::shared::Core;
@@ -74,15 +74,18 @@ impl Client {
         self.core.heads.raise_floor(height);
     }
 
-    /// A signer that picks fresh nonces for `key`, with any number of requests in flight. Keep it:
-    /// each new one leaves a gap in the account's nonces. Once this client is told that a nonce is
-    /// spent, the signer goes on from the clock.
+    /// A signer that picks fresh nonces for `key`, with any number of requests in flight. Other
+    /// programs may sign for the same key. Keep it: each new one begins a run in the account's nonces.
+    ///
+    /// Its requests expire by this machine's clock, or by Quay's if that is known to be ahead.
     pub fn signer(&self, key: AccountKey) -> Signer {
-        Signer::new(key, self.core.network.id, now_micros())
-            .among_others(fastrand::u32(1..), self.core.least_nonce.clone())
+        let core = self.core.clone();
+        let now_ms = move || wall_clock_ms().max(core.heads.newest_time_ms());
+        Signer::new(key, self.core.network.id, Nonce::first(fastrand::u64(..)), now_ms)
     }
 }
 
-pub(crate) fn now_micros() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
+/// Milliseconds of Unix time, by this machine's clock.
+pub fn wall_clock_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }

@@ -3,23 +3,30 @@
 use std::sync::Arc;
 
 use quay_proof::CertifiedHeader;
-use quay_state::Rejection;
+use quay_state::{Fate, Rejection};
 
+use crate::Evidence;
 use crate::wire::Problem;
 
 /// Why a call has no proven answer.
 #[derive(Debug, Clone, thiserror::Error)]
 pub enum Error {
-    /// No node gave a proven answer in time. A request may still land: send the same one again.
+    /// No node gave a proven answer in time. A request may still land: send the same one again,
+    /// which has a final answer by its expiry.
     #[error("no node gave a proven answer in time; the last trouble was: {0}")]
     Unavailable(String),
     /// More nodes turned the request away than can be lying, and any honest node that took it has
     /// had time to drop it. If the reason [can pass](Rejection::can_pass), a cheat that kept the
-    /// request can still land it, so sign whatever replaces it with the same nonce.
-    ///
-    /// A request that has landed gets [`Rejection::NonceSpent`] too, once nodes can't prove its block.
-    #[error("{}", describe(.0))]
+    /// request can land it until its expiry: [`Client::settle`](crate::Client::settle) waits for that.
+    #[error("the request was rejected: {0}")]
     Rejected(Rejection),
+    /// Proof that no block holds the request, and that none ever will. Signing it anew is safe.
+    #[error("the request expired without being executed, and cost nothing")]
+    Expired(Evidence),
+    /// The request can't land from now on, but it may have: nodes keep no block that says. It is
+    /// neither safe to count it as done, nor to sign it anew. An indexer's history has the answer.
+    #[error("the request may have landed: {}, and no node has its outcome", describe(*.0))]
+    Undetermined(Fate),
     /// More nodes refused the call than can be lying.
     #[error("the nodes refused the call: {0}")]
     Refused(Problem),
@@ -34,13 +41,8 @@ pub enum Error {
     Setup(String),
 }
 
-fn describe(rejection: &Rejection) -> String {
-    match rejection {
-        Rejection::NonceSpent { .. } => {
-            format!("the request may have landed: {rejection}, and no node shows by which request")
-        }
-        _ => format!("the request was rejected: {rejection}"),
-    }
+fn describe(fate: Fate) -> &'static str {
+    if fate == Fate::NonceSpent { "its nonce is spent" } else { "it has expired" }
 }
 
 impl Error {

@@ -37,6 +37,11 @@ impl Heads {
         checked.given.max(checked.proven)
     }
 
+    /// The date of the highest header that is cached, or 0.
+    pub(crate) fn newest_time_ms(&self) -> u64 {
+        self.checked.read().by_height.last_key_value().map_or(0, |(_, head)| head.header.time_ms)
+    }
+
     pub(crate) fn floor_as_of(&self) -> Option<Instant> {
         self.checked.read().asked
     }

@@ -39,7 +39,7 @@ pub mod wire;
 
 pub use archive::Found;
 pub use blocks::Blocks;
-pub use client::Client;
+pub use client::{Client, wall_clock_ms};
 pub use error::{Error, Fork};
 pub use evidence::{Evidence, Proven};
 pub use holders::Holder;

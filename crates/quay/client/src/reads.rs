@@ -15,6 +15,13 @@ use crate::{Client, Error, Proven};
 /// Encoded values in the order of their keys; `None` where a row is proven absent.
 type Rows = Vec<Option<Blob>>;
 
+pub(crate) fn decode_row<V: DeserializeOwned>(row: &Option<Blob>) -> Result<Option<V>, Error> {
+    row.as_deref().map(codec::decode).transpose().map_err(|error| {
+        let message = format!("a row is of another version: {error}");
+        Error::Refused(Problem::new(Code::Malformed, message))
+    })
+}
+
 impl Client {
     /// An account. One that doesn't exist reads as empty.
     pub async fn account(&self, id: &AccountId) -> Result<Proven<Account>, Error> {
@@ -38,13 +45,7 @@ impl Client {
     ) -> Result<Proven<Vec<Option<V>>>, Error> {
         let keys = keys.iter().map(|key| key.bytes().clone()).collect();
         let Proven { value: rows, evidence } = self.read_encoded(keys).await?;
-        let rows = rows.iter().map(|row| row.as_deref().map(codec::decode).transpose());
-        let value = rows.collect::<Result<_, _>>().map_err(|error| {
-            Error::Refused(Problem::new(
-                Code::Malformed,
-                format!("a row is of another version: {error}"),
-            ))
-        })?;
+        let value = rows.iter().map(decode_row).collect::<Result<_, _>>()?;
         Ok(Proven { value, evidence })
     }
 

@@ -1,7 +1,6 @@
 //! What all of a client's calls share, and how it checks what a node tells it.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 
 use parking_lot::{Mutex, RwLock};
 use quay_proof::{CertifiedHeader, MAX_HANDOVERS, ProvenOutcomes, Succession};
@@ -29,8 +28,6 @@ pub(crate) struct Core {
     pub(crate) submissions: Patience,
     /// When a node last said that it is overloaded.
     pub(crate) overloaded_at: Mutex<Option<Instant>>,
-    /// The time in microseconds when a nonce was last found spent. Its signers go on from there.
-    pub(crate) least_nonce: Arc<AtomicU64>,
 }
 
 impl Core {
@@ -44,7 +41,6 @@ impl Core {
             reads: Patience::new(options.timeout),
             submissions: Patience::new(options.timeout),
             overloaded_at: Mutex::default(),
-            least_nonce: Arc::default(),
             succession: RwLock::new(Arc::new(Succession::new(network.clone()))),
             network,
             options,

@@ -1,17 +1,22 @@
 //! Sending requests, and asking what came of them.
 
-use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use quay_state::{
-    AccountId, Action, Amount, MAX_REQUEST_BYTES, Outcome, Rejection, Request, RequestId, Signer,
+    Account, AccountId, Action, Amount, Fate, MAX_REQUEST_BYTES, Outcome, Rejection, Request,
+    RequestId, Signer,
 };
+use tokio::time::{sleep, timeout};
 
-use crate::client::now_micros;
 use crate::error::Failure;
+use crate::reads::decode_row;
 use crate::shared::Core;
 use crate::submitter::{Answer, Pending};
 use crate::wire::{Code, Lookup};
 use crate::{Client, Error, Proven};
+
+/// The pause between two looks at a request whose fate is open.
+const LOOK_EVERY: Duration = Duration::from_millis(500);
 
 impl Client {
     /// Pays `amount` to `to`, at the network's fee. To be able to try again after
@@ -21,19 +26,47 @@ impl Client {
     }
 
     /// Sends a request, again and to other nodes if need be, until it is confirmed. Sending one
-    /// that has landed already is safe, and returns its first outcome.
+    /// that has landed already is safe, and returns its first outcome. One that can't land any more
+    /// gets the final answer of [`Client::settle`].
     pub async fn submit(&self, request: Request) -> Answer {
         let size_bytes = request.size_bytes();
         if size_bytes > MAX_REQUEST_BYTES {
             return Err(Error::Rejected(Rejection::TooLarge { size_bytes }));
         }
-        let (pending, answer) = Pending::new(request);
-        self.outbox.send(pending).await.map_err(|_| Error::stopped())?;
-        let answer = answer.await.map_err(|_| Error::stopped())?;
-        if matches!(answer, Err(Error::Rejected(Rejection::NonceSpent { .. }))) {
-            self.core.least_nonce.fetch_max(now_micros(), Ordering::Relaxed);
+        if !request.expiry_s.has_passed(self.core.heads.newest_time_ms()) {
+            let (pending, answer) = Pending::new(request.clone());
+            self.outbox.send(pending).await.map_err(|_| Error::stopped())?;
+            match answer.await.map_err(|_| Error::stopped())? {
+                Err(Error::Rejected(Rejection::NonceSpent { .. } | Rejection::Expired { .. })) => {}
+                answer => return answer,
+            }
         }
-        answer
+        let unproven = |_| Error::Unavailable("nodes say that the request can't land".into());
+        timeout(self.core.options.timeout, self.settle(&request)).await.map_err(unproven)?
+    }
+
+    /// Waits, without sending the request, until it can't land any more, which is at its expiry at
+    /// the latest. The answer is then its outcome, [`Error::Expired`] or [`Error::Undetermined`].
+    pub async fn settle(&self, request: &Request) -> Answer {
+        loop {
+            let Proven { value: fate, evidence } = self.fate(request).await?;
+            match fate {
+                Fate::Open => sleep(LOOK_EVERY).await,
+                Fate::NeverExecuted => return Err(Error::Expired(evidence)),
+                Fate::NonceSpent | Fate::Forgotten => {
+                    return self.outcome(request.id()).await?.ok_or(Error::Undetermined(fate));
+                }
+            }
+        }
+    }
+
+    /// What Quay's state proves of a request now.
+    pub async fn fate(&self, request: &Request) -> Result<Proven<Fate>, Error> {
+        let wanted = request.keys_of_fate();
+        let Proven { value: rows, evidence } = self.read_encoded(wanted).await?;
+        let (account, deleted) = (decode_row::<Account>(&rows[0])?, decode_row(&rows[1])?);
+        let value = request.fate(evidence.head.header.time_ms, account.as_ref(), deleted);
+        Ok(Proven { value, evidence })
     }
 
     /// The outcome of an earlier request, or `None` if most nodes know of none: it hasn't landed,

@@ -7,7 +7,7 @@ use bitcoin::{Amount, Denomination};
 use books::{Console, Reading};
 use node_runtime::{Secret, Unreported};
 use params::coins;
-use quay_state::{AccountAddress, AccountKey, Action, Outcome};
+use quay_state::{AccountAddress, AccountKey, Action, Outcome, Request};
 
 use crate::{Config, Lender, account_key};
 
@@ -47,8 +47,9 @@ pub async fn run(config_file: &Path, command: Command) -> anyhow::Result<()> {
         let action = Action::transfer(account.on(&network)?, amount);
         let unreported = Unreported::of(&config.data_dir, &format!("send {amount} {account}"));
         let fresh = quay.signer(key).sign(network.fee, action);
-        let (request, _running) = unreported.read_or_keep(fresh)?;
-        let sent = quay.submit(request).await;
+        let submit = async |request: &Request| quay.submit(request.clone()).await;
+        let has_expired = |sent: &_| matches!(sent, Err(quay_client::Error::Expired(_)));
+        let (_, sent, _running) = unreported.send(fresh, submit, has_expired).await?;
         if let Outcome::Refused(refusal) = sent.with_context(|| unreported.advice())?.value {
             unreported.forget()?;
             anyhow::bail!("the payment {refusal}");

@@ -104,6 +104,9 @@ impl Answers {
                 found.add(Promise::Final, text);
             }
         }
+        if let (Answer::Rejected(Rejection::Expired { .. }), Some(_)) = (&sent.answer, landed) {
+            found.add(Promise::Final, format!("request {id} landed, but was proven never to have"));
+        }
         if !sent.hostile {
             self.count_honest(books, sent, landed);
         }
@@ -117,6 +120,10 @@ impl Answers {
                 self.confirm_waits_ms.push(wait_ms);
                 self.refused += usize::from(!outcome.is_accepted());
             }
+            // Its sender waited for as long as it could, and got nothing.
+            Answer::Rejected(Rejection::Expired { .. }) => {
+                self.confirm_waits_ms.push(f64::INFINITY)
+            }
             Answer::Rejected(reason) => {
                 // Asking again for what is already so, such as an open address, loses nothing.
                 let done = Rejection::WouldBeRefused(Refusal::Bridge(BridgeRefusal::AlreadyDone));
@@ -124,7 +131,7 @@ impl Answers {
             }
             Answer::Failed(_) => self.confirm_waits_ms.push(f64::INFINITY),
         }
-        let is_rejected = matches!(sent.answer, Answer::Rejected(_));
+        let is_rejected = matches!(&sent.answer, Answer::Rejected(why) if !matches!(why, Rejection::Expired { .. }));
         if !is_rejected {
             let landed_ms = landed.map_or(u64::MAX, |it| books.notes.confirmed_ms(it.at));
             self.waiting_ms.push((sent.due_ms, landed_ms.min(sent.ended_ms)));

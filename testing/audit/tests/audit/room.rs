@@ -19,7 +19,7 @@ fn crowded() -> Story {
     let requests = [25, 10, 1].map(|amount| {
         let (script, nonce) = (script.clone(), Nonce(1_000 + amount));
         let action = BridgeAction::Withdraw { script, amount: coins(amount), fee_max: coins(1) };
-        By::User.key().sign(network.id, nonce, network.fee, action.into())
+        By::User.key().sign_until(network.id, (nonce, world.expiry()), network.fee, action.into())
     });
     assert!(requests.iter().all(|request| world.state.screen(request).is_ok()));
     let outcomes = world.land(requests.to_vec());

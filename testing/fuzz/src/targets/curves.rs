@@ -27,8 +27,9 @@ pub fn signatures() -> Target {
             let request = &mut requests[tape.below(size)];
             if tape.one_in(2) {
                 request.account = AccountId(*tape.pick(&edges));
-                request.signature = Signature([0; 64]);
-                request.signature.0[..32].copy_from_slice(&tape.pick(&edges)[..]);
+                let mut signature = Signature([0; 64]);
+                signature.0[..32].copy_from_slice(&tape.pick(&edges)[..]);
+                request.signature = signature.into();
             }
             if let Some(damaged) = tape.mangled(request) {
                 *request = damaged;

@@ -1,6 +1,6 @@
 //! Funded wallets, ranked from the busiest down.
 
-use quay_state::{AccountId, AccountKey, Amount, Digest, NetworkId, Signer};
+use quay_state::{AccountId, AccountKey, Amount, Digest, NetworkId, Nonce, Signer};
 use rayon::prelude::*;
 
 /// The richest wallet's coins. Wallet `n` has one `n`th of them, so the busy wallets are the rich.
@@ -30,7 +30,8 @@ impl Wallets {
     /// Wallets that have sent nothing yet on `network`.
     pub fn new(keys: Vec<AccountKey>, network: NetworkId) -> Self {
         let ids = keys.iter().map(AccountKey::id).collect();
-        Self { signers: keys.into_iter().map(|key| Signer::new(key, network, 0)).collect(), ids }
+        let signer = |key| Signer::new(key, network, Nonce(0), quay_client::wall_clock_ms);
+        Self { signers: keys.into_iter().map(signer).collect(), ids }
     }
 
     /// Every wallet's account, by rank.

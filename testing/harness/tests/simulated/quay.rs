@@ -218,7 +218,12 @@ impl SimulatedQuay {
         for voter in voters {
             let action = Action::Endorse(Some(Box::new(candidacy.clone())));
             let key = sequencer::account_key(&self.secret(voter));
-            let request = key.sign(replica.network().id, nonce, Amount::ZERO, action);
+            let request = key.sign_until(
+                replica.network().id,
+                (nonce, traffic::expiry()),
+                Amount::ZERO,
+                action,
+            );
             traffic.doors[&voter].take(vec![request.clone()]);
             traffic.waiting.push((request, self.now()));
         }

@@ -7,7 +7,9 @@ use std::time::{Duration, SystemTime};
 use commonware_runtime::Clock;
 use commonware_runtime::deterministic::Context;
 use parking_lot::Mutex;
-use quay_state::{AccountKey, Action, Amount, NetworkId, Request, Signer};
+use quay_state::{
+    AccountKey, Action, Amount, Expiry, MAX_LIFETIME, NetworkId, Nonce, Request, Signer,
+};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 use sequencer::Intake;
@@ -38,13 +40,18 @@ pub struct Traffic {
     pub never_resends: bool,
 }
 
+/// Requests must land however long the faults last. The simulated clock starts at zero.
+pub fn expiry() -> Expiry {
+    Expiry::after(0, MAX_LIFETIME)
+}
+
 pub async fn run(
     mut context: Context,
     network: NetworkId,
     shared: Arc<Mutex<Traffic>>,
     record: Record,
 ) {
-    let wallets: Vec<_> = wallets().map(|key| Signer::new(key, network, 0)).collect();
+    let wallets: Vec<_> = wallets().map(|key| Signer::new(key, network, Nonce(0), || 0)).collect();
     loop {
         context.sleep(GAP).await;
         let now = context.current();
@@ -63,7 +70,7 @@ pub async fn run(
         for _ in 0..if *is_paused { 0 } else { at_once } {
             let [from, to] = [(); 2].map(|()| &wallets[context.random_range(0..wallets.len())]);
             let amount = Amount::from_sat(context.random_range(1..1000));
-            let request = from.sign(FEE, Action::transfer(to.id(), amount));
+            let request = from.sign_until(expiry(), FEE, Action::transfer(to.id(), amount));
             waiting.push((request.clone(), now));
             batch.push(request);
         }

@@ -176,6 +176,11 @@ impl World {
         self.played.as_ref().map_or(NetworkId([0; 32]), |_| self.genesis.network().id)
     }
 
+    /// An expiry that a node would take now.
+    pub fn expiry(&self) -> quay_state::Expiry {
+        quay_state::Expiry::after(self.time_ms, quay_state::USUAL_LIFETIME)
+    }
+
     pub fn request(&mut self, by: By, fee: Amount, action: Action) -> Outcome {
         let request = by.key().sign(self.network_id(), Nonce(self.blocks), fee, action);
         let no_room = Refusal::from(BridgeRefusal::NoRoom);

@@ -4,10 +4,10 @@ use axum::Json;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use quay_client::wire::Submit;
-use quay_proof::ProvenOutcomes;
+use quay_proof::{ProvenOutcomes, ProvenRead};
 use quay_state::{
-    AccountId, Action, Amount, Blob, Nonce, Outcome, QuayHeight, Request, RequestId, Signature,
-    codec,
+    AccountId, Action, Amount, Blob, Expiry, Fate, Nonce, Outcome, QuayHeight, Rejection, Request,
+    RequestId, Signature, codec,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -16,8 +16,10 @@ use super::{
     Problem,
     extract::{Answer, Body, Floor, Path, Query, Shared},
 };
+use crate::TurnedAway;
 use crate::error::ApiError;
 use crate::schema::{self, Hex, Hex32, Hex64};
+use crate::service::Service;
 use crate::submission::Submission;
 
 /// An action, signed by the account that pays for it.
@@ -27,18 +29,20 @@ pub(super) struct SignedRequest {
     /// The signer's ed25519 public key.
     #[schema(value_type = Hex32)]
     account: AccountId,
-    /// Any number that the account hasn't used.
+    /// Any number that the account hasn't used. Count up from a random one below 2^52: an account
+    /// holds at most 8,192 separate runs of consecutive nonces whose requests are unexpired.
     #[schema(value_type = u64)]
     nonce: Nonce,
+    /// Seconds of Unix time, at most 30 days ahead. Only a block dated earlier may hold the request,
+    /// so from then on sending it gives a final answer. Two minutes ahead suits a request sent at once.
+    #[schema(value_type = u32)]
+    expiry_s: Expiry,
     /// At least the network's fee.
     #[schema(value_type = u64)]
     fee: Amount,
     /// What to do.
     #[schema(value_type = schema::Action)]
     action: Action,
-    /// A random number of the signer's, so that equal requests from two programs differ. 0 is none.
-    #[serde(default)]
-    salt: u32,
     /// Over the byte 24, `ferrybridge/quay/request`, the network's id and the request's id.
     #[schema(value_type = Hex64)]
     signature: Signature,
@@ -89,9 +93,52 @@ impl Status {
     }
 }
 
+/// Why a request can't land any more.
+#[derive(Serialize, ToSchema)]
+pub(super) struct Closed {
+    code: Closure,
+    /// For people.
+    message: String,
+    /// The certified header, with the signer's account and the row on deleted accounts under it.
+    #[schema(value_type = Object)]
+    proof: ProvenRead,
+}
+
+#[derive(Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum Closure {
+    /// It was never executed, and cost nothing. Signing it anew is safe.
+    Expired,
+    /// It may have been accepted, refused or never executed. Ask other nodes, or an indexer.
+    Undetermined,
+}
+
+impl Closed {
+    async fn prove(service: &Service, request: &Request) -> Result<Option<Self>, ApiError> {
+        let proof = service.read(QuayHeight::GENESIS, request.keys_of_fate()).await?;
+        let row = |nth: usize| proof.values[nth].value.as_deref();
+        let account = row(0).map(codec::decode).transpose()?;
+        let deleted = row(1).map(codec::decode).transpose()?;
+        let (code, why) = match request.fate(proof.head.header.time_ms, account.as_ref(), deleted) {
+            Fate::Open => return Ok(None),
+            Fate::NeverExecuted => (Closure::Expired, "it expired without being executed"),
+            Fate::NonceSpent => (
+                Closure::Undetermined,
+                "its nonce is spent, by it or by another request, and this node has no outcome for it",
+            ),
+            Fate::Forgotten => (
+                Closure::Undetermined,
+                "it has expired, and Quay's state doesn't show whether it landed before that",
+            ),
+        };
+        Ok(Some(Self { code, message: why.to_owned(), proof }))
+    }
+}
+
 /// Sends a request, and waits up to ten seconds for its outcome.
 ///
-/// Sending a request that has landed already returns its first outcome.
+/// Sending a request that has landed already returns its first outcome. Sign a payment anew only
+/// after a 410 with the code `expired`.
 #[utoipa::path(
     post,
     path = "/v1/requests",
@@ -99,6 +146,7 @@ impl Status {
     request_body(content = SignedRequest, example = json!({
         "account": "1ad28e29728e1f97bd9067d6ffe50b653c6137b842f3e005db2ed700456bfa41",
         "nonce": 1799143421696363_u64,
+        "expiry_s": 1799143541,
         "fee": 110,
         "action": { "transfer": {
             "to": "d75a980182b10ab7d54bfed3c964073a0ee172f3daa62325af021a68f707511a",
@@ -110,7 +158,8 @@ impl Status {
     responses(
         (status = 200, body = Status, description = "Confirmed"),
         (status = 202, body = Status, description = "Still pending"),
-        (status = 422, body = Problem, description = "It may not enter a block now. If the reason can pass, a copy may still land, so reuse its nonce"),
+        (status = 410, body = Closed, description = "It can't land any more, and this node has no outcome for it"),
+        (status = 422, body = Problem, description = "It may not enter a block now. That is not final: a copy could land until its expiry"),
         (status = "default", body = Problem),
     ),
 )]
@@ -119,13 +168,19 @@ pub(super) async fn submit(
     Query(floor): Query<Floor>,
     Body(signed): Body<SignedRequest>,
 ) -> Result<Response, ApiError> {
-    let SignedRequest { account, nonce, fee, action, salt, signature } = signed;
-    let request = Request { account, nonce, fee, action, salt, signature };
+    let SignedRequest { account, nonce, expiry_s, fee, action, signature } = signed;
+    let request = Request { account, nonce, expiry_s, fee, action, signature: signature.into() };
     let id = request.id();
-    let call = Submit::new(floor.min_height, vec![request]);
-    let mut submission = Submission::start(service.0, call).await?;
+    let call = Submit::new(floor.min_height, vec![request.clone()]);
+    let mut submission = Submission::start(service.0.clone(), call).await?;
     let proofs = submission.next().await?;
     if let Some((_, reason)) = submission.turned_away.pop() {
+        if let TurnedAway::Rejected(Rejection::NonceSpent { .. } | Rejection::Expired { .. }) =
+            reason
+            && let Some(closed) = Closed::prove(&service, &request).await?
+        {
+            return Ok((StatusCode::GONE, Json(closed)).into_response());
+        }
         return Ok(reason.into_response());
     }
     let status = Status::new(id, proofs.and_then(|mut proofs| proofs.pop()));

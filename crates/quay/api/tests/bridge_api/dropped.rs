@@ -46,6 +46,6 @@ async fn its_sender_is_told_why() {
 
     let (parts, body) = tokio::join!(call, land_the_rival).0.unwrap().into_parts();
     let problem = to_bytes(body, usize::MAX).await.unwrap();
-    assert_eq!(parts.status, StatusCode::UNPROCESSABLE_ENTITY, "{problem:?}");
-    assert!(String::from_utf8_lossy(&problem).contains("nonce 1000 is spent"), "{problem:?}");
+    assert_eq!(parts.status, StatusCode::GONE, "{problem:?}");
+    assert!(String::from_utf8_lossy(&problem).contains("its nonce is spent"), "{problem:?}");
 }

@@ -6,7 +6,7 @@ use bitcoin::OutPoint;
 use quay_state::bridge::{
     BridgeAction, Change, ReclaimForm, RosterVersion, Statement, WithdrawalId,
 };
-use quay_state::{Action, Amount, Blob, Digest, Network, Nonce, codec};
+use quay_state::{Action, Amount, Blob, Digest, Expiry, Network, Nonce, codec};
 use serde_json::{Value, json};
 use testkit::world::{RATE, coins};
 use testkit::{Cast, keypair};
@@ -71,9 +71,9 @@ fn requests(keys: &Keys, network: &Network) -> Vec<Value> {
     let actions = paid.map(|action| (network.fee, action)).into_iter().chain([with_memo]);
     let actions = actions.chain(free.map(|action| (Amount::ZERO, action.into())));
     let sign = |(fee, action): (Amount, Action)| {
-        let salted = |salt| (Nonce(1 << 52), salt);
-        [0, u32::MAX]
-            .map(|it| keys.account.sign_salted(network.id, salted(it), fee, action.clone()))
+        [Expiry(1_800_000_000), Expiry::LATEST].map(|it| {
+            keys.account.sign_until(network.id, (Nonce(1 << 52), it), fee, action.clone())
+        })
     };
     actions
         .flat_map(sign)

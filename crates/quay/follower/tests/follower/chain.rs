@@ -1,6 +1,6 @@
 //! A chain with no consensus: one node confirms whatever it is given at once.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use axum::Router;
 use futures::future::BoxFuture;
@@ -24,6 +24,10 @@ pub struct Chain {
     pub genesis: Genesis,
     _folder: TempDir,
 }
+
+/// One for all of a test's payments, so that equal ones are the same request.
+static EXPIRY: LazyLock<Expiry> =
+    LazyLock::new(|| Expiry::after(quay_client::wall_clock_ms(), MAX_LIFETIME / 2));
 
 pub fn payer() -> AccountKey {
     AccountKey::from_seed([9; 32])
@@ -79,7 +83,7 @@ impl Chain {
 
     pub fn pay(&self, nonce: u64, units: u64) -> Request {
         let action = Action::transfer(SHOP, Amount::from_sat(units));
-        payer().sign(self.replica.network().id, Nonce(nonce), FEE, action)
+        payer().sign_until(self.replica.network().id, (Nonce(nonce), *EXPIRY), FEE, action)
     }
 
     pub fn propose(&self, requests: Vec<Request>) -> Block {

@@ -4,9 +4,7 @@ use std::time::Duration;
 
 use quay_client::wire::{Code, MAX_BATCH};
 use quay_client::{Client, Error, Options};
-use quay_state::{
-    AccountId, Action, Amount, MAX_NONCE_RUNS, Nonce, QuayHeight, Rejection, Request, Signer, keys,
-};
+use quay_state::{AccountId, Amount, Fate, QuayHeight, Rejection, keys};
 
 use crate::follower::chain::{Chain, SHOP, payer};
 
@@ -36,9 +34,10 @@ async fn a_resend_gets_the_first_outcome_and_a_rival_or_a_forgery_does_not() {
     assert_eq!([again.evidence.height, looked_up.evidence.height], [first.evidence.height; 2]);
 
     let rival = client.submit(chain.pay(1, 51)).await;
-    assert!(matches!(rival, Err(Error::Rejected(Rejection::NonceSpent { .. }))), "{rival:?}");
+    assert!(matches!(rival, Err(Error::Undetermined(Fate::NonceSpent))), "{rival:?}");
     let mut forgery = request;
-    forgery.signature.0[0] ^= 1;
+    let quay_state::Authorization::Key(signature) = &mut forgery.signature;
+    signature.0[0] ^= 1;
     let forgery = client.submit(forgery).await;
     assert!(matches!(forgery, Err(Error::Rejected(Rejection::BadSignature))), "{forgery:?}");
     assert_eq!(client.account(&SHOP).await.unwrap().value.balance.to_sat(), 51);
@@ -112,51 +111,4 @@ async fn first_choices_take_the_calls_and_the_rest_serve_when_they_fail() {
     }
     let broken = crate::follower::chain::serve(axum::Router::new());
     assert_ne!(node_asked([broken, chain.serve(), chain.serve()]).await, 0);
-}
-
-#[tokio::test]
-async fn equal_payments_under_one_nonce_from_two_signers_are_not_both_confirmed() {
-    let chain = Chain::started();
-    let client = chain.client(&[chain.serve()]);
-    let [one, other] = [(); 2].map(|()| client.signer(payer()));
-    let pay = |by: &Signer| by.sign(client.network().fee, Action::transfer(SHOP, Amount::ONE_SAT));
-    let first = pay(&other);
-    client.submit(first.clone()).await.unwrap();
-    let second = std::iter::repeat_with(|| pay(&one)).find(|it| it.nonce >= first.nonce).unwrap();
-    assert_eq!(second.nonce, first.nonce);
-
-    let answer = client.submit(second).await;
-    assert!(matches!(answer, Err(Error::Rejected(Rejection::NonceSpent { .. }))), "{answer:?}");
-}
-
-/// As many runs as make the account close the gap in which a kept signer counts.
-fn later_runs(chain: &Chain, after: Nonce) -> Vec<Request> {
-    (1..=MAX_NONCE_RUNS as u64).map(|run| chain.pay(after.0 + 10 + 2 * run, 1)).collect()
-}
-
-#[tokio::test]
-async fn a_kept_signer_goes_on_after_other_programs_have_closed_its_gap() {
-    let chain = Chain::started();
-    let client = chain.client(&[chain.serve()]);
-    let kept = client.signer(payer());
-    let first = kept.sign(client.network().fee, Action::transfer(SHOP, Amount::ONE_SAT));
-    client.submit(first.clone()).await.unwrap();
-    chain.grow(later_runs(&chain, first.nonce));
-
-    assert!(client.transfer(&kept, SHOP, Amount::ONE_SAT).await.is_err());
-    assert!(client.transfer(&kept, SHOP, Amount::ONE_SAT).await.unwrap().value.is_accepted());
-}
-
-#[test]
-fn so_does_one_that_reads_its_own_replica() {
-    let chain = Chain::started();
-    let network = chain.replica.network();
-    let kept = Signer::new(payer(), network.id, 0);
-    let pay = || kept.sign(network.fee, Action::transfer(SHOP, Amount::ONE_SAT));
-    chain.grow(vec![pay()]);
-    chain.grow(later_runs(&chain, Nonce(0)));
-
-    let head = chain.replica.head();
-    kept.skip_spent(&head.state().accounts.get(&kept.id()).unwrap().nonces);
-    assert_eq!(head.state().admit(&pay()), Ok(()));
 }

@@ -186,7 +186,7 @@ async fn operators_that_are_gone_dont_keep_a_client_from_a_verdict() {
     let client = Client::preferring_first(leader.replica.network().clone(), urls).unwrap();
     // It landed in a block that is pruned. `ferry wallet` does nothing else until it has an answer.
     let answer = client.submit(leader.pay(0, 1)).await;
-    assert!(matches!(answer, Err(quay_client::Error::Rejected(_))), "{:?}", answer.map(drop));
+    assert!(matches!(answer, Err(quay_client::Error::Undetermined(_))), "{:?}", answer.map(drop));
 }
 
 #[tokio::test]

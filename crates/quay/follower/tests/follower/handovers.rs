@@ -8,9 +8,7 @@ use quay_client::wire::{self, Call, Lookup, ProvenFinished, Search};
 use quay_client::{Client, Error, Options};
 use quay_proof::{Certificate, CertificateError, CertifiedHeader, ProofError, Run, Succession};
 use quay_state::bridge::{CrossingId, WithdrawalId};
-use quay_state::{
-    AccountKey, Action, Amount, Block, Candidacy, Nonce, QuayHeight, Rejection, SequencerIndex,
-};
+use quay_state::{AccountKey, Action, Amount, Block, Candidacy, Nonce, QuayHeight, SequencerIndex};
 
 use crate::follower::chain::{Chain, SEEDS, SHOP, serve};
 use crate::follower::following::reaches;
@@ -289,7 +287,7 @@ async fn an_outcome_outlasts_a_handover_and_is_forgotten_once_nothing_can_prove_
     client.refresh().await.unwrap();
     assert!(client.outcome(payment.id()).await.unwrap().is_none());
     let again = client.submit(payment).await.map(|it| it.value);
-    assert!(matches!(again, Err(Error::Rejected(Rejection::NonceSpent { .. }))), "{again:?}");
+    assert!(matches!(again, Err(Error::Undetermined(quay_state::Fate::NonceSpent))), "{again:?}");
 }
 
 #[tokio::test]

@@ -5,6 +5,7 @@ pub(crate) mod chain;
 mod client;
 mod crowds;
 mod empty_disks;
+mod expiry;
 mod following;
 mod growth;
 mod handovers;

@@ -173,11 +173,8 @@ async fn a_request_that_a_node_sits_on_gets_past_the_overload_of_the_others() {
     assert!(client.submit(gift(&chain)).await.unwrap().value.is_accepted());
 }
 
-#[tokio::test]
-#[should_panic(expected = "it has no verdict")] // Known issue K13. Known issue K71.
-async fn a_request_that_a_node_sits_on_is_answered_though_the_others_have_no_room_at_all() {
-    let chain = Chain::started();
-    let (holder, _held) = mpsc::channel(64);
+/// A client whose first node sits on requests, while the others have no room at all.
+fn stalled_client(chain: &Chain, holder: mpsc::Sender<Request>) -> Client {
     let sinks: [Arc<dyn Sink>; 4] = std::array::from_fn(|nth| match nth {
         0 => Arc::new(Holder(holder.clone())) as Arc<dyn Sink>,
         _ => Arc::new(Overloaded::default()),
@@ -186,9 +183,28 @@ async fn a_request_that_a_node_sits_on_is_answered_though_the_others_have_no_roo
         .map(|sink| serve(quay_api::router(chain.replica.clone(), sink, &Monitor::new("test"))));
     let timeout = Duration::from_secs(5);
     let options = Options { first_choices: 1, timeout, ..Options::default() };
-    let client = Client::with_options(chain.replica.network().clone(), urls, options).unwrap();
-    let answer = client.submit(gift(&chain)).await;
+    Client::with_options(chain.replica.network().clone(), urls, options).unwrap()
+}
+
+#[tokio::test]
+#[should_panic(expected = "it has no verdict")] // Known issue K13. Known issue K71.
+async fn a_request_that_a_node_sits_on_is_answered_though_the_others_have_no_room_at_all() {
+    let (chain, (holder, _held)) = (Chain::started(), mpsc::channel(64));
+    let answer = stalled_client(&chain, holder).submit(gift(&chain)).await;
     assert!(!matches!(answer, Err(Error::Unavailable(_))), "it has no verdict");
+}
+
+#[tokio::test]
+async fn such_a_request_has_its_verdict_at_its_expiry() {
+    let (chain, (holder, mut held)) = (Chain::started(), mpsc::channel(64));
+    let client = stalled_client(&chain, holder);
+    let request = client.signer(payer()).sign(FEE, gift(&chain).action);
+    let expire = async {
+        held.recv().await;
+        chain.grow_dated(-122_000, Vec::new());
+    };
+    let (answer, ()) = tokio::join!(client.submit(request), expire);
+    assert!(matches!(answer, Err(Error::Expired(_))), "{answer:?}");
 }
 
 #[tokio::test]

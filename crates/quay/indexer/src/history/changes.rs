@@ -266,7 +266,8 @@ impl Executed<'_> {
                         memo: memo.clone(),
                         fee,
                         nonce: request.nonce.0,
-                        salt: request.salt,
+                        salt: 0,
+                        expiry_s: request.expiry_s.0,
                     }));
                 }
                 Action::Bridge(Withdraw { .. }) if outcome.is_accepted() => return None,

@@ -165,7 +165,10 @@ pub struct Transfer {
     pub memo: String,
     pub fee: u64,
     pub nonce: u64,
+    /// Part of the id of a request that has no expiry, and otherwise 0.
     pub salt: u32,
+    /// 0 for a request from before requests had one.
+    pub expiry_s: u32,
 }
 
 /// A reclaim, or a request that paid a fee and made no transfer or withdrawal.

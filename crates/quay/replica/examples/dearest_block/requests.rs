@@ -51,7 +51,14 @@ pub fn mix(world: &World, state: &State, shares: &[u64]) -> Vec<Request> {
 /// The ledger checks no signatures.
 pub fn unsigned(state: &State, account: AccountId, nonce: u64, action: Action) -> Request {
     let (nonce, signature) = (Nonce(nonce), Signature([0; 64]));
-    let request = Request { account, nonce, fee: Amount::ZERO, action, salt: 0, signature };
+    let request = Request {
+        account,
+        nonce,
+        expiry_s: quay_state::Expiry::LATEST,
+        fee: Amount::ZERO,
+        action,
+        signature: signature.into(),
+    };
     Request { fee: state.required_fee(&request).unwrap_or_default(), ..request }
 }
 

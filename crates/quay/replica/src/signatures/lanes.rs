@@ -30,7 +30,8 @@ fn has_wide_lanes() -> bool {
 pub(super) fn passes_in_lanes(network: NetworkId, requests: &[&Request]) -> bool {
     let item = |request: &&Request| {
         let key = VerifyingKey::decode(Copying(&request.account.0)).ok()?;
-        let signature = Signature::decode(Copying(&request.signature.0)).ok()?;
+        let quay_state::Authorization::Key(signature) = &request.signature;
+        let signature = Signature::decode(Copying(&signature.0)).ok()?;
         Some((key, signature, request.signed_bytes(network)))
     };
     requests.iter().map(item).collect::<Option<Vec<_>>>().is_some_and(|items| {

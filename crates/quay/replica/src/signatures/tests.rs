@@ -1,6 +1,6 @@
 use bitcoin::Amount;
 use curve25519_dalek::{Scalar, constants::EIGHT_TORSION, edwards::CompressedEdwardsY};
-use quay_state::{AccountId, AccountKey, Action, NetworkId, Nonce, Request};
+use quay_state::{AccountId, AccountKey, Action, Authorization, NetworkId, Nonce, Request};
 
 use super::{check_signatures, lanes::passes_in_lanes};
 
@@ -35,7 +35,8 @@ fn one_changed_bit_of_a_key_or_signature_fails_the_batch_in_any_lane() {
     let good = batch().remove(0);
     for bit in 0..8 * 96 {
         let (mut bent, byte) = (good.clone(), bit / 8);
-        let mut bytes = bent.account.0.iter_mut().chain(&mut bent.signature.0);
+        let Authorization::Key(signature) = &mut bent.signature;
+        let mut bytes = bent.account.0.iter_mut().chain(&mut signature.0);
         *bytes.nth(byte).expect("there are 96") ^= 1 << (bit % 8);
         assert!(!verdict(bent, bit));
     }
@@ -45,7 +46,8 @@ fn one_changed_bit_of_a_key_or_signature_fails_the_batch_in_any_lane() {
 fn a_scalar_with_the_order_added_is_refused() {
     let mut request = batch().remove(0);
     let mut carry = 1;
-    for (byte, order) in request.signature.0[32..].iter_mut().zip((-Scalar::ONE).to_bytes()) {
+    let Authorization::Key(signature) = &mut request.signature;
+    for (byte, order) in signature.0[32..].iter_mut().zip((-Scalar::ONE).to_bytes()) {
         let sum = u16::from(*byte) + u16::from(order) + carry;
         (*byte, carry) = (sum as u8, sum >> 8);
     }
@@ -72,8 +74,9 @@ fn both_libraries_take_every_spelling_of_the_points_of_small_order() {
     for key in &spellings {
         for (place, point) in spellings.iter().enumerate() {
             request.account.0 = *key;
-            request.signature.0 = [0; 64];
-            request.signature.0[..32].copy_from_slice(point);
+            let Authorization::Key(signature) = &mut request.signature;
+            signature.0 = [0; 64];
+            signature.0[..32].copy_from_slice(point);
             assert!(verdict(request.clone(), place));
         }
     }

@@ -43,7 +43,11 @@ impl Chain {
             Genesis::funded(Rules { sequencers, turn_ms: 100, fee: FEE, devnet: true }, balances);
         let genesis = adjust(genesis);
         let leader = in_memory(&genesis, Options::default());
-        Self { payer: Signer::new(payer, leader.network().id, 0), genesis, leader }
+        Self {
+            payer: Signer::new(payer, leader.network().id, quay_state::Nonce(0), || 1 << 41),
+            genesis,
+            leader,
+        }
     }
 
     pub fn network(&self) -> &Network {

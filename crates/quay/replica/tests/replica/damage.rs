@@ -12,8 +12,10 @@ use crate::chain::*;
 
 /// Spoils the first request of each run.
 fn flip_signatures(folder: &Path, runs: &[Run]) {
-    let signatures =
-        Vec::from_iter(runs.iter().map(|run| run.blocks[0].body.requests[0].signature.0));
+    let signatures = Vec::from_iter(runs.iter().map(|run| {
+        let quay_state::Authorization::Key(signature) = run.blocks[0].body.requests[0].signature;
+        signature.0
+    }));
     let path = folder.join("blocks.v1.redb");
     let (bytes, file) =
         (std::fs::read(&path).unwrap(), File::options().write(true).open(path).unwrap());

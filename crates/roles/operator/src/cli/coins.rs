@@ -57,11 +57,15 @@ impl OperatorClient {
         let (network, action) =
             (self.quay.network(), BridgeAction::Withdraw { script, amount, fee_max: cap });
         let fresh = self.signer.sign(network.fee, action.into());
-        let ((first, mut fee_max), _running) = unreported.read_or_keep((fresh.clone(), cap))?;
-        let mut sent = self.quay.submit(first.clone()).await;
+        let submit = async |kept: &(quay_state::Request, _)| self.quay.submit(kept.0.clone()).await;
+        let has_expired = |sent: &_| matches!(sent, Err(quay_client::Error::Expired(_)));
+        let ((first, mut fee_max), mut sent, _running) =
+            unreported.send((fresh.clone(), cap), submit, has_expired).await?;
         if matches!(sent, Err(quay_client::Error::Rejected(_))) && fee_max != cap {
-            // An earlier run's cap may be too low by now. Under one nonce, only one of the two can land.
-            let second = self.account.sign(network.id, first.nonce, fresh.fee, fresh.action);
+            // An earlier run's cap may be too low by now. With one nonce and one expiry, only one of
+            // the two can land, and the proof that the first never did holds for both.
+            let slot = (first.nonce, first.expiry_s);
+            let second = self.account.sign_until(network.id, slot, fresh.fee, fresh.action);
             (sent, fee_max) = (self.quay.submit(second).await, cap);
         }
         let id = match sent.with_context(|| unreported.advice())?.value {

@@ -71,7 +71,7 @@ async fn coordinate(bridge: Arc<Bridge>, id: SweepPlanId, head: Head, is_signed:
 /// Sends the Sweep whenever it isn't mined, and tells Quay that it was sent. A reorg can take it
 /// out of a block, and a restart of Keelchain out of the mempool.
 async fn keep_sending(bridge: &Bridge, id: SweepPlanId, sweep: &Transaction) {
-    let sent = bridge.request(BridgeAction::SweepSent { plan: id });
+    let mut sent = bridge.request(BridgeAction::SweepSent { plan: id });
     let mut sightings = bridge.signer_service.feed.changes();
     loop {
         let plan = bridge.signer_service.replica.head().state().plans.get(&id).cloned();
@@ -87,7 +87,7 @@ async fn keep_sending(bridge: &Bridge, id: SweepPlanId, sweep: &Transaction) {
             let is_judged = verdict.err().is_none_or(|error| error.refusal().is_some());
             let head = bridge.signer_service.replica.head();
             if is_judged && duties::plans_to_sign(head.state(), bridge.index).any(|it| it == id) {
-                bridge.offer(sent.clone());
+                bridge.offer_again(&mut sent);
             }
         }
         let _block_or_time = timeout(bridge.patience, sightings.changed()).await;

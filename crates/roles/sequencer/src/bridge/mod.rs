@@ -29,7 +29,7 @@ mod takes;
 mod tips;
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::ensure;
 use axum::{Router, body::Bytes, routing::post};
@@ -124,7 +124,8 @@ impl Bridge {
             ejections: Default::default(),
             workers: Workers::new(config.tuning.threads),
         };
-        let now_micros = SystemTime::UNIX_EPOCH.elapsed()?.as_micros().try_into()?;
+        let (first_nonce, block_time) =
+            (quay_state::Nonce::first(fastrand::u64(..)), node.sequencer.block_time.clone());
         Ok(Self {
             signer_service: Arc::new(signer_service),
             peers: Peers::new(me.clone(), config.urls())?,
@@ -134,17 +135,15 @@ impl Bridge {
             block_time: node.sequencer.block_time.clone(),
             strain: Mutex::default(),
             status: node.sequencer.chain.status(),
-            signer: Signer::new(account_key(secret), network, now_micros),
+            signer: Signer::new(account_key(secret), network, first_nonce, move || {
+                block_time.now_ms()
+            }),
             intake: node.sequencer.intake.clone(),
             sealed: Arc::new(Mutex::new(wire::frames(&[Vec::<Sealed>::new()]))),
         })
     }
 
     fn request(&self, action: BridgeAction) -> Request {
-        let head = self.signer_service.replica.head();
-        if let Some(account) = head.state().accounts.get(&self.signer.id()) {
-            self.signer.skip_spent(&account.nonces);
-        }
         self.signer.sign(Amount::ZERO, Action::Bridge(action))
     }
 
@@ -153,6 +152,14 @@ impl Bridge {
         if let Some(Err(reason)) = self.intake.take(vec![request]).pop() {
             tracing::debug!(?reason, "the pool didn't take a duty");
         }
+    }
+
+    /// Offers a request that may have been offered before, signing it again if it has expired.
+    fn offer_again(&self, request: &mut Request) {
+        if request.expiry_s.has_passed(self.block_time.now_ms()) {
+            *request = self.signer.sign(request.fee, request.action.clone());
+        }
+        self.offer(request.clone());
     }
 
     fn accuse(&self, members: Vec<Member>, reason: &str) {

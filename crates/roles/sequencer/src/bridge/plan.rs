@@ -109,9 +109,9 @@ impl Signing {
             anyhow::Ok(Arc::new(state.lot_graph(row)?.assemble(&signatures)?))
         };
         let signatures = self.work(assemble).await?;
-        let request = self.bridge.request(BridgeAction::StoreGraph { lot, signatures });
+        let mut request = self.bridge.request(BridgeAction::StoreGraph { lot, signatures });
         loop {
-            self.bridge.offer(request.clone());
+            self.bridge.offer_again(&mut request);
             if timeout(self.bridge.patience, heads.wait_for(is_stored)).await.is_ok() {
                 return Ok(());
             }

@@ -67,7 +67,8 @@ fn a_copy_with_another_signature_is_not_taken_as_checked() {
     let mut request = transfer(1, 0, 1);
     pool.insert((Seat(0), NOW), request.clone(), &rich()).unwrap();
     assert!(pool.holds(&request));
-    request.signature.0[0] ^= 1;
+    let quay_state::Authorization::Key(signature) = &mut request.signature;
+    signature.0[0] ^= 1;
     assert!(!pool.holds(&request));
 }
 
@@ -506,7 +507,8 @@ fn a_graph_for_a_lot_that_does_not_exist_gets_no_free_place_in_a_block() {
     let (state, (_, graph)) = (&world.state, world.state.graphs.iter().next().unwrap());
     let action = BridgeAction::StoreGraph { lot: LotId(u64::MAX), signatures: graph.clone() };
     let (key, network) = (By::Sequencer(0).key(), NetworkId([0; 32]));
-    let request = key.sign(network, Nonce(1 << 40), Amount::ZERO, action.into());
+    let request =
+        key.sign_until(network, (Nonce(1 << 40), world.expiry()), Amount::ZERO, action.into());
     let mut pool = Pool::new(Seat(0), 16 << 20);
     if state.screen(&request).is_ok() {
         let _may_refuse = pool.insert((Seat(0), NOW), request, state);

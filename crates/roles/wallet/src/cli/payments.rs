@@ -10,7 +10,7 @@ use std::time::SystemTime;
 
 use anyhow::{Context, bail, ensure};
 use bitcoin::Amount;
-use quay_state::{AccountAddress, Action, Request, RequestId, transfer_fee};
+use quay_state::{AccountAddress, Action, Fate, Request, RequestId, transfer_fee};
 use serde_json::json;
 
 use super::{
@@ -170,9 +170,10 @@ impl Session {
         let memory = self.memory();
         memory.pending = None;
         if let Some(payment) = Payment::of(&request.action) {
-            let is_proven = !matches!(outcome, Err(Error::Quay(_)));
-            memory.rejections.retain(|it| !is_proven && *it != request);
-            memory.rejections.extend((!is_proven).then(|| request.clone()));
+            let has_landed = !matches!(outcome, Err(Error::Quay(_)));
+            let has_expired = matches!(outcome, Err(Error::Quay(quay_client::Error::Expired(_))));
+            memory.rejections.retain(|it| !has_landed && *it != request);
+            memory.rejections.extend((!has_landed && !has_expired).then(|| request.clone()));
             let made = outcome.as_ref().map(|number| Made::OnQuay(request.id(), *number));
             let (began_ms, asked) = (memory.sent_ms, memory.asked_for(&request));
             let record = |made| Record::new(payment, Some(made), began_ms, asked);
@@ -183,20 +184,25 @@ impl Session {
         Ok(outcome?)
     }
 
-    /// Gives a payment the nonce of the last one, if that was rejected. Nothing proves a rejection,
-    /// and nodes that lied could otherwise land both it and the user's second try. If this very
+    /// Gives a payment the nonce of the last one, if that was rejected and hasn't expired. Nodes
+    /// that lied could otherwise land both it and the user's second try. If this very
     /// payment has landed after all, its request is returned, which gives its outcome again.
     async fn in_place_of_rejected(&mut self, request: Request) -> anyhow::Result<Request> {
-        let rejections = self.memory().rejections.clone();
-        let Some(&Request { nonce, salt, .. }) = rejections.last() else { return Ok(request) };
-        if !self.bridge.quay.account(&self.signer.id()).await?.value.nonces.is_spent(nonce) {
+        let (mut rejections, mut is_open) = (Vec::new(), true);
+        for earlier in self.memory().rejections.clone() {
+            let fate = self.bridge.quay.fate(&earlier).await?.value;
+            if fate != Fate::NeverExecuted {
+                is_open &= fate == Fate::Open;
+                rejections.push(earlier);
+            }
+        }
+        self.memory().rejections.clone_from(&rejections);
+        let Some(last) = rejections.last() else { return Ok(request) };
+        if is_open {
+            // The account must remember the nonce for as long as any of them could land.
+            let slot = (last.nonce, last.expiry_s.max(request.expiry_s));
             let network = self.bridge.quay.network().id;
-            return Ok(self.keys.account.sign_salted(
-                network,
-                (nonce, salt),
-                request.fee,
-                request.action,
-            ));
+            return Ok(self.keys.account.sign_until(network, slot, request.fee, request.action));
         }
         let (began_ms, asked) = (self.memory().sent_ms, self.asked);
         let may_resume = now_ms().saturating_sub(began_ms) < RESUMED_WITHIN_MS;

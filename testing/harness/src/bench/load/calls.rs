@@ -3,7 +3,7 @@
 use audit::record::{Answer, Entry, Proof, Read, Submission};
 use quay_client::wire::{Code, MAX_BATCH};
 use quay_client::{Error, Evidence};
-use quay_state::{Blob, Key, Outcome, Request, codec};
+use quay_state::{Blob, Fate, Key, Outcome, Rejection, Request, codec};
 use serde::de::DeserializeOwned;
 
 use super::{Users, records::Intent};
@@ -22,6 +22,12 @@ impl Users {
                 proof: proof(&proven.evidence),
             },
             Err(Error::Rejected(rejection)) => Answer::Rejected(rejection),
+            Err(Error::Expired(_)) => {
+                Answer::Rejected(Rejection::Expired { expiry_s: request.expiry_s })
+            }
+            Err(Error::Undetermined(Fate::NonceSpent)) => {
+                Answer::Rejected(Rejection::NonceSpent { nonce: request.nonce })
+            }
             Err(error) => Answer::Failed(error.to_string()),
         };
         let outcome = match &answer {

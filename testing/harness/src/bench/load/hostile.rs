@@ -2,7 +2,7 @@
 
 use bitcoin::Amount;
 use quay_client::wire::{Call, Follow, Lookup, Read, Submit};
-use quay_state::{Action, Nonce, Request, codec};
+use quay_state::{Action, Expiry, Nonce, Request, USUAL_LIFETIME, codec};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use strum::VariantArray;
@@ -85,11 +85,12 @@ impl Users {
         let (network, fee, thief) =
             (self.client.quay.network().id, self.quay_fee(), Wallets::key(self.new_stranger()));
         let nonce = Nonce(random.random_range(HOSTILE_NONCES));
+        let slot = (nonce, Expiry::after(quay_client::wall_clock_ms(), USUAL_LIFETIME));
         let action = match trick {
             Trick::Replay => return self.confirmed.draw(random),
             Trick::WrongSignature => {
                 let theft = Action::transfer(thief.id(), Amount::ONE_SAT);
-                let request = thief.sign(network, nonce, fee, theft);
+                let request = thief.sign_until(network, slot, fee, theft);
                 return Some(Request { account: self.accounts[rank], ..request });
             }
             Trick::DustWithdrawal => {
@@ -105,7 +106,7 @@ impl Users {
         };
         // A node may put it in a block all the same, and then it costs its fee.
         self.balances.take(rank, fee, fee)?;
-        Some(Wallets::key(rank).sign(network, nonce, fee, action))
+        Some(Wallets::key(rank).sign_until(network, slot, fee, action))
     }
 
     /// Funds a new account for one withdrawal, and has it withdraw and transfer those coins at once.

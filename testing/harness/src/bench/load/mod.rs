@@ -136,7 +136,12 @@ impl Users {
             Some(counter) => counter.fetch_add(1, Ordering::Relaxed),
             None => self.strangers.fetch_add(1, Ordering::Relaxed),
         };
-        Signer::new(Wallets::key(rank), self.client.quay.network().id, nonce)
+        Signer::new(
+            Wallets::key(rank),
+            self.client.quay.network().id,
+            quay_state::Nonce(nonce),
+            quay_client::wall_clock_ms,
+        )
     }
 
     /// The rank of an account that nobody has used.

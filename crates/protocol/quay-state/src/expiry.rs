@@ -1,0 +1,82 @@
+//! When a request can no longer land, and what the state then proves of it.
+
+use std::{fmt, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Account, Blob, Request, keys};
+
+/// How long a request lives unless its signer says otherwise. That is four times a client's timeout,
+/// and also the longest that it waits for a verdict on a request that a node holds back.
+pub const USUAL_LIFETIME: Duration = Duration::from_secs(120);
+
+/// Nodes take no request whose expiry is further ahead of their newest block.
+pub const MAX_LIFETIME: Duration = Duration::from_secs(30 * 24 * 60 * 60);
+
+/// Seconds of Unix time. Only a block that is dated earlier may hold a request with this expiry.
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Expiry(pub u32);
+
+impl Expiry {
+    /// The year 2106.
+    pub const LATEST: Self = Self(u32::MAX);
+
+    /// The first whole second that is at least `lifetime` after `time_ms`.
+    pub fn after(time_ms: u64, lifetime: Duration) -> Self {
+        let seconds = (u128::from(time_ms) + lifetime.as_millis()).div_ceil(1_000);
+        seconds.try_into().map_or(Self::LATEST, Self)
+    }
+
+    /// The same moment, as a header would give it.
+    pub fn time_ms(self) -> u64 {
+        u64::from(self.0) * 1_000
+    }
+
+    /// Whether a block dated `time_ms` is too late. Its descendants are too, as time never goes back.
+    pub fn has_passed(self, time_ms: u64) -> bool {
+        time_ms >= self.time_ms()
+    }
+}
+
+impl fmt::Display for Expiry {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+/// What one block's state proves of a request, without the block that may hold it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Fate {
+    /// A later block could still hold it.
+    Open,
+    /// No block holds it, and none ever will.
+    NeverExecuted,
+    /// It or another request with its nonce was accepted or refused. Only an outcome says which.
+    NonceSpent,
+    /// It has expired, and the state doesn't show whether it landed before that.
+    Forgotten,
+}
+
+impl Request {
+    /// The stored keys of the two rows that decide its fate.
+    pub fn keys_of_fate(&self) -> Vec<Blob> {
+        let (account, deleted) = (keys::accounts(&self.account), keys::deleted_accounts(&()));
+        vec![account.bytes().clone(), deleted.bytes().clone()]
+    }
+
+    /// Its fate by the block dated `time_ms`, given [those rows](Self::keys_of_fate) after that block.
+    pub fn fate(&self, time_ms: u64, account: Option<&Account>, deleted: Option<Expiry>) -> Fate {
+        let known_from = account.map_or(deleted.unwrap_or_default(), |it| it.nonces.known_from());
+        if account.is_some_and(|it| it.nonces.is_spent(self.nonce)) {
+            Fate::NonceSpent
+        } else if !self.expiry_s.has_passed(time_ms) {
+            Fate::Open
+        } else if self.is_free_to_strangers() || self.expiry_s < known_from {
+            Fate::Forgotten
+        } else {
+            Fate::NeverExecuted
+        }
+    }
+}
