@@ -213,7 +213,7 @@ export class Wallet {
 
   /** The payments that Keelchain took and has lost. No other is made until each is sent or given up. */
   dropped(): Promise<SentPayment[]> {
-    return this.#payer.inTurn((payer) => payer.lost(false));
+    return this.#payer.inTurn((payer) => payer.dropped());
   }
 
   /** Sends a dropped payment again, unchanged. If its fee is now too low, give it up and pay anew. */
@@ -244,9 +244,26 @@ export class Wallet {
     return draft && exported(this.keys, draft);
   }
 
+  /** Replaces a payment that waits in the mempool by one at the going rate, and returns its outpoint. */
+  speedUp(txid: Hex, { feeMax }: Paying = {}): Promise<string> {
+    return this.#payer.inTurn(async (payer) => {
+      return `${await payer.signAndSend(await payer.replacement(txid, feeMax))}:0`;
+    });
+  }
+
+  /** The whole fee of what {@link speedUp} would send now. */
+  async speedUpFee(txid: Hex): Promise<number> {
+    return feeOf(await this.#payer.inTurn((payer) => payer.replacement(txid)));
+  }
+
+  /** What {@link speedUp} would send, for an outside wallet to sign and this one to broadcast. */
+  async speedUpPsbt(txid: Hex, { feeMax }: Paying = {}): Promise<Unsigned> {
+    return exported(this.keys, await this.#payer.inTurn((it) => it.replacement(txid, feeMax)));
+  }
+
   /** The payments that failed or were given up, and that nothing keeps from being mined yet. */
   givenUp(): Promise<SentPayment[]> {
-    return this.#payer.inTurn((payer) => payer.lost(true));
+    return this.#payer.inTurn((payer) => payer.givenUp());
   }
 
   /** What Keelchain's fee would be if {@link pay} were called now. */

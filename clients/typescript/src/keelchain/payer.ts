@@ -48,6 +48,8 @@ interface Owner {
 export class Payer {
   readonly #unburied: Unburied;
   readonly #script: Uint8Array;
+  /** By the txid of each dearer version that was drafted, the payment that it may replace. */
+  readonly #replacements = new Map<Hex, Hex>();
 
   constructor(
     private readonly bridge: Context,
@@ -79,6 +81,7 @@ export class Payer {
       this.#ifHeard(() => this.#unburied.mark([sent], { isGivenUp: false }));
       return sent.txid;
     }
+    if (spender && this.#replacements.get(sent.txid) === spender) return this.#send(transaction);
     if (spender) {
       const how =
         spender === sent.txid
@@ -115,11 +118,41 @@ export class Payer {
     return paymentMax((await this.#fundsFor(script)).funds, script);
   }
 
-  /** The payments that were lost: those that were given up, or the others. */
-  async lost(isGivenUp: boolean): Promise<SentPayment[]> {
-    if (this.#unburied.isEmpty) return [];
-    const { lost } = await this.#unburied.look();
-    return lost.filter((it) => !!it.isGivenUp === isGivenUp && !it.isExcused && it.transaction);
+  async dropped(): Promise<SentPayment[]> {
+    return this.#unburied.has((it) => !it.isGivenUp) ? (await this.#unburied.look()).dropped : [];
+  }
+
+  async givenUp(): Promise<SentPayment[]> {
+    const isListed = (it: SentPayment) => !!it.isGivenUp && !it.isExcused && it.transaction !== "";
+    return this.#unburied.has(isListed) ? (await this.#unburied.look()).lost.filter(isListed) : [];
+  }
+
+  /** A payment that waits in the mempool, from the same coins and at the going rate. */
+  async replacement(txid: Hex, feeMax = Infinity): Promise<Draft> {
+    const standing = await this.#unburied.look();
+    const sent = standing.payments.find((it) => it.txid === txid);
+    if (!sent) throw new FerryError("another wallet sent that payment, so raise its fee there");
+    const required = standing.unspents.filter((it) => it.spender === txid);
+    const hasChild = standing.payments.some((it) => it.coins.some((it) => it.startsWith(txid)));
+    if (required.length < sent.coins.length || hasChild)
+      throw new FerryError("only a payment that waits by itself in the mempool can be sped up");
+    if (await this.owner.isAdvanced(sent)) throw new FerryError(ADVANCED);
+    const funds = await this.#funds(
+      standing,
+      required,
+      await this.#reserved(standing, () => false),
+    );
+    // Nodes take a replacement that pays a unit a vbyte more than the original.
+    const feeRate = Math.max(
+      funds.feeRate,
+      (await this.bridge.keelchain.feeRatePaidBy(txid)) + 1_000,
+    );
+    const output = { script: hex.decode(sent.payee), value: sent.amount };
+    const draft = payment({ ...funds, feeRate }, [output], feeMax);
+    if (!draft) throw new FerryError("the wallet has nothing left on Keelchain for a higher fee");
+    const dearer = withNewTxid(withinFee(draft, { ...funds, feeRate }, feeMax), standing);
+    this.#replacements.set(txidOf(dearer), txid);
+    return dearer;
   }
 
   async sendAgain(sent: SentPayment): Promise<void> {
@@ -175,7 +208,7 @@ export class Payer {
     const standing = await this.#unburied.look();
     const reserved = await this.#reserved(standing, () => false);
     const isOpen = (sent: SentPayment) => !sent.coins.some((it) => reserved.has(it));
-    const dropped = standing.lost.find((it) => !it.isGivenUp && isOpen(it));
+    const dropped = standing.dropped.find(isOpen);
     if (dropped) throw new DroppedError(dropped.txid);
     const earlier = standing.payments.filter((it) => it.payee === payee);
     const landed = earlier.filter((it) => it.isGivenUp && standing.isPresent(it));
@@ -253,7 +286,7 @@ export class Payer {
 }
 
 const ADVANCED =
-  "a lender has paid you early for the deposit that spends those coins, so it can only be sent again";
+  "a lender has paid you early for the deposit that spends those coins, so it can't be replaced";
 
 function outdated(why: string): FerryError {
   return new FerryError(`no new payment was made: ${why}. To make another, export a new PSBT`);

@@ -42,7 +42,8 @@ const UNKNOWN = "unknown ";
 /** Where the kept payments stood at one look at Keelchain. */
 export class Standing {
   constructor(
-    readonly height: number,
+    /** The payer's script. */
+    private readonly payer: Hex,
     /** The payer's mined outputs. */
     readonly unspents: Unspent[],
     /** Parents come before their children. */
@@ -66,6 +67,22 @@ export class Standing {
   /** Those that are neither present nor replaced. */
   get lost(): SentPayment[] {
     return this.payments.filter((it) => !this.isPresent(it) && this.rivalsOf(it).length === 0);
+  }
+
+  /**
+   * Those that their payer takes as made, and that aren't. A rival may be the same payment at a higher
+   * fee if it is kept and has the same payee, or if another program spent the payment's own coins.
+   */
+  get dropped(): SentPayment[] {
+    const isRemade = (sent: SentPayment) =>
+      this.rivalsOf(sent).some(({ txid }) => {
+        const kept = this.payments.find((it) => it.txid === txid);
+        const isDirect = sent.coins.some((it) => this.spenders.get(it)?.txid === txid);
+        return kept
+          ? kept.payee === sent.payee || (isDirect && sent.payee === this.payer)
+          : isDirect;
+      });
+    return this.payments.filter((it) => !it.isGivenUp && !this.isPresent(it) && !isRemade(it));
   }
 
   /** The outpoints that it and its kept ancestors spend, its own first. */
@@ -126,8 +143,8 @@ export class Unburied {
     if (entries.length > 0) doubted.set({});
   }
 
-  get isEmpty(): boolean {
-    return this.#kept.get().length === 0;
+  has(isWanted: (sent: SentPayment) => boolean): boolean {
+    return this.#kept.get().some(isWanted);
   }
 
   /** Adds a payment, or changes the one with its txid. */
@@ -151,7 +168,7 @@ export class Unburied {
     const coins = [...new Set(asked.flatMap((it) => it.coins))];
     const found = await this.keelchain.spenders(coins);
     const spenders = new Map(coins.map((coin, at) => [coin, found[at]]));
-    const standing = new Standing(height, unspents, asked, spenders);
+    const standing = new Standing(hex.encode(this.script), unspents, asked, spenders);
 
     const unexpected = asked.filter((it) => it.isGivenUp && standing.isPresent(it));
     const judged = new Map(
@@ -172,6 +189,6 @@ export class Unburied {
       .map((it) => ({ ...it, ...judged.get(it.txid) }));
     if (asked.length > 0) this.#kept.set(kept);
     const left = kept.filter((it) => judged.has(it.txid));
-    return new Standing(height, unspents, left, spenders);
+    return new Standing(hex.encode(this.script), unspents, left, spenders);
   }
 }

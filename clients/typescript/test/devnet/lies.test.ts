@@ -149,6 +149,8 @@ test("a lie in any one field is caught, or changes only what is a node's word", 
       for (const [name, value] of Object.entries(truth)) {
         if (settled.includes(name)) assert.equal(found[name], value, lie);
         if (typeof value === "number") assert.ok(isWhole(found[name]), lie);
+        else if (name.startsWith("operators_"))
+          assert.ok([true, false, null].includes(found[name]), lie);
         else assert.equal(typeof found[name], typeof value, lie);
       }
     }

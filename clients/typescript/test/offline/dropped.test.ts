@@ -191,6 +191,37 @@ test("a payment whose coin is only in the mempool is excluded by the next", asyn
   assert(!canBothBeMined(chain, 1, [old, await wallet().pay(shop, 1e8)]));
 });
 
+test("a payment that dies with its cancelled parent is still reported", async (context) => {
+  const { wallet, old } = await lostPair(context);
+  await wallet().giveUp((await wallet().dropped())[0]!);
+  assert.deepEqual(
+    (await wallet().dropped()).map((it) => `${it.txid}:0`),
+    [old],
+  );
+});
+
+test("a payment that is sped up conflicts with the slow one, whichever is then mined", async (context) => {
+  for (const way of ["here", "elsewhere"]) {
+    const { wallet, chain } = await node(context);
+    const [payer, slow] = [wallet(), await wallet().pay(shop, 1e8)];
+    chain.give([9e8]);
+    chain.estimate = { feerate: 0.0008 };
+    const [slowId] = slow.split(":") as [string];
+    const feeMax = await payer.speedUpFee(slowId);
+    const { txid, psbt } = await payer.speedUpPsbt(slowId, { feeMax });
+    await (way === "here"
+      ? payer.speedUp(slowId, { feeMax })
+      : payer.broadcast(txid, signedElsewhere(psbt)));
+    assert.deepEqual(
+      chain.mempool.map((it) => [it.txid, chain.feeOf(it)]),
+      [[txid, 8 * 1_540]],
+    );
+    assert.deepEqual(await wallet().dropped(), []);
+    chain.mineKept(chain.seen);
+    assert.deepEqual([chain.paidTo(shop), await wallet().dropped()], [[1e8], []]);
+  }
+});
+
 test("a payment that was given up ends with the parent that was replaced", async (context) => {
   const { wallet, chain } = await lostPair(context);
   await giveUpAll(wallet());
@@ -301,6 +332,7 @@ test("a deposit that a lender has advanced is neither given up nor made again fr
     [[second]],
   );
   await wallet().sendAgain(deposit!);
+  await assert.rejects(wallet().speedUp(deposit!.txid), /a lender has paid you/);
 });
 
 test("however payments are lost, given up and made anew, none can be mined beside its successor", async (context) => {

@@ -73,7 +73,7 @@ export function Crossings(props: { account: Account; crossings: Crossing[]; cloc
       )}
       <p class="more">
         <a href={hashOf({ name: { type: "account", id: account.wallet.account } })}>
-          See the whole history, with dates
+          See older payments too, with dates
         </a>
       </p>
     </Card>

@@ -49,7 +49,7 @@ export function Dropped({ account, payment }: { account: Account; payment: SentP
           <>
             {feeMax > 0
               ? `Giving it up sends those back to you, for a fee of ${coins(feeMax)}.`
-              : "A reorg has undone those, so they can't be spent now."}{" "}
+              : "Those are gone already, so giving it up costs nothing."}{" "}
             <Button isBusy={task.isBusy} onClick={act(cancel(feeMax))}>
               Confirm giving it up
             </Button>{" "}

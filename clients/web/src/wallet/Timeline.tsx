@@ -15,6 +15,7 @@ import { Icon } from "../ui/Icon.tsx";
 import { Badge, Button, Facts, Notice, Outcome } from "../ui/parts.tsx";
 import type { Account } from "./account.ts";
 import { Refunding } from "./Refunding.tsx";
+import { SpeedUp } from "./SpeedUp.tsx";
 
 export function Timeline({ crossing, account }: { crossing: Crossing; account: Account }) {
   const [wasUnderWay] = useState(!isFinished(crossing));
@@ -47,6 +48,7 @@ export function Timeline({ crossing, account }: { crossing: Crossing; account: A
             ))}
           </ol>
           {seen.current.note && <Notice tone="neutral">{seen.current.note}</Notice>}
+          {crossing.left === "underpaid" && <SpeedUp account={account} outpoint={crossing.id} />}
           {(crossing.exit || crossing.mayBump) && (
             <Exit {...{ crossing, account }} onTaken={() => summary.current?.focus()} />
           )}

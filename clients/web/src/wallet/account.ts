@@ -183,7 +183,7 @@ export class AddressKeeper {
   }
 }
 
-async function readKeelchain(
+export async function readKeelchain(
   bridge: Bridge,
   wallet: Wallet,
   settled: Set<string>,

@@ -49,7 +49,11 @@ test("a deposit pays the fee that was shown, and gives no wait that nobody knows
     await estimate(page, { feerate: 0.0008 });
     await user.sees("Fee too low", deposit);
     assert.doesNotMatch(await page.innerText("main"), /seconds left/);
+    await user.sees("The network's fee is then 0.0001232 coins in all.", deposit);
     await checkAccessible(page);
+    await user.press("Speed it up");
+    await user.sees("and 7.9998768 on the way");
+    await user.sees("Waiting for a block", deposit);
     await page.unrouteAll({ behavior: "ignoreErrors" });
 
     await user.press("Stop Quay too");
@@ -64,6 +68,7 @@ test("payments are listed, and one that can't work is refused before its review"
     const { page } = user;
     await user.createWallet();
     const [account, bob] = [await user.read("Quay account"), await devnet.wallet("bob", ["new"])];
+    await devnet.wallet("devnet/alice", ["deposit", "1"]);
     await devnet.wallet("devnet/alice", ["send", "0.25", account, "--memo", "<b>order 7</b>"]);
     const payment = user.crossing("Received payment of 0.25 coins");
     await user.press(payment.locator("summary"));
@@ -147,6 +152,24 @@ test("a dropped payment is cancelled, and each deposit is refunded alone, for a 
     await user.press(user.button("Refund to my Keelchain address", one));
     await user.balance("Keelchain", (units) => units === parseCoins("8.9999735") + 38_550);
     await user.sees("Refundable", other);
+  }));
+
+test("after a deep reorg the wallet says so, and gives no wait", (t) =>
+  inWorld(t, async ({ devnet, arrive }) => {
+    const user = await arrive(devnet.webUrl);
+    await user.createWallet();
+    await user.getTestCoins();
+    await user.deposit("2");
+    await user.balance("Quay", (units) => units > 0);
+    await devnet.control("setpace", "on_demand", 0);
+    await user.reviewWithdrawal("1");
+    await user.press("Confirm withdrawal");
+    await user.sees(/^About \d+ seconds? left/, user.crossing("Withdrawal of 1 coin"));
+    await devnet.control("reorg", { depth: 8 });
+    await user.sees("A deep reorg of Keelchain has stopped the bridge.");
+    await user.sees("Stopped by a deep reorg", user.crossing("Withdrawal of 1 coin"));
+    assert.doesNotMatch(await user.page.innerText("main"), /seconds? left|you can reclaim/);
+    await checkAccessible(user.page);
   }));
 
 test("the words are shown in no tab once they are encrypted, and on no page without TLS", (t) =>

@@ -2,8 +2,9 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import type { Bridge, DepositQuote, Paging, Wallet } from "@ferrybridge/client";
-import { AddressKeeper, readQuay } from "../../src/wallet/account.ts";
+import type { Bridge, DepositQuote, Paging, Wallet, Withdrawal } from "@ferrybridge/client";
+import { addressOf } from "../../../typescript/src/keelchain/scripts.ts";
+import { AddressKeeper, readKeelchain, readQuay } from "../../src/wallet/account.ts";
 import { arrivalOf } from "../../src/wallet/Depositing.tsx";
 
 test("every open withdrawal is read, however many newer ones there are", async () => {
@@ -49,4 +50,17 @@ test("a fast deposit that no lender would take is given the standard wait", () =
   const wait = (advance_fee: number) =>
     arrivalOf({ ...quote, advance_fee } as DepositQuote, true, 100).blocks;
   assert.deepEqual([wait(99), wait(100)], [7, 1]);
+});
+
+test("an old withdrawal to a taproot address that is no point leaves the wallet usable", async () => {
+  const address = addressOf(Uint8Array.of(0x51, 32, ...Array(32).fill(0xff)));
+  assert.equal(address, "bcrt1plllllllllllllllllllllllllllllllllllllllllllllllllllse0lp4e");
+  const none = async () => [];
+  const storage = { getItem: () => null, setItem: () => {} };
+  const bridge = { keelchain: { unconfirmed: none }, network: {}, storage } as unknown as Bridge;
+  const keelchainHoldings = async () => ({ balance: 7 });
+  const wallet = { keys: {}, keelchainHoldings, payments: none, dropped: none, givenUp: none };
+  const batched = [{ id: 1, address, amount: 5 } as Withdrawal];
+  const read = await readKeelchain(bridge, wallet as unknown as Wallet, new Set(), batched);
+  assert.equal(read.balance, 7);
 });
