@@ -3,6 +3,8 @@
 Status: fixed
 Tests: `a_payment_sends_no_dropped_one_and_spends_the_coin_of_one_that_is_given_up`, `payments in place of two that were given up spend a coin of each`, `an equal payment never has the txid of one that was given up`
 
+In TypeScript the fix below has given way to [one rule](../typescript-payments.md), which also ends the cases that it left.
+
 ## How it showed
 
 An independent tester found it in the fix of [N148](N148-two-commands-one-txid.md). If a larger coin had come meanwhile, the new payment spent that, and whoever kept the old one could have both mined: always on the command line, and in TypeScript after two to one address.

@@ -1,7 +1,9 @@
 # N262: A payment that is made anew can still be mined beside the one that was given up
 
 Status: fixed
-Tests: `a_payment_is_not_made_anew_while_its_coin_is_only_in_the_mempool`, `a payment is not made anew while its coin is only in the mempool`, `of two that were given up, the second is made anew with its own coin`
+Tests: `a_payment_is_not_made_anew_while_its_coin_is_only_in_the_mempool`, `a payment whose coin is only in the mempool is excluded by the next`, `payments in place of two that were given up spend a coin of each`
+
+In TypeScript the fix below has given way to [one rule](../typescript-payments.md), which also ends the cases that it left.
 
 ## How it showed
 

@@ -3,6 +3,8 @@
 Status: fixed
 Tests: `a payment from a stranger's undone coin is not offered again once it is made anew`, `nor is the second of two equal ones`
 
+In TypeScript the fix below has given way to [one rule](../typescript-payments.md), which also ends the cases that it left.
+
 ## How it showed
 
 An independent tester found it in what [N269](N269-holes-in-three-wallet-fixes.md) left, in 2 runs of 2. Twenty blocks after the payee had been paid, `givenUp()` still listed the old payment.

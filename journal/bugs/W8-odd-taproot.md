@@ -1,7 +1,7 @@
 # W8: A withdrawal to a taproot address that is no point makes the account unreadable in TypeScript
 
 Status: fixed
-Tests: `a withdrawal to a taproot address that is no point doesn't break the list`, `a withdrawal to a taproot address that is no point leaves the wallet usable`
+Tests: `an old withdrawal to a taproot address that is no point leaves the wallet usable`, `a withdrawal to a taproot address that is no point is refused, here and by Quay`
 
 ## How it showed
 
@@ -13,7 +13,7 @@ Quay pays any 32 bytes as taproot, and the library that wrote the address checks
 
 ## Fix
 
-`addressOf` writes a taproot script straight to bech32m, and the web wallet does not look for such a payout in the mempool. The TypeScript client still refuses to pay such an address, and the command line still pays it, as Quay and Keelchain do.
+`addressOf` writes a taproot script straight to bech32m, and the web wallet does not look for such a payout in the mempool. Quay and both wallets now refuse such an address, so only old withdrawals have one.
 
 ## Cost
 
