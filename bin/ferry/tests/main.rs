@@ -14,6 +14,7 @@ mod machines;
 mod membership;
 mod old_seal;
 mod operating;
+mod passage;
 mod quay;
 mod repayment;
 mod scenarios;

@@ -26,6 +26,8 @@ pub enum Command {
     Lender(Lender),
     /// Check that a node of any role is fit to run, before or while it does. Exits 1 if not.
     Doctor(inspect::doctor::Arguments),
+    /// Convert the folder of a node that the earlier release ran, once Quay has halted.
+    Upgrade(inspect::upgrade::Arguments),
     /// Make, check and copy a node's encrypted key file, and collect what it has earned.
     #[command(subcommand)]
     Keys(keys::Command),
@@ -89,6 +91,7 @@ impl Command {
             },
             Self::Relay(Relay { config, index }) => relay::main(&config, index),
             Self::Watcher(arguments) => watcher::main(arguments),
+            Self::Upgrade(arguments) => block_on(inspect::upgrade::run(arguments)),
             Self::Keys(command) => keys::run(command),
             Self::Doctor(arguments) => return block_on(inspect::doctor::run(arguments)),
         }?;

@@ -31,6 +31,10 @@ pub(super) struct Kept {
 }
 
 impl Folder {
+    pub fn is_kept(path: &Path) -> bool {
+        path.join(KEPT_FILE).exists()
+    }
+
     /// Locks the folder. It is emptied, unless it holds a kept devnet.
     pub fn claim(path: &Path, keep: bool) -> anyhow::Result<(Self, Option<Kept>)> {
         let (path, shown) = (std::path::absolute(path)?, path.display());

@@ -3,6 +3,7 @@
 mod folder;
 mod remote;
 mod shape;
+mod upgrade;
 
 use std::{
     net::SocketAddr,

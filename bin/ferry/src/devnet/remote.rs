@@ -1,6 +1,6 @@
 //! `ferry devnet mine` and `faucet`, which ask a devnet that is running.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
 use bitcoin::{Address, Amount, Denomination, address::NetworkUnchecked};
@@ -21,6 +21,12 @@ pub enum Command {
         #[arg(default_value = "10", value_parser = parse_coins)]
         coins: Amount,
     },
+    /// Convert a devnet that the earlier release kept. It must not be running.
+    Upgrade {
+        /// That release's `ferry`.
+        #[arg(long, value_name = "PROGRAM")]
+        old: PathBuf,
+    },
 }
 
 fn parse_coins(text: &str) -> anyhow::Result<Amount> {
@@ -29,6 +35,7 @@ fn parse_coins(text: &str) -> anyhow::Result<Amount> {
 
 pub(super) async fn run(folder: &Path, command: &Command) -> anyhow::Result<()> {
     let (act, done) = match command {
+        Command::Upgrade { old } => return super::upgrade::run(folder, old).await,
         Command::Mine { blocks } => {
             let plural = if *blocks == 1 { "" } else { "s" };
             (json!({ "act": "mine", "blocks": blocks }), format!("Mined {blocks} block{plural}."))

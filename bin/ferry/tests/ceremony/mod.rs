@@ -1,7 +1,7 @@
 //! A bridge founded as a real one would be: each party has its own folder and passphrase, and only
 //! cards and the deed pass between them.
 
-mod party;
+pub mod party;
 mod secure;
 mod shipped;
 

@@ -1,5 +1,5 @@
-//! Upgrading a running bridge from version 1 of Quay's rules. A node is "old" while its
-//! configuration sets `rules_max = 1`, and is upgraded by a restart on its disk without that.
+//! Members vote for the next rules, and Quay changes to them at one height. The next release is
+//! played by this one, restarted with `pretend_rules`. `passage/` tests a real conversion.
 
 use std::{path::Path, sync::Arc, time::Duration};
 
@@ -7,17 +7,18 @@ use anyhow::{Context, ensure};
 use bitcoin::{Amount, SignedAmount};
 use harness::{
     bench::Run,
-    bridge::{Blueprint, Bridge, LENDER, OPERATOR, PUBLIC_FILE, SEQUENCER, WATCHER, Wallets},
+    bridge::{Blueprint, Bridge, LENDER, OPERATOR, PUBLIC_FILE, SEQUENCER, WATCHER},
     cluster::{CONFIG_FILE, Cluster, Disk, NodeId},
     scenario::Scenario,
 };
 use node_runtime::Health;
-use quay_state::{AccountId, Action, Rejection, State};
+use quay_state::{State, bridge::RULES_VERSION};
 use tokio::{process::Command, task::block_in_place};
 use tx_graph::{Claimant, OperatorId};
 
 use crate::membership::crew::{Crew, FERRY, PATIENCE, address, node};
 
+const NEXT: u32 = RULES_VERSION + 1;
 const LAGGARDS: [NodeId; 2] =
     [NodeId { role: SEQUENCER, index: 3 }, NodeId { role: OPERATOR, index: 3 }];
 
@@ -40,18 +41,17 @@ async fn upgrade_in_turn(bridge: Arc<Bridge>) -> anyhow::Result<()> {
     }
     let state = crew.until("a height is agreed", |it| it.upgrades().next.is_some()).await?;
     let starts_at = state.upgrades().next.context("it was just seen")?.starts_at;
-    ensure!(burn(&crew).await?.is_none(), "version 1 lets anyone be paid");
     for id in LAGGARDS {
         let warning = format!("starts at Keelchain block {starts_at}");
         all_report(cluster, id, "upgrade_due", &warning).await?;
     }
 
-    let state = crew.until("the rules change", |it| it.upgrades().version == 2).await?;
+    let state = crew.until("the rules change", |it| it.upgrades().version == NEXT).await?;
     ensure!(state.tip() >= starts_at, "they changed early, at {}", state.tip());
-    ensure!(burn(&crew).await? == Some(Rejection::Unspendable));
     for id in LAGGARDS {
-        let alarm =
-            "version 2 of Quay's rules is in force, and this node knows only up to version 1";
+        let alarm = &format!(
+            "version {NEXT} of Quay's rules is in force, and this node knows only up to version {RULES_VERSION}"
+        );
         let health = all_report(cluster, id, "unknown_rules", alarm).await?;
         ensure!(!health.ready && !health.alarms.contains_key("quay_invalid_block"), "{health:?}");
         upgrade(cluster, id).await?;
@@ -59,8 +59,9 @@ async fn upgrade_in_turn(bridge: Arc<Bridge>) -> anyhow::Result<()> {
         let signs = ["refused a block", "installed a snapshot", "syncing the state", "damaged"];
         ensure!(!signs.iter().any(|sign| log.contains(sign)), "{log}");
     }
-    for id in nodes {
-        until_health(cluster, id, |it| it.problems().is_empty() && it.details["rules"] == 2)
+    // A watcher has no way to pretend.
+    for id in nodes.into_iter().filter(|it| it.role != WATCHER) {
+        until_health(cluster, id, |it| it.problems().is_empty() && it.details["rules"] == NEXT)
             .await?;
     }
     Ok(())
@@ -70,15 +71,15 @@ async fn upgrade_in_turn(bridge: Arc<Bridge>) -> anyhow::Result<()> {
 async fn an_operator_that_is_left_behind_still_kills_a_false_claim_on_a_lot_made_since() {
     let folder = tempfile::tempdir().unwrap();
     let cluster = Cluster::new(FERRY, folder.path()).unwrap();
-    let blueprint = Blueprint { rules_max: 1.try_into().ok(), ..Blueprint::new(4, 2, 0, 250) };
+    let blueprint = Blueprint::new(4, 2, 0, 250);
     let (bridge, _) = Bridge::found(cluster, blueprint, &[]).await.unwrap();
     let crew = Crew::new(Arc::new(bridge)).unwrap();
     let Bridge { cluster, keelchain, controls, .. } = &*crew.bridge;
     let others = [cluster.nodes_of(SEQUENCER), vec![node(1)]].concat();
-    others.iter().for_each(|id| lift_the_limit(cluster, *id).unwrap());
+    others.iter().for_each(|id| play_the_next_release(cluster, *id).unwrap());
     crew.bridge.start_nodes().await.unwrap();
     crew.bridge.start_mining().await.unwrap();
-    let before = crew.until("the rules change", |it| it.upgrades().version == 2).await.unwrap();
+    let before = crew.until("the rules change", |it| it.upgrades().version == NEXT).await.unwrap();
     until_health(cluster, node(0), |it| it.alarms.contains_key("unknown_rules")).await.unwrap();
 
     crew.wallet("carol", "new --no-passphrase").await.unwrap();
@@ -110,25 +111,20 @@ async fn an_operator_that_is_left_behind_still_kills_a_false_claim_on_a_lot_made
 }
 
 async fn upgrade(cluster: &Cluster, id: NodeId) -> anyhow::Result<()> {
-    lift_the_limit(cluster, id)?;
+    play_the_next_release(cluster, id)?;
     block_in_place(|| cluster.start(&[id], Disk::Kept))?;
     cluster.wait_ready(&[id], PATIENCE).await
 }
 
-fn lift_the_limit(cluster: &Cluster, id: NodeId) -> std::io::Result<()> {
+fn play_the_next_release(cluster: &Cluster, id: NodeId) -> anyhow::Result<()> {
     let file = cluster.folder_of(id).join(CONFIG_FILE);
-    std::fs::write(&file, std::fs::read_to_string(&file)?.replace("rules_max = 1\n", ""))
-}
-
-/// Pays the account of all zeros, and returns why that was rejected, if it was.
-async fn burn(crew: &Crew) -> anyhow::Result<Option<Rejection>> {
-    let payment = Action::transfer(AccountId([0; 32]), Amount::ONE_SAT);
-    let request = crew.quay.signer(Wallets::key(0)).sign(crew.quay.network().fee, payment);
-    match crew.quay.submit(request).await {
-        Ok(outcome) if outcome.value.is_accepted() => Ok(None),
-        Err(quay_client::Error::Rejected(rejection)) => Ok(Some(rejection)),
-        other => anyhow::bail!("{:?}", other.map(|it| it.value)),
+    let mut config: toml::Table = std::fs::read_to_string(&file)?.parse()?;
+    let table = if id.role == SEQUENCER { "tuning" } else { "replica" };
+    // A watcher executes no blocks, and has neither table.
+    if let Some(toml::Value::Table(table)) = config.get_mut(table) {
+        table.extend(["vote_for_rules", "pretend_rules"].map(|key| (key.into(), NEXT.into())));
     }
+    Ok(std::fs::write(&file, config.to_string())?)
 }
 
 /// Waits for `alarm`, and checks that `/health`, `status` and `doctor` give the same `words` for it.

@@ -118,7 +118,7 @@ async fn sequencers_that_have_all_lost_their_disks_go_on_from_the_operators_copi
     for (&operator, &sequencer) in operators.iter().zip(&sequencers) {
         let replica = data(sequencer).join("replica");
         std::fs::create_dir_all(&replica).unwrap();
-        for file in ["blocks.v1.redb", "checkpoint.v1.redb"] {
+        for file in ["blocks.v2.redb", "checkpoint.v2.redb"] {
             std::fs::copy(data(operator).join(file), replica.join(file)).unwrap();
         }
     }

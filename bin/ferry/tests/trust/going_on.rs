@@ -34,7 +34,7 @@ async fn assert_a_plain_restart_keeps_the_alarm(captors: &Captors, words: &str) 
 
 /// It keeps its mirror and its signing log, so it still guards its lots.
 async fn sync_again(captors: &mut Captors) {
-    restart(captors, &["blocks.v1.redb", "checkpoint.v1.redb"]).await;
+    restart(captors, &["blocks.v2.redb", "checkpoint.v2.redb"]).await;
     captors.assert_claim_is_vetoed().await;
 }
 

@@ -71,7 +71,6 @@ impl FundedGenesis {
             lots: Vec::new(),
         });
         founded.context("no bridge can be founded on these terms")?;
-        builder.start_under_rules(terms.rules_version);
         let sequencers = self.genesis_spec.sequencers().map(|(party, _)| party.account).collect();
         let rules =
             Rules { sequencers, turn_ms: terms.turn_ms, fee: terms.quay_fee, devnet: false };

@@ -57,8 +57,9 @@ impl GenesisSpec {
             "there must be 2 to {LANES_MAX} lanes"
         );
         ensure!(
-            (1..=RULES_VERSION).contains(&self.terms.rules_version),
-            "this release doesn't know version {} of the rules",
+            self.terms.rules_version == RULES_VERSION,
+            "the deed is for version {} of the rules, and this release has version {RULES_VERSION}: \
+             accept it with the organiser's release, or copy another founder's genesis",
             self.terms.rules_version
         );
         ensure!(self.terms.turn_ms > 0, "a turn must last some time");

@@ -35,7 +35,7 @@ fn deed() -> FundedGenesis {
 }
 
 #[test]
-fn a_genesis_starts_under_its_deeds_rules_whichever_release_makes_it() {
+fn no_genesis_is_made_from_a_deed_for_other_rules() {
     let block = |height| KeelBlockId { height: KeelHeight(height), hash: BlockHash::all_zeros() };
     let burial = Burial { buried: block(1), tip: block(Params::test().burial_blocks.into()) };
     let genesis_under = |version| {
@@ -43,8 +43,7 @@ fn a_genesis_starts_under_its_deeds_rules_whichever_release_makes_it() {
         deed.genesis_spec.terms.rules_version = version;
         deed.genesis(burial)
     };
-    for version in 1..=RULES_VERSION {
-        assert_eq!(genesis_under(version).unwrap().state().unwrap().upgrades().version, version);
-    }
-    assert!(genesis_under(0).is_err() && genesis_under(RULES_VERSION + 1).is_err());
+    let genesis = genesis_under(RULES_VERSION).unwrap();
+    assert_eq!(genesis.state().unwrap().upgrades().version, RULES_VERSION);
+    assert!(genesis_under(RULES_VERSION - 1).is_err() && genesis_under(RULES_VERSION + 1).is_err());
 }

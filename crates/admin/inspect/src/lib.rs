@@ -1,10 +1,12 @@
 //! Looking at a bridge ([`status`]) and at one node ([`doctor`]) from outside. Neither changes
 //! anything, and both are of most use when something is down, so neither stops at the first trouble.
+//! [`upgrade`] converts a node's folder, and finds it as `doctor` does.
 
 mod bridge_summary;
 mod caller;
 pub mod doctor;
 pub mod status;
+pub mod upgrade;
 
 use std::time::Duration;
 

@@ -11,8 +11,9 @@ use serde::{Deserialize, Serialize};
 /// The blocks and the checkpoint of a copy of Quay.
 pub const REPLICA: Format = Format {
     name: "the copy of Quay",
-    version: 1,
-    if_older: "move its blocks and checkpoint files away, and the node syncs afresh",
+    version: 2,
+    if_older: "run `ferryd upgrade --config FILE` with the node's configuration, or \
+               `ferry devnet upgrade` for a kept devnet. docs/operating/upgrading.md has the steps",
 };
 /// A sequencer's votes and recent blocks.
 pub const ENGINE: Format = Format {
@@ -29,8 +30,8 @@ pub const SIGNING_LOG: Format =
 /// What an operator has checked of Quay.
 pub const STANDING: Format =
     Format { name: "the operator's standing", version: 1, if_older: KEEP_AND_GO_BACK };
-/// Quay's first state.
-pub const GENESIS: Format = Format { name: "the genesis", version: 1, if_older: KEEP_AND_GO_BACK };
+/// Quay's first state. Version 1 is read too, since its hash is the network's id.
+pub const GENESIS: Format = Format { name: "the genesis", version: 2, if_older: KEEP_AND_GO_BACK };
 /// `network.json`.
 pub const NETWORK_FILE: Format = Format {
     name: "the network file",
@@ -43,8 +44,9 @@ pub const WALLET_FILE: Format = Format {
     version: 1,
     if_older: "keep it, and use `ferry wallet restore` with another file",
 };
-/// Every call between processes. It is the `/v1/` of each route, and is in the handshake of the
-/// sequencers' links.
+/// The messages on the sequencers' links. It is in their handshake, so others only fail to connect.
+pub const LINKS_VERSION: u32 = 2;
+/// Every HTTP call. It is the `/v1/` of each route.
 pub const WIRE: Format = Format {
     name: "the node's wire format",
     version: 1,
@@ -96,12 +98,6 @@ pub fn check_wire(header: Option<impl AsRef<[u8]>>) -> Result<(), OtherVersion> 
 /// The `version` of a JSON file. Read it alone first, as the other fields may be anything.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct Stamp {
-    /// A file that has none is of the first.
-    #[serde(default = "first_version")]
+    /// Of the file's format.
     pub version: u32,
-}
-
-/// For `#[serde(default)]`.
-pub fn first_version() -> u32 {
-    1
 }

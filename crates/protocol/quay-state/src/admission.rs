@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Action, Expiry, MAX_LIFETIME, MAX_MEMO_BYTES, MAX_NONCE_RUNS, MAX_REQUEST_BYTES, Nonce,
     Refusal, Request, State,
-    bridge::{BridgeAction, BridgeRefusal, REJECTS_UNSPENDABLE},
+    bridge::{BridgeAction, BridgeRefusal},
     transfer_fee,
 };
 
@@ -85,11 +85,7 @@ impl State {
             Action::Transfer { memo, .. } if memo.len() > MAX_MEMO_BYTES => {
                 Err(Rejection::MemoTooLong)
             }
-            Action::Transfer { to, .. }
-                if to.is_anyones() && self.upgrades().version >= REJECTS_UNSPENDABLE =>
-            {
-                Err(Rejection::Unspendable)
-            }
+            Action::Transfer { to, .. } if to.is_anyones() => Err(Rejection::Unspendable),
             Action::Transfer { memo, .. } => Ok(transfer_fee(self.rules().fee, memo)),
             Action::Bridge(action) => {
                 let fee = self.bridge_fee(request.account, action)?;

@@ -11,9 +11,10 @@ use tx_graph::GraphSignatures;
 use crate::{
     AccountId, Blob, Block, Body, Digest, EntryError, Header, NetworkId, QuayHeight,
     SequencerIndex, State,
-    bridge::{BridgeRefusal, Founding, LotId, Upgrades},
+    bridge::{BridgeRefusal, Founding, LotId},
     codec,
     rules::Rules,
+    version_1,
 };
 
 /// Half of what an amount can hold, so that no mint can make a balance overflow.
@@ -75,8 +76,8 @@ pub enum GenesisError {
     Supply,
     #[error("only a devnet may turn sealed_takes off, since bribes or reorgs can then steal lots")]
     UnsealedTakes,
-    #[error("it is no genesis file, or is from before those had versions")]
-    Unmarked,
+    #[error("it is no genesis file")]
+    NotAGenesis,
     #[error(transparent)]
     Version(#[from] OtherVersion),
     #[error(transparent)]
@@ -89,6 +90,9 @@ pub struct Genesis {
     rules: Rules,
     /// Each [`crate::Entry`]'s encoding, end to end: a quarter of the memory of a list of them.
     entries: Blob,
+    /// Whether those are rows of [`version_1`]. They stay so, since the network's id is their hash.
+    #[serde(skip)]
+    is_version_1: bool,
 }
 
 impl Genesis {
@@ -96,7 +100,7 @@ impl Genesis {
     pub fn new(rules: Rules, state: &State) -> Self {
         let mut entries = Vec::new();
         state.entries().for_each(|entry| entries.append(&mut codec::encode(&entry)));
-        Self { rules, entries: entries.into() }
+        Self { rules, entries: entries.into(), is_version_1: false }
     }
 
     /// A genesis with nothing but funded accounts.
@@ -109,16 +113,24 @@ impl Genesis {
     /// The contents of its file.
     pub fn to_file(&self) -> Vec<u8> {
         let mut bytes = MAGIC.to_vec();
-        codec::append(&mut bytes, &(GENESIS.version, self));
+        codec::append(&mut bytes, &(if self.is_version_1 { 1 } else { GENESIS.version }, self));
         bytes
     }
 
     /// The reverse of [`Genesis::to_file`].
     pub fn from_file(bytes: &[u8]) -> Result<Self, GenesisError> {
-        let marked = bytes.strip_prefix(MAGIC).ok_or(GenesisError::Unmarked)?;
+        let marked = bytes.strip_prefix(MAGIC).ok_or(GenesisError::NotAGenesis)?;
         let (version, rest) = codec::decode_prefix(marked)?;
-        GENESIS.check(version)?;
-        Ok(codec::decode(rest)?)
+        let is_version_1 = version == 1;
+        if !is_version_1 {
+            GENESIS.check(version)?;
+        }
+        Ok(Self { is_version_1, ..codec::decode(rest)? })
+    }
+
+    /// Whether the network was founded under earlier rules, so that its first blocks may be too.
+    pub fn is_converted(&self) -> bool {
+        self.is_version_1
     }
 
     /// The network that starts here. This hashes the whole genesis, so keep the result.
@@ -143,7 +155,11 @@ impl Genesis {
             return Err(GenesisError::Sequencers);
         }
         let (mut state, mut rest) = (State::default(), &*self.entries);
-        state.restore_more(std::iter::from_fn(|| next_row(&mut rest)))?;
+        let rows = std::iter::from_fn(|| next_row(&mut rest));
+        match self.is_version_1 {
+            true => state = version_1::state(rows, 0)?,
+            false => state.restore_more(rows)?,
+        }
         if !rest.is_empty() {
             return Err(EntryError::Malformed(codec::DecodeError::Trailing(rest.len())).into());
         }
@@ -180,19 +196,9 @@ impl GenesisBuilder {
         self.0.found_bridge(founding)
     }
 
-    /// Has the bridge that was added start under this version of the rules, and not the newest.
-    pub fn start_under_rules(&mut self, version: u32) {
-        self.0.upgrades.insert((), crate::bridge::Upgrades::at(version));
-    }
-
     /// Stores the signatures of a founding lot's [`State::lot_graph`].
     pub fn add_graph(&mut self, lot: LotId, signatures: GraphSignatures) {
         self.0.graphs.insert(lot, signatures.into());
-    }
-
-    /// Starts the bridge on this version of the rules, and not on the newest. Call it after founding.
-    pub fn start_on_rules(&mut self, version: u32) {
-        self.0.upgrades.insert((), Upgrades::at(version));
     }
 }
 

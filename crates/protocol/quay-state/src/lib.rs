@@ -32,6 +32,7 @@ mod rules;
 mod signing;
 mod state;
 mod table;
+pub mod version_1;
 mod writes;
 
 pub use account_address::{AccountAddress, BadAccount};

@@ -9,5 +9,6 @@ mod drained_baton;
 mod expiry;
 mod forgotten_refund;
 mod gappy_accounts;
+mod pins;
 mod rules;
 mod slow_migration_search;

@@ -86,10 +86,10 @@ fn dialled(address: &PeerAddress) -> Option<Address> {
     })
 }
 
-/// The handshake's namespace. It includes the wire version, so that a peer of another version fails
+/// The handshake's namespace. It includes the links' version, so that a peer of another version fails
 /// the handshake and none of its messages is misread.
 fn links_namespace(committee: &Committee) -> Vec<u8> {
-    [committee.namespace(), &params::formats::WIRE.version.to_be_bytes()].concat()
+    [committee.namespace(), &params::formats::LINKS_VERSION.to_be_bytes()].concat()
 }
 
 /// Runs `root` on a runtime with one worker, whose stores are in `folder`. commonware panics when

@@ -15,7 +15,7 @@ type Heading = (Vec<CertifiedHeader>, CertifiedHeader);
 pub(crate) async fn save(replica: &Replica, index: &Index) -> anyhow::Result<()> {
     let head = replica.head();
     let height = head.height().0;
-    if !index.needs_checkpoint(height, head.header().state_bytes).await? {
+    if !head.is_provable() || !index.needs_checkpoint(height, head.header().state_bytes).await? {
         return Ok(());
     }
     let certified = head.certified().context("the genesis needs no checkpoint")?;

@@ -37,6 +37,10 @@ pub enum StoreError {
     Damaged(String),
     #[error("its blocks are intact, but too new: {0}")]
     TooNew(#[from] UnknownRules),
+    #[error("can't use the final state {}: {reason}", file.display())]
+    FinalState { file: std::path::PathBuf, reason: String },
+    #[error("only a devnet's node may set `pretend_rules`")]
+    Pretending,
     #[error(transparent)]
     Genesis(#[from] GenesisError),
 }
@@ -66,6 +70,8 @@ pub enum ConfirmError {
     Invalid { height: QuayHeight, reason: InvalidBlock },
     #[error("the sequencers certified a state at height {0} that no blocks could have led to")]
     Rewritten(QuayHeight),
+    #[error("the state at height {0} is from a node that runs the earlier release")]
+    EarlierRules(QuayHeight),
     #[error(transparent)]
     UnknownRules(#[from] UnknownRules),
     #[error(transparent)]
@@ -76,7 +82,7 @@ impl ConfirmError {
     /// Whether the replica has stopped, and an alarm is due. Otherwise the fault is the sender's,
     /// and another peer may do better.
     pub fn is_fatal(&self) -> bool {
-        !matches!(self, Self::Unproven(_) | Self::Gap { .. })
+        !matches!(self, Self::Unproven(_) | Self::Gap { .. } | Self::EarlierRules(_))
     }
 }
 

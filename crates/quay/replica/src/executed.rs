@@ -26,9 +26,15 @@ pub struct Applied {
 }
 
 impl Applied {
-    /// A block read back from the log, which keeps no events.
-    pub(crate) fn from_log(block: Block, outcomes: Vec<Outcome>) -> Self {
-        let outcomes = block.body.requests.iter().map(Request::id).zip(outcomes).collect();
+    /// A block read back from the log, which keeps no events. One that has lost its requests comes
+    /// with their `ids`.
+    pub(crate) fn from_log(
+        block: Block,
+        ids: Option<Vec<RequestId>>,
+        outcomes: Vec<Outcome>,
+    ) -> Self {
+        let ids = ids.unwrap_or_else(|| block.body.requests.iter().map(Request::id).collect());
+        let outcomes = ids.into_iter().zip(outcomes).collect();
         Self { block, outcomes, events: Vec::new(), outcome_tree: OnceLock::new() }
     }
 
@@ -58,6 +64,7 @@ pub struct Executed {
     /// Missing where the state was loaded rather than reached by executing the block.
     pub(crate) applied: Option<Arc<Applied>>,
     has_spent_a_budget: bool,
+    is_converted: bool,
 }
 
 /// A proposal.
@@ -73,7 +80,25 @@ pub struct Built {
 impl Executed {
     pub(crate) fn loaded(header: Header, state: State, tree: impl Into<LazyTree>) -> Self {
         let (digest, tree) = (header.digest(), tree.into());
-        Self { digest, header, state, tree, applied: None, has_spent_a_budget: false }
+        Self {
+            digest,
+            header,
+            state,
+            tree,
+            applied: None,
+            has_spent_a_budget: false,
+            is_converted: false,
+        }
+    }
+
+    pub(crate) fn converted(self, is_converted: bool) -> Self {
+        Self { is_converted, ..self }
+    }
+
+    /// Whether its state was converted from the earlier release's. Its header then names another
+    /// root, and a confirmed block above it may be one of that release's.
+    pub fn is_converted(&self) -> bool {
+        self.is_converted
     }
 
     /// The block's header.
@@ -212,7 +237,15 @@ impl Executed {
         let block = Block { header: header.clone(), body };
         let applied = Applied { block, outcomes, events, outcome_tree: outcome_tree.into() };
         let applied = Some(Arc::new(applied));
-        Self { digest: header.digest(), header, state, tree, applied, has_spent_a_budget }
+        Self {
+            digest: header.digest(),
+            header,
+            state,
+            tree,
+            applied,
+            has_spent_a_budget,
+            is_converted: false,
+        }
     }
 }
 
@@ -239,6 +272,11 @@ impl Head {
     /// The state after the block.
     pub fn state(&self) -> &State {
         self.executed.state()
+    }
+
+    /// Whether its header names its state's root: it is neither the genesis nor converted.
+    pub fn is_provable(&self) -> bool {
+        self.certificate.is_some() && !self.executed.is_converted
     }
 
     /// The header with its certificate, unless this is the genesis.

@@ -10,8 +10,10 @@
 
 mod checkpoints;
 mod confirm;
+pub mod conversion;
 mod error;
 mod executed;
+mod final_state;
 mod forks;
 mod handle;
 mod hash_pool;
@@ -32,6 +34,7 @@ mod writer;
 pub use confirm::Recorder;
 pub use error::{ConfirmError, HistoryError, InvalidBlock, SnapshotError, StoreError};
 pub use executed::{Applied, Built, Executed, Head, prove_outcome};
+pub use final_state::{FINAL_STATE_FILE, FinalState};
 pub use handle::Replica;
 pub use lazy_tree::TRIE_KEPT_BLOCKS;
 pub use options::{Flush, Options};

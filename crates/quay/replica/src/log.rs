@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use quay_proof::{Certificate, CertifiedHeader, Succession};
-use quay_state::{Block, Header, Network, Outcome, QuayHeight, codec};
+use quay_state::{Block, Header, Network, Outcome, QuayHeight, RequestId, codec};
 use serde::Serialize;
 use store::{Batch, Fault, Store, Table};
 
@@ -24,10 +24,16 @@ pub(crate) struct Record {
     pub(crate) applied: Arc<Applied>,
     /// Missing if the block is final only through a descendant.
     pub(crate) certificate: Option<Certificate>,
+    /// Whether it was carried over from the earlier release's log. It then has its facts and
+    /// outcomes but no requests, so it is never served or executed.
+    pub(crate) is_carried: bool,
 }
 
 /// The encoding of a block, and its certificate if it has one.
 pub(crate) type Encoded = (Vec<u8>, Option<Certificate>);
+
+/// What a row holds before its block: the certificate, the outcomes, and a carried block's ids.
+type Prefix = (Option<Certificate>, Vec<Outcome>, Option<Vec<RequestId>>);
 
 impl Record {
     pub(crate) fn header(&self) -> &Header {
@@ -40,13 +46,19 @@ impl Record {
 
     fn stored(&self) -> impl Serialize {
         let outcomes: Vec<_> = self.applied.outcomes.iter().map(|(_, outcome)| outcome).collect();
+        let ids = || Vec::from_iter(self.applied.outcomes.iter().map(|(id, _)| id));
         // The block is last, so that it can be served without being decoded.
-        (&self.certificate, outcomes, &self.applied.block)
+        (&self.certificate, outcomes, self.is_carried.then(ids), &self.applied.block)
     }
 
     fn decode(bytes: &[u8]) -> Result<Self, StoreError> {
-        let (certificate, outcomes, block): (_, Vec<Outcome>, Block) = codec::decode(bytes)?;
-        Ok(Self { applied: Arc::new(Applied::from_log(block, outcomes)), certificate })
+        let ((certificate, outcomes, ids), block): (Prefix, Block) = codec::decode(bytes)?;
+        let is_carried = ids.is_some();
+        Ok(Self {
+            applied: Arc::new(Applied::from_log(block, ids, outcomes)),
+            certificate,
+            is_carried,
+        })
     }
 }
 
@@ -113,12 +125,12 @@ impl Log {
         self.0.get(BLOCKS, &height.0.to_be_bytes())?.map(|bytes| Record::decode(&bytes)).transpose()
     }
 
-    /// A block's encoding, and its certificate.
+    /// A block's encoding, and its certificate, unless it was carried.
     pub(crate) fn get_encoded(&self, height: QuayHeight) -> Result<Option<Encoded>, StoreError> {
         let Some(mut bytes) = self.0.get(BLOCKS, &height.0.to_be_bytes())? else { return Ok(None) };
-        let ((certificate, _), block) = codec::decode_prefix::<(_, Vec<Outcome>)>(&bytes)?;
+        let ((certificate, _, ids), block) = codec::decode_prefix::<Prefix>(&bytes)?;
         bytes.drain(..bytes.len() - block.len());
-        Ok(Some((bytes, certificate)))
+        Ok(ids.is_none().then_some((bytes, certificate)))
     }
 
     /// Whether it has blocks, and they begin above `height`.

@@ -1,17 +1,18 @@
-//! Starting up: the checkpoint or else the genesis, then the log replayed on top.
+//! Starting up: the checkpoint, or else a final state or the genesis, then the log replayed on top.
 
 use std::{collections::HashMap, path::Path, sync::Arc};
 
 use params::formats;
 use parking_lot::Mutex;
-use quay_proof::Certificate;
-use quay_state::{Execution, Genesis, Header, Network, QuayHeight, State, bridge::Upgrades};
+use quay_proof::{Certificate, Committees, Succession};
+use quay_state::{Execution, Genesis, Header, QuayHeight, State, bridge::Upgrades};
 use redb::StorageBackend;
 use store::Store;
 use tokio::sync::{broadcast, watch};
 
 use crate::{
-    Executed, Flush, Head, Options, Replica, StoreError,
+    Executed, FINAL_STATE_FILE, FinalState, Flush, Head, Options, Replica, SnapshotError,
+    StoreError,
     checkpoints::{self, Checkpoints},
     handle::Shared,
     history::History,
@@ -130,12 +131,14 @@ impl Replica {
         let logged_rules = log.rules()?;
         Upgrades::at(logged_rules).check_known(options.known_rules())?;
         let network = genesis.network();
+        if options.pretend_rules.is_some() && !network.devnet {
+            return Err(StoreError::Pretending);
+        }
         let mut succession = log.succession(network.clone())?;
         let logged_epoch = succession.epoch();
         for handover in checkpoints::handovers(&checkpoint)? {
             succession.learn(&handover).map_err(StoreError::damaged)?;
         }
-        log.write_handovers(succession.since(logged_epoch))?;
         // A replica that flushes rarely saves roots unchecked. If its files are whole, a false one is
         // Quay's lie, and a captured Quay must not be able to keep an operator from starting.
         if options.flush == Flush::Rarely && !log.is_unchecked()? {
@@ -145,7 +148,8 @@ impl Replica {
         let (mut checkpoints, saved) =
             Checkpoints::open(checkpoint.clone(), &succession, &options, may_be_false)?;
         checkpoints.copy = copy.clone();
-        let base = saved.map_or_else(|| first_head(genesis, &network), Ok)?;
+        let base = saved.map_or_else(|| first_head(folder, genesis, &mut succession), Ok)?;
+        log.write_handovers(succession.since(logged_epoch))?;
         if log.begins_above(base.height().next())? {
             tracing::warn!("the checkpoint is missing or old, so the state will be fetched again");
             log.write(&[], QuayHeight(u64::MAX))?;
@@ -159,7 +163,7 @@ impl Replica {
         {
             return Err(StoreError::damaged("a handover is missing from the log"));
         }
-        if head.certificate.is_some() && head.executed.tree().is_err() {
+        if head.is_provable() && head.executed.tree().is_err() {
             if !may_be_false {
                 return Err(StoreError::damaged("replaying the log gives another state root"));
             }
@@ -192,10 +196,23 @@ impl Replica {
     }
 }
 
-fn first_head(genesis: &Genesis, network: &Network) -> Result<Head, StoreError> {
+/// The final state of the earlier release, if the folder was converted, or else the genesis.
+pub(crate) fn first_head(
+    folder: Option<&Path>,
+    genesis: &Genesis,
+    succession: &mut Succession,
+) -> Result<Head, StoreError> {
+    if let Some(file) = folder.map(|it| it.join(FINAL_STATE_FILE))
+        && let Some(last) = FinalState::read(&file)?
+    {
+        let unusable =
+            |error: SnapshotError| StoreError::FinalState { file, reason: error.to_string() };
+        return last.convert(succession).map_err(unusable);
+    }
     let state = genesis.state()?;
     let tree = LazyTree::from(Tree::default()).unbuilt(&state);
-    let executed = Executed::loaded(network.genesis_block().header, state, tree);
+    let executed = Executed::loaded(succession.network().genesis_block().header, state, tree)
+        .converted(genesis.is_converted());
     Ok(Head { executed: Arc::new(executed), certificate: None })
 }
 
@@ -209,6 +226,7 @@ struct Replay {
     changes: HashMap<Vec<u8>, Row>,
     history: Option<History>,
     replayed_bytes: u64,
+    is_converted: bool,
 }
 
 impl Replay {
@@ -217,6 +235,7 @@ impl Replay {
             header: base.header().clone(),
             state: base.state().clone(),
             tree: base.executed.tree.clone(),
+            is_converted: base.executed.is_converted(),
             certificate: base.certificate,
             changes: HashMap::new(),
             history: None,
@@ -232,7 +251,11 @@ impl Replay {
         if height != history.end() || is_new && block.header.parent != self.header.digest() {
             return Err(StoreError::damaged(format!("block {height} doesn't follow its parent")));
         }
+        if is_new && record.is_carried {
+            return Err(StoreError::damaged("the file `final-state` is missing"));
+        }
         if is_new {
+            self.is_converted = false;
             let effects = Execution::run(&self.state, block.header.slot(), &block.body)
                 .map_err(StoreError::damaged)?;
             for write in effects.writes.iter() {
@@ -258,7 +281,9 @@ impl Replay {
         // A log that stops short of the checkpoint is left from before a snapshot was installed.
         let end = self.header.height.next();
         let history = self.history.filter(|history| history.end() == end);
-        let executed = Arc::new(Executed::loaded(self.header, self.state, self.tree));
+        let executed = Arc::new(
+            Executed::loaded(self.header, self.state, self.tree).converted(self.is_converted),
+        );
         let head = Head { executed, certificate: self.certificate };
         Ok((head, history.unwrap_or_else(|| History::starting_at(end))))
     }

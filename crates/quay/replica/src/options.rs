@@ -48,13 +48,19 @@ pub struct Options {
     pub checkpoint_bytes: u64,
     /// Whether checkpoints are written on a thread of their own. A simulator has no threads.
     pub background_checkpoints: bool,
-    /// The newest version of Quay's rules to execute and to signal, if not this release's newest.
+    /// The version of Quay's rules that this member votes to halt for, if not the one in force.
     ///
-    /// It lets an owner install a release without voting for its rules, a gain that has no figure.
-    /// It is unset by default because the node stops if a quorum goes ahead. Set it only while
-    /// holding back from an upgrade. See `journal/upgrades.md`.
+    /// Its gain has no figure: it is how members agree on an upgrade. It is unset by default because
+    /// Quay halts once a quorum has set it. Set it when the next release is ready to be installed.
+    /// See `journal/changing-the-rules.md`.
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub rules_max: Option<NonZeroU32>,
+    pub vote_for_rules: Option<NonZeroU32>,
+    /// Has a devnet's node act as a release whose rules have this number, and are otherwise the same.
+    ///
+    /// It lets tests run two releases side by side. Any other network refuses it, since the node
+    /// would misjudge a real release's blocks. See `journal/changing-the-rules.md`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub pretend_rules: Option<NonZeroU32>,
 }
 
 impl Default for Options {
@@ -66,7 +72,8 @@ impl Default for Options {
             old_blocks_bytes: 16 << 30,
             checkpoint_bytes: 32 << 20,
             background_checkpoints: true,
-            rules_max: None,
+            vote_for_rules: None,
+            pretend_rules: None,
         }
     }
 }

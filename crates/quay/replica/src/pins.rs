@@ -33,7 +33,8 @@ struct Pin {
 impl Pin {
     fn new(head: &Head) -> Option<Self> {
         let (state, offered_ms) = (head.state().clone(), head.header().time_ms);
-        Some(Self { head: head.certified()?, state, used_at: head.height(), offered_ms })
+        let certified = head.certified().filter(|_| head.is_provable())?;
+        Some(Self { head: certified, state, used_at: head.height(), offered_ms })
     }
 
     fn offer(&mut self, head: &Head) -> CertifiedHeader {

@@ -12,16 +12,21 @@ use quay_state::{
 use crate::{Options, Replica};
 
 impl Options {
-    /// The newest version of the rules that it executes.
+    /// The version of the rules that it executes.
     pub fn known_rules(&self) -> u32 {
-        self.rules_max.map_or(RULES_VERSION, |max| max.get().min(RULES_VERSION))
+        self.pretend_rules.map_or(RULES_VERSION, Into::into)
     }
 }
 
 impl Replica {
-    /// The newest version of the rules that it executes.
+    /// The version of the rules that it executes.
     pub fn known_rules(&self) -> u32 {
         self.0.options.known_rules()
+    }
+
+    /// The version of the rules that its member signals.
+    pub fn voted_rules(&self) -> u32 {
+        self.0.options.vote_for_rules.map_or(self.known_rules(), Into::into)
     }
 
     /// Whether it can make or judge a child of `parent`.

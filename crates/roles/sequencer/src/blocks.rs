@@ -13,12 +13,20 @@ pub fn encode(block: &Block) -> consensus::Block {
     consensus::Block { id: id_of(&block.header), bytes: codec::encode(block).into() }
 }
 
-/// The reverse of [`encode`], for a block that this node made or that a quorum has voted for.
+/// The reverse of [`encode`], for a block that this release made.
 pub fn decode(block: &consensus::Block) -> Block {
-    try_decode(block).expect("honest sequencers vote only for blocks that they could decode")
+    try_decode(block).expect("a release decodes its own blocks")
 }
 
-/// The reverse of [`encode`], for any block. It is slow, so it must not run on the engine's thread.
+/// A block of the earlier release, above the state that this node was converted from.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "block {0} is under the earlier release's rules, so this node waits for a peer's newer state. \
+     If Quay doesn't go on, its halt wasn't clean: see docs/operating/upgrading.md"
+)]
+pub(crate) struct EarlierBlock(pub u64);
+
+/// The reverse of [`encode`]. It is slow, so it must not run on the engine's thread.
 /// A body in any encoding but the canonical one decodes to a block that is not intact.
 pub fn try_decode(block: &consensus::Block) -> Result<Block, codec::DecodeError> {
     codec::decode(&block.bytes)

@@ -82,13 +82,19 @@ pub struct Tuning {
     pub history_blocks: u64,
     /// How much is kept of older blocks, for operators that come back and must check them.
     pub old_blocks_bytes: u64,
-    /// The newest version of Quay's rules to execute and to signal, if not this release's newest.
+    /// The version of Quay's rules that this member votes to halt for, if not the one in force.
     ///
-    /// It lets an owner install a release without voting for its rules, a gain that has no figure.
-    /// It is unset by default because the node stops if a quorum goes ahead. Set it only while
-    /// holding back from an upgrade. See `journal/upgrades.md`.
+    /// Its gain has no figure: it is how members agree on an upgrade. It is unset by default because
+    /// Quay halts once a quorum has set it. Set it when the next release is ready to be installed.
+    /// See `journal/changing-the-rules.md`.
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub rules_max: Option<NonZeroU32>,
+    pub vote_for_rules: Option<NonZeroU32>,
+    /// Has a devnet's node act as a release whose rules have this number, and are otherwise the same.
+    ///
+    /// It lets tests run two releases side by side. Any other network refuses it, since the node
+    /// would misjudge a real release's blocks. See `journal/changing-the-rules.md`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub pretend_rules: Option<NonZeroU32>,
 }
 
 impl Default for Tuning {
@@ -99,7 +105,8 @@ impl Default for Tuning {
             pool_bytes_a_sequencer: 16 << 20,
             history_blocks: 2048,
             old_blocks_bytes: Options::default().old_blocks_bytes,
-            rules_max: None,
+            vote_for_rules: None,
+            pretend_rules: None,
         }
     }
 }
@@ -108,14 +115,15 @@ impl Tuning {
     /// The options for its replica, which flushes lazily because the engine has flushed each block
     /// already.
     pub fn replica(&self) -> Options {
-        let &Self { old_blocks_bytes, rules_max, .. } = self;
+        let &Self { old_blocks_bytes, vote_for_rules, pretend_rules, .. } = self;
         // Without block 1, a node that has an empty disk gets a snapshot and not months of blocks.
         let old_blocks_after = quay_state::QuayHeight(1);
         Options {
             flush: Flush::Lazily,
             old_blocks_after,
             old_blocks_bytes,
-            rules_max,
+            vote_for_rules,
+            pretend_rules,
             ..Options::default()
         }
     }

@@ -11,6 +11,7 @@ use quay_proof::{Certificate, Run};
 use quay_state::codec::DecodeError;
 use replica::{ConfirmError, Executed, Replica};
 
+use crate::blocks::EarlierBlock;
 use crate::handover_gossip::HandoverGossip;
 use crate::{Intake, blocks, offload};
 
@@ -50,9 +51,13 @@ impl Confirming {
             };
             let (replica, intake) = (self.replica.clone(), self.intake.clone());
             let confirm = move || {
-                let blocks = encoded.iter().map(blocks::try_decode).collect::<Result<_, _>>()?;
-                let run = Run { blocks, certificate };
-                execute_ahead(&replica, &intake, &run);
+                let is_converted = replica.head().executed.is_converted();
+                let blocks = encoded.iter().map(blocks::try_decode).collect::<Result<_, _>>();
+                let run = blocks.map(|blocks| Run { blocks, certificate });
+                let executed =
+                    run.as_ref().ok().and_then(|it| execute_ahead(&replica, &intake, it));
+                anyhow::ensure!(executed.is_some() || !is_converted, EarlierBlock(height + 1));
+                let run = run?;
                 let spent: Vec<_> = run.blocks.iter().map(|b| b.body.requests.clone()).collect();
                 replica.confirm(vec![run])?;
                 intake.retire(spent.iter().flatten());
@@ -60,6 +65,10 @@ impl Confirming {
             };
             match offload(&context, confirm).await {
                 Err(error) if self.is_too_new(&error) => return std::future::pending().await,
+                Err(error) if error.is::<EarlierBlock>() => {
+                    tracing::warn!("{error}");
+                    heads.changed().await.context("the replica has stopped")?;
+                }
                 applied => applied.context("can't apply a confirmed block")?,
             }
             self.handover_gossip.proclaim()?;

@@ -275,9 +275,15 @@ impl<E: Runtime> Proposer<E> {
         // Under rules that it doesn't know, a node neither proposes nor votes, even against.
         self.replica.check_rules(executed.state()).ok()?;
         for block in missed.into_iter().rev() {
-            let replica = self.replica.clone();
-            let execute = move || replica.execute(&executed, blocks::decode(&block), |_| true);
-            executed = offload(&self.context, execute).await.ok()?;
+            let (replica, height) = (self.replica.clone(), block.id.height);
+            let is_converted = executed.is_converted();
+            let execute =
+                move || replica.execute(&executed, blocks::try_decode(&block).ok()?, |_| true).ok();
+            let child = offload(&self.context, execute).await;
+            if child.is_none() && is_converted {
+                tracing::warn!("{}", blocks::EarlierBlock(height));
+            }
+            executed = child?;
             self.replica.check_rules(executed.state()).ok()?;
         }
         self.block_time.hear_certified(executed.header().time_ms);

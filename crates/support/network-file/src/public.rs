@@ -14,7 +14,6 @@ use tx_graph::Roster;
 #[serde(deny_unknown_fields)]
 pub struct Public {
     /// Of the file's format.
-    #[serde(default = "params::formats::first_version")]
     pub version: u32,
     /// Quay's id and sequencers.
     pub network: Network,

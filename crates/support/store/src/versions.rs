@@ -1,4 +1,4 @@
-//! A store's version is in its name, as in `blocks.v1.redb`. So it is known before the file is opened,
+//! A store's version is in its name, as in `blocks.v2.redb`. So it is known before the file is opened,
 //! no damage can change it, and no file of another version is ever salvaged or replaced.
 
 use std::path::{Path, PathBuf};

@@ -1,7 +1,5 @@
 //! The size and settings of a bridge that is yet to be founded.
 
-use std::num::NonZeroU32;
-
 use bitcoin::Amount;
 use ceremony::Override;
 use keelchain::Spacing;
@@ -49,9 +47,6 @@ pub struct Blueprint {
     pub deposits: u64,
     /// What those deposits add up to.
     pub inflow: Amount,
-    /// The version of Quay's rules that it is founded under, and that every node is held to at
-    /// first, if not the newest.
-    pub rules_max: Option<NonZeroU32>,
 }
 
 impl Blueprint {
@@ -79,7 +74,6 @@ impl Blueprint {
             locked: Amount::from_int_btc(2_000),
             deposits: 1_000,
             inflow: Amount::from_int_btc(10_000),
-            rules_max: None,
         }
     }
 

@@ -40,9 +40,6 @@ impl Makings<'_> {
             lots: endowment.lots,
         });
         founded.context("no bridge can be founded with these settings")?;
-        if let Some(version) = blueprint.rules_max {
-            builder.start_on_rules(version.get());
-        }
 
         // Holding every operator's key, one process can sign for the covenant with no rounds.
         let keypairs: Vec<_> = members.operators.iter().map(cosigner::keypair).collect();

@@ -28,7 +28,6 @@ pub(super) struct Layout<'a> {
     sequencers: Vec<NodeId>,
     operators: Vec<NodeId>,
     api: BTreeMap<NodeId, SocketAddr>,
-    rules_max: Option<NonZeroU32>,
 }
 
 impl Blueprint {
@@ -70,7 +69,7 @@ impl<'a> Layout<'a> {
         let operators = ids(OPERATOR, blueprint.operators);
         let api = addresses(cluster, sequencers.iter().chain(&operators))?;
         let peers = addresses(cluster, &sequencers)?;
-        let layout = Self { cluster, sequencers, operators, api, rules_max: blueprint.rules_max };
+        let layout = Self { cluster, sequencers, operators, api };
         for (id, secret) in layout.sequencers.iter().zip(&members.committee.0) {
             layout.add_sequencer(*id, secret, &peers)?;
         }
@@ -110,7 +109,6 @@ impl<'a> Layout<'a> {
                 operator_urls: self.urls(id, &self.operators)?,
                 ..bridge
             }),
-            tuning: sequencer::Tuning { rules_max: self.rules_max, ..shipped.tuning },
             ..shipped
         };
         self.cluster.add(id, self.api[&id], secret, &config)
@@ -133,7 +131,6 @@ impl<'a> Layout<'a> {
             keelchain: self.keelchain_url(id)?,
             sequencers: self.urls(id, &self.sequencers)?,
             operators: self.urls(id, &self.operators)?,
-            replica: replica::Options { rules_max: self.rules_max, ..shipped.replica },
             ..shipped
         };
         self.cluster.add(id, self.api[&id], secret, &config)?;
@@ -151,7 +148,6 @@ impl<'a> Layout<'a> {
             console_listen: Some(self.cluster.new_address_of(id)?),
             keelchain_url: self.keelchain_url(id)?,
             quay_urls: self.urls(id, &self.sequencers)?,
-            replica: replica::Options { rules_max: self.rules_max, ..shipped.replica },
             ..shipped
         };
         self.cluster.add(id, config.listen, secret, &config)

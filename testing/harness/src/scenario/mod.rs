@@ -10,7 +10,6 @@ mod ranges;
 mod traffic;
 
 use std::collections::BTreeMap;
-use std::num::NonZeroU32;
 use std::path::Path;
 use std::time::Duration;
 
@@ -134,8 +133,6 @@ pub struct Nodes {
     pub veto_operators: u16,
     /// Whether a Take needs Quay's seal.
     pub sealed_takes: bool,
-    /// The version of Quay's rules that the bridge is founded under and its nodes are held to.
-    pub rules_max: Option<NonZeroU32>,
     /// A sequencer's turn, if not a twentieth of a block.
     pub turn_ms: Option<u64>,
     /// Each operator's own money.
@@ -202,7 +199,6 @@ impl Default for Nodes {
             lender_coins: 2_500.0,
             veto_operators: 0,
             sealed_takes: true,
-            rules_max: None,
             turn_ms: None,
             operator_coins: 25_000.0,
             stake_outputs: None,
@@ -272,7 +268,6 @@ impl Scenario {
         let Nodes { sequencers, operators, watchers, .. } = *cluster;
         let mut blueprint = Blueprint::new(sequencers, operators, watchers, keelchain.block_ms);
         blueprint.turn_ms = cluster.turn_ms.unwrap_or(blueprint.turn_ms);
-        blueprint.rules_max = cluster.rules_max;
         blueprint.stake_outputs = cluster.stake_outputs;
         blueprint.operator_coins = coins(cluster.operator_coins);
         (blueprint.lenders, blueprint.lender_coins) =

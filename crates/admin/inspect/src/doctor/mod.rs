@@ -5,7 +5,7 @@ mod key;
 mod ledgers;
 mod machine;
 mod purse;
-mod subject;
+pub(crate) mod subject;
 
 use std::process::ExitCode;
 

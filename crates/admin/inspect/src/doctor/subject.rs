@@ -11,7 +11,7 @@ use quay_state::{Network, State, bridge::RULES_VERSION};
 use crate::bridge_summary::{self, BridgeSummary};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum Role {
+pub(crate) enum Role {
     Sequencer,
     Operator,
     Relay,
@@ -51,7 +51,7 @@ impl Role {
     }
 }
 
-pub(super) struct Subject {
+pub(crate) struct Subject {
     pub role: Role,
     pub network: Network,
     /// Quay's first state, if it has a bridge. A watcher has no genesis.
@@ -59,6 +59,7 @@ pub(super) struct Subject {
     /// The network file that it has, or that its genesis makes.
     pub public: Option<Public>,
     pub key_file: Option<PathBuf>,
+    pub genesis_file: Option<PathBuf>,
     pub data_dir: PathBuf,
     /// Where it serves `/health`.
     pub listen: SocketAddr,
@@ -76,9 +77,15 @@ pub(super) struct Subject {
 
 impl Subject {
     pub fn load(arguments: watcher::Arguments) -> anyhow::Result<Self> {
-        let Some(file) = arguments.config.clone() else { return Self::watcher(arguments) };
+        match arguments.config.clone() {
+            Some(file) => Self::of_file(file),
+            None => Self::watcher(arguments.into_config()?),
+        }
+    }
+
+    pub fn of_file(file: PathBuf) -> anyhow::Result<Self> {
         match Role::of(&file)? {
-            Role::Watcher => Self::watcher(arguments),
+            Role::Watcher => Self::watcher(watcher::Config::load(&file)?),
             Role::Sequencer => Self::sequencer(sequencer::Config::load(&file)?),
             role @ Role::Operator => {
                 let it = operator::Config::load(&file)?;
@@ -144,8 +151,7 @@ impl Subject {
         })
     }
 
-    fn watcher(arguments: watcher::Arguments) -> anyhow::Result<Self> {
-        let it = arguments.into_config()?;
+    fn watcher(it: watcher::Config) -> anyhow::Result<Self> {
         let public = Public::load(&it.network_file)?;
         let network = public.network.clone();
         Ok(Self {
@@ -167,7 +173,12 @@ impl Subject {
         let state = Some(genesis.state()?).filter(State::has_bridge);
         let describe = |state| Public::new(genesis.network(), state, Vec::new(), String::new());
         let public = state.as_ref().map(describe);
-        Ok(Self { genesis: state, public, ..Self::bare(role, genesis.network(), data_dir, listen) })
+        Ok(Self {
+            genesis: state,
+            public,
+            genesis_file: Some(genesis_file.into()),
+            ..Self::bare(role, genesis.network(), data_dir, listen)
+        })
     }
 
     fn bare(role: Role, network: Network, data_dir: PathBuf, listen: SocketAddr) -> Self {
@@ -177,6 +188,7 @@ impl Subject {
             genesis: None,
             public: None,
             key_file: None,
+            genesis_file: None,
             data_dir,
             listen,
             tls: None,

@@ -38,17 +38,12 @@ fn assert_starts_in(world: &mut World, blocks: u16) {
 }
 
 #[test]
-fn a_transfer_that_nobody_could_spend_lands_until_the_agreed_height_and_not_after() {
-    let mut world = under_version_1();
+fn a_transfer_that_nobody_could_spend_is_rejected() {
+    let world = World::new();
     let (burn, fee) =
         (Action::transfer(AccountId([0; 32]), Amount::ONE_SAT), world.state.rules().fee);
-    signal(&mut world, (0..3).map(By::Sequencer), 2);
-    world.mine(LONG_NOTICE - 1);
-    assert!(world.request(By::User, fee, burn.clone()).is_accepted());
-    world.mine(1);
     let request = By::User.key().sign(NetworkId([0; 32]), Nonce(1 << 40), fee, burn);
     assert_eq!(world.state.admit(&request), Err(Rejection::Unspendable));
-    assert_eq!(world.state.balance(&AccountId([0; 32])), Amount::ONE_SAT);
 }
 
 #[test]

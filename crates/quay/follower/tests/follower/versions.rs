@@ -31,7 +31,7 @@ fn forger(network: &Network) -> String {
 #[tokio::test]
 async fn founders_stop_a_stalled_node_with_new_rules_only_while_they_sit() {
     let old =
-        || Chain::with_options(Options { rules_max: NonZeroU32::new(1), ..Options::default() });
+        || Chain::with_options(Options { pretend_rules: NonZeroU32::new(1), ..Options::default() });
     let (sitting, retired) = (old(), old());
     retired.turn_over();
     let urls = [forger(sitting.replica.network())];

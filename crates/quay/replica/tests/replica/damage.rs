@@ -16,7 +16,7 @@ fn flip_signatures(folder: &Path, runs: &[Run]) {
         let quay_state::Authorization::Key(signature) = run.blocks[0].body.requests[0].signature;
         signature.0
     }));
-    let path = folder.join("blocks.v1.redb");
+    let path = folder.join("blocks.v2.redb");
     let (bytes, file) =
         (std::fs::read(&path).unwrap(), File::options().write(true).open(path).unwrap());
     let is_signature = |bytes: &[u8]| signatures.iter().any(|it| it[0] == bytes[0] && it == bytes);
@@ -60,7 +60,7 @@ fn a_running_replica_serves_no_damaged_block_and_writes_its_files_again() {
 #[test]
 fn no_block_is_dropped_for_a_checkpoint_that_is_only_in_memory() {
     let (chain, folder) = (Chain::new(10), tempfile::tempdir().unwrap());
-    std::fs::create_dir(folder.path().join("checkpoint.v1.new")).unwrap();
+    std::fs::create_dir(folder.path().join("checkpoint.v2.new")).unwrap();
     let open = || Replica::open(folder.path(), &chain.genesis, forgetful()).unwrap();
     let follower = open();
     (0..20).for_each(|_| follower.confirm(vec![chain.grow(1, 5)]).unwrap());
@@ -77,7 +77,7 @@ fn a_replica_whose_checkpoint_is_missing_starts_and_fetches_what_it_lost() {
     runs.iter().for_each(|run| follower.confirm(vec![run.clone()]).unwrap());
     assert!(follower.oldest() > QuayHeight(1));
     drop(follower);
-    std::fs::remove_file(folder.path().join("checkpoint.v1.redb")).unwrap();
+    std::fs::remove_file(folder.path().join("checkpoint.v2.redb")).unwrap();
 
     open().confirm(runs).unwrap();
     assert_same_head(&open(), &chain.leader);
@@ -94,7 +94,7 @@ fn a_replica_whose_checkpoint_is_older_than_its_blocks_starts_from_that() {
         runs.iter().for_each(|run| follower.confirm(vec![run.clone()]).unwrap());
         follower.oldest()
     };
-    let path = folder.path().join("checkpoint.v1.redb");
+    let path = folder.path().join("checkpoint.v2.redb");
     confirm(&runs[..15]);
     let old = std::fs::read(&path).unwrap();
     assert!(confirm(&runs[15..]) > QuayHeight(16));
@@ -105,7 +105,7 @@ fn a_replica_whose_checkpoint_is_older_than_its_blocks_starts_from_that() {
     assert_same_head(&open(), &chain.leader);
 }
 
-const CHECKPOINTS: [&str; 2] = ["checkpoint.v1.redb", "checkpoint-copy.v1.redb"];
+const CHECKPOINTS: [&str; 2] = ["checkpoint.v2.redb", "checkpoint-copy.v2.redb"];
 
 fn open_with_copy(chain: &Chain, folder: &Path) -> Replica {
     Replica::open_with_copy(folder, &chain.genesis, forgetful()).unwrap()
@@ -167,7 +167,7 @@ fn either_file_of_a_checkpoint_is_made_again_from_the_other() {
 #[test]
 fn no_block_is_dropped_that_the_copy_on_the_disk_needs() {
     let (chain, folder) = (Chain::new(10), tempfile::tempdir().unwrap());
-    let obstacle = folder.path().join("checkpoint-copy.v1.new");
+    let obstacle = folder.path().join("checkpoint-copy.v2.new");
     std::fs::create_dir(&obstacle).unwrap();
     let follower = open_with_copy(&chain, folder.path());
     (0..20).for_each(|_| follower.confirm(vec![chain.grow(1, 5)]).unwrap());
@@ -189,7 +189,7 @@ fn the_copy_brings_back_no_state_that_its_owner_moved_away_or_that_is_damaged() 
         let path = |name| folder.path().join(name);
         follow(&chain, open_with_copy(&chain, folder.path()));
         if is_moved_away {
-            for name in ["blocks.v1.redb", CHECKPOINTS[0]] {
+            for name in ["blocks.v2.redb", CHECKPOINTS[0]] {
                 std::fs::remove_file(path(name)).unwrap();
             }
         } else {
@@ -263,7 +263,7 @@ fn but_the_blocks_that_a_snapshot_skipped_stay_missing() {
 fn blocks_that_the_disk_refused_at_a_checkpoint_are_kept_later() {
     let (chain, folder) = (Chain::new(10), tempfile::tempdir().unwrap());
     let runs = Vec::from_iter((0..20).map(|_| chain.grow(1, 5)));
-    let obstacle = folder.path().join("old-blocks.v1");
+    let obstacle = folder.path().join("old-blocks.v2");
     std::fs::write(&obstacle, "in the way").unwrap();
     let replica = open_as_operator(&chain, folder.path());
     confirm_each(&replica, &runs[..10]);

@@ -16,7 +16,7 @@ fn under_version_2() -> Chain {
 }
 
 fn old() -> Options {
-    Options { rules_max: NonZeroU32::new(1), ..forgetful() }
+    Options { pretend_rules: NonZeroU32::new(1), ..forgetful() }
 }
 
 #[test]

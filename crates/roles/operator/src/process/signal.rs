@@ -1,4 +1,4 @@
-//! Telling Quay which of its rules this operator can execute.
+//! Telling Quay which version of the rules this operator votes for.
 
 use std::{sync::Arc, time::Duration};
 
@@ -7,10 +7,9 @@ use replica::Replica;
 
 const PAUSE: Duration = Duration::from_secs(1);
 
-/// Sends this node's version of the rules whenever Quay's record of it differs, so going back to an
-/// older release takes a signal back.
+/// Sends its vote whenever Quay's record of it differs, so unsetting a vote takes it back.
 pub(super) async fn run(replica: Replica, quay: quay_client::Client, signer: Arc<Signer>) {
-    let version = replica.known_rules();
+    let version = replica.voted_rules();
     while replica.stopped().is_none() {
         if replica.head().state().may_signal(signer.id(), version).is_ok() {
             let signal = signer.sign(Amount::ZERO, BridgeAction::Signal { version }.into());

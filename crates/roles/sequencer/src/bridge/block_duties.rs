@@ -21,7 +21,7 @@ pub(super) async fn run(bridge: Arc<Bridge>) {
         if head.state().may_return(bridge.me.member) {
             bridge.offer(bridge.request(BridgeAction::Return));
         }
-        let version = bridge.signer_service.replica.known_rules();
+        let version = bridge.signer_service.replica.voted_rules();
         if head.state().may_signal(bridge.signer.id(), version).is_ok() {
             bridge.offer(bridge.request(BridgeAction::Signal { version }));
         }

@@ -23,7 +23,6 @@ use crate::{Descriptor, Keys};
 /// The file's contents. Only its owner can read it.
 #[derive(Serialize, Deserialize)]
 pub struct WalletFile {
-    #[serde(default = "params::formats::first_version")]
     version: u32,
     #[serde(flatten)]
     words: Words,

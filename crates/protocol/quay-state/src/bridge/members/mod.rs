@@ -54,5 +54,4 @@ pub use rows::{
     Absence, Member, Nominee, Operator, OperatorStatus, Schedule, Signers, Suspicion, UnknownRules,
     Upgrades,
 };
-pub(crate) use upgrades::REJECTS_UNSPENDABLE;
 pub use upgrades::RULES_VERSION;

@@ -141,7 +141,7 @@ pub struct Schedule {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 #[error(
     "version {version} of Quay's rules {}, and this node knows only up to version {known}: \
-     install a newer release, or raise `rules_max` if it is set",
+     docs/operating/upgrading.md says how to go on with a newer release",
     starts_at.map_or("is in force".to_owned(), |at| format!("starts at Keelchain block {at}"))
 )]
 pub struct UnknownRules {
@@ -155,7 +155,7 @@ pub struct UnknownRules {
 
 impl Default for Upgrades {
     fn default() -> Self {
-        Self::at(1)
+        Self::at(super::RULES_VERSION)
     }
 }
 

@@ -1,10 +1,11 @@
 //! Which version of the rules is in force, and how the next one is agreed.
 //!
-//! Each member signals the newest version that it can execute. Once a quorum of sequencers has
+//! Each member signals the version that its owner votes for. Once a quorum of sequencers has
 //! signalled, a long notice period starts, which is cut short if all members signal. Operators
 //! can't block an upgrade, since all but one may cheat. Notice is counted in Keelchain's blocks,
 //! which no leader can hurry, and starts again if Quay falls far behind them.
 //!
+//! When the notice ends every node halts at the same block, whose state the next release converts.
 //! Every release must read these two tables as they are: it is how an old one knows when to stop.
 
 use params::KeelHeight;
@@ -12,11 +13,8 @@ use params::KeelHeight;
 use crate::bridge::{BridgeRefusal, Facts, Member, Schedule, Step, Upgrades};
 use crate::{AccountId, State};
 
-/// The newest version of the rules that this build can execute. It can execute every earlier one.
-pub const RULES_VERSION: u32 = REJECTS_UNSPENDABLE;
-
-/// From this version on, no transfer goes to a key that nobody can spend from.
-pub(crate) const REJECTS_UNSPENDABLE: u32 = 2;
+/// The one version of the rules that this build executes.
+pub const RULES_VERSION: u32 = 3;
 
 impl State {
     /// The rules in force, and when the next start.
@@ -24,7 +22,7 @@ impl State {
         self.upgrades.get(&()).copied().unwrap_or_default()
     }
 
-    /// The newest version that this account's node has said it can execute, or else the one in force.
+    /// The version that this account's node has voted for, or else the one in force.
     pub fn signal_of(&self, account: AccountId) -> u32 {
         self.signals.get(&account).copied().unwrap_or_default().max(self.upgrades().version)
     }

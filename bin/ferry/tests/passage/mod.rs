@@ -1,0 +1,148 @@
+//! The bridge that release bb0feab3 stored goes on under today's programs, by the steps of
+//! docs/operating/upgrading.md.
+
+mod addresses;
+mod refusals;
+mod town;
+
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use axum::{Router, routing::post};
+use futures::future::join_all;
+use keel_client::{Controls, MiningPace};
+use quay_client::Client;
+use quay_state::{QuayHeight, RequestId};
+use serde_json::Value;
+use town::Town;
+
+use crate::ceremony::party::field;
+
+const AT_THE_HALT: [&str; 8] = ["s0", "s1", "s2", "o0", "o1", "relay", "lender", "watcher"];
+const AWAY: [&str; 2] = ["s3", "o2"];
+const USERS: [&str; 4] = ["alice", "bob", "carol", "dave"];
+
+fn history_of(kind: &str) -> String {
+    format!("/v1/history/items?kind={kind}&limit=100")
+}
+
+fn items(page: &Value) -> &[Value] {
+    page["items"].as_array().map_or(&[], Vec::as_slice)
+}
+
+fn is_well(health: &Value) -> bool {
+    health["ready"] == true && health["alarms"].as_object().is_some_and(|it| it.is_empty())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_stored_bridge_keeps_its_balances_and_history_and_ends_its_open_work() {
+    let town = Town::unpack();
+    let old = &town.stored["answers"];
+    let last = old["/v1/head"]["header"]["height"].as_u64().unwrap();
+    let old_node = town.replay_the_halt();
+    let reports = join_all(AT_THE_HALT.map(|name| town.upgrade(name, ""))).await;
+    old_node.cancel();
+    let reports = Vec::from_iter(reports.into_iter().map(Result::unwrap));
+    let roots = BTreeSet::from_iter(reports[..7].iter().map(|it| field(it, "New root")));
+    assert_eq!(roots.len(), 1, "{reports:?}");
+
+    let webhooks = Arc::new(Mutex::new(String::new()));
+    let heard = webhooks.clone();
+    let hear = async move |body: String| heard.lock().unwrap().push_str(&body);
+    let _shop = town.serve_as("shop", Router::new().route("/", post(hear)));
+    let keelchain = town.party("keelchain");
+    keelchain
+        .write("keelchain.toml", &(keelchain.read("keelchain.toml") + "spacing = \"on_demand\"\n"));
+    let mut nodes = vec![town.start("keelchain")];
+    nodes.extend(AT_THE_HALT.map(|name| town.start(name)));
+    for name in AT_THE_HALT {
+        town.until(name, "/health", |it| it["ready"] == true && it["rules"] == 3).await;
+    }
+    town.until("relay", "/v1/head", |it| it["header"]["height"].as_u64() > Some(last)).await;
+    check_what_was_there(&town).await;
+
+    for name in AWAY {
+        town.upgrade(name, "").await.unwrap();
+        nodes.push(town.start(name));
+    }
+    Controls::new(town.url("control"))
+        .set_pace(MiningPace::Fixed(Duration::from_millis(500)))
+        .await
+        .unwrap();
+    let ends = [("deposit", "minted"), ("withdrawal", "paid"), ("claim", "taken")];
+    for (kind, end) in ends {
+        let before = items(&old[&history_of(kind)]);
+        assert!(before.iter().any(|it| it["state"] != end), "no {kind} was open");
+        let has_ended = |page: &Value, was: &Value| {
+            items(page).iter().any(|it| it["cursor"] == was["cursor"] && it["state"] == end)
+        };
+        let have_ended = |page: &Value| before.iter().all(|was| has_ended(page, was));
+        town.until("relay", &history_of(kind), have_ended).await;
+    }
+
+    // Alice was killed while she made this payment. Her wallet makes it now, once.
+    let (alice, bob) = (town.party("alice"), town.party("bob"));
+    let payment = format!("wallet send --yes 0.07 {} --memo unfinished", town.account("bob"));
+    alice.run(&payment).await;
+    bob.run("wallet withdraw 0.1 --yes").await;
+    alice.run("wallet deposit 1 --yes").await;
+    let transfers = town.get("relay", &history_of("transfer")).await;
+    assert_eq!(items(&transfers).iter().filter(|it| it["memo"] == "unfinished").count(), 1);
+    town.until("relay", "/health", |_| webhooks.lock().unwrap().contains("unfinished")).await;
+    assert!(!webhooks.lock().unwrap().contains("invoice-0017"), "an old webhook came again");
+    for name in AT_THE_HALT.iter().chain(&AWAY) {
+        town.until(name, "/health", is_well).await;
+    }
+    for name in ["o0", "o1"] {
+        assert!(
+            !town.party(name).read("log").contains("quay_untrusted"),
+            "{name} was in quarantine"
+        );
+    }
+
+    // A node that has only the old genesis and configuration.
+    nodes
+        .remove(1 + AT_THE_HALT.iter().position(|it| *it == "lender").unwrap())
+        .kill()
+        .await
+        .unwrap();
+    std::fs::remove_dir_all(town.party("lender").folder.join("data")).unwrap();
+    nodes.push(town.start("lender"));
+    town.until("lender", "/health", |it| is_well(it) && it["height"].as_u64() > Some(last)).await;
+}
+
+/// Compares with what the old programs answered. No Keelchain block has come since.
+async fn check_what_was_there(town: &Town) {
+    let old = &town.stored["answers"];
+    let public: wallet::Public =
+        serde_json::from_str(&town.party("bob").read("network.json")).unwrap();
+    let quay = Client::new(public.network.clone(), &public.quay_urls).unwrap();
+    let last = old["/v1/head"]["header"]["height"].as_u64().unwrap();
+    quay.raise_floor(QuayHeight(last));
+    for user in USERS {
+        let path = format!("/v1/accounts/{}", town.account(user));
+        assert_eq!(town.get("relay", &path).await["balance"], old[&path]["balance"], "{user}");
+    }
+    for user in ["alice", "bob"] {
+        let shown = town.party(user).run("wallet balance --json").await;
+        let shown: Value = serde_json::from_str(&shown).unwrap();
+        assert_eq!(shown["quay"], old[format!("/v1/accounts/{}", town.account(user))]["balance"]);
+    }
+    let keys =
+        ["cursor", "kind", "request", "outpoint", "id", "from", "to", "amount", "value", "memo"];
+    let gist =
+        |page: &Value| Vec::from_iter(items(page).iter().map(|it| keys.map(|key| it[key].clone())));
+    for kind in ["transfer", "deposit", "withdrawal", "claim"] {
+        let now = town.get("relay", &history_of(kind)).await;
+        assert_eq!(gist(&now), gist(&old[&history_of(kind)]), "{now}");
+        assert_eq!(now["gaps"], Value::Array(Vec::new()));
+    }
+    for transfer in items(&old[&history_of("transfer")]) {
+        let id: RequestId = serde_json::from_value(transfer["request"].clone()).unwrap();
+        let proven = quay.outcome(id).await.unwrap().expect("an old request is still proven");
+        assert!(proven.value.is_accepted());
+    }
+}

@@ -1,0 +1,72 @@
+//! Converting a folder when something is amiss. Each leaves the old files as they were.
+
+use std::{collections::BTreeMap, fs, path::Path, path::PathBuf};
+
+use replica::FinalState;
+
+use super::town::{Town, start_line, with_a_final_state};
+
+fn files_in(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let paths = fs::read_dir(folder).unwrap().map(|it| it.unwrap().path());
+    paths.filter(|it| it.is_file()).map(|it| (it.clone(), fs::read(it).unwrap())).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_on_an_unconverted_folder_says_what_to_run() {
+    let town = Town::unpack();
+    for name in ["s0", "o0", "relay", "lender"] {
+        let party = town.party(name);
+        let refusal = party.fail(&start_line(name)).await;
+        assert!(refusal.contains("run `ferryd upgrade --config FILE`"), "{refusal}");
+    }
+    assert!(town.upgrade("o0", "").await.unwrap_err().contains("no node answers"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_false_state_and_a_running_node_are_refused() {
+    let (town, file) = with_a_final_state().await;
+    let (data, forged) = (town.party("o0").folder.join("data"), file.with_extension("forged"));
+    let before = files_in(&data);
+    let forgeries: [(fn(&mut FinalState), _); 4] = [
+        (|it| drop(it.entries.remove(3)), "don't have the root"),
+        (|it| it.entries.push(it.entries[3].clone()), "don't have the root"),
+        (|it| it.head.header.height.0 -= 1, "not certified"),
+        (|it| _ = it.head.certificate.signatures.pop(), "not certified"),
+    ];
+    for (forge, reason) in forgeries {
+        let mut state = FinalState::read(&file).unwrap().unwrap();
+        forge(&mut state);
+        fs::write(&forged, state.to_file()).unwrap();
+        let refusal = town.upgrade("o0", &format!("--from {}", forged.display())).await;
+        assert!(refusal.as_ref().is_err_and(|it| it.contains(reason)), "{refusal:?}");
+    }
+    let log = fs::File::open(data.join("blocks.v1.redb")).unwrap();
+    log.lock().unwrap();
+    let refusal = town.upgrade("o0", &format!("--from {}", file.display())).await.unwrap_err();
+    assert!(refusal.contains("its node is running"), "{refusal}");
+    assert!(files_in(&data) == before);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_conversion_that_was_cut_short_is_run_again_and_can_be_undone() {
+    let (town, file) = with_a_final_state().await;
+    let (data, from) = (town.party("o0").folder.join("data"), format!("--from {}", file.display()));
+    let before = files_in(&data);
+    let report = town.upgrade("o0", &from).await.unwrap();
+    // Each is what a crash leaves one step earlier than the last.
+    let old_files = ["blocks.v1.redb", "checkpoint.v1.redb", "checkpoint-copy.v1.redb"];
+    for steps in 1..=old_files.len() + 1 {
+        for name in old_files.iter().take(steps) {
+            fs::rename(data.join("before-upgrade").join(name), data.join(name)).unwrap();
+        }
+        if steps > old_files.len() {
+            fs::create_dir(data.join("converting")).unwrap();
+            fs::remove_file(data.join("blocks.v2.redb")).unwrap();
+            fs::write(data.join("converting/blocks.v2.redb"), "torn").unwrap();
+        }
+        assert_eq!(town.upgrade("o0", &from).await.unwrap(), report);
+    }
+    assert!(town.upgrade("o0", &from).await.unwrap().contains("needs no converting"));
+    town.upgrade("o0", "--undo").await.unwrap();
+    assert!(files_in(&data) == before);
+}
